@@ -1,0 +1,64 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Measure counts the keys and bytes that are stored between two bounds, old versions included.
+func Measure(data pebble.Reader, start, end []byte) (keys, size int64, err error) {
+	var last []byte
+	err = walk(data, start, end, func(position []byte, entryBytes int) bool {
+		if keys == 0 || !bytes.Equal(position, last) {
+			keys, last = keys+1, position
+		}
+		size += int64(entryBytes)
+		return true
+	})
+	return keys, size, err
+}
+
+// Middle is a Bound strictly inside the range that comes near to halving its bytes, or nil if its data offers none.
+func Middle(data pebble.Reader, start, end []byte) (middle []byte, err error) {
+	_, total, err := Measure(data, start, end)
+	if err != nil {
+		return nil, err
+	}
+	var before int64
+	err = walk(data, start, end, func(position []byte, entryBytes int) bool {
+		bound := Bound(position)
+		if before > 0 && !bytes.Equal(bound, start) && (Range{Start: start, End: end}).holds(bound) {
+			middle = bound
+		}
+		before += int64(entryBytes)
+		return middle == nil || before <= total/2
+	})
+	return middle, err
+}
+
+// walk visits every stored entry between two bounds, until visit returns false.
+func walk(data pebble.Reader, start, end []byte, visit func(position []byte, entryBytes int) bool) error {
+	lower, upper := Span(start, end)
+	entries, err := data.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	defer entries.Close()
+	for ok := entries.First(); ok; ok = entries.Next() {
+		position, _, err := parseKey(entries.Key())
+		if err != nil {
+			return err
+		}
+		value := entries.LazyValue()
+		if !visit(position, len(entries.Key())+value.Len()) {
+			break
+		}
+	}
+	return entries.Error()
+}
+
+// Seed stores a raw key outside the log, for laying out a cluster's synthetic data. Give every replica the same.
+func Seed(batch pebble.Writer, key, value []byte) error {
+	return batch.Set(pebbleKey(key, kindRaw), value, nil)
+}
