@@ -1,0 +1,34 @@
+package main
+
+import "errors"
+
+// The exit codes, which scripts rely on.
+const (
+	exitFailed      = 1
+	exitBadInput    = 2
+	exitUnavailable = 3 // No member answered, or none leads. Trying again may help.
+	exitRefused     = 4 // The cluster, or the person at the prompt, said no. Nothing was changed.
+	exitWarnings    = 5
+)
+
+// exitError is an error that names the code to exit with.
+type exitError struct {
+	error
+	code int
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+func badInput(err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{err, exitBadInput}
+}
+
+func exitCodeOf(err error) int {
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	return exitFailed
+}

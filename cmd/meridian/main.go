@@ -1,0 +1,80 @@
+// Command meridian is every process of a cluster and every tool for one. This package holds flags and
+// wiring, one file for each command, and nothing else.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/ledgerline/meridian/internal/machine"
+)
+
+const description = `Meridian tells a database what time it is and where everything lives.
+
+Exit codes: 0 done, 1 failed, 2 bad input, 3 cluster unreachable or without a leader, 4 refused, 5 warnings (status --strict).`
+
+// root is the command line. A command's Run method may take a context.Context, which ends at SIGINT or
+// SIGTERM, and a *machine.Machine.
+type root struct {
+	logFlags
+
+	// Servers.
+
+	// Operating a cluster.
+
+	// The lab.
+	Bench benchCmd `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
+}
+
+type benchCmd struct {
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if err := run(ctx, machine.Real(), os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "meridian:", strings.ReplaceAll(err.Error(), "\n", "; "))
+		os.Exit(exitCodeOf(err))
+	}
+}
+
+// run parses args and runs the command that they name on the host m.
+func run(ctx context.Context, m *machine.Machine, args []string) error {
+	var cli root
+	parser := kong.Must(&cli,
+		kong.Name("meridian"),
+		kong.Description(description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(m),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	parsed, err := parser.Parse(args)
+	if err != nil {
+		return badInput(withHelpHint(err))
+	}
+	slog.SetDefault(cli.logger())
+	return parsed.Run()
+}
+
+func withHelpHint(err error) error {
+	var parse *kong.ParseError
+	if !errors.As(err, &parse) || parse.Context == nil || strings.Contains(err.Error(), "did you mean") {
+		return err
+	}
+	command := "meridian"
+	if node := parse.Context.Selected(); node != nil {
+		command = node.FullPath()
+	}
+	return fmt.Errorf("%w (see `%s --help`)", err, command)
+}

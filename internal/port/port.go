@@ -1,0 +1,205 @@
+// Package port serves every protocol of a process on one TCP port, and dials such ports. A connection
+// does TLS first, if the process has an identity, and its first four bytes then choose a listener. From
+// there on the port is out of its way: no goroutine, no buffer and no copy.
+package port
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	prefixBytes = 4
+	// greetingTimeout covers the handshake, the first bytes, and the wait for Accept.
+	greetingTimeout = 10 * time.Second
+	acceptPause     = 50 * time.Millisecond // After Accept fails, usually for want of file descriptors.
+	freePortTries   = 64
+)
+
+var httpPrefixes = []string{"GET ", "HEAD", "POST", "PUT ", "DELE", "PATC", "OPTI"}
+
+// Port is a listening port.
+type Port struct {
+	tcp   *net.TCPListener
+	tls   *tls.Config // Nil in plaintext.
+	conns *conns
+	// routes maps a connection's first bytes to its listener. It does not change after Serve.
+	routes map[string]*listener
+	// complaints keeps a scanner or a misconfigured fleet from filling the log.
+	complaints rate.Sometimes
+
+	closeOnce sync.Once
+	closed    chan struct{}
+}
+
+// Listen opens addr. Port number 0 picks one that is free for UDP too, which the fast lane uses.
+func Listen(addr string, id *trust.Identity) (*Port, error) {
+	tcp, err := listenTCP(addr)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("another process listens on %s: stop it, or choose another port", addr)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot listen on %s (%w): give a free port at an address of this machine", addr, err)
+	}
+	return &Port{
+		tcp:        tcp,
+		tls:        id.ServerTLS(),
+		conns:      newConns(),
+		routes:     map[string]*listener{},
+		complaints: rate.Sometimes{First: 10, Interval: time.Second},
+		closed:     make(chan struct{}),
+	}, nil
+}
+
+func listenTCP(addr string) (*net.TCPListener, error) {
+	local, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	for range freePortTries {
+		tcp, err := net.ListenTCP("tcp", local)
+		if err != nil || local.Port != 0 {
+			return tcp, err
+		}
+		if udp, err := net.ListenPacket("udp", tcp.Addr().String()); err == nil {
+			return tcp, udp.Close()
+		}
+		tcp.Close()
+	}
+	return nil, errors.New("no port is free for both TCP and UDP")
+}
+
+// IsLoopback says whether only this machine can reach addr.
+func IsLoopback(addr string) bool {
+	local, err := net.ResolveTCPAddr("tcp", addr)
+	return err == nil && local.IP.IsLoopback()
+}
+
+// Addr is the address listened on.
+func (p *Port) Addr() net.Addr { return p.tcp.Addr() }
+
+// GRPC returns the listener for a server made by NewGRPCServer. Call it before Serve.
+func (p *Port) GRPC() net.Listener { return p.route(true, "PRI ") }
+
+// HTTP returns the listener for a server made by NewHTTPServer. Call it before Serve.
+func (p *Port) HTTP() net.Listener { return p.route(true, httpPrefixes...) }
+
+// Magic returns the listener for connections that open with these four bytes, which are consumed. Each
+// is a *tls.Conn, or in plaintext has the methods of a *net.TCPConn. Checking its role, with
+// trust.CallerOf, is up to the caller. Call it before Serve.
+func (p *Port) Magic(prefix string) net.Listener {
+	if len(prefix) != prefixBytes {
+		panic(fmt.Sprintf("the prefix %q is not %d bytes long", prefix, prefixBytes))
+	}
+	return p.route(false, prefix)
+}
+
+func (p *Port) route(replay bool, prefixes ...string) net.Listener {
+	if l := p.routes[prefixes[0]]; l != nil {
+		return l
+	}
+	l := &listener{port: p, replay: replay, arrivals: make(chan net.Conn), closed: make(chan struct{})}
+	for _, prefix := range prefixes {
+		p.routes[prefix] = l
+	}
+	return l
+}
+
+// Serve accepts connections, and returns after Close.
+func (p *Port) Serve() {
+	go p.conns.closeIdle(p.closed)
+	for {
+		tcp, err := p.tcp.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			p.complain(p.Addr(), err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		conn, err := p.conns.admit(tcp)
+		if err != nil {
+			p.complain(tcp.RemoteAddr(), err)
+			tcp.Close()
+			continue
+		}
+		go func() {
+			if err := p.greet(conn); err != nil {
+				p.complain(conn.RemoteAddr(), err)
+				conn.Close()
+			}
+		}()
+	}
+}
+
+// greet secures a connection and hands it to its listener.
+func (p *Port) greet(tcp *counted) error {
+	deadline := time.Now().Add(greetingTimeout)
+	tcp.SetDeadline(deadline)
+	var conn net.Conn = tcp
+	if p.tls != nil {
+		conn = tls.Server(tcp, p.tls)
+	}
+	prefix := make([]byte, prefixBytes)
+	if _, err := io.ReadFull(conn, prefix); err != nil {
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			return explain(plain.Conn, WantsTLS)
+		}
+		return err
+	}
+	l := p.routes[string(prefix)]
+	if l == nil {
+		return explain(conn, fmt.Sprintf("nothing here speaks a protocol that opens with %q: "+
+			"check the address, that both ends use TLS or neither, and that the caller is not a newer version", prefix))
+	}
+	if l.replay {
+		conn = &replayed{conn, prefix}
+	}
+	tcp.SetDeadline(time.Time{})
+	p.conns.greeted(tcp)
+	return l.deliver(conn, deadline)
+}
+
+// WantsTLS is what a port with an identity answers to plaintext.
+const WantsTLS = "this cluster uses mutual TLS: add --certs DIR, or use https with a client certificate"
+
+// explain tells a caller why it is turned away, in HTTP, the one protocol that a stranger is likely to show.
+func explain(conn net.Conn, why string) error {
+	const lingerBytes, linger = 64 << 10, time.Second
+	fmt.Fprintf(conn, "HTTP/1.0 400 Bad Request\r\nContent-Length: %d\r\n\r\n%s\n", len(why)+1, why)
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite()
+	}
+	// Closing with unread bytes would reset the connection, and could take the answer with it.
+	conn.SetReadDeadline(time.Now().Add(linger))
+	io.CopyN(io.Discard, conn, lingerBytes)
+	return errors.New(strings.SplitN(why, ": ", 2)[0])
+}
+
+func (p *Port) complain(from net.Addr, err error) {
+	if errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) {
+		return // A probe of the port, or a caller that gave up.
+	}
+	p.complaints.Do(func() { slog.Warn("turned a connection away", "from", from.String(), "err", err) })
+}
+
+// Close ends the port, its listeners, and every connection that it accepted.
+func (p *Port) Close() (err error) {
+	p.closeOnce.Do(func() {
+		close(p.closed)
+		err = p.tcp.Close()
+		p.conns.closeAll()
+	})
+	return err
+}

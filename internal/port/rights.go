@@ -1,0 +1,85 @@
+package port
+
+import (
+	"context"
+	"path"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+var (
+	everyone = trust.Roles
+	readers  = []trust.Role{trust.Gateway, trust.Store, trust.Admin, trust.Member}
+	gateways = []trust.Role{trust.Gateway, trust.Admin, trust.Member}
+	stores   = []trust.Role{trust.Store, trust.Member}
+	admins   = []trust.Role{trust.Admin, trust.Member}
+)
+
+// rights says who may call a gRPC method or, failing that, a service. What it does not list is for admins.
+// Members are on every list: a follower passes on calls that it has itself held against this table.
+var rights = map[string][]trust.Role{
+	"/grpc.health.v1.Health": everyone,
+
+	"/pdpb.PD/GetMembers":     everyone,
+	"/pdpb.PD/GetClusterInfo": everyone,
+	"/pdpb.PD/Tso":            everyone,
+
+	"/pdpb.PD/GetRegion":        readers,
+	"/pdpb.PD/GetPrevRegion":    readers,
+	"/pdpb.PD/GetRegionByID":    readers,
+	"/pdpb.PD/QueryRegion":      readers,
+	"/pdpb.PD/ScanRegions":      readers,
+	"/pdpb.PD/BatchScanRegions": readers,
+	"/pdpb.PD/GetStore":         readers,
+	"/pdpb.PD/GetAllStores":     readers,
+	"/pdpb.PD/IsBootstrapped":   readers,
+	"/pdpb.PD/GetGCSafePoint":   readers,
+	"/etcdserverpb.KV/Range":    readers,
+
+	"/pdpb.PD/Bootstrap":           stores,
+	"/pdpb.PD/AllocID":             stores,
+	"/pdpb.PD/PutStore":            stores,
+	"/pdpb.PD/StoreHeartbeat":      stores,
+	"/pdpb.PD/RegionHeartbeat":     stores,
+	"/pdpb.PD/AskBatchSplit":       stores,
+	"/pdpb.PD/ReportBatchSplit":    stores,
+	"/pdpb.PD/ReportMinResolvedTS": stores,
+
+	"/tikvpb.Tikv": gateways,
+}
+
+// mayCall returns the roles that may call a method, named as in "/pdpb.PD/Tso".
+func mayCall(method string) []trust.Role {
+	for _, name := range []string{method, path.Dir(method)} {
+		if roles, ok := rights[name]; ok {
+			return roles
+		}
+	}
+	return admins
+}
+
+func authorize(ctx context.Context, method string) error {
+	caller, roles := trust.CallerFrom(ctx), mayCall(method)
+	if !caller.Is(roles...) {
+		return status.Errorf(codes.PermissionDenied, "%s may not call %s: use a certificate with the role %s", caller, method, roles[0])
+	}
+	return nil
+}
+
+func authorizeUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := authorize(ctx, info.FullMethod); err != nil {
+		return nil, err
+	}
+	return handle(ctx, request)
+}
+
+func authorizeStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if err := authorize(stream.Context(), info.FullMethod); err != nil {
+		return err
+	}
+	return handle(server, stream)
+}

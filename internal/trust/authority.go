@@ -1,0 +1,147 @@
+package trust
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+)
+
+const (
+	// CAKeyFile lies beside CAFile in an authority's directory, and nowhere else.
+	CAKeyFile = "ca.key"
+
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	backdating        = 24 * time.Hour // A new certificate must work on a machine whose clock is behind.
+)
+
+var (
+	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	validHost = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9][A-Za-z0-9._-]*$`)
+)
+
+// Authority signs a cluster's certificates.
+type Authority struct {
+	signer tls.Certificate
+	// trusted is its CAFile: its own certificate, and any appended to it while authorities are changed.
+	trusted []byte
+}
+
+// NewAuthority makes an authority in dir, and refuses to replace one.
+func NewAuthority(dir string) (*Authority, error) {
+	if _, err := os.Stat(filepath.Join(dir, CAKeyFile)); err == nil {
+		return nil, fmt.Errorf("%s already holds a certificate authority: use it with `meridian cert issue`, or choose another directory", dir)
+	}
+	cert, key, err := sign(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Meridian CA " + rand.Text()[:8]},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, authorityLifetime, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(replace(dir, CAFile, cert, 0o644), replace(dir, CAKeyFile, key, 0o600)); err != nil {
+		return nil, err
+	}
+	return OpenAuthority(dir)
+}
+
+// OpenAuthority reads the authority in dir.
+func OpenAuthority(dir string) (*Authority, error) {
+	signer, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("no certificate authority in %s (%w): make one with `meridian cert ca`", dir, err)
+	}
+	trusted, err := os.ReadFile(filepath.Join(dir, CAFile))
+	return &Authority{signer, trusted}, err
+}
+
+// Issue writes a certificate directory for the holder, replacing any there. Hosts are the names and IP
+// addresses at which a server is called.
+func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime time.Duration) error {
+	template, err := templateFor(holder, hosts)
+	if err != nil {
+		return err
+	}
+	cert, key, err := sign(template, lifetime, &a.signer)
+	if err != nil {
+		return err
+	}
+	return errors.Join(replace(dir, CAFile, a.trusted, 0o644), replace(dir, KeyFile, key, 0o600), replace(dir, CertFile, cert, 0o644))
+}
+
+func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
+	switch {
+	case !slices.Contains(Roles, holder.Role):
+		return nil, fmt.Errorf("%q is no role: choose one of %v", holder.Role, Roles)
+	case !validName.MatchString(holder.Name):
+		return nil, fmt.Errorf("%q cannot name a certificate: use up to 64 letters, digits and . _ @ -", holder.Name)
+	case holder.Role.Listens() && len(hosts) == 0:
+		return nil, fmt.Errorf("a %s is called by others: give its names and IP addresses with --host", holder.Role)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: holder.Name, OrganizationalUnit: []string{string(holder.Role)}},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if !holder.Role.Listens() {
+		return template, nil
+	}
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if validHost.MatchString(host) {
+			template.DNSNames = append(template.DNSNames, host)
+		} else {
+			return nil, fmt.Errorf("--host %q is neither a host name nor an IP address: leave out any port or scheme", host)
+		}
+	}
+	return template, nil
+}
+
+// sign makes a key, and a certificate for it. Without a parent, the certificate signs itself.
+func sign(template *x509.Certificate, lifetime time.Duration, parent *tls.Certificate) (certPEM, keyPEM []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
+	issuer, issuerKey := template, crypto.PrivateKey(key)
+	if parent != nil {
+		issuer, issuerKey = parent.Leaf, parent.PrivateKey
+	}
+	certDER, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), issuerKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
+}
+
+// replace writes by renaming, since a running process may read the file at any moment.
+func replace(dir, name string, content []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path+".new", content, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

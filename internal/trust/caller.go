@@ -1,0 +1,109 @@
+// Package trust says who a process is and who is calling it. It makes and loads certificates, and reads
+// a name and a role from them. What each role may do is decided by whoever serves the call.
+package trust
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc/peer"
+)
+
+// Role is what a certificate entitles its holder to. It is written in the subject's organizational unit.
+type Role string
+
+// The roles.
+const (
+	Member  Role = "member"
+	Relay   Role = "relay"
+	Store   Role = "store"
+	Gateway Role = "gateway"
+	Admin   Role = "admin"
+
+	// nobody is the role of a certificate that names none, so that it is never mistaken for plaintext.
+	nobody Role = "nobody"
+)
+
+// Roles lists every role.
+var Roles = []Role{Member, Relay, Store, Gateway, Admin}
+
+// Listens says whether holders of the role accept connections, and so need host names in their certificates.
+func (r Role) Listens() bool { return r == Member || r == Relay || r == Store }
+
+// Caller is the other end of a connection. The zero Caller is anyone, in a cluster without TLS.
+type Caller struct {
+	Role Role
+	Name string
+}
+
+// Is says whether the caller has one of the roles. Without TLS, everyone has them all.
+func (c Caller) Is(roles ...Role) bool { return c.Role == "" || slices.Contains(roles, c.Role) }
+
+func (c Caller) String() string {
+	if c.Role == "" {
+		return "anonymous"
+	}
+	return fmt.Sprintf("%s %s", c.Role, c.Name)
+}
+
+// AuthType lets gRPC carry a Caller as a connection's credentials.AuthInfo.
+func (Caller) AuthType() string { return "meridian" }
+
+func holderOf(cert *x509.Certificate) Caller {
+	units := cert.Subject.OrganizationalUnit
+	if len(units) != 1 || !slices.Contains(Roles, Role(units[0])) {
+		return Caller{nobody, cert.Subject.CommonName}
+	}
+	return Caller{Role(units[0]), cert.Subject.CommonName}
+}
+
+// TLSOf returns the TLS connection that conn is or wraps, or nil if it is plaintext.
+func TLSOf(conn net.Conn) *tls.Conn {
+	for {
+		switch c := conn.(type) {
+		case *tls.Conn:
+			return c
+		case interface{ NetConn() net.Conn }:
+			conn = c.NetConn()
+		default:
+			return nil
+		}
+	}
+}
+
+// CallerOf returns who is at the other end of an accepted or dialled connection.
+func CallerOf(conn net.Conn) Caller {
+	secured := TLSOf(conn)
+	if secured == nil {
+		return Caller{}
+	}
+	certs := secured.ConnectionState().PeerCertificates
+	if len(certs) == 0 {
+		return Caller{Role: nobody}
+	}
+	return holderOf(certs[0])
+}
+
+type callerKey struct{}
+
+// WithCaller returns a context in which CallerFrom finds c.
+func WithCaller(ctx context.Context, c Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// CallerFrom returns who made the gRPC call or HTTP request that ctx belongs to.
+func CallerFrom(ctx context.Context) Caller {
+	if c, ok := ctx.Value(callerKey{}).(Caller); ok {
+		return c
+	}
+	if p, ok := peer.FromContext(ctx); ok {
+		if c, ok := p.AuthInfo.(Caller); ok {
+			return c
+		}
+	}
+	return Caller{}
+}

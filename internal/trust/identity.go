@@ -1,0 +1,198 @@
+package trust
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// The files of a certificate directory. They are named as in a Kubernetes TLS secret, so that one can be
+// mounted as it is.
+const (
+	CAFile   = "ca.crt"
+	CertFile = "tls.crt"
+	KeyFile  = "tls.key"
+)
+
+// Identity is a certificate directory in use. Each handshake looks at the files again, so replacing them
+// needs no restart. A nil Identity means plaintext, and all its methods work.
+type Identity struct {
+	dir string
+	// current is the last content of dir that was whole and valid. Its role never changes.
+	current atomic.Pointer[credentials]
+
+	reloading sync.Mutex
+	tried     files // What dir held when last read, so that a bad file is reported once.
+}
+
+type files struct{ ca, cert, key []byte }
+
+type credentials struct {
+	holder      Caller
+	cert        tls.Certificate
+	authorities *x509.CertPool
+}
+
+// Load opens a certificate directory.
+func Load(dir string) (*Identity, error) {
+	read, err := readFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := read.parse(dir)
+	if err != nil {
+		return nil, err
+	}
+	id := &Identity{dir: dir, tried: read}
+	id.current.Store(loaded)
+	return id, nil
+}
+
+func readFiles(dir string) (f files, err error) {
+	read := func(name string) (content []byte) {
+		if err == nil {
+			content, err = os.ReadFile(filepath.Join(dir, name))
+		}
+		return content
+	}
+	if f = (files{read(CAFile), read(CertFile), read(KeyFile)}); err != nil {
+		return f, fmt.Errorf("%w: --certs takes a directory made by `meridian cert issue`", err)
+	}
+	return f, nil
+}
+
+func (f files) equal(g files) bool {
+	return bytes.Equal(f.ca, g.ca) && bytes.Equal(f.cert, g.cert) && bytes.Equal(f.key, g.key)
+}
+
+func (f files) parse(dir string) (*credentials, error) {
+	unusable := func(why any) error {
+		return fmt.Errorf("the certificate in %s is unusable (%v): make it again with `meridian cert issue`", dir, why)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(f.ca) {
+		return nil, unusable(CAFile + " holds no certificate")
+	}
+	cert, err := tls.X509KeyPair(f.cert, f.key)
+	if err != nil {
+		return nil, unusable(err)
+	}
+	chain := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	chain.Intermediates.AppendCertsFromPEM(f.cert)
+	if _, err := cert.Leaf.Verify(chain); err != nil {
+		return nil, unusable(err)
+	}
+	holder := holderOf(cert.Leaf)
+	if holder.Role == nobody {
+		return nil, unusable(fmt.Sprintf("its organizational unit must be one of %v", Roles))
+	}
+	return &credentials{holder, cert, authorities}, nil
+}
+
+// fresh returns the newest valid credentials. A hung disk holds up one handshake and no other.
+func (id *Identity) fresh() *credentials {
+	if id.reloading.TryLock() {
+		defer id.reloading.Unlock()
+		id.reload()
+	}
+	return id.current.Load()
+}
+
+func (id *Identity) reload() {
+	read, err := readFiles(id.dir)
+	if read.equal(id.tried) {
+		return
+	}
+	id.tried = read
+	var loaded *credentials
+	if err == nil {
+		loaded, err = read.parse(id.dir)
+	}
+	if role := id.current.Load().holder.Role; err == nil && loaded.holder.Role != role {
+		err = fmt.Errorf("the certificate in %s has the role %s, but this process needs %s", id.dir, loaded.holder.Role, role)
+	}
+	if err != nil {
+		slog.Warn("keeping the previous certificate", "err", err)
+		return
+	}
+	id.current.Store(loaded)
+	slog.Info("reloaded the certificate", "dir", id.dir, "expires", loaded.cert.Leaf.NotAfter)
+}
+
+// Self is who others see when this process calls them.
+func (id *Identity) Self() Caller {
+	if id == nil {
+		return Caller{}
+	}
+	return id.current.Load().holder
+}
+
+// Certificate is the certificate in use, or nil.
+func (id *Identity) Certificate() *x509.Certificate {
+	if id == nil {
+		return nil
+	}
+	return id.fresh().cert.Leaf
+}
+
+// Scheme is what goes before an address of this cluster to make a URL.
+func (id *Identity) Scheme() string {
+	if id == nil {
+		return "http"
+	}
+	return "https"
+}
+
+// ClientTLS is the configuration for calling a server that has one of the given roles, or any role if none
+// is given. It follows changes of the certificate, but keeps the authorities of the moment of the call.
+func (id *Identity) ClientTLS(servers ...Role) *tls.Config {
+	if id == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		RootCAs:    id.fresh().authorities,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &id.fresh().cert, nil
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if server := holderOf(state.PeerCertificates[0]); len(servers) > 0 && !slices.Contains(servers, server.Role) {
+				return fmt.Errorf("that address belongs to %s, not to a %s: check the address", server, servers[0])
+			}
+			return nil
+		},
+	}
+}
+
+// ServerTLS is the configuration for accepting connections, all of which must show a certificate.
+func (id *Identity) ServerTLS() *tls.Config {
+	if id == nil {
+		return nil
+	}
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		now := id.fresh()
+		return &tls.Config{
+			MinVersion:   tls.VersionTLS12,
+			Certificates: []tls.Certificate{now.cert},
+			ClientAuth:   tls.RequireAndVerifyClientCert,
+			ClientCAs:    now.authorities,
+			// Browsers and curl offer both and gRPC offers only h2, so this order leaves HTTP/2 to gRPC.
+			NextProtos: []string{"http/1.1", "h2"},
+			// Every connection shows its certificate to the authorities of today.
+			SessionTicketsDisabled: true,
+			VerifyConnection: func(state tls.ConnectionState) error {
+				if caller := holderOf(state.PeerCertificates[0]); caller.Role == nobody {
+					return fmt.Errorf("the certificate of %q carries no role", caller.Name)
+				}
+				return nil
+			},
+		}, nil
+	}}
+}
