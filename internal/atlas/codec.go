@@ -1,0 +1,82 @@
+package atlas
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Append encodes a range, all but Fresh, as a row of varints and length-prefixed keys. Whatever carries
+// the encoding carries its version.
+func (r *Range) Append(b []byte) []byte {
+	for _, n := range [...]uint64{
+		uint64(r.ID), r.Epoch.Version, r.Epoch.ConfVer, r.Term, uint64(r.Leader), uint64(r.Bytes),
+		uint64(r.Load.ReadBytes), uint64(r.Load.WriteBytes), uint64(r.Load.ReadKeys), uint64(r.Load.WriteKeys),
+	} {
+		b = binary.AppendUvarint(b, n)
+	}
+	b = append(binary.AppendUvarint(b, uint64(len(r.Start))), r.Start...)
+	b = append(binary.AppendUvarint(b, uint64(len(r.End))), r.End...)
+	b = binary.AppendUvarint(b, uint64(len(r.Replicas)))
+	for _, replica := range r.Replicas {
+		health := uint64(replica.DownSeconds) << 2
+		if replica.Learner {
+			health |= 1
+		}
+		if replica.Pending {
+			health |= 2
+		}
+		b = binary.AppendUvarint(binary.AppendUvarint(b, replica.ID), uint64(replica.Node))
+		b = binary.AppendUvarint(b, health)
+	}
+	return b
+}
+
+// Decode visits each range in a row of encoded ones. The range's memory lasts only for the visit.
+func Decode(encoded []byte, visit func(Range)) error {
+	d := decoder{rest: encoded}
+	var replicas [MaxReplicas]Replica
+	for len(d.rest) > 0 {
+		r := Range{
+			ID: RangeID(d.number()), Epoch: Epoch{d.number(), d.number()}, Term: d.number(),
+			Leader: NodeID(d.number()), Bytes: int64(d.number()),
+			Load:  Load{int64(d.number()), int64(d.number()), int64(d.number()), int64(d.number())},
+			Start: d.key(), End: d.key(),
+		}
+		count := d.number()
+		r.Replicas = replicas[:min(count, MaxReplicas)]
+		for i := range r.Replicas {
+			id, node, health := d.number(), NodeID(d.number()), d.number()
+			replicas[i] = Replica{ID: id, Node: node, Learner: health&1 != 0, Pending: health&2 != 0, DownSeconds: uint16(health >> 2)}
+		}
+		if d.broken || count > MaxReplicas {
+			return fmt.Errorf("%w: range %d is cut short, or has over %d replicas", ErrMalformed, r.ID, MaxReplicas)
+		}
+		visit(r)
+	}
+	return nil
+}
+
+type decoder struct {
+	rest   []byte
+	broken bool
+}
+
+func (d *decoder) number() uint64 {
+	n, size := binary.Uvarint(d.rest)
+	if size <= 0 {
+		d.broken = true
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return n
+}
+
+func (d *decoder) key() (key []byte) {
+	size := d.number()
+	if size > uint64(len(d.rest)) {
+		d.broken = true
+		return nil
+	}
+	key, d.rest = d.rest[:size], d.rest[size:]
+	return key
+}

@@ -1,0 +1,136 @@
+// Package pdext is what storage nodes and the coordinator say to each other beyond PD's protocol. It rides
+// in protobuf fields with numbers that PD does not know and so ignores: the same nodes run under PD.
+//
+// A node sends a heartbeat twice a second, and every answer and command names the coordinator's fence. On
+// meeting a higher fence the node stores it, sends a heartbeat at once, and reports every range that it
+// leads, stamped with that fence; it does the same whenever its report stream is new. Otherwise a range
+// reports when it changes, and rarely if it does not.
+package pdext
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// A field's layout may grow at its end. Any other change takes a new number.
+const (
+	fenceField protowire.Number = 7001 + iota
+	nodeField
+	copyRateField
+	packField
+)
+
+// Fence orders coordinators. A restore raises Generation, and an election Term.
+type Fence struct {
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"`
+}
+
+// Before says whether f belongs to an earlier coordinator than other.
+func (f Fence) Before(other Fence) bool {
+	return f.Generation < other.Generation || f.Generation == other.Generation && f.Term < other.Term
+}
+
+func (f Fence) String() string { return fmt.Sprintf("%d.%d", f.Generation, f.Term) }
+
+// SetFence names the coordinator that sends an answer or a command.
+func SetFence(h *pdpb.ResponseHeader, f Fence) {
+	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
+}
+
+// FenceOf returns the fence of an answer or a command, or false if it came from PD.
+func FenceOf(h *pdpb.ResponseHeader) (f Fence, ok bool) {
+	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
+	return f, ok
+}
+
+// SetKnownFence names the highest fence that the node had stored before it looked at what it now reports.
+// A node that knows none yet sets the zero Fence.
+func SetKnownFence(h *pdpb.RequestHeader, f Fence) {
+	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
+}
+
+// KnownFence returns the fence of a report or a heartbeat, or false if its node knows nothing of fences.
+func KnownFence(h *pdpb.RequestHeader) (f Fence, ok bool) {
+	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
+	return f, ok
+}
+
+// Node is what a storage node adds to its heartbeat. Copies in flight and slowness go in PD's own fields.
+type Node struct {
+	// Latency is the recent p99 of foreground requests, or 0 if there were none.
+	Latency time.Duration
+	// CopyBytesPerS is how fast the node can copy, each way, in declared bytes.
+	CopyBytesPerS uint64
+	// Disk is a random number drawn when the data directory was made.
+	Disk uint64
+	// HighestTimestamp and HighestID are the highest that the node has seen. A restore starts above them.
+	HighestTimestamp, HighestID uint64
+}
+
+// SetNode adds a node's extras to its heartbeat.
+func SetNode(stats *pdpb.StoreStats, n Node) {
+	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS, n.Disk, n.HighestTimestamp, n.HighestID)
+}
+
+// NodeOf returns a heartbeat's extras, which are zero if it has none.
+func NodeOf(stats *pdpb.StoreStats) (n Node) {
+	var latency uint64
+	if stats != nil {
+		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.Disk, &n.HighestTimestamp, &n.HighestID)
+	}
+	n.Latency = time.Duration(latency)
+	return n
+}
+
+// SetCopyRate limits the copy that an add-learner command begins, in declared bytes a second. The command
+// may come again for a learner that already exists, to change the rate of its copy.
+func SetCopyRate(command *pdpb.RegionHeartbeatResponse, bytesPerS uint64) {
+	command.XXX_unrecognized = field(copyRateField, bytesPerS)
+}
+
+// CopyRateOf returns a command's copy rate, or 0 if only the node's own limit applies.
+func CopyRateOf(command *pdpb.RegionHeartbeatResponse) (bytesPerS uint64) {
+	read(command.XXX_unrecognized, copyRateField, &bytesPerS)
+	return bytesPerS
+}
+
+func field(number protowire.Number, values ...uint64) []byte {
+	var body []byte
+	for _, value := range values {
+		body = binary.AppendUvarint(body, value)
+	}
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
+}
+
+// read fills values from a field, as far as it goes, and says whether the field is there.
+func read(unknown []byte, number protowire.Number, values ...*uint64) bool {
+	body, ok := find(unknown, number)
+	for _, value := range values {
+		n, size := binary.Uvarint(body)
+		if size <= 0 {
+			break
+		}
+		*value, body = n, body[size:]
+	}
+	return ok
+}
+
+func find(unknown []byte, want protowire.Number) ([]byte, bool) {
+	for len(unknown) > 0 {
+		number, kind, size := protowire.ConsumeField(unknown)
+		if size < 0 {
+			break
+		}
+		if number == want && kind == protowire.BytesType {
+			body, _ := protowire.ConsumeBytes(unknown[protowire.SizeTag(number):])
+			return body, true
+		}
+		unknown = unknown[size:]
+	}
+	return nil, false
+}
