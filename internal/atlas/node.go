@@ -30,6 +30,8 @@ type NodeRecord struct {
 	State  State             `json:"state"`
 	// Maintenance means that the node is expected to go away and come back with its data.
 	Maintenance bool `json:"maintenance,omitempty"`
+	// Lost means that the node's data is gone for good, so that its repair has nothing to wait for.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // NodeStats is what a node says of itself in a heartbeat.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -22,6 +23,7 @@ const (
 	nodeField
 	copyRateField
 	packField
+	joinField
 )
 
 // Fence orders coordinators. A restore raises Generation, and an election Term.
@@ -60,28 +62,47 @@ func KnownFence(h *pdpb.RequestHeader) (f Fence, ok bool) {
 	return f, ok
 }
 
+// Join is what a storage node adds to its description in PutStore and Bootstrap.
+type Join struct {
+	// Replaces is the node that had this address until its disk was lost, or 0. That node is gone for good.
+	Replaces uint64
+	// IDFloor is the highest ID that the node has made up by itself. The coordinator allocates above it.
+	IDFloor uint64
+}
+
+// SetJoin adds a node's extras to its description.
+func SetJoin(store *metapb.Store, j Join) {
+	store.XXX_unrecognized = field(joinField, j.Replaces, j.IDFloor)
+}
+
+// JoinOf returns a description's extras, which are zero if it has none.
+func JoinOf(store *metapb.Store) (j Join) {
+	if store != nil {
+		read(store.XXX_unrecognized, joinField, &j.Replaces, &j.IDFloor)
+	}
+	return j
+}
+
 // Node is what a storage node adds to its heartbeat. Copies in flight and slowness go in PD's own fields.
 type Node struct {
 	// Latency is the recent p99 of foreground requests, or 0 if there were none.
 	Latency time.Duration
 	// CopyBytesPerS is how fast the node can copy, each way, in declared bytes.
 	CopyBytesPerS uint64
-	// Disk is a random number drawn when the data directory was made.
-	Disk uint64
 	// HighestTimestamp and HighestID are the highest that the node has seen. A restore starts above them.
 	HighestTimestamp, HighestID uint64
 }
 
 // SetNode adds a node's extras to its heartbeat.
 func SetNode(stats *pdpb.StoreStats, n Node) {
-	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS, n.Disk, n.HighestTimestamp, n.HighestID)
+	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS, n.HighestTimestamp, n.HighestID)
 }
 
 // NodeOf returns a heartbeat's extras, which are zero if it has none.
 func NodeOf(stats *pdpb.StoreStats) (n Node) {
 	var latency uint64
 	if stats != nil {
-		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.Disk, &n.HighestTimestamp, &n.HighestID)
+		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.HighestTimestamp, &n.HighestID)
 	}
 	n.Latency = time.Duration(latency)
 	return n
