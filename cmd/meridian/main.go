@@ -29,6 +29,7 @@ type root struct {
 	// Servers.
 
 	// Operating a cluster.
+	Cert certCmd `cmd:"" group:"Operate" help:"Make and check certificates for mutual TLS."`
 
 	// The lab.
 	Bench benchCmd `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`

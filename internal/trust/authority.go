@@ -41,7 +41,7 @@ type Authority struct {
 
 // NewAuthority makes an authority in dir, and refuses to replace one.
 func NewAuthority(dir string) (*Authority, error) {
-	if _, err := os.Stat(filepath.Join(dir, CAKeyFile)); err == nil {
+	if holdsAuthority(dir) {
 		return nil, fmt.Errorf("%s already holds a certificate authority: use it with `meridian cert issue`, or choose another directory", dir)
 	}
 	cert, key, err := sign(&x509.Certificate{
@@ -60,6 +60,11 @@ func NewAuthority(dir string) (*Authority, error) {
 	return OpenAuthority(dir)
 }
 
+func holdsAuthority(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, CAKeyFile))
+	return err == nil
+}
+
 // OpenAuthority reads the authority in dir.
 func OpenAuthority(dir string) (*Authority, error) {
 	signer, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
@@ -73,6 +78,9 @@ func OpenAuthority(dir string) (*Authority, error) {
 // Issue writes a certificate directory for the holder, replacing any there. Hosts are the names and IP
 // addresses at which a server is called.
 func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime time.Duration) error {
+	if holdsAuthority(dir) {
+		return fmt.Errorf("%s holds a certificate authority, whose key must not travel with a certificate: choose another --out", dir)
+	}
 	template, err := templateFor(holder, hosts)
 	if err != nil {
 		return err

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+type certCmd struct {
+	CA    certCACmd    `cmd:"" name:"ca" help:"Make the cluster's certificate authority."`
+	Issue certIssueCmd `cmd:"" help:"Make or renew a certificate directory for one process or person."`
+	Show  certShowCmd  `cmd:"" help:"Check a certificate directory, and say whose it is."`
+}
+
+func (certCmd) Help() string {
+	return `Each process and person gets a directory of their own, and passes it as --certs.
+
+    meridian cert ca
+    meridian cert issue --role member --name a --host 10.0.0.1
+    meridian cert issue --role admin --name ann
+    meridian status --addr 10.0.0.1:2379 --certs certs/ann
+
+To renew, issue again into the same directory. A running process notices by itself.`
+}
+
+type authorityFlag struct {
+	CA string `name:"ca" default:"certs/ca" placeholder:"DIR" help:"The authority's directory (default: ${default})."`
+}
+
+type certCACmd struct{ authorityFlag }
+
+func (c certCACmd) Run() error {
+	if _, err := trust.NewAuthority(c.CA); err != nil {
+		return badInput(err)
+	}
+	fmt.Printf("Made a certificate authority in %s. Whoever has %s can make any role: keep it off the cluster.\n", c.CA, trust.CAKeyFile)
+	return nil
+}
+
+type certIssueCmd struct {
+	Role trust.Role `required:"" enum:"member,relay,store,gateway,admin" placeholder:"ROLE" help:"One of ${enum}."`
+	Name string     `required:"" help:"Who holds it. Give each storage node a name of its own."`
+	Host []string   `help:"Names and IP addresses at which a member, relay or storage node is called."`
+	Days int        `default:"365" help:"How long it is valid."`
+	Out  string     `placeholder:"DIR" help:"Where to write it (default: NAME, beside the authority)."`
+	authorityFlag
+}
+
+func (c certIssueCmd) Run() error {
+	const maxDays = 3650
+	if c.Days < 1 || c.Days > maxDays {
+		return badInput(fmt.Errorf("--days must be between 1 and %d", maxDays))
+	}
+	authority, err := trust.OpenAuthority(c.CA)
+	if err != nil {
+		return badInput(err)
+	}
+	out, holder := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name)), trust.Caller{Role: c.Role, Name: c.Name}
+	if err := authority.Issue(out, holder, c.Host, time.Duration(c.Days)*24*time.Hour); err != nil {
+		return badInput(err)
+	}
+	fmt.Printf("Made a certificate for %s, valid for %d days. Use it with --certs %s\n", holder, c.Days, out)
+	return nil
+}
+
+type certShowCmd struct {
+	Dir string `arg:"" help:"A certificate directory."`
+	jsonFlag
+}
+
+func (c certShowCmd) Run() error {
+	id, err := trust.Load(c.Dir)
+	if err != nil {
+		return badInput(err)
+	}
+	cert := id.Certificate()
+	hosts := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	if c.JSON {
+		return printJSON(map[string]any{"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts, "expires": cert.NotAfter})
+	}
+	fmt.Printf("%s, signed by %s, valid until %s\n", id.Self(), cert.Issuer.CommonName, cert.NotAfter.Format(time.DateOnly))
+	if len(hosts) > 0 {
+		fmt.Println("called at", strings.Join(hosts, ", "))
+	}
+	return nil
+}
