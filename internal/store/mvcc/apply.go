@@ -1,6 +1,13 @@
 package mvcc
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
 
 // Load is what one request cost, for the node's reports.
 type Load struct {
@@ -9,16 +16,104 @@ type Load struct {
 	Keys, Bytes int
 }
 
-// Result is the outcome of a command, which only its proposer needs.
+// Result is the outcome of a request.
 type Result struct {
+	// Reply is the protocol's response to that type of request.
 	Reply any
-	// Outside is a position that the command named and the range does not hold. If it is set, nothing was written.
+	// Outside is a position that the request named and the range does not hold. If it is not nil,
+	// nothing was written, and Reply must not be used.
 	Outside []byte
 	Load    Load
 }
 
+// Write is a request that changes a range.
+type Write interface {
+	Marshal() ([]byte, error)
+	Unmarshal([]byte) error
+}
+
+// commands is indexed by a command's first byte. Logs on disk depend on these numbers: only add to them.
+var commands = [...]commandType{
+	1:  commandOf((*access).prewrite),
+	2:  commandOf((*access).commit),
+	3:  commandOf((*access).batchRollback),
+	4:  commandOf((*access).checkTxnStatus),
+	5:  commandOf((*access).resolveLock),
+	6:  commandOf((*access).txnHeartBeat),
+	7:  commandOf((*access).collect),
+	8:  commandOf((*access).rawPut),
+	9:  commandOf((*access).rawBatchPut),
+	10: commandOf((*access).rawDelete),
+	11: commandOf((*access).rawBatchDelete),
+	12: commandOf((*access).rawDeleteRange),
+	13: commandOf((*access).rawCompareAndSwap),
+}
+
+type commandType struct {
+	request  reflect.Type
+	evaluate func(*access, Write) any
+}
+
+func commandOf[Request Write, Reply any](evaluate func(*access, Request) Reply) commandType {
+	return commandType{reflect.TypeFor[Request](), func(a *access, w Write) any { return evaluate(a, w.(Request)) }}
+}
+
+// Command is a write as the log holds it.
+func Command(request Write) ([]byte, error) {
+	for number, command := range commands {
+		if command.request == reflect.TypeOf(request) {
+			body, err := request.Marshal()
+			return append([]byte{byte(number)}, body...), err
+		}
+	}
+	return nil, fmt.Errorf("%T is not a write", request)
+}
+
+var errUnknownCommand = errors.New("the log holds a command that this version does not know: upgrade this node")
+
 // Apply carries out a committed command on an indexed batch, and raises the range's marks.
 // An error is a failure of the disk, or a log written by a newer version: the node must stop.
 func Apply(batch *pebble.Batch, r *Range, command []byte) (Result, error) {
-	return Result{}, nil
+	if len(command) == 0 || int(command[0]) >= len(commands) || commands[command[0]].request == nil {
+		return Result{}, errUnknownCommand
+	}
+	kind := commands[command[0]]
+	request := reflect.New(kind.request.Elem()).Interface().(Write)
+	if err := request.Unmarshal(command[1:]); err != nil {
+		return Result{}, fmt.Errorf("a command in the log is corrupt: %w", err)
+	}
+	a := &access{data: batch, Range: *r}
+	result := a.result(kind.evaluate(a, request))
+	if a.err != nil || result.Outside != nil {
+		return result, a.err
+	}
+	r.Marks = a.Marks
+	return result, a.flush(batch)
+}
+
+// Read answers a request that changes nothing.
+func Read(data pebble.Reader, r Range, request any) (Result, error) {
+	a := &access{data: data, Range: r}
+	var reply any
+	switch request := request.(type) {
+	case *kvrpcpb.GetRequest:
+		reply = a.get(request)
+	case *kvrpcpb.BatchGetRequest:
+		reply = a.batchGet(request)
+	case *kvrpcpb.ScanRequest:
+		reply = a.scan(request)
+	case *kvrpcpb.ScanLockRequest:
+		reply = a.scanLock(request)
+	case *kvrpcpb.RawGetRequest:
+		reply = a.rawGet(request)
+	case *kvrpcpb.RawBatchGetRequest:
+		reply = a.rawBatchGet(request)
+	case *kvrpcpb.RawScanRequest:
+		reply = a.rawScan(request)
+	case *kvrpcpb.RawChecksumRequest:
+		reply = a.rawChecksum(request)
+	default:
+		return Result{}, fmt.Errorf("%T is not a read", request)
+	}
+	return a.result(reply), a.err
 }

@@ -15,14 +15,15 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 )
 
-// A Pebble key is dataPrefix, the encoded position, a kind, and for a version its inverted timestamp.
+// A Pebble key is dataPrefix, the encoded position, a kind, and for a rollback or a version an inverted timestamp.
 const (
 	dataPrefix = 'd'
 
-	kindLock    = 'l'
-	kindRaw     = 'r'
-	kindVersion = 'v' // Newest first.
-	kindEnd     = 'z' // Never stored: it sorts after everything at its position.
+	kindLock     = 'l'
+	kindRaw      = 'r'
+	kindRollback = 'u' // By start timestamp. It refuses a prewrite that arrives late.
+	kindVersion  = 'v' // By commit timestamp, newest first.
+	kindEnd      = 'z' // Never stored: it sorts after everything at its position.
 )
 
 // Range is the part of a range's replicated state that commands depend on.
@@ -52,6 +53,12 @@ func (r Range) holds(position []byte) bool {
 // Position is where a transactional key lies among range bounds.
 func Position(key []byte) []byte { return codec.EncodeBytes(nil, key) }
 
+// keyAt is the transactional key that lies at position, if any can.
+func keyAt(position []byte) ([]byte, bool) {
+	rest, key, err := codec.DecodeBytes(position, nil)
+	return key, err == nil && len(rest) == 0
+}
+
 // Bound is a place at or near position where a range may be split. A transactional client fails on any range
 // whose bounds it cannot decode, while a raw client accepts all, so a bound is always a transactional position.
 func Bound(position []byte) []byte {
@@ -73,9 +80,11 @@ func stem(position []byte) []byte { return codec.EncodeBytes([]byte{dataPrefix},
 
 func pebbleKey(position []byte, kind byte) []byte { return append(stem(position), kind) }
 
-func versionKey(position []byte, ts uint64) []byte {
-	return binary.BigEndian.AppendUint64(pebbleKey(position, kindVersion), ^ts)
+func timedKey(position []byte, kind byte, ts uint64) []byte {
+	return binary.BigEndian.AppendUint64(pebbleKey(position, kind), ^ts)
 }
+
+func timeOf(timedKey []byte) uint64 { return ^binary.BigEndian.Uint64(timedKey[len(timedKey)-8:]) }
 
 func parseKey(key []byte) (position []byte, kind byte, err error) {
 	if len(key) > 0 && key[0] == dataPrefix {

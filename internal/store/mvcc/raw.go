@@ -1,0 +1,122 @@
+package mvcc
+
+import (
+	"bytes"
+	"hash/crc64"
+	"iter"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// Raw keys have no versions and no locks, and never meet transactional keys of the same name.
+
+func (a *access) rawValue(key []byte) ([]byte, bool) {
+	value, found := a.stored(pebbleKey(a.touch(key), kindRaw))
+	a.load.Bytes += len(key) + len(value)
+	return value, found
+}
+
+func (a *access) setRaw(key, value []byte) {
+	a.set(pebbleKey(a.touch(key), kindRaw), value)
+	a.load.Bytes += len(key) + len(value)
+}
+
+func (a *access) removeRaw(key []byte) { a.remove(pebbleKey(a.touch(key), kindRaw)) }
+
+func (a *access) rawPairs(start, end []byte, descending bool) iter.Seq2[[]byte, []byte] {
+	if !descending {
+		a.touch(start)
+	}
+	return func(yield func(key, value []byte) bool) {
+		for key := range a.positions(start, end, descending) {
+			if value, found := a.rawValue(key); found && !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+func (a *access) rawGet(req *kvrpcpb.RawGetRequest) *kvrpcpb.RawGetResponse {
+	value, found := a.rawValue(req.Key)
+	return &kvrpcpb.RawGetResponse{Value: value, NotFound: !found}
+}
+
+func (a *access) rawBatchGet(req *kvrpcpb.RawBatchGetRequest) *kvrpcpb.RawBatchGetResponse {
+	reply := new(kvrpcpb.RawBatchGetResponse)
+	for _, key := range req.Keys {
+		if value, found := a.rawValue(key); found {
+			reply.Pairs = append(reply.Pairs, &kvrpcpb.KvPair{Key: key, Value: value})
+		}
+	}
+	return reply
+}
+
+func (a *access) rawScan(req *kvrpcpb.RawScanRequest) *kvrpcpb.RawScanResponse {
+	start, end := req.StartKey, req.EndKey
+	if req.Reverse {
+		start, end = end, start
+	}
+	reply := new(kvrpcpb.RawScanResponse)
+	for key, value := range a.rawPairs(start, end, req.Reverse) {
+		if len(reply.Kvs) >= int(req.Limit) {
+			break
+		}
+		if req.KeyOnly {
+			value = nil
+		}
+		reply.Kvs = append(reply.Kvs, &kvrpcpb.KvPair{Key: key, Value: value})
+	}
+	return reply
+}
+
+func (a *access) rawChecksum(req *kvrpcpb.RawChecksumRequest) *kvrpcpb.RawChecksumResponse {
+	reply, table := new(kvrpcpb.RawChecksumResponse), crc64.MakeTable(crc64.ECMA)
+	for _, span := range req.Ranges {
+		for key, value := range a.rawPairs(span.StartKey, span.EndKey, false) {
+			reply.Checksum ^= crc64.Update(crc64.Checksum(key, table), table, value)
+			reply.TotalKvs++
+			reply.TotalBytes += uint64(len(key) + len(value))
+		}
+	}
+	return reply
+}
+
+func (a *access) rawPut(req *kvrpcpb.RawPutRequest) *kvrpcpb.RawPutResponse {
+	a.setRaw(req.Key, req.Value)
+	return new(kvrpcpb.RawPutResponse)
+}
+
+func (a *access) rawBatchPut(req *kvrpcpb.RawBatchPutRequest) *kvrpcpb.RawBatchPutResponse {
+	for _, pair := range req.Pairs {
+		a.setRaw(pair.Key, pair.Value)
+	}
+	return new(kvrpcpb.RawBatchPutResponse)
+}
+
+func (a *access) rawDelete(req *kvrpcpb.RawDeleteRequest) *kvrpcpb.RawDeleteResponse {
+	a.removeRaw(req.Key)
+	return new(kvrpcpb.RawDeleteResponse)
+}
+
+func (a *access) rawBatchDelete(req *kvrpcpb.RawBatchDeleteRequest) *kvrpcpb.RawBatchDeleteResponse {
+	for _, key := range req.Keys {
+		a.removeRaw(key)
+	}
+	return new(kvrpcpb.RawBatchDeleteResponse)
+}
+
+func (a *access) rawDeleteRange(req *kvrpcpb.RawDeleteRangeRequest) *kvrpcpb.RawDeleteRangeResponse {
+	for key := range a.rawPairs(req.StartKey, req.EndKey, false) {
+		a.removeRaw(key)
+	}
+	return new(kvrpcpb.RawDeleteRangeResponse)
+}
+
+func (a *access) rawCompareAndSwap(req *kvrpcpb.RawCASRequest) *kvrpcpb.RawCASResponse {
+	previous, found := a.rawValue(req.Key)
+	matches := found != req.PreviousNotExist && (!found || bytes.Equal(previous, req.PreviousValue))
+	if matches {
+		a.setRaw(req.Key, req.Value)
+	}
+	return &kvrpcpb.RawCASResponse{Succeed: matches, PreviousNotExist: !found, PreviousValue: previous}
+}

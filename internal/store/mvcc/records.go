@@ -1,0 +1,129 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// latest is a timestamp at which every version is visible.
+const latest = math.MaxUint64
+
+// lock is a transaction's claim on a key, with the value that it will have if the transaction commits.
+type lock struct {
+	*kvrpcpb.LockInfo
+	value []byte
+}
+
+// version is a committed write: Type, StartTs and ShortValue. One of type Lock only excludes other writers.
+type version = kvrpcpb.MvccWrite
+
+func decodeLock(record []byte) (*lock, error) {
+	size, n := binary.Uvarint(record)
+	if n <= 0 || size > uint64(len(record)-n) {
+		return nil, errors.New("it is cut short")
+	}
+	l := &lock{LockInfo: new(kvrpcpb.LockInfo), value: record[n+int(size):]}
+	return l, l.Unmarshal(record[n : n+int(size)])
+}
+
+// lockAt is nil for a key that is not locked.
+func (a *access) lockAt(position []byte) *lock {
+	record, found := a.stored(pebbleKey(position, kindLock))
+	if !found {
+		return nil
+	}
+	l, err := decodeLock(record)
+	if err != nil {
+		a.fail(fmt.Errorf("the lock at %x is corrupt: %w", position, err))
+		return nil
+	}
+	return l
+}
+
+// lockOf is nil unless this transaction holds the lock.
+func (a *access) lockOf(startTS uint64, position []byte) *lock {
+	if l := a.lockAt(position); l != nil && l.LockVersion == startTS {
+		return l
+	}
+	return nil
+}
+
+func (a *access) putLock(position []byte, l *lock) {
+	info, err := l.Marshal()
+	a.fail(err)
+	record := binary.AppendUvarint(nil, uint64(len(info)))
+	a.set(pebbleKey(position, kindLock), append(append(record, info...), l.value...))
+}
+
+// commitLock turns a lock into a version.
+func (a *access) commitLock(position []byte, l *lock, commitTS uint64) {
+	record, err := (&version{Type: l.LockType, StartTs: l.LockVersion, ShortValue: l.value}).Marshal()
+	a.fail(err)
+	a.set(timedKey(position, kindVersion, commitTS), record)
+	a.remove(pebbleKey(position, kindLock))
+	a.Newest = max(a.Newest, commitTS)
+}
+
+// rollBack frees the key from a transaction that has not committed there, and bars its return.
+func (a *access) rollBack(position []byte, startTS uint64) {
+	if a.lockOf(startTS, position) != nil {
+		a.remove(pebbleKey(position, kindLock))
+	}
+	a.set(timedKey(position, kindRollback, startTS), nil)
+}
+
+func (a *access) rolledBack(position []byte, startTS uint64) bool {
+	_, found := a.stored(timedKey(position, kindRollback, startTS))
+	return found
+}
+
+// versions is those committed at or before ts, newest first, with their commit timestamps.
+func (a *access) versions(position []byte, ts uint64) iter.Seq2[uint64, *version] {
+	return func(yield func(uint64, *version) bool) {
+		for commitTS, record := range a.history(position, kindVersion, ts) {
+			v := new(version)
+			if err := v.Unmarshal(record); err != nil {
+				a.fail(fmt.Errorf("version %d at %x is corrupt: %w", commitTS, position, err))
+				return
+			}
+			if !yield(commitTS, v) {
+				return
+			}
+		}
+	}
+}
+
+// committedAt is the commit timestamp of a transaction's write to this key, or 0 if there is none.
+func (a *access) committedAt(position []byte, startTS uint64) uint64 {
+	for commitTS, v := range a.versions(position, latest) {
+		if commitTS <= startTS {
+			break
+		}
+		if v.StartTs == startTS {
+			return commitTS
+		}
+	}
+	return 0
+}
+
+// valueAt is the committed value at ts and when it was committed, or 0 if the key had none.
+func (a *access) valueAt(position []byte, ts uint64) (value []byte, commitTS uint64) {
+	for commitTS, v := range a.versions(position, ts) {
+		switch v.Type {
+		case kvrpcpb.Op_Put:
+			return v.ShortValue, commitTS
+		case kvrpcpb.Op_Del:
+			return nil, 0
+		}
+	}
+	return nil, 0
+}
+
+func abort(format string, args ...any) *kvrpcpb.KeyError {
+	return &kvrpcpb.KeyError{Abort: fmt.Sprintf(format, args...)}
+}
