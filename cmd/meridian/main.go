@@ -36,6 +36,9 @@ type root struct {
 }
 
 type benchCmd struct {
+	Timestamps benchTimestampsCmd `cmd:"" help:"Ask for timestamps from many gateways, time each wait, and check each answer."`
+	Merge      benchMergeCmd      `cmd:"" help:"Sum up the timestamp runs of several machines."`
+	Worker     benchWorkerCmd     `cmd:"" hidden:""`
 }
 
 func main() {

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/load"
+)
+
+// gatewayFlags describe a load of timestamp requests.
+type gatewayFlags struct {
+	Gateways int     `default:"${gateways}" help:"How many gateways, each with a client of its own."`
+	Rate     float64 `default:"${rate}" help:"Requests a second over all gateways, such as 1.5e6."`
+	Skew     float64 `help:"0 loads all gateways evenly; at 1 the nth gets 1/n of what the first does."`
+	Client   string  `default:"meridian" enum:"meridian,pd" help:"Use Meridian's client, or TiKV's stock one: meridian or pd."`
+}
+
+func (f gatewayFlags) plan() (load.Plan, error) {
+	self, err := os.Executable()
+	return load.Plan{
+		Client: f.Client, Gateways: f.Gateways, Rate: f.Rate, Skew: f.Skew,
+		Worker: []string{self, "bench", "worker"},
+	}, err
+}
+
+type benchTimestampsCmd struct {
+	addrFlag
+	Load     gatewayFlags  `embed:"" set:"gateways=100" set:"rate=60000"`
+	Duration time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
+	certsFlag
+	jsonFlag
+
+	StartAt int64    `group:"On several machines" placeholder:"UNIX-SECONDS" help:"Begin measuring at this time, the same on every machine."`
+	Save    string   `group:"On several machines" placeholder:"FILE" help:"Save the run, for 'meridian bench merge'."`
+	PassOn  string   `group:"On several machines" placeholder:"HOST:PORT" help:"Take timestamps from other machines' gateways on this UDP port, to check order without clocks."`
+	PassTo  []string `group:"On several machines" placeholder:"HOST:PORT" help:"The --pass-on addresses of other machines."`
+}
+
+func (c *benchTimestampsCmd) Help() string {
+	return `Requests fall due at random times, whether or not earlier ones were answered, and each wait is timed from then,
+retries included. Every answer must be unique, and above all that any gateway had received before it asked.
+
+Examples:
+  meridian bench timestamps --addr a:2379,b:2379,c:2379 --gateways 2500 --rate 1.5e6 --duration 30s
+
+  On each of 20 machines, then on one that has all the files:
+  meridian bench timestamps --addr ... --gateways 125 --rate 75000 --start-at 1800000000 \
+      --pass-on 0.0.0.0:7700 --pass-to g1:7700,g2:7700,... --save $(hostname).ticks
+  meridian bench merge *.ticks`
+}
+
+func (c *benchTimestampsCmd) Run(ctx context.Context) error {
+	plan, err := c.Load.plan()
+	if err != nil {
+		return err
+	}
+	if _, err := c.identity(); err != nil {
+		return err
+	}
+	if c.Duration <= 0 {
+		return badInput(errors.New("--duration must be positive, such as 30s"))
+	}
+	plan.Addrs, plan.Certs, plan.Duration = c.Addr, c.Certs, c.Duration
+	plan.Save, plan.PassOn, plan.PassTo = c.Save, c.PassOn, c.PassTo
+	if c.StartAt != 0 {
+		plan.StartAt = time.Unix(c.StartAt, 0)
+	}
+	if err := plan.Check(); err != nil {
+		return badInput(err)
+	}
+	plan.Watch = load.Progress(os.Stderr)
+	fmt.Fprintf(os.Stderr, "connecting %d gateways\n", plan.Gateways)
+	result, err := load.Run(ctx, plan)
+	if err != nil {
+		return err
+	}
+	return c.printLoad(result)
+}
+
+func (f jsonFlag) printLoad(result *load.Result) error {
+	if !f.JSON {
+		fmt.Print(result)
+	} else if err := printJSON(result); err != nil {
+		return err
+	}
+	return result.Err()
+}
+
+type benchMergeCmd struct {
+	Files []string `arg:"" type:"existingfile" help:"What 'bench timestamps --save' wrote on each machine."`
+	jsonFlag
+}
+
+func (c *benchMergeCmd) Run() error {
+	result, err := load.Merge(c.Files)
+	if err != nil {
+		return err
+	}
+	return c.printLoad(result)
+}
+
+// benchWorkerCmd is how a load starts its own processes.
+type benchWorkerCmd struct{}
+
+func (benchWorkerCmd) Run() error { return load.Work() }

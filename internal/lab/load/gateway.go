@@ -1,0 +1,101 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"github.com/pingcap/log"
+	pd "github.com/tikv/pd/client"
+	"github.com/tikv/pd/client/clients/tso"
+	"go.uber.org/zap"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// gateway is one client, with connections of its own.
+type gateway interface {
+	// request must not block. Unless it fails, the worker gets one answer with this tag.
+	request(tag uint64) error
+	close()
+}
+
+type dialFunc func(context.Context, *worker) (gateway, error)
+
+func dialer(plan Plan) (dialFunc, error) {
+	switch plan.Client {
+	case StockClient, "":
+		silenceStockClient()
+		var security pd.SecurityOption
+		if plan.Certs != "" {
+			security.CAPath = filepath.Join(plan.Certs, trust.CAFile)
+			security.CertPath = filepath.Join(plan.Certs, trust.CertFile)
+			security.KeyPath = filepath.Join(plan.Certs, trust.KeyFile)
+		}
+		return func(ctx context.Context, w *worker) (gateway, error) {
+			return dialStock(ctx, plan.Addrs, security, w)
+		}, nil
+	}
+	return nil, fmt.Errorf("there is no client %q: choose %s or %s", plan.Client, OwnClient, StockClient)
+}
+
+// stockGateway is TiKV's client with its default options.
+type stockGateway struct {
+	client pd.Client
+	ctx    context.Context
+	cancel context.CancelFunc
+	// futures is shorter than the client's own queue, which blocks its caller when it is full.
+	futures chan future
+	done    chan struct{}
+}
+
+type future struct {
+	tso.TSFuture
+	tag uint64
+}
+
+const maxStockWaiting = 4096
+
+var errStockBusy = errors.New("too many requests are waiting in one stock client")
+
+// The stock client logs to standard output, several lines for each gateway and each failure.
+var silenceStockClient = sync.OnceFunc(func() {
+	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevelAt(zap.FatalLevel)})
+})
+
+func dialStock(ctx context.Context, addrs []string, security pd.SecurityOption, w *worker) (gateway, error) {
+	g := &stockGateway{futures: make(chan future, maxStockWaiting), done: make(chan struct{})}
+	// The client lives as long as the context that it is made with.
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	defer context.AfterFunc(ctx, g.cancel)()
+	var err error
+	if g.client, err = pd.NewClientWithContext(g.ctx, addrs, security); err != nil {
+		g.cancel()
+		return nil, fmt.Errorf("%w: check --addr and --certs", err)
+	}
+	go func() {
+		defer close(g.done)
+		for f := range g.futures {
+			physical, logical, err := f.Wait()
+			w.answer(f.tag, uint64(physical)<<18|uint64(logical), err)
+		}
+	}()
+	return g, nil
+}
+
+func (g *stockGateway) request(tag uint64) error {
+	if len(g.futures) == cap(g.futures) {
+		return errStockBusy
+	}
+	g.futures <- future{g.client.GetTSAsync(g.ctx), tag}
+	return nil
+}
+
+func (g *stockGateway) close() {
+	g.cancel()
+	close(g.futures)
+	<-g.done
+	g.client.Close()
+}

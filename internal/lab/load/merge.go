@@ -1,0 +1,169 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Result sums up a run. Waits are timed from when each request was due, retries included.
+type Result struct {
+	AchievedPerS   float64 `json:"achieved_per_s"`
+	P50Ms          float64 `json:"p50_ms"`
+	P99Ms          float64 `json:"p99_ms"`
+	P999Ms         float64 `json:"p999_ms"`
+	LongestStallMs float64 `json:"longest_stall_ms"`
+	Counts
+	// Lag is the generator's own part of the waits: how late it handed requests to their clients.
+	LagP99Ms float64  `json:"lag_p99_ms"`
+	LagMaxMs float64  `json:"lag_max_ms"`
+	Seconds  float64  `json:"seconds"`
+	Timeline []Moment `json:"timeline,omitempty"`
+}
+
+// Moment is the answers that came in 100 ms. An outage shows as moments with none, and then long waits.
+type Moment struct {
+	UnixMs     int64   `json:"unix_ms"` // When it began.
+	Count      int64   `json:"count"`
+	P99Ms      float64 `json:"p99_ms"`
+	WorstMs    float64 `json:"worst_ms"`
+	Errors     int64   `json:"errors,omitempty"`
+	Violations int64   `json:"violations,omitempty"`
+}
+
+// MomentLength is the time that a Moment covers.
+const MomentLength = tickLength
+
+// stream gives consecutive ticks, then io.EOF.
+type stream interface{ next() (*tick, error) }
+
+// ledgerTicks is how long a timestamp is remembered at least. It costs about 30 MB at peak.
+const ledgerTicks = int(time.Minute / tickLength)
+
+// merge adds up streams that began together, a tick at a time, so that its memory does not grow with theirs.
+type merge struct {
+	watch  func(Moment)
+	save   *tickFile
+	passed *atomic.Int64
+
+	result       Result
+	keepTimeline bool
+	waits, lags  *hdrhistogram.Histogram
+	ledger       ledger
+	// Answers that come while draining are timed, but do not add to the rate achieved.
+	ticks, ticksInTime int
+	answeredInTime     int64
+}
+
+func newMerge(keepTimeline bool) *merge {
+	return &merge{keepTimeline: keepTimeline, waits: newHistogram(), lags: newHistogram(), passed: new(atomic.Int64)}
+}
+
+func (m *merge) all(streams []stream) (*Result, error) {
+	for {
+		var ticks []*tick
+		var open []stream
+		for _, s := range streams {
+			if t, err := s.next(); err == nil {
+				ticks, open = append(ticks, t), append(open, s)
+			} else if !errors.Is(err, io.EOF) {
+				return nil, err
+			}
+		}
+		if streams = open; len(open) == 0 {
+			return m.finish(), nil
+		}
+		sum, err := sumTicks(ticks)
+		if err != nil {
+			return nil, err
+		}
+		sum.Passed += m.passed.Swap(0)
+		// Saved before it is checked, since whoever merges the file will find the same repeats.
+		if m.save != nil {
+			if err := m.save.write(sum); err != nil {
+				return nil, err
+			}
+		}
+		m.add(sum)
+	}
+}
+
+func sumTicks(ticks []*tick) (*tick, error) {
+	sum := &tick{At: ticks[0].At, Waits: newHistogram().Export(), Lags: newHistogram().Export()}
+	for _, t := range ticks {
+		if !t.At.Equal(sum.At) {
+			return nil, fmt.Errorf("one run was at %v when another was at %v: give every machine the same --start-at", sum.At, t.At)
+		}
+		if !addCounts(sum.Waits, t.Waits) || !addCounts(sum.Lags, t.Lags) {
+			return nil, errors.New("a histogram is damaged, or was saved by another version")
+		}
+		sum.add(t.Counts)
+		sum.Draining = sum.Draining || t.Draining
+		sum.Worst = max(sum.Worst, t.Worst)
+		sum.Timestamps = append(sum.Timestamps, t.Timestamps...)
+	}
+	return sum, nil
+}
+
+// addCounts is Histogram.Merge for two of the same shape, at a small part of its cost.
+func addCounts(sum, more *hdrhistogram.Snapshot) bool {
+	if more == nil || len(more.Counts) != len(sum.Counts) {
+		return false
+	}
+	for i, n := range more.Counts {
+		if n < 0 || n > math.MaxInt32 {
+			return false
+		}
+		sum.Counts[i] += n
+	}
+	return true
+}
+
+func (m *merge) add(t *tick) {
+	if m.ticks++; m.ticks%ledgerTicks == 0 {
+		m.ledger.age()
+	}
+	for ts := range t.timestamps() {
+		if !m.ledger.add(ts) {
+			t.violate("timestamp %d was given twice", ts)
+		}
+	}
+	waits := hdrhistogram.Import(t.Waits)
+	m.waits.Merge(waits)
+	m.lags.Merge(hdrhistogram.Import(t.Lags))
+	m.result.add(t.Counts)
+	m.result.LongestStallMs = max(m.result.LongestStallMs, ms(t.Worst))
+	if !t.Draining {
+		m.ticksInTime++
+		m.answeredInTime += t.Answered
+	}
+
+	moment := Moment{
+		UnixMs: t.At.UnixMilli(), Count: t.Answered, Errors: t.Errors, Violations: t.Violations,
+		P99Ms: min(percentileMs(waits, 99), ms(t.Worst)), WorstMs: ms(t.Worst),
+	}
+	if m.keepTimeline {
+		m.result.Timeline = append(m.result.Timeline, moment)
+	}
+	if m.watch != nil {
+		m.watch(moment)
+	}
+}
+
+func (m *merge) finish() *Result {
+	r := &m.result
+	r.Seconds = (time.Duration(m.ticksInTime) * tickLength).Seconds()
+	if r.Seconds > 0 {
+		r.AchievedPerS = math.Round(float64(m.answeredInTime) / r.Seconds)
+	}
+	// A histogram rounds up, and must not put a percentile above the longest wait.
+	wait := func(percent float64) float64 { return min(percentileMs(m.waits, percent), r.LongestStallMs) }
+	r.P50Ms, r.P99Ms, r.P999Ms = wait(50), wait(99), wait(99.9)
+	r.LagP99Ms, r.LagMaxMs = percentileMs(m.lags, 99), percentileMs(m.lags, 100)
+	return r
+}
