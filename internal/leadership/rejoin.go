@@ -1,0 +1,189 @@
+package leadership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Standing is how far a member's disk can be trusted. Only a Current member votes, acknowledges or witnesses.
+type Standing string
+
+const (
+	Current Standing = "current"
+	// Unproven has no mark, as after a reboot. Its disk is probably intact, but nothing here can show that.
+	Unproven Standing = "unproven"
+	// Lost has an empty disk, or one that the mark has exposed as old.
+	Lost Standing = "lost"
+)
+
+// Standing compares the disk with the mark, if there is one.
+func (l Log) Standing(mark uint64, marked bool) Standing {
+	switch {
+	case l.Empty() || l.Lost:
+		return Lost
+	case !marked:
+		return Unproven
+	case mark == l.Stamp || mark == l.PreviousStamp:
+		return Current
+	}
+	return Lost
+}
+
+// foundingTerm has no leader, so a log that is still in it has promised nothing.
+const foundingTerm = 1
+
+// rejoin looks for a log that holds all that this member may have promised. There are two sources: the leader's
+// admission, and the evidence of every voter.
+type rejoin struct {
+	// evidence includes our own log. The others' were all made after this process started.
+	evidence map[ID]Log
+	// needed are the voters of the best log so far.
+	needed Members
+	// adopted is on its way to the disk.
+	adopted *Log
+	waiting string
+}
+
+func (n *Node) startRejoin(own Log) {
+	if n.standing == Lost && !own.Empty() && !own.Lost {
+		own.Lost, n.ballot.Lost = true, true
+		n.disk.gather()
+	}
+	own.Entries = slices.Clone(own.Entries)
+	n.rejoin = &rejoin{evidence: map[ID]Log{n.id: own}}
+}
+
+func (n *Node) lacksEvidence(p *peer) bool {
+	if n.rejoin == nil || n.rejoin.adopted != nil {
+		return false
+	}
+	_, have := n.rejoin.evidence[p.ID()]
+	return !have
+}
+
+func (n *Node) stepRejoin(p *peer, m Message) {
+	if m.WantsLog {
+		if n.rejoin != nil {
+			n.send(p, Message{Evidence: new(n.rejoin.evidence[n.id])})
+		} else {
+			n.send(p, Message{Evidence: &Log{Base: n.state, Entries: n.log.unapplied(), Ballot: n.ballot}})
+		}
+	}
+	if n.rejoin == nil || n.rejoin.adopted != nil {
+		return
+	}
+	if m.Admission != nil {
+		n.adopt(*m.Admission, m.Admission.Term)
+	} else if m.Evidence != nil {
+		n.rejoin.evidence[p.ID()] = *m.Evidence
+	}
+}
+
+// barrier is the first index that the leader proposed after it heard of a member's restart.
+type barrier struct{ incarnation, index uint64 }
+
+// admit returns the leader's state once a barrier has been committed, which the restarted member cannot have
+// helped with. That shows the leader to be current, covers every acknowledgement that the member has forgotten, and
+// defeats any candidate that holds a forgotten vote: a majority now has an entry that such a candidate lacks.
+func (n *Node) admit(p *peer) *Log {
+	_, listed := n.state.Members.Find(p.ID())
+	if !n.serving() || !listed || !n.up(p) || p.last.Standing == Current {
+		return nil
+	}
+	b := n.reign.barriers[p.ID()]
+	if b.incarnation != p.last.Incarnation {
+		n.drainRaft()
+		if n.serving() {
+			n.reign.barriers[p.ID()] = barrier{p.last.Incarnation, n.log.lastIndex() + 1}
+		}
+		return nil
+	}
+	if n.state.Index < b.index {
+		return nil
+	}
+	return &Log{Base: n.state, Ballot: Ballot{Term: n.reign.term, Commit: n.state.Index}}
+}
+
+// weighEvidence adopts the best log and highest term once every voter has shown its own. Each majority that this
+// member was part of then has a member that remembers, provided that those that lost state are not a majority.
+func (n *Node) weighEvidence() {
+	r := n.rejoin
+	if r.adopted != nil {
+		return
+	}
+	best, term := r.evidence[n.id], r.evidence[n.id].Term
+	for _, p := range n.peers {
+		if l, ok := r.evidence[p.ID()]; ok && !l.Empty() {
+			if term = max(term, l.Term); best.Empty() || CompareLogs(l, best) > 0 {
+				best = l
+			}
+		}
+	}
+	groups := []Members{n.config.Peers}
+	if !best.Empty() {
+		groups = []Members{best.StateAt(best.Commit).Members.Voters(), best.StateAt(best.lastIndex()).Members.Voters()}
+	}
+	r.needed = slices.Concat(groups...)
+	for _, voters := range groups {
+		if r.waiting = r.lacking(voters, term); r.waiting != "" {
+			return
+		}
+	}
+	switch {
+	case !best.Empty():
+		// One that the log does not list is left to the leader, which knows whether it has been added since.
+		if _, listed := best.StateAt(best.Commit).Members.Find(n.id); listed {
+			n.adopt(best, term)
+		}
+	case n.config.Peers[0] == n.self:
+		n.adopt(Log{Base: State{
+			Index: 1, IndexTerm: foundingTerm, Cluster: n.random.Uint64()>>1 | 1, Generation: 1,
+			Members: n.config.Peers, Lists: []string{n.config.Peers.String()},
+		}}, foundingTerm)
+	}
+}
+
+// lacking says what is missing from these voters' evidence, if anything.
+func (r *rejoin) lacking(voters Members, term uint64) string {
+	var silent, lost []string
+	for _, m := range voters {
+		if l, ok := r.evidence[m.ID()]; !ok {
+			silent = append(silent, m.Name)
+		} else if l.Empty() || l.Lost {
+			lost = append(lost, m.Name)
+		}
+	}
+	switch {
+	case len(silent) > 0 && term == 0:
+		return fmt.Sprintf("its directory is empty, and it needs a leader or else every member: start %s", strings.Join(silent, ", "))
+	case len(silent) > 0:
+		return fmt.Sprintf("it cannot show that its disk is current without a leader or else every member: start %s, or if lost for good, run `meridian recover`",
+			strings.Join(silent, ", "))
+	case len(lost) >= majorityOf(len(voters)) && term > foundingTerm:
+		return fmt.Sprintf("%s have empty or old disks, and are a majority: put the newest disks back, or run `meridian recover`", strings.Join(lost, ", "))
+	}
+	return ""
+}
+
+// adopt votes for this member itself, which is to abstain: it may have voted in that term already.
+func (n *Node) adopt(l Log, term uint64) {
+	if err := checkList(n.config.Peers.String(), l.StateAt(l.lastIndex())); err != nil {
+		n.ready.Err = err
+		return
+	}
+	n.ballot = Ballot{Term: term, Vote: n.id, Commit: l.Commit}
+	n.rejoin.adopted, n.rejoin.waiting = &l, "it is saving the group's log"
+	w := n.disk.gather()
+	w.Base, w.Entries = &l.Base, l.Entries
+}
+
+func (n *Node) finishRejoin() {
+	l := *n.rejoin.adopted
+	l.Ballot = n.ballot
+	n.rejoin, n.standing = nil, Current
+	n.startRaft(l)
+	for _, p := range n.otherVoters() {
+		n.greet(p)
+	}
+}
