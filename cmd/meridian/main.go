@@ -32,7 +32,8 @@ type root struct {
 	Cert certCmd `cmd:"" group:"Operate" help:"Make and check certificates for mutual TLS."`
 
 	// The lab.
-	Bench benchCmd `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
+	Bench  benchCmd  `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
+	Faulty faultyCmd `cmd:"" hidden:""`
 }
 
 type benchCmd struct {

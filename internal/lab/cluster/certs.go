@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	pd "github.com/tikv/pd/client"
+
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const certLifetime = 365 * 24 * time.Hour
+
+var trustRoles = map[Role]trust.Role{Member: trust.Member, Relay: trust.Relay, Store: trust.Store}
+
+// Certs is the --certs directory of a client with the role trust.Admin or trust.Gateway, or "" without TLS.
+func (c *Cluster) Certs(role trust.Role) string {
+	if !c.config.TLS {
+		return ""
+	}
+	return filepath.Join(c.config.Dir, string(role)+"-certs")
+}
+
+// Dialer calls the nodes as an admin, from a machine that no fault touches.
+func (c *Cluster) Dialer() port.Dialer {
+	return port.Dialer{Machine: machine.Real(), Identity: c.admin}
+}
+
+// StockClient connects TiKV's own client as a gateway, with its default settings. It lasts as long as ctx.
+func (c *Cluster) StockClient(ctx context.Context) (pd.Client, error) {
+	var security pd.SecurityOption
+	if dir := c.Certs(trust.Gateway); dir != "" {
+		security.CAPath = filepath.Join(dir, trust.CAFile)
+		security.CertPath, security.KeyPath = filepath.Join(dir, trust.CertFile), filepath.Join(dir, trust.KeyFile)
+	}
+	return pd.NewClientWithContext(ctx, c.Addrs(), security)
+}
+
+func (n *Node) certsDir() string { return filepath.Join(n.dir, "certs") }
+
+func (c *Cluster) openAuthority() (err error) {
+	if !c.config.TLS {
+		return nil
+	}
+	dir := filepath.Join(c.config.Dir, "authority")
+	if c.authority, err = trust.OpenAuthority(dir); err != nil {
+		if c.authority, err = trust.NewAuthority(dir); err != nil {
+			return err
+		}
+	}
+	for _, role := range []trust.Role{trust.Admin, trust.Gateway} {
+		if err := c.authority.Issue(c.Certs(role), trust.Caller{Role: role, Name: "lab"}, nil, certLifetime); err != nil {
+			return err
+		}
+	}
+	c.admin, err = trust.Load(c.Certs(trust.Admin))
+	return err
+}
+
+func (c *Cluster) certify(n *Node) error {
+	if !c.config.TLS {
+		return nil
+	}
+	holder := trust.Caller{Role: trustRoles[n.Role], Name: n.Name}
+	return c.authority.Issue(n.certsDir(), holder, []string{"127.0.0.1", "localhost"}, certLifetime)
+}

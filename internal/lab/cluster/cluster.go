@@ -1,0 +1,265 @@
+// Package cluster runs members, relays and storage nodes on this machine, each as its own process with its own
+// port, disk and boot memory, and does to them what the world does to machines. No process outlives its parent.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ledgerline/meridian/internal/lab/fault"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// Config describes a cluster. Only Dir is needed.
+type Config struct {
+	Dir    string // holds a directory for each node; a cluster that ran there before resumes
+	Binary string // by default, the running one
+
+	Members int // 3 by default
+	Relays  int
+	Stores  int
+	Racks   int // over which the storage nodes are dealt, 3 by default
+	Ranges  int // laid out over the first Stores nodes; by default, they start with one between them
+
+	Port   int               // of the first member, with the other nodes after it; by default, any free ones
+	TLS    bool              // see Certs
+	Faulty bool              // gives every node a Host
+	CPUs   []int             // the cores that the nodes share; by default, all
+	Flags  map[Role][]string // added to the command lines
+}
+
+// Cluster is the nodes of one Config. Only Add changes the lists, and must not run beside any other method.
+type Cluster struct {
+	Members, Relays, Stores []*Node
+
+	config       Config
+	addrs        map[string]string // by node name; kept on disk, since a member's address is in its log
+	reservations []io.Closer
+	http         *http.Client
+	authority    *trust.Authority // nil without TLS
+	admin        *trust.Identity
+}
+
+// Start starts a cluster and waits until it has a leader. Storage nodes may not have registered yet.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// New lays a cluster out and starts nothing.
+func New(config Config) (_ *Cluster, err error) {
+	config.Members, config.Racks = cmp.Or(config.Members, 3), cmp.Or(config.Racks, 3)
+	if config.Binary == "" {
+		if config.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{config: config, addrs: map[string]string{}}
+	if err := c.layOut(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) layOut() error {
+	if err := errors.Join(c.loadAddrs(), c.openAuthority()); err != nil {
+		return err
+	}
+	for _, role := range slices.Concat(slices.Repeat([]Role{Member}, c.config.Members),
+		slices.Repeat([]Role{Relay}, c.config.Relays), slices.Repeat([]Role{Store}, c.config.Stores)) {
+		if _, err := c.Add(role); err != nil {
+			return err
+		}
+	}
+	for _, n := range c.Members {
+		n.Args = c.commandLine(n) // Only now are all its peers known.
+	}
+	transport := c.Dialer().HTTP()
+	transport.DisableKeepAlives = true // A kept connection would outlive the process at its other end.
+	c.http = &http.Client{Transport: transport}
+	return nil
+}
+
+// Add lays out one more node, and does not start it.
+func (c *Cluster) Add(role Role) (*Node, error) {
+	n := &Node{Role: role, binary: c.config.Binary, cpus: c.config.CPUs}
+	list := &c.Members
+	switch role {
+	case Member:
+		n.Name = string(rune('a' + len(c.Members)))
+	case Relay:
+		n.Name, list = fmt.Sprintf("relay%d", len(c.Relays)+1), &c.Relays
+	case Store:
+		n.Name, list = fmt.Sprintf("store%d", len(c.Stores)+1), &c.Stores
+		n.Rack = fmt.Sprintf("r%d", len(c.Stores)%c.config.Racks+1)
+	}
+	n.dir = filepath.Join(c.config.Dir, n.Name)
+	err := os.MkdirAll(n.dir, 0o700)
+	if err == nil {
+		n.Addr, err = c.claimAddr(n.Name)
+	}
+	if err == nil && c.config.Faulty {
+		n.Host, err = fault.Open(n.pagePath())
+	}
+	if err == nil {
+		err = c.certify(n)
+	}
+	if err != nil {
+		return nil, err
+	}
+	*list = append(*list, n)
+	n.Args = c.commandLine(n)
+	return n, nil
+}
+
+func (c *Cluster) commandLine(n *Node) []string {
+	args := []string{string(n.Role), "--listen", n.Addr}
+	switch n.Role {
+	case Member:
+		var peers []string
+		for _, peer := range c.Members {
+			peers = append(peers, peer.Name+"="+peer.Addr)
+		}
+		args = append(args, "--name", n.Name, "--data", n.DataDir(), "--peers", strings.Join(peers, ","))
+	case Relay:
+		args = append(args, "--addr", c.AddrFlag())
+	case Store:
+		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(), "--labels", "rack="+n.Rack)
+		if index := slices.Index(c.Stores, n); c.config.Ranges > 0 && index < c.config.Stores {
+			args = append(args, "--layout", fmt.Sprintf("%d/%d/%d/%d", index, c.config.Stores, c.config.Racks, c.config.Ranges))
+		}
+	}
+	if c.config.TLS {
+		args = append(args, "--certs", n.certsDir())
+	}
+	return append(args, c.config.Flags[n.Role]...)
+}
+
+func (c *Cluster) addrsPath() string { return filepath.Join(c.config.Dir, "addresses.json") }
+
+func (c *Cluster) loadAddrs() error {
+	saved, err := os.ReadFile(c.addrsPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(saved, &c.addrs)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot read %s (%w): use another directory", c.addrsPath(), err)
+	}
+	if first := c.addrs["a"]; c.config.Port != 0 && first != loopback(c.config.Port) {
+		return fmt.Errorf("the cluster in %s starts at %s: give that port, or another directory", c.config.Dir, first)
+	}
+	return nil
+}
+
+func (c *Cluster) claimAddr(name string) (addr string, err error) {
+	if name == "a" && c.config.Port != 0 {
+		c.addrs[name] = loopback(c.config.Port)
+	}
+	var reservation io.Closer
+	switch addr = c.addrs[name]; {
+	case addr != "":
+		reservation, err = reserve(addr)
+	case c.config.Port != 0:
+		addr, reservation, err = reserveFrom(c.config.Port + len(c.addrs))
+	default:
+		addr, reservation, err = ReserveAddr()
+	}
+	if err != nil {
+		return "", fmt.Errorf("no port for %s (%w): stop what holds it, or start a new cluster on another", name, err)
+	}
+	c.addrs[name], c.reservations = addr, append(c.reservations, reservation)
+	saved, _ := json.Marshal(c.addrs)
+	return addr, os.WriteFile(c.addrsPath(), saved, 0o600)
+}
+
+// Start revives every node, and waits for the cluster to Settle.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, n := range c.Nodes() {
+		if err := n.Revive(); err != nil {
+			return err
+		}
+	}
+	return c.Settle(ctx)
+}
+
+// Stop stops every node with SIGTERM, the members last.
+func (c *Cluster) Stop() error {
+	var errs []error
+	for _, nodes := range [][]*Node{slices.Concat(c.Stores, c.Relays), c.Members} {
+		failed := make([]error, len(nodes))
+		var stopping sync.WaitGroup
+		for i, n := range nodes {
+			stopping.Go(func() { failed[i] = n.Stop() })
+		}
+		stopping.Wait()
+		errs = append(errs, failed...)
+	}
+	return errors.Join(errs...)
+}
+
+// Close kills every node and gives up the ports. The directory stays.
+func (c *Cluster) Close() {
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	for _, reservation := range c.reservations {
+		reservation.Close()
+	}
+}
+
+// Nodes lists the members, the relays and the storage nodes.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Members, c.Relays, c.Stores) }
+
+// Node finds a node by name, or returns nil.
+func (c *Cluster) Node(name string) *Node {
+	for _, n := range c.Nodes() {
+		if n.Name == name {
+			return n
+		}
+	}
+	return nil
+}
+
+// Rack lists the storage nodes in a rack.
+func (c *Cluster) Rack(name string) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Stores), func(n *Node) bool { return n.Rack != name })
+}
+
+// Addrs lists the members' addresses.
+func (c *Cluster) Addrs() []string {
+	var addrs []string
+	for _, n := range c.Members {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
+}
+
+// AddrFlag is Addrs as --addr takes them.
+func (c *Cluster) AddrFlag() string { return strings.Join(c.Addrs(), ",") }
+
+// Except returns nodes without the given ones.
+func Except(nodes []*Node, without ...*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return slices.Contains(without, n) })
+}

@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Reboot kills the process and drops the memory that lasts for one boot. Start brings the node back.
+func (n *Node) Reboot() error {
+	n.Kill()
+	return os.RemoveAll(n.bootDir())
+}
+
+// Wipe kills the process and empties its disk. Start brings the node back.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.DataDir())
+}
+
+// SaveDisk kills the process and copies its disk, in place of any earlier copy. Start brings the node back.
+func (n *Node) SaveDisk() error {
+	n.Kill()
+	return replaceDir(n.savedDir(), n.DataDir())
+}
+
+// PutBackDisk kills the process and takes its disk back to the last SaveDisk. Start brings the node back.
+func (n *Node) PutBackDisk() error {
+	n.Kill()
+	return replaceDir(n.DataDir(), n.savedDir())
+}
+
+func (n *Node) savedDir() string { return filepath.Join(n.dir, "saved") }
+
+// replaceDir makes to a copy of from, which is missing if the node has not yet written anything.
+func replaceDir(to, from string) error {
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	if _, err := os.Stat(from); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return os.CopyFS(to, os.DirFS(from))
+}
+
+// Cut keeps what these nodes send from reaching those. The cluster must be Faulty.
+func Cut(from, to []*Node) { setCut(from, to, true) }
+
+// Partition cuts two sides off from each other, both ways. Clients still reach every node.
+func Partition(side, other []*Node) {
+	Cut(side, other)
+	Cut(other, side)
+}
+
+// Rejoin ends one Cut.
+func Rejoin(from, to []*Node) { setCut(from, to, false) }
+
+// Heal ends every cut.
+func (c *Cluster) Heal() { setCut(c.Nodes(), c.Nodes(), false) }
+
+func setCut(from, to []*Node, cut bool) {
+	for _, sender := range from {
+		for _, receiver := range to {
+			if sender != receiver {
+				sender.Host.SetMute(receiver.Addr, cut)
+				receiver.Host.SetDeaf(sender.Addr, cut)
+			}
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/internal/lab/fault"
+)
+
+// Role is what a node is, named by the command that runs it.
+type Role string
+
+const (
+	Member Role = "serve"
+	Relay  Role = "relay"
+	Store  Role = "store"
+)
+
+// stopGrace is how long a process has to exit after SIGTERM before it is killed.
+const stopGrace = 15 * time.Second
+
+// Node is a machine with an address and a disk, on which one process runs at a time. Its methods are safe
+// for concurrent use.
+type Node struct {
+	Name string
+	Role Role
+	Addr string
+	Rack string // of a storage node
+	// Args is the command line of the next Start, which a test may change before then.
+	Args []string
+	// Host makes the machine lie. It is nil unless the cluster is Faulty.
+	Host *fault.Host
+
+	binary string
+	dir    string
+	cpus   []int
+
+	mu      sync.Mutex
+	process *process // the latest, or nil before the first Start
+}
+
+type process struct {
+	*os.Process
+	frozen bool
+	ended  bool          // by Kill or Stop, so that its exit is no crash
+	exited chan struct{} // closed once err is set
+	err    error
+}
+
+func (p *process) alive() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// DataDir is the node's --data.
+func (n *Node) DataDir() string { return filepath.Join(n.dir, "data") }
+
+// LogPath is the file that holds the output of every process that the node has run.
+func (n *Node) LogPath() string { return filepath.Join(n.dir, "log") }
+
+func (n *Node) bootDir() string  { return filepath.Join(n.dir, "boot") }
+func (n *Node) pagePath() string { return filepath.Join(n.dir, "faults") }
+
+// Start starts the node's process unless it is running. It does not wait for it to listen.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process.alive() {
+		return nil
+	}
+	log, err := os.OpenFile(n.LogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	args := n.Args
+	if n.Host != nil {
+		args = append([]string{"faulty", n.pagePath()}, args...)
+	}
+	cmd := exec.Command(n.binary, args...)
+	cmd.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+n.bootDir())
+	cmd.Stdout, cmd.Stderr = log, log
+	// In its own group a child does not see the terminal's Ctrl-C, so the parent chooses the order of stopping.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+
+	p := &process{exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// The child inherits this thread's cores, and is killed when this thread ends.
+		runtime.LockOSThread()
+		err := pinThread(n.cpus)
+		if err == nil {
+			err = cmd.Start()
+		}
+		if started <- err; err == nil {
+			p.err = cmd.Wait()
+			close(p.exited)
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("starting %s: %w", n.Name, err)
+	}
+	p.Process, n.process = cmd.Process, p
+	return nil
+}
+
+func pinThread(cpus []int) error {
+	if len(cpus) == 0 {
+		return nil
+	}
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	return unix.SchedSetaffinity(0, &set)
+}
+
+// Running says whether the node has a process, frozen or not.
+func (n *Node) Running() bool { return n.Pid() != 0 }
+
+// Pid identifies the node's process, and is 0 if there is none.
+func (n *Node) Pid() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.process.alive() {
+		return 0
+	}
+	return n.process.Pid
+}
+
+// Frozen says whether the process stands between Freeze and Thaw.
+func (n *Node) Frozen() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process.alive() && n.process.frozen
+}
+
+// Kill ends the process as a crash would, and returns once it is gone.
+func (n *Node) Kill() {
+	if p := n.end(syscall.SIGKILL); p != nil {
+		<-p.exited
+	}
+}
+
+// Stop ends the process with SIGTERM, and returns once it is gone. It fails unless the exit was clean.
+func (n *Node) Stop() error {
+	p := n.end(syscall.SIGTERM)
+	if p == nil {
+		return nil
+	}
+	select {
+	case <-p.exited:
+	case <-time.After(stopGrace):
+		p.Kill()
+		<-p.exited
+		return fmt.Errorf("%s was still running %v after SIGTERM", n.Name, stopGrace)
+	}
+	// A process that is signalled before it has set up its handlers has nothing to put in order.
+	var exit *exec.ExitError
+	if p.err == nil || errors.As(p.err, &exit) && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM {
+		return nil
+	}
+	return n.exitError(p)
+}
+
+func (n *Node) end(signal syscall.Signal) *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.process.alive() {
+		return nil
+	}
+	n.process.ended = true
+	n.process.Signal(signal)
+	n.process.Signal(syscall.SIGCONT)
+	return n.process
+}
+
+// Freeze suspends the process. Its sockets stay open, and its clocks run on unless Host stops them.
+func (n *Node) Freeze() { n.setFrozen(true, syscall.SIGSTOP) }
+
+// Thaw resumes a frozen process.
+func (n *Node) Thaw() { n.setFrozen(false, syscall.SIGCONT) }
+
+func (n *Node) setFrozen(frozen bool, signal syscall.Signal) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process.alive() {
+		n.process.frozen = frozen
+		n.process.Signal(signal)
+	}
+}
+
+// Revive thaws a frozen node and starts a dead one.
+func (n *Node) Revive() error {
+	n.Thaw()
+	return n.Start()
+}
+
+// Crash says why the process exited, with the end of its log, if neither Kill nor Stop ended it.
+func (n *Node) Crash() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil || n.process.alive() || n.process.ended {
+		return nil
+	}
+	return n.exitError(n.process)
+}
+
+// AwaitCrash waits for a started process to exit by itself, and returns Crash; or nil if ctx ends first.
+func (n *Node) AwaitCrash(ctx context.Context) error {
+	n.mu.Lock()
+	p := n.process
+	n.mu.Unlock()
+	select {
+	case <-p.exited:
+	case <-ctx.Done():
+	}
+	return n.Crash()
+}
+
+func (n *Node) exitError(p *process) error {
+	return fmt.Errorf("%s exited (%v), and %s ends:\n%s", n.Name, p.err, n.LogPath(), n.LogTail(5))
+}
+
+// LogTail is the last lines that the node's processes printed.
+func (n *Node) LogTail(lines int) string {
+	log, _ := os.ReadFile(n.LogPath())
+	all := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}

@@ -1,0 +1,116 @@
+package fault
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/meridian/internal/machine"
+)
+
+// open maps one page twice, as the lab and the process under test do.
+func open(t *testing.T) (*Host, *machine.Machine) {
+	path := filepath.Join(t.TempDir(), "page")
+	lab, err := Open(path)
+	process, err2 := Open(path)
+	if err := errors.Join(err, err2); err != nil {
+		t.Fatal(err)
+	}
+	return lab, process.Machine()
+}
+
+func TestStoppedClocksLoseTheTimeThatPassed(t *testing.T) {
+	lab, m := open(t)
+	trueNow := time.Hour
+	lab.real.Now = func() time.Duration { return trueNow }
+	lab.StopClocks()
+	trueNow += time.Minute
+	if got := m.Now(); got != time.Hour {
+		t.Fatalf("a stopped clock reads %v, want 1h", got)
+	}
+	lab.StartClocks()
+	trueNow += time.Second
+	if got := lab.now(); got != time.Hour+time.Second {
+		t.Fatalf("a restarted clock reads %v, want 1h0m1s", got)
+	}
+}
+
+func TestWallStepsACenturyEitherWay(t *testing.T) {
+	lab, m := open(t)
+	const century = 100 * 365 * 24 * time.Hour
+	for _, skew := range []time.Duration{century, -century, 0} {
+		lab.SetWall(skew)
+		if off := m.Wall().Sub(time.Now().Add(skew)); off.Abs() > time.Hour {
+			t.Errorf("with a skew of %v the wall clock is off by a further %v", skew, off)
+		}
+	}
+}
+
+func TestDiskFaultsEndWhenMended(t *testing.T) {
+	lab, m := open(t)
+	file, err := m.FS.Create(filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	lab.FillDisk()
+	if _, err := file.Write([]byte("x")); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a write to a full disk gave %v", err)
+	}
+	lab.HangDisk()
+	synced := make(chan error)
+	go func() { synced <- file.Sync() }()
+	select {
+	case <-synced:
+		t.Fatal("a hung disk synced")
+	case <-time.After(10 * pollEvery):
+	}
+	lab.MendDisk()
+	if err := <-synced; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCutHoldsBytesUntilItHeals(t *testing.T) {
+	lab, m := open(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			io.Copy(conn, conn)
+			conn.Close()
+		}
+	}()
+	addr := listener.Addr().String()
+	conn, err := m.Dial(t.Context(), addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+
+	lab.SetDeaf(addr, true)
+	if m.Hears(addr) || !m.Hears("127.0.0.1:1") {
+		t.Fatal("deaf to the wrong process")
+	}
+	conn.Write([]byte("x"))
+	conn.SetReadDeadline(time.Now().Add(10 * pollEvery))
+	echo := make([]byte, 1)
+	if _, err := conn.Read(echo); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a read across a cut gave %v", err)
+	}
+	lab.SetDeaf(addr, false)
+	conn.SetReadDeadline(time.Time{})
+	if _, err := conn.Read(echo); err != nil || echo[0] != 'x' {
+		t.Fatalf("after the cut healed, read %q, %v", echo, err)
+	}
+}
