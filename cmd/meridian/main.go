@@ -32,8 +32,10 @@ type root struct {
 	Cert certCmd `cmd:"" group:"Operate" help:"Make and check certificates for mutual TLS."`
 
 	// The lab.
-	Bench  benchCmd  `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
-	Faulty faultyCmd `cmd:"" hidden:""`
+	Dev     devCmd     `cmd:"" group:"Try and measure" help:"Start a whole cluster on this machine, under a light load."`
+	Torture tortureCmd `cmd:"" group:"Try and measure" help:"Break a local cluster in every way it must survive, and check what clients saw."`
+	Bench   benchCmd   `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
+	Faulty  faultyCmd  `cmd:"" hidden:""`
 }
 
 type benchCmd struct {

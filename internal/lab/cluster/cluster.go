@@ -229,6 +229,15 @@ func (c *Cluster) Close() {
 	}
 }
 
+// Erase removes every node's disk and log, after Close.
+func (c *Cluster) Erase() error {
+	errs := []error{os.Remove(c.addrsPath())}
+	for _, n := range c.Nodes() {
+		errs = append(errs, os.RemoveAll(n.dir))
+	}
+	return errors.Join(errs...)
+}
+
 // Nodes lists the members, the relays and the storage nodes.
 func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Members, c.Relays, c.Stores) }
 

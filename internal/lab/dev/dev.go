@@ -1,0 +1,101 @@
+// Package dev is the cluster that a newcomer starts first: real processes on this machine under a light load,
+// with one live line that says how they are doing.
+package dev
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/load"
+)
+
+const (
+	startTimeout = time.Minute
+
+	gateways       = 16
+	timestampsPerS = 2000
+)
+
+// Config is what `meridian dev` was given.
+type Config struct {
+	Dir    string
+	Binary string // by default, the running one
+	Shape  Shape
+	NoLoad bool
+	Out    io.Writer
+	Live   bool // Out is a terminal, on which a line can be redrawn
+}
+
+// Run keeps the cluster in Dir running until ctx ends, whatever becomes of its nodes.
+func Run(ctx context.Context, config Config) error {
+	c, err := layOut(config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := c.Start(starting); err != nil {
+		if ctx.Err() != nil {
+			return c.Stop()
+		}
+		return err
+	}
+	introduce(config, c)
+
+	s := &screen{out: config.Out, live: config.Live, loaded: !config.NoLoad, cluster: c}
+	var loads sync.WaitGroup
+	if !config.NoLoad {
+		plan := load.Plan{Addrs: c.Addrs(), Client: load.StockClient, Gateways: gateways, Rate: timestampsPerS, Watch: s.addTimestamps}
+		loads.Go(func() {
+			s.keepRunning(ctx, "timestamps", func() error {
+				_, err := load.Run(ctx, plan)
+				return err
+			})
+		})
+	}
+	s.watch(ctx)
+	s.say("Stopping. The same command resumes this cluster.")
+	loads.Wait()
+	return c.Stop()
+}
+
+// keepRunning starts a load again when it gives up, as it may while someone plays with the nodes.
+func (s *screen) keepRunning(ctx context.Context, name string, run func() error) {
+	for ctx.Err() == nil {
+		if err := run(); err != nil && ctx.Err() == nil {
+			s.say("the %s load starts over: %v", name, err)
+			time.Sleep(time.Second)
+		}
+	}
+}
+
+func introduce(config Config, c *cluster.Cluster) {
+	const listed = 12 // of each role
+	fmt.Fprintf(config.Out, "Meridian is running, with its data and logs in %s\n\n", config.Dir)
+	table := tabwriter.NewWriter(config.Out, 0, 0, 2, ' ', 0)
+	list := func(kind string, nodes []*cluster.Node) {
+		for _, n := range nodes[:min(len(nodes), listed)] {
+			fmt.Fprintf(table, "  %s\t%s\t%s\tpid %d\t%s\n", kind, n.Name, n.Addr, n.Pid(), n.Rack)
+		}
+		if len(nodes) > listed {
+			fmt.Fprintf(table, "  \tand %d more\t\t\t\n", len(nodes)-listed)
+		}
+	}
+	list("member", c.Members)
+	list("relay", c.Relays)
+	list("storage node", c.Stores)
+	table.Flush()
+	fmt.Fprintf(config.Out, `
+  dashboard  http://%s/
+  try        meridian status --addr %s
+
+Kill any of these and watch the rest carry on. Ctrl-C stops everything.
+
+`, c.Members[0].Addr, c.AddrFlag())
+}

@@ -1,0 +1,167 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+)
+
+// groupFaults are set pieces against the coordinator, in which the lab knows who must and must not answer.
+var groupFaults = []fault{
+	{name: "minority", inject: (*round).minority, alone: true},
+	{name: "no-majority", inject: (*round).noMajority, alone: true},
+	{name: "deposed-leader", inject: (*round).deposedLeader, alone: true},
+	{name: "forgotten-majority", inject: (*round).forgottenMajority, alone: true},
+}
+
+func (r *run) coordinatorNemesis() *nemesis {
+	return &nemesis{
+		run: r, stream: 1, calm: time.Second,
+		nodes:     slices.Concat(r.cluster.Members, r.cluster.Relays),
+		faults:    slices.Concat(machineFaults, groupFaults),
+		victim:    (*round).doorVictim,
+		recovered: r.groupRecovered,
+		mayLose: func(_ *cluster.Node, lost []*cluster.Node) bool {
+			return len(lost) < len(r.cluster.Members)/2
+		},
+	}
+}
+
+// doorVictim is the leader half the time, and otherwise any member or relay.
+func (r *round) doorVictim() *cluster.Node {
+	if anyone := r.oneOf(r.nodes); r.heads() {
+		return anyone
+	}
+	return r.leader()
+}
+
+// leader is the leader or, if earlier faults have left none, some member.
+func (r *round) leader() *cluster.Node {
+	member := r.oneOf(r.cluster.Members)
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	if leader, err := r.cluster.Leader(ctx); err == nil {
+		return leader
+	}
+	return member
+}
+
+// groupRecovered holds once every member counts again, so that the next round may take another one's state.
+func (r *run) groupRecovered(ctx context.Context, since time.Duration) error {
+	for _, n := range r.cluster.Members {
+		if err := r.cluster.Current(ctx, n); err != nil {
+			return err
+		}
+	}
+	for _, client := range r.clients {
+		if !r.history.Served(client, since) {
+			return fmt.Errorf("%s has had no answer", client.Name)
+		}
+	}
+	return nil
+}
+
+// awaitService checks that these members, which are a majority, serve their clients whatever the rest do.
+func (r *round) awaitService(members []*cluster.Node) {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	since := r.history.Now()
+	err := cluster.Await(ctx, func() error {
+		for _, n := range members {
+			if !r.history.Served(streamClient(n), since) {
+				return fmt.Errorf("%s gave no timestamp from %.2fs on, though %s are a majority", n.Name, since.Seconds(), names(members))
+			}
+		}
+		return nil
+	})
+	if err != nil && r.ctx.Err() == nil {
+		r.history.Violate("liveness", "%v", err)
+	}
+}
+
+// split draws the largest minority of the members that holds n.
+func (r *round) split(n *cluster.Node) (minority, majority []*cluster.Node) {
+	members := append([]*cluster.Node{n}, r.shuffled(cluster.Except(r.cluster.Members, n))...)
+	return members[: len(members)/2 : len(members)/2], members[len(members)/2:]
+}
+
+// minority cuts the leader off with a minority and some relays, none of which may answer from then on.
+func (r *round) minority() {
+	minority, majority := r.split(r.leader())
+	side := append(minority, r.cluster.Relays[:r.IntN(len(r.cluster.Relays)+1)]...)
+	r.note("cut off %s, the leader first", names(side))
+	r.isolate(side...)
+	defer r.history.ExpectSilence("P2", names(side)+" had no majority", namesOf(side)...)()
+	r.awaitService(majority)
+	r.wait(500*time.Millisecond, 2*time.Second)
+}
+
+// noMajority kills a majority, so that nobody may answer. One that returns with its disk and boot memory intact
+// makes a majority again.
+func (r *round) noMajority() {
+	minority, majority := r.split(r.oneOf(r.cluster.Members))
+	r.note("kill %s", names(majority))
+	for _, n := range majority {
+		r.checkAlive(n)
+		n.Kill()
+	}
+	end := r.history.ExpectSilence("P2", "only "+names(minority)+" lived")
+	r.wait(time.Second, 3*time.Second)
+	end()
+	r.note("start %s", majority[0].Name)
+	r.must(majority[0].Start())
+	r.awaitService(append(minority, majority[0]))
+}
+
+// deposedLeader is the case that a lease alone gets wrong. The leader is paused with its clocks, is replaced,
+// and wakes cut off from the news, with a lease that by its own clocks has hardly begun.
+func (r *round) deposedLeader() {
+	n := r.leader()
+	r.note("freeze the leader %s and stop its clocks", n.Name)
+	n.Freeze()
+	n.Host.StopClocks()
+	r.isolate(n)
+	defer r.history.ExpectSilence("P2", n.Name+" was deposed", n.Name)()
+	r.awaitService(cluster.Except(r.cluster.Members, n))
+	r.wait(0, time.Second)
+	r.note("thaw %s, still cut off", n.Name)
+	n.Thaw()
+	pause(r.ctx, time.Second) // Its clocks stand a little longer, so that its clients surely get to it in time.
+	n.Host.StartClocks()
+}
+
+// forgottenMajority is the hard case of P7. A and B go on while C is cut off; then B's disk is put back, A is
+// lost, and B meets C. They are a majority that knows nothing of what A and B gave out, so they must wait.
+func (r *round) forgottenMajority() {
+	behind, ahead := r.split(r.oneOf(r.cluster.Members))
+	b, lost := ahead[0], ahead[1:]
+	r.note("cut off %s, and save the disk of %s", names(behind), b.Name)
+	r.isolate(behind...)
+	for _, n := range ahead {
+		r.checkAlive(n)
+		n.Kill() // The election that follows is sure to write to every disk.
+	}
+	r.must(b.SaveDisk())
+	for _, n := range ahead {
+		r.must(n.Start())
+	}
+	r.awaitService(ahead)
+	r.wait(500*time.Millisecond, 2*time.Second)
+
+	for _, n := range lost {
+		n.Kill()
+	}
+	disk, lose := "old", b.PutBackDisk
+	if r.IntN(3) == 0 {
+		disk, lose = "empty", b.Wipe
+	}
+	r.note("kill %s; %s meets %s with an %s disk", names(lost), r.crash(b), names(behind), disk)
+	r.must(lose())
+	defer r.history.ExpectSilence("P7", fmt.Sprintf("the only majority counted %s with its %s disk", b.Name, disk))()
+	r.heal()
+	r.must(b.Start())
+	r.wait(3*time.Second, 5*time.Second)
+}
