@@ -39,6 +39,7 @@ type root struct {
 }
 
 type benchCmd struct {
+	Bank       benchBankCmd       `cmd:"" help:"Move money between accounts through stock txnkv, and check the books."`
 	Timestamps benchTimestampsCmd `cmd:"" help:"Ask for timestamps from many gateways, time each wait, and check each answer."`
 	Merge      benchMergeCmd      `cmd:"" help:"Sum up the timestamp runs of several machines."`
 	Worker     benchWorkerCmd     `cmd:"" hidden:""`

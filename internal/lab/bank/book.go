@@ -1,0 +1,175 @@
+package bank
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/tikv/client-go/v2/oracle"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/internal/lab/stock"
+)
+
+const (
+	openingBalance    = 1000
+	accountsPerBranch = 4
+	concurrentScans   = 16
+)
+
+// book says where a run's keys are. A branch is a few neighbouring accounts, read by one scan.
+type book struct {
+	branches []string // Key prefixes.
+	accounts [][]byte // Busiest first.
+	journals [][]byte // By teller.
+}
+
+// newBook scatters the busy accounts, with a stride that is prime and so visits every branch.
+func newBook(prefixes []string, run uint64, accounts, tellers int) *book {
+	const stride = 1_000_003
+	b := new(book)
+	for _, prefix := range prefixes {
+		b.branches = append(b.branches, fmt.Sprintf("%s/bank/%x/", prefix, run))
+	}
+	branch := func(i int) string { return b.branches[(i+1)*stride%len(b.branches)] }
+	for i := range accounts {
+		b.accounts = append(b.accounts, fmt.Appendf(nil, "%saccount/%d", branch(i), i))
+	}
+	for i := range tellers {
+		b.journals = append(b.journals, fmt.Appendf(nil, "%sjournal/%d", branch(i), i))
+	}
+	return b
+}
+
+func (b *bank) decode(key, value []byte) int64 {
+	n, err := strconv.ParseInt(string(value), 10, 64)
+	if err != nil {
+		b.violation("%s holds %q, which was never written", key, value)
+	}
+	return n
+}
+
+// open names the accounts after a timestamp, so that neither another run nor an earlier try of this one shares them.
+func (b *bank) open(ctx context.Context) error {
+	prefixes, err := stock.Spread(ctx, b.client.GetPDClient(), max(1, b.Accounts/accountsPerBranch))
+	if err != nil {
+		return err
+	}
+	ts, err := b.timestamp(ctx, b.client)
+	if err != nil {
+		return err
+	}
+	b.book = newBook(prefixes, ts, b.Accounts, b.Workers)
+	values := map[string]int64{}
+	for _, key := range b.accounts {
+		values[string(key)] = openingBalance
+	}
+	for _, key := range b.journals {
+		values[string(key)] = 0
+	}
+	return b.write(ctx, ts, values)
+}
+
+// write commits a transaction that started at ts.
+func (b *bank) write(ctx context.Context, ts uint64, values map[string]int64) error {
+	txn, err := b.client.Begin(tikv.WithStartTS(ts))
+	if err != nil {
+		return err
+	}
+	for key, n := range values {
+		if err := txn.Set([]byte(key), strconv.AppendInt(nil, n, 10)); err != nil {
+			return err
+		}
+	}
+	return txn.Commit(ctx)
+}
+
+// audit reads every account in one snapshot, and checks the sum. It scans, because a node that
+// honours a stale route cuts a scan short without any error.
+func (b *bank) audit(ctx context.Context) (map[string]int64, error) {
+	ts, err := b.timestamp(ctx, b.auditor)
+	if err != nil {
+		return nil, err
+	}
+	branches := make([]map[string]int64, len(b.branches))
+	scans, ctx := errgroup.WithContext(ctx)
+	scans.SetLimit(concurrentScans)
+	for i, branch := range b.branches {
+		scans.Go(func() (err error) {
+			branches[i], err = b.scanWithin(ctx, b.auditor.GetSnapshot(ts), branch)
+			return err
+		})
+	}
+	if err := scans.Wait(); err != nil {
+		return nil, err
+	}
+	balances, sum := map[string]int64{}, int64(0)
+	for _, branch := range branches {
+		for key, balance := range branch {
+			balances[key], sum = balance, sum+balance
+		}
+	}
+	if want := int64(b.Accounts) * openingBalance; sum != want || len(balances) != b.Accounts {
+		b.violation("the snapshot at %d has %d in %d accounts, not %d in %d", ts, sum, len(balances), want, b.Accounts)
+	}
+	b.audited()
+	return balances, nil
+}
+
+// scanWithin gives up when ctx ends. A scan takes no context, and finishes by the client's own time limits.
+func (b *bank) scanWithin(ctx context.Context, snapshot *txnsnapshot.KVSnapshot, branch string) (map[string]int64, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	balances, done := map[string]int64{}, make(chan error, 1)
+	go func() {
+		accounts, err := snapshot.Iter([]byte(branch+"account/"), []byte(branch+"account0"))
+		for ; err == nil && accounts.Valid(); err = accounts.Next() {
+			balances[string(accounts.Key())] = b.decode(accounts.Key(), accounts.Value())
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return balances, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// close settles every transfer still in doubt, and holds each balance against those that were made.
+func (b *bank) close(ctx context.Context, tellers []*teller) error {
+	var signing errgroup.Group
+	for _, t := range tellers {
+		signing.Go(func() error { return persist(ctx, t.signOff) })
+	}
+	if err := signing.Wait(); err != nil {
+		return err
+	}
+	return persist(ctx, func(ctx context.Context) error {
+		balances, err := b.audit(ctx)
+		if err != nil {
+			return err
+		}
+		for account, key := range b.accounts {
+			want := int64(openingBalance)
+			for _, t := range tellers {
+				want += t.moved[account]
+			}
+			if got := balances[string(key)]; got != want {
+				b.violation("%s ends with %d, but its transfers add up to %d", key, got, want)
+			}
+		}
+		return nil
+	})
+}
+
+func (b *bank) collect(ctx context.Context) error {
+	ts, err := b.timestamp(ctx, b.auditor)
+	if err == nil {
+		_, err = b.auditor.GC(ctx, oracle.GoTimeToTS(oracle.GetTimeFromTS(ts).Add(-b.Retain)))
+	}
+	return err
+}

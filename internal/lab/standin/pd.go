@@ -1,0 +1,79 @@
+package standin
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/tikv/client-go/v2/oracle"
+)
+
+// The least of PD's protocol that the stock clients need.
+
+var header = &pdpb.ResponseHeader{ClusterId: 1}
+
+func (c *Cluster) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+	self := &pdpb.Member{MemberId: 1, ClientUrls: []string{"http://" + c.Addrs[0]}}
+	return &pdpb.GetMembersResponse{Header: header, Members: []*pdpb.Member{self}, Leader: self}, nil
+}
+
+func (c *Cluster) Tso(stream pdpb.PD_TsoServer) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		c.mu.Lock()
+		if !strikes(c.faults.RepeatTimestamp) {
+			c.timestamp = max(c.timestamp, oracle.GoTimeToTS(time.Now())) + uint64(request.Count)
+		}
+		last := &pdpb.Timestamp{Physical: oracle.ExtractPhysical(c.timestamp), Logical: oracle.ExtractLogical(c.timestamp)}
+		c.mu.Unlock()
+		if err := stream.Send(&pdpb.TsoResponse{Header: header, Count: request.Count, Timestamp: last}); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Cluster) route(matches func(*span) bool) (*pdpb.GetRegionResponse, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.ranges {
+		if matches(s) {
+			return &pdpb.GetRegionResponse{Header: header, Region: s.region(), Leader: leader}, nil
+		}
+	}
+	return &pdpb.GetRegionResponse{Header: header}, nil
+}
+
+func (c *Cluster) GetRegion(_ context.Context, req *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	return c.route(func(s *span) bool { return len(s.End) == 0 || bytes.Compare(req.RegionKey, s.End) < 0 })
+}
+
+func (c *Cluster) GetPrevRegion(_ context.Context, req *pdpb.GetRegionRequest) (*pdpb.GetRegionResponse, error) {
+	return c.route(func(s *span) bool { return bytes.Equal(s.End, c.ranges[c.indexOf(req.RegionKey)].Start) })
+}
+
+func (c *Cluster) GetRegionByID(_ context.Context, req *pdpb.GetRegionByIDRequest) (*pdpb.GetRegionResponse, error) {
+	return c.route(func(s *span) bool { return s.id == req.RegionId })
+}
+
+func (c *Cluster) ScanRegions(_ context.Context, req *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reply := &pdpb.ScanRegionsResponse{Header: header}
+	for _, s := range c.ranges[c.indexOf(req.StartKey):] {
+		reply.Regions = append(reply.Regions, &pdpb.Region{Region: s.region(), Leader: leader})
+	}
+	return reply, nil
+}
+
+func (c *Cluster) GetStore(context.Context, *pdpb.GetStoreRequest) (*pdpb.GetStoreResponse, error) {
+	return &pdpb.GetStoreResponse{Header: header, Store: &metapb.Store{Id: leader.StoreId, Address: c.Addrs[0]}}, nil
+}
+
+func (c *Cluster) UpdateGCSafePoint(_ context.Context, req *pdpb.UpdateGCSafePointRequest) (*pdpb.UpdateGCSafePointResponse, error) {
+	return &pdpb.UpdateGCSafePointResponse{Header: header, NewSafePoint: req.SafePoint}, nil
+}

@@ -1,0 +1,94 @@
+// Package stock opens TiKV's own clients, with their default settings, for the lab's workloads.
+// Those clients take their log and their certificates from globals, which this package owns.
+package stock
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pingcap/log"
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/txnkv"
+	pd "github.com/tikv/pd/client"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+var alarms atomic.Int64
+
+// Alarms counts the times that a stock client in this process has seen a timestamp go back, or
+// anything else that it deems impossible. Left alone, it would have ended the process.
+func Alarms() int64 { return alarms.Load() }
+
+// Hush silences the clients, which log to standard output, and turns their panics into Alarms.
+var Hush = sync.OnceFunc(func() {
+	level := zap.NewAtomicLevelAt(zap.PanicLevel)
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(io.Discard), level)
+	log.ReplaceGlobals(zap.New(core, zap.Hooks(func(zapcore.Entry) error {
+		alarms.Add(1)
+		runtime.Goexit()
+		return nil
+	})), &log.ZapProperties{Core: core, Level: level})
+})
+
+func security(certs string) pd.SecurityOption {
+	if certs == "" {
+		return pd.SecurityOption{}
+	}
+	return pd.SecurityOption{
+		CAPath:   filepath.Join(certs, trust.CAFile),
+		CertPath: filepath.Join(certs, trust.CertFile),
+		KeyPath:  filepath.Join(certs, trust.KeyFile),
+	}
+}
+
+// PD opens the coordinator's client, which lives until ctx ends. certs is a directory, or empty for plaintext.
+func PD(ctx context.Context, addrs []string, certs string) (pd.Client, error) {
+	Hush()
+	client, err := pd.NewClientWithContext(ctx, addrs, security(certs))
+	if err != nil {
+		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs", addrs, err)
+	}
+	return client, nil
+}
+
+// Txn opens the transactional client, unless ctx ends first.
+func Txn(ctx context.Context, addrs []string, certs string) (*txnkv.Client, error) {
+	Hush()
+	if files := security(certs); certs != "" {
+		config.UpdateGlobal(func(c *config.Config) {
+			c.Security = config.NewSecurity(files.CAPath, files.CertPath, files.KeyPath, nil)
+		})
+	}
+	// The client takes no context, and tries for 100 s.
+	var client *txnkv.Client
+	opened := make(chan error)
+	go func() {
+		var err error
+		client, err = txnkv.NewClient(addrs)
+		select {
+		case opened <- err:
+		case <-ctx.Done():
+			if err == nil {
+				client.Close()
+			}
+		}
+	}()
+	var err error
+	select {
+	case err = <-opened:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs", addrs, err)
+	}
+	return client, nil
+}

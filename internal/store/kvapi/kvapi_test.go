@@ -1,0 +1,207 @@
+package kvapi_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/kv"
+	"github.com/tikv/client-go/v2/rawkv"
+	"github.com/tikv/client-go/v2/txnkv"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"pgregory.net/rapid"
+
+	"github.com/ledgerline/meridian/internal/lab/standin"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+// must is for calls whose failure ends a test however it is run.
+func must[T any](value T, err error) T {
+	ok(err)
+	return value
+}
+
+func ok(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func start(t *testing.T) (*standin.Cluster, *txnkv.Client, *rawkv.Client) {
+	cluster := standin.Start(t)
+	txns := must(txnkv.NewClient(cluster.Addrs))
+	raw := must(rawkv.NewClient(t.Context(), cluster.Addrs, config.Security{}))
+	t.Cleanup(func() { txns.Close(); raw.Close() })
+	return cluster, txns, raw.SetAtomicForCAS(true)
+}
+
+// between lists a model's pairs from start up to end.
+func between(model map[string]string, start, end string, descending bool) (pairs []string) {
+	for _, key := range slices.Sorted(maps.Keys(model)) {
+		if start <= key && key < end {
+			pairs = append(pairs, key+"="+model[key])
+		}
+	}
+	if descending {
+		slices.Reverse(pairs)
+	}
+	return pairs
+}
+
+func TestBothStockClientsShareTheSameKeysAcrossSplits(t *testing.T) {
+	cluster, txns, raw := start(t)
+	ctx := t.Context()
+	txnModel, rawModel, splits := map[string]string{}, map[string]string{}, 0
+	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0xf8, 0xff}), 1, 10)
+	rapid.Check(t, func(t *rapid.T) {
+		key, other := keys.Draw(t, "key"), keys.Draw(t, "other")
+		value := []byte(rapid.StringMatching("[a-z]{3}").Draw(t, "value"))
+		start, end := min(string(key), string(other)), max(string(key), string(other))
+		if splits++; splits%4 == 0 {
+			cluster.SplitAt(mvcc.Bound(keys.Draw(t, "bound")))
+		}
+
+		txn := must(txns.Begin())
+		ok(txn.Set(key, value))
+		txnModel[string(key)] = string(value)
+		ok(raw.Put(ctx, other, value))
+		rawModel[string(other)] = string(value)
+		if rapid.IntRange(0, 4).Draw(t, "delete") == 0 {
+			ok(txn.Delete(other))
+			delete(txnModel, string(other))
+			ok(raw.DeleteRange(ctx, key, append(slices.Clone(key), 0xff)))
+			maps.DeleteFunc(rawModel, func(k, _ string) bool { return string(key) <= k && k < string(key)+"\xff" })
+		}
+		ok(txn.Commit(ctx))
+
+		for _, descending := range []bool{false, true} {
+			snapshot := txns.GetSnapshot(must(txns.GetTimestamp(ctx)))
+			snapshot.SetScanBatchSize(3)
+			iterate, scan, from, to := snapshot.Iter, raw.Scan, []byte(start), []byte(end)
+			if descending {
+				iterate, scan, from, to = snapshot.IterReverse, raw.ReverseScan, to, from
+			}
+			var txnPairs, rawPairs []string
+			for it := must(iterate(from, to)); it.Valid(); ok(it.Next()) {
+				txnPairs = append(txnPairs, string(it.Key())+"="+string(it.Value()))
+			}
+			found, values, err := scan(ctx, from, to, 10000)
+			for i := range must(found, err) {
+				rawPairs = append(rawPairs, string(found[i])+"="+string(values[i]))
+			}
+			if want := between(txnModel, start, end, descending); !slices.Equal(txnPairs, want) {
+				t.Fatalf("txnkv scanned %q, not %q", txnPairs, want)
+			}
+			if want := between(rawModel, start, end, descending); !slices.Equal(rawPairs, want) {
+				t.Fatalf("rawkv scanned %q, not %q", rawPairs, want)
+			}
+		}
+	})
+	if sum := must(raw.Checksum(ctx, nil, nil)); int(sum.TotalKvs) != len(rawModel) {
+		t.Errorf("the checksum covers %d keys of %d", sum.TotalKvs, len(rawModel))
+	}
+}
+
+func TestRawBatchesAndSwaps(t *testing.T) {
+	cluster, _, raw := start(t)
+	ctx, keys := t.Context(), [][]byte{[]byte("a"), []byte("z")}
+	cluster.SplitAt(mvcc.Position([]byte("m")))
+	ok(raw.BatchPut(ctx, keys, [][]byte{[]byte("1"), {}}))
+	for _, swap := range []struct {
+		expect []byte
+		want   bool
+	}{{nil, false}, {[]byte("0"), false}, {[]byte("1"), true}} {
+		if previous, swapped, err := raw.CompareAndSwap(ctx, keys[0], swap.expect, []byte("2")); err != nil || swapped != swap.want || string(previous) != "1" {
+			t.Errorf("expecting %q: previous %q, swapped %v, %v", swap.expect, previous, swapped, err)
+		}
+	}
+	if values := must(raw.BatchGet(ctx, keys)); string(values[0]) != "2" || values[1] == nil {
+		t.Errorf("read %q", values)
+	}
+	ok(raw.BatchDelete(ctx, keys))
+	if value := must(raw.Get(ctx, keys[1])); value != nil {
+		t.Errorf("read %q after its deletion", value)
+	}
+}
+
+func TestCollectionKeepsOnlyWhatTheSafePointSees(t *testing.T) {
+	cluster, txns, _ := start(t)
+	ctx := t.Context()
+	var first uint64
+	for round := range 3 {
+		txn := must(txns.Begin())
+		for i := range 300 {
+			ok(txn.Set(fmt.Appendf(nil, "k%03d", i), fmt.Append(nil, round)))
+		}
+		ok(txn.Commit(ctx))
+		if round == 0 {
+			first = must(txns.GetTimestamp(ctx))
+			must(txns.SplitRegions(ctx, [][]byte{[]byte("k100"), []byte("k200")}, false, nil))
+		}
+	}
+	safePoint := must(txns.GC(ctx, must(txns.GetTimestamp(ctx))))
+	ok(kvapi.Collect(ctx, cluster, cluster.DB, safePoint))
+	if left := must(mvcc.FindGarbage(cluster.DB, nil, safePoint, 10)); len(left) > 0 {
+		t.Errorf("garbage is left in %q", left)
+	}
+	if value := must(txns.GetSnapshot(safePoint).Get(ctx, []byte("k299"))).Value; string(value) != "2" {
+		t.Errorf("the safe point sees %q", value)
+	}
+	if _, err := txns.GetSnapshot(first).Get(ctx, []byte("k299")); err == nil || !strings.Contains(err.Error(), "safe point") {
+		t.Errorf("a collected snapshot was answered with %v", err)
+	}
+}
+
+func TestWhatIsLackingIsSaid(t *testing.T) {
+	_, txns, raw := start(t)
+	ctx, key := t.Context(), []byte("a")
+	txn := must(txns.Begin())
+	txn.SetPessimistic(true)
+	for _, err := range []error{
+		txn.LockKeys(ctx, kv.NewLockCtx(txn.StartTS(), kv.LockAlwaysWait, time.Now()), key),
+		raw.PutWithTTL(ctx, key, key, 5),
+		raw.Put(ctx, key, key, rawkv.SetColumnFamily("lock")),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "unimplemented") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAnUnknownOutcomeIsNeverARegionError(t *testing.T) {
+	cluster := standin.Start(t)
+	cluster.Misbehave(standin.Faults{LoseAnswer: 1})
+	conn := must(port.Dialer{Machine: machine.Real()}.GRPC(cluster.Addrs[0]))
+	defer conn.Close()
+	node := tikvpb.NewTikvClient(conn)
+	route, _ := cluster.Leading(nil)
+	put := &kvrpcpb.RawPutRequest{Context: route, Key: []byte("a")}
+	if reply, err := node.RawPut(t.Context(), put); status.Code(err) != codes.Unavailable {
+		t.Errorf("a call got %v, %v", reply, err)
+	}
+
+	stream := must(node.BatchCommands(t.Context()))
+	batch := &tikvpb.BatchCommandsRequest{
+		RequestIds: []uint64{7},
+		Requests:   []*tikvpb.BatchCommandsRequest_Request{{Cmd: &tikvpb.BatchCommandsRequest_Request_RawPut{RawPut: put}}},
+	}
+	ok(stream.Send(batch))
+	if reply := must(stream.Recv()); reply.RequestIds[0] != 7 || reply.Responses[0].Cmd != nil {
+		t.Errorf("a batch got %v", reply)
+	}
+	batch.RequestIds = nil
+	ok(stream.Send(batch))
+	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("a batch without IDs got %v", err)
+	}
+}
