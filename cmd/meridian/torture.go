@@ -19,6 +19,7 @@ type tortureCmd struct {
 	Members  int           `default:"3" enum:"3,5" help:"How many members: 3 or 5."`
 	Relays   uint8         `default:"0" help:"How many relays."`
 	Stores   uint8         `default:"0" help:"How many storage nodes; 0 for timestamps alone."`
+	TLS      bool          `name:"tls" help:"Use mutual TLS."`
 	Faults   []string      `placeholder:"NAME" help:"Inject only these faults."`
 	Dir      string        `placeholder:"DIR" help:"Keep the history, logs and disks in this new directory."`
 	jsonFlag
@@ -37,7 +38,7 @@ Examples:
 
 func (c *tortureCmd) Run(ctx context.Context) error {
 	config := torture.Config{
-		Cluster:  cluster.Config{Dir: c.Dir, Members: c.Members, Relays: int(c.Relays), Stores: int(c.Stores)},
+		Cluster:  cluster.Config{Dir: c.Dir, Members: c.Members, Relays: int(c.Relays), Stores: int(c.Stores), TLS: c.TLS},
 		Duration: c.Duration, Seed: uint64(rand.Uint32()), Faults: c.Faults, Progress: os.Stderr,
 	}
 	if c.Seed != nil {

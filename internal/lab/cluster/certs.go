@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pd "github.com/tikv/pd/client"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
@@ -27,6 +29,14 @@ func (c *Cluster) Certs(role trust.Role) string {
 // Dialer calls the nodes as an admin, from a machine that no fault touches.
 func (c *Cluster) Dialer() port.Dialer {
 	return port.Dialer{Machine: machine.Real(), Identity: c.admin}
+}
+
+// GRPC connects to one node as an admin. It reconnects as soon as the node is back, and outwaits a frozen one.
+func (c *Cluster) GRPC(n *Node) (*grpc.ClientConn, error) {
+	return c.Dialer().GRPC(n.Addr, grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: pollEvery, Multiplier: 1, MaxDelay: pollEvery},
+		MinConnectTimeout: time.Minute,
+	}))
 }
 
 // StockClient connects TiKV's own client as a gateway, with its default settings. It lasts as long as ctx.

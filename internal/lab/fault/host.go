@@ -29,7 +29,8 @@ type page struct {
 	diskHung, diskFull atomic.Bool
 	syncDelayNs        atomic.Int64
 
-	deafTo, muteTo ports
+	deafTo, muteTo byPort[atomic.Bool]
+	divertedTo     byPort[atomic.Uint32]
 }
 
 // Host is the controls of one lying machine. Only one goroutine at a time may work the clocks.

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"strconv"
@@ -10,13 +11,18 @@ import (
 	"time"
 )
 
-// ports is a set of processes. The lab's all share one machine, so the port that one listens on names it.
-type ports [1 << 16]atomic.Bool
+// byPort has a value for each process. The lab's all share one machine, so the port that one listens on names it.
+type byPort[T any] [1 << 16]T
 
-func (p *ports) of(addr string) *atomic.Bool {
+func (p *byPort[T]) of(addr string) *T { return &p[portOf(addr)] }
+
+func portOf(addr string) uint32 {
 	port, _ := strconv.ParseUint(addr[strings.LastIndexByte(addr, ':')+1:], 10, 16)
-	return &p[port]
+	return uint32(port)
 }
+
+// Divert sends the connections that are meant for addr to another port on 127.0.0.1. Cuts still go by addr.
+func (h *Host) Divert(addr, to string) { h.page.divertedTo.of(addr).Store(portOf(to)) }
 
 // SetDeaf says whether what the process at addr sends is kept from this one.
 func (h *Host) SetDeaf(addr string, deaf bool) { h.page.deafTo.of(addr).Store(deaf) }
@@ -35,7 +41,11 @@ func (h *Host) dial(ctx context.Context, addr string) (net.Conn, error) {
 		case <-time.After(pollEvery):
 		}
 	}
-	conn, err := h.real.Dial(ctx, addr)
+	to := addr
+	if port := h.page.divertedTo.of(addr).Load(); port != 0 {
+		to = fmt.Sprintf("127.0.0.1:%d", port)
+	}
+	conn, err := h.real.Dial(ctx, to)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/oracle"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/history"
@@ -49,6 +47,7 @@ func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
 		if err != nil {
 			return err
 		}
+		r.doors[n] = door
 		start(streamClient(n), timestampEvery, func() caller { return (&stream{door: door, life: ctx}).timestamps })
 		if n.Role == cluster.Member {
 			running.Go(func() { r.askPlacement(ctx, door, n) })
@@ -73,11 +72,7 @@ type door struct {
 }
 
 func (r *run) dialDoor(ctx context.Context, n *cluster.Node) (*door, error) {
-	eager := grpc.ConnectParams{
-		Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond},
-		MinConnectTimeout: patience,
-	}
-	conn, err := r.cluster.Dialer().GRPC(n.Addr, grpc.WithConnectParams(eager))
+	conn, err := r.cluster.GRPC(n)
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,12 @@ var groupFaults = []fault{
 }
 
 func (r *run) coordinatorNemesis() *nemesis {
+	calm := time.Second
+	if r.storage != nil {
+		calm = 8 * time.Second // Transactions and repairs need a coordinator for some of the time.
+	}
 	return &nemesis{
-		run: r, stream: 1, calm: time.Second,
+		run: r, stream: 1, calm: calm, attacksGroup: true,
 		nodes:     slices.Concat(r.cluster.Members, r.cluster.Relays),
 		faults:    slices.Concat(machineFaults, groupFaults),
 		victim:    (*round).doorVictim,
@@ -66,10 +70,8 @@ func (r *run) groupRecovered(ctx context.Context, since time.Duration) error {
 
 // awaitService checks that these members, which are a majority, serve their clients whatever the rest do.
 func (r *round) awaitService(members []*cluster.Node) {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
 	since := r.history.Now()
-	err := cluster.Await(ctx, func() error {
+	r.awaitUntil(func(context.Context) error {
 		for _, n := range members {
 			if !r.history.Served(streamClient(n), since) {
 				return fmt.Errorf("%s gave no timestamp from %.2fs on, though %s are a majority", n.Name, since.Seconds(), names(members))
@@ -77,9 +79,6 @@ func (r *round) awaitService(members []*cluster.Node) {
 		}
 		return nil
 	})
-	if err != nil && r.ctx.Err() == nil {
-		r.history.Violate("liveness", "%v", err)
-	}
 }
 
 // split draws the largest minority of the members that holds n.

@@ -10,6 +10,10 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 )
 
+// underFire is how long storage nodes are left to recover while the coordinator is still being attacked.
+// They are owed a coordinator that stays up before their liveness is judged.
+const underFire = 10 * time.Second
+
 // fault is one thing that goes wrong. It stays in force until its round is mended.
 type fault struct {
 	name   string
@@ -33,6 +37,8 @@ type nemesis struct {
 	recovered func(ctx context.Context, since time.Duration) error
 	// calm bounds the quiet time after each round.
 	calm time.Duration
+	// attacksGroup makes each round hold the truce.
+	attacksGroup bool
 }
 
 // round is the faults that are in force together.
@@ -64,7 +70,9 @@ func (n *nemesis) attack(ctx context.Context) {
 		for most := min(1+shuffle.IntN(3), len(deck)); together < most && !deck[0].alone && !deck[together].alone; {
 			together++
 		}
-		n.newRound(ctx, shuffle).play(deck[:together])
+		r := n.newRound(ctx, shuffle)
+		r.play(deck[:together])
+		r.wait(n.calm/4, n.calm)
 		deck = deck[together:]
 	}
 }
@@ -75,6 +83,10 @@ func (n *nemesis) newRound(ctx context.Context, from *rand.Rand) *round {
 }
 
 func (r *round) play(faults []fault) {
+	if r.attacksGroup {
+		r.truce.Lock()
+		defer r.truce.Unlock()
+	}
 	for _, f := range faults {
 		r.countFault(f.name)
 		f.inject(r)
@@ -83,7 +95,6 @@ func (r *round) play(faults []fault) {
 	r.wait(100*time.Millisecond, 3*time.Second)
 	r.mend()
 	r.awaitRecovery()
-	r.wait(r.calm/4, r.calm)
 }
 
 func (r *round) mend() {
@@ -99,22 +110,37 @@ func (r *round) mend() {
 }
 
 func (r *round) awaitRecovery() {
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
 	since := r.history.Now()
-	err := cluster.Await(ctx, func() error {
+	recovered := func(ctx context.Context) error {
 		for _, n := range r.nodes {
 			if !r.checkAlive(n) {
-				cancel()
-				return nil
+				return nil // The run is over.
 			}
 			r.must(n.Start())
 		}
 		return r.recovered(ctx, since)
-	})
-	if err != nil && r.ctx.Err() == nil {
-		r.history.Violate("liveness", "%v after the faults were mended at %.2fs: %v", patience, since.Seconds(), err)
 	}
+	if !r.attacksGroup {
+		if r.await(underFire, recovered) == nil {
+			return
+		}
+		r.truce.Lock()
+		defer r.truce.Unlock()
+	}
+	r.awaitUntil(recovered)
+}
+
+// awaitUntil is the check of liveness.
+func (r *round) awaitUntil(done func(context.Context) error) {
+	if err := r.await(patience, done); err != nil && r.ctx.Err() == nil {
+		r.history.Violate("liveness", "at %.2fs, after waiting %v: %v", r.history.Now().Seconds(), patience, err)
+	}
+}
+
+func (r *round) await(limit time.Duration, done func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(r.ctx, limit)
+	defer cancel()
+	return cluster.Await(ctx, func() error { return done(ctx) })
 }
 
 // checkAlive reports a process that has exited with no excuse.

@@ -23,6 +23,7 @@ type Report struct {
 	History    string         `json:"history"`            // the file's path
 	ByFault    map[string]int `json:"by_fault"`
 	ByWorkload map[string]int `json:"by_workload"`
+	Changes    map[string]int `json:"range_changes,omitempty"` // as the storage nodes reported them
 	Usage      []Sample       `json:"usage"`
 }
 
@@ -40,7 +41,11 @@ func (r Report) String() string {
 		fmt.Fprintln(table)
 	}
 	table.Flush()
-	fmt.Fprintf(&text, "\nfaults: %s\noperations: %s\nhistory: %s\n\n", counts(r.ByFault), counts(r.ByWorkload), r.History)
+	fmt.Fprintf(&text, "\nfaults: %s\noperations: %s\n", counts(r.ByFault), counts(r.ByWorkload))
+	if len(r.Changes) > 0 {
+		fmt.Fprintf(&text, "range changes: %s\n", counts(r.Changes))
+	}
+	fmt.Fprintf(&text, "history: %s\n\n", r.History)
 	for _, problem := range r.Problems {
 		fmt.Fprintln(&text, problem)
 	}

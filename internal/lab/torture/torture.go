@@ -46,6 +46,9 @@ func (c Config) Check() error {
 	if old, _ := os.ReadDir(c.Cluster.Dir); len(old) > 0 {
 		return fmt.Errorf("%s is not empty: give --dir a new directory", c.Cluster.Dir)
 	}
+	if stores := c.Cluster.Stores; stores > 0 && (stores < copies || c.Cluster.TLS) {
+		return fmt.Errorf("--stores must be 0 or at least %d, and 0 with --tls, which the lab cannot listen in on", copies)
+	}
 	if c.Duration <= 0 {
 		return errors.New("--duration must be positive, such as 10m")
 	}
@@ -58,6 +61,11 @@ type run struct {
 	cluster *cluster.Cluster
 	history *history.History
 	clients []history.Client // all of which a healthy cluster serves
+	doors   map[*cluster.Node]*door
+	storage *storage // nil without storage nodes
+
+	// truce is held by whoever attacks the members, or needs them left alone.
+	truce sync.Mutex
 
 	mu     sync.Mutex
 	report Report
@@ -72,10 +80,9 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 			return Report{}, err
 		}
 	}
-	config.Cluster.Faulty = true
-	starting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	c, err := cluster.Start(starting, config.Cluster)
+	config.Cluster.Faulty, config.Cluster.Ranges = true, laidOutRanges
+	config.Cluster.Flags = map[cluster.Role][]string{cluster.Store: {"--range-bytes", rangeBytes}}
+	c, err := cluster.New(config.Cluster)
 	if err != nil {
 		return Report{}, err
 	}
@@ -91,10 +98,11 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	}
 	defer file.Close()
 	zipped, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	r := &run{Config: config, cluster: c, history: history.New(zipped)}
-	r.report = Report{Seed: config.Seed, History: file.Name(), ByFault: map[string]int{}, ByWorkload: map[string]int{}}
+	r := &run{Config: config, cluster: c, history: history.New(zipped), doors: map[*cluster.Node]*door{}}
+	r.report = Report{Seed: config.Seed, History: file.Name(), ByFault: map[string]int{}, ByWorkload: map[string]int{}, Changes: map[string]int{}}
 
 	err = r.torture(ctx)
+	c.Close()
 	r.checkLogs()
 	summary := r.history.Summary()
 	r.report.Seconds = r.history.Now().Seconds()
@@ -108,20 +116,27 @@ func (r *run) torture(ctx context.Context) error {
 	defer background.Wait()
 	loading, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
+	if len(r.cluster.Stores) > 0 {
+		if err := r.attachStorage(loading); err != nil {
+			return err
+		}
+	}
+	starting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := r.cluster.Start(starting); err != nil {
+		return err
+	}
 	if err := r.startClients(loading, &background); err != nil {
 		return err
 	}
 	background.Go(func() { r.sampleUsage(loading) })
 
-	var faulting sync.WaitGroup
-	for _, n := range r.nemeses() {
-		faulting.Go(func() { n.attack(ctx) })
+	if r.storage != nil {
+		return r.storage.torture(ctx)
 	}
-	faulting.Wait()
+	r.coordinatorNemesis().attack(ctx)
 	return nil
 }
-
-func (r *run) nemeses() []*nemesis { return []*nemesis{r.coordinatorNemesis()} }
 
 // checkLogs finds what the race detector reported in a process that was later killed.
 func (r *run) checkLogs() {
@@ -144,6 +159,12 @@ func (r *run) countFault(name string) {
 	defer r.mu.Unlock()
 	r.report.Faults++
 	r.report.ByFault[name]++
+}
+
+func (r *run) countChange(kind string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Changes[kind]++
 }
 
 // note goes into the history and to whoever is watching.

@@ -1,0 +1,134 @@
+package torture
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/eraftpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/ledgerline/meridian/internal/lab/wiretap"
+)
+
+const (
+	meddleEvery = 100 * time.Millisecond
+	copies      = 3
+
+	// A split that must be refused names a key that ends in one of these, and so betrays itself if it is not.
+	staleEpochMark = "!stale-epoch"
+	staleFenceMark = "!stale-fence"
+)
+
+// meddle keeps the ranges changing, in competition with the planner. It forges single steps from routes that
+// may be out of date, and leaves it to the storage nodes to refuse what is stale or unsafe.
+func (s *storage) meddle(ctx context.Context) {
+	random := rand.New(rand.NewPCG(s.Seed, 3))
+	for pause(ctx, meddleEvery) {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		if ranges, nodes, err := s.survey(ctx); err == nil && len(ranges) > 0 {
+			i := random.IntN(len(ranges))
+			if step := s.nextStep(ctx, random, ranges, i, nodes); step != nil {
+				s.tap.Forge(addressed(step, ranges[i], 0), 0)
+			}
+			s.probe(ctx, ranges[random.IntN(len(ranges))], nodes)
+		}
+		cancel()
+	}
+}
+
+func (s *storage) nextStep(ctx context.Context, random *rand.Rand, ranges []*pdpb.Region, i int, nodes nodesByID) *wiretap.Command {
+	peers := ranges[i].Region.Peers
+	somePeer := peers[random.IntN(len(peers))]
+	change := func(how eraftpb.ConfChangeType, peer metapb.Peer) *wiretap.Command {
+		return &wiretap.Command{ChangePeer: &pdpb.ChangePeer{ChangeType: how, Peer: &peer}}
+	}
+	if at := slices.IndexFunc(peers, isLearner); at >= 0 {
+		return change(eraftpb.ConfChangeType_AddNode, metapb.Peer{Id: peers[at].Id, StoreId: peers[at].StoreId})
+	}
+	if len(peers) > copies {
+		return change(eraftpb.ConfChangeType_RemoveNode, *somePeer)
+	}
+	for _, j := range []int{i + 1, i - 1} {
+		if j >= 0 && j < len(ranges) && random.IntN(2*laidOutRanges) < len(ranges) && slices.Equal(nodesOf(ranges[i]), nodesOf(ranges[j])) {
+			return &wiretap.Command{Merge: &pdpb.Merge{Target: ranges[j].Region}}
+		}
+	}
+	switch random.IntN(3) {
+	case 0:
+		if len(ranges) < 2*laidOutRanges {
+			return &wiretap.Command{SplitRegion: &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_APPROXIMATE}}
+		}
+	case 1:
+		for node := range nodes {
+			if !slices.Contains(nodesOf(ranges[i]), node) {
+				if id := s.allocID(ctx); id != 0 {
+					return change(eraftpb.ConfChangeType_AddLearnerNode, metapb.Peer{Id: id, StoreId: node, Role: metapb.PeerRole_Learner})
+				}
+			}
+		}
+	}
+	return &wiretap.Command{TransferLeader: &pdpb.TransferLeader{Peer: somePeer}}
+}
+
+// addressed completes a command for the range's leader, with the epoch of so many splits ago.
+func addressed(command *wiretap.Command, r *pdpb.Region, versionsAgo uint64) *wiretap.Command {
+	epoch := r.Region.RegionEpoch
+	command.RegionId, command.TargetPeer = r.Region.Id, r.Leader
+	command.RegionEpoch = &metapb.RegionEpoch{Version: epoch.Version - versionsAgo, ConfVer: epoch.ConfVer}
+	return command
+}
+
+// probe checks P3 head on, with commands and requests that are right in everything but their age.
+func (s *storage) probe(ctx context.Context, r *pdpb.Region, nodes nodesByID) {
+	_, start, _ := codec.DecodeBytes(r.Region.StartKey, nil)
+	inside := func(mark string) []byte { return codec.EncodeBytes(nil, append(slices.Clone(start), mark...)) }
+	splitAt := func(mark string) *wiretap.Command {
+		return &wiretap.Command{SplitRegion: &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_USEKEY, Keys: [][]byte{inside(mark)}}}
+	}
+	s.tap.Forge(addressed(splitAt(staleEpochMark), r, 1), 0)
+	s.tap.Forge(addressed(splitAt(staleFenceMark), r, 0), 1)
+
+	leader := nodes[r.Leader.GetStoreId()]
+	if leader == nil {
+		return
+	}
+	stale := addressed(new(wiretap.Command), r, 1)
+	route := &kvrpcpb.Context{RegionId: stale.RegionId, RegionEpoch: stale.RegionEpoch, Peer: r.Leader}
+	read, err := s.kv[leader].RawGet(ctx, &kvrpcpb.RawGetRequest{Context: route, Key: inside("!probe")})
+	if err == nil && read.RegionError == nil && read.Error == "" {
+		s.history.Violate("P3", "%s served a read of range %v by the stale route %v", leader.Name, r.Region, route)
+	}
+	write, err := s.kv[leader].RawPut(ctx, &kvrpcpb.RawPutRequest{Context: route, Key: inside("!probe"), Value: []byte("stale")})
+	if err == nil && write.RegionError == nil && write.Error == "" {
+		s.history.Violate("P3", "%s took a write to range %v by the stale route %v", leader.Name, r.Region, route)
+	}
+	s.countOperations("stale route", 2)
+}
+
+// betrays names the mark of the forbidden split that made this bound, if one did.
+func betrays(bound []byte) string {
+	_, key, _ := codec.DecodeBytes(bound, nil)
+	for _, mark := range []string{staleEpochMark, staleFenceMark} {
+		if bytes.HasSuffix(key, []byte(mark)) {
+			return mark
+		}
+	}
+	return ""
+}
+
+func isLearner(peer *metapb.Peer) bool { return peer.Role == metapb.PeerRole_Learner }
+
+func nodesOf(r *pdpb.Region) []uint64 {
+	var nodes []uint64
+	for _, peer := range r.Region.Peers {
+		nodes = append(nodes, peer.StoreId)
+	}
+	slices.Sort(nodes)
+	return nodes
+}

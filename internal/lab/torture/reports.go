@@ -1,0 +1,66 @@
+package torture
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+// checkReport holds what a range's leader reports against what any leader of that range has reported before.
+// It also counts the changes, which shows that the faults met ranges in motion.
+func (s *storage) checkReport(r atlas.Range) {
+	if mark := betrays(r.Start); mark != "" {
+		s.history.Violate("P3", "range %d starts at %q, so a command marked %s was applied", r.ID, r.Start, mark)
+	}
+	if voters := len(r.Replicas) - learners(r); voters < copies {
+		s.history.Violate("P4", "range %d was cut to %d voters: %+v", r.ID, voters, r.Replicas)
+	}
+	last, known := s.reported[r.ID]
+	if r.Term >= last.Term && !r.Epoch.Before(last.Epoch) {
+		s.reported[r.ID] = r.Clone()
+	}
+	if !known {
+		return
+	}
+	sameBounds := bytes.Equal(r.Start, last.Start) && bytes.Equal(r.End, last.End)
+	switch {
+	case r.Term == last.Term && r.Leader != last.Leader:
+		s.history.Violate("one range leader", "range %d was led by nodes %d and %d in term %d", r.ID, last.Leader, r.Leader, r.Term)
+	case r.Epoch.Version == last.Epoch.Version && !sameBounds, r.Epoch.ConfVer == last.Epoch.ConfVer && !sameReplicas(r, last):
+		s.history.Violate("P3", "one epoch has two descriptions: %+v and %+v", last, r)
+	}
+	if r.Term > last.Term && r.Leader != last.Leader {
+		s.countChange("range leader")
+	}
+	if r.Epoch.ConfVer > last.Epoch.ConfVer {
+		s.countChange("replica")
+	}
+	if r.Epoch.Version > last.Epoch.Version && !sameBounds {
+		if grew(last, r) {
+			s.countChange("merge")
+		} else {
+			s.countChange("split")
+		}
+	}
+}
+
+func learners(r atlas.Range) (count int) {
+	for _, replica := range r.Replicas {
+		if replica.Learner {
+			count++
+		}
+	}
+	return count
+}
+
+func sameReplicas(a, b atlas.Range) bool {
+	return len(a.Replicas) == len(b.Replicas) && !slices.ContainsFunc(a.Replicas, func(replica atlas.Replica) bool {
+		other, _ := b.On(replica.Node)
+		return other.ID != replica.ID || other.Learner != replica.Learner
+	})
+}
+
+func grew(from, to atlas.Range) bool {
+	return bytes.Compare(to.Start, from.Start) < 0 || len(from.End) > 0 && (len(to.End) == 0 || bytes.Compare(to.End, from.End) > 0)
+}
