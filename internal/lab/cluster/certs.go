@@ -1,11 +1,9 @@
 package cluster
 
 import (
-	"context"
 	"path/filepath"
 	"time"
 
-	pd "github.com/tikv/pd/client"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
@@ -37,16 +35,6 @@ func (c *Cluster) GRPC(n *Node) (*grpc.ClientConn, error) {
 		Backoff:           backoff.Config{BaseDelay: pollEvery, Multiplier: 1, MaxDelay: pollEvery},
 		MinConnectTimeout: time.Minute,
 	}))
-}
-
-// StockClient connects TiKV's own client as a gateway, with its default settings. It lasts as long as ctx.
-func (c *Cluster) StockClient(ctx context.Context) (pd.Client, error) {
-	var security pd.SecurityOption
-	if dir := c.Certs(trust.Gateway); dir != "" {
-		security.CAPath = filepath.Join(dir, trust.CAFile)
-		security.CertPath, security.KeyPath = filepath.Join(dir, trust.CertFile), filepath.Join(dir, trust.KeyFile)
-	}
-	return pd.NewClientWithContext(ctx, c.Addrs(), security)
 }
 
 func (n *Node) certsDir() string { return filepath.Join(n.dir, "certs") }

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/lab/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/load"
 )
@@ -19,6 +20,9 @@ const (
 
 	gateways       = 16
 	timestampsPerS = 2000
+	transfersPerS  = 50
+	// Collecting old versions wakes every range, which on a large cluster is no longer a light load.
+	mostRangesToCollect = 10_000
 )
 
 // Config is what `meridian dev` was given.
@@ -33,7 +37,7 @@ type Config struct {
 
 // Run keeps the cluster in Dir running until ctx ends, whatever becomes of its nodes.
 func Run(ctx context.Context, config Config) error {
-	c, err := layOut(config)
+	c, ranges, err := layOut(config)
 	if err != nil {
 		return err
 	}
@@ -59,10 +63,25 @@ func Run(ctx context.Context, config Config) error {
 			})
 		})
 	}
+	if !config.NoLoad && len(c.Stores) > 0 {
+		loads.Go(func() { s.keepRunning(ctx, "bank", func() error { return s.runBank(ctx, ranges) }) })
+	}
 	s.watch(ctx)
 	s.say("Stopping. The same command resumes this cluster.")
 	loads.Wait()
 	return c.Stop()
+}
+
+func (s *screen) runBank(ctx context.Context, ranges int) error {
+	light := bank.Config{Addrs: s.cluster.Addrs(), Rate: transfersPerS, Workers: 4, AuditEvery: 10 * time.Second, Progress: s.addTransfers}
+	if ranges <= mostRangesToCollect {
+		light.Retain = 10 * time.Minute
+	}
+	report, err := bank.Run(ctx, light)
+	for _, problem := range report.Problems {
+		s.say("VIOLATION: %s", problem)
+	}
+	return err
 }
 
 // keepRunning starts a load again when it gives up, as it may while someone plays with the nodes.

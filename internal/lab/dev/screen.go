@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/lab/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/load"
 )
@@ -25,6 +26,7 @@ type screen struct {
 	// moments are the latest second of the timestamp load.
 	moments    []load.Moment
 	violations int64
+	transfers  *bank.Second // the latest, or nil before the first
 }
 
 func (s *screen) addTimestamps(m load.Moment) {
@@ -33,6 +35,12 @@ func (s *screen) addTimestamps(m load.Moment) {
 	s.violations += m.Violations
 	s.moments = append(s.moments, m)
 	s.moments = s.moments[max(0, len(s.moments)-int(time.Second/load.MomentLength)):]
+}
+
+func (s *screen) addTransfers(second bank.Second) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.transfers = &second
 }
 
 func (s *screen) say(format string, args ...any) {
@@ -96,6 +104,9 @@ func (s *screen) draw(parts ...string) {
 		}
 		span := time.Duration(len(s.moments)) * load.MomentLength
 		parts = append(parts, fmt.Sprintf("%.0f timestamps/s, slowest %.1f ms", float64(count)/span.Seconds(), worstMs))
+	}
+	if s.transfers != nil {
+		parts = append(parts, fmt.Sprintf("%d transfers/s", s.transfers.Commits))
 	}
 	if s.violations > 0 {
 		parts = append(parts, fmt.Sprintf("%d VIOLATIONS", s.violations))

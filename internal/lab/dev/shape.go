@@ -30,7 +30,7 @@ func (s Shape) or(other Shape) Shape {
 
 // layOut keeps the ranges as they were first laid out, since the storage nodes derive their IDs from that.
 // Storage nodes beyond the first ones join empty, and are filled by the planner.
-func layOut(config Config) (*cluster.Cluster, error) {
+func layOut(config Config) (_ *cluster.Cluster, ranges int, err error) {
 	path := filepath.Join(config.Dir, "shape.json")
 	made := config.Shape.or(Shape{Port: new(2379), Relays: new(0), Stores: new(6), Racks: new(3), Ranges: new(1000)})
 	saved, err := os.ReadFile(path)
@@ -40,18 +40,18 @@ func layOut(config Config) (*cluster.Cluster, error) {
 		made = resumed.or(made)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("cannot read %s (%w): use another --dir", path, err)
+		return nil, 0, fmt.Errorf("cannot read %s (%w): use another --dir", path, err)
 	}
 	wanted := config.Shape.or(made)
 	if *wanted.Ranges != *made.Ranges || *wanted.Racks != *made.Racks {
-		return nil, fmt.Errorf("%s was made with --ranges %d --racks %d: leave those flags out, or use another --dir", config.Dir, *made.Ranges, *made.Racks)
+		return nil, 0, fmt.Errorf("%s was made with --ranges %d --racks %d: leave those flags out, or use another --dir", config.Dir, *made.Ranges, *made.Racks)
 	}
 	c, err := cluster.New(cluster.Config{
 		Dir: config.Dir, Binary: config.Binary, Port: *wanted.Port, Relays: *wanted.Relays,
 		Stores: *made.Stores, Racks: min(*made.Racks, *made.Stores), Ranges: *made.Ranges,
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for len(c.Stores) < *wanted.Stores && err == nil {
 		_, err = c.Add(cluster.Store)
@@ -62,7 +62,7 @@ func layOut(config Config) (*cluster.Cluster, error) {
 	}
 	if err != nil {
 		c.Close()
-		return nil, err
+		return nil, 0, err
 	}
-	return c, nil
+	return c, *made.Ranges, nil
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/history"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // callTimeouts has one entry for each of a client's concurrent callers. The impatient one keeps fresh requests
@@ -53,12 +55,25 @@ func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
 			running.Go(func() { r.askPlacement(ctx, door, n) })
 		}
 	}
-	stock, err := r.dialStock(ctx)
+	call, err := r.dialStock(ctx)
 	if err != nil {
 		return err
 	}
-	start(history.Client{Name: "stock"}, timestampEvery, func() caller { return stock })
+	start(history.Client{Name: "stock"}, timestampEvery, func() caller { return call })
 	return nil
+}
+
+func (r *run) dialStock(ctx context.Context) (caller, error) {
+	theirs, err := stock.PD(ctx, r.cluster.Addrs(), r.cluster.Certs(trust.Gateway))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, theirs.Close)
+	return func(ctx context.Context, call history.Call) {
+		if physical, logical, err := theirs.GetTS(ctx); err == nil {
+			call.Timestamps(oracle.ComposeTS(physical, logical), 1)
+		}
+	}, nil
 }
 
 func streamClient(n *cluster.Node) history.Client {

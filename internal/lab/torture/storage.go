@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -60,18 +59,6 @@ func (r *run) attachStorage(ctx context.Context) (err error) {
 	r.storage = s
 	s.tap, err = wiretap.Attach(ctx, r.cluster, s.checkReport)
 	return err
-}
-
-// torture attacks the members and the storage nodes at once.
-func (s *storage) torture(ctx context.Context) error {
-	var attacks sync.WaitGroup
-	meddling, stop := context.WithCancel(ctx)
-	defer stop()
-	go s.meddle(meddling)
-	attacks.Go(func() { s.coordinatorNemesis().attack(ctx) })
-	attacks.Go(func() { s.nemesis().attack(ctx) })
-	attacks.Wait()
-	return nil
 }
 
 func (s *storage) nemesis() *nemesis {

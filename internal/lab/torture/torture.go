@@ -21,6 +21,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/history"
+	"github.com/ledgerline/meridian/internal/lab/stock"
 )
 
 // patience is how long a cluster with no fault left in it may take to serve every client again. It is a check
@@ -101,9 +102,13 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	r := &run{Config: config, cluster: c, history: history.New(zipped), doors: map[*cluster.Node]*door{}}
 	r.report = Report{Seed: config.Seed, History: file.Name(), ByFault: map[string]int{}, ByWorkload: map[string]int{}, Changes: map[string]int{}}
 
+	alarms := stock.Alarms()
 	err = r.torture(ctx)
 	c.Close()
 	r.checkLogs()
+	if stock.Alarms() > alarms {
+		r.history.Violate("stock client", "it raised an alarm, as it does when a timestamp goes back")
+	}
 	summary := r.history.Summary()
 	r.report.Seconds = r.history.Now().Seconds()
 	r.report.Violations, r.report.Problems = summary.Violations, summary.Problems
