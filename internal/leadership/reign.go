@@ -138,22 +138,22 @@ func (n *Node) matched(member ID) (index uint64) {
 }
 
 // Handover asks a member to take over, or the best one if the name is empty. This member serves until it has.
-func (n *Node) Handover(t Time, name string) (heir string, err error) {
+func (n *Node) Handover(t Time, name string) error {
 	n.advance(t)
 	if n.reign == nil {
-		return "", ErrNotLeader
+		return ErrNotLeader
 	}
 	for _, p := range n.heirs() {
 		if name == "" || name == p.Name {
 			n.raft.TransferLeader(uint64(p.ID()))
 			n.settle()
-			return p.Name, nil
+			return nil
 		}
 	}
 	if name == "" {
-		return "", errors.New("no other member is up and current: see `meridian status`")
+		return errors.New("no other member is up and current: see `meridian status`")
 	}
-	return "", fmt.Errorf("%s is not a follower that is up and current: see `meridian status`", name)
+	return fmt.Errorf("%s is not a follower that is up and current: see `meridian status`", name)
 }
 
 // Retire prepares to stop: the member hands leadership over, if it can, and never stands again.

@@ -19,6 +19,20 @@ func (f Fence) Compare(g Fence) int {
 // Voters is a list of IDs, ended by a zero.
 type Voters [MaxMembers]ID
 
+// Len is the number of voters.
+func (v *Voters) Len() int {
+	if i := slices.Index(v[:], 0); i >= 0 {
+		return i
+	}
+	return len(v)
+}
+
+// NeedsOnly says whether the leader and one follower are a majority.
+func (v *Voters) NeedsOnly(leader, follower ID) bool {
+	voters := v[:v.Len()]
+	return len(voters) == 1 || majorityOf(len(voters)) == 2 && follower != leader && slices.Contains(voters, follower)
+}
+
 // Vouch is a member's answer to a door: the highest term that it knows, and from a leader a grant as well.
 type Vouch struct {
 	// From is zero if the member may not witness.
@@ -108,12 +122,8 @@ func (t *Tally) Add(v *Vouch) (*Vouch, bool) {
 	if !t.grant.Granted {
 		return nil, false
 	}
-	voters, witnesses := 0, 0
-	for _, id := range t.grant.Voters {
-		if id == 0 {
-			break
-		}
-		voters++
+	voters, witnesses := t.grant.Voters.Len(), 0
+	for _, id := range t.grant.Voters[:voters] {
 		if slices.ContainsFunc(t.heard[:t.count], func(w testimony) bool { return w.from == id && w.supports(&t.grant) }) {
 			witnesses++
 		}

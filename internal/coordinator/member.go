@@ -1,0 +1,326 @@
+// Package coordinator is one member of the group: the disk, sockets and goroutines around a leadership.Node,
+// and the Term through which the rest of the leader acts. It decides nothing itself.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/door"
+	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// ErrNotLeader is the answer of a member that does not lead, or cannot show that it does.
+var ErrNotLeader = leadership.ErrNotLeader
+
+// Status is one member's view of its group.
+type Status = leadership.Status
+
+// Config is a member's command line.
+type Config struct {
+	Machine   *machine.Machine
+	Identity  *trust.Identity
+	Name, Dir string
+	// Listen is the address of the member's open port.
+	Listen    net.Addr
+	Peers     leadership.Members
+	LeaseOnly bool
+}
+
+const (
+	// hold outlasts a failover, and then lets a client that is pinned to a cut-off member go.
+	hold = 700 * time.Millisecond
+	// retryWrite is the pause after a failed write. Meanwhile the node sees a disk that hangs.
+	retryWrite = 100 * time.Millisecond
+)
+
+// Member is safe for concurrent use.
+type Member struct {
+	config Config
+	door   *door.Door
+	disk   *disk
+
+	// events run on the member's loop, which alone touches node, outboxes, tickets and ticket.
+	events   chan func(leadership.Time)
+	node     *leadership.Node
+	outboxes map[string]*outbox
+	tickets  map[uint64]chan<- error
+	ticket   uint64
+	writes   chan *leadership.Write
+
+	stance atomic.Pointer[leadership.Stance]
+	view   atomic.Pointer[view]
+
+	stop    context.CancelFunc
+	stopped chan struct{}
+	err     error
+	closing sync.Once
+}
+
+// view is what the loop last published.
+type view struct {
+	state  leadership.State
+	status Status
+	term   *Term
+	// next is closed when the leader, the term or the standing changes.
+	next chan struct{}
+}
+
+// Start opens the data directory and joins the group. Peers' connections come through ServePeers, and gateways'
+// through the Door.
+func Start(config Config) (_ *Member, err error) {
+	m := &Member{
+		config: config, events: make(chan func(leadership.Time), 1024), writes: make(chan *leadership.Write, 1),
+		outboxes: map[string]*outbox{}, tickets: map[uint64]chan<- error{}, stopped: make(chan struct{}),
+	}
+	if m.disk, err = openDisk(config.Machine, config.Dir, config.Name); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			m.disk.close()
+		}
+	}()
+	standing, err := m.disk.standing()
+	if err != nil {
+		return nil, err
+	}
+	nodeConfig := leadership.Config{Name: config.Name, Peers: config.Peers, LeaseOnly: config.LeaseOnly, Seed: rand.Uint64()}
+	if m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, standing); err != nil {
+		return nil, err
+	}
+	m.stance.Store(new(leadership.Stance))
+	m.view.Store(&view{state: m.node.State(), status: m.node.Status(), next: make(chan struct{})})
+	m.door, err = door.Open(door.Config{
+		Machine: config.Machine, Identity: config.Identity, Listen: config.Listen, Addr: m.Status().Addr, Member: m, Hold: hold,
+	})
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("member started", "name", config.Name, "addr", m.Status().Addr, "standing", standing)
+	ctx, stop := context.WithCancel(context.Background())
+	m.stop = stop
+	go m.run(ctx)
+	go m.store(ctx)
+	return m, nil
+}
+
+func (m *Member) time() leadership.Time {
+	return leadership.Time{Now: m.config.Machine.Now(), WallMillis: m.config.Machine.Wall().UnixMilli()}
+}
+
+// do runs an event on the loop, unless that has stopped.
+func (m *Member) do(event func(leadership.Time)) {
+	select {
+	case m.events <- event:
+	case <-m.stopped:
+	}
+}
+
+func (m *Member) run(ctx context.Context) {
+	defer close(m.stopped)
+	defer m.publish(new(leadership.Stance), nil)
+	timer := time.NewTimer(0)
+	for m.err == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case event := <-m.events:
+			event(m.time())
+		case <-timer.C:
+			// What has already arrived comes first, or a late tick would take it for silence.
+			for range len(m.events) {
+				(<-m.events)(m.time())
+			}
+			m.node.Tick(m.time())
+			m.closeIdleOutboxes()
+		}
+		ready := m.node.Ready()
+		m.publish(ready.Stance, ready.Applied)
+		if ready.Write != nil {
+			m.writes <- ready.Write
+		}
+		for _, message := range ready.Messages {
+			m.send(ctx, message)
+		}
+		m.err = ready.Err
+		timer.Reset(m.node.Wake() - m.config.Machine.Now())
+	}
+}
+
+// store is the only goroutine that waits for the disk. It keeps the directory locked until its last write has returned.
+func (m *Member) store(ctx context.Context) {
+	defer m.disk.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case w := <-m.writes:
+			var err error
+			if m.disk.log, err = m.disk.log.After(*w); err != nil {
+				panic(err) // The node has broken its own log.
+			}
+			for failures := 0; ; failures++ {
+				if err = m.disk.sync(w); err == nil || ctx.Err() != nil {
+					break
+				}
+				if failures%100 == 0 {
+					slog.Error("the disk fails, so this member gives way until it works again", "why", err)
+				}
+				time.Sleep(retryWrite)
+			}
+			if err == nil {
+				m.do(m.node.Stored)
+			}
+		}
+	}
+}
+
+func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
+	m.stance.Store(stance)
+	old := m.view.Load()
+	v := &view{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
+	if v.term != nil && (!stance.Leads() || stance.Fence() != v.term.fence) {
+		v.term = nil
+	}
+	ended := old.term != nil && v.term == nil
+	if v.term == nil && stance.Leads() {
+		v.term = newTerm(m, stance.Fence(), v.state.IDs)
+	}
+	changed := v.term != old.term || v.status.Leader != old.status.Leader || v.status.Standing != old.status.Standing
+	if changed {
+		v.next = make(chan struct{})
+	}
+	m.view.Store(v)
+	for _, ticket := range applied {
+		m.settleTicket(ticket, nil)
+	}
+	if ended {
+		close(old.term.done)
+		for ticket := range m.tickets {
+			m.settleTicket(ticket, ErrNotLeader)
+		}
+	}
+	if changed {
+		close(old.next)
+	}
+	logChange(old.status, v.status)
+}
+
+func logChange(was, is Status) {
+	switch {
+	case is.Standing != was.Standing:
+		slog.Info("caught up with the group", "cluster", is.Cluster, "term", is.Term)
+	case is.Leader != was.Leader && is.Leader == "":
+		slog.Warn("no leader", "was", was.Leader, "term", is.Term)
+	case is.Leader != was.Leader:
+		slog.Info("new leader", "leader", is.Leader, "term", is.Term)
+	case is.Waiting != was.Waiting && is.Waiting != "":
+		slog.Warn("this member is waiting", "why", is.Waiting)
+	}
+	if is.Sick && !was.Sick {
+		slog.Warn("this member will not lead: it is stopping, or its disk is slow")
+	}
+}
+
+// Retire hands leadership over, if this member has it and another can take it.
+func (m *Member) Retire(ctx context.Context) {
+	m.do(m.node.Retire)
+	_ = m.await(ctx, func(v *view) bool {
+		s := v.status
+		up := 0
+		for _, peer := range s.Members {
+			if peer.Up && !peer.Learner && peer.Standing == leadership.Current {
+				up++
+			}
+		}
+		return up < 2 || s.Leader != "" && s.Leader != s.Name
+	})
+}
+
+// Close stops the member at once.
+func (m *Member) Close() {
+	m.closing.Do(func() {
+		m.stop()
+		<-m.stopped
+		m.door.Close()
+	})
+}
+
+// Stopped is closed when the member has stopped. If it did so by itself, Err says why.
+func (m *Member) Stopped() <-chan struct{} { return m.stopped }
+
+// Err may be called once the member has stopped.
+func (m *Member) Err() error { return m.err }
+
+// Door is the member's own.
+func (m *Member) Door() *door.Door { return m.door }
+
+// Stance is for the door.
+func (m *Member) Stance() *leadership.Stance { return m.stance.Load() }
+
+// Status must not be changed by the caller.
+func (m *Member) Status() Status { return m.view.Load().status }
+
+// ClusterID is zero until the group has formed.
+func (m *Member) ClusterID() uint64 { return m.view.Load().state.Cluster }
+
+// State is the log as applied here, which on a follower may lag. It must not be changed by the caller.
+func (m *Member) State() leadership.State { return m.view.Load().state }
+
+// Addrs are those of all members.
+func (m *Member) Addrs() (addrs []string) {
+	for _, member := range m.Status().Members {
+		addrs = append(addrs, member.Addr)
+	}
+	return addrs
+}
+
+// Record is as applied here.
+func (m *Member) Record(key string) ([]byte, bool) {
+	value, ok := m.State().Records[key]
+	return slices.Clone(value), ok
+}
+
+// Records are those whose keys have a prefix, as applied here.
+func (m *Member) Records(prefix string) map[string][]byte {
+	records := map[string][]byte{}
+	for key, value := range m.State().Records {
+		if strings.HasPrefix(key, prefix) {
+			records[key] = slices.Clone(value)
+		}
+	}
+	return records
+}
+
+// AwaitLeader returns the status once it names a leader, or as it is when the context ends.
+func (m *Member) AwaitLeader(ctx context.Context) Status {
+	status := m.Status()
+	_ = m.await(ctx, func(v *view) bool { status = v.status; return status.Leader != "" })
+	return status
+}
+
+func (m *Member) await(ctx context.Context, reached func(*view) bool) error {
+	for {
+		v := m.view.Load()
+		if reached(v) {
+			return nil
+		}
+		select {
+		case <-v.next:
+		case <-m.stopped:
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
