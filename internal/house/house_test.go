@@ -19,7 +19,7 @@ import (
 const module = "github.com/ledgerline/meridian/"
 
 var (
-	cores = []string{"internal/oracle", "internal/leadership", "internal/atlas", "internal/planner"}
+	cores = []string{"internal/oracle", "internal/batch", "internal/leadership", "internal/atlas", "internal/planner"}
 
 	// layers go from the inside out. A package may import its own layer and those before it.
 	layers = [][]string{
