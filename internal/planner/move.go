@@ -1,0 +1,299 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+const (
+	// A step that shows no effect is sent again after firstResend, and then at twice the wait each time.
+	firstResend = 500 * time.Millisecond
+	maxResend   = 8 * time.Second
+	// stuckAfter is how long a step may take, besides thrice the time of its copy.
+	stuckAfter = 30 * time.Second
+	// assumedBytesPerS stands in for the rate of a copy that has no limit.
+	assumedBytesPerS = 10 * megabyte
+	maxHistory       = 256
+)
+
+// A Move is one change to a range, which takes one step or several.
+type Move struct {
+	Range atlas.RangeID `json:"range"`
+	// Kind is that of its first step. A copy goes on to promote To, and then to remove From, if any.
+	Kind Kind          `json:"kind"`
+	From atlas.NodeID  `json:"from,omitempty"`
+	To   atlas.NodeID  `json:"to,omitempty"`
+	Key  []byte        `json:"key,omitempty"`
+	Into atlas.RangeID `json:"into,omitempty"`
+	// Bytes and BytesPerS are those of its copy.
+	Bytes     int64  `json:"bytes,omitempty"`
+	BytesPerS int64  `json:"bytes_per_s,omitempty"`
+	Reason    Reason `json:"reason"`
+	// Began is on the planner's clock.
+	Began time.Duration `json:"began_ns"`
+}
+
+// move is a Move under way. It remembers the goal, and reads how far it has got from each report.
+type move struct {
+	Move
+	version uint64 // the range's, when the move began
+	// heir is meant to lead once the move is done, if the leader is to change.
+	heir atlas.NodeID
+	// abandoned moves only take their learner away again.
+	abandoned bool
+
+	// sent is the last step. The move is looked at again at wake, and given up at deadline.
+	sent                     Step
+	resendAt, wake, deadline time.Duration
+	resendAfter              time.Duration
+
+	// These three are what the move has added to the nodes, and must take away again.
+	reservation *reservation
+	choreOf     *node
+	shifts      []shift
+}
+
+type shift struct {
+	node *node
+	weight
+	times int
+}
+
+// start begins a move that the range itself does not need.
+func (p *Planner) start(r *atlas.Range, m Move) {
+	t := p.tickets[r.ID]
+	if t == nil {
+		t = &ticket{id: r.ID, reported: p.now}
+	}
+	p.unfile(t)
+	p.begin(r, t, m)
+	p.file(r, t)
+}
+
+// begin needs a ticket that is in no queue, and for a copy, room in the budgets.
+func (p *Planner) begin(r *atlas.Range, t *ticket, goal Move) {
+	goal.Range, goal.Began = r.ID, p.now
+	m := &move{Move: goal, version: r.Epoch.Version, deadline: p.now + stuckAfter}
+	switch m.Kind {
+	case AddLearner:
+		p.reserve(r, m)
+		if m.From == r.Leader && m.Reason.Cause == Hot {
+			m.heir = m.To
+		}
+	case Transfer:
+		m.From, m.heir = r.Leader, m.To
+	case Remove:
+		m.From = p.leaver(r, 0)
+	}
+	if m.Kind != AddLearner {
+		m.choreOf = p.node(r.Leader)
+		m.choreOf.choresRunning++
+	}
+	if t.request != nil && t.request.Kind == m.Kind && m.Reason.Cause == Requested {
+		t.request = nil
+	}
+	p.pinAfter(&m.Move)
+	p.remember(m.Move)
+	t.move, t.need = m, need{Move: m.Move}
+	p.advance(r, t)
+}
+
+// reserve charges a copy to the budgets even if they have no room, as for one that is running already.
+func (p *Planner) reserve(r *atlas.Range, m *move) {
+	m.release()
+	offer, _ := p.offer(p.node(r.Leader), p.node(m.To), r.Bytes)
+	offer.charge(+1)
+	m.reservation, m.Bytes, m.BytesPerS = &offer, r.Bytes, offer.BytesPerS
+	rate := float64(offer.BytesPerS)
+	if rate == 0 {
+		rate = assumedBytesPerS
+	}
+	m.deadline = p.now + stuckAfter + time.Duration(min(3*float64(r.Bytes)/rate, 1e9)*float64(time.Second))
+}
+
+func (m *move) release() {
+	if m.reservation != nil {
+		m.reservation.charge(-1)
+		m.reservation = nil
+	}
+}
+
+// advance sends a move's next step, if that is due and safe, or ends the move.
+func (p *Planner) advance(r *atlas.Range, t *ticket) {
+	m := t.move
+	late := p.now >= m.deadline
+	if replica, ok := r.On(m.To); m.Kind == AddLearner && !m.abandoned && (!ok || replica.Learner) {
+		// A learner whose copy has yet to arrive may be reported as down, so only its node's silence counts.
+		if target := p.node(m.To); late || target.gone() || !target.wanted() {
+			p.abandon(m, Stuck)
+			late = false
+		}
+	}
+	step, done := p.nextStep(r, m)
+	if done || late && (step.Kind == "" || step.repeats(m.sent)) || late && !p.commandable(r) {
+		p.end(t)
+		if !done {
+			t.need = held(Reason{Cause: Stuck, Node: m.sent.Node}, stuckAfter)
+			p.shun(m.sent)
+		}
+		return
+	}
+	p.project(r, m)
+	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
+		p.send(m, step)
+	} else if late {
+		p.end(t)
+		t.need = held(Reason{Cause: Stuck, Node: step.Node}, stuckAfter)
+		return
+	}
+	m.wake = m.deadline
+	if step.Kind != "" {
+		m.wake = min(m.wake, max(m.resendAt, p.now+firstResend))
+	}
+}
+
+// nextStep reads from a range's report what its move should do next. While it waits, that is no step.
+func (p *Planner) nextStep(r *atlas.Range, m *move) (step Step, done bool) {
+	step = Step{Range: r.ID, Epoch: r.Epoch, Leader: r.Leader, Kind: m.Kind, Node: m.To, Reason: m.Reason}
+	switch m.Kind {
+	case Split:
+		step.Key = m.Key
+		return step, r.Epoch.Version != m.version
+	case Merge:
+		into, ok := p.view.Range(m.Into)
+		step.Into = m.Into
+		return step, r.Epoch.Version != m.version || !ok || !p.commandable(&into) || !sameNodes(r, &into)
+	case Transfer:
+		_, ok := r.On(m.To)
+		return step, r.Leader != m.From || !ok
+	case AddLearner:
+		if replica, ok := r.On(m.To); !ok || replica.Learner {
+			return p.copyStep(r, m, step)
+		}
+		m.release()
+	}
+	_, ruleEnd := p.ruleSpan(r.Start)
+	if p.census(r).voters <= p.ruleAt(r.Start).Replicas || len(ruleEnd) > 0 && beforeEnd(ruleEnd, r.End) {
+		return step, true
+	}
+	if _, ok := r.On(m.From); !ok && m.From != 0 {
+		return step, true
+	}
+	m.From = p.leaver(r, m.From)
+	if step.Kind, step.Node = Remove, m.From; m.From != r.Leader {
+		return step, false
+	}
+	if heir, ok := r.On(m.heir); !ok || m.heir == r.Leader || !p.healthy(heir) {
+		next := p.successor(r)
+		if next == nil {
+			return Step{}, false
+		}
+		m.heir = next.ID
+	}
+	step.Kind, step.Node = Transfer, m.heir
+	return step, false
+}
+
+// copyStep takes a move as far as the promotion of its learner.
+func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done bool) {
+	learner, added := r.On(m.To)
+	switch {
+	case m.abandoned:
+		step.Kind = Remove
+		return step, !added
+	case added && p.healthy(learner):
+		m.release()
+		step.Kind = Promote
+		return step, false
+	case r.Leader != 0 && (m.reservation == nil || m.reservation.source.ID != r.Leader):
+		// A new leader begins the copy again, from its own node, and must be told the rate.
+		if _, ok := p.offer(p.node(r.Leader), p.node(m.To), r.Bytes); !added && !ok {
+			return step, true
+		}
+		p.reserve(r, m)
+	case added && m.sent.Kind == AddLearner && m.sent.Leader == r.Leader:
+		return Step{}, false
+	}
+	step.BytesPerS = m.BytesPerS
+	return step, false
+}
+
+func (p *Planner) send(m *move, step Step) {
+	switch {
+	case !step.repeats(m.sent):
+		m.resendAfter = firstResend
+		if step.Kind != AddLearner {
+			m.deadline = p.now + stuckAfter
+		}
+	case p.now < m.resendAt:
+		return
+	default:
+		m.resendAfter = min(2*m.resendAfter, maxResend)
+	}
+	m.sent, m.resendAt = step, p.now+m.resendAfter
+	p.steps = append(p.steps, step)
+}
+
+// abandon gives up a copy. Its reservation stays until the learner is gone, since it may still be running.
+func (p *Planner) abandon(m *move, why Cause) {
+	if why == Stuck {
+		p.shun(Step{Kind: AddLearner, Node: m.To})
+	}
+	m.abandoned, m.Reason, m.deadline = true, Reason{Cause: why, Node: m.To}, p.now+stuckAfter
+	p.remember(Move{Range: m.Range, Kind: Remove, From: m.To, Reason: m.Reason, Began: p.now})
+}
+
+// shun makes a node the last choice for a while, after it failed to take a replica or the lead.
+func (p *Planner) shun(failed Step) {
+	if failed.Kind == AddLearner || failed.Kind == Transfer {
+		p.node(failed.Node).shunnedUntil = p.now + p.policy.Settings.RepairWait/5
+	}
+}
+
+func (p *Planner) end(t *ticket) {
+	if m := t.move; m != nil {
+		m.release()
+		m.unproject()
+		if m.choreOf != nil {
+			m.choreOf.choresRunning--
+		}
+	}
+	t.move, t.need = nil, need{}
+}
+
+// project shifts the nodes' weights by what is left of a move.
+func (p *Planner) project(r *atlas.Range, m *move) {
+	m.unproject()
+	if m.abandoned {
+		return
+	}
+	add := func(id atlas.NodeID, w weight, times int) {
+		m.shifts = append(m.shifts, shift{p.node(id), w, times})
+		p.node(id).shift.add(w, times)
+	}
+	if _, ok := r.On(m.To); !ok && m.Kind == AddLearner {
+		add(m.To, holding(r), +1)
+	}
+	if _, ok := r.On(m.From); ok && m.Kind != Transfer {
+		add(m.From, holding(r), -1)
+	}
+	if m.heir != 0 && m.heir != r.Leader {
+		add(r.Leader, leading(r), -1)
+		add(m.heir, leading(r), +1)
+	}
+}
+
+func (m *move) unproject() {
+	for _, s := range m.shifts {
+		s.node.shift.add(s.weight, -s.times)
+	}
+	m.shifts = m.shifts[:0]
+}
+
+func (p *Planner) remember(m Move) {
+	if len(p.history) == 2*maxHistory {
+		p.history = append(p.history[:0], p.history[maxHistory:]...)
+	}
+	p.history = append(p.history, m)
+}

@@ -1,0 +1,183 @@
+package planner
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+// Every error from this package wraps one of these, and has changed nothing.
+var (
+	ErrInvalid  = errors.New("invalid")
+	ErrNotFound = errors.New("not found")
+	ErrRefused  = errors.New("refused")
+)
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+func refused(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
+}
+
+func (p *Planner) findRange(id atlas.RangeID) (atlas.Range, error) {
+	r, ok := p.view.Range(id)
+	if !ok {
+		return r, fmt.Errorf("range %d %w: it may have been merged, so look it up by key", id, ErrNotFound)
+	}
+	return r, nil
+}
+
+func (p *Planner) findNode(id atlas.NodeID) (*node, error) {
+	if n := p.nodeByID[id]; n != nil {
+		return n, nil
+	}
+	return nil, fmt.Errorf("node %d %w: list the nodes to see their IDs", id, ErrNotFound)
+}
+
+// Request queues a move for an operator, ahead of all others but under the same budgets and safety checks,
+// also while planning is paused. It reads Range and Kind, and then:
+//
+//   - AddLearner: From and To, to move a replica; without To, the planner picks a node;
+//   - Transfer: To;
+//   - Split: Key, or none for the middle;
+//   - Merge: Into, or none for the range after it, or if it is the last, the one before.
+//
+// A request lasts for this term. Balance leaves its result alone for half an hour.
+func (p *Planner) Request(m Move) error {
+	p.survey()
+	r, err := p.findRange(m.Range)
+	if err != nil {
+		return err
+	}
+	t, c := p.tickets[r.ID], p.census(&r)
+	switch {
+	case p.climate.mostlySilent:
+		return refused("%v", p.hold())
+	case !isMajority(c.healthy, c.voters):
+		return refused("range %d: %v", r.ID, Reason{Cause: NoMajority})
+	case !p.commandable(&r):
+		return refused("range %d: %v; try again in a moment", r.ID, Reason{Cause: Unreported})
+	case c.learner != 0 || t != nil && (t.move != nil || t.request != nil):
+		return refused("range %d is being moved already: wait for that, or cancel it", r.ID)
+	}
+	m.Key, m.Reason = slices.Clone(m.Key), Reason{Cause: Requested}
+	if err := p.vet(&r, &m); err != nil {
+		return err
+	}
+	if t == nil {
+		t = &ticket{id: r.ID, reported: p.now}
+	}
+	p.unfile(t)
+	t.request, t.need = &m, p.diagnose(&r, c, &m, 0)
+	p.file(&r, t)
+	return nil
+}
+
+// checkRequest drops a request that the range or the nodes have outrun while it waited.
+func (p *Planner) checkRequest(r *atlas.Range, t *ticket) {
+	if t.request != nil && p.vet(r, t.request) != nil {
+		p.remember(Move{Range: r.ID, Kind: t.request.Kind, Reason: Reason{Cause: Outrun}, Began: p.now})
+		t.request = nil
+	}
+}
+
+func (p *Planner) vet(r *atlas.Range, m *Move) error {
+	switch m.Kind {
+	case AddLearner:
+		return p.vetCopy(r, m)
+	case Transfer:
+		return p.vetTransfer(r, m)
+	case Merge:
+		return p.vetMerge(r, m)
+	case Split:
+		if len(m.Key) > 0 && (!r.Contains(m.Key) || bytes.Equal(m.Key, r.Start)) {
+			return invalid("key %q is not inside range %d, or is its start: give a key after %q", m.Key, r.ID, r.Start)
+		}
+		return nil
+	}
+	return invalid("a request cannot be of kind %q: move a replica, transfer, split or merge", m.Kind)
+}
+
+func (p *Planner) vetCopy(r *atlas.Range, m *Move) error {
+	from, ok := r.On(m.From)
+	if !ok {
+		return invalid("range %d has no replica on node %d: name one of its nodes", r.ID, m.From)
+	}
+	v := p.vacancy(r, from.Node, Requested)
+	if m.To == 0 {
+		if _, exists := p.findTarget(&v); !exists {
+			return refused("range %d: %v", r.ID, Reason{Cause: NoTarget})
+		}
+		return nil
+	}
+	to, err := p.findNode(m.To)
+	if err != nil {
+		return err
+	}
+	if why := p.refusal(&v, to); why.Cause != "" {
+		return refused("range %d cannot move to node %d: %v; pick another node", r.ID, m.To, why)
+	}
+	return nil
+}
+
+func (p *Planner) vetTransfer(r *atlas.Range, m *Move) error {
+	replica, ok := r.On(m.To)
+	to, rule := p.node(m.To), p.ruleAt(r.Start)
+	switch {
+	case !ok:
+		return invalid("range %d has no replica on node %d: name one of its nodes, or move a replica there first", r.ID, m.To)
+	case m.To == r.Leader:
+		return invalid("node %d leads range %d already", m.To, r.ID)
+	case !to.fit():
+		return refused("%v: pick another node", p.reason(to))
+	case !p.healthy(replica):
+		return refused("the replica of range %d on node %d is down or behind: pick another node", r.ID, m.To)
+	case !rule.prefers(to) && rule.prefers(p.node(r.Leader)):
+		return refused("rule %q would move the lead back from node %d: change the rule first", rule.Name, m.To)
+	}
+	return nil
+}
+
+func (p *Planner) vetMerge(r *atlas.Range, m *Move) error {
+	for _, into := range slices.Backward(p.neighbours(r)) {
+		switch {
+		case m.Into != 0 && m.Into != into.ID:
+			continue
+		case p.ruleAt(r.Start) != p.ruleAt(into.Start):
+			return refused("ranges %d and %d are under different rules: change the rules first", r.ID, into.ID)
+		case r.Bytes+into.Bytes > p.policy.Settings.SplitBytes:
+			return refused("ranges %d and %d together are larger than split_bytes, and would be split again: raise it first", r.ID, into.ID)
+		case !p.sound(&into):
+			return refused("range %d is being moved, or lacks a healthy replica: try again when it has settled", into.ID)
+		}
+		m.Into = into.ID
+		return nil
+	}
+	return invalid("range %d has no such neighbour: name the range just before or after it", r.ID)
+}
+
+// Cancel drops a range's request, or gives up its copy. What the range needs is then planned again.
+func (p *Planner) Cancel(id atlas.RangeID) error {
+	r, err := p.findRange(id)
+	if err != nil {
+		return err
+	}
+	t := p.tickets[id]
+	if t == nil || t.move == nil && t.request == nil {
+		return refused("range %d is not being moved", id)
+	}
+	if m := t.move; m != nil {
+		if replica, added := r.On(m.To); m.Kind != AddLearner || added && !replica.Learner {
+			return refused("the move of range %d is past the point where it could be undone: let it finish", id)
+		}
+		p.abandon(m, Cancelled)
+	}
+	t.request = nil
+	p.review(id, false)
+	return nil
+}

@@ -1,0 +1,69 @@
+package planner
+
+import (
+	"fmt"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+// Kind is what a step does.
+type Kind string
+
+// Each is a single change, which is safe by itself.
+const (
+	AddLearner Kind = "add-learner"
+	Promote    Kind = "promote"
+	Transfer   Kind = "transfer"
+	Remove     Kind = "remove"
+	Split      Kind = "split"
+	Merge      Kind = "merge"
+)
+
+// A Step is one command for a range's leader. Nothing acknowledges it: later reports show what became of it.
+type Step struct {
+	Kind   Kind          `json:"kind"`
+	Range  atlas.RangeID `json:"range"`
+	Epoch  atlas.Epoch   `json:"epoch"`
+	Leader atlas.NodeID  `json:"leader"`
+	// Node is the one that gets a learner, has it promoted, takes the lead, or loses its replica.
+	Node atlas.NodeID `json:"node,omitempty"`
+	// BytesPerS limits an AddLearner's copy; zero leaves that to the nodes. If the learner exists already,
+	// the step only sets the rate.
+	BytesPerS int64 `json:"bytes_per_s,omitempty"`
+	// Key is where to split. Without one the leader halves the range: its load if the cause is Hot, or else
+	// its bytes.
+	Key []byte `json:"key,omitempty"`
+	// Into is the neighbour that takes over a merged range's keys.
+	Into   atlas.RangeID `json:"into,omitempty"`
+	Reason Reason        `json:"reason"`
+}
+
+func (s Step) String() string {
+	var what string
+	switch s.Kind {
+	case AddLearner:
+		what = fmt.Sprintf("copy to node %d", s.Node)
+		if s.BytesPerS > 0 {
+			what += fmt.Sprintf(" at %.3g MB/s", float64(s.BytesPerS)/megabyte)
+		}
+	case Promote:
+		what = fmt.Sprintf("promote node %d", s.Node)
+	case Transfer:
+		what = fmt.Sprintf("lead from node %d", s.Node)
+	case Remove:
+		what = fmt.Sprintf("drop node %d", s.Node)
+	case Split:
+		what = "split"
+		if s.Key != nil {
+			what += fmt.Sprintf(" at %q", s.Key)
+		}
+	case Merge:
+		what = fmt.Sprintf("merge into range %d", s.Into)
+	}
+	return fmt.Sprintf("range %d: %s (%v)", s.Range, what, s.Reason)
+}
+
+// repeats says whether s asks for just what other did.
+func (s Step) repeats(other Step) bool {
+	return s.Kind == other.Kind && s.Node == other.Node && s.Epoch == other.Epoch && s.Leader == other.Leader
+}

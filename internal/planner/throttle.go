@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+const (
+	// minShare keeps repair going however slow the foreground is, which may have nothing to do with it.
+	minShare = 1.0 / 16
+	// Latency has risen once it is this many times the quiet figure, and noiseFloor more.
+	risen      = 1.3
+	noiseFloor = 500 * time.Microsecond
+)
+
+// A throttle shrinks a node's budgets while its foreground latency is up: quickly down, and slowly back.
+type throttle struct {
+	share float64 // from minShare to 1
+	// recent and quiet are running means of the reported latency: over a few reports, and over the times
+	// when nothing was being copied.
+	recent, quiet float64
+	heard         time.Duration
+}
+
+func (t *throttle) observe(n *atlas.Node, copying bool) {
+	if !n.Fresh || n.Heard == t.heard {
+		return
+	}
+	t.heard = n.Heard
+	latency := float64(n.Stats.Latency)
+	if latency == 0 {
+		t.share = min(t.share+minShare, 1)
+		return
+	}
+	if t.quiet == 0 {
+		t.recent, t.quiet = latency, latency
+	}
+	// One stall, such as an election, should neither stop repair nor pass for the quiet figure.
+	latency = min(latency, 4*t.quiet)
+	t.recent += (latency - t.recent) / 4
+	memory := 64.0
+	if copying {
+		memory = 1024 // A rise that outlasts many minutes of throttling is the workload's own.
+	}
+	t.quiet += (latency - t.quiet) / memory
+	if t.recent > risen*t.quiet+float64(noiseFloor) {
+		t.share = max(t.share*3/4, minShare)
+	} else {
+		t.share = min(t.share+minShare/2, 1)
+	}
+}
