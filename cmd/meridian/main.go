@@ -27,6 +27,7 @@ type root struct {
 	logFlags
 
 	// Servers.
+	Serve serveCmd `cmd:"" group:"Run a cluster" help:"Run one member of the coordinator group."`
 
 	// Operating a cluster.
 	Cert certCmd `cmd:"" group:"Operate" help:"Make and check certificates for mutual TLS."`

@@ -40,7 +40,8 @@ const (
 	// hold outlasts a failover, and then lets a client that is pinned to a cut-off member go.
 	hold = 700 * time.Millisecond
 	// retryWrite is the pause after a failed write. Meanwhile the node sees a disk that hangs.
-	retryWrite = 100 * time.Millisecond
+	retryWrite  = 100 * time.Millisecond
+	choresEvery = 500 * time.Millisecond
 )
 
 // Member is safe for concurrent use.
@@ -129,7 +130,9 @@ func (m *Member) do(event func(leadership.Time)) {
 func (m *Member) run(ctx context.Context) {
 	defer close(m.stopped)
 	defer m.publish(new(leadership.Stance), nil)
-	timer := time.NewTimer(0)
+	timer, chores := time.NewTimer(0), time.NewTicker(choresEvery)
+	defer chores.Stop()
+	var waiting string
 	for m.err == nil {
 		select {
 		case <-ctx.Done():
@@ -142,7 +145,12 @@ func (m *Member) run(ctx context.Context) {
 				(<-m.events)(m.time())
 			}
 			m.node.Tick(m.time())
+		case <-chores.C:
 			m.closeIdleOutboxes()
+			if why := m.Status().Waiting; why != waiting && why != "" {
+				slog.Warn("this member takes no part yet", "why", why)
+			}
+			waiting = m.Status().Waiting
 		}
 		ready := m.node.Ready()
 		m.publish(ready.Stance, ready.Applied)
@@ -224,8 +232,6 @@ func logChange(was, is Status) {
 		slog.Warn("no leader", "was", was.Leader, "term", is.Term)
 	case is.Leader != was.Leader:
 		slog.Info("new leader", "leader", is.Leader, "term", is.Term)
-	case is.Waiting != was.Waiting && is.Waiting != "":
-		slog.Warn("this member is waiting", "why", is.Waiting)
 	}
 	if is.Sick && !was.Sick {
 		slog.Warn("this member will not lead: it is stopping, or its disk is slow")

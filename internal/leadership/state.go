@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
-	"net"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -51,8 +51,10 @@ func ParseMembers(list string) (Members, error) {
 	return members, nil
 }
 
+var hostPort = regexp.MustCompile(`^([^\s:/,=]{1,240}|\[[0-9a-fA-F:.]{2,45}\]):[1-9][0-9]{0,4}$`)
+
 func (ms Members) with(m Member) (Members, error) {
-	if host, port, err := net.SplitHostPort(m.Addr); err != nil || host == "" || port == "" || m.Name == "" {
+	if !hostPort.MatchString(m.Addr) || m.Name == "" || strings.ContainsAny(m.Name, "=, ") {
 		return nil, fmt.Errorf("%q is not a member: write it as NAME=HOST:PORT", m.Name+"="+m.Addr)
 	}
 	if slices.ContainsFunc(ms, func(o Member) bool { return o.ID() == m.ID() || o.Addr == m.Addr }) {

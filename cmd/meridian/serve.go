@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/coordinator"
+	"github.com/ledgerline/meridian/internal/fastlane"
+	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/pdapi"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// retireTime bounds the handover at SIGTERM.
+const retireTime = 2 * time.Second
+
+type serveCmd struct {
+	Name      string `required:"" help:"This member's name in --peers."`
+	Data      string `required:"" placeholder:"DIR" help:"Where the member keeps its log."`
+	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for clients, peers and HTTP, over TCP and UDP."`
+	Peers     string `required:"" placeholder:"NAME=HOST:PORT,..." help:"Every member, this one too, as others reach it."`
+	LeaseOnly bool   `help:"Serve on the lease alone, without witnesses. Unsafe where a machine can be frozen with its clocks."`
+	serverFlags
+}
+
+func (*serveCmd) Help() string {
+	return `The same command line serves for the first start and for every restart. A new group forms once all of its members have started.
+
+Example:
+
+	meridian serve --name a --data /var/lib/meridian --listen 127.0.0.1:2379 \
+	    --peers a=127.0.0.1:2379,b=127.0.0.1:2380,c=127.0.0.1:2381`
+}
+
+func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
+	peers, err := leadership.ParseMembers(c.Peers)
+	if err != nil {
+		return badInput(fmt.Errorf("--peers: %w", err))
+	}
+	p, id, err := c.listen(c.Listen, trust.Member)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	member, err := coordinator.Start(coordinator.Config{
+		Machine: m, Identity: id, Name: c.Name, Dir: c.Data, Listen: p.Addr(), Peers: peers, LeaseOnly: c.LeaseOnly,
+	})
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+
+	rpc := port.NewGRPCServer(id)
+	(&pdapi.Server{PDServer: new(pdpb.UnimplementedPDServer), Member: member, Scheme: id.Scheme()}).Register(rpc)
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /api/status", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(member.Status()) })
+
+	go member.ServePeers(p.Magic(coordinator.PeerMagic))
+	go member.Door().Serve(p.Magic(fastlane.Magic))
+	go rpc.Serve(p.GRPC())
+	go port.NewHTTPServer(mux).Serve(p.HTTP())
+	go p.Serve()
+
+	select {
+	case <-member.Stopped():
+		return member.Err()
+	case <-ctx.Done():
+	}
+	slog.Info("stopping")
+	retiring, cancel := context.WithTimeout(context.Background(), retireTime)
+	defer cancel()
+	member.Retire(retiring)
+	return p.Close()
+}
