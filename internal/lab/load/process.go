@@ -17,6 +17,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A worker's process reads its share and writes an empty tick once connected. It then reads the time to
@@ -31,12 +33,22 @@ func Work() error {
 	if err != nil {
 		return fmt.Errorf("this command is for `meridian bench` to start: %w", err)
 	}
-	// A collection stops all of this process's gateways at once, as it would not on their own machines.
-	// The ballast is never touched, so it costs no memory, and makes collections rare.
-	ballast := make([]byte, 32<<20)
-	defer runtime.KeepAlive(ballast)
-	debug.SetGCPercent(400)
+	defer runtime.KeepAlive(makeCollectionsRare())
 	return work(os.Stdin, os.Stdout, shared, nil)
+}
+
+// makeCollectionsRare lets the heap grow to a gigabyte, or to its core's share of a quarter of
+// the machine's memory. A collection holds up all of a worker's gateways at once, for 200 ms with the stock
+// client, as it would not on their own machines. The ballast is never touched, so it takes no memory itself.
+func makeCollectionsRare() (ballast []byte) {
+	const growth = 5
+	var info unix.Sysinfo_t
+	unix.Sysinfo(&info)
+	heapBytes := min(1<<30, uint64(info.Totalram)*uint64(info.Unit)/4/uint64(runtime.NumCPU()))
+	debug.SetGCPercent(100 * (growth - 1))
+	ballast = make([]byte, heapBytes/growth)
+	runtime.GC()
+	return ballast
 }
 
 func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
