@@ -28,7 +28,7 @@ func (f gatewayFlags) plan() (load.Plan, error) {
 
 type benchTimestampsCmd struct {
 	addrFlag
-	Load     gatewayFlags  `embed:"" set:"gateways=100" set:"rate=60000"`
+	Load     gatewayFlags  `kong:"embed,set='gateways=100',set='rate=60000'"`
 	Duration time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
 	certsFlag
 	jsonFlag

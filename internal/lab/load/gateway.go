@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"sync"
 
-	"github.com/pingcap/log"
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
-	"go.uber.org/zap"
 
-	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/lab/stock"
 )
 
 // gateway is one client, with connections of its own.
@@ -27,15 +23,8 @@ type dialFunc func(context.Context, *worker) (gateway, error)
 func dialer(plan Plan) (dialFunc, error) {
 	switch plan.Client {
 	case StockClient, "":
-		silenceStockClient()
-		var security pd.SecurityOption
-		if plan.Certs != "" {
-			security.CAPath = filepath.Join(plan.Certs, trust.CAFile)
-			security.CertPath = filepath.Join(plan.Certs, trust.CertFile)
-			security.KeyPath = filepath.Join(plan.Certs, trust.KeyFile)
-		}
 		return func(ctx context.Context, w *worker) (gateway, error) {
-			return dialStock(ctx, plan.Addrs, security, w)
+			return dialStock(ctx, plan, w)
 		}, nil
 	}
 	return nil, fmt.Errorf("there is no client %q: choose %s or %s", plan.Client, OwnClient, StockClient)
@@ -60,20 +49,15 @@ const maxStockWaiting = 4096
 
 var errStockBusy = errors.New("too many requests are waiting in one stock client")
 
-// The stock client logs to standard output, several lines for each gateway and each failure.
-var silenceStockClient = sync.OnceFunc(func() {
-	log.ReplaceGlobals(zap.NewNop(), &log.ZapProperties{Level: zap.NewAtomicLevelAt(zap.FatalLevel)})
-})
-
-func dialStock(ctx context.Context, addrs []string, security pd.SecurityOption, w *worker) (gateway, error) {
+func dialStock(ctx context.Context, plan Plan, w *worker) (gateway, error) {
 	g := &stockGateway{futures: make(chan future, maxStockWaiting), done: make(chan struct{})}
 	// The client lives as long as the context that it is made with.
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, g.cancel)()
 	var err error
-	if g.client, err = pd.NewClientWithContext(g.ctx, addrs, security); err != nil {
+	if g.client, err = stock.PD(g.ctx, plan.Addrs, plan.Certs); err != nil {
 		g.cancel()
-		return nil, fmt.Errorf("%w: check --addr and --certs", err)
+		return nil, err
 	}
 	go func() {
 		defer close(g.done)

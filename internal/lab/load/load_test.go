@@ -125,12 +125,16 @@ func TestUnansweredRequestsCount(t *testing.T) {
 	t.Parallel()
 	ctx, stop := context.WithCancel(t.Context())
 	plan := planFor(func(*worker, uint64) error { return nil })
-	plan.Duration, plan.Watch = 0, func(Moment) { stop() }
+	var last Moment
+	plan.Duration, plan.Watch = 0, func(m Moment) {
+		last = m
+		stop()
+	}
 	r, err := Run(ctx, plan)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Unanswered == 0 || r.P50Ms < ms(stopGrace) || r.AchievedPerS != 0 || r.Err() == nil {
+	if r.Unanswered == 0 || last.Overdue != r.Unanswered || r.P50Ms < ms(stopGrace) || r.AchievedPerS != 0 || r.Err() == nil {
 		t.Fatal(r)
 	}
 }

@@ -32,6 +32,7 @@ type Moment struct {
 	Count      int64   `json:"count"`
 	P99Ms      float64 `json:"p99_ms"`
 	WorstMs    float64 `json:"worst_ms"`
+	Overdue    int64   `json:"overdue,omitempty"` // Requests that waited through all of it.
 	Errors     int64   `json:"errors,omitempty"`
 	Violations int64   `json:"violations,omitempty"`
 }
@@ -104,6 +105,7 @@ func sumTicks(ticks []*tick) (*tick, error) {
 		}
 		sum.add(t.Counts)
 		sum.Draining = sum.Draining || t.Draining
+		sum.Overdue += t.Overdue
 		sum.Worst = max(sum.Worst, t.Worst)
 		sum.Timestamps = append(sum.Timestamps, t.Timestamps...)
 	}
@@ -144,7 +146,7 @@ func (m *merge) add(t *tick) {
 	}
 
 	moment := Moment{
-		UnixMs: t.At.UnixMilli(), Count: t.Answered, Errors: t.Errors, Violations: t.Violations,
+		UnixMs: t.At.UnixMilli(), Count: t.Answered, Overdue: t.Overdue, Errors: t.Errors, Violations: t.Violations,
 		P99Ms: min(percentileMs(waits, 99), ms(t.Worst)), WorstMs: ms(t.Worst),
 	}
 	if m.keepTimeline {

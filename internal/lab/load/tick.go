@@ -19,6 +19,7 @@ type tick struct {
 	// Waits run from when a request was due to its answer, and Lags to when it was handed to its client.
 	Waits, Lags *hdrhistogram.Snapshot
 	Worst       time.Duration // The longest of Waits, unrounded.
+	Overdue     int64         // Requests that waited through the whole tick.
 	// Timestamps holds every answer, in strings of varints that each give the step from the one before.
 	Timestamps [][]byte
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/internal/lab/stock"
 )
 
 const (
@@ -41,6 +43,10 @@ type worker struct {
 	free     []uint32
 	failed   []uint32
 	tally    *tally
+	// recent counts the waiting requests that fell due since the last tick was cut, at cutAt.
+	recent int
+	cutAt  time.Duration
+	alarms int64 // The stock client's, as far as they have been counted.
 }
 
 type request struct {
@@ -61,7 +67,7 @@ const (
 
 // connect gives each of the share's gateways its client.
 func connect(ctx context.Context, s share, h *highest) (*worker, error) {
-	w := &worker{share: s, gateways: make([]gateway, len(s.rates())), highest: h, tally: newTally()}
+	w := &worker{share: s, gateways: make([]gateway, len(s.rates())), highest: h, tally: newTally(), alarms: stock.Alarms()}
 	dial := s.Plan.dial
 	if dial == nil {
 		var err error
@@ -164,6 +170,9 @@ func (w *worker) enter(due time.Duration, gateway int) (tag uint32) {
 		tag, w.requests = uint32(len(w.requests)), append(w.requests, request{})
 	}
 	w.requests[tag] = request{due: due, gateway: int32(gateway)}
+	if due >= w.cutAt {
+		w.recent++
+	}
 	if due >= 0 {
 		record(w.tally.lags, time.Since(w.start)-due)
 	}
@@ -217,6 +226,9 @@ func (w *worker) answer(tag, ts uint64, err error) {
 		w.tally.Answered++
 		w.tally.waited(time.Since(w.start) - r.due)
 	}
+	if r.due >= w.cutAt {
+		w.recent--
+	}
 	r.state, w.free = unused, append(w.free, uint32(tag))
 }
 
@@ -240,5 +252,11 @@ func (w *worker) abandon(schedule *schedule, end, now time.Duration) {
 func (w *worker) cut(at time.Time, draining bool) *tick {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.tally.cut(at, draining)
+	for ; w.alarms < stock.Alarms(); w.alarms++ {
+		w.tally.violate("a stock client saw a timestamp go back")
+	}
+	t := w.tally.cut(at, draining)
+	t.Overdue = int64(len(w.requests) - len(w.free) - w.recent)
+	w.recent, w.cutAt = 0, time.Since(w.start)
+	return t
 }

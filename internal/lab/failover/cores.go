@@ -1,0 +1,57 @@
+package failover
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+)
+
+// SetAside returns the first n of this process's cores, for the servers, and confines the process and its
+// future children to the rest. For n = 0 it takes the same part as 10 are of 32.
+func SetAside(n int) (cores []int, err error) {
+	var rest unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &rest); err != nil {
+		return nil, err
+	}
+	if rest.Count() == 1 && n == 0 {
+		return nil, nil
+	} else if n == 0 {
+		n = max(1, rest.Count()*10/32)
+	}
+	if n < 0 || n >= rest.Count() {
+		return nil, fmt.Errorf("--server-cores must leave the load some of the %d cores", rest.Count())
+	}
+	for core := 0; len(cores) < n; core++ {
+		if rest.IsSet(core) {
+			rest.Clear(core)
+			cores = append(cores, core)
+		}
+	}
+	runtime.GOMAXPROCS(rest.Count())
+	threads, err := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		unix.SchedSetaffinity(id, &rest) // It fails only for a thread that has ended.
+	}
+	return cores, err
+}
+
+// cpuSeconds is what the group's running processes have used, in user and kernel mode.
+func cpuSeconds(group *cluster.Cluster) (seconds float64) {
+	const ticksPerSecond, userField = 100, 11 // Fields are counted from the one after the name.
+	for _, n := range group.Nodes() {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.Pid()))
+		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > userField+1 {
+			user, _ := strconv.Atoi(string(fields[userField]))
+			kernel, _ := strconv.Atoi(string(fields[userField+1]))
+			seconds += float64(user+kernel) / ticksPerSecond
+		}
+	}
+	return seconds
+}

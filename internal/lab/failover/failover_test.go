@@ -1,0 +1,42 @@
+package failover
+
+import (
+	"encoding/xml"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/load"
+)
+
+func TestEachWaitIsChargedToItsFault(t *testing.T) {
+	at := func(ms int64) time.Time { return time.UnixMilli(1e12 + ms) }
+	moments := make([]load.Moment, 60)
+	for i := range moments {
+		moments[i] = load.Moment{UnixMs: at(100 * int64(i)).UnixMilli(), Count: 1000, P99Ms: 0.5, WorstMs: 2}
+	}
+	// The first fault is felt at once: nothing is answered for a moment, then the backlog drains.
+	moments[11].Count, moments[11].Overdue = 0, 500
+	moments[12].P99Ms, moments[12].WorstMs = 150, 180
+	moments[13].P99Ms = 9
+	moments[22].WorstMs = 30
+	// The second is felt late.
+	moments[37].P99Ms, moments[37].WorstMs = 20, 40
+
+	o := Outcome{Kind: "leader-killed", Faults: []Fault{
+		{At: at(1050), MendedAt: at(2100), EndedAt: at(3000)},
+		{At: at(3050), MendedAt: at(4100), EndedAt: at(5000)},
+	}}
+	o.sumUp(new(load.Result), moments)
+	for i, want := range [][3]float64{{180, 30, 350}, {40, 2, 750}} {
+		if f := o.Faults[i]; [3]float64{f.StallMs, f.MendedStallMs, f.NormalAfterMs} != want {
+			t.Errorf("fault %d: want %v, got %+v", i, want, f)
+		}
+	}
+
+	chart := Report{Kinds: []Outcome{o}}.Chart("3 members & <no> relay")
+	if err := xml.Unmarshal([]byte(chart), new(struct{})); err != nil || !strings.Contains(chart, "leader killed: 180 ms") ||
+		strings.Contains(chart, "%!") {
+		t.Errorf("%v in\n%s", err, chart)
+	}
+}
