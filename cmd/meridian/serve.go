@@ -65,7 +65,7 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	go member.ServePeers(p.Magic(coordinator.PeerMagic))
 	go member.Door().Serve(p.Magic(fastlane.Magic))
-	go rpc.Serve(p.GRPC())
+	go rpc.Serve(pdapi.Listener(p.GRPC()))
 	go port.NewHTTPServer(mux).Serve(p.HTTP())
 	go p.Serve()
 

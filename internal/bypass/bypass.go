@@ -4,8 +4,7 @@
 // A stock PD client sends every timestamp request to the leader, as a message of 20 bytes on a stream. For
 // those, grpc-go's queues, pools and goroutines cost more than the kernel does (journal/stock-client.md).
 // So a thin layer under it takes the stream's DATA frames out of the connection, and puts the answers in.
-// All else stays with grpc-go: headers, rights, status, keepalive and every other call. The method's handler
-// does not change, and works without this package.
+// All else stays with grpc-go: headers, rights, status, keepalive and every other call.
 package bypass
 
 import (
@@ -17,7 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// Bypass serves one gRPC server, which must use both its Listener and its Intercept.
+// Bypass belongs to one method, whose handler must go through Serve wherever Listener is used.
 type Bypass struct {
 	method string
 	// streams maps a ticket to its *stream. grpc-go does not tell a handler which HTTP/2 stream it serves,
@@ -31,7 +30,7 @@ const ticketHeader = "meridian-bypass"
 // methods that gogo/protobuf generates.
 func New(method string) *Bypass { return &Bypass{method: method} }
 
-// Listener wraps the server's listener, whose connections must be past any TLS.
+// Listener wraps a gRPC server's listener, whose connections must be past any TLS.
 func (b *Bypass) Listener(l net.Listener) net.Listener { return listener{l, b} }
 
 type listener struct {
@@ -47,14 +46,11 @@ func (l listener) Accept() (net.Conn, error) {
 	return newConn(raw, l.bypass), nil
 }
 
-// Intercept is a grpc.StreamServerInterceptor.
-func (b *Bypass) Intercept(server any, call grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if info.FullMethod != b.method {
-		return handle(server, call)
-	}
+// Serve gives handle the stream on which the call's messages really come: call itself, if they are not bypassed.
+func (b *Bypass) Serve(call grpc.ServerStream, handle func(grpc.ServerStream) error) error {
 	tickets := metadata.ValueFromIncomingContext(call.Context(), ticketHeader)
 	if len(tickets) == 0 {
-		return handle(server, call)
+		return handle(call)
 	}
 	found, ok := b.streams.LoadAndDelete(tickets[len(tickets)-1])
 	if !ok {
@@ -64,5 +60,5 @@ func (b *Bypass) Intercept(server any, call grpc.ServerStream, info *grpc.Stream
 	s.ServerStream = call
 	defer s.end()
 	defer context.AfterFunc(call.Context(), s.end)()
-	return handle(server, s)
+	return handle(s)
 }

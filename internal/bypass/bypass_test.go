@@ -29,25 +29,31 @@ const (
 // echo answers a request with its count, and with a cluster ID of 1 if it came by the bypass.
 type echo struct {
 	pdpb.UnimplementedPDServer
-	ended chan error
+	bypass *Bypass
+	ended  chan error
 }
 
-func (e *echo) Tso(call pdpb.PD_TsoServer) (err error) {
-	defer func() { e.ended <- err }()
+func (e *echo) Tso(call pdpb.PD_TsoServer) error {
+	err := e.bypass.Serve(call, echoCounts)
+	e.ended <- err
+	return err
+}
+
+func echoCounts(call grpc.ServerStream) error {
 	header := new(pdpb.ResponseHeader)
-	if call.Context().Value(bypassed{}) != nil {
+	if _, bypassed := call.(*stream); bypassed {
 		header.ClusterId = 1
 	}
 	for {
-		request, err := call.Recv()
-		if errors.Is(err, io.EOF) {
+		var request pdpb.TsoRequest
+		if err := call.RecvMsg(&request); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		} else if request.Count == 0 {
 			return status.Error(codes.InvalidArgument, "count of zero")
 		}
-		if err := call.Send(&pdpb.TsoResponse{Header: header, Count: request.Count}); err != nil {
+		if err := call.SendMsg(&pdpb.TsoResponse{Header: header, Count: request.Count}); err != nil {
 			return err
 		}
 	}
@@ -57,27 +63,14 @@ func (*echo) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMemb
 	return &pdpb.GetMembersResponse{Leader: &pdpb.Member{Name: strings.Repeat("x", bulkBytes)}}, nil
 }
 
-type bypassed struct{}
-
-type marked struct{ grpc.ServerStream }
-
-func (m marked) Context() context.Context {
-	return context.WithValue(m.ServerStream.Context(), bypassed{}, true)
-}
-
 func serve(t *testing.T) (addr string, ended chan error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	b, e := New(tsoMethod), &echo{ended: make(chan error, 8)}
-	mark := func(server any, call grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if _, ok := call.(*stream); ok {
-			call = marked{call}
-		}
-		return handle(server, call)
-	}
-	server := grpc.NewServer(grpc.ChainStreamInterceptor(b.Intercept, mark), grpc.WaitForHandlers(true))
+	b := New(tsoMethod)
+	e := &echo{bypass: b, ended: make(chan error, 8)}
+	server := grpc.NewServer(grpc.WaitForHandlers(true))
 	pdpb.RegisterPDServer(server, e)
 	go server.Serve(b.Listener(listener))
 	t.Cleanup(func() {

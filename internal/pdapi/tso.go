@@ -3,6 +3,7 @@ package pdapi
 import (
 	"errors"
 	"io"
+	"net"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/time/rate"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/meridian/internal/bypass"
 	"github.com/ledgerline/meridian/internal/door"
 	"github.com/ledgerline/meridian/internal/oracle"
 )
@@ -17,8 +19,17 @@ import (
 // streamRate slows a greedy stream down to a sixteenth of the timestamps that a second has.
 const streamRate = 16_000_000
 
-// serveTso answers one request at a time, so a client that never reads holds up only itself.
-func serveTso(d *door.Door, stream grpc.ServerStream) error {
+var tsoBypass = bypass.New("/pdpb.PD/Tso")
+
+// Listener wraps the listener of a gRPC server that serves Tso, which then costs half as much.
+func Listener(l net.Listener) net.Listener { return tsoBypass.Listener(l) }
+
+func serveTso(d *door.Door, call grpc.ServerStream) error {
+	return tsoBypass.Serve(call, func(stream grpc.ServerStream) error { return answerTso(d, stream) })
+}
+
+// answerTso answers one request at a time, so a client that never reads holds up only itself.
+func answerTso(d *door.Door, stream grpc.ServerStream) error {
 	share := rate.NewLimiter(streamRate, 4*oracle.MaxCount)
 	for {
 		var request pdpb.TsoRequest
