@@ -29,7 +29,6 @@ var (
 
 // message is what gogo/protobuf generates.
 type message interface {
-	Reset()
 	Unmarshal([]byte) error
 	Size() int
 	MarshalTo([]byte) (int, error)
@@ -84,6 +83,7 @@ func (s *stream) dataArrived(f frame) ([]byte, error) {
 	return nil, nil
 }
 
+// RecvMsg does not clear the message first, so that the caller may lend it the parts that it would allocate.
 func (s *stream) RecvMsg(into any) error {
 	c := s.conn
 	c.mu.Lock()
@@ -115,7 +115,6 @@ func (s *stream) RecvMsg(into any) error {
 }
 
 func decode(b []byte, into message) error {
-	into.Reset()
 	if err := into.Unmarshal(b); err != nil {
 		return status.Errorf(codes.Internal, "cannot decode the request: %v", err)
 	}
