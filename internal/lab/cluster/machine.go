@@ -10,6 +10,9 @@ import (
 // Reboot kills the process and drops the memory that lasts for one boot. Start brings the node back.
 func (n *Node) Reboot() error {
 	n.Kill()
+	if n.Host != nil {
+		n.Host.Reboot()
+	}
 	return os.RemoveAll(n.bootDir())
 }
 

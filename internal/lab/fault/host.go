@@ -75,6 +75,15 @@ func (h *Host) StartClocks() {
 	}
 }
 
+// Reboot starts the time since boot afresh, and leaves the wall clock as it was. No process may be running.
+func (h *Host) Reboot() {
+	const bootTakes = time.Second
+	skew := h.wall().Sub(h.real.Wall())
+	h.page.clock.Store(int64(h.real.Now() - bootTakes))
+	h.latest.Store(0)
+	h.SetWall(skew)
+}
+
 // SetWall steps the wall clock to the true time plus skew.
 func (h *Host) SetWall(skew time.Duration) { h.page.wallNs.Store(int64(skew + h.real.Now() - h.now())) }
 

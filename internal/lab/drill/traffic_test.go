@@ -1,0 +1,92 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/history"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// traffic is one client that asks for timestamps until the test ends, when the test fails if any was wrong.
+type traffic struct {
+	t       *testing.T
+	history *history.History
+	failure atomic.Pointer[error] // the latest
+}
+
+type ask func(context.Context) (uint64, error)
+
+func stockClient(t *testing.T, c *cluster.Cluster) ask {
+	client, err := stock.PD(t.Context(), c.Addrs(), c.Certs(trust.Gateway))
+	labtest.Must(t, err)
+	t.Cleanup(client.Close)
+	return func(ctx context.Context) (uint64, error) {
+		physical, logical, err := client.GetTS(ctx)
+		return oracle.ComposeTS(physical, logical), err
+	}
+}
+
+func startTraffic(t *testing.T, ask ask) *traffic {
+	tr := &traffic{t: t, history: history.New(io.Discard)}
+	var callers sync.WaitGroup
+	for range 4 {
+		callers.Go(func() {
+			for pace := time.Tick(2 * time.Millisecond); t.Context().Err() == nil; <-pace {
+				call := tr.history.Begin(history.Client{})
+				if ts, err := ask(t.Context()); err == nil {
+					call.Timestamps(ts, 1)
+				} else {
+					tr.failure.Store(&err)
+				}
+			}
+		})
+	}
+	t.Cleanup(func() {
+		callers.Wait()
+		for _, problem := range tr.history.Summary().Problems {
+			t.Error(problem)
+		}
+	})
+	tr.awaitService()
+	tr.failure.Store(nil)
+	return tr
+}
+
+// awaitService waits for the answer to a request that has yet to be sent.
+func (tr *traffic) awaitService() {
+	tr.t.Helper()
+	since := tr.history.Now()
+	labtest.Await(tr.t, func() error {
+		if !tr.history.Served(history.Client{}, since) {
+			return fmt.Errorf("the client gets no timestamp; its last error was: %v", tr.err())
+		}
+		return nil
+	})
+}
+
+// expectUnnoticed fails the test if the client has met an error, or is no longer served.
+func (tr *traffic) expectUnnoticed() {
+	tr.t.Helper()
+	tr.awaitService()
+	if err := tr.err(); err != nil {
+		tr.t.Fatalf("another client noticed: %v", err)
+	}
+}
+
+func (tr *traffic) err() error {
+	if err := tr.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
