@@ -41,6 +41,7 @@ type root struct {
 
 type benchCmd struct {
 	Bank       benchBankCmd       `cmd:"" help:"Move money between accounts through stock txnkv, and check the books."`
+	Reports    benchReportsCmd    `cmd:"" help:"Have many made-up storage nodes report all their ranges at once, and read the routes back."`
 	Timestamps benchTimestampsCmd `cmd:"" help:"Ask for timestamps from many gateways, time each wait, and check each answer."`
 	Merge      benchMergeCmd      `cmd:"" help:"Sum up the timestamp runs of several machines."`
 	Failover   benchFailoverCmd   `cmd:"" help:"Start a group here, and measure what each kind of fault costs the gateways."`

@@ -116,6 +116,9 @@ func (r Range) Contains(key []byte) bool {
 	return bytes.Compare(r.Start, key) <= 0 && beforeEnd(key, r.End)
 }
 
+// EndsAfter says whether key comes before the range's end.
+func (r Range) EndsAfter(key []byte) bool { return beforeEnd(key, r.End) }
+
 func beforeEnd(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
 
 // Check finds what is wrong with a report whatever the view holds.

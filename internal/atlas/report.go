@@ -9,13 +9,8 @@ import (
 // Report takes a storage node's report, or says why not. The caller sets r.Fresh. The view copies r, which
 // must not share memory with a range that the view returned.
 func (v *View) Report(r Range) error {
-	if err := r.Check(); err != nil {
+	if err := v.Check(&r); err != nil {
 		return err
-	}
-	for _, replica := range r.Replicas {
-		if v.Node(replica.Node) == nil {
-			return fmt.Errorf("range %d has a replica on %w", r.ID, unknownNode(replica.Node))
-		}
 	}
 	old, known := v.Range(r.ID)
 	switch {
@@ -29,6 +24,19 @@ func (v *View) Report(r Range) error {
 	}
 	r.Term = max(r.Term, old.Term)
 	return v.put(&r)
+}
+
+// Check finds what is wrong with a report whatever other ranges the view holds.
+func (v *View) Check(r *Range) error {
+	if err := r.Check(); err != nil {
+		return err
+	}
+	for _, replica := range r.Replicas {
+		if v.Node(replica.Node) == nil {
+			return fmt.Errorf("range %d has a replica on %w", r.ID, unknownNode(replica.Node))
+		}
+	}
+	return nil
 }
 
 // Learn takes a route that is hearsay: from another member, from disk, or from the announcement of a split.

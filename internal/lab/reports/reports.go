@@ -1,0 +1,225 @@
+// Package reports plays many storage nodes that all report their ranges at once, and times how long a
+// coordinator takes until it gives every route back. It speaks PD's protocol, so PD can be timed too.
+package reports
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+const (
+	// patience is how long the run waits for a leader, or for one more route to appear.
+	patience = 30 * time.Second
+	readers  = 4
+	readPage = 2048
+	// fakeHost is in a domain that never resolves, and tells our nodes from real ones.
+	fakeHost = "reports.invalid"
+)
+
+// ErrInUse refuses a cluster with real storage nodes.
+var ErrInUse = errors.New("this cluster has real storage nodes, whose routes the made-up ranges would evict: use members with none")
+
+// Config describes a run.
+type Config struct {
+	Addrs          []string
+	Dialer         port.Dialer
+	Stores, Ranges int
+	// Plain sends one report in each message, as TiKV does, even to a coordinator that takes packs.
+	Plain bool
+	// Stay keeps the nodes up for this long after the flood. Each range then reports once a minute, and
+	// all report again to each new leader.
+	Stay time.Duration
+	// Progress is told of each stage.
+	Progress func(stage string)
+}
+
+// Result is what a run measured.
+type Result struct {
+	Stores int  `json:"stores"`
+	Ranges int  `json:"ranges"`
+	Packed bool `json:"packed"`
+	// AbsorbedSeconds ends when the last report of every node can be read back, and Seconds when every
+	// route has been, and has been checked. Both begin before the first report is sent.
+	AbsorbedSeconds float64 `json:"absorbed_seconds"`
+	Seconds         float64 `json:"seconds"`
+}
+
+type run struct {
+	Config
+	layout
+	leader    pdpb.PDClient
+	clusterID uint64
+	packed    atomic.Bool
+}
+
+// Run registers the nodes, floods the leader, and reads the routes back.
+func Run(ctx context.Context, config Config) (Result, error) {
+	r := &run{Config: config, layout: layout{stores: config.Stores, ranges: config.Ranges}}
+	conn, clusterID, err := r.findLeader(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	defer conn.Close()
+	r.leader, r.clusterID = pdpb.NewPDClient(conn), clusterID
+	if err := r.register(ctx); err != nil {
+		return Result{}, err
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	nodes, ctx := errgroup.WithContext(ctx)
+	ready, start := make(chan struct{}, r.Stores), make(chan struct{})
+	for i := range r.Stores {
+		nodes.Go(func() error { return (&node{run: r, index: i, ready: ready, start: start}).live(ctx) })
+	}
+	result, err := r.measure(ctx, ready, start)
+	if err == nil && r.Stay > 0 {
+		r.Progress(fmt.Sprintf("read back in %.2f s; reporting for %v more", result.Seconds, r.Stay))
+		sleep(ctx, r.Stay)
+	}
+	stop()
+	if failure := nodes.Wait(); failure != nil {
+		err = failure
+	}
+	return result, err
+}
+
+func (r *run) header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterId: r.clusterID} }
+
+func (r *run) findLeader(ctx context.Context) (*grpc.ClientConn, uint64, error) {
+	var failure error
+	for began := time.Now(); time.Since(began) < patience && ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
+		for _, addr := range r.Addrs {
+			members, err := r.askMembers(ctx, addr)
+			if failure = err; len(members.GetLeader().GetClientUrls()) == 0 {
+				continue
+			}
+			leader, err := url.Parse(members.Leader.ClientUrls[0])
+			if err != nil {
+				return nil, 0, err
+			}
+			conn, err := r.Dialer.GRPC(leader.Host)
+			return conn, members.Header.GetClusterId(), err
+		}
+	}
+	return nil, 0, errors.Join(fmt.Errorf("no leader at %s: see `meridian status`", strings.Join(r.Addrs, ",")), failure)
+}
+
+func (r *run) askMembers(ctx context.Context, addr string) (*pdpb.GetMembersResponse, error) {
+	conn, err := r.Dialer.GRPC(addr)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return pdpb.NewPDClient(conn).GetMembers(ctx, &pdpb.GetMembersRequest{})
+}
+
+// register bootstraps the cluster or, if an earlier run has, picks a version above that run's.
+func (r *run) register(ctx context.Context) error {
+	r.Progress(fmt.Sprintf("registering %d nodes", r.Stores))
+	known, err := r.leader.GetAllStores(ctx, &pdpb.GetAllStoresRequest{Header: r.header()})
+	if err != nil {
+		return err
+	}
+	for _, store := range known.Stores {
+		if !strings.Contains(store.Address, fakeHost) {
+			return ErrInUse
+		}
+	}
+	if len(known.Stores) == 0 {
+		first := &metapb.Region{Id: r.rangeID(0), RegionEpoch: &metapb.RegionEpoch{Version: 1, ConfVer: 1}, Peers: r.peers(0)[:1]}
+		if err := refusal(r.leader.Bootstrap(ctx, &pdpb.BootstrapRequest{Header: r.header(), Store: r.store(0), Region: first})); err != nil {
+			return err
+		}
+	}
+	first, err := r.leader.GetRegion(ctx, &pdpb.GetRegionRequest{Header: r.header()})
+	if err := refusal(first, err); err != nil {
+		return err
+	}
+	r.version = first.Region.GetRegionEpoch().GetVersion() + 1
+	for i := range r.Stores {
+		store := r.store(i)
+		pdext.SetJoin(store, pdext.Join{IDFloor: r.rangeID(r.Ranges)})
+		if err := refusal(r.leader.PutStore(ctx, &pdpb.PutStoreRequest{Header: r.header(), Store: store})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) measure(ctx context.Context, ready <-chan struct{}, start chan<- struct{}) (Result, error) {
+	for range r.Stores {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return Result{}, ctx.Err()
+		}
+	}
+	r.Progress(fmt.Sprintf("reporting %d ranges", r.Ranges))
+	began := time.Now()
+	close(start)
+	// Range i is led by node i % Stores, which reports in order, so these are each node's last.
+	if err := r.readBack(ctx, max(r.Ranges-r.Stores, 0), r.Ranges); err != nil {
+		return Result{}, err
+	}
+	result := Result{Stores: r.Stores, Ranges: r.Ranges, Packed: r.packed.Load(), AbsorbedSeconds: time.Since(began).Seconds()}
+	var reading errgroup.Group
+	for i := range readers {
+		reading.Go(func() error { return r.readBack(ctx, i*r.Ranges/readers, (i+1)*r.Ranges/readers) })
+	}
+	err := reading.Wait()
+	result.Seconds = time.Since(began).Seconds()
+	return result, err
+}
+
+// readBack waits until the leader has given the right route for each of the ranges from next up to end.
+func (r *run) readBack(ctx context.Context, next, end int) error {
+	for lastFound := time.Now(); next < end; {
+		scan := &pdpb.ScanRegionsRequest{Header: r.header(), StartKey: r.bound(next), Limit: int32(min(readPage, end-next))}
+		page, err := r.leader.ScanRegions(ctx, scan)
+		if err := refusal(page, err); err != nil {
+			return err
+		}
+		before := next
+		for _, route := range page.Regions {
+			if !r.matches(next, route) {
+				break
+			}
+			next++
+		}
+		if next > before {
+			lastFound = time.Now()
+		} else if sleep(ctx, 10*time.Millisecond); time.Since(lastFound) > patience {
+			return fmt.Errorf("range %d has had no right route for %v", r.rangeID(next), patience)
+		}
+	}
+	return nil
+}
+
+func refusal(answer interface{ GetHeader() *pdpb.ResponseHeader }, err error) error {
+	if refused := answer.GetHeader().GetError(); refused != nil {
+		return errors.New(refused.Message)
+	}
+	return err
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,115 @@
+package pdapi
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+// passedOn marks a call that a follower has passed on, so that two members cannot pass it back and forth.
+const passedOn = "meridian-passed-on"
+
+// Etcd is the little of etcd's API that client-go needs for its GC safe point: Range and Put, with no
+// revisions. etcd's client calls any member, so followers pass its calls on to the leader.
+type Etcd struct {
+	etcdpb.UnimplementedKVServer
+	Service *placement.Service
+	Dialer  port.Dialer
+
+	mu sync.Mutex
+	// conn leads to the last leader that a call was passed to.
+	conn *grpc.ClientConn
+}
+
+// Range reads a key, or the keys up to RangeEnd.
+func (e *Etcd) Range(ctx context.Context, r *etcdpb.RangeRequest) (*etcdpb.RangeResponse, error) {
+	out := &etcdpb.RangeResponse{Header: new(etcdpb.ResponseHeader)}
+	return out, e.atLeader(ctx, r, out, func(l *placement.Leader) error {
+		values, err := l.EtcdKeys(ctx)
+		start, end := string(r.Key), string(r.RangeEnd)
+		for _, key := range slices.Sorted(maps.Keys(values)) {
+			if key == start && end == "" || key >= start && (key < end || end == "\x00") {
+				out.Kvs = append(out.Kvs, &mvccpb.KeyValue{Key: []byte(key), Value: values[key], CreateRevision: 1, ModRevision: 1, Version: 1})
+			}
+		}
+		out.Header.ClusterId, out.Count = l.ClusterID(), int64(len(out.Kvs))
+		if out.More = r.Limit > 0 && r.Limit < out.Count; out.More {
+			out.Kvs = out.Kvs[:r.Limit]
+		}
+		return err
+	})
+}
+
+// Put writes a key.
+func (e *Etcd) Put(ctx context.Context, r *etcdpb.PutRequest) (*etcdpb.PutResponse, error) {
+	if r.Lease != 0 || r.PrevKv || r.IgnoreValue {
+		return nil, status.Error(codes.Unimplemented, "this is not etcd: it takes only a plain Put")
+	}
+	out := &etcdpb.PutResponse{Header: new(etcdpb.ResponseHeader)}
+	return out, e.atLeader(ctx, r, out, func(l *placement.Leader) error {
+		out.Header.ClusterId = l.ClusterID()
+		return l.PutEtcdKey(ctx, string(r.Key), r.Value)
+	})
+}
+
+func (e *Etcd) atLeader(ctx context.Context, request, out any, do func(*placement.Leader) error) error {
+	l, err := e.Service.Leader(ctx)
+	if err == nil {
+		err = do(l)
+	} else if addr := e.Service.LeaderAddr(); addr != "" && metadata.ValueFromIncomingContext(ctx, passedOn) == nil {
+		return e.passOn(ctx, addr, request, out)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, placement.ErrInvalid):
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return statusOf(err)
+}
+
+func (e *Etcd) passOn(ctx context.Context, addr string, request, out any) error {
+	conn, err := e.connect(addr)
+	if err != nil {
+		return statusOf(err)
+	}
+	method, _ := grpc.Method(ctx)
+	return conn.Invoke(metadata.AppendToOutgoingContext(ctx, passedOn, "1"), method, request, out)
+}
+
+func (e *Etcd) connect(addr string) (*grpc.ClientConn, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.conn != nil && strings.HasSuffix(e.conn.Target(), "/"+addr) {
+		return e.conn, nil
+	}
+	if e.conn != nil {
+		e.conn.Close()
+	}
+	var err error
+	e.conn, err = e.Dialer.GRPC(addr)
+	return e.conn, err
+}
+
+// Close releases the connection to the leader.
+func (e *Etcd) Close() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.conn != nil {
+		e.conn.Close()
+		e.conn = nil
+	}
+}

@@ -1,0 +1,41 @@
+package pdapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/placement"
+)
+
+// GetGCSafePoint returns the timestamp below which old versions may be collected.
+func (p *Placement) GetGCSafePoint(ctx context.Context, r *pdpb.GetGCSafePointRequest) (out *pdpb.GetGCSafePointResponse, err error) {
+	out = new(pdpb.GetGCSafePointResponse)
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
+		out.SafePoint, err = l.SafePoint(ctx)
+		return err
+	})
+	return out, err
+}
+
+// UpdateGCSafePoint raises the safe point. It never falls.
+func (p *Placement) UpdateGCSafePoint(ctx context.Context, r *pdpb.UpdateGCSafePointRequest) (out *pdpb.UpdateGCSafePointResponse, err error) {
+	out = new(pdpb.UpdateGCSafePointResponse)
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
+		out.NewSafePoint, err = l.RaiseSafePoint(ctx, r.SafePoint)
+		return err
+	})
+	return out, err
+}
+
+// UpdateServiceGCSafePoint lets a service, such as a backup, hold the safe point back for a time.
+func (p *Placement) UpdateServiceGCSafePoint(ctx context.Context, r *pdpb.UpdateServiceGCSafePointRequest) (out *pdpb.UpdateServiceGCSafePointResponse, err error) {
+	out = new(pdpb.UpdateServiceGCSafePointResponse)
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) error {
+		lowest, err := l.HoldSafePoint(ctx, string(r.ServiceId), r.SafePoint, r.TTL)
+		out.ServiceId, out.MinSafePoint, out.TTL = []byte(lowest.Service), lowest.Timestamp, lowest.Expires-time.Now().Unix()
+		return err
+	})
+	return out, err
+}

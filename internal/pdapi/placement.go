@@ -1,0 +1,105 @@
+package pdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+)
+
+// Placement is the part of PD's service that is about ranges and storage nodes. Only the leader answers.
+type Placement struct {
+	pdpb.UnimplementedPDServer
+	Service *placement.Service
+}
+
+// leader admits a call. Its error is for gRPC.
+func (p *Placement) leader(ctx context.Context, h *pdpb.RequestHeader) (*placement.Leader, error) {
+	l, err := p.Service.Leader(ctx)
+	if err != nil {
+		return nil, statusOf(err)
+	}
+	if err := checkCluster(l, h); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return l, nil
+}
+
+func checkCluster(l *placement.Leader, h *pdpb.RequestHeader) error {
+	if h.GetClusterId() != l.ClusterID() {
+		return fmt.Errorf("mismatch cluster id: this is cluster %d, not %d: check the address", l.ClusterID(), h.GetClusterId())
+	}
+	return nil
+}
+
+// answer runs one call at the leader. Clients look for another leader only after a gRPC error, so that is how
+// losing leadership is told, while a refusal goes in the header.
+func (p *Placement) answer(ctx context.Context, h *pdpb.RequestHeader, do func(*placement.Leader) error) (*pdpb.ResponseHeader, error) {
+	l, err := p.leader(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	if err = do(l); errors.Is(err, placement.ErrNotLeader) || err != nil && ctx.Err() != nil {
+		return nil, statusOf(err)
+	}
+	return headerOf(l, err), nil
+}
+
+// answerBootstrapped is answer for the calls that make no sense before bootstrap.
+func (p *Placement) answerBootstrapped(ctx context.Context, h *pdpb.RequestHeader, do func(*placement.Leader) error) (*pdpb.ResponseHeader, error) {
+	return p.answer(ctx, h, func(l *placement.Leader) error {
+		if !l.Bootstrapped() {
+			return l.Confirmed(ctx, placement.ErrNotBootstrapped)
+		}
+		return do(l)
+	})
+}
+
+func statusOf(err error) error {
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+var errorTypes = []struct {
+	is   error
+	kind pdpb.ErrorType
+}{
+	{placement.ErrNotBootstrapped, pdpb.ErrorType_NOT_BOOTSTRAPPED},
+	{placement.ErrBootstrapped, pdpb.ErrorType_ALREADY_BOOTSTRAPPED},
+	{placement.ErrRemoved, pdpb.ErrorType_STORE_TOMBSTONE},
+	{placement.ErrInvalid, pdpb.ErrorType_INVALID_VALUE},
+	{atlas.ErrMalformed, pdpb.ErrorType_INVALID_VALUE},
+	{errNoRegion, pdpb.ErrorType_REGION_NOT_FOUND},
+	{errGap, pdpb.ErrorType_REGIONS_NOT_CONTAIN_ALL_KEY_RANGE},
+}
+
+func headerOf(l *placement.Leader, refusal error) *pdpb.ResponseHeader {
+	h := &pdpb.ResponseHeader{ClusterId: l.ClusterID()}
+	pdext.SetFence(h, l.Fence())
+	if refusal == nil {
+		return h
+	}
+	h.Error = &pdpb.Error{Type: pdpb.ErrorType_UNKNOWN, Message: refusal.Error()}
+	for _, each := range errorTypes {
+		if errors.Is(refusal, each.is) {
+			h.Error.Type = each.kind
+		}
+	}
+	return h
+}
+
+// fresh says whether a node knew this leader's fence when it reported. One that knows nothing of fences, such
+// as TiKV, cannot be held to them, and is taken at its word.
+func fresh(l *placement.Leader, h *pdpb.RequestHeader) bool {
+	known, fenced := pdext.KnownFence(h)
+	return !fenced || known == l.Fence()
+}

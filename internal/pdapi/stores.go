@@ -1,0 +1,149 @@
+package pdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+)
+
+// slowScore is where, on TiKV's scale of 1 to 100, a store counts as slow.
+const slowScore = 80
+
+// IsBootstrapped says whether the cluster has its first store and region.
+func (p *Placement) IsBootstrapped(ctx context.Context, r *pdpb.IsBootstrappedRequest) (out *pdpb.IsBootstrappedResponse, err error) {
+	out = new(pdpb.IsBootstrappedResponse)
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) error {
+		out.Bootstrapped = l.Bootstrapped()
+		return l.Confirm(ctx)
+	})
+	return out, err
+}
+
+// Bootstrap takes the first store and region, once.
+func (p *Placement) Bootstrap(ctx context.Context, r *pdpb.BootstrapRequest) (*pdpb.BootstrapResponse, error) {
+	header, err := p.answer(ctx, r.Header, func(l *placement.Leader) error {
+		return l.Bootstrap(ctx, joinerOf(r.Store), pdext.RangeOf(r.Region))
+	})
+	return &pdpb.BootstrapResponse{Header: header}, err
+}
+
+// PutStore registers a store.
+func (p *Placement) PutStore(ctx context.Context, r *pdpb.PutStoreRequest) (*pdpb.PutStoreResponse, error) {
+	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error { return l.Register(ctx, joinerOf(r.Store)) })
+	return &pdpb.PutStoreResponse{Header: header}, err
+}
+
+func joinerOf(store *metapb.Store) placement.Joiner {
+	j := placement.Joiner{ID: atlas.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(), Join: pdext.JoinOf(store)}
+	for _, label := range store.GetLabels() {
+		if j.Labels == nil {
+			j.Labels = map[string]string{}
+		}
+		j.Labels[label.GetKey()] = label.GetValue()
+	}
+	return j
+}
+
+// GetStore returns one store.
+func (p *Placement) GetStore(ctx context.Context, r *pdpb.GetStoreRequest) (out *pdpb.GetStoreResponse, err error) {
+	out = new(pdpb.GetStoreResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		node, err := l.Node(ctx, atlas.NodeID(r.StoreId))
+		if errors.Is(err, placement.ErrNotFound) {
+			// client-go knows this error by its words, and retries any other.
+			return fmt.Errorf("invalid store ID %d, not found", r.StoreId)
+		} else if err != nil {
+			return err
+		}
+		stats := node.Stats
+		out.Store = storeOf(node)
+		out.Stats = &pdpb.StoreStats{
+			StoreId: r.StoreId, Capacity: uint64(stats.CapacityBytes), UsedSize: uint64(stats.UsedBytes),
+			Available: uint64(max(stats.CapacityBytes-stats.UsedBytes, 0)), RegionCount: uint32(stats.Replicas),
+			SendingSnapCount: uint32(stats.CopiesOut), ReceivingSnapCount: uint32(stats.CopiesIn),
+		}
+		return nil
+	})
+	return out, err
+}
+
+// GetAllStores lists the stores.
+func (p *Placement) GetAllStores(ctx context.Context, r *pdpb.GetAllStoresRequest) (out *pdpb.GetAllStoresResponse, err error) {
+	out = new(pdpb.GetAllStoresResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		nodes, err := l.Nodes(ctx)
+		for _, node := range nodes {
+			if node.State != atlas.Removed || !r.ExcludeTombstoneStores {
+				out.Stores = append(out.Stores, storeOf(node))
+			}
+		}
+		return err
+	})
+	return out, err
+}
+
+func storeOf(node placement.Node) *metapb.Store {
+	store := &metapb.Store{
+		Id: uint64(node.ID), Address: node.Addr, Version: node.Version, PhysicallyDestroyed: node.Lost,
+		LastHeartbeat: time.Now().Add(-node.Silence).UnixNano(),
+	}
+	store.State, store.NodeState = statesOf(node.NodeRecord)
+	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
+		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})
+	}
+	return store
+}
+
+func statesOf(node atlas.NodeRecord) (metapb.StoreState, metapb.NodeState) {
+	switch {
+	case node.State == atlas.Removed:
+		return metapb.StoreState_Tombstone, metapb.NodeState_Removed
+	case node.State == atlas.Draining || node.Lost:
+		return metapb.StoreState_Offline, metapb.NodeState_Removing
+	}
+	return metapb.StoreState_Up, metapb.NodeState_Serving
+}
+
+// StoreHeartbeat takes a store's statistics. The answer's header tells the store our fence.
+func (p *Placement) StoreHeartbeat(ctx context.Context, r *pdpb.StoreHeartbeatRequest) (out *pdpb.StoreHeartbeatResponse, err error) {
+	out = new(pdpb.StoreHeartbeatResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		extras := pdext.NodeOf(r.Stats)
+		seen := placement.Highest{Timestamp: extras.HighestTimestamp, ID: extras.HighestID}
+		state, err := l.Hear(ctx, atlas.NodeID(r.Stats.GetStoreId()), statsOf(r.Stats, extras), seen, fresh(l, r.Header))
+		_, out.State = statesOf(atlas.NodeRecord{State: state})
+		return err
+	})
+	return out, err
+}
+
+func statsOf(s *pdpb.StoreStats, extras pdext.Node) atlas.NodeStats {
+	signed := func(n uint64) int64 { return int64(min(n, math.MaxInt64)) }
+	used := s.GetUsedSize()
+	if free := s.GetAvailable(); free > 0 && free <= s.GetCapacity() {
+		// What else is on the disk fills it just as well.
+		used = max(used, s.GetCapacity()-free)
+	}
+	return atlas.NodeStats{
+		CapacityBytes: signed(s.GetCapacity()), UsedBytes: signed(used), Replicas: int(s.GetRegionCount()),
+		Latency: extras.Latency, Slow: s.GetSlowScore() >= slowScore, CopyBytesPerS: signed(extras.CopyBytesPerS),
+		CopiesIn: int(s.GetReceivingSnapCount()), CopiesOut: int(s.GetSendingSnapCount()),
+	}
+}
+
+// ReportMinResolvedTS is accepted and ignored: it serves only follower reads, and stores log every failure of it.
+func (p *Placement) ReportMinResolvedTS(ctx context.Context, r *pdpb.ReportMinResolvedTsRequest) (*pdpb.ReportMinResolvedTsResponse, error) {
+	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error { return l.Confirm(ctx) })
+	return &pdpb.ReportMinResolvedTsResponse{Header: header}, err
+}

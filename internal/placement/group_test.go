@@ -1,0 +1,298 @@
+package placement_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/pdapi"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/mirror"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+const clusterID = 7
+
+// group is three members with real ports, views and disks, and in place of consensus a log that the test
+// rules: it says who leads, and who has not yet noticed that it no longer does.
+type group struct {
+	t       *testing.T
+	ctx     context.Context
+	members []*member
+	// skipped is added to every member's clock.
+	skipped atomic.Int64
+
+	mu      sync.Mutex
+	records map[string][]byte
+	lastID  uint64
+	current *term
+}
+
+type member struct {
+	*group
+	addr string
+	disk *vfs.MemFS
+	// deaf members hear no other, and no other hears them.
+	deaf    atomic.Bool
+	term    atomic.Pointer[term]
+	elected chan *term
+
+	service *placement.Service
+	conn    *grpc.ClientConn
+	pd      pdpb.PDClient
+	stop    func()
+}
+
+type term struct {
+	*member
+	number uint64
+	done   chan struct{}
+}
+
+// newGroup returns a group led by its first member, with nodes 1 to 6 in three racks.
+func newGroup(t *testing.T) *group {
+	g := newEmptyGroup(t)
+	pd := g.members[0].pd
+	first := report(100, "", "", 1, 1).Region
+	first.Peers = first.Peers[:1]
+	g.accepted(pd.Bootstrap(g.ctx, &pdpb.BootstrapRequest{Header: header(), Store: store(1), Region: first}))
+	for id := range uint64(6) {
+		g.accepted(pd.PutStore(g.ctx, &pdpb.PutStoreRequest{Header: header(), Store: store(id + 1)}))
+	}
+	return g
+}
+
+func newEmptyGroup(t *testing.T) *group {
+	t.Parallel()
+	g := &group{t: t, ctx: labtest.Context(t), records: map[string][]byte{}}
+	for range 3 {
+		addr, reservation, err := cluster.ReserveAddr()
+		labtest.Must(t, err)
+		t.Cleanup(func() { reservation.Close() })
+		g.members = append(g.members, &member{group: g, addr: addr, disk: vfs.NewCrashableMem(), elected: make(chan *term, 1)})
+	}
+	for _, m := range g.members {
+		m.start()
+		t.Cleanup(func() { m.stop() })
+	}
+	g.members[0].lead()
+	return g
+}
+
+func (m *member) start() {
+	host := machine.Real()
+	now := host.Now
+	host.Now = func() time.Duration { return now() + time.Duration(m.skipped.Load()) }
+	host.FS = m.disk
+	host.Hears = func(addr string) bool { return !m.deaf.Load() }
+	dialer := port.Dialer{Machine: host}
+	p, err := port.Listen(m.addr, nil)
+	labtest.Must(m.t, err)
+	m.service = placement.New(m, dialer, "/")
+	rpc, mux, etcd := port.NewGRPCServer(nil), http.NewServeMux(), &pdapi.Etcd{Service: m.service, Dialer: dialer}
+	pdpb.RegisterPDServer(rpc, &pdapi.Placement{Service: m.service})
+	etcdpb.RegisterKVServer(rpc, etcd)
+	m.service.Handle(mux)
+	web := port.NewHTTPServer(mux)
+	ctx, cancel := context.WithCancel(m.ctx)
+	var tasks sync.WaitGroup
+	rpcListener, webListener := p.GRPC(), p.HTTP()
+	tasks.Go(func() { rpc.Serve(rpcListener) })
+	tasks.Go(func() { web.Serve(webListener) })
+	tasks.Go(func() { p.Serve() })
+	tasks.Go(func() { m.service.Run(ctx) })
+	m.conn, err = dialer.GRPC(m.addr)
+	labtest.Must(m.t, err)
+	m.pd = pdpb.NewPDClient(m.conn)
+	m.stop = sync.OnceFunc(func() {
+		m.resign()
+		cancel()
+		m.conn.Close()
+		etcd.Close()
+		rpc.Stop()
+		web.Close()
+		p.Close()
+		tasks.Wait()
+	})
+}
+
+// losePower stops a member and drops what it had not synced.
+func (m *member) losePower() {
+	survived := m.disk.CrashClone(vfs.CrashCloneCfg{})
+	m.stop()
+	m.disk = survived
+}
+
+// lead elects m. An earlier leader goes on believing that it leads, until it resigns.
+func (m *member) lead() {
+	m.resign()
+	m.mu.Lock()
+	t := &term{member: m, number: 1, done: make(chan struct{})}
+	if m.current != nil {
+		t.number = m.current.number + 1
+	}
+	m.current = t
+	m.mu.Unlock()
+	m.term.Store(t)
+	m.elected <- t
+}
+
+func (m *member) resign() {
+	if t := m.term.Swap(nil); t != nil {
+		close(t.done)
+	}
+}
+
+func (m *member) leader() *placement.Leader {
+	l, err := m.service.Leader(m.ctx)
+	labtest.Must(m.t, err)
+	return l
+}
+
+func (m *member) Group() mirror.Group {
+	votes := map[string]bool{}
+	for _, each := range m.members {
+		votes[each.addr] = true
+	}
+	return mirror.Group{ClusterID: clusterID, Self: m.addr, Votes: votes}
+}
+
+func (g *group) LeaderAddr() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.current.addr
+}
+
+func (g *group) Records(prefix string) map[string][]byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	records := maps.Clone(g.records)
+	maps.DeleteFunc(records, func(key string, value []byte) bool { return value == nil || !strings.HasPrefix(key, prefix) })
+	return records
+}
+
+func (m *member) Term() placement.Term {
+	if t := m.term.Load(); t != nil {
+		return t
+	}
+	return nil
+}
+
+func (m *member) AwaitTerm(ctx context.Context) (placement.Term, error) {
+	select {
+	case t := <-m.elected:
+		return t, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (t *term) Fence() (generation, term uint64) { return 1, t.number }
+func (t *term) Done() <-chan struct{}            { return t.done }
+func (t *term) Confirm(context.Context) error    { return t.ifCurrent(func() {}) }
+
+func (t *term) Commit(_ context.Context, records map[string][]byte) error {
+	return t.ifCurrent(func() { maps.Copy(t.records, records) })
+}
+
+func (t *term) AllocIDs(_ context.Context, n uint64) (first uint64, err error) {
+	err = t.ifCurrent(func() { first, t.lastID = t.lastID+1, t.lastID+n })
+	return first, err
+}
+
+func (t *term) RaiseIDs(_ context.Context, floor uint64) error {
+	return t.ifCurrent(func() { t.lastID = max(t.lastID, floor) })
+}
+
+func (t *term) ifCurrent(do func()) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.current != t {
+		return errors.New("a witness has seen a higher term")
+	}
+	do()
+	return nil
+}
+
+type answer interface{ GetHeader() *pdpb.ResponseHeader }
+
+func (g *group) accepted(a answer, err error) {
+	g.t.Helper()
+	if err != nil || a.GetHeader().GetError() != nil {
+		g.t.Fatalf("refused: %v %v", err, a.GetHeader().GetError())
+	}
+}
+
+func header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterId: clusterID} }
+
+func store(id uint64) *metapb.Store {
+	return &metapb.Store{
+		Id: id, Address: "node" + string(rune('0'+id)) + ":1",
+		Labels: []*metapb.StoreLabel{{Key: "rack", Value: string(rune('a' + (id-1)%3))}},
+	}
+}
+
+// report is of a range on nodes 1, 2 and 3, led from node 1.
+func report(id uint64, start, end string, version, confVer uint64) *pdpb.RegionHeartbeatRequest {
+	peers := []*metapb.Peer{{Id: id + 1, StoreId: 1}, {Id: id + 2, StoreId: 2}, {Id: id + 3, StoreId: 3}}
+	return &pdpb.RegionHeartbeatRequest{
+		Header: header(), Leader: peers[0], Term: 5, ApproximateSize: 96e6,
+		Region: &metapb.Region{
+			Id: id, StartKey: []byte(start), EndKey: []byte(end), Peers: peers,
+			RegionEpoch: &metapb.RegionEpoch{Version: version, ConfVer: confVer},
+		},
+	}
+}
+
+func knowing(term uint64) *pdpb.RequestHeader {
+	h := header()
+	pdext.SetKnownFence(h, pdext.Fence{Generation: 1, Term: term})
+	return h
+}
+
+// send opens a stream of reports with these.
+func (m *member) send(reports ...*pdpb.RegionHeartbeatRequest) pdpb.PD_RegionHeartbeatClient {
+	stream, err := m.pd.RegionHeartbeat(m.ctx)
+	labtest.Must(m.t, err)
+	for _, r := range reports {
+		labtest.Must(m.t, stream.Send(r))
+	}
+	return stream
+}
+
+// route returns the first answer for a key.
+func (m *member) route(key string) *metapb.Region {
+	m.t.Helper()
+	answer, err := m.pd.GetRegion(m.ctx, &pdpb.GetRegionRequest{Header: header(), RegionKey: []byte(key)})
+	m.accepted(answer, err)
+	return answer.Region
+}
+
+// tell sends reports, and returns once the last has been given out as a route.
+func (m *member) tell(reports ...*pdpb.RegionHeartbeatRequest) pdpb.PD_RegionHeartbeatClient {
+	m.t.Helper()
+	stream, last := m.send(reports...), reports[len(reports)-1].Region
+	labtest.Await(m.t, func() error {
+		if got := m.route(string(last.StartKey)); got.String() != last.String() {
+			return errors.New("the route is still " + got.String())
+		}
+		return nil
+	})
+	return stream
+}

@@ -1,0 +1,167 @@
+package mirror
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+const (
+	fileName = "routes"
+	// syncBytes bounds what one sync flushes, because the consensus log may be queued behind it.
+	syncBytes = 1 << 20
+	// The file is written afresh when it has three times what the view needs, and at least this much.
+	minRewriteBytes = 16 << 20
+	// saveAgainAfter is how long a disk that failed is left alone.
+	saveAgainAfter = 10 * time.Second
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// routeFile is a heading and then pages of routes, each after its length and checksum. Storage nodes can
+// say it all again, so whatever is wrong with the file or the disk, the member carries on without it.
+type routeFile struct {
+	fs        vfs.FS
+	dir       string
+	clusterID uint64
+
+	// file is nil until it has been written afresh, and again after an error.
+	file vfs.File
+	// wholeBytes is what the file had after it was written afresh, and bytes what it has now.
+	wholeBytes, bytes int
+}
+
+func (f *routeFile) path() string { return f.fs.PathJoin(f.dir, fileName) }
+
+func (f *routeFile) heading() []byte {
+	return fmt.Appendf(nil, "meridian routes, format 1, cluster %x\n", f.clusterID)
+}
+
+func (f *routeFile) load(learn func(page []byte) error) {
+	file, err := f.fs.Open(f.path())
+	if err == nil {
+		defer file.Close()
+		err = readPages(bufio.NewReader(file), f.heading(), learn)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("some saved routes are unreadable; the other members and the storage nodes will supply them", "file", f.path(), "error", err)
+	}
+}
+
+func readPages(r io.Reader, heading []byte, learn func(page []byte) error) error {
+	buffer := make([]byte, maxAnswerBytes)
+	if _, err := io.ReadFull(r, buffer[:len(heading)]); err != nil || !bytes.HasPrefix(buffer, heading) {
+		return errors.New("the file is of another cluster or another format")
+	}
+	for {
+		var head struct{ Length, Checksum uint32 }
+		if err := binary.Read(r, binary.LittleEndian, &head); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		page := buffer[:min(head.Length, maxAnswerBytes)]
+		if _, err := io.ReadFull(r, page); err != nil || crc32.Checksum(page, castagnoli) != head.Checksum {
+			return errors.New("a page is torn")
+		}
+		if err := learn(page); err != nil {
+			return err
+		}
+	}
+}
+
+func appendPage(b, page []byte) []byte {
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(page)))
+	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(page, castagnoli))
+	return append(b, page...)
+}
+
+func (f *routeFile) write(b []byte) error {
+	f.bytes += len(b)
+	if _, err := f.file.Write(b); err != nil {
+		return err
+	}
+	return f.file.SyncData()
+}
+
+func (f *routeFile) close() {
+	if f.file != nil {
+		f.file.Close()
+		f.file = nil
+	}
+}
+
+func (m *Mirror) keepSaving(ctx context.Context, f *routeFile) {
+	defer f.close()
+	var saved atlas.Stamp
+	var failedAt time.Time
+	for m.await(ctx, func() bool { return m.view.Stamp() > saved }) == nil {
+		var err error
+		switch {
+		case time.Since(failedAt) < saveAgainAfter:
+			m.With(func(v *atlas.View) { saved = v.Stamp() })
+		case f.file == nil || f.bytes > max(3*f.wholeBytes, minRewriteBytes):
+			saved, err = m.saveAfresh(f)
+		default:
+			saved, _, err = m.saveSome(f, saved)
+		}
+		if err != nil {
+			slog.Warn("cannot save routes; carrying on without", "file", f.path(), "error", err)
+			f.close()
+			failedAt = time.Now()
+			continue
+		}
+		m.update(func() { m.saved = saved })
+	}
+}
+
+// saveAfresh replaces the file. Until the new one is whole the old one stands.
+func (m *Mirror) saveAfresh(f *routeFile) (saved atlas.Stamp, err error) {
+	f.close()
+	draft := f.path() + ".new"
+	if f.file, err = f.fs.Create(draft, vfs.WriteCategoryUnspecified); err != nil {
+		return 0, err
+	}
+	f.bytes = 0
+	err = f.write(f.heading())
+	for all := false; err == nil && !all; {
+		saved, all, err = m.saveSome(f, saved)
+	}
+	if err == nil {
+		err = f.fs.Rename(draft, f.path())
+	}
+	if err != nil {
+		return 0, err
+	}
+	f.wholeBytes = f.bytes
+	dir, err := f.fs.OpenDir(f.dir)
+	if err != nil {
+		return 0, err
+	}
+	return saved, errors.Join(dir.Sync(), dir.Close())
+}
+
+// saveSome appends about syncBytes of the changes after since, and says whether that was all of them.
+func (m *Mirror) saveSome(f *routeFile, since atlas.Stamp) (saved atlas.Stamp, all bool, err error) {
+	var pages, page []byte
+	for saved = since; !all && len(pages) < syncBytes; {
+		m.With(func(v *atlas.View) {
+			page, saved = v.AppendRoutes(page[:0], saved, pageBytes)
+			all = saved == v.Stamp()
+		})
+		pages = appendPage(pages, page)
+	}
+	return saved, all, f.write(pages)
+}

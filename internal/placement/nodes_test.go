@@ -1,0 +1,159 @@
+package placement_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+)
+
+func (g *group) refusal(a answer, err error) *pdpb.Error {
+	g.t.Helper()
+	labtest.Must(g.t, err)
+	return a.GetHeader().GetError()
+}
+
+func (m *member) put(s *metapb.Store) *pdpb.Error {
+	return m.refusal(m.pd.PutStore(m.ctx, &pdpb.PutStoreRequest{Header: header(), Store: s}))
+}
+
+func (m *member) beat(h *pdpb.RequestHeader, node, capacity uint64) *pdpb.Error {
+	stats := &pdpb.StoreStats{StoreId: node, Capacity: capacity, UsedSize: 1e9}
+	return m.refusal(m.pd.StoreHeartbeat(m.ctx, &pdpb.StoreHeartbeatRequest{Header: h, Stats: stats}))
+}
+
+func TestBootstrapHappensOnce(t *testing.T) {
+	g := newEmptyGroup(t)
+	a, b := g.members[0], g.members[1]
+	want(t, "before bootstrap", a.put(store(1)).GetType(), pdpb.ErrorType_NOT_BOOTSTRAPPED)
+	request := &pdpb.BootstrapRequest{Header: header(), Store: store(1), Region: report(100, "", "", 1, 1).Region}
+	g.accepted(a.pd.Bootstrap(g.ctx, request))
+	a.stop()
+	b.lead()
+	want(t, "again", g.refusal(b.pd.Bootstrap(g.ctx, request)).GetType(), pdpb.ErrorType_ALREADY_BOOTSTRAPPED)
+	want(t, "the first range", b.route("k").Id, 100)
+}
+
+func TestBadNodesAreRefusedWithAReason(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	for reason, refusal := range map[string]*pdpb.Error{
+		"duplicate address":             a.put(&metapb.Store{Id: 9, Address: store(2).Address}),
+		"needs an ID":                   a.put(nil),
+		"node 9 not found":              a.beat(header(), 9, 1e12),
+		"absurd size":                   a.beat(header(), 1, 1<<63),
+		"invalid store ID 9, not found": g.refusal(a.pd.GetStore(g.ctx, &pdpb.GetStoreRequest{Header: header(), StoreId: 9})),
+	} {
+		if !strings.Contains(refusal.GetMessage(), reason) {
+			t.Errorf("got %v, want %q", refusal, reason)
+		}
+	}
+	all, err := a.pd.GetAllStores(g.ctx, &pdpb.GetAllStoresRequest{Header: header()})
+	g.accepted(all, err)
+	want(t, "nodes", len(all.Stores), 6)
+}
+
+func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
+	g := newGroup(t)
+	a, b := g.members[0], g.members[1]
+	a.tell(three()...)
+	reborn := &metapb.Store{Id: 9, Address: store(6).Address}
+	pdext.SetJoin(reborn, pdext.Join{Replaces: 6})
+	want(t, "joining", a.put(reborn), nil)
+	labtest.Await(t, func() error {
+		if node, err := a.leader().Node(g.ctx, 6); node.State != "removed" {
+			return fmt.Errorf("the old self is %s: %v", node.State, err)
+		}
+		return nil
+	})
+	b.lead()
+	want(t, "the old self's heartbeat", b.beat(header(), 6, 1e12).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+	want(t, "the old self joining", b.put(store(6)).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+}
+
+func TestSilenceOutlastsAFailover(t *testing.T) {
+	g := newGroup(t)
+	a, b := g.members[0], g.members[1]
+	g.skipped.Add(int64(4 * time.Minute))
+	labtest.Await(t, func() error {
+		if len(g.Records("placement/silences")) == 0 {
+			return fmt.Errorf("no silence is in the log")
+		}
+		return nil
+	})
+	a.stop()
+	b.lead()
+	want(t, "heartbeat", b.beat(knowing(2), 1, 1e12), nil)
+	nodes, err := b.leader().Nodes(g.ctx)
+	labtest.Must(t, err)
+	want(t, "silent for 4 minutes", []bool{nodes[0].Silence >= 4*time.Minute, nodes[1].Silence >= 4*time.Minute}, []bool{false, true})
+}
+
+func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	session := a.leader().OpenSession()
+	early := many(1000, 2)
+	for _, r := range early {
+		r.Region.Peers[2].StoreId = 7
+	}
+	labtest.Must(t, session.Report(true, func(visit func(atlas.Range)) error { return pdext.Unpack(pdext.Pack(header(), early), visit) }))
+	labtest.Await(t, func() error {
+		if _, rejected := a.leader().Reports(); rejected < 1000 {
+			return fmt.Errorf("%d rejected", rejected)
+		}
+		return nil
+	})
+	want(t, "joining", a.put(store(7)), nil)
+	<-session.Done()
+	want(t, "why the session ended", session.Err(), placement.ErrReportAgain)
+}
+
+func TestSafePointOnlyRisesAndRespectsHolds(t *testing.T) {
+	g := newGroup(t)
+	a, b := g.members[0], g.members[1]
+	raise := func(m *member, to uint64) uint64 {
+		answer, err := m.pd.UpdateGCSafePoint(g.ctx, &pdpb.UpdateGCSafePointRequest{Header: header(), SafePoint: to})
+		g.accepted(answer, err)
+		return answer.NewSafePoint
+	}
+	hold := func(m *member, at uint64, seconds int64) uint64 {
+		request := &pdpb.UpdateServiceGCSafePointRequest{Header: header(), ServiceId: []byte("backup"), SafePoint: at, TTL: seconds}
+		answer, err := m.pd.UpdateServiceGCSafePoint(g.ctx, request)
+		g.accepted(answer, err)
+		return answer.MinSafePoint
+	}
+	want(t, "raised", raise(a, 10), 10)
+	want(t, "a hold that comes too late", hold(a, 5, 1000), 10)
+	want(t, "a hold", hold(a, 20, 1000), 20)
+	b.lead()
+	want(t, "lowered", raise(b, 5), 10)
+	want(t, "held", raise(b, 30), 20)
+	hold(b, 0, 0)
+	want(t, "released", raise(b, 30), 30)
+}
+
+func TestEtcdKeysAreServedByEveryMember(t *testing.T) {
+	g := newGroup(t)
+	key := []byte("/tidb/store/gcworker/saved_safe_point")
+	_, err := etcdpb.NewKVClient(g.members[1].conn).Put(g.ctx, &etcdpb.PutRequest{Key: key, Value: []byte("42")})
+	labtest.Must(t, err)
+	for _, m := range g.members {
+		kv := etcdpb.NewKVClient(m.conn)
+		got, err := kv.Range(g.ctx, &etcdpb.RangeRequest{Key: key})
+		labtest.Must(t, err)
+		want(t, "value", string(got.Kvs[0].Value), "42")
+		got, err = kv.Range(g.ctx, &etcdpb.RangeRequest{Key: []byte("/tidb")})
+		labtest.Must(t, err)
+		want(t, "keys under another name", got.Count, 0)
+	}
+}

@@ -1,0 +1,273 @@
+package placement_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/pdext"
+)
+
+func three() []*pdpb.RegionHeartbeatRequest {
+	return []*pdpb.RegionHeartbeatRequest{report(100, "", "g", 3, 1), report(200, "g", "p", 3, 1), report(300, "p", "", 3, 1)}
+}
+
+func idsOf(routes []*pdpb.Region) (ids []uint64) {
+	for _, route := range routes {
+		ids = append(ids, route.Region.Id)
+	}
+	return ids
+}
+
+func (m *member) everything() []*pdpb.Region {
+	m.t.Helper()
+	answer, err := m.pd.ScanRegions(m.ctx, &pdpb.ScanRegionsRequest{Header: header()})
+	m.accepted(answer, err)
+	return answer.Regions
+}
+
+func want[T any](t *testing.T, what string, got, expected T) {
+	t.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(expected) {
+		t.Fatalf("%s: got %v, want %v", what, got, expected)
+	}
+}
+
+func TestEveryKindOfLookup(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+
+	previous, err := a.pd.GetPrevRegion(g.ctx, &pdpb.GetRegionRequest{Header: header(), RegionKey: []byte("p")})
+	g.accepted(previous, err)
+	want(t, "before p", previous.Region.Id, 200)
+	byID, err := a.pd.GetRegionByID(g.ctx, &pdpb.GetRegionByIDRequest{Header: header(), RegionId: 300})
+	g.accepted(byID, err)
+	want(t, "leader of 300", byID.Leader.Id, 301)
+
+	scan, err := a.pd.ScanRegions(g.ctx, &pdpb.ScanRegionsRequest{Header: header(), StartKey: []byte("f"), EndKey: []byte("p")})
+	g.accepted(scan, err)
+	want(t, "scan", idsOf(scan.Regions), []uint64{100, 200})
+	spans := []*pdpb.KeyRange{{StartKey: []byte("a"), EndKey: []byte("b")}, {StartKey: []byte("c"), EndKey: []byte("d")}, {StartKey: []byte("x")}}
+	batch, err := a.pd.BatchScanRegions(g.ctx, &pdpb.BatchScanRegionsRequest{Header: header(), Ranges: spans, ContainAllKeyRange: true})
+	g.accepted(batch, err)
+	want(t, "batch scan", idsOf(batch.Regions), []uint64{100, 300})
+
+	queries, err := a.pd.QueryRegion(g.ctx)
+	labtest.Must(t, err)
+	keys := [][]byte{[]byte("a"), []byte("z")}
+	labtest.Must(t, queries.Send(&pdpb.QueryRegionRequest{Header: header(), Keys: keys, PrevKeys: keys, Ids: []uint64{9}}))
+	query, err := queries.Recv()
+	g.accepted(query, err)
+	want(t, "query", []any{query.KeyIdMap, query.PrevKeyIdMap, len(query.RegionsById)}, []any{[]int{100, 300}, []int{0, 200}, 3})
+
+	// Half a split has reported, so the other half's keys have no route.
+	a.tell(report(300, "p", "t", 4, 1))
+	want(t, "route in a gap", a.route("x"), nil)
+	batch, _ = a.pd.BatchScanRegions(g.ctx, &pdpb.BatchScanRegionsRequest{Header: header(), Ranges: spans, ContainAllKeyRange: true})
+	want(t, "batch scan over a gap", batch.Header.Error.GetType(), pdpb.ErrorType_REGIONS_NOT_CONTAIN_ALL_KEY_RANGE)
+}
+
+func TestSplitTakesNewIDsAndIsRoutedAtOnce(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	ids, err := a.pd.AskBatchSplit(g.ctx, &pdpb.AskBatchSplitRequest{Header: header(), Region: a.route("h"), SplitCount: 2})
+	g.accepted(ids, err)
+	want(t, "IDs above all reported ones", ids.Ids, []*pdpb.SplitID{
+		{NewRegionId: 304, NewPeerIds: []uint64{305, 306, 307}}, {NewRegionId: 308, NewPeerIds: []uint64{309, 310, 311}},
+	})
+	before := a.route("h")
+	parts := []*metapb.Region{report(304, "g", "k", 4, 1).Region, report(200, "k", "p", 4, 1).Region}
+	g.accepted(a.pd.ReportBatchSplit(g.ctx, &pdpb.ReportBatchSplitRequest{Header: header(), Regions: parts}))
+	want(t, "routes", idsOf(a.everything()), []uint64{100, 304, 200, 300})
+	again, _ := a.pd.AskBatchSplit(g.ctx, &pdpb.AskBatchSplitRequest{Header: header(), Region: before, SplitCount: 1})
+	want(t, "a stale split is refused", again.Header.Error != nil, true)
+}
+
+func TestBadReportsAreRejectedWithAReasonAndChangeNothing(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	stream := a.tell(three()...)
+	before := a.everything()
+	change := func(edit func(*pdpb.RegionHeartbeatRequest)) *pdpb.RegionHeartbeatRequest {
+		r := report(200, "g", "p", 9, 9)
+		edit(r)
+		return r
+	}
+	for reason, bad := range map[string]*pdpb.RegionHeartbeatRequest{
+		"inverted bounds":        report(200, "p", "g", 9, 9),
+		"overlaps range 100":     report(400, "a", "h", 2, 1),
+		"is at epoch (3,1)":      report(200, "g", "p", 2, 1),
+		"is in Raft term 5":      change(func(r *pdpb.RegionHeartbeatRequest) { r.Term = 4 }),
+		"unknown storage node 9": change(func(r *pdpb.RegionHeartbeatRequest) { r.Region.Peers[2].StoreId = 9 }),
+		"two replicas on node 1": change(func(r *pdpb.RegionHeartbeatRequest) { r.Region.Peers[2].StoreId = 1 }),
+		"absurd size":            change(func(r *pdpb.RegionHeartbeatRequest) { r.ApproximateSize = 1 << 63 }),
+		"has no leader":          change(func(r *pdpb.RegionHeartbeatRequest) { r.Leader = nil }),
+		"has no ID":              change(func(r *pdpb.RegionHeartbeatRequest) { r.Region = nil }),
+	} {
+		labtest.Must(t, stream.Send(bad))
+		rejection, err := stream.Recv()
+		labtest.Must(t, err)
+		if got := rejection.Header.Error.GetMessage(); !strings.Contains(got, reason) {
+			t.Errorf("got the reason %q, want %q", got, reason)
+		}
+	}
+	_, err := a.send(change(func(r *pdpb.RegionHeartbeatRequest) { r.Header.ClusterId++ })).Recv()
+	want(t, "another cluster's report", status.Code(err), codes.FailedPrecondition)
+	want(t, "routes", a.everything(), before)
+}
+
+// client-go issue 1398. The new leader was cut off when the split was given out, so it must ask the others first.
+func TestEpochNeverGoesBackInAnswersAfterFailoverToAStaleMember(t *testing.T) {
+	g := newGroup(t)
+	a, c := g.members[0], g.members[2]
+	a.tell(three()...)
+	c.deaf.Store(true)
+	a.tell(report(200, "g", "k", 4, 1))
+	a.stop()
+	c.lead()
+	c.answersNothing(4)
+	c.deaf.Store(false)
+	want(t, "version", c.route("h").RegionEpoch.Version, 4)
+}
+
+// The other half of that promise: what no follower has could be lost with the leader, so it is not given out.
+func TestRouteIsHeldBackUntilAMajorityHasIt(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	a.deaf.Store(true)
+	// The stream is in order, so once the second report is rejected the first is in the view.
+	_, err := a.send(report(200, "g", "k", 4, 1), report(400, "g", "p", 2, 1)).Recv()
+	labtest.Must(t, err)
+	a.answersNothing(0)
+	want(t, "a route that a majority has", a.route("a").Id, 100)
+	a.deaf.Store(false)
+	want(t, "version", a.route("h").RegionEpoch.Version, 4)
+}
+
+// answersNothing checks that a lookup of "h" is held, or at least gets this version. No event shows that an
+// answer will not come, so it gives one some time.
+func (m *member) answersNothing(unlessVersion uint64) {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.ctx, 500*time.Millisecond)
+	defer cancel()
+	answer, err := m.pd.GetRegion(ctx, &pdpb.GetRegionRequest{Header: header(), RegionKey: []byte("h")})
+	if err == nil && (unlessVersion == 0 || answer.Region.GetRegionEpoch().GetVersion() != unlessVersion) {
+		m.t.Fatalf("answered %v", answer)
+	}
+}
+
+func many(n int, version uint64) (reports []*pdpb.RegionHeartbeatRequest) {
+	for i := range n {
+		reports = append(reports, report(uint64(100+10*i), fmt.Sprintf("%06d", i), fmt.Sprintf("%06d", i+1), version, 1))
+	}
+	reports[0].Region.StartKey, reports[n-1].Region.EndKey = []byte{}, []byte{}
+	return reports
+}
+
+// PD issue 10666. No history is kept that a follower could fall off the end of.
+func TestFollowerThatFellFarBehindCatchesUp(t *testing.T) {
+	g := newGroup(t)
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	c.deaf.Store(true)
+	for version := range uint64(4) {
+		a.tell(many(3000, 2+version)...)
+	}
+	last := a.everything()
+	// With b gone, a's next answer shows that c has caught up.
+	b.stop()
+	c.deaf.Store(false)
+	a.tell(report(100, "", "000001", 5, 2))
+	a.stop()
+	b.disk = vfs.NewCrashableMem()
+	b.start()
+	c.lead()
+	want(t, "routes", c.everything()[1:], last[1:])
+}
+
+func TestRoutesSurviveAPowerCutOfTheWholeGroup(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(many(3000, 2)...)
+	before := a.everything()
+	for _, m := range g.members {
+		m.losePower()
+	}
+	for _, m := range g.members[1:] {
+		m.start()
+	}
+	g.members[2].lead()
+	want(t, "routes", g.members[2].everything(), before)
+}
+
+// TiKV issue 15184 and PD issue 5586. A flood is held back by the transport: none of it is refused, so none
+// comes again.
+func TestFloodIsAbsorbedWithoutRetries(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	reports := many(20_000, 2)
+	for part := range slices.Chunk(reports, 2000) {
+		go a.send(pdext.Pack(knowing(1), part), pdext.Pack(knowing(1), part))
+	}
+	labtest.Await(t, func() error {
+		if n := len(a.everything()); n != len(reports) {
+			return fmt.Errorf("%d routes", n)
+		}
+		return nil
+	})
+	_, rejected := a.leader().Reports()
+	want(t, "rejected", rejected, 0)
+}
+
+func TestDeposedLeaderAnswersNothing(t *testing.T) {
+	g := newGroup(t)
+	a, h := g.members[0], header()
+	stream := a.tell(three()...)
+	region := a.route("h")
+	g.members[1].lead()
+
+	pd, kv := a.pd, etcdpb.NewKVClient(a.conn)
+	second := func(_ any, err error) error { return err }
+	queries, _ := pd.QueryRegion(g.ctx)
+	labtest.Must(t, queries.Send(&pdpb.QueryRegionRequest{Header: h}))
+	for call, err := range map[string]error{
+		"IsBootstrapped":    second(pd.IsBootstrapped(g.ctx, &pdpb.IsBootstrappedRequest{Header: h})),
+		"Bootstrap":         second(pd.Bootstrap(g.ctx, &pdpb.BootstrapRequest{Header: h})),
+		"PutStore":          second(pd.PutStore(g.ctx, &pdpb.PutStoreRequest{Header: h, Store: store(1)})),
+		"GetStore":          second(pd.GetStore(g.ctx, &pdpb.GetStoreRequest{Header: h, StoreId: 99})),
+		"GetAllStores":      second(pd.GetAllStores(g.ctx, &pdpb.GetAllStoresRequest{Header: h})),
+		"StoreHeartbeat":    second(pd.StoreHeartbeat(g.ctx, &pdpb.StoreHeartbeatRequest{Header: h, Stats: &pdpb.StoreStats{StoreId: 1}})),
+		"GetRegion":         second(pd.GetRegion(g.ctx, &pdpb.GetRegionRequest{Header: h})),
+		"GetPrevRegion":     second(pd.GetPrevRegion(g.ctx, &pdpb.GetRegionRequest{Header: h})),
+		"GetRegionByID":     second(pd.GetRegionByID(g.ctx, &pdpb.GetRegionByIDRequest{Header: h, RegionId: 100})),
+		"ScanRegions":       second(pd.ScanRegions(g.ctx, &pdpb.ScanRegionsRequest{Header: h})),
+		"BatchScanRegions":  second(pd.BatchScanRegions(g.ctx, &pdpb.BatchScanRegionsRequest{Header: h})),
+		"QueryRegion":       second(queries.Recv()),
+		"AskBatchSplit":     second(pd.AskBatchSplit(g.ctx, &pdpb.AskBatchSplitRequest{Header: h, Region: region, SplitCount: 1})),
+		"ReportBatchSplit":  second(pd.ReportBatchSplit(g.ctx, &pdpb.ReportBatchSplitRequest{Header: h})),
+		"GetGCSafePoint":    second(pd.GetGCSafePoint(g.ctx, &pdpb.GetGCSafePointRequest{Header: h})),
+		"UpdateGCSafePoint": second(pd.UpdateGCSafePoint(g.ctx, &pdpb.UpdateGCSafePointRequest{Header: h})),
+		"etcd Range":        second(kv.Range(g.ctx, &etcdpb.RangeRequest{Key: []byte("k")})),
+		"etcd Put":          second(kv.Put(g.ctx, &etcdpb.PutRequest{Key: []byte("k")})),
+	} {
+		if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "not leader") {
+			t.Errorf("%s: got %v", call, err)
+		}
+	}
+	a.resign()
+	_, err := stream.Recv()
+	want(t, "the report stream", status.Code(err), codes.Unavailable)
+}
