@@ -1,11 +1,44 @@
 package pdapi
 
 import (
+	"github.com/pingcap/kvproto/pkg/eraftpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/planner"
 )
 
-func commandOf(*placement.Command) *pdpb.RegionHeartbeatResponse {
-	return new(pdpb.RegionHeartbeatResponse)
+func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
+	out := &pdpb.RegionHeartbeatResponse{
+		RegionId: uint64(c.Range), RegionEpoch: &metapb.RegionEpoch{Version: c.Epoch.Version, ConfVer: c.Epoch.ConfVer},
+		TargetPeer: pdext.PeerOf(c.LeaderReplica),
+	}
+	peer := pdext.PeerOf(c.Replica)
+	switch c.Kind {
+	case planner.AddLearner:
+		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_AddLearnerNode}
+		pdext.SetCopyRate(out, uint64(c.BytesPerS))
+	case planner.Promote:
+		peer.Role = metapb.PeerRole_Voter
+		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_AddNode}
+	case planner.Remove:
+		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_RemoveNode}
+	case planner.Transfer:
+		out.TransferLeader = &pdpb.TransferLeader{Peer: peer}
+	case planner.Merge:
+		out.Merge = &pdpb.Merge{Target: pdext.RegionOf(c.Target)}
+	case planner.Split:
+		switch {
+		case len(c.Key) > 0:
+			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_USEKEY, Keys: [][]byte{c.Key}}
+		case c.Reason.Cause == planner.Hot:
+			// To TiKV a scan halves the bytes more exactly. Our nodes take it to mean the load.
+			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_SCAN}
+		default:
+			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_APPROXIMATE}
+		}
+	}
+	return out
 }

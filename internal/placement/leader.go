@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/mirror"
+	"github.com/ledgerline/meridian/internal/planner"
 )
 
 // The keys of placement's records in the log. Values are JSON.
@@ -20,8 +20,7 @@ const (
 	firstRangeKey = recordPrefix + "first-range"
 	nodePrefix    = recordPrefix + "node/"
 	silencesKey   = recordPrefix + "silences"
-	rulesKey      = recordPrefix + "rules"
-	settingsKey   = recordPrefix + "settings"
+	policyKey     = recordPrefix + "policy"
 	safePointsKey = recordPrefix + "safe-points"
 	etcdPrefix    = "etcd/"
 )
@@ -62,7 +61,7 @@ type Leader struct {
 	missed map[*Session]atlas.NodeID
 	// highestID is the highest that any report has used, and raisedID the highest that the log is known to be above.
 	highestID, raisedID uint64
-	planning
+	planner             *planner.Planner
 }
 
 func newLeader(s *Service, term Term) *Leader {
@@ -221,18 +220,12 @@ func (l *Leader) noteID(id uint64) {
 	}
 }
 
-// every calls do once a period until the term is over.
-func (l *Leader) every(period time.Duration, what string, do func() error) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-l.ctx.Done():
-			return
-		}
-		if err := do(); err != nil && l.ctx.Err() == nil {
-			slog.Debug("will try again to "+what, "error", err)
-		}
+// sleep returns false if the term ends first.
+func (l *Leader) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-l.ctx.Done():
+		return false
 	}
 }

@@ -268,11 +268,14 @@ func (l *Leader) describe(n *atlas.Node) Node {
 
 // keepNodeRecords commits what time alone does to nodes.
 func (l *Leader) keepNodeRecords() {
-	l.every(time.Second, "update node records", func() error {
+	for l.sleep(time.Second) {
 		l.writing.Lock()
-		defer l.writing.Unlock()
-		return errors.Join(l.commitNodes(nil, l.lapsedRecords), l.logSilences())
-	})
+		err := errors.Join(l.commitNodes(nil, l.lapsedRecords), l.logSilences())
+		l.writing.Unlock()
+		if err != nil {
+			slog.Debug("cannot update node records", "error", err)
+		}
+	}
 }
 
 // lapsedRecords ends maintenance that has run out, and removes nodes that were leaving and are now empty.

@@ -12,15 +12,16 @@ import (
 
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/mirror"
+	"github.com/ledgerline/meridian/internal/planner"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
-// Errors wrap one of these, or one of the atlas's or the planner's, and go on to say what to do.
+// Errors wrap one of these, or one of the atlas's, and go on to say what to do.
 var (
 	ErrNotLeader       = errors.New("not leader")
-	ErrNotFound        = errors.New("not found")
-	ErrInvalid         = errors.New("invalid")
-	ErrRefused         = errors.New("refused")
+	ErrNotFound        = planner.ErrNotFound
+	ErrInvalid         = planner.ErrInvalid
+	ErrRefused         = planner.ErrRefused
 	ErrNotBootstrapped = errors.New("the cluster has no storage nodes yet: start one with `meridian store`")
 	ErrBootstrapped    = errors.New("the cluster is already bootstrapped")
 	ErrRemoved         = errors.New("removed for good")

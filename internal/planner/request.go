@@ -181,3 +181,14 @@ func (p *Planner) Cancel(id atlas.RangeID) error {
 	p.review(id, false)
 	return nil
 }
+
+// MoveOf returns the move of a range that is under way, or else the one that was requested.
+func (p *Planner) MoveOf(id atlas.RangeID) (Move, bool) {
+	switch t := p.tickets[id]; {
+	case t != nil && t.move != nil:
+		return t.move.Move, true
+	case t != nil && t.request != nil:
+		return *t.request, true
+	}
+	return Move{}, false
+}
