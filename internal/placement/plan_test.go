@@ -1,0 +1,150 @@
+package placement_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/eraftpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/planner"
+)
+
+// beatAll keeps the six nodes alive, knowing a term, until the test ends.
+func (m *member) beatAll(term uint64) {
+	beat := func() {
+		for node := range uint64(6) {
+			stats := &pdpb.StoreStats{StoreId: node + 1, Capacity: 1e12, UsedSize: 1e9}
+			m.pd.StoreHeartbeat(m.ctx, &pdpb.StoreHeartbeatRequest{Header: knowing(term), Stats: stats})
+		}
+	}
+	beat()
+	go func() {
+		for ; m.ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			beat()
+		}
+	}()
+}
+
+func (m *member) next(stream pdpb.PD_RegionHeartbeatClient) *pdpb.RegionHeartbeatResponse {
+	m.t.Helper()
+	message, err := stream.Recv()
+	m.accepted(message, err)
+	return message
+}
+
+func (m *member) inspect(look func(*atlas.View, *planner.Planner)) {
+	m.t.Helper()
+	labtest.Must(m.t, m.leader().Inspect(m.ctx, func(v *atlas.View, p *planner.Planner, _ time.Duration) error {
+		look(v, p)
+		return nil
+	}))
+}
+
+func TestMissingReplicaIsAddedWithFencedCommands(t *testing.T) {
+	a := newGroup(t).members[0]
+	a.beatAll(1)
+	short := report(100, "", "", 2, 4)
+	short.Header, short.Region.Peers = knowing(1), short.Region.Peers[:2]
+	stream := a.send(short)
+
+	add := a.next(stream)
+	fence, _ := pdext.FenceOf(add.Header)
+	learner := add.ChangePeer.GetPeer()
+	want(t, "command", []any{fence, add.RegionEpoch, add.TargetPeer, add.ChangePeer.GetChangeType()},
+		[]any{pdext.Fence{Generation: 1, Term: 1}, short.Region.RegionEpoch, short.Leader, eraftpb.ConfChangeType_AddLearnerNode})
+	want(t, "in the third rack, with a new ID and a rate", learner.StoreId%3 == 0 && learner.Id > 103 && pdext.CopyRateOf(add) > 0, true)
+
+	short.Region.Peers, short.Region.RegionEpoch.ConfVer = append(short.Region.Peers, learner), 5
+	labtest.Must(t, stream.Send(short))
+	promote := a.next(stream)
+	for promote.ChangePeer.ChangeType == eraftpb.ConfChangeType_AddLearnerNode {
+		promote = a.next(stream)
+	}
+	want(t, "promotion", promote.ChangePeer, &pdpb.ChangePeer{Peer: &metapb.Peer{Id: learner.Id, StoreId: learner.StoreId}})
+}
+
+// PD issues 4769 and 7671. The new leader has the route at once, but commands only on a report made after the
+// node knew of it; and then it does not wait.
+func TestNewLeaderCommandsOnlyOnReportsMadeUnderItsFence(t *testing.T) {
+	g := newGroup(t)
+	b := g.members[1]
+	short := report(100, "", "", 2, 4)
+	short.Header, short.Region.Peers = knowing(1), short.Region.Peers[:2]
+	g.members[0].tell(short)
+	b.lead()
+	b.beatAll(2)
+
+	short.Region.RegionEpoch.ConfVer = 5
+	stream := b.tell(short)
+	fence, _ := pdext.FenceOf(b.next(stream).Header)
+	want(t, "the fence that the stream tells first", fence.Term, 2)
+	b.inspect(func(v *atlas.View, _ *planner.Planner) { want(t, "fresh ranges", v.FreshLen(), 0) })
+
+	short.Header, short.Region.RegionEpoch.ConfVer = knowing(2), 6
+	labtest.Must(t, stream.Send(short))
+	want(t, "epoch of the first command", b.next(stream).RegionEpoch.ConfVer, 6)
+}
+
+func TestPolicyAndNodeStatesOutlastAFailoverAndRefusalsChangeNothing(t *testing.T) {
+	g := newGroup(t)
+	a, b := g.members[0], g.members[1]
+	a.beatAll(1)
+	a.tell(three()...)
+	l := a.leader()
+	labtest.Must(t, l.ChangePolicy(g.ctx, func(p *planner.Policy) error { p.Paused = true; return nil }))
+	labtest.Must(t, l.Maintain(g.ctx, time.Hour, 2))
+	_, err := l.Drain(g.ctx, 1)
+	labtest.Must(t, err)
+
+	_, tooMany := l.Drain(g.ctx, 3, 4, 5, 6)
+	for what, err := range map[string]error{
+		"an impossible rule":         l.ChangePolicy(g.ctx, func(p *planner.Policy) error { p.Rules[0].Replicas = 7; return nil }),
+		"a drain that does not fit":  tooMany,
+		"maintenance for a majority": l.Maintain(g.ctx, time.Hour, 3),
+		"giving up a live node":      l.GiveUp(g.ctx, 6),
+	} {
+		if !errors.Is(err, planner.ErrRefused) {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+	check := func(v *atlas.View, p *planner.Planner) {
+		want(t, "policy", []any{p.Policy().Paused, p.Policy().Rules}, []any{true, planner.DefaultPolicy().Rules})
+		want(t, "nodes", []any{v.Node(1).State, v.Node(2).Maintenance, v.Node(3).State, v.Node(3).Maintenance, v.Node(6).Lost},
+			[]any{atlas.Draining, true, atlas.Serving, false, false})
+	}
+	a.inspect(check)
+	b.lead()
+	b.inspect(check)
+}
+
+func TestScatterAndSplitRegionsSendCommands(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.beatAll(1)
+	labtest.Must(t, a.leader().ChangePolicy(g.ctx, func(p *planner.Policy) error { p.Paused = true; return nil }))
+	stream := a.tell(three()...)
+
+	split := make(chan *pdpb.SplitRegionsResponse)
+	go func() {
+		answer, _ := a.pd.SplitRegions(g.ctx, &pdpb.SplitRegionsRequest{Header: header(), SplitKeys: [][]byte{[]byte("k")}})
+		split <- answer
+	}()
+	want(t, "split", a.next(stream).SplitRegion, &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_USEKEY, Keys: [][]byte{[]byte("k")}})
+	stream = a.tell(report(200, "g", "k", 4, 1), report(400, "k", "p", 4, 1))
+	want(t, "new regions", (<-split).GetRegionsId(), []uint64{400})
+
+	scattered, err := a.pd.ScatterRegion(g.ctx, &pdpb.ScatterRegionRequest{Header: header(), RegionsId: []uint64{400, 999}})
+	g.accepted(scattered, err)
+	want(t, "not scattered", scattered.FailedRegionsId, []uint64{999})
+	operator, err := a.pd.GetOperator(g.ctx, &pdpb.GetOperatorRequest{Header: header(), RegionId: 400})
+	g.accepted(operator, err)
+	want(t, "operator", string(operator.Desc), "scatter-region")
+	for a.next(stream).ChangePeer == nil {
+	}
+}
