@@ -8,13 +8,14 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/ledgerline/meridian/internal/coordinator"
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdapi"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -58,9 +59,18 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	defer member.Close()
 
+	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
+	placing := placement.New(placement.In(member), dialer, c.Data)
+	// Placement goes on while the member hands over, so that the successor finds its routes here.
+	placingCtx, stopPlacing := context.WithCancel(context.Background())
+	defer stopPlacing()
+	go placing.Run(placingCtx)
+
 	rpc := port.NewGRPCServer(id)
-	(&pdapi.Server{PDServer: new(pdpb.UnimplementedPDServer), Member: member, Scheme: id.Scheme()}).Register(rpc)
+	etcdpb.RegisterKVServer(rpc, &pdapi.Etcd{Service: placing, Dialer: dialer})
+	(&pdapi.Server{PDServer: &pdapi.Placement{Service: placing}, Member: member, Scheme: id.Scheme()}).Register(rpc)
 	mux := http.NewServeMux()
+	placing.Handle(mux)
 	mux.HandleFunc("GET /api/status", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(member.Status()) })
 
 	go member.ServePeers(p.Magic(coordinator.PeerMagic))

@@ -7,8 +7,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -47,8 +45,8 @@ func receiveReports(stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, s
 		} else if err != nil {
 			return err
 		}
-		if err := checkCluster(l, message.Header); err != nil {
-			return status.Error(codes.FailedPrecondition, err.Error())
+		if err := checkClusterID(l.ClusterID(), message.Header); err != nil {
+			return err
 		}
 		isFresh := fresh(l, message.Header)
 		if first && !isFresh {

@@ -3,7 +3,6 @@ package pdapi
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc/codes"
@@ -20,30 +19,14 @@ type Placement struct {
 	Service *placement.Service
 }
 
-// leader admits a call. Its error is for gRPC.
-func (p *Placement) leader(ctx context.Context, h *pdpb.RequestHeader) (*placement.Leader, error) {
+// answer runs one call at the leader. Clients look for another leader only after a gRPC error, so that is how
+// losing leadership is told, while a refusal goes in the header.
+func (p *Placement) answer(ctx context.Context, h *pdpb.RequestHeader, do func(*placement.Leader) error) (*pdpb.ResponseHeader, error) {
 	l, err := p.Service.Leader(ctx)
 	if err != nil {
 		return nil, statusOf(err)
 	}
-	if err := checkCluster(l, h); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
-	}
-	return l, nil
-}
-
-func checkCluster(l *placement.Leader, h *pdpb.RequestHeader) error {
-	if h.GetClusterId() != l.ClusterID() {
-		return fmt.Errorf("mismatch cluster id: this is cluster %d, not %d: check the address", l.ClusterID(), h.GetClusterId())
-	}
-	return nil
-}
-
-// answer runs one call at the leader. Clients look for another leader only after a gRPC error, so that is how
-// losing leadership is told, while a refusal goes in the header.
-func (p *Placement) answer(ctx context.Context, h *pdpb.RequestHeader, do func(*placement.Leader) error) (*pdpb.ResponseHeader, error) {
-	l, err := p.leader(ctx, h)
-	if err != nil {
+	if err := checkClusterID(l.ClusterID(), h); err != nil {
 		return nil, err
 	}
 	if err = do(l); errors.Is(err, placement.ErrNotLeader) || err != nil && ctx.Err() != nil {
@@ -60,6 +43,16 @@ func (p *Placement) answerBootstrapped(ctx context.Context, h *pdpb.RequestHeade
 		}
 		return do(l)
 	})
+}
+
+// AllocID returns an ID that has never been given, and that nothing in the view has.
+func (p *Placement) AllocID(ctx context.Context, r *pdpb.AllocIDRequest) (out *pdpb.AllocIDResponse, err error) {
+	out = new(pdpb.AllocIDResponse)
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
+		out.Id, err = l.AllocIDs(ctx, 1)
+		return err
+	})
+	return out, err
 }
 
 func statusOf(err error) error {

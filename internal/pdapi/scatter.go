@@ -30,7 +30,6 @@ func (p *Placement) ScatterRegion(ctx context.Context, r *pdpb.ScatterRegionRequ
 	out = new(pdpb.ScatterRegionResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
 		if len(r.RegionsId) == 0 {
-			//lint:ignore SA1019 The stock client still sends one region this way.
 			return scatter(ctx, l, r.RegionId)
 		}
 		for _, id := range r.RegionsId {

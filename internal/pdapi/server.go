@@ -69,22 +69,6 @@ func clusterInfo(cluster uint64) *pdpb.GetClusterInfoResponse {
 // Tso is served by every member's door, so a stream outlives a change of leader.
 func (s *Server) Tso(stream pdpb.PD_TsoServer) error { return serveTso(s.Member.Door(), stream) }
 
-// AllocID is answered by the leader only.
-func (s *Server) AllocID(ctx context.Context, r *pdpb.AllocIDRequest) (*pdpb.AllocIDResponse, error) {
-	if err := checkClusterID(s.Member.ClusterID(), r.Header); err != nil {
-		return nil, err
-	}
-	term, err := s.Member.Term()
-	var id uint64
-	if err == nil {
-		id, err = term.AllocIDs(ctx, 1)
-	}
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	return &pdpb.AllocIDResponse{Header: &pdpb.ResponseHeader{ClusterId: r.Header.ClusterId}, Id: id}, nil
-}
-
 func checkClusterID(cluster uint64, h *pdpb.RequestHeader) error {
 	if cluster == 0 {
 		return status.Error(codes.Unavailable, "no leader: this process has not joined a cluster yet")

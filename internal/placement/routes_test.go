@@ -1,3 +1,5 @@
+//lint:file-ignore SA1019 ScanRegions is deprecated, and older clients still call it.
+
 package placement_test
 
 import (
@@ -245,6 +247,7 @@ func TestDeposedLeaderAnswersNothing(t *testing.T) {
 	labtest.Must(t, queries.Send(&pdpb.QueryRegionRequest{Header: h}))
 	for call, err := range map[string]error{
 		"IsBootstrapped":    second(pd.IsBootstrapped(g.ctx, &pdpb.IsBootstrappedRequest{Header: h})),
+		"AllocID":           second(pd.AllocID(g.ctx, &pdpb.AllocIDRequest{Header: h})),
 		"Bootstrap":         second(pd.Bootstrap(g.ctx, &pdpb.BootstrapRequest{Header: h})),
 		"PutStore":          second(pd.PutStore(g.ctx, &pdpb.PutStoreRequest{Header: h, Store: store(1)})),
 		"GetStore":          second(pd.GetStore(g.ctx, &pdpb.GetStoreRequest{Header: h, StoreId: 99})),

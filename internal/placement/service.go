@@ -27,28 +27,6 @@ var (
 	ErrRemoved         = errors.New("removed for good")
 )
 
-// Member is what placement needs of the consensus group.
-type Member interface {
-	Group() mirror.Group
-	// LeaderAddr is "" if no leader is known.
-	LeaderAddr() string
-	// Records returns the log's records under a prefix, as applied here.
-	Records(prefix string) map[string][]byte
-	// Term returns the term in which this member leads, or nil.
-	Term() Term
-	AwaitTerm(context.Context) (Term, error)
-}
-
-// Term is one spell of leadership. Its methods are those of coordinator.Term.
-type Term interface {
-	Fence() (generation, term uint64)
-	Done() <-chan struct{}
-	Confirm(context.Context) error
-	Commit(ctx context.Context, records map[string][]byte) error
-	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
-	RaiseIDs(ctx context.Context, floor uint64) error
-}
-
 // Service is placement in one member, leading or not.
 type Service struct {
 	member  Member

@@ -47,6 +47,8 @@ var rights = map[string][]trust.Role{
 	"/pdpb.PD/RegionHeartbeat":     stores,
 	"/pdpb.PD/AskBatchSplit":       stores,
 	"/pdpb.PD/ReportBatchSplit":    stores,
+	"/pdpb.PD/AskSplit":            stores,
+	"/pdpb.PD/ReportSplit":         stores,
 	"/pdpb.PD/ReportMinResolvedTS": stores,
 
 	"/tikvpb.Tikv": gateways,

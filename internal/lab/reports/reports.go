@@ -189,8 +189,8 @@ func (r *run) measure(ctx context.Context, ready <-chan struct{}, start chan<- s
 // readBack waits until the leader has given the right route for each of the ranges from next up to end.
 func (r *run) readBack(ctx context.Context, next, end int) error {
 	for lastFound := time.Now(); next < end; {
-		scan := &pdpb.ScanRegionsRequest{Header: r.header(), StartKey: r.bound(next), Limit: int32(min(readPage, end-next))}
-		page, err := r.leader.ScanRegions(ctx, scan)
+		scan := &pdpb.BatchScanRegionsRequest{Header: r.header(), Ranges: []*pdpb.KeyRange{{StartKey: r.bound(next)}}, Limit: int32(min(readPage, end-next))}
+		page, err := r.leader.BatchScanRegions(ctx, scan)
 		if err := refusal(page, err); err != nil {
 			return err
 		}
