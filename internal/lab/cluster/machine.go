@@ -5,15 +5,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/ledgerline/meridian/internal/lab/fault"
 )
 
-// Reboot kills the process and drops the memory that lasts for one boot. Start brings the node back.
+// Reboot kills the process and drops the memory that lasts for one boot and, if the cluster is Faulty, writes
+// that were not synced. Start brings the node back.
 func (n *Node) Reboot() error {
 	n.Kill()
 	if n.Host != nil {
 		n.Host.Reboot()
 	}
-	return os.RemoveAll(n.bootDir())
+	return errors.Join(fault.CutPower(n.DataDir()), os.RemoveAll(n.bootDir()))
 }
 
 // Wipe kills the process and empties its disk. Start brings the node back.

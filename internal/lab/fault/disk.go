@@ -25,7 +25,9 @@ func (h *Host) MendDisk() {
 	h.page.syncDelayNs.Store(0)
 }
 
-func (h *Host) disk() vfs.FS { return errorfs.Wrap(h.real.FS, errorfs.InjectorFunc(h.beforeDiskOp)) }
+func (h *Host) disk() vfs.FS {
+	return errorfs.Wrap(volatileFS{h.real.FS}, errorfs.InjectorFunc(h.beforeDiskOp))
+}
 
 func (h *Host) beforeDiskOp(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/meridian/internal/machine"
 )
@@ -75,6 +76,30 @@ func TestDiskFaultsEndWhenMended(t *testing.T) {
 	lab.MendDisk()
 	if err := <-synced; err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAPowerCutKeepsWhatWasSynced(t *testing.T) {
+	_, m := open(t)
+	dir := t.TempDir()
+	path := filepath.Join(dir, "log")
+	file, err := m.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.Write([]byte("synced"))
+	file.SyncData()
+	file.Write([]byte("?"))
+	file.Close()
+	want := "synced"
+	if unix.Setxattr(path, "user.probe", nil, 0) != nil {
+		want = "synced?" // This file system has no extended attributes.
+	}
+	if err := CutPower(dir); err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := os.ReadFile(path); string(got) != want {
+		t.Fatalf("after a power cut the file reads %q, want %q", got, want)
 	}
 }
 

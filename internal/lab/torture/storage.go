@@ -81,7 +81,7 @@ func (s *storage) survey(ctx context.Context) ([]*pdpb.Region, nodesByID, error)
 	}
 	d := s.doors[leader]
 	stores, err := d.GetAllStores(ctx, &pdpb.GetAllStoresRequest{Header: d.header})
-	ranges, err2 := d.ScanRegions(ctx, &pdpb.ScanRegionsRequest{Header: d.header})
+	ranges, err2 := d.BatchScanRegions(ctx, &pdpb.BatchScanRegionsRequest{Header: d.header, Ranges: []*pdpb.KeyRange{{}}})
 	if err := errors.Join(err, err2); err != nil {
 		return nil, nil, err
 	}
