@@ -35,6 +35,7 @@ type root struct {
 	// The lab.
 	Dev     devCmd     `cmd:"" group:"Try and measure" help:"Start a whole cluster on this machine, under a light load."`
 	Torture tortureCmd `cmd:"" group:"Try and measure" help:"Break a local cluster in every way it must survive, and check what clients saw."`
+	Sim     simCmd     `cmd:"" group:"Try and measure" help:"Run the planner against a simulated cluster of any size, and judge it."`
 	Bench   benchCmd   `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
 	Faulty  faultyCmd  `cmd:"" hidden:""`
 }

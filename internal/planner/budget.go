@@ -51,16 +51,25 @@ type reservation struct {
 
 // offer returns what a copy could reserve now, and whether there is room for it.
 func (p *Planner) offer(source, target *node, bytes int64) (reservation, bool) {
+	return p.makeOffer(source, target, bytes, false)
+}
+
+// makeOffer leaves the assumed copies out of account for one that is running already: it may be among them.
+func (p *Planner) makeOffer(source, target *node, bytes int64, running bool) (reservation, bool) {
+	if !running && (!source.out.hasLane() || !target.in.hasLane()) {
+		return reservation{}, false
+	}
 	offer := reservation{
 		Budget:   Budget{BytesPerS: p.laneBytesPerS(source, target), BytesInFlight: bytes},
 		source:   source,
 		accounts: [...]*account{&source.out, &target.in, &source.rack.out, &target.rack.in, &p.cluster},
 	}
-	if !source.out.hasLane() || !target.in.hasLane() {
-		return offer, false
-	}
 	free := offer.BytesPerS
-	for _, a := range offer.accounts {
+	for _, shared := range offer.accounts {
+		a := *shared
+		if running {
+			a.assumed = Budget{}
+		}
 		if !a.admits(bytes) {
 			return offer, false
 		}

@@ -38,7 +38,20 @@ func (p *Planner) loadAt(multiple float64) float64 {
 }
 
 func (p *Planner) wouldHeat(n *node, w weight) bool {
-	return w.load > 0 && n.load()+float64(w.load) > p.loadAt(warm)
+	load := n.load()
+	if p.now < n.expectedUntil {
+		load = max(load, n.expectedLoad)
+	}
+	return w.load > 0 && load+float64(w.load) > p.loadAt(warm)
+}
+
+// expect notes the load that a node is being given. A range's new leader reports none until it has measured
+// some, and meanwhile the node would look cool enough for more.
+func (n *node) expect(now time.Duration, more int64) {
+	if now >= n.expectedUntil {
+		n.expectedLoad = 0
+	}
+	n.expectedLoad, n.expectedUntil = max(n.expectedLoad, n.load())+float64(more), now+2*hotFor
 }
 
 func (p *Planner) relieveHeat() {
@@ -75,6 +88,7 @@ func (p *Planner) cool(n *node) (acted bool) {
 			continue
 		}
 		if to := p.coolerFollower(&r.Range); to != nil {
+			to.expect(p.now, leading(&r.Range).load)
 			p.start(&r.Range, Move{Kind: Transfer, To: to.ID, Reason: why})
 			acted = true
 		}
@@ -88,6 +102,7 @@ func (p *Planner) cool(n *node) (acted bool) {
 			p.start(&r.Range, Move{Kind: Split, Reason: why})
 			splitting, acted = splitting+float64(r.load), true
 		} else if to := p.coolerNode(&r, n); to != nil {
+			to.expect(p.now, r.load)
 			p.start(&r.Range, Move{Kind: AddLearner, From: n.ID, To: to.ID, Reason: why})
 			acted = true
 		}

@@ -77,7 +77,7 @@ func (p *Planner) begin(r *atlas.Range, t *ticket, goal Move) {
 	m := &move{Move: goal, version: r.Epoch.Version, deadline: p.now + stuckAfter}
 	switch m.Kind {
 	case AddLearner:
-		p.reserve(r, m)
+		m.Bytes = r.Bytes
 		if m.From == r.Leader && m.Reason.Cause == Hot {
 			m.heir = m.To
 		}
@@ -99,17 +99,21 @@ func (p *Planner) begin(r *atlas.Range, t *ticket, goal Move) {
 	p.advance(r, t)
 }
 
-// reserve charges a copy to the budgets even if they have no room, as for one that is running already.
-func (p *Planner) reserve(r *atlas.Range, m *move) {
+// reserve charges a copy to the budgets, if they have room.
+func (p *Planner) reserve(r *atlas.Range, m *move, running bool) bool {
 	m.release()
-	offer, _ := p.offer(p.node(r.Leader), p.node(m.To), r.Bytes)
+	offer, ok := p.makeOffer(p.node(r.Leader), p.node(m.To), r.Bytes, running)
+	if !ok {
+		return false
+	}
 	offer.charge(+1)
-	m.reservation, m.Bytes, m.BytesPerS = &offer, r.Bytes, offer.BytesPerS
+	m.reservation, m.BytesPerS = &offer, offer.BytesPerS
 	rate := float64(offer.BytesPerS)
 	if rate == 0 {
 		rate = assumedBytesPerS
 	}
 	m.deadline = p.now + stuckAfter + time.Duration(min(3*float64(r.Bytes)/rate, 1e9)*float64(time.Second))
+	return true
 }
 
 func (m *move) release() {
@@ -122,31 +126,27 @@ func (m *move) release() {
 // advance sends a move's next step, if that is due and safe, or ends the move.
 func (p *Planner) advance(r *atlas.Range, t *ticket) {
 	m := t.move
-	late := p.now >= m.deadline
 	if replica, ok := r.On(m.To); m.Kind == AddLearner && !m.abandoned && (!ok || replica.Learner) {
 		// A learner whose copy has yet to arrive may be reported as down, so only its node's silence counts.
-		if target := p.node(m.To); late || target.gone() || !target.wanted() {
+		if target := p.node(m.To); p.now >= m.deadline || target.gone() || !target.wanted() {
 			p.abandon(m, Stuck)
-			late = false
 		}
 	}
 	step, done := p.nextStep(r, m)
-	if done || late && (step.Kind == "" || step.repeats(m.sent)) || late && !p.commandable(r) {
+	if done {
 		p.end(t)
-		if !done {
-			t.need = held(Reason{Cause: Stuck, Node: m.sent.Node}, stuckAfter)
-			p.shun(m.sent)
-		}
+		return
+	}
+	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
+		p.send(m, step)
+	}
+	if p.now >= m.deadline {
+		p.end(t)
+		p.shun(m.sent)
+		t.need = held(Reason{Cause: Stuck}, stuckAfter)
 		return
 	}
 	p.project(r, m)
-	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
-		p.send(m, step)
-	} else if late {
-		p.end(t)
-		t.need = held(Reason{Cause: Stuck, Node: step.Node}, stuckAfter)
-		return
-	}
 	m.wake = m.deadline
 	if step.Kind != "" {
 		m.wake = min(m.wake, max(m.resendAt, p.now+firstResend))
@@ -200,7 +200,7 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 	learner, added := r.On(m.To)
 	switch {
 	case m.abandoned:
-		step.Kind = Remove
+		step.Kind, step.Reason = Remove, m.Reason
 		return step, !added
 	case added && p.healthy(learner):
 		m.release()
@@ -208,10 +208,10 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 		return step, false
 	case r.Leader != 0 && (m.reservation == nil || m.reservation.source.ID != r.Leader):
 		// A new leader begins the copy again, from its own node, and must be told the rate.
-		if _, ok := p.offer(p.node(r.Leader), p.node(m.To), r.Bytes); !added && !ok {
-			return step, true
+		if !p.reserve(r, m, added) {
+			p.abandon(m, OverBudget)
+			return p.copyStep(r, m, step)
 		}
-		p.reserve(r, m)
 	case added && m.sent.Kind == AddLearner && m.sent.Leader == r.Leader:
 		return Step{}, false
 	}

@@ -18,6 +18,7 @@ type node struct {
 	// standing is what is wrong with the node, and empty if it is fit to take replicas and to lead.
 	standing Cause
 	state    atlas.State // as of the last survey
+	path     path
 	domains  domains
 	rack     *rack
 	// returned holds the last two times that it came back from silence, the later one last.
@@ -38,6 +39,9 @@ type node struct {
 
 	// hotSince is when it began to stand out by load, and zero while it does not.
 	hotSince time.Duration
+	// expectedLoad is what recent moves for heat should have brought it to.
+	expectedLoad  float64
+	expectedUntil time.Duration
 	// The node is left alone until these times, after a search for something to move found nothing.
 	restDisk, restLeaders, restHeat time.Duration
 }
@@ -160,8 +164,8 @@ func (p *Planner) judge(n *node) bool {
 
 // locate finds a node's failure domains and its rack, and says whether they changed.
 func (p *Planner) locate(n *node) bool {
-	domains := domainsOf(n.Labels)
-	if n.rack != nil && domains == n.domains {
+	path := pathOf(n.Labels)
+	if n.rack != nil && path == n.path {
 		return false
 	}
 	name := fmt.Sprintf("%q %q", n.Labels["zone"], n.Labels["rack"])
@@ -171,7 +175,7 @@ func (p *Planner) locate(n *node) bool {
 	if p.racks[name] == nil {
 		p.racks[name] = &rack{}
 	}
-	n.domains, n.rack = domains, p.racks[name]
+	n.path, n.domains, n.rack = path, path.domains(), p.racks[name]
 	return true
 }
 

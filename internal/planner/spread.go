@@ -14,16 +14,25 @@ var levels = [...]string{"zone", "rack", "host"}
 // levels below, and the last outweighs having no replica on a preferred leader, which adds one.
 var pairMisfit = [len(levels)]int{1 << 24, 1 << 16, 1 << 8}
 
-// domains holds a node's domain at each level, or the zero value where it has no label: it then shares that
-// level with no other node.
-type domains [len(levels)]unique.Handle[[len(levels)]string]
+// A path is a node's label at each level.
+type path [len(levels)]string
 
-// domainsOf makes each domain part of the one above it, so that every zone may have a rack "r1".
-func domainsOf(labels map[string]string) (d domains) {
-	var path [len(levels)]string
+func pathOf(labels map[string]string) (p path) {
 	for i, level := range levels {
-		if path[i] = labels[level]; path[i] != "" {
-			d[i] = unique.Make(path)
+		p[i] = labels[level]
+	}
+	return p
+}
+
+// domains holds a node's domain at each level, or the zero value where it has no label: it then shares that
+// level with no other node. A domain is a path so far, so that every zone may have a rack "r1".
+type domains [len(levels)]unique.Handle[path]
+
+func (p path) domains() (d domains) {
+	var soFar path
+	for i, label := range p {
+		if soFar[i] = label; label != "" {
+			d[i] = unique.Make(soFar)
 		}
 	}
 	return d
