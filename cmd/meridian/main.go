@@ -28,6 +28,7 @@ type root struct {
 
 	// Servers.
 	Serve serveCmd `cmd:"" group:"Run a cluster" help:"Run one member of the coordinator group."`
+	Store storeCmd `cmd:"" group:"Run a cluster" help:"Run a storage node."`
 
 	// Operating a cluster.
 	Cert certCmd `cmd:"" group:"Operate" help:"Make and check certificates for mutual TLS."`

@@ -1,0 +1,328 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/eraftpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/shape"
+)
+
+// cluster is storage nodes in this process, on disks in memory, under a puppet.
+type cluster struct {
+	*puppet
+	t     *testing.T
+	hosts []*host
+}
+
+type host struct {
+	*cluster
+	addr    string
+	layout  *layout.Layout
+	disk    *vfs.MemFS
+	bootDir string
+	kv      tikvpb.TikvClient
+	// side is its side of a partition, which parts it from other storage nodes only.
+	side    atomic.Int32
+	running atomic.Pointer[server]
+	stop    func()
+}
+
+var nextAddr atomic.Uint32
+
+// loopback returns an address that no other test uses, so that a restarted node finds its port free.
+func loopback() string {
+	nextAddr.CompareAndSwap(0, rand.Uint32N(1<<22)+1<<16)
+	n := nextAddr.Add(1)
+	return fmt.Sprintf("127.%d.%d.%d:20160", n>>16, n>>8&0xff, n&0xff)
+}
+
+// newCluster starts nodes. If there are ranges, they are laid out over the first three.
+func newCluster(t *testing.T, nodes, ranges int) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, puppet: &puppet{
+		addr: loopback(), fence: pdext.Fence{Generation: 1, Term: 1},
+		nodes: map[uint64]*metapb.Store{}, stats: map[uint64]*pdpb.StoreStats{}, known: map[uint64]pdext.Fence{},
+		ranges: map[uint64]route{}, streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
+	}}
+	listener, err := net.Listen("tcp", c.addr)
+	c.must(err)
+	server := grpc.NewServer()
+	pdpb.RegisterPDServer(server, c.puppet)
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	for i := range nodes {
+		h := &host{cluster: c, addr: loopback(), disk: vfs.NewCrashableMem(), bootDir: t.TempDir()}
+		if ranges > 0 && i < 3 {
+			h.layout = &layout.Layout{Index: i, Nodes: 3, Racks: 3, Ranges: ranges, RangeBytes: 1 << 20, FillerBytes: 5000}
+		}
+		conn, err := port.Dialer{Machine: machine.Real()}.GRPC(h.addr)
+		c.must(err)
+		h.kv, c.hosts = tikvpb.NewTikvClient(conn), append(c.hosts, h)
+		t.Cleanup(func() { h.stop(); _ = conn.Close() })
+	}
+	for _, h := range c.hosts {
+		h.start()
+	}
+	c.await("the ranges report", func() bool {
+		routes := c.routes()
+		return len(routes) == max(ranges, 1) && !slices.ContainsFunc(routes, func(r route) bool { return r.leader == 0 })
+	})
+	return c
+}
+
+func (c *cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) await(what string, happened func() bool) {
+	c.t.Helper()
+	for began := time.Now(); !happened(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			c.t.Fatalf("gave up waiting until %s\n%s", what, c.describe())
+		}
+	}
+}
+
+func (c *cluster) describe() (text string) {
+	for _, h := range c.hosts {
+		h.inspect(func(n *node) {
+			n.byStart.Scan(func(r *replica) bool {
+				text += fmt.Sprintf("node %d: %s %+v awake=%t rested=%t behind=%v\n", n.id, encodeJSON(r.Shape), r.progress, r.group != nil, r.rested, r.behind)
+				return true
+			})
+		})
+	}
+	return text
+}
+
+// launch runs the node, which may or may not come up.
+func (h *host) launch() {
+	m := machine.Real()
+	m.FS, m.BootDir = h.disk, h.bootDir
+	m.Hears = func(addr string) bool {
+		i := slices.IndexFunc(h.hosts, func(other *host) bool { return other.addr == addr })
+		return i < 0 || h.hosts[i].side.Load() == h.side.Load()
+	}
+	listening, err := port.Listen(h.addr, nil)
+	h.must(err)
+	s := newServer(Config{
+		Machine: m, Port: listening, Addr: h.addr, Dir: "data", Coordinators: []string{h.puppet.addr},
+		Layout: h.layout, CapacityBytes: 1 << 40, CopyBytesPerS: 1 << 30,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- s.run(ctx) }()
+	h.running.Store(s)
+	h.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			h.t.Errorf("the node at %s failed: %v", h.addr, err)
+		}
+	})
+}
+
+func (h *host) start() {
+	h.launch()
+	h.await("a node is up", func() bool { return h.id() != 0 })
+}
+
+// cutPower loses whatever the node had not synced when its loop ended.
+func (h *host) cutPower() {
+	s := h.running.Load()
+	s.ranges.mu.RLock() // The database stays open, and so unflushed, for as long as a call is under way.
+	n, stopped := s.ranges.node, make(chan struct{})
+	go func() { h.stop(); close(stopped) }()
+	if n != nil {
+		<-n.stopped
+	}
+	h.disk = h.disk.CrashClone(vfs.CrashCloneCfg{})
+	s.ranges.mu.RUnlock()
+	<-stopped
+}
+
+func (h *host) saveDisk() *vfs.MemFS { return h.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (h *host) reboot() { h.bootDir = h.t.TempDir() }
+
+// inspect runs in the node's loop, if there is one.
+func (h *host) inspect(look func(*node)) {
+	_ = h.running.Load().ranges.with(func(n *node) error { return n.call(context.Background(), func() { look(n) }) })
+}
+
+func (h *host) id() (id uint64) {
+	h.inspect(func(n *node) { id = n.id })
+	return id
+}
+
+func (h *host) count(match func(*replica) bool) (count int) {
+	h.inspect(func(n *node) {
+		for _, r := range n.replicas {
+			if match(r) {
+				count++
+			}
+		}
+	})
+	return count
+}
+
+func (c *cluster) awaitSleep() {
+	c.t.Helper()
+	c.await("every replica sleeps", func() bool {
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool {
+			return h.count(func(r *replica) bool { return r.group != nil || !r.rested || r.Merge != nil }) > 0
+		})
+	})
+}
+
+func (c *cluster) hostOf(node uint64) *host {
+	defer c.locked()()
+	return c.hosts[max(0, slices.IndexFunc(c.hosts, func(h *host) bool { return h.addr == c.nodes[node].GetAddress() }))]
+}
+
+// testKey is a raw key inside the i-th range of a layout.
+func testKey(i int) []byte { return mvcc.Position(append(layout.Key(i), "/x"...)) }
+
+func (c *cluster) routeTo(key []byte) route {
+	for {
+		for _, r := range c.routes() {
+			if r.Holds(key) && r.leader != 0 {
+				return r
+			}
+		}
+		if time.Sleep(10 * time.Millisecond); c.t.Context().Err() != nil {
+			return route{Shape: shape.Shape{Region: new(metapb.Region)}}
+		}
+	}
+}
+
+func (r route) via(node uint64) *kvrpcpb.Context {
+	return &kvrpcpb.Context{RegionId: r.Region.Id, RegionEpoch: r.Region.RegionEpoch, Peer: r.PeerOn(node)}
+}
+
+func (c *cluster) readAt(r route, node uint64, key []byte) (string, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	answer, err := c.hostOf(node).kv.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: r.via(node), Key: key})
+	if err == nil && answer.RegionError != nil {
+		err = errors.New(answer.RegionError.String())
+	}
+	return string(answer.GetValue()), err
+}
+
+// swap is harmless if it takes effect late. It returns the value that it found.
+func (c *cluster) swap(r route, key []byte, from, to string) (string, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	answer, err := c.hostOf(r.leader).kv.RawCompareAndSwap(ctx, &kvrpcpb.RawCASRequest{
+		Context: r.via(r.leader), Key: key, PreviousNotExist: from == "", PreviousValue: []byte(from), Value: []byte(to),
+	})
+	if err == nil && answer.RegionError != nil {
+		err = errors.New(answer.RegionError.String())
+	}
+	return string(answer.GetPreviousValue()), err
+}
+
+func (c *cluster) write(key []byte, from, to string) {
+	c.t.Helper()
+	c.await("a write is acknowledged", func() bool {
+		found, err := c.swap(c.routeTo(key), key, from, to)
+		if err == nil && found != from && found != to {
+			c.t.Fatalf("key %q holds %q, but %q was acknowledged", key, found, from)
+		}
+		return err == nil
+	})
+}
+
+func (c *cluster) expect(key []byte, want string) {
+	c.t.Helper()
+	c.await("a read is answered", func() bool {
+		r := c.routeTo(key)
+		got, err := c.readAt(r, r.leader, key)
+		if err == nil && got != want {
+			c.t.Fatalf("key %q reads %q, want %q", key, got, want)
+		}
+		return err == nil
+	})
+}
+
+type command = pdpb.RegionHeartbeatResponse
+
+func member(change eraftpb.ConfChangeType, peer *metapb.Peer) command {
+	return command{ChangePeer: &pdpb.ChangePeer{ChangeType: change, Peer: peer}}
+}
+
+func (c *cluster) addLearner(node uint64) command {
+	return member(eraftpb.ConfChangeType_AddLearnerNode, &metapb.Peer{Id: c.newID(), StoreId: node})
+}
+
+func promote(r route, node uint64) command {
+	return member(eraftpb.ConfChangeType_AddNode, r.PeerOn(node))
+}
+
+func remove(r route, node uint64) command {
+	return member(eraftpb.ConfChangeType_RemoveNode, r.PeerOn(node))
+}
+
+func transfer(r route, node uint64) command {
+	return command{TransferLeader: &pdpb.TransferLeader{Peer: r.PeerOn(node)}}
+}
+
+func split(keys ...[]byte) command {
+	return command{SplitRegion: &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_APPROXIMATE, Keys: keys}}
+}
+
+func mergeInto(target route) command { return command{Merge: &pdpb.Merge{Target: target.Region}} }
+
+// insist repeats a command for the range that holds key, until its reports show it done.
+func (c *cluster) insist(key []byte, order func(route) command, done func(route) bool) {
+	c.t.Helper()
+	var sent time.Time
+	c.await("a command is carried out", func() bool {
+		r := c.routeTo(key)
+		if !done(r) && time.Since(sent) > 300*time.Millisecond {
+			c.send(c.stamp(r, order(r)))
+			sent = time.Now()
+		}
+		return done(r)
+	})
+}
+
+func (c *cluster) lead(key []byte, node uint64) {
+	c.t.Helper()
+	c.insist(key, func(r route) command { return transfer(r, node) }, func(r route) bool { return r.leader == node })
+}
+
+func (c *cluster) grow(key []byte, node uint64) {
+	c.t.Helper()
+	c.insist(key, func(route) command { return c.addLearner(node) }, func(r route) bool { return r.PeerOn(node) != nil })
+	c.insist(key, func(r route) command { return promote(r, node) }, func(r route) bool { return shape.Votes(r.PeerOn(node)) })
+}
+
+func (c *cluster) shrink(key []byte, node uint64) {
+	c.t.Helper()
+	c.insist(key, func(r route) command { return remove(r, node) }, func(r route) bool { return r.PeerOn(node) == nil })
+}

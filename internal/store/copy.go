@@ -1,0 +1,191 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+
+	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/shape"
+)
+
+// A copy has a stream of its own: a manifest, a verdict, chunks, an empty frame, and a last verdict. A chunk is
+// the declared bytes that it stands for, then keys and values. Both ends wait as if those bytes had been sent.
+
+const (
+	// maxCopies bounds a node's copies in each direction, whatever the coordinator asks. Others wait their turn.
+	maxCopies = 8
+	// chunkBytes is the most that a chunk stands for, and about the most that it holds.
+	chunkBytes     = 256 << 10
+	copyRetryTicks = ticksPerSecond / 2
+	// catchUpShare divides the node's rate for a copy that no command has set one for.
+	catchUpShare = 4
+)
+
+// manifest is a range as it was at one index of its log.
+type manifest struct {
+	Shape       shape.Shape
+	Marks       mvcc.Marks
+	Index, Term uint64
+	Leader      uint64
+	LeaderTerm  uint64
+	RecipientID uint64
+}
+
+// A verdict is one of these, or else the reason for a refusal.
+const (
+	verdictSend = "send"
+	// verdictHeld says that the recipient's disk holds the range up to the manifest's index.
+	verdictHeld = "held"
+)
+
+type outgoingCopy struct {
+	pace   *rate.Limiter
+	cancel context.CancelFunc
+}
+
+func newPace(bytesPerS uint64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerS), max(chunkBytes, int(bytesPerS/50)))
+}
+
+// pay waits until so many bytes may pass every limit.
+func pay(ctx context.Context, bytes uint64, paces ...*rate.Limiter) error {
+	for ; bytes > 0; bytes -= min(bytes, chunkBytes) {
+		for _, pace := range paces {
+			if err := pace.WaitN(ctx, int(min(bytes, chunkBytes))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *follower) cancelCopy() {
+	if f.copying != nil {
+		f.copying.cancel()
+	}
+}
+
+// setCopyRate changes the rate of a learner's copy, now or when it begins.
+func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
+	if r.group == nil || bytesPerS == 0 {
+		return
+	}
+	f := n.follower(r, learner)
+	if f.copyBytesPerS = bytesPerS; f.copying != nil {
+		f.copying.pace.SetLimit(rate.Limit(bytesPerS))
+	}
+}
+
+func (n *node) copyRate(r *replica, to *metapb.Peer, f *follower) uint64 {
+	switch {
+	case shape.Votes(to):
+		return max(n.CopyBytesPerS/catchUpShare, 1)
+	case f.copyBytesPerS > 0:
+		return f.copyBytesPerS
+	case r.CopyBytesPerS > 0:
+		return r.CopyBytesPerS
+	}
+	return n.CopyBytesPerS
+}
+
+// beginCopy starts a copy to a follower that the log cannot bring up to date, unless it is too soon.
+func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
+	if f.copying != nil || n.now < f.copyAt || n.copiesOut >= maxCopies || !r.serves() {
+		return
+	}
+	ctx, cancel := context.WithCancel(n.errandCtx)
+	job := &outgoingCopy{newPace(n.copyRate(r, to, f)), cancel}
+	f.copying = job
+	n.copiesOut++
+	n.afterCommit(func() {
+		m := manifest{Shape: r.Shape, Marks: r.Marks, Index: r.Applied, Leader: r.self.Id, LeaderTerm: r.Term, RecipientID: to.Id}
+		if r.group == nil || !r.leads() {
+			cancel()
+		} else {
+			m.Term, _ = r.group.log.Term(r.Applied)
+		}
+		snapshot := n.disk.db.NewSnapshot()
+		n.errands.Go(func() {
+			defer cancel()
+			err := errors.Join(n.sendCopy(ctx, to.StoreId, m, snapshot, job.pace), snapshot.Close())
+			_ = n.post(n.errandCtx, func() { n.endCopy(r, f, m, err) })
+		})
+	})
+}
+
+func (n *node) endCopy(r *replica, f *follower, m manifest, err error) {
+	n.copiesOut--
+	f.copying, f.missing, f.copyAt = nil, false, n.now+copyRetryTicks
+	if err != nil {
+		slog.Debug("copy failed", "node", n.id, "range", r.id(), "to", m.RecipientID, "why", err)
+	} else if r.group != nil && r.leads() && r.Term == m.LeaderTerm {
+		n.tell(r, m.RecipientID, raftpb.MsgAppResp, &raftpb.Message{Index: &m.Index})
+	}
+}
+
+func (n *node) sendCopy(ctx context.Context, to uint64, m manifest, data pebble.Reader, pace *rate.Limiter) error {
+	s, err := n.mesh.Open(ctx, to)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, s.Close)
+	verdict, err := exchange(s, encodeJSON(m))
+	if err == nil && verdict == verdictSend {
+		err = cutChunks(m.Shape, storedBytes(n.disk.db, m.Shape.Region.StartKey, m.Shape.Region.EndKey), data, func(charge uint64, pairs []byte) error {
+			if err := pay(ctx, charge+uint64(len(pairs)), pace, n.copyOut); err != nil {
+				return err
+			}
+			return s.Send(append(appendNumbers(nil, &charge), pairs...))
+		})
+		if err == nil {
+			verdict, err = exchange(s, nil)
+		}
+	}
+	if err == nil && verdict != verdictHeld {
+		err = fmt.Errorf("refused: %s", verdict)
+	}
+	return err
+}
+
+func exchange(s *link.Stream, frame []byte) (verdict string, err error) {
+	if err := s.Send(frame); err != nil {
+		return "", err
+	}
+	answer, err := s.Receive()
+	return string(answer), err
+}
+
+// cutChunks spreads a range's declared bytes evenly over its real ones, of which there are about stored.
+func cutChunks(s shape.Shape, stored uint64, data pebble.Reader, send func(charge uint64, pairs []byte) error) error {
+	var pairs []byte
+	owed := s.Declared
+	flush := func(due uint64) error {
+		owed -= due
+		for ; due > chunkBytes; due -= chunkBytes {
+			if err := send(chunkBytes, nil); err != nil {
+				return err
+			}
+		}
+		defer func() { pairs = pairs[:0] }()
+		return send(due, pairs)
+	}
+	lower, upper := mvcc.Span(s.Region.StartKey, s.Region.EndKey)
+	if err := scan(data, lower, upper, func(key, value []byte) error {
+		keySize, valueSize := uint64(len(key)), uint64(len(value))
+		if pairs = append(append(appendNumbers(pairs, &keySize, &valueSize), key...), value...); len(pairs) < chunkBytes {
+			return nil
+		}
+		return flush(min(owed, s.Declared/(stored/chunkBytes+1)))
+	}); err != nil {
+		return err
+	}
+	return flush(owed)
+}

@@ -1,0 +1,199 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/shape"
+)
+
+// A Pebble key is one of these, then IDs and indexes in big-endian order. Package mvcc has 'd'.
+const (
+	keyFence     = 'f'
+	keyIdentity  = 'i'
+	keyLog       = 'l' // range, index
+	keyMemory    = 'm' // node
+	keyProgress  = 'p' // range
+	keyShape     = 's' // range
+	keyTombstone = 't' // range: the ID of its last replica here, which must never be made again
+	keyWrites    = 'w'
+)
+
+func key(prefix byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 17), prefix)
+	for _, number := range numbers {
+		k = binary.BigEndian.AppendUint64(k, number)
+	}
+	return k
+}
+
+// disk is a node's database, and the one batch in which a turn's changes to all ranges are made together.
+type disk struct {
+	db *pebble.DB
+	// batch is indexed, so that it reads as the database will once it is committed.
+	batch *pebble.Batch
+	// mustSync says that the batch holds a promise, and so must be on the disk before anyone hears of it.
+	mustSync bool
+	// writes counts the synced batches, and is stored in each.
+	writes uint64
+	// err is the first failure. After it nothing is committed, and the node stops.
+	err error
+}
+
+func openDisk(fs vfs.FS, dir string) (*disk, error) {
+	options := &pebble.Options{
+		FS: fs, Logger: pebbleLogger{}, FormatMajorVersion: pebble.FormatNewest,
+		CacheSize: 32 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100,
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("cannot open %s (%w): stop any other node that uses it, or if it is damaged start with an empty directory", dir, err)
+	}
+	d := &disk{db: db, batch: db.NewIndexedBatch()}
+	d.getNumbers(key(keyWrites), &d.writes)
+	return d, nil
+}
+
+func (d *disk) close() error { return errors.Join(d.batch.Close(), d.db.Close()) }
+
+func (d *disk) fail(err error) {
+	if d.err == nil {
+		d.err = err
+	}
+}
+
+// commit ends a batch and begins the next.
+func (d *disk) commit() error {
+	options := pebble.NoSync
+	if d.mustSync {
+		d.writes++
+		d.setNumbers(key(keyWrites), &d.writes)
+		options = pebble.Sync
+	}
+	if d.err != nil || d.batch.Empty() {
+		return d.err
+	}
+	d.fail(d.batch.Commit(options))
+	d.fail(d.batch.Close())
+	d.batch, d.mustSync = d.db.NewIndexedBatch(), false
+	return d.err
+}
+
+func (d *disk) set(key, value []byte) { d.fail(d.batch.Set(key, value, nil)) }
+
+func (d *disk) delete(key []byte) { d.fail(d.batch.Delete(key, nil)) }
+
+func (d *disk) setNumbers(key []byte, numbers ...*uint64) { d.set(key, appendNumbers(nil, numbers...)) }
+
+// get decodes a value, if there is one.
+func (d *disk) get(key []byte, decode func(value []byte) error) bool {
+	value, closer, err := d.batch.Get(key)
+	if err == nil {
+		err = errors.Join(decode(value), closer.Close())
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		d.fail(fmt.Errorf("key %x: %w", key, err))
+	}
+	return err == nil
+}
+
+func (d *disk) getNumbers(key []byte, numbers ...*uint64) bool {
+	return d.get(key, func(value []byte) error {
+		_, err := readNumbers(value, numbers...)
+		return err
+	})
+}
+
+func scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) error) error {
+	entries, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for ok := entries.First(); ok && err == nil; ok = entries.Next() {
+		err = visit(entries.Key(), entries.Value())
+	}
+	return errors.Join(err, entries.Close())
+}
+
+// each visits the values whose key is the prefix and one ID.
+func (d *disk) each(prefix byte, visit func(id uint64, value []byte) error) {
+	d.fail(scan(d.batch, key(prefix, 0), key(prefix+1), func(key, value []byte) error {
+		return visit(binary.BigEndian.Uint64(key[len(key)-8:]), value)
+	}))
+}
+
+func (d *disk) saveShape(r *replica) {
+	d.set(key(keyShape, r.id()), encodeJSON(r.Shape))
+	d.mustSync = true
+}
+
+func (d *disk) saveProgress(r *replica) { d.setNumbers(key(keyProgress, r.id()), r.numbers()...) }
+
+func decodeShape(data []byte) (s shape.Shape, err error) {
+	if err := json.Unmarshal(data, &s); err != nil {
+		return s, err
+	}
+	return s, s.Validate()
+}
+
+func (d *disk) saveEntry(id uint64, entry *raftpb.Entry) {
+	data, err := proto.Marshal(entry)
+	d.fail(err)
+	d.set(key(keyLog, id, entry.GetIndex()), data)
+}
+
+func (d *disk) loadLog(r *replica) (entries []*raftpb.Entry) {
+	for index := r.Base + 1; index <= r.Last; index++ {
+		entry := new(raftpb.Entry)
+		if !d.get(key(keyLog, r.id(), index), func(value []byte) error { return proto.Unmarshal(value, entry) }) {
+			d.fail(fmt.Errorf("range %d lacks entry %d of its log: the disk is damaged, so start with an empty directory", r.id(), index))
+			return nil
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// deleteEntries and deleteData go key by key: a range deletion slows every later read until it is compacted away.
+func (d *disk) deleteEntries(id, after, through uint64) {
+	for index := after + 1; index <= through; index++ {
+		d.delete(key(keyLog, id, index))
+	}
+}
+
+func (d *disk) deleteData(s shape.Shape) {
+	lower, upper := mvcc.Span(s.Region.StartKey, s.Region.EndKey)
+	d.fail(scan(d.batch, lower, upper, func(key, _ []byte) error { return d.batch.Delete(key, nil) }))
+}
+
+// storedBytes estimates the real data between two bounds. It is safe outside the node's loop.
+func storedBytes(db *pebble.DB, start, end []byte) uint64 {
+	size, _ := db.EstimateDiskUsage(mvcc.Span(start, end))
+	return size
+}
+
+type pebbleLogger struct{}
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (pebbleLogger) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf follows a failed write, after which nobody can say what the disk holds.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	os.Exit(1)
+}

@@ -1,0 +1,154 @@
+// Package layout describes a cluster of any size from four numbers, so that each storage node can lay out its own
+// share without a word to the others. It is arithmetic only.
+package layout
+
+import (
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+const (
+	replicas  = 3
+	maxNodes  = 10_000
+	maxRanges = 100_000_000 // Key has eight digits.
+	// patterns is how many sets of partners a node leads ranges with. It then shares ranges with at most six
+	// times as many nodes: enough to spread a repair, and few enough to keep a connection to each.
+	patterns = 16
+)
+
+// Layout is one node's place in a cluster that is laid out directly.
+type Layout struct {
+	// Index counts from 0.
+	Index, Nodes, Racks, Ranges int
+	// RangeBytes is the mean size that a range declares. Each is within a third of it.
+	RangeBytes uint64
+	// FillerBytes is how much real data each range starts with.
+	FillerBytes int
+}
+
+// Parse reads INDEX/NODES/RACKS/RANGES.
+func Parse(text string) (Layout, error) {
+	var l Layout
+	_, err := fmt.Sscanf(text+"\n", "%d/%d/%d/%d\n", &l.Index, &l.Nodes, &l.Racks, &l.Ranges)
+	switch {
+	case err != nil:
+		return l, fmt.Errorf("layout %q is not INDEX/NODES/RACKS/RANGES: write four numbers, such as 0/6/3/1000", text)
+	case l.Nodes < 1 || l.Nodes > maxNodes || l.Ranges < 1 || l.Ranges > maxRanges:
+		return l, fmt.Errorf("layout %q is out of bounds: give 1 to %d nodes and 1 to %d ranges", text, maxNodes, maxRanges)
+	case l.Racks < 1 || l.Racks > l.Nodes:
+		return l, fmt.Errorf("layout %q has %d racks: give between 1 and the number of nodes", text, l.Racks)
+	case l.Index < 0 || l.Index >= l.Nodes:
+		return l, fmt.Errorf("layout %q has no node %d: the index runs from 0 to %d", text, l.Index, l.Nodes-1)
+	}
+	return l, nil
+}
+
+// Key is the first transactional key of the i-th range. The range before all others starts lower still.
+func Key(i int) []byte { return fmt.Appendf(nil, "k%08d", i) }
+
+// Name is the same on all nodes of one layout, and differs between layouts.
+func (l Layout) Name() string {
+	return fmt.Sprintf("%d-%d-%d-%d-%d", l.Nodes, l.Racks, l.Ranges, l.RangeBytes, l.FillerBytes)
+}
+
+// Node is this node's ID.
+func (l Layout) Node() uint64 { return uint64(l.Index + 1) }
+
+// Rack is this node's rack label.
+func (l Layout) Rack() string { return fmt.Sprintf("r%d", l.Index%l.Racks+1) }
+
+// HighestID is the highest ID that the layout uses. Nodes come first, then ranges, then replicas.
+func (l Layout) HighestID() uint64 { return uint64(l.Nodes + l.Ranges*(1+replicas)) }
+
+// ShareBytes is about how much the replicas on one node declare.
+func (l Layout) ShareBytes() uint64 { return uint64(l.Ranges*replicas/l.Nodes) * l.RangeBytes }
+
+// Range is a range as laid out. The first of its replicas leads it.
+type Range struct {
+	Region *metapb.Region
+	Bytes  uint64
+}
+
+// Share is the ranges that have a replica on this node, in order.
+func (l Layout) Share() iter.Seq[Range] {
+	return func(yield func(Range) bool) {
+		sets := make([][]int, l.Nodes*patterns)
+		for i := range l.Ranges {
+			set := &sets[i%len(sets)]
+			if *set == nil {
+				*set = l.holders(i%l.Nodes, i/l.Nodes%patterns)
+			}
+			if slices.Contains(*set, l.Index) && !yield(l.rangeAt(i, *set)) {
+				return
+			}
+		}
+	}
+}
+
+// holders picks nodes at distances from the leader that depend only on the pattern, so that all nodes hold
+// the same number of replicas. It steps past any that would share a rack needlessly.
+func (l Layout) holders(leader, pattern int) []int {
+	distances := rand.NewPCG(uint64(pattern), 0)
+	set := []int{leader}
+	for len(set) < min(replicas, l.Nodes) {
+		node := (leader + int(distances.Uint64()%uint64(l.Nodes))) % l.Nodes
+		for slices.ContainsFunc(set, func(held int) bool {
+			return held == node || len(set) < l.Racks && held%l.Racks == node%l.Racks
+		}) {
+			node = (node + 1) % l.Nodes
+		}
+		set = append(set, node)
+	}
+	return set
+}
+
+func (l Layout) rangeAt(i int, holders []int) Range {
+	// The epoch is above that of the Placeholder, which these ranges replace.
+	region := &metapb.Region{Id: uint64(l.Nodes + 1 + i), RegionEpoch: &metapb.RegionEpoch{Version: 2, ConfVer: 2}}
+	if i > 0 {
+		region.StartKey = mvcc.Position(Key(i))
+	}
+	if i+1 < l.Ranges {
+		region.EndKey = mvcc.Position(Key(i + 1))
+	}
+	for j, node := range holders {
+		id := l.Nodes + l.Ranges + 1 + i*replicas + j
+		region.Peers = append(region.Peers, &metapb.Peer{Id: uint64(id), StoreId: uint64(node + 1)})
+	}
+	spread := l.RangeBytes / 3
+	return Range{region, l.RangeBytes - spread + rand.NewPCG(uint64(i), 1).Uint64()%(2*spread+1)}
+}
+
+// Placeholder is the single range that PD's protocol wants a cluster to start from. No replica of it ever exists.
+func (l Layout) Placeholder() *metapb.Region {
+	return &metapb.Region{
+		Id:          uint64(l.Nodes + 1),
+		RegionEpoch: &metapb.RegionEpoch{Version: 1, ConfVer: 1},
+		Peers:       []*metapb.Peer{{Id: uint64(l.Nodes + l.Ranges + 1), StoreId: l.Node()}},
+	}
+}
+
+// Filler is a range's synthetic data, as raw keys and values that do not compress. A value lasts until the next.
+func (l Layout) Filler(r Range) iter.Seq2[[]byte, []byte] {
+	const valueBytes = 4096
+	return func(yield func(key, value []byte) bool) {
+		if l.FillerBytes <= 0 {
+			return
+		}
+		first := Key(int(r.Region.Id) - l.Nodes - 1)
+		noise, value := rand.NewChaCha8([32]byte(append(slices.Clone(first), make([]byte, 32)...))), make([]byte, valueBytes)
+		for done := 0; done < l.FillerBytes; done += valueBytes {
+			value = value[:min(valueBytes, l.FillerBytes-done)]
+			_, _ = noise.Read(value)
+			if !yield(mvcc.Position(fmt.Appendf(slices.Clip(first), "~filler%09d", done)), value) {
+				return
+			}
+		}
+	}
+}

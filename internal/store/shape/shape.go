@@ -1,0 +1,120 @@
+// Package shape is a range's replicated description of itself, and the rules by which it may change. It is
+// pure: a leader asks it before proposing a change, every replica asks again when applying, and all get one answer.
+package shape
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+)
+
+// Shape is a range, apart from its data. Nothing that it points to is ever modified.
+type Shape struct {
+	Region *metapb.Region
+	// Declared is the size in bytes that the range stands for, on top of what it really holds.
+	Declared uint64 `json:",omitempty"`
+	// CopyBytesPerS is the rate granted to the newest learner, kept here so that it outlasts a leader.
+	CopyBytesPerS uint64 `json:",omitempty"`
+	// Merge is the merge that the range is part of. While there is one, nothing else changes its shape.
+	Merge *Merge `json:",omitempty"`
+}
+
+// Merge is one attempt to fold a source range into its neighbour, the target. The target's log alone decides it:
+//
+//	target: Expect ────────────► Absorb, once every replica of the source is frozen
+//	source:        Freeze    └─► or Abandon ──────► Release
+//	                                        Thaw
+//
+// A target remembers that it abandoned until the source has thawed, so a frozen source never has to guess.
+type Merge struct {
+	Source *metapb.Region
+	Target uint64
+	// Attempt is the index of the Expect in the target's log.
+	Attempt   uint64
+	Abandoned bool `json:",omitempty"`
+}
+
+// Same says whether two records, of which either may be nil, are of one attempt.
+func (m *Merge) Same(other *Merge) bool {
+	return m != nil && other != nil && m.Target == other.Target && m.Attempt == other.Attempt
+}
+
+// Frozen says whether the range is the source of a merge, and so serves nothing.
+func (s Shape) Frozen() bool { return s.Merge != nil && s.Merge.Target != s.Region.Id }
+
+// Expecting says whether the range is the target of a merge.
+func (s Shape) Expecting() bool { return s.Merge != nil && s.Merge.Target == s.Region.Id }
+
+// Peer is the replica with this ID, or nil.
+func (s Shape) Peer(id uint64) *metapb.Peer {
+	return find(s.Region, func(p *metapb.Peer) bool { return p.GetId() == id })
+}
+
+// PeerOn is the replica on this node, or nil.
+func (s Shape) PeerOn(node uint64) *metapb.Peer {
+	return find(s.Region, func(p *metapb.Peer) bool { return p.GetStoreId() == node })
+}
+
+func find(region *metapb.Region, match func(*metapb.Peer) bool) *metapb.Peer {
+	if i := slices.IndexFunc(region.GetPeers(), match); i >= 0 {
+		return region.Peers[i]
+	}
+	return nil
+}
+
+// Votes says whether a replica is a voter.
+func Votes(p *metapb.Peer) bool { return p.Role == metapb.PeerRole_Voter }
+
+// Majority says whether more than half of the voters count.
+func (s Shape) Majority(counts func(*metapb.Peer) bool) bool {
+	lead := 0
+	for _, p := range s.Region.Peers {
+		if Votes(p) && counts(p) {
+			lead++
+		} else if Votes(p) {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// All says whether every replica counts, learners too.
+func (s Shape) All(counts func(*metapb.Peer) bool) bool {
+	return find(s.Region, func(p *metapb.Peer) bool { return !counts(p) }) == nil
+}
+
+// Holds says whether a position lies in the range.
+func (s Shape) Holds(position []byte) bool {
+	return bytes.Compare(s.Region.StartKey, position) <= 0 && Below(position, s.Region.EndKey)
+}
+
+// Below says whether a position lies before an end bound. The empty one is the end of all keys.
+func Below(position, end []byte) bool { return len(end) == 0 || bytes.Compare(position, end) < 0 }
+
+// At says whether the range is at exactly this epoch.
+func (s Shape) At(epoch *metapb.RegionEpoch) bool {
+	return s.Region.RegionEpoch.Version == epoch.GetVersion() && s.Region.RegionEpoch.ConfVer == epoch.GetConfVer()
+}
+
+// Past says whether the range has left this epoch behind.
+func (s Shape) Past(epoch *metapb.RegionEpoch) bool {
+	return s.Region.RegionEpoch.Version > epoch.GetVersion() || s.Region.RegionEpoch.ConfVer > epoch.GetConfVer()
+}
+
+// Validate checks a shape that came from a disk or a network, so that no other method can fail on it.
+func (s Shape) Validate() error {
+	if s.Region.GetId() == 0 || s.Region.RegionEpoch == nil || !Below(s.Region.StartKey, s.Region.EndKey) {
+		return errors.New("a range needs an ID, an epoch and bounds in order")
+	}
+	if !s.All(func(p *metapb.Peer) bool {
+		return p.GetId() != 0 && p.StoreId != 0 && s.Peer(p.Id) == p && s.PeerOn(p.StoreId) == p
+	}) || find(s.Region, Votes) == nil {
+		return errors.New("a range needs a voter, and replicas with distinct IDs on distinct nodes")
+	}
+	if s.Merge != nil {
+		return Shape{Region: s.Merge.Source}.Validate()
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package store is the reference storage node: a Raft group for each range, on one Pebble database. It carries
+// out the coordinator's commands and is the last line of defence against wrong ones. docs/storage-node.md
+// explains it; node.go is the place to start reading.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// Config is a storage node's place in the world.
+type Config struct {
+	Machine  *machine.Machine
+	Identity *trust.Identity
+	// Port is not yet being served. Run closes it.
+	Port *port.Port
+	// Addr is where others reach Port.
+	Addr         string
+	Dir          string
+	Coordinators []string
+	Labels       map[string]string
+	// Layout, if not nil, is used only when the coordinator has never heard of the node that it names.
+	Layout *layout.Layout
+	// CapacityBytes and CopyBytesPerS are in declared bytes, and above zero.
+	CapacityBytes, CopyBytesPerS uint64
+}
+
+func (c Config) dialer(expect trust.Role) port.Dialer {
+	return port.Dialer{Machine: c.Machine, Identity: c.Identity, Expect: []trust.Role{expect}}
+}
+
+// server is the process. It outlives a node whose disk turns out to be old, and starts another in its place.
+type server struct {
+	Config
+	coordinator *coordinator
+	ranges      *ranges
+	// links is the connections that other nodes have made.
+	links chan net.Conn
+	// openToClients is called when there is a node to serve them.
+	openToClients func()
+}
+
+// Run is a storage node until ctx ends. It waits for the coordinator if need be.
+func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
+
+func newServer(config Config) *server {
+	return &server{Config: config, coordinator: newCoordinator(config), ranges: new(ranges), links: make(chan net.Conn)}
+}
+
+func (s *server) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	clients := port.NewGRPCServer(s.Identity)
+	kvapi.Register(clients, s.ranges)
+	clientListener, linkListener := s.Port.GRPC(), s.Port.Magic(link.Magic)
+
+	var serving sync.WaitGroup
+	serving.Go(s.Port.Serve)
+	serving.Go(func() { s.acceptLinks(ctx, linkListener) })
+	s.openToClients = sync.OnceFunc(func() { serving.Go(func() { _ = clients.Serve(clientListener) }) })
+
+	err := s.runNode(ctx)
+	for errors.Is(err, errOldDisk) {
+		if err = s.setAside(err); err == nil {
+			err = s.runNode(ctx)
+		}
+	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	cancel()
+	_ = s.Port.Close()
+	clients.Stop()
+	s.coordinator.close()
+	serving.Wait()
+	return err
+}
+
+func (s *server) acceptLinks(ctx context.Context, listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		select {
+		case s.links <- conn:
+		case <-ctx.Done():
+			_ = conn.Close()
+		}
+	}
+}
+
+// runNode runs the node that is on the disk, or makes one.
+func (s *server) runNode(ctx context.Context) (err error) {
+	d, err := openDisk(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close()) }()
+	who, isNew, err := s.join(ctx, d)
+	if err != nil {
+		return err
+	}
+	n := newNode(s.Config, s.coordinator, who, d)
+	if n.mark, err = s.Machine.OpenMark(fmt.Sprintf("store-%x-%d", who.Cluster, who.Node)); err != nil {
+		return err
+	}
+	defer n.mark.Close()
+	if err := n.checkMark(isNew); err != nil {
+		return err
+	}
+
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	tasks, ctx := errgroup.WithContext(ctx)
+	n.errandCtx = ctx
+	n.connect(isNew, func(evidence error) { stop(fmt.Errorf("%w: %w", errOldDisk, evidence)) })
+	if err := n.load(isNew); err != nil {
+		return err
+	}
+	slog.Info("storage node is up", "node", n.id, "addr", s.Addr, "replicas", len(n.replicas))
+	s.ranges.serve(n)
+	s.openToClients()
+	tasks.Go(func() error { return n.loop(ctx) })
+	tasks.Go(func() error { return n.keepInTouch(ctx, s.ranges) })
+	n.mesh.Serve(s.links)
+	_ = tasks.Wait() // The first failure is the context's cause.
+	s.ranges.serve(nil)
+	n.errands.Wait()
+	return context.Cause(ctx)
+}
