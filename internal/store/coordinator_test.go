@@ -121,10 +121,10 @@ func (p *puppet) GetRegionByID(_ context.Context, r *pdpb.GetRegionByIDRequest) 
 	return &pdpb.GetRegionResponse{Region: p.ranges[r.RegionId].Region}, nil
 }
 
-func (p *puppet) ScanRegions(_ context.Context, r *pdpb.ScanRegionsRequest) (*pdpb.ScanRegionsResponse, error) {
-	answer := new(pdpb.ScanRegionsResponse)
+func (p *puppet) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+	answer := new(pdpb.BatchScanRegionsResponse)
 	for _, found := range p.routes() {
-		if overlap(found.Region, &metapb.Region{StartKey: r.StartKey, EndKey: r.EndKey}) {
+		if overlap(found.Region, &metapb.Region{StartKey: r.Ranges[0].StartKey, EndKey: r.Ranges[0].EndKey}) {
 			answer.Regions = append(answer.Regions, &pdpb.Region{Region: found.Region})
 		}
 	}

@@ -63,7 +63,9 @@ func (s *session) isGone(ctx context.Context, local shape.Shape) bool {
 			shape.Shape{Region: region}.Peer(local.PeerOn(s.node.id).Id) == nil
 	}
 	start, end, version := reach(local)
-	routes, err := ask(ctx, s.pd.ScanRegions, &pdpb.ScanRegionsRequest{Header: s.header(), StartKey: start, EndKey: end, Limit: maxOrphanRoutes})
+	routes, err := ask(ctx, s.pd.BatchScanRegions, &pdpb.BatchScanRegionsRequest{
+		Header: s.header(), Ranges: []*pdpb.KeyRange{{StartKey: start, EndKey: end}}, Limit: maxOrphanRoutes,
+	})
 	if err != nil {
 		return false
 	}
