@@ -187,7 +187,7 @@ func prefixed(m interface{ Marshal() ([]byte, error) }) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(b))), b...)
 }
 
-// grpc-go's client overlooks a breach of the connection's window, but TiKV's does not.
+// grpc-go's client overlooks a breach of the connection's window, but others do not. They also ping as they read.
 func TestAStrictClientSeesItsWindowsKept(t *testing.T) {
 	addr, _ := serve(t)
 	conn, err := net.Dial("tcp", addr)
@@ -213,7 +213,7 @@ func TestAStrictClientSeesItsWindowsKept(t *testing.T) {
 	}
 	grant(3, 2*bulkBytes)
 	got := map[uint32][]byte{}
-	var bulkAsked bool
+	var bulkAsked, pinging bool
 	for open := 2; open > 0; {
 		f, err := framer.ReadFrame()
 		if err != nil {
@@ -226,6 +226,10 @@ func TestAStrictClientSeesItsWindowsKept(t *testing.T) {
 			if windows[f.StreamID] -= len(f.Data()); windows[0] < 0 || windows[f.StreamID] < 0 {
 				t.Fatalf("a window was overrun: %v", windows)
 			}
+			if f.StreamID == 1 && !pinging {
+				pinging = true
+				framer.WritePing(false, [8]byte{1})
+			}
 			if windows[1] == 0 {
 				grant(1, streamWindow)
 			}
@@ -237,6 +241,8 @@ func TestAStrictClientSeesItsWindowsKept(t *testing.T) {
 			if len(got[3]) > 0 && windows[0] < maxPayloadBytes {
 				grant(0, firstWindow-windows[0])
 			}
+		case *http2.PingFrame:
+			pinging = pinging && !f.IsAck()
 		case *http2.HeadersFrame:
 			if f.StreamEnded() {
 				open--

@@ -42,6 +42,8 @@ type conn struct {
 	taken int
 	// probed says that we owe the client an answer to its bandwidth probe.
 	probed bool
+	// pingEarned says that we have sent DATA since the client's last ping.
+	pingEarned bool
 }
 
 // probe is the ping that a grpc-go client sends on getting any DATA, unless its last is unanswered, to learn
@@ -133,6 +135,9 @@ func (c *conn) arrived(f frame) ([]byte, error) {
 	if f.isHeaders() {
 		return c.headersArrived(f)
 	}
+	if f.kind() == http2.FramePing && !f.has(http2.FlagPingAck) && len(f.payload()) == len(probe) {
+		return c.pingArrived(f)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.streamOf(f)
@@ -141,9 +146,6 @@ func (c *conn) arrived(f frame) ([]byte, error) {
 		return s.dataArrived(f)
 	case kind == http2.FrameRSTStream && s != nil:
 		c.endStream()
-	case kind == http2.FramePing && c.stream != nil && !f.has(http2.FlagPingAck) && string(f.payload()) == probe:
-		c.probed = true
-		return nil, nil
 	case kind == http2.FrameSettings:
 		c.settingsArrived(f.payload())
 	case kind == http2.FrameWindowUpdate && len(f.payload()) == 4 && (s != nil || f.streamID() == 0):
@@ -156,6 +158,24 @@ func (c *conn) arrived(f frame) ([]byte, error) {
 		repaid := min(more, c.borrowed)
 		c.window, c.borrowed = c.window+more, c.borrowed-repaid
 		return appendWindowUpdate(f[:0], 0, int(more-repaid)), nil
+	}
+	return f, nil
+}
+
+// pingArrived keeps from grpc-go the pings that follow our DATA. It allows a client a ping for each DATA frame
+// that it knows of, and would take the others for abuse.
+func (c *conn) pingArrived(f frame) ([]byte, error) {
+	c.mu.Lock()
+	held := c.stream != nil && string(f.payload()) == probe
+	earned := c.pingEarned
+	c.probed, c.pingEarned = c.probed || held, false
+	c.mu.Unlock()
+	switch {
+	case held:
+		return nil, nil
+	case earned:
+		_, err := c.Conn.Write(appendFrame(nil, http2.FramePing, http2.FlagPingAck, 0, f.payload()))
+		return nil, err
 	}
 	return f, nil
 }

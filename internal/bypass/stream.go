@@ -164,6 +164,7 @@ func (s *stream) reserve(wanted int) int {
 	for c.stream == s {
 		if n := min(int64(wanted), s.window, c.window); n > 0 && s.headed {
 			s.window, c.window, c.borrowed = s.window-n, c.window-n, c.borrowed+n
+			c.pingEarned = true
 			return int(n)
 		}
 		c.changed.Wait()
