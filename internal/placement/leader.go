@@ -110,6 +110,8 @@ func decodeRecord(records map[string][]byte, key string, value any) error {
 
 // run does the term's background work, and returns when the term is over and that work has stopped.
 func (l *Leader) run(ctx context.Context) {
+	l.mirror.Lead(true)
+	defer l.mirror.Lead(false)
 	var tasks sync.WaitGroup
 	if l.unreadable == nil {
 		tasks.Go(l.absorbReports)

@@ -11,7 +11,7 @@ import (
 
 const (
 	planEvery = 100 * time.Millisecond
-	// planAgain follows a round that left reports unread. Meanwhile reports and routes have the view.
+	// planAgain follows a round that left reports unread, unless a flood is still coming in: routes go first.
 	planAgain = 10 * time.Millisecond
 )
 
@@ -39,6 +39,7 @@ func (l *Leader) loadPlanner(v *atlas.View, records map[string][]byte) error {
 }
 
 func (l *Leader) keepPlanning() {
+	var reported uint64
 	for pause := planEvery; l.sleep(pause); {
 		var commands []*Command
 		l.mirror.With(func(v *atlas.View) {
@@ -47,7 +48,9 @@ func (l *Leader) keepPlanning() {
 					commands = append(commands, c)
 				}
 			}
-			if pause = planEvery; v.Backlog() > 0 {
+			before := reported
+			reported = l.reported.Load()
+			if pause = planEvery; v.Backlog() > 0 && reported-before < inboxSize {
 				pause = planAgain
 			}
 		})

@@ -41,6 +41,8 @@ type routeFile struct {
 	file vfs.File
 	// wholeBytes is what the file had after it was written afresh, and bytes what it has now.
 	wholeBytes, bytes int
+	// pages is the room in which a write is put together.
+	pages []byte
 }
 
 func (f *routeFile) path() string { return f.fs.PathJoin(f.dir, fileName) }
@@ -155,13 +157,16 @@ func (m *Mirror) saveAfresh(f *routeFile) (saved atlas.Stamp, err error) {
 
 // saveSome appends about syncBytes of the changes after since, and says whether that was all of them.
 func (m *Mirror) saveSome(f *routeFile, since atlas.Stamp) (saved atlas.Stamp, all bool, err error) {
-	var pages, page []byte
-	for saved = since; !all && len(pages) < syncBytes; {
+	buffer := pageBuffers.Get().(*[maxAnswerBytes]byte)
+	defer pageBuffers.Put(buffer)
+	page := buffer[:0]
+	f.pages = f.pages[:0]
+	for saved = since; !all && len(f.pages) < syncBytes; {
 		m.With(func(v *atlas.View) {
 			page, saved = v.AppendRoutes(page[:0], saved, pageBytes)
 			all = saved == v.Stamp()
 		})
-		pages = appendPage(pages, page)
+		f.pages = appendPage(f.pages, page)
 	}
-	return saved, all, f.write(pages)
+	return saved, all, f.write(f.pages)
 }

@@ -50,6 +50,8 @@ type Mirror struct {
 	peers map[string]*peer
 	// saved is how far the view is on disk, or would be if the disk worked.
 	saved atlas.Stamp
+	// leading makes peers pull from us at full speed, and gathering makes us pull from them at full speed.
+	leading, gathering bool
 	// news is closed, and forgotten, when the routes or any field above change. It is nil if nobody waits.
 	news chan struct{}
 }
@@ -123,8 +125,13 @@ func (m *Mirror) AwaitShared(ctx context.Context, stamp atlas.Stamp) error {
 	})
 }
 
-// Gather returns once this view has every route that some majority had when it was called.
+// Lead says whether this member leads, and so has routes that nobody else has.
+func (m *Mirror) Lead(leading bool) { m.update(func() { m.leading = leading }) }
+
+// Gather returns once this view has every route that some majority had when it was called. One call at a time.
 func (m *Mirror) Gather(ctx context.Context) error {
+	m.update(func() { m.gathering = true })
+	defer m.update(func() { m.gathering = false })
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -162,6 +169,13 @@ func (m *Mirror) majority(self bool, has func(*peer) bool) bool {
 func (m *Mirror) learn(page []byte) (err error) {
 	m.With(func(v *atlas.View) { err = atlas.Decode(page, v.Learn) })
 	return err
+}
+
+// awaitFor is await with a limit, and says whether done held.
+func (m *Mirror) awaitFor(ctx context.Context, limit time.Duration, done func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return m.await(ctx, done) == nil
 }
 
 // await returns once done holds, which it checks under the lock.

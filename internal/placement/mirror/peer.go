@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
@@ -22,9 +22,14 @@ const (
 	// maxHold is how long a pull waits for a change, and pullTimeout how long before it is given up for lost.
 	maxHold     = 500 * time.Millisecond
 	pullTimeout = 2 * time.Second
+	// leisure follows each page from a member that does not lead. Nearly all of it is known already, and
+	// a flood has better uses for the lock.
+	leisure = 20 * time.Millisecond
 	// maxAnswerBytes allows for the range that crosses the end of a page.
 	maxAnswerBytes = 2 * pageBytes
 )
+
+var pageBuffers = sync.Pool{New: func() any { return new([maxAnswerBytes]byte) }}
 
 // cursor is a place in the changes of some member's view.
 type cursor struct {
@@ -54,6 +59,7 @@ type pull struct {
 type pageHead struct {
 	Next cursor
 	Last atlas.Stamp
+	Leading bool
 }
 
 // ServeHTTP answers another member's pull.
@@ -81,14 +87,14 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	since := m.own(ask.Learned)
 	if !ask.Peek {
-		ctx, cancel := context.WithTimeout(r.Context(), maxHold)
-		defer cancel()
-		_ = m.await(ctx, func() bool { return m.view.Stamp() > since }) // With no change, the page is empty.
+		m.awaitFor(r.Context(), maxHold, func() bool { return m.view.Stamp() > since })
 	}
-	head, page := pageHead{Next: cursor{Incarnation: m.incarnation}}, []byte(nil)
+	buffer := pageBuffers.Get().(*[maxAnswerBytes]byte)
+	defer pageBuffers.Put(buffer)
+	head, page := pageHead{Next: cursor{Incarnation: m.incarnation}}, buffer[:0]
 	m.With(func(v *atlas.View) {
-		if head.Last = v.Stamp(); !ask.Peek {
-			page, head.Next.Stamp = v.AppendRoutes(nil, since, pageBytes)
+		if head.Last, head.Leading = v.Stamp(), m.leading; !ask.Peek {
+			page, head.Next.Stamp = v.AppendRoutes(page, since, pageBytes)
 		}
 	})
 	if binary.Write(w, binary.LittleEndian, head) == nil {
@@ -109,8 +115,9 @@ func (m *Mirror) follow(ctx context.Context, p *peer) {
 	// saving will be on disk once our own view is, up to savedAt.
 	var learned, saving, saved cursor
 	var savedAt atlas.Stamp
+	var buffer bytes.Buffer
 	for ctx.Err() == nil {
-		head, page, err := m.pull(ctx, p, pull{Learned: learned, Saved: saved})
+		head, page, err := m.pull(ctx, p, pull{Learned: learned, Saved: saved}, &buffer)
 		if err == nil {
 			err = m.learn(page)
 		}
@@ -131,12 +138,11 @@ func (m *Mirror) follow(ctx context.Context, p *peer) {
 			}
 		})
 		// With more to pull the disk works alongside. With none, the peer's answers are waiting for it.
-		if caughtUp {
-			patience, cancel := context.WithTimeout(ctx, maxHold)
-			if m.await(patience, func() bool { return m.saved >= savedAt }) == nil {
-				saved = saving
-			}
-			cancel()
+		if caughtUp && m.awaitFor(ctx, maxHold, func() bool { return m.saved >= savedAt }) {
+			saved = saving
+		}
+		if !head.Leading && len(page) > 0 {
+			m.awaitFor(ctx, leisure, func() bool { return m.gathering })
 		}
 	}
 }
@@ -144,22 +150,21 @@ func (m *Mirror) follow(ctx context.Context, p *peer) {
 // catchUp returns once this view has everything that the peer's had at some moment after the call.
 func (m *Mirror) catchUp(ctx context.Context, p *peer) error {
 	for {
-		head, _, err := m.pull(ctx, p, pull{Peek: true})
-		if err == nil {
-			// The peer may restart meanwhile, and then needs asking again.
-			patience, cancel := context.WithTimeout(ctx, pullTimeout)
-			err = m.await(patience, func() bool {
-				return head.Last == 0 || p.learned.Incarnation == head.Next.Incarnation && p.learned.Stamp >= head.Last
-			})
-			cancel()
+		head, _, err := m.pull(ctx, p, pull{Peek: true}, new(bytes.Buffer))
+		reached := func() bool {
+			return head.Last == 0 || p.learned.Incarnation == head.Next.Incarnation && p.learned.Stamp >= head.Last
 		}
-		if err == nil || !pause(ctx) {
-			return err
+		// The peer may restart meanwhile, and then needs asking again.
+		if err == nil && m.awaitFor(ctx, pullTimeout, reached) {
+			return nil
+		}
+		if !pause(ctx) {
+			return ctx.Err()
 		}
 	}
 }
 
-func (m *Mirror) pull(ctx context.Context, p *peer, ask pull) (head pageHead, page []byte, err error) {
+func (m *Mirror) pull(ctx context.Context, p *peer, ask pull, buffer *bytes.Buffer) (head pageHead, page []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	m.mu.Lock()
@@ -175,10 +180,11 @@ func (m *Mirror) pull(ctx context.Context, p *peer, ask pull) (head pageHead, pa
 		return head, nil, err
 	}
 	defer answer.Body.Close()
-	page, err = io.ReadAll(http.MaxBytesReader(nil, answer.Body, maxAnswerBytes))
-	if err != nil {
+	buffer.Reset()
+	if _, err = buffer.ReadFrom(http.MaxBytesReader(nil, answer.Body, maxAnswerBytes)); err != nil {
 		return head, nil, err
 	}
+	page = buffer.Bytes()
 	if answer.StatusCode != http.StatusOK || !m.dialer.Machine.Hears(p.addr) {
 		return head, nil, fmt.Errorf("no routes from %s: %s", p.addr, answer.Status)
 	}
