@@ -49,6 +49,6 @@ func (c *benchReportsCmd) Run(ctx context.Context, m *machine.Machine) error {
 	case c.JSON:
 		return printJSON(result)
 	}
-	fmt.Printf("%d ranges from %d nodes: absorbed in %.2f s, and all read back by %.2f s\n", result.Ranges, result.Stores, result.AbsorbedSeconds, result.Seconds)
+	fmt.Printf("%d ranges from %d nodes: routes could be read back after %.2f s, and all had been checked after %.2f s\n", result.Ranges, result.Stores, result.Seconds, result.CheckedSeconds)
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Append encodes a range, all but Fresh, as a row of varints and length-prefixed keys. Whatever carries
+// Append encodes a range, all but Fresh and Stamp, as a row of varints and length-prefixed keys. Whatever carries
 // the encoding carries its version.
 func (r *Range) Append(b []byte) []byte {
 	for _, n := range [...]uint64{

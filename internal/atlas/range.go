@@ -93,6 +93,8 @@ type Range struct {
 	// Fresh means reported in this term, by a node that already knew the term's fence. Only then may a
 	// command rest on it.
 	Fresh bool `json:"fresh"`
+	// Stamp is when the route last changed, in the view that returned the range. Reports have none.
+	Stamp Stamp `json:"-"`
 }
 
 // Clone returns a range that shares no memory with r.

@@ -37,14 +37,6 @@ func (v *View) dead(e routeEntry) bool { return v.slot(e.slot).stamp != e.stamp 
 // Stamp is that of the last change of any route.
 func (v *View) Stamp() Stamp { return v.routes.last }
 
-// StampOf is that of the last change of a range's route.
-func (v *View) StampOf(id RangeID) Stamp {
-	if at := v.slotOf[id]; at != 0 {
-		return v.slot(at).stamp
-	}
-	return 0
-}
-
 // AppendRoutes encodes the ranges whose route changed after since, until buffer has about limitBytes. It
 // returns the stamp to go on from.
 func (v *View) AppendRoutes(buffer []byte, since Stamp, limitBytes int) ([]byte, Stamp) {

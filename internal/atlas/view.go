@@ -173,6 +173,6 @@ func (v *View) load(at slotID) Range {
 	return Range{
 		ID: s.id, Start: v.tiling.keys.get(s.start), End: v.tiling.keys.get(s.end), Epoch: s.epoch,
 		Term: s.term, Leader: s.leader, Replicas: v.replicas.get(s.replicas),
-		Bytes: s.bytes, Load: s.load, Fresh: s.freshIn == v.era,
+		Bytes: s.bytes, Load: s.load, Fresh: s.freshIn == v.era, Stamp: s.stamp,
 	}
 }

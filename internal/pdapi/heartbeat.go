@@ -52,7 +52,11 @@ func receiveReports(stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, s
 		if first && !isFresh {
 			session.TellFence()
 		}
-		if err := session.Report(isFresh, func(visit func(atlas.Range)) error { return pdext.Unpack(message, visit) }); err != nil {
+		err = pdext.Unpack(message, func(r atlas.Range) {
+			r.Fresh = isFresh
+			session.Report(r)
+		})
+		if err != nil {
 			session.Reject(0, err)
 		}
 	}

@@ -10,73 +10,67 @@ import (
 	"github.com/ledgerline/meridian/internal/atlas"
 )
 
-// inboxSize reports wait at most, and take a millisecond or two to absorb. Beyond that their streams are not
-// read, so the transport holds the nodes back and nothing is sent twice.
-const inboxSize = 1024
+// inboxSize reports of one stream wait at most, and take a fraction of a millisecond to absorb. Beyond that
+// the stream is not read, so the transport holds the node back and nothing is sent twice.
+const inboxSize = 128
 
-type report struct {
-	atlas.Range
-	from *Session
+// trays are lent to inboxes while they have reports. The memory of each report is used again for the next
+// in its place, so a flood leaves no garbage.
+var trays = sync.Pool{New: func() any { return new(tray) }}
+
+type tray struct {
+	reports [inboxSize]atlas.Range
+	len     int
 }
 
-// inbox holds reports between the streams that bring them and the one goroutine that absorbs them. It has
-// at most one of each range.
+// inbox holds a stream's reports, at most one of each range, until they are absorbed.
 type inbox struct {
-	// turn is held by the one stream that is adding, so that room wakes one goroutine and not hundreds.
-	turn sync.Mutex
-	// filled and emptied each hold one signal at most.
-	filled, emptied chan struct{}
+	// emptied holds one signal at most.
+	emptied chan struct{}
 
-	mu      sync.Mutex
-	waiting []report
-	placeOf map[atlas.RangeID]int
+	mu sync.Mutex
+	// waiting is nil if no report is.
+	waiting *tray
 }
 
-func newInbox() *inbox {
-	return &inbox{filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1), placeOf: map[atlas.RangeID]int{}}
-}
-
-// add copies a report in, and waits for room if it must. The caller holds turn.
-func (in *inbox) add(ctx context.Context, r report) error {
+// add copies a report in, waiting for room if it must. It says whether the inbox was empty.
+func (in *inbox) add(ctx context.Context, r atlas.Range) (first bool, err error) {
 	for {
-		if added, err := in.tryAdd(r); added || err != nil {
-			signal(in.filled)
-			return err
+		in.mu.Lock()
+		if first = in.waiting == nil; first {
+			in.waiting = trays.Get().(*tray)
+		}
+		added, err := in.waiting.add(r)
+		in.mu.Unlock()
+		if added || err != nil {
+			return first, err
 		}
 		select {
 		case <-in.emptied:
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return false, context.Cause(ctx)
 		}
 	}
 }
 
-func (in *inbox) tryAdd(r report) (bool, error) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	place, waits := in.placeOf[r.ID]
-	switch {
-	case waits:
-		old := &in.waiting[place]
-		if r.Epoch.Before(old.Epoch) || r.Term != 0 && r.Term < old.Term {
-			return false, fmt.Errorf("%w: range %d has since reported epoch %v in Raft term %d", atlas.ErrStale, r.ID, old.Epoch, old.Term)
-		}
-		// Only a like report is sure to be accepted if the waiting one would be. Another waits its turn.
-		if !r.sameShape(old) {
-			return false, nil
-		}
-	case len(in.waiting) == inboxSize:
-		return false, nil
-	default:
-		place = len(in.waiting)
-		in.placeOf[r.ID] = place
-		if cap(in.waiting) == 0 {
-			in.waiting = make([]report, 0, inboxSize)
-		}
-		in.waiting = in.waiting[:place+1]
+func (t *tray) add(r atlas.Range) (added bool, err error) {
+	place := 0
+	for place < t.len && t.reports[place].ID != r.ID {
+		place++
 	}
-	// The memory of the report that last had this place is used again, so a flood leaves no garbage.
-	old := &in.waiting[place]
+	if place == inboxSize {
+		return false, nil
+	}
+	old := &t.reports[place]
+	switch {
+	case place == t.len:
+		t.len++
+	case !sameShape(&r, old):
+		// It might be rejected where the waiting one would not, so it must not replace that.
+		return false, nil
+	case r.Epoch.Version < old.Epoch.Version || r.Epoch.ConfVer < old.Epoch.ConfVer || r.Term < old.Term:
+		return false, fmt.Errorf("%w: range %d has already reported epoch %v in Raft term %d", atlas.ErrStale, r.ID, old.Epoch, old.Term)
+	}
 	r.Start, r.End = append(old.Start[:0], r.Start...), append(old.End[:0], r.End...)
 	r.Replicas = append(old.Replicas[:0], r.Replicas...)
 	*old = r
@@ -84,25 +78,22 @@ func (in *inbox) tryAdd(r report) (bool, error) {
 }
 
 // sameShape says whether r has the keys and nodes of old, and is at least as fresh.
-func (r *report) sameShape(old *report) bool {
+func sameShape(r, old *atlas.Range) bool {
 	return bytes.Equal(r.Start, old.Start) && bytes.Equal(r.End, old.End) && (r.Fresh || !old.Fresh) &&
 		slices.EqualFunc(r.Replicas, old.Replicas, func(a, b atlas.Replica) bool { return a.Node == b.Node })
 }
 
-// swap returns the waiting reports, and takes back those that it returned the last time.
-func (in *inbox) swap(absorbed []report) []report {
+// empty lends the waiting reports to absorb. There must be some.
+func (in *inbox) empty(absorb func([]atlas.Range)) {
 	in.mu.Lock()
-	defer in.mu.Unlock()
-	waiting := in.waiting
-	in.waiting = absorbed[:0]
-	clear(in.placeOf)
-	signal(in.emptied)
-	return waiting
-}
-
-func signal(c chan<- struct{}) {
+	t := in.waiting
+	in.waiting = nil
+	in.mu.Unlock()
 	select {
-	case c <- struct{}{}:
+	case in.emptied <- struct{}{}:
 	default:
 	}
+	absorb(t.reports[:t.len])
+	t.len = 0
+	trays.Put(t)
 }

@@ -43,9 +43,10 @@ type Leader struct {
 	// unreadable says why the log's records make no sense here. Then nothing is answered or planned.
 	unreadable error
 	// gathered is closed once the view has every route that an earlier leader may have given out.
-	gathered           chan struct{}
-	bootstrapped       atomic.Bool
-	inbox              *inbox
+	gathered     chan struct{}
+	bootstrapped atomic.Bool
+	// reporting has, once each and in turn, the sessions with reports in their inboxes.
+	reporting          chan *Session
 	reported, rejected atomic.Uint64
 
 	// writing is held from the check of a change of records until it is committed and in the view. It is
@@ -67,7 +68,7 @@ type Leader struct {
 func newLeader(s *Service, term Term) *Leader {
 	l := &Leader{
 		member: s.member, term: term, clusterID: s.member.Group().ClusterID, mirror: s.mirror, now: s.machine.Now, wall: s.machine.Wall,
-		gathered: make(chan struct{}), inbox: newInbox(),
+		gathered: make(chan struct{}), reporting: make(chan *Session, maxNodes),
 		nodes: map[atlas.NodeID]*nodeExtras{}, sessions: map[atlas.NodeID]*Session{}, missed: map[*Session]atlas.NodeID{},
 	}
 	l.fence.Generation, l.fence.Term = term.Fence()

@@ -10,7 +10,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
@@ -102,11 +101,10 @@ func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]
 	session := a.leader().OpenSession()
-	early := many(1000, 2)
-	for _, r := range early {
+	for _, r := range many(1000, 2) {
 		r.Region.Peers[2].StoreId = 7
+		session.Report(pdext.RangeOfReport(r))
 	}
-	labtest.Must(t, session.Report(true, func(visit func(atlas.Range)) error { return pdext.Unpack(pdext.Pack(header(), early), visit) }))
 	labtest.Await(t, func() error {
 		if _, rejected := a.leader().Reports(); rejected < 1000 {
 			return fmt.Errorf("%d rejected", rejected)

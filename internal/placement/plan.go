@@ -11,8 +11,11 @@ import (
 
 const (
 	planEvery = 100 * time.Millisecond
-	// planAgain follows a round that left reports unread, unless a flood is still coming in: routes go first.
+	// planAgain follows a round that left changes unread.
 	planAgain = 10 * time.Millisecond
+	// While floodStreams or more have reports waiting, routes go first.
+	floodStreams = 16
+	planInFlood  = 400 * time.Millisecond
 )
 
 // Command is a planner's step, with all that a storage node needs to carry it out.
@@ -39,7 +42,6 @@ func (l *Leader) loadPlanner(v *atlas.View, records map[string][]byte) error {
 }
 
 func (l *Leader) keepPlanning() {
-	var reported uint64
 	for pause := planEvery; l.sleep(pause); {
 		var commands []*Command
 		l.mirror.With(func(v *atlas.View) {
@@ -48,10 +50,13 @@ func (l *Leader) keepPlanning() {
 					commands = append(commands, c)
 				}
 			}
-			before := reported
-			reported = l.reported.Load()
-			if pause = planEvery; v.Backlog() > 0 && reported-before < inboxSize {
+			switch {
+			case len(l.reporting) >= floodStreams:
+				pause = planInFlood
+			case v.Backlog() > 0:
 				pause = planAgain
+			default:
+				pause = planEvery
 			}
 		})
 		// The planner repeats a step that has no effect, so nothing here is tried twice.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// scanSlice ranges are copied under one hold of the view's lock.
-	scanSlice = 1024
+	scanSlice = 512
 	// MaxScan ranges are in one answer at most, whatever limit it was asked with.
 	MaxScan = 1 << 20
 
@@ -71,14 +71,14 @@ func (r *Routes) ByID(id atlas.RangeID) *atlas.Range {
 func (r *Routes) one(find func(*atlas.View) (atlas.Range, bool)) (found *atlas.Range) {
 	r.leader.mirror.With(func(v *atlas.View) {
 		if route, ok := find(v); ok {
-			found = new(r.keep(v, route))
+			found = new(r.keep(route))
 		}
 	})
 	return found
 }
 
-func (r *Routes) keep(v *atlas.View, route atlas.Range) atlas.Range {
-	r.newest = max(r.newest, v.StampOf(route.ID))
+func (r *Routes) keep(route atlas.Range) atlas.Range {
+	r.newest = max(r.newest, route.Stamp)
 	return route.Clone()
 }
 
@@ -86,7 +86,7 @@ func (r *Routes) keep(v *atlas.View, route atlas.Range) atlas.Range {
 // The view may change between slices, so a range replaces any before it in found that it overlaps.
 func (r *Routes) Scan(found []atlas.Range, start, end []byte, limit int) []atlas.Range {
 	for more := true; more; {
-		more = false
+		more, found = false, slices.Grow(found, min(max(limit-len(found), 0), scanSlice))
 		r.leader.mirror.With(func(v *atlas.View) {
 			taken := 0
 			for route := range v.Scan(start, end) {
@@ -100,7 +100,7 @@ func (r *Routes) Scan(found []atlas.Range, start, end []byte, limit int) []atlas
 				for len(found) > 0 && found[len(found)-1].EndsAfter(route.Start) {
 					found = found[:len(found)-1]
 				}
-				found = append(found, r.keep(v, route))
+				found = append(found, r.keep(route))
 			}
 		})
 	}

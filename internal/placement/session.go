@@ -26,6 +26,7 @@ type Message struct {
 // Session is one storage node's stream of reports, and the way back for commands.
 type Session struct {
 	leader *Leader
+	inbox  inbox
 	outbox chan Message
 	// ctx ends with the term, at Close, or for the cause ErrReportAgain.
 	ctx context.Context
@@ -34,7 +35,7 @@ type Session struct {
 
 // OpenSession begins a stream. The caller must Close it.
 func (l *Leader) OpenSession() *Session {
-	s := &Session{leader: l, outbox: make(chan Message, outboxSize)}
+	s := &Session{leader: l, inbox: inbox{emptied: make(chan struct{}, 1)}, outbox: make(chan Message, outboxSize)}
 	s.ctx, s.end = context.WithCancelCause(l.ctx)
 	return s
 }
@@ -51,28 +52,28 @@ func (s *Session) Err() error { return context.Cause(s.ctx) }
 // TellFence sends the node an empty message, from which it learns our fence without waiting for a heartbeat.
 func (s *Session) TellFence() { s.send(Message{}) }
 
-// Report queues the reports that each visits, or returns its error. They are fresh if the node knew our fence.
-// A report that is rejected, now or later, comes back through Next.
-func (s *Session) Report(fresh bool, each func(visit func(atlas.Range)) error) error {
-	in := s.leader.inbox
-	in.turn.Lock()
-	defer in.turn.Unlock()
-	return each(func(r atlas.Range) {
-		r.Fresh = fresh
-		err := r.Check()
-		if err == nil && r.Leader == 0 {
-			err = fmt.Errorf("%w: range %d has no leader, and only its leader may report it", atlas.ErrMalformed, r.ID)
+// Report queues a report, whose Fresh the caller has set. If it is rejected, now or later, Next says so.
+func (s *Session) Report(r atlas.Range) {
+	err := r.Check()
+	if err == nil && r.Leader == 0 {
+		err = fmt.Errorf("%w: range %d has no leader, and only its leader may report it", atlas.ErrMalformed, r.ID)
+	}
+	first := false
+	if err == nil {
+		first, err = s.inbox.add(s.leader.ctx, r)
+	}
+	if err != nil {
+		s.Reject(r.ID, err)
+	}
+	if first {
+		select {
+		case s.leader.reporting <- s:
+		case <-s.leader.ctx.Done():
 		}
-		if err == nil {
-			err = in.add(s.ctx, report{r, s})
-		}
-		if err != nil {
-			s.Reject(r.ID, err)
-		}
-	})
+	}
 }
 
-// Reject tells the node why a report was not taken, unless its outbox is full.
+// Reject tells the node why a report was not taken. It returns false if the outbox was full.
 func (s *Session) Reject(id atlas.RangeID, why error) bool {
 	s.leader.rejected.Add(1)
 	return s.send(Message{Range: id, Rejected: why})
@@ -99,40 +100,41 @@ func (s *Session) Next() (Message, error) {
 
 // absorbReports is all the bulk work of a flood, on one goroutine, so that timestamps keep the other cores.
 func (l *Leader) absorbReports() {
-	var reports []report
 	for {
 		select {
-		case <-l.inbox.filled:
+		case s := <-l.reporting:
+			s.inbox.empty(func(reports []atlas.Range) {
+				l.mirror.With(func(v *atlas.View) {
+					for i := range reports {
+						l.absorb(v, &reports[i], s)
+					}
+				})
+				l.reported.Add(uint64(len(reports)))
+			})
 		case <-l.ctx.Done():
 			return
 		}
-		reports = l.inbox.swap(reports)
-		l.mirror.With(func(v *atlas.View) {
-			for i := range reports {
-				l.absorb(v, &reports[i])
-			}
-		})
-		l.reported.Add(uint64(len(reports)))
 		// Whatever was queued behind this goroutine on its processor has waited long enough.
 		runtime.Gosched()
 	}
 }
 
-func (l *Leader) absorb(v *atlas.View, r *report) {
-	err := v.Report(r.Range)
+func (l *Leader) absorb(v *atlas.View, r *atlas.Range, from *Session) {
+	err := v.Report(*r)
 	if err == nil {
-		l.noteIDs(&r.Range)
-		if old := l.sessions[r.Leader]; old != r.from && (old == nil || r.from.ctx.Err() == nil) {
-			l.sessions[r.Leader] = r.from
+		l.noteIDs(r)
+		// Reports from a stream that has closed may be absorbed after those from its successor.
+		if l.sessions[r.Leader] != from && from.Err() == nil {
+			l.sessions[r.Leader] = from
 		}
 		return
 	}
-	if r.from.Reject(r.ID, err) || !errors.Is(err, atlas.ErrUnknownNode) {
+	if from.Reject(r.ID, err) || !errors.Is(err, atlas.ErrUnknownNode) {
 		return
 	}
 	for _, replica := range r.Replicas {
-		if v.Node(replica.Node) == nil && len(l.missed) < maxNodes {
-			l.missed[r.from] = replica.Node
+		if v.Node(replica.Node) == nil {
+			l.missed[from] = replica.Node
 		}
 	}
 }

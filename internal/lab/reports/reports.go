@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -51,10 +52,10 @@ type Result struct {
 	Stores int  `json:"stores"`
 	Ranges int  `json:"ranges"`
 	Packed bool `json:"packed"`
-	// AbsorbedSeconds ends when the last report of every node can be read back, and Seconds when every
-	// route has been, and has been checked. Both begin before the first report is sent.
-	AbsorbedSeconds float64 `json:"absorbed_seconds"`
-	Seconds         float64 `json:"seconds"`
+	// Seconds runs from before the first report is sent until the routes can be read back: the last of every
+	// node's has been, and none is found missing later. CheckedSeconds runs on until every one has been read.
+	Seconds        float64 `json:"seconds"`
+	CheckedSeconds float64 `json:"checked_seconds"`
 }
 
 type run struct {
@@ -86,7 +87,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	}
 	result, err := r.measure(ctx, ready, start)
 	if err == nil && r.Stay > 0 {
-		r.Progress(fmt.Sprintf("read back in %.2f s; reporting for %v more", result.Seconds, r.Stay))
+		r.Progress(fmt.Sprintf("absorbed in %.2f s; reporting for %v more", result.Seconds, r.Stay))
 		sleep(ctx, r.Stay)
 	}
 	stop()
@@ -173,26 +174,35 @@ func (r *run) measure(ctx context.Context, ready <-chan struct{}, start chan<- s
 	began := time.Now()
 	close(start)
 	// Range i is led by node i % Stores, which reports in order, so these are each node's last.
-	if err := r.readBack(ctx, max(r.Ranges-r.Stores, 0), r.Ranges); err != nil {
+	if _, err := r.readBack(ctx, max(r.Ranges-r.Stores, 0), r.Ranges); err != nil {
 		return Result{}, err
 	}
-	result := Result{Stores: r.Stores, Ranges: r.Ranges, Packed: r.packed.Load(), AbsorbedSeconds: time.Since(began).Seconds()}
+	readable := slices.Repeat([]time.Time{time.Now()}, readers)
 	var reading errgroup.Group
 	for i := range readers {
-		reading.Go(func() error { return r.readBack(ctx, i*r.Ranges/readers, (i+1)*r.Ranges/readers) })
+		reading.Go(func() error {
+			late, err := r.readBack(ctx, i*r.Ranges/readers, (i+1)*r.Ranges/readers)
+			if late {
+				readable[i] = time.Now()
+			}
+			return err
+		})
 	}
 	err := reading.Wait()
-	result.Seconds = time.Since(began).Seconds()
-	return result, err
+	return Result{
+		Stores: r.Stores, Ranges: r.Ranges, Packed: r.packed.Load(),
+		Seconds: slices.MaxFunc(readable, time.Time.Compare).Sub(began).Seconds(), CheckedSeconds: time.Since(began).Seconds(),
+	}, err
 }
 
 // readBack waits until the leader has given the right route for each of the ranges from next up to end.
-func (r *run) readBack(ctx context.Context, next, end int) error {
+// It says whether any was late: missing or wrong when first asked for.
+func (r *run) readBack(ctx context.Context, next, end int) (late bool, err error) {
 	for lastFound := time.Now(); next < end; {
 		scan := &pdpb.BatchScanRegionsRequest{Header: r.header(), Ranges: []*pdpb.KeyRange{{StartKey: r.bound(next)}}, Limit: int32(min(readPage, end-next))}
 		page, err := r.leader.BatchScanRegions(ctx, scan)
 		if err := refusal(page, err); err != nil {
-			return err
+			return late, err
 		}
 		before := next
 		for _, route := range page.Regions {
@@ -201,13 +211,13 @@ func (r *run) readBack(ctx context.Context, next, end int) error {
 			}
 			next++
 		}
-		if next > before {
+		if late = late || next-before < int(scan.Limit); next > before {
 			lastFound = time.Now()
 		} else if sleep(ctx, 10*time.Millisecond); time.Since(lastFound) > patience {
-			return fmt.Errorf("range %d has had no right route for %v", r.rangeID(next), patience)
+			return late, fmt.Errorf("range %d has had no right route for %v", r.rangeID(next), patience)
 		}
 	}
-	return nil
+	return late, nil
 }
 
 func refusal(answer interface{ GetHeader() *pdpb.ResponseHeader }, err error) error {

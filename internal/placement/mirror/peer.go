@@ -57,8 +57,8 @@ type pull struct {
 
 // pageHead opens the answer to a pull. The routes follow it.
 type pageHead struct {
-	Next cursor
-	Last atlas.Stamp
+	Next    cursor
+	Last    atlas.Stamp
 	Leading bool
 }
 
