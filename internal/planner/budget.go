@@ -145,7 +145,6 @@ func (p *Planner) surveyBudgets() {
 			n.out.inherited, n.in.inherited = 0, 0
 			continue
 		}
-		n.throttle.observe(n.Node, p.cluster.copies > 0)
 		n.out.limit = nodeBudget(s.Source, n).scaled(n.throttle.share)
 		n.in.limit = nodeBudget(s.Target, n).scaled(n.throttle.share)
 		n.rack.nodes++

@@ -201,7 +201,7 @@ func (p *Planner) ExplainNode(id atlas.NodeID) (Explanation, error) {
 	about(DiskFull, n.Fresh && p.fullness(n) > fullDisk)
 	about(Hot, n.hotSince != 0)
 	about(DiskBalance, weighed && p.use(n) > disks.mean+disks.width)
-	about(Underused, weighed && p.use(n) < disks.mean-disks.width)
+	about(Underused, weighed && p.use(n) < disks.mean-disks.width && p.fullness(n) < roomyDisk)
 	about(LeaderBalance, weighed && n.leaders() > leaders.mean+leaders.width)
 	e.add(p.balanceHold())
 

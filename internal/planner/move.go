@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
@@ -32,6 +33,17 @@ type Move struct {
 	Reason    Reason `json:"reason"`
 	// Began is on the planner's clock.
 	Began time.Duration `json:"began_ns"`
+}
+
+// String says what the move does, without its range or reason.
+func (m Move) String() string {
+	switch {
+	case m.Kind == AddLearner && m.From != 0:
+		return fmt.Sprintf("copy to node %d, then drop node %d", m.To, m.From)
+	case m.Kind == Remove:
+		return fmt.Sprintf("drop node %d", m.From)
+	}
+	return Step{Kind: m.Kind, Node: m.To, Key: m.Key, Into: m.Into}.action()
 }
 
 // move is a Move under way. It remembers the goal, and reads how far it has got from each report.
@@ -165,8 +177,8 @@ func (p *Planner) nextStep(r *atlas.Range, m *move) (step Step, done bool) {
 		step.Into = m.Into
 		return step, r.Epoch.Version != m.version || !ok || !p.commandable(&into) || !sameNodes(r, &into)
 	case Transfer:
-		_, ok := r.On(m.To)
-		return step, r.Leader != m.From || !ok
+		to, ok := r.On(m.To)
+		return step, r.Leader != m.From || !ok || !p.healthy(to)
 	case AddLearner:
 		if replica, ok := r.On(m.To); !ok || replica.Learner {
 			return p.copyStep(r, m, step)

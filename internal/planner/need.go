@@ -46,7 +46,7 @@ func (p *Planner) diagnose(r *atlas.Range, c census, request *Move, sinceReport 
 		return need{Move: *request}
 	}
 	rule, ruleEnd := p.ruleSpan(r.Start)
-	if leader := p.node(r.Leader); !leader.fit() && leader.Fresh {
+	if leader := p.node(r.Leader); !leader.fit() && leader.standing != Unheard {
 		if next := p.successor(r); next != nil && next.fit() {
 			return wants(Transfer, p.reason(leader), 0, next.ID)
 		}
@@ -92,7 +92,7 @@ func (p *Planner) repairNeed(r *atlas.Range, c census, sinceReport time.Duration
 		if replica.Down() {
 			away = time.Duration(replica.DownSeconds)*time.Second + sinceReport
 		}
-		if n.gone() {
+		if n.gone() || !n.Fresh {
 			away = max(away, p.now-n.Heard)
 		}
 		wait, why := p.patience(n, atRisk)
@@ -124,7 +124,7 @@ func (p *Planner) patience(n *node, atRisk bool) (time.Duration, Cause) {
 	case n.Maintenance:
 		return 0, InMaintenance
 	case n.rack.silent:
-		return s.RackWait, RackSilent
+		return max(s.RackWait, s.RepairWait), RackSilent
 	}
 	return s.RepairWait, MayReturn
 }

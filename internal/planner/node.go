@@ -9,8 +9,11 @@ import (
 	"github.com/ledgerline/meridian/internal/atlas"
 )
 
-// maxSilence is how long a node may go unheard and still count as there. PD's own nodes report every 10 s.
-const maxSilence = 15 * time.Second
+const (
+	// maxSilence is how long a node may go unheard and still count as there. PD's own nodes report every 10 s.
+	maxSilence = 15 * time.Second
+	minOverdue = 2 * time.Second
+)
 
 // node is what the planner knows of a storage node beyond the view.
 type node struct {
@@ -24,6 +27,10 @@ type node struct {
 	// returned holds the last two times that it came back from silence, the later one last.
 	returned     [2]time.Duration
 	shunnedUntil time.Duration
+	// heard is Heard at the last survey, and interval the time between the two reports before that. A node
+	// that is overdue has missed a few, and is given nothing while it may be dying.
+	heard, interval time.Duration
+	overdue         bool
 
 	throttle throttle
 	out, in  account
@@ -74,6 +81,8 @@ func (n *node) gone() bool {
 func (n *node) wanted() bool { return n.State == atlas.Serving && !n.Lost }
 func (n *node) fit() bool    { return n.standing == "" }
 func (n *node) sick() bool   { return n.standing == Slow || n.standing == Flapping }
+
+func (p *Planner) trusts(n *node) bool { return !n.overdue && p.now >= n.shunnedUntil }
 
 // node never returns nil: a range that is not fresh may name a node that the log has yet to record.
 func (p *Planner) node(id atlas.NodeID) *node {
@@ -128,10 +137,16 @@ func (p *Planner) admitNodes() (changed bool) {
 
 // judge sets a node's standing and its place among the others, and says whether they changed.
 func (p *Planner) judge(n *node) bool {
-	silent := p.now-n.Heard >= min(maxSilence, p.policy.Settings.RepairWait/2)
+	// Silence that a predecessor saw counts only once this term has seen some too: the node may be back.
+	silent := p.now-max(n.Heard, p.view.Began()) >= min(maxSilence, p.policy.Settings.RepairWait/2)
 	if n.standing == Silent && !silent {
 		n.returned = [2]time.Duration{n.returned[1], p.now}
 	}
+	if n.Fresh && n.Heard != n.heard {
+		n.heard, n.interval = n.Heard, n.Heard-n.heard
+		n.throttle.observe(n.Stats.Latency, p.cluster.copies > 0)
+	}
+	n.overdue = p.now-n.Heard > max(minOverdue, 3*n.interval)
 	was := n.standing
 	switch {
 	case n.State == atlas.Removed:
@@ -153,7 +168,10 @@ func (p *Planner) judge(n *node) bool {
 	default:
 		n.standing = ""
 	}
-	relabelled := p.locate(n)
+	relabelled := n.rack != nil && pathOf(n.Labels) != n.path
+	if relabelled || n.rack == nil {
+		p.locate(n)
+	}
 	// A node's first report of the term, if all is well, changes nothing for its ranges.
 	if relabelled || n.state != n.State || n.standing != was && (was != Unheard || !n.fit()) {
 		n.state, n.unreviewed = n.State, n.Totals.Replicas
@@ -162,12 +180,9 @@ func (p *Planner) judge(n *node) bool {
 	return n.standing != was
 }
 
-// locate finds a node's failure domains and its rack, and says whether they changed.
-func (p *Planner) locate(n *node) bool {
+// locate finds a node's failure domains and its rack.
+func (p *Planner) locate(n *node) {
 	path := pathOf(n.Labels)
-	if n.rack != nil && path == n.path {
-		return false
-	}
 	name := fmt.Sprintf("%q %q", n.Labels["zone"], n.Labels["rack"])
 	if n.Labels["rack"] == "" {
 		name = fmt.Sprint(n.ID)
@@ -176,7 +191,6 @@ func (p *Planner) locate(n *node) bool {
 		p.racks[name] = &rack{}
 	}
 	n.path, n.domains, n.rack = path, path.domains(), p.racks[name]
-	return true
 }
 
 // countSilence finds silent racks and a mostly silent cluster, and says whether that changed.

@@ -11,6 +11,7 @@ package planner
 import (
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -22,7 +23,7 @@ const (
 	surveyEvery = 500 * time.Millisecond
 	// maxReviews bounds each of a round's three sources of ranges to look at, since the view is locked
 	// meanwhile. The rest wait for the next round.
-	maxReviews = 16 << 10
+	maxReviews = 8 << 10
 	longAgo    = time.Duration(math.MinInt64 / 2)
 )
 
@@ -72,6 +73,8 @@ type Planner struct {
 func New(view *atlas.View, policy Policy, seed uint64) *Planner {
 	p := &Planner{
 		view:     view,
+		policy:   policy,
+		rules:    policy.Rules.compile(),
 		random:   rand.New(rand.NewPCG(seed, 0)),
 		now:      view.Began(),
 		nodeByID: map[atlas.NodeID]*node{},
@@ -82,19 +85,24 @@ func New(view *atlas.View, policy Policy, seed uint64) *Planner {
 		pins:     map[atlas.RangeID]*pin{},
 		small:    smallRanges{since: map[atlas.RangeID]smallness{}},
 	}
-	p.SetPolicy(policy)
+	p.survey()
 	return p
 }
 
 // Policy returns the policy in force.
 func (p *Planner) Policy() Policy { return p.policy }
 
-// SetPolicy puts into force a policy that has passed CheckPolicy. Every range is looked at again.
+// SetPolicy puts into force a policy that has passed CheckPolicy.
 func (p *Planner) SetPolicy(policy Policy) {
+	old := p.policy
 	p.policy, p.rules = policy, policy.Rules.compile()
 	p.survey()
 	p.surveyRules()
-	p.reviewAll()
+	p.wakeParked()
+	if !reflect.DeepEqual(old.Rules, policy.Rules) ||
+		old.Settings.SplitBytes != policy.Settings.SplitBytes || old.Settings.MergeBytes != policy.Settings.MergeBytes {
+		p.reviewAll()
+	}
 }
 
 // Plan returns the steps to send now, and should be called about ten times a second. A step that has no

@@ -36,6 +36,7 @@ const (
 // Why a node is passed over, or its leaders leave it.
 const (
 	Unheard       Cause = "unheard"
+	Overdue       Cause = "overdue"
 	Silent        Cause = "silent"
 	Slow          Cause = "slow"
 	Flapping      Cause = "flapping"
@@ -102,6 +103,7 @@ var wording = map[Cause]string{
 	DiskBalance:     "node {node} is fuller than the rest",
 	LeaderBalance:   "node {node} leads more ranges than the rest",
 	Unheard:         "node {node} has not reported to this leader yet",
+	Overdue:         "node {node} has missed its last reports",
 	Silent:          "node {node} has been silent for {time}",
 	Slow:            "node {node} is slow",
 	Flapping:        "node {node} keeps falling silent",

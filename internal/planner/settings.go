@@ -12,8 +12,8 @@ type Settings struct {
 	// RepairWait is how long a replica may be away before it is replaced, so
 	// that a reboot copies nothing. A range at risk waits a tenth of it.
 	RepairWait time.Duration `json:"repair_wait_ns"`
-	// RackWait replaces RepairWait when most of a rack is silent, which is more
-	// often a switch than lost disks.
+	// RackWait replaces a shorter RepairWait when most of a rack is silent, which is
+	// more often a switch than lost disks.
 	RackWait time.Duration `json:"rack_wait_ns"`
 
 	// Source and Target bound what one node sends and receives. Rack bounds each
@@ -58,8 +58,8 @@ func (s Settings) Validate() error {
 	switch {
 	case s.RepairWait < time.Second:
 		return invalid("repair_wait is %v: give a second or more", s.RepairWait)
-	case s.RackWait < s.RepairWait:
-		return invalid("rack_wait is %v: give at least repair_wait, which is %v", s.RackWait, s.RepairWait)
+	case s.RackWait < time.Second:
+		return invalid("rack_wait is %v: give a second or more", s.RackWait)
 	case s.SplitBytes < megabyte:
 		return invalid("split_bytes is %d: give %d or more", s.SplitBytes, megabyte)
 	case s.MergeBytes < 0 || s.MergeBytes > s.SplitBytes/4:

@@ -38,8 +38,9 @@ type Step struct {
 	Reason Reason        `json:"reason"`
 }
 
-func (s Step) String() string {
-	var what string
+func (s Step) String() string { return fmt.Sprintf("range %d: %s (%v)", s.Range, s.action(), s.Reason) }
+
+func (s Step) action() (what string) {
 	switch s.Kind {
 	case AddLearner:
 		what = fmt.Sprintf("copy to node %d", s.Node)
@@ -54,13 +55,13 @@ func (s Step) String() string {
 		what = fmt.Sprintf("drop node %d", s.Node)
 	case Split:
 		what = "split"
-		if s.Key != nil {
+		if len(s.Key) > 0 {
 			what += fmt.Sprintf(" at %q", s.Key)
 		}
 	case Merge:
 		what = fmt.Sprintf("merge into range %d", s.Into)
 	}
-	return fmt.Sprintf("range %d: %s (%v)", s.Range, what, s.Reason)
+	return what
 }
 
 // repeats says whether s asks for just what other did.

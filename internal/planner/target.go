@@ -67,6 +67,8 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 		return refuse(HasReplica)
 	case !n.fit() && !(v.urgent && n.sick()):
 		return p.reason(n)
+	case n.overdue:
+		return refuse(Overdue)
 	case p.now < n.shunnedUntil && !v.urgent:
 		return refuse(Shunned)
 	case !v.rule.allows(n) || v.needsPreferred && !v.rule.prefers(n):
@@ -103,8 +105,8 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 			continue
 		}
 		refusal := p.refusal(v, n).Cause
-		// A node that is late for this term will soon be either heard or silent.
-		if refusal != "" && (refusal != Unheard || !n.wanted() || !v.rule.allows(n)) {
+		// A node that is late will soon be either heard or silent.
+		if late := refusal == Unheard || refusal == Overdue; refusal != "" && (!late || !n.wanted() || !v.rule.allows(n)) {
 			continue
 		}
 		if score < best {
@@ -132,7 +134,8 @@ func (p *Planner) leaver(r *atlas.Range, meant atlas.NodeID) atlas.NodeID {
 			trueFirst(unwanted(m), unwanted(n)),
 			cmp.Compare(rule.misfit(p.liveVoters(r, m.ID, nil)), rule.misfit(p.liveVoters(r, n.ID, nil))),
 			trueFirst(m.Fresh, n.Fresh), // Only a node that has reported is weighed.
-			cmp.Compare(p.use(n), p.use(m)))
+			cmp.Compare(p.use(n), p.use(m)),
+			trueFirst(m.ID != r.Leader, n.ID != r.Leader))
 	}).Node
 }
 
@@ -146,7 +149,7 @@ func (p *Planner) successor(r *atlas.Range) (best *node) {
 		}
 		if best == nil || cmp.Or(
 			trueFirst(n.fit(), best.fit()),
-			trueFirst(p.now >= n.shunnedUntil, p.now >= best.shunnedUntil),
+			trueFirst(p.trusts(n), p.trusts(best)),
 			trueFirst(rule.prefers(n), rule.prefers(best)),
 			trueFirst(!p.left(r.ID, n), !p.left(r.ID, best)),
 			cmp.Compare(n.leaders(), best.leaders())) < 0 {

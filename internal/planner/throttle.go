@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"time"
-
-	"github.com/ledgerline/meridian/internal/atlas"
-)
+import "time"
 
 const (
 	// minShare keeps repair going however slow the foreground is, which may have nothing to do with it.
@@ -20,15 +16,10 @@ type throttle struct {
 	// recent and quiet are running means of the reported latency: over a few reports, and over the times
 	// when nothing was being copied.
 	recent, quiet float64
-	heard         time.Duration
 }
 
-func (t *throttle) observe(n *atlas.Node, copying bool) {
-	if !n.Fresh || n.Heard == t.heard {
-		return
-	}
-	t.heard = n.Heard
-	latency := float64(n.Stats.Latency)
+func (t *throttle) observe(reported time.Duration, copying bool) {
+	latency := float64(reported)
 	if latency == 0 {
 		t.share = min(t.share+minShare, 1)
 		return

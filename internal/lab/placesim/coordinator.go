@@ -12,15 +12,17 @@ const (
 	maxCommandDelay = 200 * time.Millisecond
 	// floodFor is how long a node takes to report all that it leads to a new coordinator.
 	floodFor = 3 * time.Second
+	// loggedSilence is how long a node must be silent for a leader to tell its successors.
+	loggedSilence = 15 * time.Second
 )
 
 // coordinator is the leader of the moment. A successor has its view, as a warm follower would, and nothing else.
 type coordinator struct {
 	view *atlas.View
 	// planner is nil during an outage.
-	planner *planner.Planner
-	term    uint64
-	began   time.Duration
+	planner        *planner.Planner
+	term           uint64
+	began, stopped time.Duration
 }
 
 // A link is a node's connection to the coordinator.
@@ -41,7 +43,16 @@ func (w *World) record(n *node) { w.coordinator.view.PutNode(n.NodeRecord, w.now
 func (w *World) beginTerm() {
 	c := &w.coordinator
 	c.term, c.began = c.term+1, w.now
+	silences := map[atlas.NodeID]time.Duration{}
+	for _, n := range c.view.Nodes() {
+		if silence := c.stopped - n.Heard; silence > loggedSilence {
+			silences[n.ID] = silence
+		}
+	}
 	c.view.BeginTerm(w.now)
+	for id, silence := range silences {
+		c.view.Backdate(id, silence)
+	}
 	c.planner = planner.New(c.view, w.policy, w.Seed+c.term)
 }
 
@@ -148,8 +159,10 @@ func (w *World) plan() {
 		return
 	}
 	term := w.coordinator.term
-	for _, step := range w.coordinator.planner.Plan(w.now) {
-		w.judgeStep(step)
-		w.after(w.upTo(maxCommandDelay), func() { w.obey(step, term) })
+	for more := true; more; more = w.coordinator.view.Backlog() > 0 {
+		for _, step := range w.coordinator.planner.Plan(w.now) {
+			w.judgeStep(step)
+			w.after(w.upTo(maxCommandDelay), func() { w.obey(step, term) })
+		}
 	}
 }

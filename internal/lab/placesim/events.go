@@ -241,7 +241,10 @@ type coordinatorCmd struct {
 }
 
 func (c *coordinatorCmd) Run(w *World) error {
-	if w.coordinator.planner = nil; c.Action == "stop" {
+	if w.coordinator.planner != nil {
+		w.coordinator.planner, w.coordinator.stopped = nil, w.now
+	}
+	if c.Action == "stop" {
 		return nil
 	}
 	if c.Empty {

@@ -23,8 +23,10 @@ func (c *expectRepairedCmd) Run(w *World) error {
 	if w.judge.lostBytes == 0 {
 		due = w.now
 	}
-	w.require(w.runUntil(due+c.Within-w.now, w.repaired()), "not repaired within %v of the wait's end", c.Within)
-	if least > 0 {
+	repaired := w.repaired()
+	w.require(repaired() || w.runUntil(due+c.Within-w.now, repaired), "not repaired within %v of the wait's end", c.Within)
+	// The bound is for one loss: after several, some of the copying was done before the last wait ended.
+	if least > 0 && w.judge.firstDueAt == due {
 		r.RepairS, r.LeastRepairS = (w.now - due).Seconds(), least.Seconds()
 		r.OverBound = r.RepairS / r.LeastRepairS
 		w.require(c.OverBound == 0 || r.OverBound <= c.OverBound, "repair took %.3f times the least, not %v", r.OverBound, c.OverBound)

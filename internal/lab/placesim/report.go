@@ -88,9 +88,14 @@ func (w *World) Report() Report {
 	r.Nodes, r.Ranges, r.SimulatedS = len(w.nodes), w.shape.Ranges, w.now.Seconds()
 	r.OffMeanUse, _ = w.imbalance()
 	r.Misses = append([]string{}, r.Misses...)
-	if r.UnsafeSteps+r.BudgetBreaches+r.StaleCommands > 0 {
-		r.Misses = append(r.Misses, fmt.Sprintf("%d unsafe steps, %d budget breaches and %d stale commands", r.UnsafeSteps, r.BudgetBreaches, r.StaleCommands))
+	none := func(count int, what string) {
+		if count > 0 {
+			r.Misses = append(r.Misses, fmt.Sprint(count, " ", what))
+		}
 	}
+	none(r.UnsafeSteps, "unsafe steps")
+	none(r.BudgetBreaches, "budget breaches")
+	none(r.StaleCommands, "stale commands")
 	return r
 }
 
