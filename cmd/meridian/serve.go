@@ -51,6 +51,7 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return err
 	}
 	defer p.Close()
+	machine.PaceCollector()
 	member, err := coordinator.Start(coordinator.Config{
 		Machine: m, Identity: id, Name: c.Name, Dir: c.Data, Listen: p.Addr(), Peers: peers, LeaseOnly: c.LeaseOnly,
 	})

@@ -107,6 +107,9 @@ func (v *View) makeRoom(r *Range) (slotID, error) {
 	if v.Len() >= maxRanges && v.slotOf[r.ID] == 0 || v.tiling.keys.full() {
 		return 0, fmt.Errorf("%w: merge ranges, or split the cluster", ErrFull)
 	}
+	if last := v.evicted.epochOf(r.ID); r.Epoch.Before(last) {
+		return 0, fmt.Errorf("%w: range %d has been at epoch %v, which is after %v", ErrStale, r.ID, last, r.Epoch)
+	}
 	under, next := v.tiling.under(r.Start, r.End, v.scratch[:0])
 	v.scratch = under
 	for _, t := range under {
@@ -150,6 +153,7 @@ func (v *View) evict(at slotID) tile {
 	if s.freshIn == v.era {
 		v.queue(s)
 	}
+	v.evicted.add(s.id, s.epoch)
 	gap := tile{start: s.start, floor: s.epoch.Version}
 	v.tiling.set(gap)
 	v.count(at, -1)
@@ -198,4 +202,25 @@ func (v *View) unlist(at slotID) {
 	}
 	v.replicas.drop(s.replicas)
 	s.replicas = span{}
+}
+
+// evictedKept is the least number of evictions that are remembered. Twice as many may be.
+const evictedKept = 1 << 16
+
+// evictions remembers the last epochs of evicted ranges. Splits and merges can carry a range to quite other
+// keys, where the floors of gaps would not stop a late report of it from before.
+type evictions struct{ recent, older map[RangeID]Epoch }
+
+func (e *evictions) add(id RangeID, epoch Epoch) {
+	if e.recent == nil || len(e.recent) == evictedKept {
+		e.recent, e.older = map[RangeID]Epoch{}, e.recent
+	}
+	e.recent[id] = epoch
+}
+
+func (e *evictions) epochOf(id RangeID) Epoch {
+	if epoch, ok := e.recent[id]; ok {
+		return epoch
+	}
+	return e.older[id]
 }

@@ -41,6 +41,7 @@ type View struct {
 	free     []slotID
 	replicas arena[Replica]
 	totals   Totals
+	evicted  evictions
 	// scratch saves an allocation for each report.
 	scratch []tile
 
