@@ -39,7 +39,9 @@ type disk struct {
 	log leadership.Log
 	// file is nil if the next write must start a new one: at first, and after any failure.
 	file vfs.File
-	mark *machine.Mark
+	// mark is named for the cluster, which can change while a group is forming.
+	mark        *machine.Mark
+	markCluster uint64
 }
 
 // openDisk locks a directory and reads it.
@@ -135,9 +137,14 @@ func (d *disk) standing() (leadership.Standing, error) {
 }
 
 func (d *disk) openMark() (err error) {
-	if d.mark == nil {
-		d.mark, err = d.machine.OpenMark(fmt.Sprintf("member-%x-%x", d.log.Base.Cluster, leadership.IDOf(d.name)))
+	if d.mark != nil && d.markCluster == d.log.Base.Cluster {
+		return nil
 	}
+	if d.mark != nil {
+		_ = d.mark.Close()
+	}
+	d.markCluster = d.log.Base.Cluster
+	d.mark, err = d.machine.OpenMark(fmt.Sprintf("member-%x-%x", d.markCluster, leadership.IDOf(d.name)))
 	return err
 }
 

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -158,8 +160,9 @@ func (m *Member) readPeer(conn net.Conn) error {
 			m.do(func(t leadership.Time) { m.step(t, message) })
 		}
 	}
-	if last.Incarnation != 0 && m.config.Machine.Hears(last.From.Addr) {
-		m.do(func(t leadership.Time) { m.node.LinkDown(t, last) })
+	// A connection that timed out was given up by its peer long ago.
+	if last.Cluster == m.ClusterID() && !errors.Is(lines.Err(), os.ErrDeadlineExceeded) && m.config.Machine.Hears(last.From.Addr) {
+		m.do(func(t leadership.Time) { m.node.LinkDown(t, last.From.Name) })
 	}
 	return nil
 }

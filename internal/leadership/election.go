@@ -97,11 +97,11 @@ func (n *Node) hearLeader(p *peer) {
 	*e = election{leader: p.ID(), heardLeader: n.Now, longestSilence: longest, early: e.early, earlyAt: e.earlyAt}
 }
 
-// LinkDown reports that the connection which last brought this header has closed. That is how a crash looks, so
-// there is no need to wait; if it was only the connection, the others will refuse the pre-vote.
-func (n *Node) LinkDown(t Time, last Header) {
+// LinkDown reports that a member's connection has closed. That is how a crash looks, so there is no need to wait;
+// if it was only the connection, the others will refuse the pre-vote.
+func (n *Node) LinkDown(t Time, name string) {
 	n.advance(t)
-	if p := n.peer(last.From.ID()); p != nil && p.last == last && n.raft != nil {
+	if p := n.peer(IDOf(name)); p != nil && n.raft != nil {
 		p.excused = -upWithin
 		if p.ID() == n.election.leader && !n.election.suspecting {
 			n.suspect()

@@ -69,9 +69,10 @@ func (l Log) lastTerm() uint64 {
 	return l.Entries[len(l.Entries)-1].GetTerm()
 }
 
-// CompareLogs orders logs as Raft's elections do.
+// CompareLogs orders logs as Raft's elections do. The rest decides among rival foundings.
 func CompareLogs(a, b Log) int {
-	return cmp.Or(cmp.Compare(a.lastTerm(), b.lastTerm()), cmp.Compare(a.lastIndex(), b.lastIndex()))
+	return cmp.Or(cmp.Compare(a.lastTerm(), b.lastTerm()), cmp.Compare(a.lastIndex(), b.lastIndex()),
+		cmp.Compare(a.Term, b.Term), cmp.Compare(a.Base.Cluster, b.Base.Cluster))
 }
 
 // StateAt adds up the entries through index, committed or not.

@@ -77,6 +77,8 @@ type Node struct {
 	// shakyUntil follows a start or a long pause, and lets steadier members win elections.
 	shakyUntil time.Duration
 	retiring   bool
+	// firstRefused and lastRefused span a run of refusals from a leader.
+	firstRefused, lastRefused time.Duration
 
 	ready  Ready
 	stance *Stance
@@ -101,10 +103,11 @@ func New(t Time, config Config, log Log, standing Standing) (*Node, error) {
 	n := &Node{
 		config: config, self: self, id: self.ID(), Time: t, standing: standing,
 		random: rand.New(rand.NewPCG(config.Seed, uint64(self.ID()))), shakyUntil: t.Now + shakyFor,
-		state: log.StateAt(log.Commit), ballot: log.Ballot,
+		ballot: log.Ballot,
 	}
 	n.incarnation = n.random.Uint64() | 1
-	if !log.Empty() {
+	if log.founded() {
+		n.state = log.StateAt(log.Commit)
 		if err := checkList(config.Peers.String(), log.StateAt(log.lastIndex())); err != nil {
 			return nil, err
 		}

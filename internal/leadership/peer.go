@@ -61,11 +61,14 @@ type peer struct {
 	// last is zero until the peer is heard, at heardAt. excused is how long this process has paused since.
 	last             Header
 	heardAt, excused time.Duration
-	sentAt           time.Duration
+	greetedAt        time.Duration
 	roundTrip        time.Duration
 	// confirmed is a moment after which the peer was Current and had no term above confirmedTerm.
 	confirmed     time.Duration
 	confirmedTerm uint64
+	// wallMillis was read after wallAfter. A late message may carry a clock that has since been put right.
+	wallMillis int64
+	wallAfter  time.Duration
 	// quarrel is why whoever answers at this address is not our peer.
 	quarrel error
 }
@@ -103,7 +106,7 @@ func (n *Node) meet(m Member) *peer {
 		n.peers = append(n.peers[max(len(n.peers)+1-maxPeers, 0):], p)
 	}
 	if p.Addr != m.Addr {
-		*p = peer{Member: m, sentAt: n.Now - greetEvery}
+		*p = peer{Member: m, greetedAt: n.Now - greetEvery}
 	}
 	return p
 }
@@ -130,13 +133,14 @@ func (n *Node) greetPeers() {
 		}
 	}
 	for _, p := range n.peers {
-		if _, listed := wanted.Find(p.ID()); (listed || n.up(p)) && n.Now-p.sentAt >= greetEvery {
+		if _, listed := wanted.Find(p.ID()); (listed || n.up(p)) && n.Now-p.greetedAt >= greetEvery {
 			n.greet(p)
 		}
 	}
 }
 
 func (n *Node) greet(p *peer) {
+	p.greetedAt = n.Now
 	n.send(p, Message{WantsLog: n.lacksEvidence(p), Admission: n.admit(p)})
 }
 
@@ -154,7 +158,6 @@ func (n *Node) send(p *peer, m Message) {
 	}
 	m.To, m.ToAddr = p.ID(), p.Addr
 	m.ToIncarnation, m.Echo, m.EchoAge = p.last.Incarnation, p.last.Sent, n.Now-p.heardAt
-	p.sentAt = n.Now
 	n.ready.Messages = append(n.ready.Messages, m)
 }
 
@@ -163,7 +166,7 @@ func (n *Node) Step(t Time, m Message) {
 	n.advance(t)
 	answersUs := m.ToIncarnation == n.incarnation
 	if answersUs && m.Refusal != "" {
-		n.ready.Err = errors.New(m.Refusal)
+		n.hearRefusal(m.Refusal)
 	}
 	if !n.acquainted(m) || m.Rebuff {
 		return
@@ -172,6 +175,7 @@ func (n *Node) Step(t Time, m Message) {
 	n.hear(p, m.Header)
 	if answersUs {
 		p.roundTrip += (max(n.Now-m.Echo-m.EchoAge, 0) - p.roundTrip) / 8
+		p.wallMillis, p.wallAfter = m.WallMillis, m.Echo
 		if m.Standing == Current {
 			p.confirmed, p.confirmedTerm = m.Echo, m.Term
 		}
@@ -184,6 +188,16 @@ func (n *Node) Step(t Time, m Message) {
 		}
 	}
 	n.settle()
+}
+
+// hearRefusal gives up only when refusals outlast a lease: a deposed leader may not know that we have been added.
+func (n *Node) hearRefusal(why string) {
+	if n.Now-n.lastRefused > upWithin {
+		n.firstRefused = n.Now
+	}
+	if n.lastRefused = n.Now; n.Now-n.firstRefused > 2*witnessedLease {
+		n.ready.Err = errors.New(why)
+	}
 }
 
 func (n *Node) hear(p *peer, h Header) {

@@ -14,7 +14,7 @@ const (
 	// compactEvery bounds the log, on disk and in memory. keptEntries spare a follower a snapshot.
 	compactEvery = 1024
 	keptEntries  = 256
-	// maxHeld bounds the replies that wait for a stuck disk. Beyond it Raft's messages are dropped, and sent again.
+	// maxHeld bounds the replies that wait for a stuck disk. Beyond it only heartbeats get through.
 	maxHeld = 1024
 
 	// A write that takes slowWrite makes a member sick for sickFor, and one that takes hungWrite ends its lease.
@@ -104,7 +104,7 @@ func (n *Node) startRaft(l Log) {
 }
 
 func (n *Node) stepRaft(m *pb.Message) {
-	if w := n.disk.last(); w != nil && len(w.held) > maxHeld {
+	if w := n.disk.last(); w != nil && len(w.held) > maxHeld && m.GetType() != pb.MsgHeartbeat {
 		return
 	}
 	_ = n.raft.Step(m) // It refuses only what a removed member sends.
@@ -207,6 +207,7 @@ func (n *Node) apply(e *pb.Entry) {
 	n.state = before.after(e.GetIndex(), e.GetTerm(), command)
 	if change != nil {
 		n.raft.ApplyConfChange(change)
+		n.disk.gather() // Until the commit index is on disk, rejoining after a power cut would wait for a removed member.
 	}
 	if n.reign != nil && n.reign.term == e.GetTerm() {
 		n.applyOwn(command, before)

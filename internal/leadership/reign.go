@@ -220,8 +220,8 @@ func (n *Node) fitToLead() bool {
 func (n *Node) wallClocks() []int64 {
 	walls := []int64{n.WallMillis}
 	for _, p := range n.otherVoters() {
-		if n.up(p) {
-			walls = append(walls, p.last.WallMillis)
+		if p.wallAfter != 0 && n.Now-p.wallAfter < witnessedLease {
+			walls = append(walls, p.wallMillis)
 		}
 	}
 	return walls

@@ -22,16 +22,19 @@ func (l Log) Standing(mark uint64, marked bool) Standing {
 	switch {
 	case l.Empty() || l.Lost:
 		return Lost
-	case !marked:
+	case marked && mark != l.Stamp && mark != l.PreviousStamp:
+		return Lost
+	case !marked || !l.founded():
 		return Unproven
-	case mark == l.Stamp || mark == l.PreviousStamp:
-		return Current
 	}
-	return Lost
+	return Current
 }
 
-// foundingTerm has no leader, so a log that is still in it has promised nothing.
+// A new group forms in two steps. Every member stores the same log in foundingTerm, which promises nothing, and
+// moves on once it has seen that all have. So a group that works has no member that was merely never filled.
 const foundingTerm = 1
+
+func (l Log) founded() bool { return l.Term > foundingTerm }
 
 // rejoin looks for a log that holds all that this member may have promised. There are two sources: the leader's
 // admission, and the evidence of every voter.
@@ -58,8 +61,7 @@ func (n *Node) lacksEvidence(p *peer) bool {
 	if n.rejoin == nil || n.rejoin.adopted != nil {
 		return false
 	}
-	_, have := n.rejoin.evidence[p.ID()]
-	return !have
+	return !n.rejoin.evidence[p.ID()].founded()
 }
 
 func (n *Node) stepRejoin(p *peer, m Message) {
@@ -114,10 +116,9 @@ func (n *Node) weighEvidence() {
 	}
 	best, term := r.evidence[n.id], r.evidence[n.id].Term
 	for _, p := range n.peers {
-		if l, ok := r.evidence[p.ID()]; ok && !l.Empty() {
-			if term = max(term, l.Term); best.Empty() || CompareLogs(l, best) > 0 {
-				best = l
-			}
+		l := r.evidence[p.ID()]
+		if term = max(term, l.Term); CompareLogs(l, best) > 0 {
+			best = l
 		}
 	}
 	groups := []Members{n.config.Peers}
@@ -130,17 +131,28 @@ func (n *Node) weighEvidence() {
 			return
 		}
 	}
+	if !best.founded() {
+		n.found(best)
+	} else if _, listed := best.StateAt(best.Commit).Members.Find(n.id); listed {
+		n.adopt(best, term) // One that is not listed is left to the leader, which knows if it has been added since.
+	}
+}
+
+func (n *Node) found(best Log) {
+	r := n.rejoin
+	r.waiting = "a new group is forming"
+	differs := func(m Member) bool { return r.evidence[m.ID()].Base.Cluster != best.Base.Cluster }
 	switch {
-	case !best.Empty():
-		// One that the log does not list is left to the leader, which knows whether it has been added since.
-		if _, listed := best.StateAt(best.Commit).Members.Find(n.id); listed {
-			n.adopt(best, term)
-		}
-	case n.config.Peers[0] == n.self:
+	case best.Empty() && n.config.Peers[0] == n.self:
 		n.adopt(Log{Base: State{
 			Index: 1, IndexTerm: foundingTerm, Cluster: n.random.Uint64()>>1 | 1, Generation: 1,
 			Members: n.config.Peers, Lists: []string{n.config.Peers.String()},
 		}}, foundingTerm)
+	case best.Empty():
+	case differs(n.self) || r.evidence[n.id].Lost:
+		n.adopt(best, foundingTerm)
+	case !slices.ContainsFunc(best.Base.Members, differs):
+		n.adopt(best, foundingTerm+1)
 	}
 }
 
@@ -155,7 +167,7 @@ func (r *rejoin) lacking(voters Members, term uint64) string {
 		}
 	}
 	switch {
-	case len(silent) > 0 && term == 0:
+	case len(silent) > 0 && term <= foundingTerm:
 		return fmt.Sprintf("its directory is empty, and it needs a leader or else every member: start %s", strings.Join(silent, ", "))
 	case len(silent) > 0:
 		return fmt.Sprintf("it cannot show that its disk is current without a leader or else every member: start %s, or if lost for good, run `meridian recover`",
@@ -181,8 +193,12 @@ func (n *Node) adopt(l Log, term uint64) {
 func (n *Node) finishRejoin() {
 	l := *n.rejoin.adopted
 	l.Ballot = n.ballot
-	n.rejoin, n.standing = nil, Current
-	n.startRaft(l)
+	if l.founded() {
+		n.rejoin, n.standing = nil, Current
+		n.startRaft(l)
+	} else {
+		n.rejoin.evidence[n.id], n.rejoin.adopted, n.standing = l, nil, Unproven
+	}
 	for _, p := range n.otherVoters() {
 		n.greet(p)
 	}

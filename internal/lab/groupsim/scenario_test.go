@@ -1,0 +1,415 @@
+package groupsim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/leadership"
+)
+
+// Time is simulated here, so these tests may say how long things take.
+
+type scene struct {
+	*World
+	t *testing.T
+}
+
+// play runs a scenario on several seeds, each from a group that has settled.
+func play(t *testing.T, size int, scenario func(s scene)) {
+	for seed := range uint64(5) {
+		s := scene{New(seed, size, false), t}
+		s.mustServe(time.Second)
+		s.Run(6 * time.Second)
+		scenario(s)
+		if v := s.Violations(); v != nil {
+			t.Fatalf("seed %d: %s", seed, strings.Join(v, "\n"))
+		}
+	}
+}
+
+func (s scene) mustServe(within time.Duration) {
+	s.t.Helper()
+	if !s.Serves(within + 2*meanGap) {
+		s.t.Fatalf("at %v, no answer within %v", s.Now(), within)
+	}
+}
+
+func (s scene) mustNotServe() {
+	s.t.Helper()
+	s.Run(time.Second)
+	before := s.Answers()
+	if s.Run(10 * time.Second); s.Answers() != before {
+		s.t.Fatalf("at %v, a door answers", s.Now())
+	}
+}
+
+// keepsServing also fails if the term changes.
+func (s scene) keepsServing(d time.Duration, meanwhile func()) {
+	s.t.Helper()
+	before := s.judge.newest
+	for end := s.Now() + d; s.Now() < end; {
+		meanwhile()
+		s.mustServe(10*s.Latency + 60*time.Millisecond)
+	}
+	if s.judge.newest != before {
+		s.t.Fatalf("a needless election: term %d became %d", before.Term, s.judge.newest.Term)
+	}
+}
+
+func (s scene) followers() []*Member {
+	leader := s.Leader()
+	return slices.DeleteFunc(slices.Clone(s.Members), func(m *Member) bool { return m == leader })
+}
+
+func (s scene) handOver(to *Member) {
+	s.t.Helper()
+	s.Leader().Do(func(n *leadership.Node, t leadership.Time) {
+		if err := n.Handover(t, to.name); err != nil {
+			s.t.Fatal(err)
+		}
+	})
+	if !s.RunUntil(20*time.Millisecond, func() bool { return s.Leader() == to }) {
+		s.t.Fatalf("%s did not take over", to.name)
+	}
+}
+
+func (s scene) onTime() {
+	s.t.Helper()
+	if s.Drift().Abs() > maxDrift {
+		s.t.Fatalf("timestamps are %v from the true time", s.Drift())
+	}
+}
+
+// tikv/pd 4884 and 8836.
+func TestTimeDoesNotFallBackWhenAMemberLeadsLosesAndLeadsAgain(t *testing.T) {
+	play(t, 3, func(s scene) {
+		first, second := s.Leader(), s.followers()[0]
+		for range 5 {
+			s.handOver(second)
+			s.mustServe(10 * time.Millisecond)
+			s.handOver(first)
+			s.mustServe(10 * time.Millisecond)
+		}
+	})
+}
+
+// tikv/pd 9157 and 11086.
+func TestADeposedLeaderCannotSaveItsCeilingOrTouchTheNextTerm(t *testing.T) {
+	play(t, 3, func(s scene) {
+		old, oldTerm := s.Leader(), s.judge.newest.Term
+		old.Freeze(5*time.Second, true)
+		s.Run(4 * time.Second)
+		s.Isolate(old)
+		s.Run(1100 * time.Millisecond)
+		s.Heal()
+		s.Run(time.Second)
+		s.handOver(old)
+		old.Do(func(n *leadership.Node, now leadership.Time) {
+			if n.Propose(now, oldTerm, 1, 1, nil) == nil {
+				t.Error("a task of the old term wrote to the log")
+			}
+		})
+		s.mustServe(10 * time.Millisecond)
+	})
+}
+
+// tikv/pd 940 and 6768.
+func TestAWallClockFarOffNeitherPoisonsTheCeilingNorStallsIt(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour, century, -century} {
+		play(t, 3, func(s scene) {
+			liar := s.followers()[0]
+			liar.WallOffset = step
+			s.handOver(liar)
+			s.keepsServing(10*time.Second, s.onTime)
+			for _, m := range s.followers() { // Now the liar is half of what is left.
+				m.Crash()
+				s.keepsServing(12*time.Second, s.onTime)
+				m.Start()
+				s.Run(time.Second)
+			}
+			for _, m := range s.Members {
+				m.Reboot()
+				m.Start()
+			}
+			s.mustServe(time.Second)
+			s.onTime()
+		})
+	}
+}
+
+func TestAStepOfEveryWallClockIsDoubted(t *testing.T) {
+	play(t, 1, func(s scene) {
+		s.Members[0].WallOffset = time.Hour
+		s.keepsServing(time.Minute, s.onTime)
+		s.Members[0].WallOffset = century
+		s.Members[0].Kill()
+		s.Members[0].Start()
+		s.mustServe(time.Second)
+		s.onTime()
+	})
+}
+
+func TestAHundredFailoversLeaveTimeWhereItWas(t *testing.T) {
+	play(t, 3, func(s scene) {
+		for range 100 {
+			old := s.Leader()
+			old.Crash()
+			s.RunUntil(time.Second, func() bool { return s.Leader() != nil })
+			old.Start()
+			s.Run(5 * time.Millisecond)
+		}
+		s.mustServe(time.Second)
+		s.onTime()
+	})
+}
+
+// tikv/pd 10671 and 8204.
+func TestALeaderWhoseDiskHangsGivesWayWithoutAStall(t *testing.T) {
+	play(t, 3, func(s scene) {
+		sick := s.Leader()
+		sick.HangDisk(true)
+		for end := s.Now() + time.Second; s.Now() < end; {
+			s.mustServe(20 * time.Millisecond)
+		}
+		if s.Leader() == sick {
+			t.Fatal("it still leads")
+		}
+	})
+}
+
+func TestALeaderWhoseDiskHangsLosesItsLeaseEvenWithNoSuccessor(t *testing.T) {
+	play(t, 1, func(s scene) {
+		s.Leader().HangDisk(true)
+		s.Run(3 * time.Second)
+		s.mustNotServe()
+		s.Members[0].HangDisk(false)
+		s.mustServe(time.Second)
+	})
+}
+
+func TestSlowOrHungFollowerDisksDoNotSlowATimestamp(t *testing.T) {
+	play(t, 3, func(s scene) {
+		for _, m := range s.followers() {
+			m.DiskTime = time.Second
+		}
+		s.keepsServing(10*time.Second, func() {})
+		for _, m := range s.followers() {
+			m.HangDisk(true)
+		}
+		s.keepsServing(10*time.Second, func() {})
+	})
+}
+
+// tikv/pd 7251.
+func TestASlowMemberIsNotElected(t *testing.T) {
+	play(t, 5, func(s scene) {
+		slow := s.Members[0]
+		slow.DiskTime = 900 * time.Millisecond
+		s.Run(3 * time.Second)
+		for range 10 {
+			old := s.Leader()
+			if old == slow {
+				t.Fatal("the slow member leads")
+			}
+			old.Crash()
+			s.mustServe(50 * time.Millisecond)
+			old.Start()
+			s.Run(time.Second)
+		}
+	})
+}
+
+func TestAFlappingMemberDisturbsNothing(t *testing.T) {
+	play(t, 3, func(s scene) {
+		flapper := s.followers()[0]
+		s.keepsServing(20*time.Second, func() {
+			pick(s.World, flapper.Crash, flapper.Reboot, flapper.Start, flapper.Start, s.Heal, func() { s.Isolate(flapper) },
+				func() { flapper.Freeze(300*time.Millisecond, false) }, func() { flapper.PutBackDisk(leadership.Log{}) })()
+			s.Run(s.upTo(400 * time.Millisecond))
+		})
+	})
+}
+
+func TestHiccupsAndDistanceCauseNoElection(t *testing.T) {
+	for _, latency := range []time.Duration{200 * time.Microsecond, 20 * time.Millisecond} {
+		play(t, 3, func(s scene) {
+			s.Latency = latency
+			s.keepsServing(time.Minute, func() {
+				m := pick(s.World, s.Members...)
+				m.Freeze(50*time.Millisecond, false)
+				m.DiskTime = pick(s.World, time.Millisecond, 50*time.Millisecond)
+				s.Run(100 * time.Millisecond)
+			})
+		})
+	}
+}
+
+// pingcap/tidb 10643.
+func TestACutOffLeaderStopsNamingItselfAndIsReplaced(t *testing.T) {
+	for name, cut := range map[string]func(s scene, leader, other *Member){
+		"both ways": func(s scene, leader, _ *Member) { s.Isolate(leader) },
+		"deaf":      func(s scene, leader, other *Member) { s.Cut(other, leader) },
+		"mute":      func(s scene, leader, other *Member) { s.Cut(leader, other) },
+	} {
+		play(t, 3, func(s scene) {
+			old := s.Leader()
+			for _, m := range s.followers() {
+				cut(s, old, m)
+			}
+			if s.Run(280 * time.Millisecond); s.Leader() == old || s.Leader() == nil || old.Status().Leader == old.name {
+				t.Fatalf("%s: it has not been replaced, or names itself", name)
+			}
+		})
+	}
+}
+
+// tikv/pd 7955.
+func TestTheFirstRequestAfterAHandoverIsAnswered(t *testing.T) {
+	play(t, 3, func(s scene) {
+		old := s.Leader()
+		old.Do((*leadership.Node).Retire)
+		if !s.RunUntil(20*time.Millisecond, func() bool { return old.Status().Leader != "" && old.Status().Leader != old.name }) {
+			t.Fatal("the old leader does not name its successor")
+		}
+		old.Crash()
+		s.mustServe(5 * time.Millisecond)
+	})
+}
+
+// etcd-io/etcd 13509, in its hardest form.
+func TestAnOldDiskDoesNotElectAStaleMember(t *testing.T) {
+	for _, c := range []struct{ empty, reboot bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			play(t, 3, func(s scene) {
+				a, b, stale := s.Leader(), s.followers()[0], s.followers()[1]
+				saved := b.SaveDisk()
+				if c.empty {
+					saved = leadership.Log{}
+				}
+				s.Isolate(stale)
+				s.Run(10 * time.Second)
+				a.Kill()
+				if b.PutBackDisk(saved); c.reboot {
+					b.Reboot()
+				}
+				b.Start()
+				s.Heal()
+				s.mustNotServe()
+				if why := b.Status().Waiting; !strings.Contains(why, "start "+a.name) {
+					t.Fatalf("it does not say what it waits for: %q", why)
+				}
+				a.Reboot()
+				a.Start()
+				s.mustServe(time.Second)
+			})
+		})
+	}
+}
+
+func TestAGroupComesBackByItself(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		play(t, size, func(s scene) {
+			for _, stop := range []func(*Member){(*Member).Kill, (*Member).Reboot} {
+				for _, m := range s.Members {
+					stop(m)
+				}
+				s.Run(time.Minute)
+				for _, m := range s.Members {
+					m.Start()
+				}
+				s.mustServe(time.Second)
+				s.onTime()
+			}
+		})
+	}
+}
+
+func TestOneOfTwoKilledMembersIsEnough(t *testing.T) {
+	play(t, 3, func(s scene) {
+		leader, follower := s.Leader(), s.followers()[0]
+		leader.Kill()
+		follower.Kill()
+		s.mustNotServe()
+		follower.Start()
+		s.mustServe(time.Second)
+	})
+}
+
+func TestALeaderAdmitsAWipedMemberWhileAnotherIsDown(t *testing.T) {
+	play(t, 5, func(s scene) {
+		down, wiped := s.followers()[0], s.followers()[1]
+		down.Kill()
+		wiped.PutBackDisk(leadership.Log{})
+		wiped.Start()
+		s.keepsServing(time.Second, func() {})
+		if wiped.Status().Standing != leadership.Current {
+			t.Fatalf("it still waits: %+v", wiped.Status())
+		}
+	})
+}
+
+func TestADeposedLeaderAdmitsNobody(t *testing.T) {
+	play(t, 5, func(s scene) {
+		old, f := s.Leader(), s.followers()
+		old.Freeze(2*time.Second, true)
+		s.Isolate(old)
+		s.Run(1990 * time.Millisecond)
+		s.Heal()
+		s.Isolate(old, f[0])
+		f[0].PutBackDisk(leadership.Log{})
+		f[0].Start()
+		if s.Run(2 * time.Second); f[0].Status().Standing == leadership.Current {
+			t.Fatal("it was caught up to the past")
+		}
+	})
+}
+
+func TestAMajorityWithoutStateWaitsForTheOperator(t *testing.T) {
+	play(t, 3, func(s scene) {
+		for _, m := range s.Members[:2] {
+			m.PutBackDisk(leadership.Log{})
+			m.Start()
+		}
+		s.mustNotServe()
+		if why := s.Members[0].Status().Waiting; !strings.Contains(why, "meridian recover") {
+			t.Fatalf("it offers no way out: %q", why)
+		}
+	})
+}
+
+func TestTheLogIsBoundedAndASnapshotFillsAFollower(t *testing.T) {
+	s := scene{New(1, 3, false), t}
+	s.mustServe(time.Second)
+	leader, away := s.Leader(), s.followers()[0]
+	away.Kill()
+	s.Run(10 * time.Minute)
+	away.Start()
+	s.Run(time.Second)
+	if entries := len(leader.disk.Entries); entries > 1100 || leader.Writes > 5*600 {
+		t.Errorf("%d entries on disk, after %d writes", entries, leader.Writes)
+	}
+	if leader.Crash(); !s.Serves(time.Second) || s.Violations() != nil {
+		t.Errorf("the follower did not catch up: %v", s.Violations())
+	}
+}
+
+func TestAMemberIsReplacedUnderLoad(t *testing.T) {
+	play(t, 3, func(s scene) {
+		removed, added := s.followers()[0], s.AddMember(s.Leader())
+		s.keepsServing(time.Second, func() {})
+		s.Leader().Do(func(n *leadership.Node, now leadership.Time) {
+			if err := n.RemoveMember(now, 0, removed.name); err != nil {
+				t.Fatal(err)
+			}
+		})
+		s.keepsServing(2*time.Second, func() {})
+		if removed.node != nil {
+			t.Error("the removed member was not told to stop")
+		}
+		s.handOver(added)
+		s.mustServe(10 * time.Millisecond)
+	})
+}

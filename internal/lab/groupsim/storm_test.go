@@ -1,0 +1,68 @@
+package groupsim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seed  = flag.Int64("seed", -1, "replay this seed, with a trace")
+	first = flag.Uint64("first", 0, "the first seed to run")
+	seeds = flag.Uint64("seeds", 2000, "how many seeds to run")
+)
+
+func TestStorms(t *testing.T) {
+	if *seed >= 0 {
+		if v := Storm(uint64(*seed), os.Stdout).Violations(); v != nil {
+			t.Fatal(strings.Join(v, "\n"))
+		}
+		return
+	}
+	var next, answers, terms, failures atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < 5; i = next.Add(1) - 1 {
+				w, violations := survive(*first + i)
+				if violations != nil {
+					failures.Add(1)
+					t.Errorf("%s; rerun with -seed=%d", violations[0], *first+i)
+					continue
+				}
+				answers.Add(uint64(w.Answers()))
+				terms.Add(uint64(len(w.judge.leaders)))
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds, %d answers from %d leaderships", *seeds, answers.Load(), terms.Load())
+	if !t.Failed() && (answers.Load() < 100**seeds || terms.Load() < 2**seeds) {
+		t.Error("the storms leave too little service, or cause too few failovers, to prove anything")
+	}
+}
+
+func survive(seed uint64) (w *World, violations []string) {
+	defer func() {
+		if why := recover(); why != nil {
+			violations = []string{fmt.Sprint("panic: ", why)}
+		}
+	}()
+	w = Storm(seed, nil)
+	return w, w.Violations()
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		var once, again bytes.Buffer
+		if a, b := Storm(seed, &once), Storm(seed, &again); a.judge.highest != b.judge.highest || once.String() != again.String() {
+			t.Errorf("seed %d ran in two different ways", seed)
+		}
+	}
+}
