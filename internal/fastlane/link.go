@@ -32,12 +32,15 @@ type Link struct {
 	caller *Caller
 	close  context.CancelFunc
 	line   atomic.Pointer[Line]
+	failed atomic.Bool
 }
 
 // Line is a link's session of the moment.
 type Line struct {
 	*Session
 	To netip.AddrPort
+	// LocalHost is the caller's own address on this session.
+	LocalHost string
 	// unanswered counts checks since the last roster, and undelivered counts rosters since the last datagram.
 	unanswered, undelivered atomic.Int32
 	pings                   uint64
@@ -64,6 +67,15 @@ func (l *Link) Close() { l.close() }
 // Line is nil while the link is down.
 func (l *Link) Line() *Line { return l.line.Load() }
 
+// Failed is false while the link is up, and during its first attempt.
+func (l *Link) Failed() bool { return l.failed.Load() }
+
+// Answers says that the link is up, and that its last Check was answered.
+func (l *Link) Answers() bool {
+	line := l.Line()
+	return line != nil && line.unanswered.Load() == 0
+}
+
 func (l *Link) keep(ctx context.Context) {
 	for failures := 0; ; failures = min(failures+1, 10) {
 		// The time allowed grows, or a door that is slow under a storm of handshakes would finish none.
@@ -71,6 +83,7 @@ func (l *Link) keep(ctx context.Context) {
 		if l.line.Swap(nil) != nil {
 			failures = 0
 		}
+		l.failed.Store(true)
 		l.caller.Changed(l, err)
 		pause := min(20*time.Millisecond<<failures, l.caller.MaxBackoff)
 		select {
@@ -102,8 +115,10 @@ func (l *Link) run(ctx context.Context, handshakeTime time.Duration) error {
 
 	line := &Line{Session: session}
 	line.To, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
+	line.LocalHost, _, _ = net.SplitHostPort(conn.LocalAddr().String())
 	line.undelivered.Store(maxUndelivered)
 	l.line.Store(line)
+	l.failed.Store(false)
 	line.sendPing(l.caller, new(Packet), 0)
 	l.caller.Changed(l, nil)
 	for {
@@ -144,12 +159,6 @@ func (l *Line) sendPing(c *Caller, p *Packet, serial uint64) {
 
 // Datagrams says whether to send datagrams rather than use the connection.
 func (l *Line) Datagrams() bool { return l.undelivered.Load() < maxUndelivered }
-
-// LocalHost is the caller's own address on this session.
-func (l *Line) LocalHost() string {
-	host, _, _ := net.SplitHostPort(l.conn.LocalAddr().String())
-	return host
-}
 
 // Open is Session.Open, and notes that datagrams get through.
 func (l *Line) Open(p *Packet, f *Frame) bool {
