@@ -113,3 +113,22 @@ func (e *Etcd) Close() {
 		e.conn = nil
 	}
 }
+
+// etcdMembers lets etcd's client find the other members. One that was given a single address would
+// otherwise fail every read, 99 s after that member is lost.
+type etcdMembers struct {
+	etcdpb.UnimplementedClusterServer
+	server *Server
+}
+
+func (e *etcdMembers) MemberList(ctx context.Context, _ *etcdpb.MemberListRequest) (*etcdpb.MemberListResponse, error) {
+	group, err := e.server.GetMembers(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	list := &etcdpb.MemberListResponse{Header: &etcdpb.ResponseHeader{ClusterId: group.Header.ClusterId}}
+	for _, m := range group.Members {
+		list.Members = append(list.Members, &etcdpb.Member{ID: m.MemberId, Name: m.Name, ClientURLs: m.ClientUrls})
+	}
+	return list, nil
+}

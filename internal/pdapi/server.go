@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -31,6 +32,7 @@ type Server struct {
 // Register adds the PD and health services.
 func (s *Server) Register(server *grpc.Server) {
 	pdpb.RegisterPDServer(server, s)
+	etcdpb.RegisterClusterServer(server, &etcdMembers{server: s})
 	grpc_health_v1.RegisterHealthServer(server, health{serving: func() bool { return s.Member.Status().Leader != "" }})
 }
 

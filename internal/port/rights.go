@@ -38,7 +38,9 @@ var rights = map[string][]trust.Role{
 	"/pdpb.PD/GetAllStores":     readers,
 	"/pdpb.PD/IsBootstrapped":   readers,
 	"/pdpb.PD/GetGCSafePoint":   readers,
-	"/etcdserverpb.KV/Range":    readers,
+
+	"/etcdserverpb.KV/Range":           readers,
+	"/etcdserverpb.Cluster/MemberList": readers,
 
 	"/pdpb.PD/Bootstrap":           stores,
 	"/pdpb.PD/AllocID":             stores,

@@ -1,0 +1,91 @@
+package drill
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/rawkv"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+func TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths(t *testing.T) {
+	c, ctx := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10}), labtest.Context(t)
+	txns, err := stock.Txn(ctx, c.Addrs(), "")
+	labtest.Must(t, err)
+	defer txns.Close()
+	raw, err := rawkv.NewClient(ctx, c.Addrs(), config.Security{})
+	labtest.Must(t, err)
+	defer raw.Close()
+
+	keys := [][]byte{{0}, []byte("a"), []byte("a\x00"), []byte("k00000005"), []byte("k00000005/x"), []byte("user:0000000001"), {0xff, 0xff}}
+	labtest.Await(t, func() error { // The storage nodes may not have registered yet.
+		txn, err := txns.Begin()
+		for _, key := range keys {
+			if err == nil {
+				err = errors.Join(txn.Set(key, []byte("txn")), raw.Put(ctx, key, []byte("raw")))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return txn.Commit(ctx)
+	})
+	_, err = txns.SplitRegions(ctx, [][]byte{keys[2], keys[4], keys[5]}, false, nil)
+	labtest.Must(t, err)
+	labtest.Leader(t, c).Kill()
+	c.Stores[0].Kill()
+
+	var got, want []string
+	labtest.Await(t, func() error {
+		ts, err := txns.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		got = nil
+		it, err := txns.GetSnapshot(ts).Iter(nil, nil)
+		for ; err == nil && it.Valid(); err = it.Next() {
+			value, err := raw.Get(ctx, it.Key())
+			got = append(got, fmt.Sprintf("%q %s %s %v", it.Key(), it.Value(), value, err))
+		}
+		return err
+	})
+	for _, key := range keys {
+		want = append(want, fmt.Sprintf("%q txn raw <nil>", key))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("read %v\nwant %v", got, want)
+	}
+}
+
+func TestTheBankRunsWithAGatewaysCertificate(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true})
+	printed, err := labtest.Run(t, "bench", "bank", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Gateway), "--duration", "3s", "--accounts", "40", "--json")
+	labtest.Must(t, err)
+	var report struct{ Commits, Violations *int }
+	labtest.Must(t, json.Unmarshal([]byte(printed), &report))
+	if report.Commits == nil || *report.Commits == 0 || report.Violations == nil || *report.Violations != 0 {
+		t.Error(printed)
+	}
+}
+
+func TestEtcdsClientLearnsOfEveryMemberFromOne(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{})
+	conn, err := c.Dialer().GRPC(c.Members[0].Addr)
+	labtest.Must(t, err)
+	defer conn.Close()
+	list, err := etcdpb.NewClusterClient(conn).MemberList(labtest.Context(t), new(etcdpb.MemberListRequest))
+	if err != nil || len(list.Members) != 3 || list.Members[2].ClientURLs[0] != "http://"+c.Members[2].Addr {
+		t.Error(list, err)
+	}
+}
