@@ -1,6 +1,11 @@
 package main
 
-import "errors"
+import (
+	"errors"
+	"net/http"
+
+	"github.com/ledgerline/meridian/internal/admin"
+)
 
 // The exit codes, which scripts rely on.
 const (
@@ -29,6 +34,14 @@ func badInput(err error) error {
 func exitCodeOf(err error) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
+	}
+	switch admin.StatusOf(err) {
+	case http.StatusBadRequest, http.StatusNotFound:
+		return exitBadInput
+	case http.StatusForbidden, http.StatusConflict:
+		return exitRefused
+	case http.StatusBadGateway, http.StatusServiceUnavailable:
+		return exitUnavailable
 	}
 	return exitFailed
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/ledgerline/meridian/internal/admin"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -31,7 +32,20 @@ type root struct {
 	Store storeCmd `cmd:"" group:"Run a cluster" help:"Run a storage node."`
 
 	// Operating a cluster.
-	Cert certCmd `cmd:"" group:"Operate" help:"Make and check certificates for mutual TLS."`
+	Status      statusCmd      `cmd:"" group:"Look" help:"Say whether the data is safe, what more could fail, and what to do."`
+	Explain     explainCmd     `cmd:"" group:"Look" help:"Say why a range is where it is, or why nothing moves."`
+	Moves       movesCmd       `cmd:"" group:"Look" help:"List the moves in flight, and recent decisions."`
+	Member      memberCmd      `cmd:"" group:"Operate" help:"List the members, and hand leadership over."`
+	Node        nodeCmd        `cmd:"" group:"Operate" help:"List, inspect and remove storage nodes."`
+	Range       rangeCmd       `cmd:"" group:"Operate" help:"List, inspect, split, merge and move ranges."`
+	Drain       drainCmd       `cmd:"" group:"Operate" help:"Empty storage nodes, and then remove them."`
+	Maintenance maintenanceCmd `cmd:"" group:"Operate" help:"Let a node or a rack go away for a while without a repair."`
+	Pause       pauseCmd       `cmd:"" group:"Operate" help:"Begin no more repair or balancing."`
+	Resume      resumeCmd      `cmd:"" group:"Operate" help:"End a pause."`
+	Rule        ruleCmd        `cmd:"" group:"Operate" help:"Say how many replicas keys get, and where."`
+	Settings    settingsCmd    `cmd:"" group:"Operate" help:"Show and change waits, sizes and copy budgets."`
+	Cert        certCmd        `cmd:"" group:"Set up" help:"Make and check certificates for mutual TLS."`
+	Completion  completionCmd  `cmd:"" group:"Set up" help:"Print the script that completes commands in a shell."`
 
 	// The lab.
 	Dev     devCmd     `cmd:"" group:"Try and measure" help:"Start a whole cluster on this machine, under a light load."`
@@ -68,6 +82,7 @@ func run(ctx context.Context, m *machine.Machine, args []string) error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(m),
+		kong.Vars{"key_syntax": admin.KeySyntax},
 	)
 	if len(args) == 0 {
 		args = []string{"--help"}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/ledgerline/meridian/internal/admin"
 	"github.com/ledgerline/meridian/internal/coordinator"
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/leadership"
@@ -72,7 +72,7 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 	(&pdapi.Server{PDServer: &pdapi.Placement{Service: placing}, Member: member, Scheme: id.Scheme()}).Register(rpc)
 	mux := http.NewServeMux()
 	placing.Handle(mux)
-	mux.HandleFunc("GET /api/status", func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(member.Status()) })
+	admin.New(member, placing, dialer).Handle(mux)
 
 	go member.ServePeers(p.Magic(coordinator.PeerMagic))
 	go member.Door().Serve(p.Magic(fastlane.Magic))

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -14,6 +15,29 @@ import (
 // error once that is confirmed. Routes and reports wait meanwhile, so a long scan must be made in pages.
 func (l *Leader) Inspect(ctx context.Context, look func(v *atlas.View, p *planner.Planner, now time.Duration) error) error {
 	return l.Confirmed(ctx, l.withView(func(v *atlas.View) error { return look(v, l.planner, l.now()) }))
+}
+
+// Sweep shows visit the ranges that overlap [start, end), in order, until it returns false. It lets go of the
+// view between pages, so ranges may change meanwhile. What was seen may be answered after Confirm.
+func (l *Leader) Sweep(start, end []byte, visit func(*atlas.Range) bool) {
+	const page = 1024
+	for more := true; more; runtime.Gosched() {
+		more = false
+		l.withView(func(v *atlas.View) error {
+			var r atlas.Range // One for all, since visit makes it escape.
+			seen := 0
+			for r = range v.Scan(start, end) {
+				if seen++; seen > page {
+					start, more = slices.Clone(r.Start), true
+					break
+				}
+				if !visit(&r) {
+					break
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // ChangePolicy edits the rules, the settings or the pause. If the planner refuses the result, nothing changes.

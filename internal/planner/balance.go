@@ -66,7 +66,7 @@ func (p *Planner) sample(n *node) atlas.Range {
 // relieveFullDisks does not wait for the whole picture, or for repairs to end.
 func (p *Planner) relieveFullDisks() {
 	for _, from := range p.nodes {
-		if !from.Fresh || from.gone() || from.Totals.Replicas == 0 || p.now < from.restDisk || p.fullness(from) <= fullDisk {
+		if !from.Fresh || from.gone() || from.Totals.Replicas == 0 || p.now < from.restDisk || p.fullness(from) <= FullDisk {
 			continue
 		}
 		from.restDisk = p.now + rest

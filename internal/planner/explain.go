@@ -130,6 +130,42 @@ func (e *Explanation) add(reasons ...Reason) {
 	}
 }
 
+// A SharedReason is the reason of one range, for all that have its cause. Without ranges it is the cluster's.
+type SharedReason struct {
+	Reason
+	Ranges  int
+	Example atlas.RangeID
+}
+
+// Explain says why ranges move or wait, the commonest cause first, and why balancing stands still.
+func (p *Planner) Explain() (shared []SharedReason) {
+	reasonOf := func(r *atlas.Range, t *ticket) Reason {
+		if t.move != nil {
+			return t.move.Reason
+		}
+		return p.whyWaiting(r, t)
+	}
+	byCause := map[Cause]SharedReason{}
+	for id, t := range p.tickets {
+		cause := reasonOf(new(atlas.Range), t).Cause
+		s := byCause[cause]
+		byCause[cause] = SharedReason{Ranges: s.Ranges + 1, Example: min(cmp.Or(s.Example, id), id)}
+	}
+	for _, s := range byCause {
+		example, _ := p.view.Range(s.Example)
+		s.Reason = reasonOf(&example, p.tickets[s.Example])
+		shared = append(shared, s)
+	}
+	slices.SortFunc(shared, func(a, b SharedReason) int { return cmp.Or(b.Ranges-a.Ranges, cmp.Compare(a.Cause, b.Cause)) })
+	if hold := p.balanceHold(); hold.Cause != "" && byCause[hold.Cause].Ranges == 0 {
+		shared = append(shared, SharedReason{Reason: hold})
+	}
+	if len(shared) == 0 {
+		return []SharedReason{{Reason: Reason{Cause: Settled}}}
+	}
+	return shared
+}
+
 // ExplainRange says what is being done about a range, or why nothing is.
 func (p *Planner) ExplainRange(id atlas.RangeID) (Explanation, error) {
 	r, err := p.findRange(id)
@@ -198,7 +234,7 @@ func (p *Planner) ExplainNode(id atlas.NodeID) (Explanation, error) {
 	weighed, disks, leaders := n.fit() && p.climate.whole, p.diskBand(), p.leaderBand()
 	about(Shunned, p.now < n.shunnedUntil)
 	about(Throttled, !n.gone() && n.throttle.share < 1)
-	about(DiskFull, n.Fresh && p.fullness(n) > fullDisk)
+	about(DiskFull, n.Fresh && p.fullness(n) > FullDisk)
 	about(Hot, n.hotSince != 0)
 	about(DiskBalance, weighed && p.use(n) > disks.mean+disks.width)
 	about(Underused, weighed && p.use(n) < disks.mean-disks.width && p.fullness(n) < roomyDisk)

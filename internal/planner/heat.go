@@ -165,7 +165,7 @@ type hotKey struct {
 func (p *Planner) hotKeyOf(r *atlas.Range) *hotKey {
 	for i, k := range slices.Backward(p.hotKeys) {
 		if bytes.Compare(k.start, r.Start) <= 0 && beforeEnd(r.Start, k.end) {
-			if 4*traffic(r.Load) < 3*k.load || p.now-k.seen > pinFor {
+			if 4*Traffic(r.Load) < 3*k.load || p.now-k.seen > pinFor {
 				return nil
 			}
 			return &p.hotKeys[i]
@@ -176,7 +176,7 @@ func (p *Planner) hotKeyOf(r *atlas.Range) *hotKey {
 
 // worthSplitting says whether a split might divide a range's load, and if so notes that one is being tried.
 func (p *Planner) worthSplitting(r *atlas.Range) bool {
-	next := hotKey{start: slices.Clone(r.Start), end: slices.Clone(r.End), load: traffic(r.Load), seen: p.now}
+	next := hotKey{start: slices.Clone(r.Start), end: slices.Clone(r.End), load: Traffic(r.Load), seen: p.now}
 	if last := p.hotKeyOf(r); last != nil {
 		if last.seen, next.vain = p.now, last.vain+1; next.vain >= maxVainSplits {
 			return false

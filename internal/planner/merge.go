@@ -36,7 +36,7 @@ type ripening struct {
 // noteSize takes the zero range for one that is gone.
 func (p *Planner) noteSize(id atlas.RangeID, r *atlas.Range) {
 	s := &p.small
-	if !r.Fresh || r.Bytes >= p.policy.Settings.MergeBytes || traffic(r.Load) > coldLoad {
+	if !r.Fresh || r.Bytes >= p.policy.Settings.MergeBytes || Traffic(r.Load) > coldLoad {
 		delete(s.since, id)
 	} else if was, ok := s.since[id]; !ok || was.version != r.Epoch.Version {
 		s.since[id] = smallness{since: p.now, version: r.Epoch.Version}

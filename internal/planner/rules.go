@@ -44,6 +44,18 @@ func (rules Rules) Without(name string) Rules {
 	return slices.DeleteFunc(slices.Clone(rules), func(r Rule) bool { return r.Name == name })
 }
 
+// At returns the rule for a key. It is for people: the planner searches its compiled rules.
+func (rules Rules) At(key []byte) (found Rule) {
+	for _, r := range rules {
+		if r.Name == DefaultRule {
+			found = r
+		} else if bytes.Compare(r.Start, key) <= 0 && beforeEnd(key, r.End) {
+			return r
+		}
+	}
+	return found
+}
+
 // Validate finds what is wrong with the rules whatever nodes there are.
 func (rules Rules) Validate() error {
 	if len(rules) > maxRules {

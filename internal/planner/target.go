@@ -12,7 +12,7 @@ import (
 // alone. A range that lacks replicas may fill it further.
 const (
 	roomyDisk  = 0.85
-	fullDisk   = 0.90
+	FullDisk   = 0.90
 	urgentDisk = 0.95
 )
 

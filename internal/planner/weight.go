@@ -26,10 +26,12 @@ func (w *weight) add(other weight, times int) {
 func holding(r *atlas.Range) weight {
 	return weight{bytes: r.Bytes + replicaBytes, load: writes(r.Load)}
 }
-func leading(r *atlas.Range) weight { return weight{leaders: 1, load: traffic(r.Load)} }
+func leading(r *atlas.Range) weight { return weight{leaders: 1, load: Traffic(r.Load)} }
 
-func writes(l atlas.Load) int64  { return l.WriteKeys + l.WriteBytes/bytesPerKey }
-func traffic(l atlas.Load) int64 { return l.ReadKeys + l.ReadBytes/bytesPerKey + writes(l) }
+func writes(l atlas.Load) int64 { return l.WriteKeys + l.WriteBytes/bytesPerKey }
+
+// Traffic is a load as one number, by which ranges and nodes are hot or cold.
+func Traffic(l atlas.Load) int64 { return l.ReadKeys + l.ReadBytes/bytesPerKey + writes(l) }
 
 // A node is weighed as it will be once the moves under way are done. Weighed as it is, it would attract or
 // shed ranges for as long as the first of them take to copy and report, and then swing back.
@@ -37,7 +39,7 @@ func traffic(l atlas.Load) int64 { return l.ReadKeys + l.ReadBytes/bytesPerKey +
 func (n *node) leaders() float64 { return float64(n.Totals.Leaders + n.shift.leaders) }
 
 func (n *node) load() float64 {
-	return float64(traffic(n.Totals.LeaderLoad) + writes(n.Totals.ReplicaLoad) + n.shift.load)
+	return float64(Traffic(n.Totals.LeaderLoad) + writes(n.Totals.ReplicaLoad) + n.shift.load)
 }
 
 // use is the share of a node's disk that its ranges take. Until the view is whole their sum may be old or

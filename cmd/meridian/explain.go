@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/atlas"
+)
+
+type explainCmd struct {
+	Cluster explainClusterCmd `cmd:"" default:"withargs" help:"Say what the planner is doing, or waiting for. The default."`
+	Range   explainRangeCmd   `cmd:"" help:"Say why a range is where it is, or why it does not move."`
+	Node    explainNodeCmd    `cmd:"" help:"Say what moves to or from a node, or why nothing does."`
+}
+
+func (explainCmd) Help() string {
+	return `The reasons are the planner's own.
+
+    meridian explain
+    meridian explain range --key account/1042
+    meridian explain node 4`
+}
+
+type explainClusterCmd struct{ operatorFlags }
+
+func (c explainClusterCmd) Run(ctx context.Context) error {
+	return show(ctx, c.operatorFlags, "/api/explain", func(e admin.ExplainedCluster) {
+		fmt.Printf("Moving: %s.\n\nWhy:\n", activity(e.Progress))
+		for _, reason := range e.Reasons {
+			if reason.Ranges == 0 {
+				fmt.Printf("  %s\n", reason.Text)
+			} else {
+				fmt.Printf("  %s, such as %d: %s\n", admin.Count(reason.Ranges, "range"), reason.Example, reason.Text)
+			}
+		}
+	})
+}
+
+type explainRangeCmd struct {
+	rangeChoice
+	operatorFlags
+}
+
+func (c explainRangeCmd) Run(ctx context.Context) error {
+	id, err := c.resolve(ctx, c.api)
+	if err != nil {
+		return err
+	}
+	return show(ctx, c.operatorFlags, fmt.Sprint("/api/ranges/", id), func(r admin.ExplainedRange) {
+		fmt.Printf("Range %d holds %s: %s, under rule %q, at epoch %v.\n", r.ID, admin.Span(r.Start, r.End), admin.Size(r.Bytes), r.Rule, r.Epoch)
+		fmt.Printf("Each second it reads %s and writes %s.\n\n", admin.Count(int(r.Load.ReadKeys), "key"), admin.Count(int(r.Load.WriteKeys), "key"))
+		t := newTable("NODE", "ADDRESS", "LABELS", "NODE STATE", "REPLICA")
+		for _, replica := range r.Replicas {
+			state, home := replicaState(replica), r.Homes[replica.Node]
+			if replica.Node == r.Leader {
+				state = "leads"
+			}
+			t.row(replica.Node, home.Addr, labelList(home.Labels), home.State, state)
+		}
+		t.Flush()
+		printExplanation(r.Explanation)
+	})
+}
+
+type explainNodeCmd struct {
+	ID atlas.NodeID `arg:"" name:"node" help:"The node's ID."`
+	operatorFlags
+}
+
+func (c explainNodeCmd) Run(ctx context.Context) error {
+	return show(ctx, c.operatorFlags, fmt.Sprint("/api/nodes/", c.ID), func(n admin.ExplainedNode) {
+		printNodes([]admin.Node{n.Node})
+		if !n.MaintenanceUntil.IsZero() {
+			fmt.Println("\nIts maintenance ends at", n.MaintenanceUntil.Local().Format(time.DateTime))
+		}
+		printExplanation(n.Explanation)
+	})
+}
+
+func printExplanation(e admin.Explanation) {
+	if len(e.Reasons) > 0 {
+		fmt.Println("\nWhy:")
+	}
+	for _, reason := range e.Reasons {
+		fmt.Printf("  %s\n", reason.Text)
+	}
+	if len(e.Refusals) > 0 {
+		fmt.Println("\nNodes that cannot take it:")
+	}
+	for _, id := range slices.Sorted(maps.Keys(e.Refusals)) {
+		fmt.Printf("  %d: %s\n", id, e.Refusals[id].Text)
+	}
+	printMoves("In flight", e.Moves)
+}
+
+func sentences(reasons []admin.Reason) string {
+	var texts []string
+	for _, reason := range reasons {
+		texts = append(texts, reason.Text)
+	}
+	return strings.Join(texts, "; ")
+}
+
+type movesCmd struct {
+	Limit uint `default:"15" help:"How many of each to list. JSON has them all."`
+	operatorFlags
+}
+
+func (c movesCmd) Run(ctx context.Context) error {
+	return show(ctx, c.operatorFlags, "/api/moves", func(m admin.Moves) {
+		fmt.Printf("Moving: %s.\n", activity(m.Progress))
+		printMoves("In flight, oldest first", m.InFlight[:min(uint(len(m.InFlight)), c.Limit)])
+		printMoves("Recent decisions, newest first", m.Recent[:min(uint(len(m.Recent)), c.Limit)])
+	})
+}
+
+func printMoves(title string, moves []admin.Move) {
+	if len(moves) == 0 {
+		return
+	}
+	fmt.Printf("\n%s:\n", title)
+	t := newTable("RANGE", "WHAT", "BEGAN", "WHY")
+	for _, m := range moves {
+		t.row(m.Range, m.What, ago(m.Age), m.Reason.Text)
+	}
+	t.Flush()
+}

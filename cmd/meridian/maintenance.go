@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/admin"
+)
+
+type maintenanceCmd struct {
+	Start maintenanceStartCmd `cmd:"" help:"Move range leaders away, and repair nothing while the nodes are gone."`
+	End   maintenanceEndCmd   `cmd:"" help:"End maintenance before its time is up."`
+}
+
+func (maintenanceCmd) Help() string {
+	return `It is refused if a range would have no majority without the nodes. A range that then loses another replica is repaired all the same.
+
+    meridian maintenance start 4 --for 30m
+    meridian maintenance start --rack r2
+    meridian maintenance end --rack r2`
+}
+
+type maintenanceStartCmd struct {
+	nodeChoice
+	For time.Duration `default:"1h" help:"When it ends by itself, so that it cannot be forgotten."`
+	waitFlag
+	operatorFlags
+}
+
+func (c maintenanceStartCmd) Run(ctx context.Context) error {
+	if c.For <= 0 {
+		return badInput(fmt.Errorf("--for is %v: give a time such as 30m", c.For))
+	}
+	ids, err := c.resolve(ctx, c.api)
+	if err != nil {
+		return err
+	}
+	action := admin.NodeAction{Nodes: ids, For: c.For}
+	if err := c.api.Post(ctx, "/api/maintenance", action, nil); err != nil {
+		return err
+	}
+	err = c.watch(ctx, func() (string, error) {
+		for _, id := range ids {
+			var n admin.ExplainedNode
+			if err := c.api.Get(ctx, fmt.Sprint("/api/nodes/", id), &n); err != nil {
+				return "", err
+			}
+			if n.Totals.Leaders > 0 && !n.MaintenanceUntil.IsZero() {
+				return fmt.Sprintf("node %d still leads %s; %s", id, admin.Count(n.Totals.Leaders, "range"), sentences(n.Reasons)), nil
+			}
+		}
+		return "", nil
+	})
+	if err != nil {
+		return err
+	}
+	return present[any](c.operatorFlags, action, say("Maintenance of %s has begun, and lasts %v.", admin.Naming("node", ids), c.For))
+}
+
+type maintenanceEndCmd struct {
+	nodeChoice
+	operatorFlags
+}
+
+func (c maintenanceEndCmd) Run(ctx context.Context) error {
+	ids, err := c.resolve(ctx, c.api)
+	if err != nil {
+		return err
+	}
+	return act(ctx, c.operatorFlags, "/api/maintenance", admin.NodeAction{Nodes: ids}, say("Maintenance of %s has ended.", admin.Naming("node", ids)))
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/planner"
+)
+
+// reportLag is how long after the planner has let go of a move its result may take to be reported.
+const reportLag = 3 * time.Second
+
+// moveFlags are taken by every move that is asked for by hand.
+type moveFlags struct {
+	waitFlag
+	operatorFlags
+}
+
+// request asks for a move, waits until done says so or the range is merged away, and prints what has become of its keys.
+func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveRequest, done func(before, now admin.Range) bool) (err error) {
+	if m.Range, err = which.resolve(ctx, f.api); err != nil {
+		return err
+	}
+	var before admin.Range
+	if err := f.api.Post(ctx, "/api/moves", m, &before); err != nil {
+		return err
+	}
+	if f.NoWait {
+		return present[any](f.operatorFlags, m, say("Accepted: `meridian explain range %d` shows how far it is.", m.Range))
+	}
+	lastUnderWay := time.Now()
+	err = f.watch(ctx, func() (string, error) {
+		var now admin.ExplainedRange
+		switch err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now); {
+		case admin.StatusOf(err) == http.StatusNotFound, err == nil && done(before, now.Range):
+			return "", nil
+		case err != nil:
+			return "", err
+		case slices.ContainsFunc(now.Reasons, isUnderWay):
+			lastUnderWay = time.Now()
+		case time.Since(lastUnderWay) > reportLag:
+			return "", fmt.Errorf("range %d is no longer being moved, as after a failover or a cancel: see `meridian moves`, and ask again", m.Range)
+		}
+		if len(now.Moves) > 0 {
+			return fmt.Sprintf("range %d: %s, for %v", m.Range, now.Moves[0].What, now.Moves[0].Age.Truncate(time.Second)), nil
+		}
+		return fmt.Sprintf("range %d: %s", m.Range, sentences(now.Reasons)), nil
+	})
+	if err != nil {
+		return err
+	}
+	span := url.Values{"key": {before.Start.String()}, "end": {before.End.String()}}
+	return show(ctx, f.operatorFlags, "/api/ranges?"+span.Encode(), printRanges)
+}
+
+func isUnderWay(r admin.Reason) bool {
+	return r.Cause == planner.Requested || r.Cause == planner.Adopted || r.Cause == planner.Unreported
+}
+
+func reshaped(before, now admin.Range) bool { return now.Epoch.Version > before.Epoch.Version }
+
+type rangeSplitCmd struct {
+	ID  atlas.RangeID `arg:"" optional:"" name:"range" help:"The range's ID. Without --key, it is split in half."`
+	Key *admin.Key    `placeholder:"KEY" help:"The first key of the new range: ${key_syntax}."`
+	moveFlags
+}
+
+func (c rangeSplitCmd) Run(ctx context.Context) error {
+	which, m := rangeChoice{ID: c.ID}, admin.MoveRequest{Kind: planner.Split}
+	if c.Key != nil {
+		if m.Key = *c.Key; len(m.Key) == 0 {
+			return badInput(fmt.Errorf("--key is empty: give the first key of the new range"))
+		}
+	}
+	if c.ID == 0 {
+		which.Key = c.Key
+	}
+	return c.request(ctx, which, m, reshaped)
+}
+
+type rangeMergeCmd struct {
+	rangeChoice
+	Into atlas.RangeID `placeholder:"ID" help:"The neighbour (default: the range after it)."`
+	moveFlags
+}
+
+func (c rangeMergeCmd) Run(ctx context.Context) error {
+	// A merge is done when the range is gone, and not before.
+	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Merge, Into: c.Into}, func(_, _ admin.Range) bool { return false })
+}
+
+type rangeMoveCmd struct {
+	rangeChoice
+	From atlas.NodeID `required:"" placeholder:"ID" help:"The node that loses the replica."`
+	To   atlas.NodeID `placeholder:"ID" help:"The node that gets it (default: the planner's choice)."`
+	moveFlags
+}
+
+func (c rangeMoveCmd) Run(ctx context.Context) error {
+	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.AddLearner, From: c.From, To: c.To}, func(_, now admin.Range) bool {
+		_, stays := now.On(c.From)
+		return !stays
+	})
+}
+
+type rangeTransferCmd struct {
+	rangeChoice
+	To atlas.NodeID `required:"" placeholder:"ID" help:"A node that has a replica."`
+	moveFlags
+}
+
+func (c rangeTransferCmd) Run(ctx context.Context) error {
+	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Transfer, To: c.To}, func(_, now admin.Range) bool { return now.Leader == c.To })
+}
+
+type rangeCancelCmd struct {
+	rangeChoice
+	operatorFlags
+}
+
+func (c rangeCancelCmd) Run(ctx context.Context) error {
+	id, err := c.resolve(ctx, c.api)
+	if err != nil {
+		return err
+	}
+	return act(ctx, c.operatorFlags, fmt.Sprintf("/api/ranges/%d/cancel", id), nil, say("The move of range %d is called off.", id))
+}
