@@ -78,8 +78,13 @@ func (n *node) failWaiters(r *replica) {
 func (n *node) apply(r *replica, entry *raftpb.Entry) {
 	g, data := r.group, entry.Data
 	r.Applied = entry.GetIndex()
-	if r.leads() && r.Applied == r.servesFrom {
-		n.toReport[r] = true
+	if r.leads() {
+		// The commit rests on what followers said of their disks. That is stored before anyone relies on it,
+		// so that a follower which later forgets the entry is exposed, even if this node has crashed since.
+		n.disk.mustSync = true
+		if r.Applied == r.servesFrom {
+			n.toReport[r] = true
+		}
 	}
 	if len(data) == 0 { // Every term begins with an empty entry.
 		for id, w := range g.waiters {

@@ -17,14 +17,15 @@ import (
 )
 
 // A copy has a stream of its own: a manifest, a verdict, chunks, an empty frame, and a last verdict. A chunk is
-// the declared bytes that it stands for, then keys and values. Both ends wait as if those bytes had been sent.
+// the bytes that it is charged, then any keys and values. Both ends wait as if those bytes had been sent.
 
 const (
 	// maxCopies bounds a node's copies in each direction, whatever the coordinator asks. Others wait their turn.
 	maxCopies = 8
-	// chunkBytes is the most that a chunk stands for, and about the most that it holds.
-	chunkBytes     = 256 << 10
-	copyRetryTicks = ticksPerSecond / 2
+	// chunkBytes is the most that a frame is charged, and about the most that it holds.
+	chunkBytes      = 256 << 10
+	instalmentsPerS = 10
+	copyRetryTicks  = ticksPerSecond / 2
 	// catchUpShare divides the node's rate for a copy that no command has set one for.
 	catchUpShare = 4
 )
@@ -53,18 +54,6 @@ type outgoingCopy struct {
 
 func newPace(bytesPerS uint64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerS), max(chunkBytes, int(bytesPerS/50)))
-}
-
-// pay waits until so many bytes may pass every limit.
-func pay(ctx context.Context, bytes uint64, paces ...*rate.Limiter) error {
-	for ; bytes > 0; bytes -= min(bytes, chunkBytes) {
-		for _, pace := range paces {
-			if err := pace.WaitN(ctx, int(min(bytes, chunkBytes))); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (f *follower) cancelCopy() {
@@ -139,11 +128,9 @@ func (n *node) sendCopy(ctx context.Context, to uint64, m manifest, data pebble.
 	context.AfterFunc(ctx, s.Close)
 	verdict, err := exchange(s, encodeJSON(m))
 	if err == nil && verdict == verdictSend {
-		err = cutChunks(m.Shape, storedBytes(n.disk.db, m.Shape.Region.StartKey, m.Shape.Region.EndKey), data, func(charge uint64, pairs []byte) error {
-			if err := pay(ctx, charge+uint64(len(pairs)), pace, n.copyOut); err != nil {
-				return err
-			}
-			return s.Send(append(appendNumbers(nil, &charge), pairs...))
+		stored := storedBytes(n.disk.db, m.Shape.Region.StartKey, m.Shape.Region.EndKey)
+		err = cutChunks(m.Shape, stored, data, func(declared uint64, pairs []byte) error {
+			return n.sendChunk(ctx, s, pace, declared, pairs)
 		})
 		if err == nil {
 			verdict, err = exchange(s, nil)
@@ -155,6 +142,24 @@ func (n *node) sendCopy(ctx context.Context, to uint64, m manifest, data pebble.
 	return err
 }
 
+// sendChunk pays for a chunk in instalments, which keep the stream alive and let a new rate take effect soon.
+func (n *node) sendChunk(ctx context.Context, s *link.Stream, pace *rate.Limiter, declared uint64, pairs []byte) error {
+	for owed := declared + uint64(len(pairs)); owed > 0; {
+		charge := min(owed, chunkBytes, uint64(min(pace.Limit(), n.copyOut.Limit()))/instalmentsPerS+1)
+		frame := appendNumbers(nil, &charge)
+		if owed -= charge; owed == 0 {
+			frame = append(frame, pairs...)
+		}
+		if err := errors.Join(pace.WaitN(ctx, int(charge)), n.copyOut.WaitN(ctx, int(charge))); err != nil {
+			return err
+		}
+		if err := s.Send(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func exchange(s *link.Stream, frame []byte) (verdict string, err error) {
 	if err := s.Send(frame); err != nil {
 		return "", err
@@ -164,28 +169,20 @@ func exchange(s *link.Stream, frame []byte) (verdict string, err error) {
 }
 
 // cutChunks spreads a range's declared bytes evenly over its real ones, of which there are about stored.
-func cutChunks(s shape.Shape, stored uint64, data pebble.Reader, send func(charge uint64, pairs []byte) error) error {
+func cutChunks(s shape.Shape, stored uint64, data pebble.Reader, send func(declared uint64, pairs []byte) error) error {
 	var pairs []byte
 	owed := s.Declared
-	flush := func(due uint64) error {
-		owed -= due
-		for ; due > chunkBytes; due -= chunkBytes {
-			if err := send(chunkBytes, nil); err != nil {
-				return err
-			}
-		}
-		defer func() { pairs = pairs[:0] }()
-		return send(due, pairs)
-	}
 	lower, upper := mvcc.Span(s.Region.StartKey, s.Region.EndKey)
 	if err := scan(data, lower, upper, func(key, value []byte) error {
 		keySize, valueSize := uint64(len(key)), uint64(len(value))
 		if pairs = append(append(appendNumbers(pairs, &keySize, &valueSize), key...), value...); len(pairs) < chunkBytes {
 			return nil
 		}
-		return flush(min(owed, s.Declared/(stored/chunkBytes+1)))
+		due, full := min(owed, s.Declared/(stored/chunkBytes+1)), pairs
+		owed, pairs = owed-due, pairs[:0]
+		return send(due, full)
 	}); err != nil {
 		return err
 	}
-	return flush(owed)
+	return send(owed, pairs)
 }

@@ -77,7 +77,7 @@ func (n *node) receiveChunks(ctx context.Context, s *link.Stream, of shape.Shape
 		}
 		charge, err := stageChunk(chunk, lower, upper, staged)
 		if err == nil {
-			err = pay(ctx, charge+uint64(len(chunk)), n.copyIn)
+			err = n.copyIn.WaitN(ctx, int(charge))
 		}
 		if err != nil {
 			return err

@@ -121,11 +121,12 @@ func (m *Mesh) peer(node uint64) *peer {
 	return p
 }
 
-// SetAddr says where a node listens.
+// SetAddr says where a node listens. It has started, so it gets no more Grace.
 func (m *Mesh) SetAddr(node uint64, addr string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.peer(node).addr = addr
+	p := m.peer(node)
+	p.addr, p.heardAt = addr, min(p.heardAt, m.Dialer.Machine.Now())
 }
 
 // Introduce readies the mesh for Watch to want a node.

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/store/shape"
+)
+
+func TestFirstNodeBootstrapsAndItsRangeMoves(t *testing.T) {
+	c, key := newCluster(t, 3, 0), testKey(0)
+	c.write(key, "", "a")
+	first := c.routeTo(key).leader
+	for _, h := range c.hosts {
+		if h.id() != first {
+			c.grow(key, h.id())
+		}
+	}
+	c.lead(key, c.hosts[2].id())
+	c.shrink(key, first)
+	c.expect(key, "a")
+	c.await("the removed replica is cleaned up", c.replicasMatchRoutes)
+}
+
+func TestSplitAndMergeKeepDataAndRefuseOldRoutes(t *testing.T) {
+	c, key := newCluster(t, 3, 2), testKey(1)
+	c.write(key, "", "a")
+	whole := c.routeTo(key)
+	c.insist(key, func(route) command { return split(key) }, func(r route) bool { return bytes.Equal(r.Region.StartKey, key) })
+	if _, err := c.readAt(whole, whole.leader, key); err == nil || !strings.Contains(err.Error(), "epoch_not_match") {
+		t.Fatalf("a read by the route from before the split got %v", err)
+	}
+	c.write(key, "a", "b")
+	piece := c.routeTo(key)
+	c.insist(key, func(route) command { return mergeInto(c.routeTo(whole.Region.StartKey)) },
+		func(r route) bool { return r.Region.Id == whole.Region.Id && len(r.Region.EndKey) == 0 })
+	if _, err := c.readAt(piece, piece.leader, key); err == nil {
+		t.Fatal("a range that was merged away served a read")
+	}
+	c.expect(key, "b")
+	c.await("the source is cleaned up", c.replicasMatchRoutes)
+}
+
+// try hands a command to a range's leader, and returns what became of it.
+func (c *cluster) try(r route, order *command) error {
+	s, done := stepOf(order), make(chan error, 1)
+	s.fence, _ = pdext.FenceOf(order.Header)
+	s.finish = func(result outcome) { done <- result.err }
+	c.hostOf(r.leader).inspect(func(n *node) { n.beginStep(n.replicas[r.Region.Id], s) })
+	return <-done
+}
+
+func TestCommandAtAnOldEpochIsRefused(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	old := c.routeTo(key)
+	c.grow(key, c.hosts[3].id())
+	if err := c.try(c.routeTo(key), c.stamp(old, c.addLearner(999))); err == nil {
+		t.Fatal("the command was carried out")
+	}
+}
+
+func TestWriteOvertakenByASplitIsNotApplied(t *testing.T) {
+	c, key := newCluster(t, 3, 1), testKey(0)
+	r, done := c.routeTo(key), make(chan error, 1)
+	cut := shape.Piece{Start: key, ID: c.newID(), PeerIDs: []uint64{c.newID(), c.newID(), c.newID()}}
+	c.hostOf(r.leader).inspect(func(n *node) {
+		leader, epoch := n.replicas[r.Region.Id], r.Region.RegionEpoch
+		n.proposeChange(leader, shape.Change{Kind: shape.Split, Epoch: epoch, Peer: leader.self, Pieces: []shape.Piece{cut}}, nil)
+		n.propose(leader, proposal{Version: epoch.Version, Write: rawPut(key)}, func(result outcome) { done <- result.err })
+	})
+	if err := <-done; err == nil {
+		t.Fatal("the write passed the check at apply")
+	}
+}
+
+func TestFenceOutlastsARestart(t *testing.T) {
+	c, key := newCluster(t, 3, 1), testKey(0)
+	r := c.routeTo(key)
+	deposed := c.stamp(r, c.addLearner(999))
+	setTerm := func(term uint64) {
+		defer c.locked()()
+		c.fence.Term = term
+	}
+	setTerm(2)
+	c.await("all know the new fence", func() bool {
+		defer c.locked()()
+		return c.known[1].Term == 2 && c.known[2].Term == 2 && c.known[3].Term == 2
+	})
+	setTerm(1)
+	for _, h := range c.hosts {
+		h.cutPower()
+		h.start()
+	}
+	c.write(key, "", "a")
+	c.awaitSleep()
+	if err := c.try(c.routeTo(key), deposed); err != errDeposedCoordinator {
+		t.Fatalf("a deposed coordinator's command got %v", err)
+	}
+}
+
+func TestStepMustLeaveAHealthyMajority(t *testing.T) {
+	c, key := newCluster(t, 3, 1), testKey(0)
+	c.hostOf(3).stop()
+	r := c.routeTo(key)
+	if err := c.try(r, c.stamp(r, remove(r, 2))); err != errUnhealthy {
+		t.Fatalf("removing one of the two live replicas got %v", err)
+	}
+	c.await("the dead replica is reported", func() bool { return slices.Contains(c.routeTo(key).down, 3) })
+	c.shrink(key, 3)
+}
+
+func TestCopyIsChargedAtDeclaredSizeAndAwaited(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	to := c.hosts[3].id()
+	add := c.addLearner(to)
+	at := func(bytesPerS uint64) func(route) command {
+		return func(route) command {
+			pdext.SetCopyRate(&add, bytesPerS)
+			return add
+		}
+	}
+	// At this rate its real bytes would take a second, and its declared ones over a minute.
+	c.insist(key, at(5000), func(r route) bool { return slices.Contains(r.pending, to) })
+	r := c.routeTo(key)
+	if err := c.try(r, c.stamp(r, promote(r, to))); err != errUnhealthy {
+		t.Fatalf("promoting a learner without its copy got %v", err)
+	}
+	c.insist(key, at(1<<30), func(r route) bool { return len(r.pending) == 0 })
+	c.await("the learner holds the data", c.replicasMatchRoutes)
+}
+
+func TestMergeThatCannotFinishIsUndone(t *testing.T) {
+	c, key := newCluster(t, 3, 2), testKey(0)
+	c.write(key, "", "a")
+	source, target := c.routeTo(key), c.routeTo(testKey(1))
+	c.hostOf(3).stop()
+	c.hostOf(target.leader).inspect(func(n *node) {
+		n.proposeChange(n.replicas[target.Region.Id], offer{Source: source.Region, TargetEpoch: target.Region.RegionEpoch}.change(), nil)
+	})
+	c.await("the source thaws", func() bool { return c.routeTo(key).Past(source.Region.RegionEpoch) })
+	c.write(key, "a", "b")
+	c.hostOf(3).start()
+	c.awaitSleep()
+	if len(c.routes()) != 2 || !c.replicasMatchRoutes() {
+		t.Fatalf("the ranges did not stay apart:\n%s", c.describe())
+	}
+}
+
+func TestReplicaForgottenByAllItsPartnersIsCleanedUp(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	fourth := c.hosts[3].id()
+	c.hostOf(3).stop()
+	c.shrink(key, 3)
+	c.grow(key, fourth)
+	c.shrink(key, 2)
+	c.lead(key, fourth)
+	c.shrink(key, 1)
+	c.hostOf(3).start()
+	c.await("it is cleaned up", c.replicasMatchRoutes)
+}

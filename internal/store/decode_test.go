@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/shape"
+)
+
+var sampleShape = shape.Shape{Region: &metapb.Region{
+	Id: 1, RegionEpoch: &metapb.RegionEpoch{}, Peers: []*metapb.Peer{{Id: 2, StoreId: 1}, {Id: 3, StoreId: 2}},
+}}
+
+func rawPut(key []byte) []byte {
+	command, _ := mvcc.Command(&kvrpcpb.RawPutRequest{Key: key, Value: []byte("v")})
+	return command
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add(message{Kind: kindRaft, Range: 1, From: 2, To: 3, Body: []byte{8, 3, 16, 3, 24, 2, 32, 1}}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := decodeMessage(data)
+		if err != nil {
+			return
+		}
+		if again, err := decodeMessage(m.encode()); err != nil || !bytes.Equal(again.encode(), m.encode()) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
+		}
+		_, _ = decodeRaft(m)
+	})
+}
+
+func FuzzProposal(f *testing.F) {
+	f.Add(proposal{ID: 1, Write: rawPut([]byte("k"))}.encode())
+	f.Add(proposal{Change: &shape.Change{Kind: shape.Split, Pieces: []shape.Piece{{Start: []byte("m"), ID: 4, PeerIDs: []uint64{5, 6}}}}}.encode())
+	f.Add(proposal{Change: &shape.Change{Kind: shape.Freeze, Merge: &shape.Merge{Source: sampleShape.Region, Target: 9}}}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, err := decodeProposal(data)
+		if err != nil || p.Change == nil {
+			return
+		}
+		shapes, _ := sampleShape.After(*p.Change, 7)
+		for _, s := range shapes {
+			if _, err := decodeShape(encodeJSON(s)); err != nil {
+				t.Fatalf("%s led to a shape that cannot be loaded: %v", data, err)
+			}
+		}
+	})
+}
+
+func FuzzShapeAndManifest(f *testing.F) {
+	f.Add(encodeJSON(sampleShape))
+	f.Add(encodeJSON(manifest{Shape: sampleShape, Index: 1, Term: 1, LeaderTerm: 1, Leader: 3, RecipientID: 2}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := decodeShape(data); err == nil {
+			reach(s)
+		}
+		if m, err := decodeManifest(data, 1); err == nil && m.Shape.PeerOn(1) == nil {
+			t.Fatalf("%s is for another node", data)
+		}
+	})
+}
+
+func FuzzChunk(f *testing.F) {
+	f.Add([]byte("\x05\x01\x02cvv"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var staged pebble.Batch
+		_, _ = stageChunk(data, []byte("b"), []byte("d"), &staged)
+		for pairs := staged.Reader(); len(pairs) > 0; {
+			if _, key, _, _, _ := pairs.Next(); string(key) < "b" || string(key) >= "d" {
+				t.Fatalf("key %q is outside the range", key)
+			}
+		}
+	})
+}
+
+func FuzzBetween(f *testing.F) {
+	f.Add([]byte(""), []byte("k1"))
+	f.Add([]byte("k1"), []byte("k2"))
+	f.Fuzz(func(t *testing.T, low, high []byte) {
+		if bytes.Compare(low, bytes.TrimRight(high, "\x00")) >= 0 {
+			return
+		}
+		start, end := mvcc.Position(low), mvcc.Position(high)
+		if middle := between(start, end); bytes.Compare(start, middle) >= 0 || bytes.Compare(middle, end) >= 0 {
+			t.Fatalf("%q is not between %q and %q", middle, start, end)
+		}
+	})
+}
