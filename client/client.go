@@ -29,12 +29,12 @@ func (t Timestamp) Counter() int64 { return oracle.Timestamp(t).Counter() }
 
 var (
 	// ErrClosed ends every request that was waiting at Close, and every later one.
-	ErrClosed = errors.New("meridian: the client is closed")
+	ErrClosed = errors.New("the client is closed")
 	// ErrOverloaded refuses a request while over a hundred thousand others wait.
-	ErrOverloaded = errors.New("meridian: too many requests are waiting: is the cluster down?")
+	ErrOverloaded = errors.New("too many requests are waiting: is the cluster down?")
 	// ErrWentBack replaces a timestamp that is not above one already received. It means that the cluster has
 	// lost its state in a way that it could not detect, and should be stopped and recovered.
-	ErrWentBack = errors.New("meridian: time went back: the cluster may have been restored from old disks")
+	ErrWentBack = errors.New("time went back: the cluster may have been restored from old disks")
 )
 
 // policy tries another door after a few round trips. A door holds a request through a failover, so there is
@@ -98,18 +98,18 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	for _, addr := range addrs {
 		addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://")
 		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return nil, fmt.Errorf("meridian: %q is not an address: write HOST:PORT", addr)
+			return nil, fmt.Errorf("%q is not an address: write HOST:PORT", addr)
 		}
 		c.seeds = append(c.seeds, addr)
 	}
 	if len(c.seeds) == 0 {
-		return nil, errors.New("meridian: no address to dial: give those of the members")
+		return nil, errors.New("no address to dial: give those of the members")
 	}
 	c.caller = fastlane.Caller{Dial: c.dial, MaxBackoff: 500 * time.Millisecond, Join: c.join, Receive: c.receiveFrame, Changed: c.linkChanged}
 	if !c.noDatagrams {
 		var err error
 		if c.socket, err = net.ListenUDP("udp", nil); err != nil {
-			return nil, fmt.Errorf("meridian: %w", err)
+			return nil, fmt.Errorf("%w", err)
 		}
 		c.caller.Ping = c.sendDatagram
 		go c.readDatagrams()
@@ -126,7 +126,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 		why := c.doors.lastFailure
 		c.mu.Unlock()
 		c.Close()
-		return nil, errors.Join(fmt.Errorf("meridian: no answer from %s: %w", strings.Join(c.seeds, ", "), ctx.Err()), why)
+		return nil, errors.Join(fmt.Errorf("no answer from %s: %w", strings.Join(c.seeds, ", "), ctx.Err()), why)
 	}
 }
 

@@ -29,9 +29,11 @@ type root struct {
 
 	// Servers.
 	Serve serveCmd `cmd:"" group:"Run a cluster" help:"Run one member of the coordinator group."`
+	Relay relayCmd `cmd:"" group:"Run a cluster" help:"Run a stateless door, for more gateways."`
 	Store storeCmd `cmd:"" group:"Run a cluster" help:"Run a storage node."`
 
 	// Operating a cluster.
+	Timestamp   timestampCmd   `cmd:"" group:"Look" help:"Print a new timestamp, or explain a given one."`
 	Status      statusCmd      `cmd:"" group:"Look" help:"Say whether the data is safe, what more could fail, and what to do."`
 	Explain     explainCmd     `cmd:"" group:"Look" help:"Say why a range is where it is, or why nothing moves."`
 	Moves       movesCmd       `cmd:"" group:"Look" help:"List the moves in flight, and recent decisions."`

@@ -80,6 +80,16 @@ func (d *Door) Doors() []fastlane.Door {
 	return doors
 }
 
+// Leader is the address of the member that leads, as far as the roster knows, or empty.
+func (d *Door) Leader() string {
+	for _, door := range d.Doors() {
+		if door.Flags&fastlane.IsLeader != 0 {
+			return door.Addr
+		}
+	}
+	return ""
+}
+
 // announce tells the members about this door, and keeps a link to each.
 func (d *Door) announce(ctx context.Context) {
 	ticker := time.NewTicker(announceEvery)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Standing is how far a member's disk can be trusted. Only a Current member votes, acknowledges or witnesses.
@@ -46,6 +47,8 @@ type rejoin struct {
 	// adopted is on its way to the disk.
 	adopted *Log
 	waiting string
+	// foundAfter gives a group that lists this member, though --peers does not say so, time to speak up.
+	foundAfter time.Duration
 }
 
 func (n *Node) startRejoin(own Log) {
@@ -54,7 +57,7 @@ func (n *Node) startRejoin(own Log) {
 		n.disk.gather()
 	}
 	own.Entries = slices.Clone(own.Entries)
-	n.rejoin = &rejoin{evidence: map[ID]Log{n.id: own}}
+	n.rejoin = &rejoin{evidence: map[ID]Log{n.id: own}, foundAfter: n.Now + upWithin}
 }
 
 func (n *Node) lacksEvidence(p *peer) bool {
@@ -143,6 +146,7 @@ func (n *Node) found(best Log) {
 	r.waiting = "a new group is forming"
 	differs := func(m Member) bool { return r.evidence[m.ID()].Base.Cluster != best.Base.Cluster }
 	switch {
+	case n.Now < r.foundAfter || slices.ContainsFunc(n.peers, func(p *peer) bool { return n.up(p) && p.last.Cluster != 0 }):
 	case best.Empty() && n.config.Peers[0] == n.self:
 		n.adopt(Log{Base: State{
 			Index: 1, IndexTerm: foundingTerm, Cluster: n.random.Uint64()>>1 | 1, Generation: 1,

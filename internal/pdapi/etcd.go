@@ -5,8 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
-	"sync"
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -29,9 +27,7 @@ type Etcd struct {
 	Service *placement.Service
 	Dialer  port.Dialer
 
-	mu sync.Mutex
-	// conn leads to the last leader that a call was passed to.
-	conn *grpc.ClientConn
+	leader leaderConn
 }
 
 // Range reads a key, or the keys up to RangeEnd.
@@ -82,7 +78,7 @@ func (e *Etcd) atLeader(ctx context.Context, request, out any, do func(*placemen
 }
 
 func (e *Etcd) passOn(ctx context.Context, addr string, request, out any) error {
-	conn, err := e.connect(addr)
+	conn, err := e.leader.to(e.Dialer, addr)
 	if err != nil {
 		return statusOf(err)
 	}
@@ -90,29 +86,8 @@ func (e *Etcd) passOn(ctx context.Context, addr string, request, out any) error 
 	return conn.Invoke(metadata.AppendToOutgoingContext(ctx, passedOn, "1"), method, request, out)
 }
 
-func (e *Etcd) connect(addr string) (*grpc.ClientConn, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.conn != nil && strings.HasSuffix(e.conn.Target(), "/"+addr) {
-		return e.conn, nil
-	}
-	if e.conn != nil {
-		e.conn.Close()
-	}
-	var err error
-	e.conn, err = e.Dialer.GRPC(addr)
-	return e.conn, err
-}
-
 // Close releases the connection to the leader.
-func (e *Etcd) Close() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.conn != nil {
-		e.conn.Close()
-		e.conn = nil
-	}
-}
+func (e *Etcd) Close() { e.leader.close() }
 
 // etcdMembers lets etcd's client find the other members. One that was given a single address would
 // otherwise fail every read, 99 s after that member is lost.

@@ -13,7 +13,7 @@ import (
 
 var (
 	everyone = trust.Roles
-	readers  = []trust.Role{trust.Gateway, trust.Store, trust.Admin, trust.Member}
+	readers  = []trust.Role{trust.Gateway, trust.Store, trust.Admin, trust.Member, trust.Relay} // A relay passes lookups on.
 	gateways = []trust.Role{trust.Gateway, trust.Admin, trust.Member}
 	stores   = []trust.Role{trust.Store, trust.Member}
 	admins   = []trust.Role{trust.Admin, trust.Member}

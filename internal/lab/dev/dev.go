@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &screen{out: config.Out, live: config.Live, loaded: !config.NoLoad, cluster: c}
 	var loads sync.WaitGroup
 	if !config.NoLoad {
-		plan := load.Plan{Addrs: c.Addrs(), Client: load.StockClient, Gateways: gateways, Rate: timestampsPerS, Watch: s.addTimestamps}
+		plan := load.Plan{Addrs: c.Addrs(), Gateways: gateways, Rate: timestampsPerS, Watch: s.addTimestamps}
 		loads.Go(func() {
 			s.keepRunning(ctx, "timestamps", func() error {
 				_, err := load.Run(ctx, plan)

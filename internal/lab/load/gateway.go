@@ -8,7 +8,9 @@ import (
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // gateway is one client, with connections of its own.
@@ -22,13 +24,45 @@ type dialFunc func(context.Context, *worker) (gateway, error)
 
 func dialer(plan Plan) (dialFunc, error) {
 	switch plan.Client {
-	case StockClient, "":
+	case OwnClient, "":
+		var id *trust.Identity
+		if plan.Certs != "" {
+			var err error
+			if id, err = trust.Load(plan.Certs); err != nil {
+				return nil, err
+			}
+		}
+		return func(ctx context.Context, w *worker) (gateway, error) {
+			c, err := client.Dial(ctx, plan.Addrs, client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
+			if err != nil {
+				return nil, err
+			}
+			return &ownGateway{c, w}, nil
+		}, nil
+	case StockClient:
 		return func(ctx context.Context, w *worker) (gateway, error) {
 			return dialStock(ctx, plan, w)
 		}, nil
 	}
 	return nil, fmt.Errorf("there is no client %q: choose %s or %s", plan.Client, OwnClient, StockClient)
 }
+
+// ownGateway is Meridian's client with its default options.
+type ownGateway struct {
+	client *client.Client
+	worker *worker
+}
+
+func (g *ownGateway) request(tag uint64) error { return g.client.Request(g, tag) }
+
+func (g *ownGateway) Receive(tag uint64, ts client.Timestamp, err error) {
+	if errors.Is(err, client.ErrWentBack) {
+		err = nil // Its zero then counts as the violation that it is.
+	}
+	g.worker.answer(tag, uint64(ts), err)
+}
+
+func (g *ownGateway) close() { g.client.Close() }
 
 // stockGateway is TiKV's client with its default options.
 type stockGateway struct {
