@@ -1,5 +1,5 @@
 // Package client gets timestamps from Meridian, for a gateway. Make one Client and share it: it batches the
-// requests of all goroutines, finds the doors by itself, and rides through failovers.
+// requests of all goroutines, finds the doors by itself, and rides through failovers. A Router finds keys.
 package client
 
 import (
@@ -95,21 +95,14 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	for _, option := range opts {
 		option(&c.options)
 	}
-	for _, addr := range addrs {
-		addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://")
-		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return nil, fmt.Errorf("%q is not an address: write HOST:PORT", addr)
-		}
-		c.seeds = append(c.seeds, addr)
-	}
-	if len(c.seeds) == 0 {
-		return nil, errors.New("no address to dial: give those of the members")
+	var err error
+	if c.seeds, err = parseAddrs(addrs); err != nil {
+		return nil, err
 	}
 	c.caller = fastlane.Caller{Dial: c.dial, MaxBackoff: 500 * time.Millisecond, Join: c.join, Receive: c.receiveFrame, Changed: c.linkChanged}
 	if !c.noDatagrams {
-		var err error
 		if c.socket, err = net.ListenUDP("udp", nil); err != nil {
-			return nil, fmt.Errorf("%w", err)
+			return nil, err
 		}
 		c.caller.Ping = c.sendDatagram
 		go c.readDatagrams()
@@ -128,6 +121,20 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 		c.Close()
 		return nil, errors.Join(fmt.Errorf("no answer from %s: %w", strings.Join(c.seeds, ", "), ctx.Err()), why)
 	}
+}
+
+func parseAddrs(addrs []string) (seeds []string, err error) {
+	for _, addr := range addrs {
+		addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://")
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("%q is not an address: write HOST:PORT", addr)
+		}
+		seeds = append(seeds, addr)
+	}
+	if len(seeds) == 0 {
+		return nil, errors.New("no address to dial: give those of the members")
+	}
+	return seeds, nil
 }
 
 func (c *Client) dial(ctx context.Context, addr string) (net.Conn, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdapi"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -53,6 +54,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	relay := &pdapi.Relay{Door: d, Dialer: port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}}
 	mux := http.NewServeMux()
+	mux.HandleFunc(placement.RoutePattern, func(w http.ResponseWriter, _ *http.Request) { placement.ReferToLeader(w, d.Leader()) })
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if relay.Ready(r.Context()) {

@@ -2,14 +2,9 @@ package placement
 
 import (
 	"context"
-	"encoding/hex"
-	"encoding/json"
-	"errors"
-	"net/http"
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
@@ -17,8 +12,6 @@ const (
 	scanSlice = 512
 	// MaxScan ranges are in one answer at most, whatever limit it was asked with.
 	MaxScan = 1 << 20
-
-	routePath = "/route/v1"
 )
 
 // Routes reads the view for one answer. What it returns is the caller's to keep.
@@ -105,58 +98,4 @@ func (r *Routes) Scan(found []atlas.Range, start, end []byte, limit int) []atlas
 		})
 	}
 	return found
-}
-
-// routeAnswer is what package client reads.
-type routeAnswer struct {
-	atlas.Range
-	// Addrs has the address of each replica's node.
-	Addrs []string `json:"addrs"`
-}
-
-// serveRoute answers our own client, which would otherwise need gRPC and all of PD's protocol to find a key.
-func (s *Service) serveRoute(w http.ResponseWriter, r *http.Request) {
-	if !trust.CallerFrom(r.Context()).Is(trust.Gateway, trust.Store, trust.Admin, trust.Member) {
-		http.Error(w, "looking up a key needs a certificate with the role gateway", http.StatusForbidden)
-		return
-	}
-	key, err := hex.DecodeString(r.FormValue("key"))
-	if err != nil {
-		http.Error(w, "the key must be in hexadecimal", http.StatusBadRequest)
-		return
-	}
-	answer, err := s.routeTo(r.Context(), key)
-	if leader := s.member.LeaderAddr(); errors.Is(err, ErrNotLeader) && leader != "" {
-		w.Header().Set("Meridian-Leader", leader)
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(answer)
-}
-
-func (s *Service) routeTo(ctx context.Context, key []byte) (answer routeAnswer, err error) {
-	l, err := s.Leader(ctx)
-	if err != nil {
-		return answer, err
-	}
-	err = l.Route(ctx, func(routes *Routes) {
-		route := routes.At(key)
-		if route == nil {
-			return
-		}
-		l.mirror.With(func(v *atlas.View) {
-			route.Replicas = slices.DeleteFunc(route.Replicas, func(r atlas.Replica) bool { return v.Node(r.Node) == nil })
-			for _, replica := range route.Replicas {
-				answer.Addrs = append(answer.Addrs, v.Node(replica.Node).Addr)
-			}
-		})
-		answer.Range = *route
-	})
-	if err == nil && answer.ID == 0 {
-		err = errors.New("no range has reported for this key yet")
-	}
-	return answer, err
 }

@@ -51,7 +51,7 @@ func New(member Member, dialer port.Dialer, dir string) *Service {
 // Handle adds to a member's HTTP server the paths that other members and our client call.
 func (s *Service) Handle(mux *http.ServeMux) {
 	mux.Handle("POST "+mirror.Path, s.mirror)
-	mux.HandleFunc("GET "+routePath, s.serveRoute)
+	mux.HandleFunc(RoutePattern, s.serveRoute)
 }
 
 // Run keeps the view warm, and leads whenever the member does, until ctx ends.

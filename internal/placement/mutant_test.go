@@ -1,0 +1,21 @@
+package placement_test
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
+	for test, edit := range map[string]mutant.Edit{
+		"TestEpochNeverGoesBack":    {File: "internal/placement/leader.go", Old: "l.mirror.Gather(l.ctx) == nil", New: "true"},
+		"TestRouteIsHeldBack":       {File: "internal/placement/routes.go", Old: "AwaitShared(ctx, routes.newest)", New: "AwaitShared(ctx, 0)"},
+		"TestDeposedLeader":         {File: "internal/placement/leader.go", Old: "l.term.Confirm(ctx)", New: "nil"},
+		"TestNewLeaderCommandsOnly": {File: "internal/pdapi/placement.go", Old: "known == l.Fence()", New: "known.Term > 0"},
+	} {
+		t.Run(test, func(t *testing.T) {
+			t.Parallel()
+			mutant.Caught(t, "./internal/placement", test, edit)
+		})
+	}
+}
