@@ -3,6 +3,8 @@ package planner
 import (
 	"math"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/atlas"
 )
 
 const (
@@ -109,6 +111,13 @@ func (r *reservation) charge(times int) {
 	}
 }
 
+// grow makes the copies that come later allow for a range that turns out larger than it was reported.
+func (r *reservation) grow(bytes int64) {
+	r.charge(-1)
+	r.BytesInFlight = max(r.BytesInFlight, bytes)
+	r.charge(+1)
+}
+
 func (b *Budget) add(other Budget, times int) {
 	b.BytesPerS += int64(times) * other.BytesPerS
 	b.BytesInFlight += int64(times) * other.BytesInFlight
@@ -141,8 +150,7 @@ func (p *Planner) surveyBudgets() {
 	p.cluster.assumed = Budget{}
 	var nodes, shares float64
 	for _, n := range p.nodes {
-		if n.gone() {
-			n.out.inherited, n.in.inherited = 0, 0
+		if p.assumeInherited(n); n.gone() {
 			continue
 		}
 		n.out.limit = nodeBudget(s.Source, n).scaled(n.throttle.share)
@@ -150,7 +158,6 @@ func (p *Planner) surveyBudgets() {
 		n.rack.nodes++
 		n.rack.shares += n.throttle.share
 		nodes, shares = nodes+1, shares+n.throttle.share
-		p.assumeInherited(n)
 	}
 	for _, r := range p.racks {
 		r.out.limit = s.Rack.scaled(r.shares / float64(max(r.nodes, 1)))
@@ -164,6 +171,9 @@ func (p *Planner) surveyBudgets() {
 func (p *Planner) assumeInherited(n *node) {
 	switch {
 	case p.climate.whole && p.view.Backlog() == 0 || p.now-p.view.Began() > takeover:
+		n.out.inherited, n.in.inherited = 0, 0
+	case n.Lost || n.State == atlas.Removed || p.view.Began()-n.Heard > takeover:
+		// No copy has reached it, or left it, for longer than one lasts.
 		n.out.inherited, n.in.inherited = 0, 0
 	case n.Fresh:
 		n.out.inherited, n.in.inherited = min(n.out.inherited, n.Stats.CopiesOut), min(n.in.inherited, n.Stats.CopiesIn)

@@ -52,6 +52,8 @@ type move struct {
 	version uint64 // the range's, when the move began
 	// heir is meant to lead once the move is done, if the leader is to change.
 	heir atlas.NodeID
+	// added is set once To has been seen in the range. If it then goes, it is not added again.
+	added bool
 	// abandoned moves only take their learner away again.
 	abandoned bool
 
@@ -138,11 +140,14 @@ func (m *move) release() {
 // advance sends a move's next step, if that is due and safe, or ends the move.
 func (p *Planner) advance(r *atlas.Range, t *ticket) {
 	m := t.move
-	if replica, ok := r.On(m.To); m.Kind == AddLearner && !m.abandoned && (!ok || replica.Learner) {
+	if replica, ok := r.On(m.To); m.Kind == AddLearner && !m.abandoned && (!ok && !m.added || replica.Learner) {
 		// A learner whose copy has yet to arrive may be reported as down, so only its node's silence counts.
 		if target := p.node(m.To); p.now >= m.deadline || target.gone() || !target.wanted() {
 			p.abandon(m, Stuck)
 		}
+	}
+	if m.reservation != nil {
+		m.reservation.grow(r.Bytes)
 	}
 	step, done := p.nextStep(r, m)
 	if done {
@@ -180,7 +185,11 @@ func (p *Planner) nextStep(r *atlas.Range, m *move) (step Step, done bool) {
 		to, ok := r.On(m.To)
 		return step, r.Leader != m.From || !ok || !p.healthy(to)
 	case AddLearner:
-		if replica, ok := r.On(m.To); !ok || replica.Learner {
+		replica, ok := r.On(m.To)
+		if m.added = m.added || ok; !ok && (m.added || p.census(r).learner != 0) {
+			return step, true
+		}
+		if !ok || replica.Learner {
 			return p.copyStep(r, m, step)
 		}
 		m.release()
@@ -211,14 +220,19 @@ func (p *Planner) nextStep(r *atlas.Range, m *move) (step Step, done bool) {
 func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done bool) {
 	learner, added := r.On(m.To)
 	switch {
+	case m.abandoned && !added:
+		// The command to add it may still be on its way, or the report that it was carried out.
+		return Step{}, m.sent.Kind == "" || p.now >= m.deadline
 	case m.abandoned:
 		step.Kind, step.Reason = Remove, m.Reason
-		return step, !added
+		return step, false
 	case added && p.healthy(learner):
 		m.release()
 		step.Kind = Promote
 		return step, false
-	case r.Leader != 0 && (m.reservation == nil || m.reservation.source.ID != r.Leader):
+	case !p.commandable(r):
+		return Step{}, false
+	case m.reservation == nil || m.reservation.source.ID != r.Leader:
 		// A new leader begins the copy again, from its own node, and must be told the rate.
 		if !p.reserve(r, m, added) {
 			p.abandon(m, OverBudget)
@@ -252,7 +266,7 @@ func (p *Planner) abandon(m *move, why Cause) {
 	if why == Stuck {
 		p.shun(Step{Kind: AddLearner, Node: m.To})
 	}
-	m.abandoned, m.Reason, m.deadline = true, Reason{Cause: why, Node: m.To}, p.now+stuckAfter
+	m.abandoned, m.Reason, m.deadline = true, Reason{Cause: why, Node: m.To}, p.now+maxResend
 	p.remember(Move{Range: m.Range, Kind: Remove, From: m.To, Reason: m.Reason, Began: p.now})
 }
 

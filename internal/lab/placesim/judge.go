@@ -123,6 +123,7 @@ func (w *World) judgeBudgets() {
 		for i, f := range w.flowsOf(c) {
 			if b := budgets[i]; b.BytesPerS > 0 && f.bytesPerS > b.BytesPerS || b.BytesInFlight > 0 && f.bytes > b.BytesInFlight && f.copies > 1 {
 				w.report.BudgetBreaches++
+				w.trace("BREACH of %+v by %+v, with range %d from node %d to node %d", b, *f, c.r.id, c.from.ID, c.to.ID)
 				return
 			}
 		}
