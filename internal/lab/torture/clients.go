@@ -2,6 +2,7 @@ package torture
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/oracle"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/history"
 	"github.com/ledgerline/meridian/internal/lab/stock"
@@ -21,7 +23,7 @@ import (
 var callTimeouts = []time.Duration{300 * time.Millisecond, 2 * time.Second, 10 * time.Second}
 
 const (
-	timestampEvery = 4 * time.Millisecond // for each caller, on average
+	timestampEvery = 5 * time.Millisecond // for each caller, on average
 	placementEvery = 40 * time.Millisecond
 )
 
@@ -31,26 +33,40 @@ type caller func(context.Context, history.Call)
 // startClients pins clients to every door, because a good client leaves a deposed leader and so hides its
 // mistakes. Beside them run clients that choose their doors as a gateway's would.
 func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
-	start := func(client history.Client, every time.Duration, newCaller func() caller) {
-		r.clients = append(r.clients, client)
+	start := func(who history.Client, newCaller func() caller) {
+		r.clients = append(r.clients, who)
 		for _, timeout := range callTimeouts {
 			call := newCaller()
 			running.Go(func() {
-				for pause(ctx, rand.N(2*every)) {
+				for pause(ctx, rand.N(2*timestampEvery)) {
 					ctx, cancel := context.WithTimeout(ctx, timeout)
-					call(ctx, r.history.Begin(client))
+					call(ctx, r.history.Begin(who))
 					cancel()
 				}
 			})
 		}
 	}
-	for _, n := range slices.Concat(r.cluster.Members, r.cluster.Relays) {
+	startOwn := func(who history.Client, addrs []string, options ...client.Option) error {
+		call, err := r.dialOwn(ctx, addrs, options)
+		if err == nil {
+			start(who, func() caller { return call })
+		}
+		return err
+	}
+	for i, n := range slices.Concat(r.cluster.Members, r.cluster.Relays) {
+		pinned := []client.Option{client.Pinned()}
+		if i%2 == 1 {
+			pinned = append(pinned, client.WithoutDatagrams())
+		}
+		if err := startOwn(history.Client{Name: "own@" + n.Name, Door: n.Name}, []string{n.Addr}, pinned...); err != nil {
+			return err
+		}
 		door, err := r.dialDoor(ctx, n)
 		if err != nil {
 			return err
 		}
 		r.doors[n] = door
-		start(streamClient(n), timestampEvery, func() caller { return (&stream{door: door, life: ctx}).timestamps })
+		start(streamClient(n), func() caller { return (&stream{door: door, life: ctx}).timestamps })
 		if n.Role == cluster.Member {
 			running.Go(func() { r.askPlacement(ctx, door, n) })
 		}
@@ -59,8 +75,25 @@ func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
 	if err != nil {
 		return err
 	}
-	start(history.Client{Name: "stock"}, timestampEvery, func() caller { return call })
-	return nil
+	start(history.Client{Name: "stock"}, func() caller { return call })
+	return startOwn(history.Client{Name: "own"}, r.cluster.Addrs())
+}
+
+func (r *run) dialOwn(ctx context.Context, addrs []string, options []client.Option) (caller, error) {
+	dialing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	own, err := client.Dial(dialing, addrs, append(options, client.WithTLS(r.cluster.Dialer().Identity.ClientTLS()))...)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { own.Close() })
+	return func(ctx context.Context, call history.Call) {
+		if ts, err := own.Timestamp(ctx); err == nil {
+			call.Timestamps(uint64(ts), 1)
+		} else if errors.Is(err, client.ErrWentBack) {
+			r.history.Violate("P1", "the client's last guard stepped in: %v", err)
+		}
+	}, nil
 }
 
 func (r *run) dialStock(ctx context.Context) (caller, error) {
@@ -139,10 +172,10 @@ func (s *stream) timestamps(ctx context.Context, call history.Call) {
 
 // askPlacement asks one member for IDs and routes. A follower may refuse, so no answer is ever owed.
 func (r *run) askPlacement(ctx context.Context, d *door, n *cluster.Node) {
-	client := history.Client{Name: "placement@" + n.Name, Door: n.Name}
+	who := history.Client{Name: "placement@" + n.Name, Door: n.Name}
 	for pause(ctx, rand.N(placementEvery)) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeouts[rand.IntN(2)])
-		if call := r.history.Begin(client); rand.IntN(2) == 0 {
+		if call := r.history.Begin(who); rand.IntN(2) == 0 {
 			if answer, _ := d.AllocID(ctx, &pdpb.AllocIDRequest{Header: d.header}); answer.GetId() != 0 {
 				call.ID(answer.Id)
 			}

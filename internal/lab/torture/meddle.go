@@ -23,6 +23,8 @@ const (
 	// A split that must be refused names a key that ends in one of these, and so betrays itself if it is not.
 	staleEpochMark = "!stale-epoch"
 	staleFenceMark = "!stale-fence"
+	// staleReplica does the same for a change of replicas.
+	staleReplica = 1 << 40
 )
 
 // meddle keeps the ranges changing, in competition with the planner. It forges single steps from routes that
@@ -45,14 +47,11 @@ func (s *storage) meddle(ctx context.Context) {
 func (s *storage) nextStep(ctx context.Context, random *rand.Rand, ranges []*pdpb.Region, i int, nodes nodesByID) *wiretap.Command {
 	peers := ranges[i].Region.Peers
 	somePeer := peers[random.IntN(len(peers))]
-	change := func(how eraftpb.ConfChangeType, peer metapb.Peer) *wiretap.Command {
-		return &wiretap.Command{ChangePeer: &pdpb.ChangePeer{ChangeType: how, Peer: &peer}}
-	}
 	if at := slices.IndexFunc(peers, isLearner); at >= 0 {
-		return change(eraftpb.ConfChangeType_AddNode, metapb.Peer{Id: peers[at].Id, StoreId: peers[at].StoreId})
+		return change(eraftpb.ConfChangeType_AddNode, peers[at].Id, peers[at].StoreId)
 	}
 	if len(peers) > copies {
-		return change(eraftpb.ConfChangeType_RemoveNode, *somePeer)
+		return change(eraftpb.ConfChangeType_RemoveNode, somePeer.Id, somePeer.StoreId)
 	}
 	for _, j := range []int{i + 1, i - 1} {
 		if j >= 0 && j < len(ranges) && random.IntN(2*laidOutRanges) < len(ranges) && slices.Equal(nodesOf(ranges[i]), nodesOf(ranges[j])) {
@@ -68,12 +67,20 @@ func (s *storage) nextStep(ctx context.Context, random *rand.Rand, ranges []*pdp
 		for node := range nodes {
 			if !slices.Contains(nodesOf(ranges[i]), node) {
 				if id := s.allocID(ctx); id != 0 {
-					return change(eraftpb.ConfChangeType_AddLearnerNode, metapb.Peer{Id: id, StoreId: node, Role: metapb.PeerRole_Learner})
+					return change(eraftpb.ConfChangeType_AddLearnerNode, id, node)
 				}
 			}
 		}
 	}
 	return &wiretap.Command{TransferLeader: &pdpb.TransferLeader{Peer: somePeer}}
+}
+
+func change(how eraftpb.ConfChangeType, replica, node uint64) *wiretap.Command {
+	peer := &metapb.Peer{Id: replica, StoreId: node}
+	if how == eraftpb.ConfChangeType_AddLearnerNode {
+		peer.Role = metapb.PeerRole_Learner
+	}
+	return &wiretap.Command{ChangePeer: &pdpb.ChangePeer{ChangeType: how, Peer: peer}}
 }
 
 // addressed completes a command for the range's leader, with the epoch of so many splits ago.
@@ -93,6 +100,14 @@ func (s *storage) probe(ctx context.Context, r *pdpb.Region, nodes nodesByID) {
 	}
 	s.tap.Forge(addressed(splitAt(staleEpochMark), r, 1), 0)
 	s.tap.Forge(addressed(splitAt(staleFenceMark), r, 0), 1)
+	for node := range nodes {
+		if !slices.Contains(nodesOf(r), node) {
+			add := addressed(change(eraftpb.ConfChangeType_AddLearnerNode, staleReplica, node), r, 0)
+			add.RegionEpoch.ConfVer--
+			s.tap.Forge(add, 0)
+			break
+		}
+	}
 
 	leader := nodes[r.Leader.GetStoreId()]
 	if leader == nil {

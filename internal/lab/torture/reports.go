@@ -13,6 +13,9 @@ func (s *storage) checkReport(r atlas.Range) {
 	if mark := betrays(r.Start); mark != "" {
 		s.history.Violate("P3", "range %d starts at %q, so a command marked %s was applied", r.ID, r.Start, mark)
 	}
+	if slices.ContainsFunc(r.Replicas, func(replica atlas.Replica) bool { return replica.ID == staleReplica }) {
+		s.history.Violate("P3", "range %d has a replica that only a command with a stale epoch asked for: %+v", r.ID, r.Replicas)
+	}
 	if voters := len(r.Replicas) - learners(r); voters < copies {
 		s.history.Violate("P4", "range %d was cut to %d voters: %+v", r.ID, voters, r.Replicas)
 	}

@@ -21,8 +21,8 @@ func torture(t *testing.T, config Config) Report {
 
 func TestShortTortureShowsNoViolation(t *testing.T) {
 	for name, shape := range map[string]cluster.Config{
-		"three members": {Members: 3},
-		"five members":  {Members: 5, TLS: true},
+		"with storage nodes": {Members: 3, Stores: 6},
+		"five members":       {Members: 5, TLS: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,6 +65,18 @@ func TestTortureCatchesMutants(t *testing.T) {
 		edits: []mutant.Edit{
 			{File: "internal/leadership/rejoin.go", Old: "return Unproven", New: "return Current"},
 			{File: "internal/leadership/rejoin.go", Old: "mark == l.Stamp ||", New: "true ||"},
+		},
+	}, {
+		name: "requests skip the epoch", fault: "replay", breaks: "P3", stores: 4,
+		edits: []mutant.Edit{{File: "internal/store/ranges.go", Old: "version != r.Region.RegionEpoch.Version", New: "false"}},
+	}, {
+		name: "commands skip the epoch", fault: "replay", breaks: "P3", stores: 4,
+		edits: []mutant.Edit{{File: "internal/store/shape/shape.go", Old: "At(epoch *metapb.RegionEpoch) bool {", New: "At(epoch *metapb.RegionEpoch) bool { return true"}},
+	}, {
+		name: "commands skip the fence", fault: "deposed-commands", breaks: "P3", stores: 4,
+		edits: []mutant.Edit{
+			{File: "internal/store/step.go", Old: "case s.fence.Before(n.fence):", New: "case false:"},
+			{File: "internal/store/command.go", Old: "if s.fence.Before(n.fence) {", New: "if false {"},
 		},
 	}} {
 		t.Run(test.name, func(t *testing.T) {
