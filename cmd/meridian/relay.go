@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/admin/metrics"
 	"github.com/ledgerline/meridian/internal/door"
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -53,9 +54,8 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	defer d.Close()
 
 	relay := &pdapi.Relay{Door: d, Dialer: port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}}
-	mux := http.NewServeMux()
+	mux := metrics.Alone(id, metrics.Door(d))
 	mux.HandleFunc(placement.RoutePattern, func(w http.ResponseWriter, _ *http.Request) { placement.ReferToLeader(w, d.Leader()) })
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if relay.Ready(r.Context()) {
 			io.WriteString(w, "ok\n")

@@ -29,6 +29,7 @@ type serveCmd struct {
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for clients, peers and HTTP, over TCP and UDP."`
 	Peers     string `required:"" placeholder:"NAME=HOST:PORT,..." help:"Every member, this one too, as others reach it."`
 	LeaseOnly bool   `help:"Serve on the lease alone, without witnesses. Unsafe where a machine can be frozen with its clocks."`
+	Buttons   string `hidden:"" help:"Where the dashboard's buttons call. Only meridian dev sets it."`
 	serverFlags
 }
 
@@ -72,7 +73,10 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 	(&pdapi.Server{PDServer: &pdapi.Placement{Service: placing}, Member: member, Scheme: id.Scheme()}).Register(rpc)
 	mux := http.NewServeMux()
 	placing.Handle(mux)
-	admin.New(member, placing, dialer).Handle(mux)
+	api := admin.New(member, placing, dialer)
+	api.Buttons = c.Buttons
+	api.Handle(mux)
+	go api.Run(ctx)
 
 	go member.ServePeers(p.Magic(coordinator.PeerMagic))
 	go member.Door().Serve(p.Magic(fastlane.Magic))

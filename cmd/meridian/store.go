@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/http"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/admin/metrics"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/store"
 	"github.com/ledgerline/meridian/internal/store/layout"
@@ -49,6 +53,9 @@ func (c *storeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if host, number, _ := net.SplitHostPort(config.Addr); number == "0" {
 		_, number, _ = net.SplitHostPort(config.Port.Addr().String())
 		config.Addr = net.JoinHostPort(host, number)
+	}
+	config.Watch = func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler {
+		return metrics.Alone(config.Identity, metrics.StorageNode(stats))
 	}
 	return store.Run(ctx, config)
 }

@@ -1,5 +1,5 @@
 // Package admin is a member's HTTP API for operators, and the client that the command line calls it with.
-// It owns no state: it asks the member and its placement, and words their answers for people.
+// But for the dashboard's history it owns no state: it asks the member and its placement, and words their answers for people.
 //
 // Every path is one line in a table of routes, which says who may call it and whether only the leader
 // answers. Rights, forwarding, the audit log and the defence against other sites follow from that line.
@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/admin/dashboard"
 	"github.com/ledgerline/meridian/internal/coordinator"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
@@ -37,18 +38,24 @@ var (
 
 // Server answers for one member.
 type Server struct {
+	// Buttons is the URL at which `meridian dev` takes the dashboard's buttons. Without one, it has none.
+	Buttons string
+
 	member    *coordinator.Member
 	placement *placement.Service
 	dialer    port.Dialer
 	// peers reaches the other members.
 	peers      *http.Transport
 	lastSafety safetyMemo
+	history    *dashboard.History
 }
 
 // New returns the API of a member.
 func New(member *coordinator.Member, placement *placement.Service, dialer port.Dialer) *Server {
 	dialer.Expect = []trust.Role{trust.Member}
-	return &Server{member: member, placement: placement, dialer: dialer, peers: dialer.HTTP()}
+	s := &Server{member: member, placement: placement, dialer: dialer, peers: dialer.HTTP()}
+	s.history = s.newHistory()
+	return s
 }
 
 // route is one path of the API.
@@ -59,7 +66,7 @@ type route struct {
 }
 
 func (s *Server) routes() []route {
-	return slices.Concat(s.memberRoutes(), s.nodeRoutes(), s.rangeRoutes(), s.moveRoutes(), s.policyRoutes(), s.pdRoutes())
+	return slices.Concat(s.memberRoutes(), s.nodeRoutes(), s.rangeRoutes(), s.moveRoutes(), s.policyRoutes(), s.pdRoutes(), s.watchRoutes())
 }
 
 // Handle adds the API to a member's HTTP server.

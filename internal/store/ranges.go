@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
@@ -118,6 +119,14 @@ func (s *ranges) Leading(position []byte) (route kvapi.Route, ok bool) {
 		})
 	})
 	return route, err == nil && route != nil
+}
+
+func (s *ranges) stats(ctx context.Context) (stats *pdpb.StoreStats, err error) {
+	err = s.with(func(n *node) error {
+		stats, err = await(ctx, n, func(finish func(*pdpb.StoreStats)) { finish(n.stats()) })
+		return err
+	})
+	return stats, err
 }
 
 // at has the loop act on the replica at the end of a route, and waits for the outcome.

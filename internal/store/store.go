@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/meridian/internal/machine"
@@ -36,6 +38,8 @@ type Config struct {
 	Layout *layout.Layout
 	// CapacityBytes and CopyBytesPerS are in declared bytes, and above zero.
 	CapacityBytes, CopyBytesPerS uint64
+	// Watch, if not nil, makes the node's HTTP side, given a way to ask what its next heartbeat would say.
+	Watch func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler
 }
 
 func (c Config) dialer(expect trust.Role) port.Dialer {
@@ -67,6 +71,10 @@ func (s *server) run(ctx context.Context) error {
 	clientListener, linkListener := s.Port.GRPC(), s.Port.Magic(link.Magic)
 
 	var serving sync.WaitGroup
+	if s.Watch != nil {
+		web, listener := port.NewHTTPServer(s.Watch(s.ranges.stats)), s.Port.HTTP()
+		serving.Go(func() { _ = web.Serve(listener) })
+	}
 	serving.Go(s.Port.Serve)
 	serving.Go(func() { s.acceptLinks(ctx, linkListener) })
 	s.openToClients = sync.OnceFunc(func() { serving.Go(func() { _ = clients.Serve(clientListener) }) })

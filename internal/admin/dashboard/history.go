@@ -1,0 +1,179 @@
+package dashboard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/fastlane"
+	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/planner"
+)
+
+const (
+	// kept is how far back the history goes.
+	kept = 10 * time.Minute
+	// Doors announce their figures four times a second. Looking twice as often misses none.
+	looksPerMoment = 8
+	surveyTimeout  = 2 * time.Second
+)
+
+// Moment is one second. Times are seconds on the member's own clock since boot.
+type Moment struct {
+	At             float64 `json:"at"`
+	TimestampsPerS float64 `json:"timestamps_per_s"`
+	// SlowestMs is the longest that any door held a request.
+	SlowestMs float64  `json:"slowest_ms"`
+	Leader    string   `json:"leader"`
+	Up        []string `json:"up"`
+	// Backlog is nil if no leader has said.
+	*Backlog
+}
+
+// Backlog is the planner's work.
+type Backlog struct {
+	ToRepair int `json:"to_repair"`
+	Moves    int `json:"moves"`
+}
+
+// Survey is what only the leader knows. Every member asks for it, so that the history outlives a failover.
+type Survey struct {
+	Backlog
+	Heat Heat `json:"heat"`
+}
+
+// Column is the loads of one Heat.
+type Column struct {
+	At    float64 `json:"at"`
+	Loads []int64 `json:"loads"`
+}
+
+// Look reads the view and the planner, under their lock.
+type Look = func(view *atlas.View, plan *planner.Planner, now time.Duration) error
+
+// Sources is where a member's history comes from.
+type Sources struct {
+	Now    func() time.Duration
+	Status func() leadership.Status
+	Doors  func() []fastlane.Door
+	// Inspect and Sweep fail unless this member leads. Sweep visits every range, holding the view only briefly at a time.
+	Inspect func(context.Context, Look) error
+	Sweep   func(ctx context.Context, visit func(*atlas.Range) bool) error
+	// AskLeader returns the Survey of the leader's History.
+	AskLeader func(context.Context) (Survey, error)
+}
+
+// History is one member's. It is safe for concurrent use.
+type History struct {
+	Sources
+
+	mu      sync.Mutex
+	moments []Moment
+	columns []Column
+	backlog *Backlog
+	// measured is the last Heat that this member made, as leader, and heat the last that any leader told it of.
+	measured, heat Heat
+}
+
+// Excerpt is the end of a History.
+type Excerpt struct {
+	Now       float64  `json:"now"`
+	Moments   []Moment `json:"moments"`
+	Heat      []Column `json:"heat"`
+	FirstKeys [][]byte `json:"-"`
+}
+
+// After is what was recorded after a time.
+func (h *History) After(at float64) Excerpt {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return Excerpt{Now: h.Now().Seconds(), Moments: after(h.moments, at), Heat: after(h.columns, at), FirstKeys: h.heat.FirstKeys}
+}
+
+func (m Moment) time() float64 { return m.At }
+func (c Column) time() float64 { return c.At }
+
+func after[T interface{ time() float64 }](list []T, at float64) []T {
+	if i := slices.IndexFunc(list, func(item T) bool { return item.time() > at }); i >= 0 {
+		return list[i:]
+	}
+	return []T{}
+}
+
+// Record keeps the history until ctx ends.
+func (h *History) Record(ctx context.Context) {
+	var surveying sync.WaitGroup
+	defer surveying.Wait()
+	surveying.Go(func() { every(ctx, time.Second, func() { h.askLeader(ctx) }) })
+	surveying.Go(func() { h.keepMeasuring(ctx) })
+	var moment Moment
+	looks := 0
+	every(ctx, time.Second/looksPerMoment, func() {
+		for _, door := range h.Doors() {
+			moment.TimestampsPerS += float64(door.Timestamps) / looksPerMoment
+			moment.SlowestMs = max(moment.SlowestMs, float64(door.WorstWaitMicros)/1000)
+		}
+		if looks++; looks == looksPerMoment {
+			h.add(moment)
+			moment, looks = Moment{}, 0
+		}
+	})
+}
+
+func (h *History) add(moment Moment) {
+	status := h.Status()
+	moment.Leader = status.Leader
+	for _, member := range status.Members {
+		if member.Up {
+			moment.Up = append(moment.Up, member.Name)
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	moment.At, moment.Backlog = h.Now().Seconds(), h.backlog
+	h.moments = append(after(h.moments, moment.At-kept.Seconds()), moment)
+}
+
+// Survey is the leader's answer to AskLeader.
+func (h *History) Survey(ctx context.Context) (survey Survey, err error) {
+	err = h.Inspect(ctx, func(_ *atlas.View, plan *planner.Planner, _ time.Duration) error {
+		progress := plan.Progress()
+		survey.Backlog = Backlog{ToRepair: progress.Degraded + progress.NoMajority, Moves: progress.Moves}
+		return nil
+	})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	survey.Heat = h.measured
+	return survey, err
+}
+
+func (h *History) askLeader(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	survey, err := h.AskLeader(ctx)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.backlog = nil; err != nil {
+		return
+	}
+	h.backlog = &survey.Backlog
+	if survey.Heat.Serial != h.heat.Serial && len(survey.Heat.Loads) > 0 {
+		now := h.Now().Seconds()
+		h.heat, h.columns = survey.Heat, append(after(h.columns, now-kept.Seconds()), Column{now, survey.Heat.Loads})
+	}
+}
+
+func every(ctx context.Context, period time.Duration, do func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			do()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

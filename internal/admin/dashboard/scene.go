@@ -1,0 +1,64 @@
+package dashboard
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/planner"
+)
+
+// Scene is the storage side of the page. Its size follows the nodes, never the ranges.
+type Scene struct {
+	Nodes    []Node           `json:"nodes"`
+	Ranges   int              `json:"ranges"`
+	Bytes    int64            `json:"bytes"`
+	Progress planner.Progress `json:"progress"`
+	// Why is the reason that nothing is being copied, if there is one.
+	Why string `json:"why"`
+}
+
+// Node is a storage node that has not been removed.
+type Node struct {
+	ID            atlas.NodeID `json:"id"`
+	Addr          string       `json:"addr"`
+	Rack          string       `json:"rack"`
+	UsedBytes     int64        `json:"used_bytes"`
+	CapacityBytes int64        `json:"capacity_bytes"`
+	Replicas      int          `json:"replicas"`
+	Leaders       int          `json:"leaders"`
+	// KeysPerS counts the reads that it serves as leader, and the writes to all its replicas.
+	KeysPerS  int64         `json:"keys_per_s"`
+	Latency   time.Duration `json:"-"`
+	CopiesIn  int           `json:"copies_in"`
+	CopiesOut int           `json:"copies_out"`
+	Trouble   planner.Cause `json:"trouble,omitempty"`
+	Silent    bool          `json:"silent,omitempty"`
+}
+
+// Look fills the scene in.
+func (s *Scene) Look(view *atlas.View, plan *planner.Planner, now time.Duration) error {
+	*s = Scene{Nodes: []Node{}, Ranges: view.Len(), Bytes: view.Bytes(), Progress: plan.Progress()}
+	why := s.Progress.Hold
+	for _, n := range view.Nodes() {
+		if n.State == atlas.Removed {
+			continue
+		}
+		trouble := plan.Standing(n.ID).Cause
+		silent := trouble == planner.Silent || n.Lost
+		s.Nodes = append(s.Nodes, Node{
+			ID: n.ID, Addr: n.Addr, Rack: n.Labels["rack"], UsedBytes: n.Stats.UsedBytes, CapacityBytes: n.Stats.CapacityBytes,
+			Replicas: n.Totals.Replicas, Leaders: n.Totals.Leaders, KeysPerS: n.Totals.LeaderLoad.ReadKeys + n.Totals.ReplicaLoad.WriteKeys,
+			Latency: n.Stats.Latency, CopiesIn: n.Stats.CopiesIn, CopiesOut: n.Stats.CopiesOut, Trouble: trouble, Silent: silent,
+		})
+		// One of a silent node's ranges speaks for the rest.
+		if silent && n.Totals.Replicas > 0 {
+			if e, err := plan.ExplainRange(view.RangeOn(n, 0).ID); err == nil && len(e.Reasons) > 0 {
+				why = e.Reasons[len(e.Reasons)-1]
+			}
+		}
+	}
+	if why.Cause != "" && why.Cause != planner.Settled && len(s.Nodes) > 0 {
+		s.Why = why.String()
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package metrics
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/admin/dashboard"
+	"github.com/ledgerline/meridian/internal/leadership"
+)
+
+// inspectTimeout lets a leader that has lost its majority still answer a scrape, with the rest of its metrics.
+const inspectTimeout = time.Second
+
+// Member is the metrics of a member's place in its group.
+func Member(status func() leadership.Status) Source {
+	return func(s Sheet) {
+		own := status()
+		s.Flag("member_leads", "Whether this member leads and holds its lease.", own.Leader == own.Name)
+		s.Flag("member_current", "Whether this member has caught up, and so votes and witnesses.", own.Standing == leadership.Current)
+		s.Flag("member_sick", "Whether this member's disk hangs or fails.", own.Sick)
+		s.Gauge("member_term", "The highest term that this member knows of.", float64(own.Term))
+		s.Gauge("member_applied_index", "How much of the log this member has applied.", float64(own.Applied))
+		for _, peer := range own.Members {
+			if peer.Name != own.Name {
+				s.Flag("peer_up", "Whether this member hears from another.", peer.Up, "peer", peer.Name)
+				s.Gauge("peer_round_trip_seconds", "The round trip to another member.", peer.RoundTripMillis/1000, "peer", peer.Name)
+				s.Gauge("peer_clock_skew_seconds", "How far another member's wall clock is ahead.", float64(peer.SkewMillis)/1000, "peer", peer.Name)
+			}
+		}
+	}
+}
+
+// Placement is the metrics of ranges and storage nodes, which only the leader has.
+func Placement(inspect func(context.Context, dashboard.Look) error) Source {
+	return func(s Sheet) {
+		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
+		defer cancel()
+		var scene dashboard.Scene
+		if inspect(ctx, scene.Look) != nil {
+			return
+		}
+		progress := scene.Progress
+		s.Gauge("ranges", "Ranges in the view.", float64(scene.Ranges))
+		s.Gauge("ranges_bytes", "The size of all ranges, each counted once.", float64(scene.Bytes))
+		for trouble, ranges := range map[string]int{
+			"no_majority": progress.NoMajority, "degraded": progress.Degraded, "exposed": progress.Exposed,
+			"waiting": progress.Waiting, "blocked": progress.Blocked, "misplaced": progress.Misplaced,
+		} {
+			s.Gauge("ranges_troubled", "Ranges that need the planner. One may be counted under several troubles.", float64(ranges), "trouble", trouble)
+		}
+		s.Gauge("moves", "Moves under way.", float64(progress.Moves))
+		s.Gauge("copies", "Copies under way.", float64(progress.Copies))
+		s.Gauge("copy_left_bytes", "What repairs, rules and drains have yet to copy.", float64(progress.BytesLeft))
+		s.Gauge("copy_bytes_per_second", "The rate reserved by the copies under way.", float64(progress.BytesPerS))
+		s.Gauge("copy_budget_bytes_per_second", "The cluster's budget as throttled now, or 0 for none.", float64(progress.Budget.BytesPerS))
+		for _, n := range scene.Nodes {
+			labels := []string{"node", fmt.Sprint(n.ID), "rack", n.Rack}
+			s.Flag("node_silent", "Whether a storage node has stopped reporting.", n.Silent, labels...)
+			s.Gauge("node_used_bytes", "What a storage node holds.", float64(n.UsedBytes), labels...)
+			s.Gauge("node_capacity_bytes", "What a storage node can hold.", float64(n.CapacityBytes), labels...)
+			s.Gauge("node_replicas", "Replicas on a storage node.", float64(n.Replicas), labels...)
+			s.Gauge("node_leaders", "Ranges led by a storage node.", float64(n.Leaders), labels...)
+			s.Gauge("node_keys_per_second", "Keys read and written on a storage node.", float64(n.KeysPerS), labels...)
+			s.Gauge("node_latency_seconds", "A storage node's recent p99 for clients' requests.", n.Latency.Seconds(), labels...)
+		}
+	}
+}
