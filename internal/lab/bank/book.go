@@ -3,6 +3,7 @@ package bank
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 
 	"github.com/tikv/client-go/v2/oracle"
@@ -26,14 +27,14 @@ type book struct {
 	journals [][]byte // By teller.
 }
 
-// newBook scatters the busy accounts, with a stride that is prime and so visits every branch.
+// newBook scatters the busy accounts over the branches, in the same way for every run.
 func newBook(prefixes []string, run uint64, accounts, tellers int) *book {
-	const stride = 1_000_003
+	order := rand.New(rand.NewPCG(0, 0)).Perm(len(prefixes))
 	b := new(book)
 	for _, prefix := range prefixes {
 		b.branches = append(b.branches, fmt.Sprintf("%s/bank/%x/", prefix, run))
 	}
-	branch := func(i int) string { return b.branches[(i+1)*stride%len(b.branches)] }
+	branch := func(i int) string { return b.branches[order[i%len(order)]] }
 	for i := range accounts {
 		b.accounts = append(b.accounts, fmt.Appendf(nil, "%saccount/%d", branch(i), i))
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/load"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
 const (
@@ -37,11 +39,19 @@ type Config struct {
 
 // Run keeps the cluster in Dir running until ctx ends, whatever becomes of its nodes.
 func Run(ctx context.Context, config Config) error {
-	c, ranges, err := layOut(config)
+	pressed, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer pressed.Close()
+	c, ranges, err := layOut(config, "http://"+pressed.Addr().String())
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	buttonServer := port.NewHTTPServer(buttons{c}.handler())
+	defer buttonServer.Close()
+	go buttonServer.Serve(pressed)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := c.Start(starting); err != nil {
@@ -53,6 +63,13 @@ func Run(ctx context.Context, config Config) error {
 	introduce(config, c)
 
 	s := &screen{out: config.Out, live: config.Live, loaded: !config.NoLoad, cluster: c}
+	if len(c.Stores) > 0 && ranges <= mostRangesToWatch {
+		if changed, err := makeBrisk(starting, c); err != nil {
+			s.say("repair keeps its usual pace: %v", err)
+		} else if changed {
+			s.say("So that it can be watched, repair begins after %s here, not minutes: see `meridian settings`.", briskSettings["repair_wait"])
+		}
+	}
 	var loads sync.WaitGroup
 	if !config.NoLoad {
 		plan := load.Plan{Addrs: c.Addrs(), Gateways: gateways, Rate: timestampsPerS, Watch: s.addTimestamps}

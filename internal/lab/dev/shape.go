@@ -30,7 +30,7 @@ func (s Shape) or(other Shape) Shape {
 
 // layOut keeps the ranges as they were first laid out, since the storage nodes derive their IDs from that.
 // Storage nodes beyond the first ones join empty, and are filled by the planner.
-func layOut(config Config) (_ *cluster.Cluster, ranges int, err error) {
+func layOut(config Config, buttonsURL string) (_ *cluster.Cluster, ranges int, err error) {
 	path := filepath.Join(config.Dir, "shape.json")
 	made := config.Shape.or(Shape{Port: new(2379), Relays: new(0), Stores: new(6), Racks: new(3), Ranges: new(1000)})
 	saved, err := os.ReadFile(path)
@@ -49,6 +49,7 @@ func layOut(config Config) (_ *cluster.Cluster, ranges int, err error) {
 	c, err := cluster.New(cluster.Config{
 		Dir: config.Dir, Binary: config.Binary, Port: *wanted.Port, Relays: *wanted.Relays,
 		Stores: *made.Stores, Racks: min(*made.Racks, *made.Stores), Ranges: *made.Ranges,
+		Flags: map[cluster.Role][]string{cluster.Member: {"--buttons", buttonsURL}, cluster.Store: briskStoreFlags(*made.Stores, *made.Ranges)},
 	})
 	if err != nil {
 		return nil, 0, err

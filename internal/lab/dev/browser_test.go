@@ -1,0 +1,111 @@
+//go:build browser
+
+// This needs Chromium: make browser.
+
+package dev
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+// startDev returns the address of the first member.
+func startDev(t *testing.T) string {
+	addr, reservation, err := cluster.ReserveAddr()
+	labtest.Must(t, err)
+	reservation.Close()
+	_, number, _ := net.SplitHostPort(addr)
+	port, _ := strconv.Atoi(number)
+	config := Config{Dir: t.TempDir(), Binary: labtest.Binary(t), Out: io.Discard, Shape: Shape{Port: &port, Ranges: new(60)}}
+	ended := make(chan error)
+	go func() { ended <- Run(t.Context(), config) }()
+	t.Cleanup(func() { labtest.Must(t, <-ended) })
+	return addr
+}
+
+// openBrowser fails the test if a page throws, or asks for anything that is not on this machine.
+func openBrowser(t *testing.T) context.Context {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WindowSize(1440, 1100), chromedp.WSURLReadTimeout(labtest.Patience))
+	browser, quit := chromedp.NewExecAllocator(t.Context(), options...)
+	t.Cleanup(quit)
+	tab, _ := chromedp.NewContext(browser)
+	labtest.Must(t, chromedp.Listen(tab, func(event any) {
+		switch event := event.(type) {
+		case *runtime.EventExceptionThrown:
+			t.Errorf("the page threw %v", event.ExceptionDetails)
+		case *network.EventRequestWillBeSent:
+			if url := event.Request.URL; strings.HasPrefix(url, "http") && !strings.HasPrefix(url, "http://127.0.0.1:") {
+				t.Errorf("the page asked for %s", url)
+			}
+		}
+	}))
+	return tab
+}
+
+func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
+	addr, tab := startDev(t), openBrowser(t)
+	evaluate := func(script string) (string, error) {
+		return chromedp.Run(tab, chromedp.Evaluate[string]("String("+script+")"))
+	}
+	await := func(script, part string) {
+		t.Helper()
+		labtest.Await(t, func() error {
+			text, err := evaluate(script)
+			if err == nil && !strings.Contains(text, part) {
+				err = fmt.Errorf("%s is %q, without %q", script, text, part)
+			}
+			return err
+		})
+	}
+	see := func(id, part string) { t.Helper(); await(id+".textContent", part) }
+	press := func(label string) {
+		t.Helper()
+		await(fmt.Sprintf(`document.querySelector('[aria-label="%s"]:not([hidden])').click() ?? "pressed"`, label), "pressed")
+	}
+	// painted says whether a chart has a pixel of some colour.
+	const painted = `(id, colour) => { const c = document.querySelector("#" + id + " canvas");
+		return c.getContext("2d").getImageData(0, 0, c.width, c.height).data.some((red, i, all) => i % 4 == 0 && colour(red, all[i + 1], all[i + 2])) }`
+
+	labtest.Await(t, func() error { return chromedp.Do(tab, chromedp.Navigate("http://"+addr+"/#light")) })
+	see("headline", "Healthy")
+	see("figures", "6 of 6")
+	await("("+painted+`)("rate", (r, g, b) => b > 220 && r < 90)`, "true")
+	await("("+painted+`)("heat", (r, g, b) => r > 150 && g < 100)`, "true")
+
+	labtest.Must(t, chromedp.Do(tab, chromedp.SendKeys("#search input", "k00000042/x\r")))
+	see("found", "k00000042")
+	await(`document.querySelectorAll(".node.chosen").length`, "3")
+	await("theme.click() ?? location.hash", "dark")
+	await("document.documentElement.dataset.theme", "dark")
+
+	// The page outlives the member that served it.
+	press("kill member a")
+	await("served.textContent.includes('member b') || served.textContent.includes('member c')", "true")
+	await("document.documentElement.dataset.theme", "dark")
+	see("members", "killed")
+	press("revive member a")
+	see("headline", "Healthy")
+
+	leader, err := evaluate(`document.querySelector("#figures div:nth-child(3) dd").textContent`)
+	labtest.Must(t, err)
+	press("freeze member " + leader)
+	see("handover", "took over from "+leader)
+	press("revive member " + leader)
+
+	press("kill node 1")
+	see("figures", "5 of 6")
+	see("decisions", "from node 1")
+	await(`document.querySelector(".node.bad").textContent`, "full0 replicas")
+}
