@@ -1,6 +1,6 @@
-# Every target needs only Go. The rules on imports and cores are tests, in internal/house.
+# Building and testing need only Go. The rules on imports and cores are tests, in internal/house.
 
-.PHONY: build test lint race
+.PHONY: build test lint race browser alerts
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -18,3 +18,12 @@ lint:
 # The race detector needs a C compiler too.
 race:
 	go test -race -p 2 -timeout 60m ./...
+
+# The dashboard, in Chromium.
+browser:
+	go test -tags browser -run Newcomer ./internal/lab/dev
+
+# The alert rules, with Prometheus's promtool.
+alerts:
+	promtool check rules deploy/alerts.yml
+	promtool test rules deploy/alerts_test.yml
