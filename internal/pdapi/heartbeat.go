@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -13,8 +14,12 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 )
 
-// maxSplitCount is how many regions one split may add.
-const maxSplitCount = 1 << 14
+const (
+	// maxSplitCount is how many regions one split may add.
+	maxSplitCount = 1 << 14
+	// linger keeps a stream open after its last report, for the rejections that are still to come.
+	linger = 100 * time.Millisecond
+)
 
 // RegionHeartbeat takes a store's reports, and sends it commands and the reasons why reports were rejected.
 // The stream ends with the term.
@@ -41,6 +46,7 @@ func receiveReports(stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, s
 	for first := true; ; first = false {
 		message, err := stream.Recv()
 		if err == io.EOF {
+			time.Sleep(linger)
 			return nil
 		} else if err != nil {
 			return err

@@ -10,11 +10,21 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 )
+
+const (
+	// maxScan regions are in one answer at most, whatever limit it was asked with.
+	maxScan = 1 << 22
+	// A scan that may return over longScan regions waits for one of longScans, as its answer can outweigh the view.
+	longScan = 1 << 14
+)
+
+var longScans = semaphore.NewWeighted(2)
 
 var (
 	errNoRegion = errors.New("region not found")
@@ -127,14 +137,13 @@ func answerQuery(routes *placement.Routes, query *pdpb.QueryRegionRequest, out *
 func (p *Placement) ScanRegions(ctx context.Context, r *pdpb.ScanRegionsRequest) (out *pdpb.ScanRegionsResponse, err error) {
 	out = new(pdpb.ScanRegionsResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
-		found, err := scan(ctx, l, []*pdpb.KeyRange{{StartKey: r.StartKey, EndKey: r.EndKey}}, r.Limit)
-		for _, each := range found {
-			route := routeOf(each)
+		out.Regions, err = scan(ctx, l, []*pdpb.KeyRange{{StartKey: r.StartKey, EndKey: r.EndKey}}, r.Limit, false)
+		for _, route := range out.Regions {
 			if route.Leader == nil {
 				route.Leader = new(metapb.Peer)
 			}
 			// Older clients read the pair of lists.
-			out.Regions, out.RegionMetas, out.Leaders = append(out.Regions, route), append(out.RegionMetas, route.Region), append(out.Leaders, route.Leader)
+			out.RegionMetas, out.Leaders = append(out.RegionMetas, route.Region), append(out.Leaders, route.Leader)
 		}
 		return err
 	})
@@ -150,32 +159,40 @@ func (p *Placement) BatchScanRegions(ctx context.Context, r *pdpb.BatchScanRegio
 				return l.Confirmed(ctx, fmt.Errorf("%w: the key ranges must be sorted, and must not overlap", placement.ErrInvalid))
 			}
 		}
-		found, err := scan(ctx, l, r.Ranges, r.Limit)
-		if err == nil && r.ContainAllKeyRange && !covers(found, r.Ranges, len(found) == scanLimit(r.Limit)) {
-			return errGap
-		}
-		for _, each := range found {
-			out.Regions = append(out.Regions, routeOf(each))
-		}
+		out.Regions, err = scan(ctx, l, r.Ranges, r.Limit, r.ContainAllKeyRange)
 		return err
 	})
 	return out, err
 }
 
-func scanLimit(asked int32) int {
-	if asked <= 0 {
-		return placement.MaxScan
+func scan(ctx context.Context, l *placement.Leader, spans []*pdpb.KeyRange, asked int32, noGaps bool) ([]*pdpb.Region, error) {
+	limit := maxScan
+	if asked > 0 {
+		limit = min(int(asked), maxScan)
 	}
-	return min(int(asked), placement.MaxScan)
-}
-
-func scan(ctx context.Context, l *placement.Leader, spans []*pdpb.KeyRange, limit int32) (found []atlas.Range, err error) {
-	err = l.Route(ctx, func(routes *placement.Routes) {
+	if limit > longScan {
+		if err := longScans.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer longScans.Release(1)
+	}
+	var found []atlas.Range
+	err := l.Route(ctx, func(routes *placement.Routes) {
 		for _, span := range spans {
-			found = routes.Scan(found, span.GetStartKey(), span.GetEndKey(), scanLimit(limit))
+			found = routes.Scan(found, span.GetStartKey(), span.GetEndKey(), limit)
 		}
 	})
-	return found, err
+	if err != nil {
+		return nil, err
+	}
+	if noGaps && !covers(found, spans, len(found) == limit) {
+		return nil, errGap
+	}
+	routes := make([]*pdpb.Region, len(found))
+	for i, r := range found {
+		routes[i] = routeOf(r)
+	}
+	return routes, nil
 }
 
 // covers says whether found has every key of spans or, if it was cut short, every one up to its own end.

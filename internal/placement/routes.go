@@ -7,12 +7,8 @@ import (
 	"github.com/ledgerline/meridian/internal/atlas"
 )
 
-const (
-	// scanSlice ranges are copied under one hold of the view's lock.
-	scanSlice = 512
-	// MaxScan ranges are in one answer at most, whatever limit it was asked with.
-	MaxScan = 1 << 20
-)
+// scanSlice ranges are copied under one hold of the view's lock.
+const scanSlice = 512
 
 // Routes reads the view for one answer. What it returns is the caller's to keep.
 type Routes struct {
@@ -79,7 +75,7 @@ func (r *Routes) keep(route atlas.Range) atlas.Range {
 // The view may change between slices, so a range replaces any before it in found that it overlaps.
 func (r *Routes) Scan(found []atlas.Range, start, end []byte, limit int) []atlas.Range {
 	for more := true; more; {
-		more, found = false, slices.Grow(found, min(max(limit-len(found), 0), scanSlice))
+		more, found = false, slices.Grow(found, min(max(limit-len(found), 0), len(found), scanSlice))
 		r.leader.mirror.With(func(v *atlas.View) {
 			taken := 0
 			for route := range v.Scan(start, end) {

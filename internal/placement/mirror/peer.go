@@ -42,7 +42,7 @@ type peer struct {
 	stop context.CancelFunc
 	// learned is how much of the peer's view ours has.
 	learned cursor
-	// saved is how much of our view the peer has on its disk.
+	// saved is how much of our view the peer has on its disk. It does not fall when the peer restarts.
 	saved atlas.Stamp
 }
 
@@ -77,8 +77,8 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.update(func() {
 		p := m.peers[ask.From]
 		known = p != nil && ask.ClusterID == m.group.ClusterID && m.dialer.Machine.Hears(ask.From)
-		if known && !ask.Peek {
-			p.saved = m.own(ask.Saved)
+		if known {
+			p.saved = max(p.saved, m.own(ask.Saved))
 		}
 	})
 	if !known {
