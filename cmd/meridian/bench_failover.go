@@ -16,7 +16,8 @@ type benchFailoverCmd struct {
 	Faults      int          `default:"20" help:"How many of each kind. Each takes one to three seconds."`
 	Load        gatewayFlags `kong:"embed,set='gateways=2500',set='rate=1.5e6'"`
 	ServerCores int          `placeholder:"N" help:"The cores that members and relays share; the load has the rest. By default, 10 in 32."`
-	Relays      int          `placeholder:"N" help:"Start this many relays too."`
+	Relays      int          `placeholder:"N" help:"Start this many relays too. Stock clients are then dealt out over those."`
+	Ranges      int          `placeholder:"N" help:"Have this many ranges report meanwhile, such as 640000."`
 	TLS         bool         `name:"tls" help:"Use mutual TLS."`
 	LeaseOnly   bool         `help:"Run the members without witnesses."`
 	Chart       string       `placeholder:"FILE" help:"Draw the wait through the worst fault of each kind, as SVG."`
@@ -43,7 +44,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 	}
 	config := failover.Config{
 		Cluster: cluster.Config{Relays: c.Relays, TLS: c.TLS},
-		Load:    plan, Kinds: c.Kinds, Faults: c.Faults, Progress: os.Stderr,
+		Load:    plan, Kinds: c.Kinds, Faults: c.Faults, Ranges: c.Ranges, Progress: os.Stderr,
 	}
 	if len(c.Kinds) == 0 {
 		config.Kinds = failover.Kinds(c.Relays)

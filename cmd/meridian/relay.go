@@ -70,5 +70,6 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	go p.Serve()
 	slog.Info("relay started", "addr", addr)
 	<-ctx.Done()
+	relay.Leave()
 	return p.Close()
 }

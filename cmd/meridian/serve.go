@@ -70,7 +70,8 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	rpc := port.NewGRPCServer(id)
 	etcdpb.RegisterKVServer(rpc, &pdapi.Etcd{Service: placing, Dialer: dialer})
-	(&pdapi.Server{PDServer: &pdapi.Placement{Service: placing}, Member: member, Scheme: id.Scheme()}).Register(rpc)
+	pd := &pdapi.Server{PDServer: &pdapi.Placement{Service: placing}, Member: member, Scheme: id.Scheme()}
+	pd.Register(rpc)
 	mux := http.NewServeMux()
 	placing.Handle(mux)
 	api := admin.New(member, placing, dialer)
@@ -93,5 +94,6 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 	retiring, cancel := context.WithTimeout(context.Background(), retireTime)
 	defer cancel()
 	member.Retire(retiring)
+	pd.Leave()
 	return p.Close()
 }

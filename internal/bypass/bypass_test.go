@@ -278,7 +278,23 @@ func TestAProbeIsAnsweredOnceGRPCHasDataToSend(t *testing.T) {
 		t.Fatal("half a frame was sent")
 	}
 	c.Write(data[11:])
-	if want := appendFrame(data, http2.FramePing, http2.FlagPingAck, 0, []byte(probe)); !bytes.Equal(client.heard.Bytes(), want) {
+	if want := append(appendFrame(nil, http2.FramePing, http2.FlagPingAck, 0, []byte(probe)), data...); !bytes.Equal(client.heard.Bytes(), want) {
+		t.Fatalf("sent %q", client.heard.Bytes())
+	}
+}
+
+func TestTheLastMessageLeavesWithTheStatus(t *testing.T) {
+	client := &script{says: bytes.NewReader(opening(firstWindow))}
+	c := newConn(client, New(tsoMethod))
+	io.Copy(io.Discard, c)
+	c.stream.begun, c.stream.headed = true, true
+	answer := &pdpb.TsoResponse{Count: 1}
+	if err := SendLast(c.stream, answer); err != nil || client.heard.Len() > 0 {
+		t.Fatalf("sent %q ahead of the status: %v", client.heard.Bytes(), err)
+	}
+	trailers := appendFrame(nil, http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, 1, nil)
+	c.Write(trailers)
+	if want := append(appendFrame(nil, http2.FrameData, 0, 1, prefixed(answer)), trailers...); !bytes.Equal(client.heard.Bytes(), want) {
 		t.Fatalf("sent %q", client.heard.Bytes())
 	}
 }
@@ -287,7 +303,7 @@ func TestGRPCWaitsForTheWindowThatWasBorrowed(t *testing.T) {
 	c := newConn(new(script), New(tsoMethod))
 	c.window, c.borrowed = 10, firstWindow-10
 	fits, next := appendFrame(nil, http2.FrameData, 0, 3, make([]byte, 8)), appendFrame(nil, http2.FrameData, 0, 3, make([]byte, 8))
-	if n, _ := c.reserve(append(fits, next...)); n != len(fits) {
+	if n := c.reserve(append(fits, next...)); n != len(fits) {
 		t.Fatalf("%d bytes may go", n)
 	}
 	seen, _ := c.arrived(appendWindowUpdate(nil, 0, firstWindow))

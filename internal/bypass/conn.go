@@ -40,6 +40,8 @@ type conn struct {
 	streamWindow     int64 // What the client allows a new stream.
 	// taken is the DATA that we kept from grpc-go, and have not yet made room for again.
 	taken int
+	// heldBack is frames of ours that leave ahead of grpc-go's next, in the same write.
+	heldBack []byte
 	// probed says that we owe the client an answer to its bandwidth probe.
 	probed bool
 	// pingEarned says that we have sent DATA since the client's last ping.
@@ -228,13 +230,13 @@ func (c *conn) Write(b []byte) (int, error) {
 	rest := append(c.unsent, b...)
 	all := rest
 	for {
-		n, answerProbe := c.reserve(rest)
+		n := c.reserve(rest)
 		if n == 0 {
 			break
 		}
-		frames := rest[:n:n]
-		if answerProbe {
-			frames = appendFrame(frames, http2.FramePing, http2.FlagPingAck, 0, []byte(probe))
+		frames := rest[:n]
+		if ours := c.release(); ours != nil {
+			frames = append(ours, frames...)
 		}
 		if _, err := c.Conn.Write(frames); err != nil {
 			return 0, err
@@ -247,28 +249,43 @@ func (c *conn) Write(b []byte) (int, error) {
 }
 
 // reserve returns how much of b can be sent now. It waits if the first frame needs the window that we borrowed.
-func (c *conn) reserve(b []byte) (n int, answerProbe bool) {
+func (c *conn) reserve(b []byte) (n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for at := 0; ; {
 		f := firstFrame(b[at:])
 		if f == nil {
-			return n, answerProbe
+			return n
 		}
 		if f.kind() == http2.FrameData {
 			for int64(len(f.payload())) > c.window && !c.closed {
 				if n > 0 {
-					return n, answerProbe
+					return n
 				}
 				c.changed.Wait()
 			}
 			c.window -= int64(len(f.payload()))
-			answerProbe, c.probed = answerProbe || c.probed, false
+			if c.probed {
+				c.heldBack, c.probed = appendFrame(c.heldBack, http2.FramePing, http2.FlagPingAck, 0, []byte(probe)), false
+			}
 		}
 		if at += len(f); !f.isHeaders() || f.has(http2.FlagHeadersEndHeaders) {
 			n = at
 		}
 	}
+}
+
+func (c *conn) holdBack(frames []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heldBack = append(c.heldBack, frames...)
+}
+
+func (c *conn) release() (frames []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	frames, c.heldBack = c.heldBack, nil
+	return frames
 }
 
 // sent notes what grpc-go has told the client about the bypassed stream.

@@ -50,7 +50,7 @@ type stream struct {
 	headed     bool  // The response's headers have left, so DATA may follow.
 
 	// These belong to the caller of SendMsg.
-	begun          bool
+	begun, last    bool
 	encoded, frame []byte
 }
 
@@ -149,11 +149,22 @@ func (s *stream) SendMsg(what any) error {
 			return errEnded
 		}
 		s.frame, rest = appendFrame(s.frame[:0], http2.FrameData, 0, s.id, rest[:n]), rest[n:]
-		if err := s.write(s.frame); err != nil {
+		if s.last && len(rest) == 0 {
+			s.conn.holdBack(s.frame)
+		} else if err := s.write(s.frame); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SendLast sends a message in the same write as the call's status, so that the client finds both at once.
+// The handler must then return. For a call that is not bypassed, grpc-go usually does the same.
+func SendLast(call grpc.ServerStream, what any) error {
+	if s, ok := call.(*stream); ok {
+		s.last = true
+	}
+	return call.SendMsg(what)
 }
 
 // reserve waits until the client will take some of the bytes wanted. It returns 0 if the stream ends first.

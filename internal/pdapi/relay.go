@@ -27,6 +27,7 @@ type Relay struct {
 	Door   *door.Door
 	Dialer port.Dialer
 
+	tsoStreams
 	leader leaderConn
 }
 
@@ -48,11 +49,13 @@ func (r *Relay) Ready(ctx context.Context) bool {
 func (r *Relay) handle(_ any, call grpc.ServerStream) error {
 	switch method, _ := grpc.MethodFromServerStream(call); method {
 	case "/pdpb.PD/Tso":
-		return serveTso(r.Door, call)
+		return r.serve(r.Door, call)
 	case "/pdpb.PD/GetClusterInfo":
 		return call.SendMsg(clusterInfo(r.Door.Cluster()))
 	case "/pdpb.PD/GetMembers":
-		if !r.Ready(call.Context()) {
+		if r.leaving.Load() {
+			return errLeaving
+		} else if !r.Ready(call.Context()) {
 			return status.Error(codes.Unavailable, door.ErrNoLeader.Error())
 		}
 		return call.SendMsg(r.members(call.Context()))

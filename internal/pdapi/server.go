@@ -27,6 +27,8 @@ type Server struct {
 	Member *coordinator.Member
 	// Scheme is http or https.
 	Scheme string
+
+	tsoStreams
 }
 
 // Register adds the PD and health services.
@@ -69,7 +71,7 @@ func clusterInfo(cluster uint64) *pdpb.GetClusterInfoResponse {
 }
 
 // Tso is served by every member's door, so a stream outlives a change of leader.
-func (s *Server) Tso(stream pdpb.PD_TsoServer) error { return serveTso(s.Member.Door(), stream) }
+func (s *Server) Tso(stream pdpb.PD_TsoServer) error { return s.serve(s.Member.Door(), stream) }
 
 func checkClusterID(cluster uint64, h *pdpb.RequestHeader) error {
 	if cluster == 0 {

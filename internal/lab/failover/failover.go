@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/load"
+	"github.com/ledgerline/meridian/internal/lab/reports"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -25,8 +26,8 @@ type Config struct {
 	Load    load.Plan      // Run fills in its Addrs and Certs.
 	Kinds   []string       // Some of Kinds.
 	Faults  int            // Of each kind.
-	// Beside, if set, starts other work on each group, which lasts until its context ends.
-	Beside   func(context.Context, *cluster.Cluster) error
+	// Ranges are reported throughout by made-up storage nodes, and all at once to each new leader.
+	Ranges   int
 	Progress io.Writer
 }
 
@@ -51,8 +52,8 @@ func (c Config) Check() error {
 	switch {
 	case c.Faults < 1:
 		return errors.New("--faults must be at least 1")
-	case c.Cluster.Relays < 0:
-		return errors.New("--relays must not be negative")
+	case c.Cluster.Relays < 0 || c.Ranges < 0:
+		return errors.New("--relays and --ranges must not be negative")
 	}
 	return c.Load.Check()
 }
@@ -98,15 +99,20 @@ func measure(ctx context.Context, config Config, k kind) (Outcome, error) {
 	defer group.Close()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	if config.Beside != nil {
-		if err := config.Beside(ctx, group); err != nil {
-			return Outcome{}, err
-		}
+	if config.Ranges > 0 {
+		reportRanges(ctx, stop, group, config.Ranges)
 	}
 
 	t := trial{k, group, newTimeline()}
 	plan := config.Load
 	plan.Addrs, plan.Certs, plan.Duration, plan.Watch = group.Addrs(), group.Certs(trust.Gateway), 0, t.timeline.add
+	if plan.Client == load.StockClient && len(group.Relays) > 0 {
+		// A stock client finds no relay by itself, and keeps to the first that it is given.
+		plan.Addrs, plan.OneAddrEach = nil, true
+		for _, relay := range group.Relays {
+			plan.Addrs = append(plan.Addrs, relay.Addr)
+		}
+	}
 	loading, stopLoad := context.WithCancel(ctx)
 	loaded := make(chan *load.Result)
 	go func() {
@@ -124,6 +130,23 @@ func measure(ctx context.Context, config Config, k kind) (Outcome, error) {
 	}
 	outcome.sumUp(result, t.timeline.all())
 	return outcome, nil
+}
+
+// reportRanges returns once the group has absorbed the ranges. They go on reporting until ctx ends.
+func reportRanges(ctx context.Context, fail context.CancelCauseFunc, group *cluster.Cluster, ranges int) {
+	const rangesPerNode, forGood = 2000, 1000 * time.Hour
+	absorbed := make(chan struct{})
+	go func() {
+		_, err := reports.Run(ctx, reports.Config{
+			Addrs: group.Addrs(), Dialer: group.Dialer(), Stores: max(3, ranges/rangesPerNode), Ranges: ranges,
+			Stay: forGood, Progress: func(string) {}, Absorbed: func() { close(absorbed) },
+		})
+		fail(err)
+	}()
+	select {
+	case <-absorbed:
+	case <-ctx.Done():
+	}
 }
 
 func (t trial) play(ctx context.Context, faults int, progress io.Writer) (Outcome, error) {

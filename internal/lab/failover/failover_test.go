@@ -1,11 +1,13 @@
 package failover
 
 import (
+	"encoding/json"
 	"encoding/xml"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/load"
 )
 
@@ -38,5 +40,16 @@ func TestEachWaitIsChargedToItsFault(t *testing.T) {
 	if err := xml.Unmarshal([]byte(chart), new(struct{})); err != nil || !strings.Contains(chart, "leader killed: 180 ms") ||
 		strings.Contains(chart, "%!") {
 		t.Errorf("%v in\n%s", err, chart)
+	}
+}
+
+func TestTheCommandMeasuresARealGroup(t *testing.T) {
+	out, err := labtest.Run(t, "bench", "failover", "--kinds", "leader-killed", "--faults", "1",
+		"--gateways", "500", "--rate", "2000", "--ranges", "100", "--json")
+	labtest.Must(t, err)
+	var report Report
+	labtest.Must(t, json.Unmarshal([]byte(out), &report))
+	if o := report.Kinds[0]; o.Terms == 0 || o.Answered == 0 || o.Faults[0].StallMs == 0 || o.LongestStallMs < o.Faults[0].StallMs {
+		t.Errorf("the fault left no trace: %s", out)
 	}
 }

@@ -20,7 +20,7 @@ type gateway interface {
 	close()
 }
 
-type dialFunc func(context.Context, *worker) (gateway, error)
+type dialFunc func(ctx context.Context, addrs []string, w *worker) (gateway, error)
 
 func dialer(plan Plan) (dialFunc, error) {
 	switch plan.Client {
@@ -32,16 +32,16 @@ func dialer(plan Plan) (dialFunc, error) {
 				return nil, err
 			}
 		}
-		return func(ctx context.Context, w *worker) (gateway, error) {
-			c, err := client.Dial(ctx, plan.Addrs, client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
+		return func(ctx context.Context, addrs []string, w *worker) (gateway, error) {
+			c, err := client.Dial(ctx, addrs, client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
 			if err != nil {
 				return nil, err
 			}
 			return &ownGateway{c, w}, nil
 		}, nil
 	case StockClient:
-		return func(ctx context.Context, w *worker) (gateway, error) {
-			return dialStock(ctx, plan, w)
+		return func(ctx context.Context, addrs []string, w *worker) (gateway, error) {
+			return dialStock(ctx, addrs, plan.Certs, w)
 		}, nil
 	}
 	return nil, fmt.Errorf("there is no client %q: choose %s or %s", plan.Client, OwnClient, StockClient)
@@ -83,13 +83,13 @@ const maxStockWaiting = 4096
 
 var errStockBusy = errors.New("too many requests are waiting in one stock client")
 
-func dialStock(ctx context.Context, plan Plan, w *worker) (gateway, error) {
+func dialStock(ctx context.Context, addrs []string, certs string, w *worker) (gateway, error) {
 	g := &stockGateway{futures: make(chan future, maxStockWaiting), done: make(chan struct{})}
 	// The client lives as long as the context that it is made with.
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, g.cancel)()
 	var err error
-	if g.client, err = stock.PD(g.ctx, plan.Addrs, plan.Certs); err != nil {
+	if g.client, err = stock.PD(g.ctx, addrs, certs); err != nil {
 		g.cancel()
 		return nil, err
 	}

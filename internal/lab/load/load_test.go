@@ -25,7 +25,7 @@ func (s scripted) close()                   {}
 func planFor(serve func(w *worker, tag uint64) error) Plan {
 	return Plan{
 		Gateways: 4, Rate: 5000, Duration: 200 * time.Millisecond,
-		dial: func(_ context.Context, w *worker) (gateway, error) {
+		dial: func(_ context.Context, _ []string, w *worker) (gateway, error) {
 			return scripted(func(tag uint64) error { return serve(w, tag) }), nil
 		},
 	}
@@ -141,7 +141,7 @@ func TestUnansweredRequestsCount(t *testing.T) {
 
 func TestAGatewayThatCannotConnectEndsTheRun(t *testing.T) {
 	plan := planFor(nil)
-	plan.dial = func(context.Context, *worker) (gateway, error) { return nil, errors.New("refused") }
+	plan.dial = func(context.Context, []string, *worker) (gateway, error) { return nil, errors.New("refused") }
 	if _, err := Run(t.Context(), plan); err == nil || !strings.Contains(err.Error(), "refused") {
 		t.Fatal(err)
 	}

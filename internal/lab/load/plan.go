@@ -24,13 +24,15 @@ const (
 
 // Plan is a load on one machine.
 type Plan struct {
-	Addrs    []string
-	Certs    string // A directory made by `meridian cert`, or "" for plaintext.
-	Client   string // OwnClient if empty.
-	Gateways int
-	Rate     float64       // Requests a second, over all gateways.
-	Skew     float64       // The nth gateway's share goes as 1/n^Skew: 0 is even, 1 is Zipf's law.
-	Duration time.Duration // Zero runs until the context ends, and keeps no timeline.
+	Addrs []string
+	// OneAddrEach deals Addrs out among the gateways, instead of giving each all of them.
+	OneAddrEach bool
+	Certs       string // A directory made by `meridian cert`, or "" for plaintext.
+	Client      string // OwnClient if empty.
+	Gateways    int
+	Rate        float64       // Requests a second, over all gateways.
+	Skew        float64       // The nth gateway's share goes as 1/n^Skew: 0 is even, 1 is Zipf's law.
+	Duration    time.Duration // Zero runs until the context ends, and keeps no timeline.
 
 	// StartAt is when measuring begins, the same on every machine of a run. Zero means once connected.
 	StartAt time.Time
@@ -114,6 +116,14 @@ func (s share) rates() []float64 {
 		rates[i] *= s.Plan.Rate / total
 	}
 	return rates
+}
+
+// addrs is what the share's ith gateway dials.
+func (s share) addrs(i int) []string {
+	if all := s.Plan.Addrs; s.Plan.OneAddrEach {
+		return []string{all[(i*s.Of+s.Index)%len(all)]}
+	}
+	return s.Plan.Addrs
 }
 
 // length is how long requests keep falling due: whole ticks.

@@ -84,7 +84,7 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 			defer cancel()
-			w.gateways[i], err = dial(ctx, w)
+			w.gateways[i], err = dial(ctx, s.addrs(i), w)
 			return err
 		})
 	}

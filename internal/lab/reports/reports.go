@@ -45,6 +45,8 @@ type Config struct {
 	Stay time.Duration
 	// Progress is told of each stage.
 	Progress func(stage string)
+	// Absorbed, if set, is called as the Stay begins.
+	Absorbed func()
 }
 
 // Result is what a run measured.
@@ -88,6 +90,9 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	result, err := r.measure(ctx, ready, start)
 	if err == nil && r.Stay > 0 {
 		r.Progress(fmt.Sprintf("absorbed in %.2f s; reporting for %v more", result.Seconds, r.Stay))
+		if r.Absorbed != nil {
+			r.Absorbed()
+		}
 		sleep(ctx, r.Stay)
 	}
 	stop()
