@@ -173,7 +173,9 @@ func (s *stream) reserve(wanted int) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.stream == s {
-		if n := min(int64(wanted), s.window, c.window); n > 0 && s.headed {
+		n := min(int64(wanted), s.window, c.window)
+		// A status that follows half a message is lost on the client, so only a tiny window splits one.
+		if s.headed && (n == int64(wanted) || n > 0 && c.streamWindow < 4*int64(wanted)) {
 			s.window, c.window, c.borrowed = s.window-n, c.window-n, c.borrowed+n
 			c.pingEarned = true
 			return int(n)
