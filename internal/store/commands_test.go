@@ -161,3 +161,15 @@ func TestReplicaForgottenByAllItsPartnersIsCleanedUp(t *testing.T) {
 	c.hostOf(3).start()
 	c.await("it is cleaned up", c.replicasMatchRoutes)
 }
+
+// tikv/pd 10778: a dead replica on a live node went unrepaired for 14 hours.
+func TestDeadReplicaOnALiveNodeIsReported(t *testing.T) {
+	c, key := newCluster(t, 3, 1), testKey(0)
+	r := c.routeTo(key)
+	c.hostOf(3).inspect(func(n *node) { n.destroy(n.replicas[r.Region.Id], "a test") })
+	c.write(key, "", "a")
+	c.await("it is reported as down", func() bool { return slices.Contains(c.routeTo(key).down, 3) })
+	if c.hostOf(3).count(func(*replica) bool { return true }) > 0 {
+		t.Fatal("a replica that has forgotten its votes was made again")
+	}
+}

@@ -48,8 +48,9 @@ const (
 )
 
 type outgoingCopy struct {
-	pace   *rate.Limiter
-	cancel context.CancelFunc
+	pace    *rate.Limiter
+	cancel  context.CancelFunc
+	beganAt tick
 }
 
 func newPace(bytesPerS uint64) *rate.Limiter {
@@ -91,7 +92,7 @@ func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.errandCtx)
-	job := &outgoingCopy{newPace(n.copyRate(r, to, f)), cancel}
+	job := &outgoingCopy{newPace(n.copyRate(r, to, f)), cancel, n.now}
 	f.copying = job
 	n.copiesOut++
 	n.afterCommit(func() {

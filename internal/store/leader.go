@@ -72,8 +72,9 @@ func (n *node) tickLeader(r *replica) {
 		} else if f.missing || p.Next <= r.Base && n.now-f.heardAt < lagTicks {
 			n.beginCopy(r, peer, f)
 		}
-		if f.copying != nil || !n.alive(peer) {
-			f.heardAt = n.now // A silent node is timed by its link.
+		// A silent node is timed by its link. A copy is a sign of life only if it is not refused at once.
+		if !n.alive(peer) || f.copying != nil && n.now-f.copying.beganAt > lagTicks {
+			f.heardAt = n.now
 		}
 		if down := n.now-f.heardAt > downTicks; down != f.down {
 			f.down, n.toReport[r] = down, true
