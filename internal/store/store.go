@@ -51,8 +51,6 @@ type server struct {
 	Config
 	coordinator *coordinator
 	ranges      *ranges
-	// links is the connections that other nodes have made.
-	links chan net.Conn
 	// openToClients is called when there is a node to serve them.
 	openToClients func()
 }
@@ -61,11 +59,10 @@ type server struct {
 func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
 
 func newServer(config Config) *server {
-	return &server{Config: config, coordinator: newCoordinator(config), ranges: new(ranges), links: make(chan net.Conn)}
+	return &server{Config: config, coordinator: newCoordinator(config), ranges: new(ranges)}
 }
 
 func (s *server) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
 	clients := port.NewGRPCServer(s.Identity)
 	kvapi.Register(clients, s.ranges)
 	clientListener, linkListener := s.Port.GRPC(), s.Port.Magic(link.Magic)
@@ -76,7 +73,7 @@ func (s *server) run(ctx context.Context) error {
 		serving.Go(func() { _ = web.Serve(listener) })
 	}
 	serving.Go(s.Port.Serve)
-	serving.Go(func() { s.acceptLinks(ctx, linkListener) })
+	serving.Go(func() { s.acceptLinks(linkListener) })
 	s.openToClients = sync.OnceFunc(func() { serving.Go(func() { _ = clients.Serve(clientListener) }) })
 
 	err := s.runNode(ctx)
@@ -88,7 +85,6 @@ func (s *server) run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		err = nil
 	}
-	cancel()
 	_ = s.Port.Close()
 	clients.Stop()
 	s.coordinator.close()
@@ -96,16 +92,14 @@ func (s *server) run(ctx context.Context) error {
 	return err
 }
 
-func (s *server) acceptLinks(ctx context.Context, listener net.Listener) {
+func (s *server) acceptLinks(listener net.Listener) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		select {
-		case s.links <- conn:
-		case <-ctx.Done():
-			_ = conn.Close()
+		if s.ranges.with(func(n *node) error { return n.mesh.Accept(conn) }) != nil {
+			_ = conn.Close() // The other node dials again soon.
 		}
 	}
 }
@@ -143,9 +137,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.openToClients()
 	tasks.Go(func() error { return n.loop(ctx) })
 	tasks.Go(func() error { return n.keepInTouch(ctx, s.ranges) })
-	n.mesh.Serve(s.links)
 	_ = tasks.Wait() // The first failure is the context's cause.
 	s.ranges.serve(nil)
+	n.mesh.Wait()
 	n.errands.Wait()
 	return context.Cause(ctx)
 }

@@ -24,6 +24,7 @@ const (
 	// PingInterval is how often Watch must be called.
 	PingInterval = time.Second
 	silenceLimit = 3 * PingInterval
+	startupTime  = 5 * time.Second
 	redialPause  = 50 * time.Millisecond
 	// maxQueuedBytes bounds what waits for one node. Beyond it messages are dropped, and Raft sends them again.
 	maxQueuedBytes = 16 << 20
@@ -121,12 +122,12 @@ func (m *Mesh) peer(node uint64) *peer {
 	return p
 }
 
-// SetAddr says where a node listens. It has started, so it gets no more Grace.
+// SetAddr says where a node listens. It has started, so little is left of its Grace.
 func (m *Mesh) SetAddr(node uint64, addr string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.peer(node)
-	p.addr, p.heardAt = addr, min(p.heardAt, m.Dialer.Machine.Now())
+	p.addr, p.heardAt = addr, min(p.heardAt, m.Dialer.Machine.Now()+startupTime)
 }
 
 // Introduce readies the mesh for Watch to want a node.
@@ -248,19 +249,23 @@ func (m *Mesh) pump(p *peer, s *Stream) error {
 	}
 }
 
-// Serve takes connections until the mesh's context ends, and returns when all are closed.
-func (m *Mesh) Serve(conns <-chan net.Conn) {
-	for {
-		select {
-		case conn := <-conns:
-			m.running.Go(func() { m.serve(conn) })
-		case <-m.ctx.Done():
-			m.mu.Lock() // Whoever holds it may have missed the end, and be starting a sender.
-			defer m.running.Wait()
-			defer m.mu.Unlock()
-			return
-		}
+// Accept takes a connection that began with Magic, unless the mesh's context has ended.
+func (m *Mesh) Accept(conn net.Conn) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.ctx.Err(); err != nil {
+		return err
 	}
+	m.running.Go(func() { m.serve(conn) })
+	return nil
+}
+
+// Wait returns when the mesh's context has ended and all its connections are closed.
+func (m *Mesh) Wait() {
+	<-m.ctx.Done()
+	m.mu.Lock() // Whoever held it may have missed the end, and started a goroutine.
+	defer m.running.Wait()
+	defer m.mu.Unlock()
 }
 
 func (m *Mesh) serve(conn net.Conn) {
