@@ -149,6 +149,7 @@ func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
 	case shape.AddLearner:
 		if r.leads() {
 			r.behind = append(r.behind, c.Peer.Id) // From its first report, or the planner would promote it at once.
+			n.setCopyRate(r, c.Peer.Id, c.CopyBytesPerS)
 		}
 	case shape.Remove:
 		if f := r.group.followers[c.Peer.Id]; f != nil {

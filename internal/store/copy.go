@@ -26,6 +26,8 @@ const (
 	chunkBytes      = 256 << 10
 	instalmentsPerS = 10
 	copyRetryTicks  = ticksPerSecond / 2
+	// grantTicks is how long a learner's copy waits to be given a rate, before it goes on at the last one.
+	grantTicks = 30 * ticksPerSecond
 	// catchUpShare divides the node's rate for a copy that no command has set one for.
 	catchUpShare = 4
 )
@@ -89,6 +91,10 @@ func (n *node) copyRate(r *replica, to *metapb.Peer, f *follower) uint64 {
 // beginCopy starts a copy to a follower that the log cannot bring up to date, unless it is too soon.
 func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
 	if f.copying != nil || n.now < f.copyAt || n.copiesOut >= maxCopies || !r.serves() {
+		return
+	}
+	// A rate was granted to one sender. The copy of a new leader, or of a range just split off, needs its own.
+	if !shape.Votes(to) && r.CopyBytesPerS > 0 && f.copyBytesPerS == 0 && n.now-f.since < grantTicks {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.errandCtx)

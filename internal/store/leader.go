@@ -28,14 +28,16 @@ type follower struct {
 	copying *outgoingCopy
 	// copyAt is the earliest tick for the next copy.
 	copyAt tick
-	// copyBytesPerS is the rate that a repeated command has set, or 0.
+	// copyBytesPerS is the rate that a command has given this leader, or 0.
 	copyBytesPerS uint64
+	// since is when this leader began to look after it.
+	since tick
 }
 
 func (n *node) follower(r *replica, id uint64) *follower {
 	f := r.group.followers[id]
 	if f == nil {
-		f = &follower{heardAt: n.now}
+		f = &follower{heardAt: n.now, since: n.now}
 		r.group.followers[id] = f
 	}
 	return f
