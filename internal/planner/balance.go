@@ -91,7 +91,7 @@ func (p *Planner) relieveFullDisks() {
 func (p *Planner) balanceDisks() {
 	band := p.diskBand()
 	outlier := func(n *node) bool { return n.fit() && band.excludes(p.use(n)) }
-	if p.counts.queuedCopies > 0 || !slices.ContainsFunc(p.nodes, outlier) {
+	if p.counts.pendingCopies > 0 || !slices.ContainsFunc(p.nodes, outlier) {
 		return
 	}
 	nodes, busy := p.rank(p.use), 0

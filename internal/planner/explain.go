@@ -14,7 +14,9 @@ const maxRefusals = 32
 // counts sums the filed tickets, so that asking for progress costs nothing.
 type counts struct {
 	Progress
-	queuedCopies int
+	// pendingCopies wait for their turn, or for the end of the wait before repair. Balance would only be in
+	// their way.
+	pendingCopies int
 }
 
 // Progress is how much the planner has left to do.
@@ -58,7 +60,7 @@ func (c *counts) add(t *ticket, times int) {
 	count(&c.Blocked, hold == NoTarget)
 	count(&c.Misplaced, cause == WrongLabels || cause == Crowded || cause == Draining || cause == TooManyReplicas || cause == RuleBoundary)
 	count(&c.Moves, t.move != nil)
-	count(&c.queuedCopies, copying && t.move == nil && hold == "")
+	count(&c.pendingCopies, copying && t.move == nil && hold == "" || hold == MayReturn || hold == RackSilent)
 	if copying {
 		c.BytesLeft += int64(times) * t.bytes
 	}
@@ -80,7 +82,7 @@ func (p *Planner) balanceHold() Reason {
 		return p.hold()
 	case !p.climate.whole:
 		return Reason{Cause: PartialView}
-	case p.counts.queuedCopies > 0:
+	case p.counts.pendingCopies > 0:
 		return Reason{Cause: RepairFirst}
 	}
 	return Reason{}

@@ -16,11 +16,13 @@ const (
 	warm      = 1.10
 	// A range that weighs more than this fits on few nodes, and is split.
 	tooHotToMove = 0.10
+	// One that weighs less than this is not worth a copy.
+	worthACopy = 0.005
 )
 
 const (
 	// trivialLoad, in keys a second, is too little to be worth a move, whatever share of the mean it is.
-	trivialLoad = 200
+	trivialLoad = 500
 	// hotFor is how long heat must last before anything moves, and heatEvery how often it then does.
 	hotFor    = 10 * time.Second
 	heatEvery = 3 * time.Second
@@ -34,8 +36,10 @@ const (
 
 // loadAt turns a multiple of the mean into a load. At a low mean, trivialLoad sets the scale instead.
 func (p *Planner) loadAt(multiple float64) float64 {
-	return p.climate.meanLoad + (multiple-1)*max(p.climate.meanLoad, trivialLoad/(hotAbove-1))
+	return p.climate.meanLoad + (multiple-1)*p.loadScale()
 }
+
+func (p *Planner) loadScale() float64 { return max(p.climate.meanLoad, trivialLoad/(hotAbove-1)) }
 
 func (p *Planner) wouldHeat(n *node, w weight) bool {
 	load := n.load()
@@ -95,10 +99,10 @@ func (p *Planner) cool(n *node) (acted bool) {
 	}
 	var splitting float64
 	for _, r := range ranges {
-		if excess() <= splitting || !p.sound(&r.Range) {
+		if excess() <= splitting || float64(r.load) < worthACopy*p.loadScale() || !p.sound(&r.Range) {
 			continue
 		}
-		if float64(r.load) > p.loadAt(1+tooHotToMove)-p.climate.meanLoad && p.worthSplitting(&r.Range) {
+		if float64(r.load) > tooHotToMove*p.loadScale() && p.worthSplitting(&r.Range) {
 			p.start(&r.Range, Move{Kind: Split, Reason: why})
 			splitting, acted = splitting+float64(r.load), true
 		} else if to := p.coolerNode(&r, n); to != nil {
