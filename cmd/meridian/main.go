@@ -63,6 +63,7 @@ type benchCmd struct {
 	Timestamps benchTimestampsCmd `cmd:"" help:"Ask for timestamps from many gateways, time each wait, and check each answer."`
 	Merge      benchMergeCmd      `cmd:"" help:"Sum up the timestamp runs of several machines."`
 	Failover   benchFailoverCmd   `cmd:"" help:"Start a group here, and measure what each kind of fault costs the gateways."`
+	Repair     benchRepairCmd     `cmd:"" help:"Start a cluster here, kill a node and then a rack, and measure what repair costs the bank."`
 	Worker     benchWorkerCmd     `cmd:"" hidden:""`
 }
 

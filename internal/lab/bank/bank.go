@@ -44,6 +44,10 @@ type Config struct {
 	Seed   uint64
 	// Progress, if set, is called with each second as it ends.
 	Progress func(Second)
+	// Commit, if set, is called with each transfer's wait, from many goroutines.
+	Commit func(wait time.Duration)
+	// Until, once closed, ends the transfers as the end of Duration does.
+	Until <-chan struct{}
 }
 
 type bank struct {
@@ -93,12 +97,18 @@ func (b *bank) run(ctx context.Context) (err error) {
 
 // trade runs the tellers and the auditor for the length of the run.
 func (b *bank) trade(ctx context.Context) []*teller {
-	hours := ctx
+	hours, shut := context.WithCancel(ctx)
+	defer shut()
 	if b.Duration > 0 {
-		var cancel context.CancelFunc
-		hours, cancel = context.WithTimeout(ctx, b.Duration)
-		defer cancel()
+		defer time.AfterFunc(b.Duration, shut).Stop()
 	}
+	go func() {
+		select {
+		case <-b.Until:
+			shut()
+		case <-hours.Done():
+		}
+	}()
 	var staff sync.WaitGroup
 	queue := &queue{opened: time.Now(), rate: b.Rate}
 	tellers := make([]*teller, b.Workers)

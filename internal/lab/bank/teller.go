@@ -65,6 +65,9 @@ func (t *teller) work(ctx context.Context, queue *queue) {
 			cancel()
 			if err == nil {
 				t.tally.commit(time.Since(due))
+				if t.Commit != nil {
+					t.Commit(time.Since(due))
+				}
 				break
 			}
 			if tikverr.IsErrWriteConflict(err) {
