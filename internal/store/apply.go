@@ -164,6 +164,10 @@ func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
 	}
 	n.reshape(r, after)
 	for _, piece := range shapes[1:] {
+		if n.buried(piece) { // It came and went by copies of its own, while this range's was still on its way.
+			n.disk.deleteData(piece)
+			continue
+		}
 		born := n.create(piece, newborn(piece.PeerOn(c.Peer.GetStoreId()).GetId(), r.Marks))
 		n.toReport[born] = true
 	}

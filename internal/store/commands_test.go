@@ -173,3 +173,21 @@ func TestDeadReplicaOnALiveNodeIsReported(t *testing.T) {
 		t.Fatal("a replica that has forgotten its votes was made again")
 	}
 }
+
+func TestSplitDoesNotBringBackABuriedReplica(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	r := c.routes()[0]
+	cut := shape.Piece{Start: testKey(0), ID: c.newID(), PeerIDs: []uint64{c.newID(), c.newID(), c.newID()}}
+	change := shape.Change{Kind: shape.Split, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(r.leader), Pieces: []shape.Piece{cut}}
+	shapes, err := r.After(change, 0)
+	c.must(err)
+	late := c.hostOf(3)
+	late.inspect(func(n *node) {
+		n.disk.setNumbers(key(keyTombstone, cut.ID), &shapes[1].PeerOn(3).Id, &r.Region.RegionEpoch.ConfVer)
+	})
+	c.hostOf(r.leader).inspect(func(n *node) { n.proposeChange(n.replicas[r.Region.Id], change, nil) })
+	c.await("it applies the split", func() bool { return late.count(func(r *replica) bool { return r.Past(change.Epoch) }) > 0 })
+	if late.count(func(r *replica) bool { return r.id() == cut.ID }) > 0 {
+		t.Fatal("the replica was made again")
+	}
+}

@@ -26,7 +26,7 @@ const (
 	keyMemory    = 'm' // node
 	keyProgress  = 'p' // range
 	keyShape     = 's' // range
-	keyTombstone = 't' // range: the ID of its last replica here, which must never be made again
+	keyTombstone = 't' // range: the ID and conf_ver of its last replica here
 	keyWrites    = 'w'
 )
 

@@ -20,9 +20,11 @@ const (
 	electionTicks = 15
 
 	// A log is trimmed of what every replica has. Past these bounds it is halved regardless, and a replica
-	// that needed the rest gets a copy.
-	maxLogEntries = 16384
-	maxLogBytes   = 16 << 20
+	// that needed the rest gets a copy. Only the bytes count while one is catching up, or a busy range would
+	// outrun every copy.
+	maxLogEntries      = 8192
+	maxLogBytes        = 16 << 20
+	entryOverheadBytes = 100
 	// minTrimEntries keeps a busy range from trimming at every tick.
 	minTrimEntries = 64
 )
@@ -110,7 +112,7 @@ func (n *node) newGroup(r *replica, term, vote uint64) (*group, error) {
 
 func sizeOf(entries []*raftpb.Entry) (size int) {
 	for _, entry := range entries {
-		size += len(entry.Data)
+		size += len(entry.Data) + entryOverheadBytes
 	}
 	return size
 }
@@ -172,6 +174,11 @@ func (n *node) store(r *replica, ready raft.Ready) {
 	if r.Term != term || r.Leader != leader {
 		n.endLeading(r)
 		r.servesFrom, r.behind = r.Last, nil
+		for _, p := range r.Region.Peers {
+			if r.leads() && !shape.Votes(p) {
+				r.behind = append(r.behind, p.Id) // Until it shows otherwise.
+			}
+		}
 	}
 }
 
@@ -278,7 +285,7 @@ func (n *node) tickFollower(r *replica) {
 func (n *node) trimLog(r *replica, least uint64) {
 	g := r.group
 	through := min(g.floor, r.Applied)
-	if r.Last-r.Base > maxLogEntries || g.logBytes > maxLogBytes {
+	if r.Last-r.Base > maxLogEntries && !n.canCatchUp(r) || g.logBytes > maxLogBytes {
 		through, least = max(through, r.Base+(r.Applied-r.Base+1)/2), 1
 	}
 	if through < r.Base+least {

@@ -124,8 +124,7 @@ func (n *node) judgeCopy(m manifest) string {
 	default:
 		return "this node has a later replica of the range"
 	}
-	var buried uint64
-	if n.disk.getNumbers(key(keyTombstone, region.Id), &buried) && m.RecipientID <= buried {
+	if n.buried(m.Shape) {
 		return "the replica was removed"
 	}
 	for _, r := range n.overlapping(region.StartKey, region.EndKey) {

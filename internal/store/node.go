@@ -239,7 +239,7 @@ func (n *node) commit() error {
 	if err := n.disk.commit(); err != nil {
 		return err
 	}
-	n.syncTime += (n.Machine.Now() - began - n.syncTime) / 4
+	n.syncTime += (min(n.Machine.Now()-began, 3*slowSync) - n.syncTime) / 8 // One hiccup is not slowness.
 	n.mesh.Wrote(n.disk.writes)
 	if n.doubted {
 		return nil // A mark would tell the next run that this disk had been found current.

@@ -140,10 +140,17 @@ func (n *node) forget(r *replica) {
 	n.disk.mustSync = true
 }
 
-// bury forgets a replica for good. Were it made again by a late copy, it would have forgotten its votes.
+// bury forgets a replica for good. Were it made again by a late copy or split, it would have forgotten its votes.
 func (n *node) bury(r *replica) {
 	n.forget(r)
-	n.disk.setNumbers(key(keyTombstone, r.id()), &r.self.Id)
+	n.disk.setNumbers(key(keyTombstone, r.id()), &r.self.Id, &r.Region.RegionEpoch.ConfVer)
+}
+
+// buried says whether a shape would bring back the last replica of its range that was here, or an earlier one.
+func (n *node) buried(s shape.Shape) bool {
+	var id, confVer uint64
+	return n.disk.getNumbers(key(keyTombstone, s.Region.Id), &id, &confVer) &&
+		(s.PeerOn(n.id).Id == id || s.Region.RegionEpoch.ConfVer <= confVer)
 }
 
 // destroy cleans up a replica that is no longer part of its range.

@@ -20,7 +20,9 @@ const (
 	// listTicks is how often the nodes are listed while one is silent, in case it has moved.
 	listTicks = 5 * ticksPerSecond
 	// slowSync is the time for a synced write at which a node calls itself slow: a score of 100, in PD's terms.
-	slowSync = 250 * time.Millisecond
+	slowSync = 100 * time.Millisecond
+	// minFreeBytes is the real space below which a node calls itself full, whatever its ranges declare.
+	minFreeBytes = 256 << 20
 )
 
 // session is a node's dealings with one leader of the coordinator. None of it runs in the node's loop.
@@ -86,6 +88,9 @@ func (s *session) beat(ctx context.Context) error {
 	}
 	stats := request.Stats
 	stats.UsedSize += storedBytes(n.disk.db, nil, nil)
+	if space, err := n.Machine.FS.GetDiskUsage(n.Dir); err == nil && space.AvailBytes < minFreeBytes {
+		stats.UsedSize = max(stats.UsedSize, stats.Capacity)
+	}
 	stats.Available = stats.Capacity - min(stats.UsedSize, stats.Capacity)
 	answer, err := ask(ctx, s.pd.StoreHeartbeat, &request)
 	switch {

@@ -156,13 +156,17 @@ func (n *node) checkNodes() {
 // reconsider asks whether a replica may sleep on, after one of its range's nodes has died or returned.
 func (n *node) reconsider(r *replica) {
 	leader := r.Peer(r.Leader)
-	canCatchUp := slices.ContainsFunc(r.behind, func(id uint64) bool { return r.Peer(id) != nil && n.alive(r.Peer(id)) })
-	if !r.rested || leader == nil || !n.alive(leader) || r.leads() && (canCatchUp || !r.Majority(n.alive)) {
+	if !r.rested || leader == nil || !n.alive(leader) || r.leads() && (n.canCatchUp(r) || !r.Majority(n.alive)) {
 		n.unsettle(r)
 	}
 	if r.leads() {
 		n.toReport[r] = true
 	}
+}
+
+// canCatchUp says whether a follower that is behind is on a live node.
+func (n *node) canCatchUp(r *replica) bool {
+	return !r.All(func(p *metapb.Peer) bool { return !n.alive(p) || !slices.Contains(r.behind, p.Id) })
 }
 
 // unsettle makes a replica find out how its range stands. If it leads, it neither serves nor reports until then.
