@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
@@ -28,7 +29,7 @@ func (p *Placement) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error 
 	if err != nil {
 		return statusOf(err)
 	}
-	session := l.OpenSession()
+	session := l.OpenSession(trust.CallerFrom(stream.Context()))
 	// gRPC's Recv and Send return once this handler has, so neither can keep a stream beyond its term.
 	ended := make(chan error, 2)
 	go func() { ended <- receiveReports(stream, l, session) }()
@@ -93,7 +94,7 @@ func (p *Placement) AskBatchSplit(ctx context.Context, r *pdpb.AskBatchSplitRequ
 			return l.Confirmed(ctx, fmt.Errorf("%w: a split adds 1 to %d regions, not %d", placement.ErrInvalid, maxSplitCount, r.SplitCount))
 		}
 		parent := pdext.RangeOf(r.Region)
-		if err := l.MaySplit(parent); err != nil {
+		if err := l.MaySplit(trust.CallerFrom(ctx), parent); err != nil {
 			return l.Confirmed(ctx, err)
 		}
 		next, err := l.AllocIDs(ctx, uint64(r.SplitCount)*uint64(1+len(parent.Replicas)))

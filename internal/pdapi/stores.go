@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // slowScore is where, on TiKV's scale of 1 to 100, a store counts as slow.
@@ -33,19 +34,22 @@ func (p *Placement) IsBootstrapped(ctx context.Context, r *pdpb.IsBootstrappedRe
 // Bootstrap takes the first store and region, once.
 func (p *Placement) Bootstrap(ctx context.Context, r *pdpb.BootstrapRequest) (*pdpb.BootstrapResponse, error) {
 	header, err := p.answer(ctx, r.Header, func(l *placement.Leader) error {
-		return l.Bootstrap(ctx, joinerOf(r.Store), pdext.RangeOf(r.Region))
+		return l.Bootstrap(ctx, joinerOf(ctx, r.Store), pdext.RangeOf(r.Region))
 	})
 	return &pdpb.BootstrapResponse{Header: header}, err
 }
 
 // PutStore registers a store.
 func (p *Placement) PutStore(ctx context.Context, r *pdpb.PutStoreRequest) (*pdpb.PutStoreResponse, error) {
-	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error { return l.Register(ctx, joinerOf(r.Store)) })
+	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error { return l.Register(ctx, joinerOf(ctx, r.Store)) })
 	return &pdpb.PutStoreResponse{Header: header}, err
 }
 
-func joinerOf(store *metapb.Store) placement.Joiner {
-	j := placement.Joiner{ID: atlas.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(), Join: pdext.JoinOf(store)}
+func joinerOf(ctx context.Context, store *metapb.Store) placement.Joiner {
+	j := placement.Joiner{
+		ID: atlas.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
+		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
+	}
 	for _, label := range store.GetLabels() {
 		if j.Labels == nil {
 			j.Labels = map[string]string{}
@@ -98,6 +102,7 @@ func storeOf(node placement.Node) *metapb.Store {
 		Id: uint64(node.ID), Address: node.Addr, Version: node.Version, PhysicallyDestroyed: node.Lost,
 		LastHeartbeat: time.Now().Add(-node.Silence).UnixNano(),
 	}
+	pdext.SetHolder(store, node.Holder)
 	store.State, store.NodeState = statesOf(node.NodeRecord)
 	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
 		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})

@@ -24,6 +24,7 @@ const (
 	copyRateField
 	packField
 	joinField
+	holderField
 )
 
 // Fence orders coordinators. A restore raises Generation, and an election Term.
@@ -81,6 +82,22 @@ func JoinOf(store *metapb.Store) (j Join) {
 		read(store.XXX_unrecognized, joinField, &j.Replaces, &j.IDFloor)
 	}
 	return j
+}
+
+// SetHolder adds, to the coordinator's description of a node, the name of the certificate that may speak for it.
+func SetHolder(store *metapb.Store, name string) {
+	if name != "" {
+		store.XXX_unrecognized = protowire.AppendString(protowire.AppendTag(nil, holderField, protowire.BytesType), name)
+	}
+}
+
+// HolderOf returns "" without TLS, and under PD.
+func HolderOf(store *metapb.Store) string {
+	if store == nil {
+		return ""
+	}
+	name, _ := find(store.XXX_unrecognized, holderField)
+	return string(name)
 }
 
 // Node is what a storage node adds to its heartbeat. Copies in flight and slowness go in PD's own fields.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
@@ -32,6 +33,8 @@ type nodeRecord struct {
 	atlas.NodeRecord
 	Version          string    `json:"version,omitempty"`
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
+	// Holder names the one certificate that may speak for the node. Once set, it never changes.
+	Holder string `json:"holder,omitempty"`
 }
 
 // nodeExtras is what the leader knows of a node that is of no use to the planner.
@@ -47,6 +50,7 @@ type Highest struct{ Timestamp, ID uint64 }
 type Node struct {
 	atlas.NodeRecord
 	Version          string
+	Holder           string
 	MaintenanceUntil time.Time
 	Stats            atlas.NodeStats
 	Silence          time.Duration
@@ -59,6 +63,7 @@ type Joiner struct {
 	Addr    string
 	Labels  map[string]string
 	Version string
+	Caller  trust.Caller
 	pdext.Join
 }
 
@@ -189,18 +194,24 @@ func (l *Leader) admit(j Joiner) (changed []nodeRecord, err error) {
 	if record.gone() {
 		return nil, removed(j.ID)
 	}
+	if err := record.claim(j.Caller); err != nil {
+		return nil, err
+	}
 	record.Addr, record.Labels, record.Version = j.Addr, j.Labels, j.Version
 	for _, other := range l.nodes {
-		holder := other.record
-		if holder.ID == j.ID || holder.Addr != j.Addr || holder.gone() {
+		occupant := other.record
+		if occupant.ID == j.ID || occupant.Addr != j.Addr || occupant.gone() {
 			continue
 		}
-		if uint64(holder.ID) != j.Replaces {
+		if uint64(occupant.ID) != j.Replaces {
 			return nil, fmt.Errorf("%w: duplicate address: %s belongs to node %d: listen elsewhere, or remove that node first",
-				ErrRefused, j.Addr, holder.ID)
+				ErrRefused, j.Addr, occupant.ID)
 		}
-		holder.Lost = true
-		changed = append(changed, holder)
+		if err := occupant.claim(j.Caller); err != nil {
+			return nil, err
+		}
+		occupant.Lost = true
+		changed = append(changed, occupant)
 	}
 	return append(changed, record), nil
 }
@@ -224,6 +235,9 @@ func (l *Leader) Hear(ctx context.Context, id atlas.NodeID, stats atlas.NodeStat
 		}
 		if node.record.gone() {
 			return removed(id)
+		}
+		if err := node.record.checkHolder(trust.CallerFrom(ctx)); err != nil {
+			return err
 		}
 		if err := v.Hear(id, stats, fresh, l.now()); err != nil {
 			return err
@@ -261,7 +275,7 @@ func (l *Leader) Nodes(ctx context.Context) (nodes []Node, err error) {
 func (l *Leader) describe(n *atlas.Node) Node {
 	extras := l.nodes[n.ID]
 	return Node{
-		NodeRecord: n.NodeRecord, Version: extras.record.Version, MaintenanceUntil: extras.record.MaintenanceUntil,
+		NodeRecord: n.NodeRecord, Version: extras.record.Version, Holder: extras.record.Holder, MaintenanceUntil: extras.record.MaintenanceUntil,
 		Stats: n.Stats, Silence: l.now() - n.Heard, Seen: extras.seen,
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 func (g *group) refusal(a answer, err error) *pdpb.Error {
@@ -100,7 +101,7 @@ func TestSilenceOutlastsAFailover(t *testing.T) {
 func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]
-	session := a.leader().OpenSession()
+	session := a.leader().OpenSession(trust.Caller{})
 	for _, r := range many(1000, 2) {
 		r.Region.Peers[2].StoreId = 7
 		session.Report(pdext.RangeOfReport(r))

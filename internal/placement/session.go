@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // outboxSize messages wait for a node at most. Beyond that they are dropped: the planner repeats its steps,
@@ -26,6 +28,7 @@ type Message struct {
 // Session is one storage node's stream of reports, and the way back for commands.
 type Session struct {
 	leader *Leader
+	caller trust.Caller
 	inbox  inbox
 	outbox chan Message
 	// ctx ends with the term, at Close, or for the cause ErrReportAgain.
@@ -34,8 +37,8 @@ type Session struct {
 }
 
 // OpenSession begins a stream. The caller must Close it.
-func (l *Leader) OpenSession() *Session {
-	s := &Session{leader: l, inbox: inbox{emptied: make(chan struct{}, 1)}, outbox: make(chan Message, outboxSize)}
+func (l *Leader) OpenSession(caller trust.Caller) *Session {
+	s := &Session{leader: l, caller: caller, inbox: inbox{emptied: make(chan struct{}, 1)}, outbox: make(chan Message, outboxSize)}
 	s.ctx, s.end = context.WithCancelCause(l.ctx)
 	return s
 }
@@ -120,7 +123,10 @@ func (l *Leader) absorbReports() {
 }
 
 func (l *Leader) absorb(v *atlas.View, r *atlas.Range, from *Session) {
-	err := v.Report(*r)
+	err := l.checkLeader(from.caller, r)
+	if err == nil {
+		err = v.Report(*r)
+	}
 	if err == nil {
 		l.noteIDs(r)
 		// Reports from a stream that has closed may be absorbed after those from its successor.
@@ -160,8 +166,11 @@ func (l *Leader) noteIDs(r *atlas.Range) {
 func (l *Leader) Reports() (reported, rejected uint64) { return l.reported.Load(), l.rejected.Load() }
 
 // MaySplit refuses a split of a range that the view knows to have changed since.
-func (l *Leader) MaySplit(r atlas.Range) error {
+func (l *Leader) MaySplit(caller trust.Caller, r atlas.Range) error {
 	return l.withView(func(v *atlas.View) error {
+		if err := l.checkReplica(caller, &r); err != nil {
+			return err
+		}
 		if known, ok := v.Range(r.ID); ok && r.Epoch.Before(known.Epoch) {
 			return fmt.Errorf("%w: range %d is at epoch %v, not %v", atlas.ErrStale, r.ID, known.Epoch, r.Epoch)
 		}
@@ -176,7 +185,7 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []atlas.Range) error {
 	return l.Confirmed(ctx, l.withView(func(v *atlas.View) error {
 		var parent atlas.Range
 		for i := range parts {
-			if err := v.Check(&parts[i]); err != nil {
+			if err := cmp.Or(v.Check(&parts[i]), l.checkReplica(trust.CallerFrom(ctx), &parts[i])); err != nil {
 				return err
 			}
 			if known, ok := v.Range(parts[i].ID); ok && known.Epoch.Before(parts[i].Epoch) {

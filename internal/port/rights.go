@@ -14,13 +14,12 @@ import (
 var (
 	everyone = trust.Roles
 	readers  = []trust.Role{trust.Gateway, trust.Store, trust.Admin, trust.Member, trust.Relay} // A relay passes lookups on.
-	gateways = []trust.Role{trust.Gateway, trust.Admin, trust.Member}
-	stores   = []trust.Role{trust.Store, trust.Member}
-	admins   = []trust.Role{trust.Admin, trust.Member}
+	gateways = []trust.Role{trust.Gateway, trust.Admin}
+	stores   = []trust.Role{trust.Store}
+	admins   = []trust.Role{trust.Admin}
 )
 
 // rights says who may call a gRPC method or, failing that, a service. What it does not list is for admins.
-// Members are on every list: a follower passes on calls that it has itself held against this table.
 var rights = map[string][]trust.Role{
 	"/grpc.health.v1.Health": everyone,
 
@@ -38,12 +37,18 @@ var rights = map[string][]trust.Role{
 	"/pdpb.PD/GetAllStores":     readers,
 	"/pdpb.PD/IsBootstrapped":   readers,
 	"/pdpb.PD/GetGCSafePoint":   readers,
+	"/pdpb.PD/GetOperator":      readers,
+	// Clients try these, and go on if they are unimplemented, but not if they are denied.
+	"/pdpb.PD/GetGCState":           readers,
+	"/pdpb.PD/GetMinTS":             readers,
+	"/pdpb.PD/IsSnapshotRecovering": readers,
 
 	"/etcdserverpb.KV/Range":           readers,
 	"/etcdserverpb.Cluster/MemberList": readers,
+	"/etcdserverpb.KV/Put":             {trust.Admin, trust.Member}, // A follower passes an admin's call on.
 
 	"/pdpb.PD/Bootstrap":           stores,
-	"/pdpb.PD/AllocID":             stores,
+	"/pdpb.PD/AllocID":             {trust.Store, trust.Admin},
 	"/pdpb.PD/PutStore":            stores,
 	"/pdpb.PD/StoreHeartbeat":      stores,
 	"/pdpb.PD/RegionHeartbeat":     stores,
@@ -53,7 +58,8 @@ var rights = map[string][]trust.Role{
 	"/pdpb.PD/ReportSplit":         stores,
 	"/pdpb.PD/ReportMinResolvedTS": stores,
 
-	"/tikvpb.Tikv": gateways,
+	"/tikvpb.Tikv":             gateways,
+	"/tikvpb.Tikv/SplitRegion": admins,
 }
 
 // mayCall returns the roles that may call a method, named as in "/pdpb.PD/Tso".

@@ -44,6 +44,8 @@ func (f fatal) Unwrap() error { return f.error }
 type coordinator struct {
 	dialer port.Dialer
 	seeds  []string
+	// holders maps node IDs to certificate names, which never change once they are bound.
+	holders sync.Map
 
 	mu sync.Mutex
 	// members is as last heard, and conns is to the seeds and to them.
@@ -229,6 +231,9 @@ func (c *contact) listNodes(ctx context.Context) ([]*metapb.Store, error) {
 	answer, err := ask(ctx, c.pd.GetAllStores, &pdpb.GetAllStoresRequest{Header: c.header()})
 	if err != nil && !errors.Is(err, errNotBootstrapped) {
 		return nil, err
+	}
+	for _, node := range answer.Stores {
+		c.noteHolder(node)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -47,7 +47,7 @@ func (n *node) connect(isNew bool, exposed func(evidence error)) {
 	config := link.Config{
 		Dialer: n.dialer(trust.Store), Cluster: n.Cluster, Node: n.id, Addr: n.Addr,
 		Writes: n.disk.writes, Memories: map[uint64]link.Memory{},
-		Receive: n.receive, Stream: n.receiveCopy, Exposed: exposed,
+		Receive: n.receive, Stream: n.receiveCopy, Exposed: exposed, HolderOf: n.coordinator.holderOf,
 	}
 	if isNew && n.LaidOut != "" {
 		config.Grace = foundingGrace

@@ -47,6 +47,8 @@ func (n *node) deliver(from *metapb.Peer, m message, inner *raftpb.Message) {
 		if inner.GetType() == raftpb.MsgApp || inner.GetType() == raftpb.MsgHeartbeat {
 			n.send(from.StoreId, m.answer(kindMissing))
 		}
+	case r.Peer(from.Id) != nil && r.Peer(from.Id).StoreId != from.StoreId:
+		// A node speaks only for its own replicas.
 	case m.Kind == kindRemoved:
 		n.destroy(r, "another replica knows of its removal")
 	case n.held(r):

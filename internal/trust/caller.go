@@ -24,7 +24,7 @@ const (
 	Gateway Role = "gateway"
 	Admin   Role = "admin"
 
-	// nobody is the role of a certificate that names none, so that it is never mistaken for plaintext.
+	// nobody is the role of a certificate without a role or a name, so that it is never mistaken for plaintext.
 	nobody Role = "nobody"
 )
 
@@ -55,7 +55,7 @@ func (Caller) AuthType() string { return "meridian" }
 
 func holderOf(cert *x509.Certificate) Caller {
 	units := cert.Subject.OrganizationalUnit
-	if len(units) != 1 || !slices.Contains(Roles, Role(units[0])) {
+	if cert.Subject.CommonName == "" || len(units) != 1 || !slices.Contains(Roles, Role(units[0])) {
 		return Caller{nobody, cert.Subject.CommonName}
 	}
 	return Caller{Role(units[0]), cert.Subject.CommonName}

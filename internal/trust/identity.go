@@ -91,7 +91,7 @@ func (f files) parse(dir string) (*credentials, error) {
 	}
 	holder := holderOf(cert.Leaf)
 	if holder.Role == nobody {
-		return nil, unusable(fmt.Sprintf("its organizational unit must be one of %v", Roles))
+		return nil, unusable(fmt.Sprintf("it needs a common name, and an organizational unit among %v", Roles))
 	}
 	return &credentials{holder, cert, authorities}, nil
 }

@@ -137,6 +137,9 @@ func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error
 		err = s.receiveJSON(&answer)
 	}
 	if err == nil {
+		err = m.checkHolder(conn, answer.Node)
+	}
+	if err == nil {
 		err = m.weigh(p, answer)
 	}
 	if err != nil {
@@ -144,6 +147,19 @@ func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error
 		return nil, err
 	}
 	return s, nil
+}
+
+// checkHolder keeps one storage node from passing for another.
+func (m *Mesh) checkHolder(conn net.Conn, node uint64) error {
+	other := trust.CallerOf(conn)
+	if other.Name == "" {
+		return nil
+	}
+	holder, err := m.HolderOf(m.ctx, node)
+	if err == nil && holder != "" && holder != other.Name {
+		return fmt.Errorf("%s may not speak for node %d, which belongs to %s", other, node, holder)
+	}
+	return err
 }
 
 // weigh takes what another node remembers of this one as evidence about this one's disk.
@@ -175,6 +191,9 @@ func (m *Mesh) greet(conn net.Conn) (*Stream, hello, error) {
 	}
 	if !s.hears() {
 		return nil, h, errCutOff
+	}
+	if err := m.checkHolder(conn, h.From); err != nil {
+		return nil, h, err
 	}
 	answer := welcome{Version: version, Cluster: m.Cluster, Node: m.Node}
 	meant := h.Version == version && h.Cluster == m.Cluster && h.To == m.Node

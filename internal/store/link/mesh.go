@@ -62,6 +62,8 @@ type Config struct {
 	Receive func(from uint64, message []byte) error
 	// Stream serves a stream that another node opened, which is closed when it returns.
 	Stream func(ctx context.Context, from uint64, s *Stream) error
+	// HolderOf names the certificate that may speak for a node, or is "" if any may. It is asked only under TLS.
+	HolderOf func(ctx context.Context, node uint64) (string, error)
 	// Exposed is called when another node proves that this one's disk is old.
 	Exposed func(evidence error)
 }
