@@ -65,3 +65,15 @@ func (c *Cluster) certify(n *Node) error {
 	holder := trust.Caller{Role: trustRoles[n.Role], Name: n.Name}
 	return c.authority.Issue(n.certsDir(), holder, []string{"127.0.0.1", "localhost"}, certLifetime)
 }
+
+// DialerAs calls the nodes of a cluster with TLS under a certificate that its authority makes for the purpose.
+func (c *Cluster) DialerAs(holder trust.Caller) (port.Dialer, error) {
+	dir := filepath.Join(c.config.Dir, "guests", holder.String())
+	id, err := trust.Load(dir)
+	if err != nil {
+		if err = c.authority.Issue(dir, holder, []string{"127.0.0.1"}, certLifetime); err == nil {
+			id, err = trust.Load(dir)
+		}
+	}
+	return port.Dialer{Machine: machine.Real(), Identity: id}, err
+}

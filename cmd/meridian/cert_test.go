@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+// This follows "A secured cluster" in docs/operating.md.
+func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
+	t.Parallel()
+	s := shell{T: t, dir: t.TempDir(), env: []string{"MERIDIAN_BOOT_DIR=" + t.TempDir()}}
+	s.fails(exitBadInput, "cert issue --role admin --name ann", "make one with `meridian cert ca`")
+	s.shows("cert ca", "Made a certificate authority")
+	s.fails(exitBadInput, "cert ca", "already holds")
+	s.shows("cert issue --role admin --name ann", "--certs certs/ann")
+	s.shows("cert issue --role gateway --name gw", "")
+	s.shows("cert show certs/gw", "^gateway gw")
+
+	names, addrs, peers := []string{"a", "b", "c"}, []string{}, []string{}
+	for _, name := range names {
+		addr, reservation, err := cluster.ReserveAddr()
+		labtest.Must(t, err)
+		defer reservation.Close()
+		addrs, peers = append(addrs, addr), append(peers, name+"="+addr)
+		s.shows("cert issue --role member --host 127.0.0.1 --days 2 --name "+name, "")
+	}
+	for i, name := range names {
+		member := s.command(fmt.Sprintf("serve --name %s --data data/%[1]s --certs certs/%[1]s --listen %s --peers %s", name, addrs[i], strings.Join(peers, ",")))
+		labtest.Must(t, member.Start())
+		defer member.Wait()
+		defer member.Process.Kill()
+	}
+	s.env = append(s.env, "MERIDIAN_ADDR="+strings.Join(addrs, ","))
+	s.shows("status --certs certs/ann", "certificate of members a, b and c expires")
+	for _, name := range names {
+		s.shows("cert issue --role member --host 127.0.0.1 --name "+name, "")
+	}
+	s.shows("status --certs certs/ann --strict", "^HEALTHY")
+
+	s.shows("cert ca --ca other/ca", "")
+	s.shows("cert issue --ca other/ca --role admin --name eve", "")
+	s.fails(exitBadInput, "status", "uses mutual TLS: add --certs")
+	s.fails(exitBadInput, "status --certs other/eve", "another authority")
+	s.fails(exitRefused, "pause --certs certs/gw", "gateway gw may not do this: .* role admin")
+	s.fails(exitBadInput, "serve --name a --data x --listen 127.0.0.1:0 --peers a=127.0.0.1:1 --certs certs/gw", "--role member")
+}
+
+func TestBadInputGetsOneLineWithItsRemedy(t *testing.T) {
+	t.Parallel()
+	s := shell{T: t, dir: t.TempDir()}
+	s.shows("cert ca", "")
+	for line, want := range map[string]string{
+		"stauts":                        `did you mean "status"`,
+		"status --adr x":                `did you mean "--addr"`,
+		"status --addr 10.0.0.1":        "write HOST:PORT",
+		"status --certs nowhere":        "meridian cert issue",
+		"range show --key hex:0":        "is not a key: write",
+		"range show":                    "either a range's ID or --key",
+		"drain":                         "either node IDs or --rack",
+		"drain 1 --dry-run --cancel":    "can't be used together",
+		"settings set repair_wait":      "NAME=VALUE",
+		"maintenance start 1 --for=-1m": "give a time",
+
+		"cert issue --role boss --name x":                     "must be one of",
+		"cert issue --role store --name x":                    "--host",
+		"cert issue --role store --name x --host 10.0.0.1:80": "leave out any port",
+		"cert issue --role admin --name ../x":                 "cannot name a certificate",
+		"cert issue --role admin --name ca":                   "another --out",
+
+		"serve --name a --data d --listen 0.0.0.0:0 --peers a=127.0.0.1:1": "--insecure",
+		"relay --listen :0": "--insecure",
+		"store --data d --listen [::]:1 --advertise 10.0.0.1:1": "--insecure",
+	} {
+		s.fails(exitBadInput, line, want)
+	}
+	if _, err := os.Stat(filepath.Join(s.dir, "d")); err == nil {
+		t.Error("a server that was refused made its data directory")
+	}
+}
+
+func TestCompletion(t *testing.T) {
+	t.Parallel()
+	for line, want := range map[string]string{
+		"meridian sta":                  "status",
+		"meridian range m":              "merge\nmove",
+		"meridian drain 4 --dr":         "--dry-run",
+		"meridian cert issue --role g":  "gateway",
+		"meridian completion ":          "bash\nzsh\nfish",
+		"meridian fau":                  "",
+		"meridian status --json --stri": "--strict",
+	} {
+		s := shell{T: t, env: []string{"COMP_LINE=" + line}}
+		if got := strings.TrimSpace(s.until(0, "completion bash --suggest -- meridian --x y", "")); got != want {
+			t.Errorf("%q is completed by %q, want %q", line, got, want)
+		}
+	}
+}

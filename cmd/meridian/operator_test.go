@@ -1,0 +1,158 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// startSix starts six storage nodes in three racks, whose ranges are small enough to be copied at once.
+func startSix(t *testing.T) (*cluster.Cluster, shell) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 6, Ranges: 12, Flags: map[cluster.Role][]string{cluster.Store: {"--range-bytes=1000000"}}})
+	s := shellFor(t, c)
+	s.shows("settings set merge_bytes=0", "merge_bytes +0 ")
+	s.shows("status --strict", `^HEALTHY(.|\n)*Storage +6 nodes in 3 racks`)
+	return c, s
+}
+
+func TestLookingAndMovingByHand(t *testing.T) {
+	c, s := startSix(t)
+	s.shows("pause", "Paused")
+	s.until(exitWarnings, "status --strict", "planning is paused.*\n.*meridian resume")
+	s.shows("explain", "planning is paused")
+	s.shows("moves", "^Moving: nothing")
+	s.shows("node list --rack r2", `^2 .*rack=r2 +up .*\n5 .*\n\z`)
+	s.shows("node show 3", `^3 .*rack=r3`)
+	s.shows("explain node 3", "planning is paused")
+
+	s.shows("range split --key k00000003/m", `k00000003/m\).*\n\d+ +\[k00000003/m, `)
+	s.shows("range list --key k00000003/z --limit 1", `^\d+ +\[k00000003/m, `)
+	r := asJSON[admin.ExplainedRange](s, "range show --key k00000003/m")
+	s.shows(fmt.Sprint("explain range ", r.ID), `under rule "default"(.|\n)*leads(.|\n)*nothing needs to move`)
+	s.fails(exitBadInput, fmt.Sprintf("range split %d --key a", r.ID), "cannot be split at a")
+
+	follower := r.Replicas[slices.IndexFunc(r.Replicas, func(replica atlas.Replica) bool { return replica.Node != r.Leader })].Node
+	rackMate, stranger := (follower+2)%6+1, (r.Leader+2)%6+1
+	s.shows(fmt.Sprintf("range transfer %d --to %d", r.ID, follower), fmt.Sprintf(`B +%d +\d,\d,\d `, follower))
+	s.until(exitRefused, fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, stranger), "cannot move to node")
+	s.shows(fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, rackMate), fmt.Sprintf(`\d,\d,%d `, rackMate))
+	s.shows("moves", fmt.Sprintf("move from node %d to %d .* an operator asked", follower, rackMate))
+
+	s.shows("settings set target.bytes_per_s=1kB", "1kB +40MB")
+	s.shows(fmt.Sprintf("range move %d --from %d --no-wait", r.ID, rackMate), "Accepted")
+	s.shows("range list --state copying", fmt.Sprintf(`^%d .*%d\(copying\)`, r.ID, follower))
+	s.shows(fmt.Sprint("range cancel ", r.ID), "called off")
+	s.shows("range list --state copying", "No range matches")
+	s.shows("settings set target.bytes_per_s=default", "40MB +40MB")
+
+	s.shows("range merge --key k00000003", `k00000003, |-inf, `)
+	if merged := asJSON[admin.Range](s, "range show --key k00000003"); !merged.Range.Contains(r.Start) && string(merged.End) != string(r.End) {
+		t.Errorf("after the merge, k00000003 is in %s", admin.Span(merged.Start, merged.End))
+	}
+
+	txns, err := stock.Txn(labtest.Context(t), c.Addrs(), c.Certs(trust.Gateway))
+	labtest.Must(t, err)
+	defer txns.Close()
+	labtest.Await(t, func() error {
+		for range 200 {
+			if txn, err := txns.Begin(); err == nil {
+				txn.Get(t.Context(), []byte("k00000007/hot"))
+			}
+		}
+		hot := asJSON[[]admin.Range](s, "range hot --limit 1")
+		if len(hot) == 0 || hot[0].ID != asJSON[admin.Range](s, "range show --key k00000007/hot").ID {
+			return fmt.Errorf("the hottest is %v", hot)
+		}
+		return nil
+	})
+	s.shows("resume", "Resumed")
+	s.shows("status --strict", "^HEALTHY")
+}
+
+func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
+	c, s := startSix(t)
+	s.until(exitRefused, "rule set default --replicas 4 --spread rack", "needs 4 racks")
+	s.fails(exitBadInput, "rule set wide --replicas 3 --start b --end a", "the start must be before the end")
+	s.fails(exitBadInput, "settings set repair_wait=2m source.bytes_per_s=-1", "give a size")
+	s.fails(exitBadInput, "settings set repair_wiat=2m", "no setting")
+	s.shows("settings", "repair_wait +5m0s")
+
+	s.shows("rule set wide --replicas 5 --start k00000004/a --end k00000004/b --leader rack=r2", `wide +\[k00000004/a, k00000004/b\) +5`)
+	s.shows("settings set repair_wait=2m cluster.bytes_per_s=1GiB", "1073741824")
+	s.shows("range list --key k00000004/a --limit 1", `\[k00000004/a, k00000004/b\) .*B +[25] +\d(,\d){4} `)
+
+	next := cluster.Except(c.Members, labtest.Leader(t, c))[0]
+	s.shows("member handover "+next.Name, "Member "+next.Name+" leads")
+	s.shows("member list", "^"+next.Name+" .* leader")
+	s.until(exitRefused, "member handover nobody", "nobody is not a follower")
+	s.shows("settings", "repair_wait +2m0s")
+
+	s.typing("n\n").until(exitRefused, "rule remove wide", "from 5 replicas to 3(.|\n)*nothing was changed")
+	s.shows("rule list", "^wide")
+	s.typing("y\n").shows("rule remove wide", `^default.*\n(Some|\z)`)
+	s.shows("range list --key k00000004/a --limit 1", `B +\d +\d,\d,\d `)
+}
+
+func TestMaintenanceDrainAndRemoval(t *testing.T) {
+	c, s := startSix(t)
+	s.shows("maintenance start --rack r2 --for 10m", "nodes 2 and 5 has begun")
+	s.shows("node list --rack r2", `^2 .* maintenance +\d+ +0 .*\n5 .* maintenance +\d+ +0 `)
+	s.until(exitRefused, "maintenance start --rack r3", "would be left with 1 healthy")
+	s.shows("maintenance end --rack r2", "has ended")
+
+	s.until(exitRefused, "node remove 6 --yes", "drain it")
+	s.until(exitRefused, "drain 1 2 3 4 --dry-run --json", `"fits": false`)
+	s.shows("drain --rack r1 --dry-run", "fewer zones, racks or hosts")
+	if plan := asJSON[drainPlan](s, "drain 4 --dry-run"); !plan.Fits || plan.Replicas == 0 || plan.Bytes == 0 {
+		t.Errorf("the dry run says %+v", plan)
+	}
+	s.until(exitRefused, "drain 4", "add --yes")
+	s.shows("pause", "")
+	s.shows("drain 4 --yes --no-wait", "Draining node 4")
+	s.shows("node show 4", "draining(.|\n)*planning is paused")
+	s.shows("drain 4 --cancel", "No longer")
+	s.shows("node show 4", " up ")
+	s.shows("resume", "")
+
+	c.Stores[5].Kill()
+	s.shows("drain 4 --yes", "Emptied and removed node 4")
+	s.shows("status", "^DEGRADED(.|\n)*cannot afford to lose: a storage node; a rack(.|\n)*nothing heard from node 6")
+	s.shows("explain", "may return: repair begins in")
+	s.shows("range list --state short --node 6", `^\d+ `)
+	s.typing("yes\n").shows("node remove 6", "given up")
+	s.shows("status --strict", `^HEALTHY(.|\n)*Storage +4 nodes`)
+	s.shows("node list --all", `^4 .* removed +0 (.|\n)*^6 .* removed +0 `)
+}
+
+func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 5})
+	s := shellFor(t, c)
+	s.shows("status", "^HEALTHY.*\nIt can still lose: any 1 member; any 1 storage node; any 1 rack")
+	if o := asJSON[map[string]any](s, "status"); c.Node(fmt.Sprint(o["leader"])) == nil || o["term"].(float64) < 1 || o["stores"] != 3.0 || o["ranges"] != 5.0 {
+		t.Errorf("the JSON is %v", o)
+	}
+
+	c.Members[0].Freeze()
+	s.shows("status", "^DEGRADED(.|\n)*cannot afford to lose: a member(.|\n)*no answer from member a")
+	c.Stores[0].Kill()
+	c.Stores[1].Kill()
+	s.shows("status", "^IMPAIRED(.|\n)*5 ranges cannot be read or written")
+	s.shows("range list --state no-majority", `^4 `)
+
+	c.Members[1].Kill()
+	s.until(exitUnavailable, "status", "^UNAVAILABLE(.|\n)*it takes 2 members, and 1 can vote(.|\n)*members a and b")
+	s.until(exitUnavailable, "status --json", `"leader": "",`)
+	s.fails(exitUnavailable, "pause", "no member leads")
+	c.Members[0].Kill()
+	c.Members[2].Kill()
+	s.fails(exitUnavailable, "status", "nothing listens on .*check --addr")
+}
