@@ -54,7 +54,7 @@ type root struct {
 	Torture tortureCmd `cmd:"" group:"Try and measure" help:"Break a local cluster in every way it must survive, and check what clients saw."`
 	Sim     simCmd     `cmd:"" group:"Try and measure" help:"Run the planner against a simulated cluster of any size, and judge it."`
 	Bench   benchCmd   `cmd:"" group:"Try and measure" help:"Put a cluster under load and report what it did."`
-	Faulty  faultyCmd  `cmd:"" hidden:""`
+	Faulty  faultyCmd  `cmd:"" group:"Try and measure" hidden:""`
 }
 
 type benchCmd struct {

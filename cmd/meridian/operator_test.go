@@ -53,10 +53,7 @@ func TestLookingAndMovingByHand(t *testing.T) {
 	s.shows("range list --state copying", "No range matches")
 	s.shows("settings set target.bytes_per_s=default", "40MB +40MB")
 
-	s.shows("range merge --key k00000003", `k00000003, |-inf, `)
-	if merged := asJSON[admin.Range](s, "range show --key k00000003"); !merged.Range.Contains(r.Start) && string(merged.End) != string(r.End) {
-		t.Errorf("after the merge, k00000003 is in %s", admin.Span(merged.Start, merged.End))
-	}
+	s.shows("range merge --key k00000003", `\[k00000003, k00000004\)`)
 
 	txns, err := stock.Txn(labtest.Context(t), c.Addrs(), c.Certs(trust.Gateway))
 	labtest.Must(t, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -34,12 +35,17 @@ func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveR
 	if f.NoWait {
 		return present[any](f.operatorFlags, m, say("Accepted: `meridian explain range %d` shows how far it is.", m.Range))
 	}
-	lastUnderWay := time.Now()
+	var after []admin.Range
+	span, lastUnderWay := url.Values{"key": {before.Start.String()}, "end": {before.End.String()}}, time.Now()
 	err = f.watch(ctx, func() (string, error) {
 		var now admin.ExplainedRange
 		switch err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now); {
 		case admin.StatusOf(err) == http.StatusNotFound, err == nil && done(before, now.Range):
-			return "", nil
+			after = nil
+			if err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after); err != nil || covers(after, before) {
+				return "", err
+			}
+			return "waiting for the new ranges to report", nil
 		case err != nil:
 			return "", err
 		case slices.ContainsFunc(now.Reasons, isUnderWay):
@@ -55,8 +61,16 @@ func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveR
 	if err != nil {
 		return err
 	}
-	span := url.Values{"key": {before.Start.String()}, "end": {before.End.String()}}
-	return show(ctx, f.operatorFlags, "/api/ranges?"+span.Encode(), printRanges)
+	return present(f.operatorFlags, after, printRanges)
+}
+
+// covers says whether ranges, which are in order, reach both ends of another.
+func covers(ranges []admin.Range, r admin.Range) bool {
+	if len(ranges) == 0 || bytes.Compare(ranges[0].Start, r.Start) > 0 {
+		return false
+	}
+	end := ranges[len(ranges)-1].End
+	return len(end) == 0 || len(r.End) > 0 && bytes.Compare(end, r.End) >= 0
 }
 
 func isUnderWay(r admin.Reason) bool {

@@ -9,6 +9,8 @@ import (
 	"text/tabwriter"
 
 	"golang.org/x/term"
+
+	"github.com/ledgerline/meridian/internal/store"
 )
 
 // table prints columns for people. Nothing shows until Flush.
@@ -52,7 +54,9 @@ func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
 func labelList(labels map[string]string) string {
 	var pairs []string
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		pairs = append(pairs, key+"="+labels[key])
+		if key != store.LayoutLabel { // It is long, the same on every node, and set by no person.
+			pairs = append(pairs, key+"="+labels[key])
+		}
 	}
 	return strings.Join(pairs, ",")
 }

@@ -29,7 +29,7 @@ func (s *Server) rangeRoutes() []route {
 	}
 }
 
-// Range is a range whose bounds can be read.
+// Range is a range whose bounds can be read. JSON carries only these bounds, not the ones that they hide.
 type Range struct {
 	atlas.Range
 	Start Key `json:"start"`

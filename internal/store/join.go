@@ -20,7 +20,8 @@ const (
 	diskFormat = 1
 	// protocolVersion is the TiKV release whose commands a node knows. It is the last without joint consensus.
 	protocolVersion = "4.0.0"
-	layoutLabel     = "layout"
+	// LayoutLabel names the layout that a node began with.
+	LayoutLabel = "layout"
 	// layoutBatchBytes keeps a layout with much filler from having to fit in memory.
 	layoutBatchBytes = 4 << 20
 )
@@ -86,7 +87,7 @@ func (s *server) found(ctx context.Context, c *contact, d *disk, nodes []*metapb
 	d.fail(d.batch.DeleteRange([]byte{0}, []byte{0xff}, nil)) // A layout may have been cut short.
 	l := s.Layout
 	if l != nil && !slices.ContainsFunc(nodes, func(node *metapb.Store) bool { return node.Id == l.Node() }) {
-		if len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node *metapb.Store) bool { return labelOf(node, layoutLabel) == l.Name() }) {
+		if len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node *metapb.Store) bool { return labelOf(node, LayoutLabel) == l.Name() }) {
 			return identity{}, fatal{errors.New("the cluster was not founded with this layout: give every node the same one, or leave --layout out")}
 		}
 		who.Node, who.LaidOut, who.HighestLaidOut = l.Node(), l.Name(), l.HighestID()
@@ -172,7 +173,7 @@ func (c Config) describe(who identity) *metapb.Store {
 		node.Labels = append(node.Labels, &metapb.StoreLabel{Key: name, Value: c.Labels[name]})
 	}
 	if who.LaidOut != "" {
-		node.Labels = append(node.Labels, &metapb.StoreLabel{Key: layoutLabel, Value: who.LaidOut})
+		node.Labels = append(node.Labels, &metapb.StoreLabel{Key: LayoutLabel, Value: who.LaidOut})
 	}
 	pdext.SetJoin(node, pdext.Join{Replaces: who.Replaces, IDFloor: who.HighestLaidOut})
 	return node
