@@ -17,7 +17,7 @@ type tortureCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults. The last ones are then mended and checked."`
 	Seed     *uint64       `placeholder:"N" help:"Chooses the faults; by default, a fresh one."`
 	Members  int           `default:"3" enum:"3,5" help:"How many members: 3 or 5."`
-	Relays   uint8         `default:"0" help:"How many relays."`
+	Relays   uint8         `default:"2" help:"How many relays."`
 	Stores   uint8         `default:"6" help:"How many storage nodes; 0 for timestamps alone."`
 	TLS      bool          `name:"tls" help:"Use mutual TLS."`
 	Faults   []string      `placeholder:"NAME" help:"Inject only these faults."`

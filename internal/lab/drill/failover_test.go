@@ -36,6 +36,30 @@ func TestTheStockClientRidesThroughTheLossOfTheLeader(t *testing.T) {
 	}
 }
 
+func TestARollingRestartCostsNoError(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{Relays: 1})
+	clients := []*traffic{startTraffic(t, ownClient(t, c)), startTraffic(t, stockClientAt(t, c, c.Relays[0].Addr))}
+	for range c.Members {
+		leader := labtest.Leader(t, c)
+		labtest.Must(t, leader.Stop())
+		labtest.Must(t, c.Start(labtest.Context(t)))
+	}
+	for _, n := range c.Members {
+		labtest.Must(t, n.Stop())
+		labtest.Must(t, c.Start(labtest.Context(t)))
+	}
+	for _, traffic := range clients {
+		traffic.expectUnnoticed()
+	}
+}
+
+func TestARelayHidesTheLeadersDeathFromTheStockClient(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{Relays: 1})
+	traffic := startTraffic(t, stockClientAt(t, c, c.Relays[0].Addr))
+	labtest.Leader(t, c).Kill()
+	traffic.expectUnnoticed()
+}
+
 func TestAGroupThatIsAllKilledComesBackByItself(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tikv/client-go/v2/oracle"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/history"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -27,12 +28,24 @@ type traffic struct {
 
 type ask func(context.Context) (uint64, error)
 
-func stockClient(t *testing.T, c *cluster.Cluster) ask {
-	client, err := stock.PD(t.Context(), c.Addrs(), c.Certs(trust.Gateway))
+func ownClient(t *testing.T, c *cluster.Cluster) ask {
+	own, err := client.Dial(labtest.Context(t), c.Addrs())
 	labtest.Must(t, err)
-	t.Cleanup(client.Close)
+	t.Cleanup(func() { own.Close() })
 	return func(ctx context.Context) (uint64, error) {
-		physical, logical, err := client.GetTS(ctx)
+		ts, err := own.Timestamp(ctx)
+		return uint64(ts), err
+	}
+}
+
+func stockClient(t *testing.T, c *cluster.Cluster) ask { return stockClientAt(t, c, c.Addrs()...) }
+
+func stockClientAt(t *testing.T, c *cluster.Cluster, addrs ...string) ask {
+	theirs, err := stock.PD(t.Context(), addrs, c.Certs(trust.Gateway))
+	labtest.Must(t, err)
+	t.Cleanup(theirs.Close)
+	return func(ctx context.Context) (uint64, error) {
+		physical, logical, err := theirs.GetTS(ctx)
 		return oracle.ComposeTS(physical, logical), err
 	}
 }

@@ -21,8 +21,8 @@ func torture(t *testing.T, config Config) Report {
 
 func TestShortTortureShowsNoViolation(t *testing.T) {
 	for name, shape := range map[string]cluster.Config{
-		"with storage nodes": {Members: 3, Stores: 6},
-		"five members":       {Members: 5, TLS: true},
+		"with storage nodes": {Members: 3, Relays: 1, Stores: 6},
+		"five members":       {Members: 5, Relays: 2, TLS: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
