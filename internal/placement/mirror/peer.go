@@ -6,10 +6,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
-	"strconv"
 	"sync"
 	"time"
 
@@ -27,8 +25,6 @@ const (
 	// leisure follows each page from a member that does not lead. Nearly all of it is known already, and
 	// a flood has better uses for the lock.
 	leisure = 20 * time.Millisecond
-	// pagesAhead wait to be learned at most. Beyond maxUnsaved cursors, the newest replaces the last.
-	pagesAhead, maxUnsaved = 8, 64
 	// maxAnswerBytes allows for the range that crosses the end of a page.
 	maxAnswerBytes = 2 * pageBytes
 )
@@ -46,23 +42,15 @@ type peer struct {
 	stop context.CancelFunc
 	// learned is how much of the peer's view ours has.
 	learned cursor
-	// unsaved has the latest values of learned that our own disk does not cover yet, oldest first.
-	unsaved []unsaved
 	// saved is how much of our view the peer has on its disk. It does not fall when the peer restarts.
 	saved atlas.Stamp
 }
 
-// unsaved is a cursor into a peer's view, which is on our disk once our own view is, up to at.
-type unsaved struct {
-	cursor
-	at atlas.Stamp
-}
-
-// pull asks for the routes that changed after Fetched, and tells how far the caller has saved them.
+// pull asks for the routes that changed after Learned, and tells how far the caller has saved them.
 type pull struct {
 	ClusterID      uint64
 	From           string
-	Fetched, Saved cursor
+	Learned, Saved cursor
 	// Peek asks only how far the view has come. Any other pull may wait for a change.
 	Peek bool
 }
@@ -72,11 +60,6 @@ type pageHead struct {
 	Next    cursor
 	Last    atlas.Stamp
 	Leading bool
-}
-
-type page struct {
-	pageHead
-	routes []byte
 }
 
 // ServeHTTP answers another member's pull.
@@ -102,7 +85,7 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not yet known here as a member", http.StatusServiceUnavailable)
 		return
 	}
-	since := m.own(ask.Fetched)
+	since := m.own(ask.Learned)
 	if !ask.Peek {
 		m.awaitFor(r.Context(), maxHold, func() bool { return m.view.Stamp() > since })
 	}
@@ -114,7 +97,6 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			page, head.Next.Stamp = v.AppendRoutes(page, since, pageBytes)
 		}
 	})
-	w.Header().Set("Content-Length", strconv.Itoa(binary.Size(head)+len(page)))
 	if binary.Write(w, binary.LittleEndian, head) == nil {
 		w.Write(page)
 	}
@@ -130,43 +112,36 @@ func (m *Mirror) own(c cursor) atlas.Stamp {
 
 // follow learns a peer's changes for as long as ctx lasts. However far it falls behind, it goes on from its cursor.
 func (m *Mirror) follow(ctx context.Context, p *peer) {
-	pages := make(chan page, pagesAhead)
-	go m.fetch(ctx, p, pages)
-	for page := range pages {
-		m.update(func() {
-			atlas.Decode(page.routes, m.view.Learn) // pull has checked it.
-			p.learned = page.Next
-			p.unsaved = append(p.unsaved[:min(len(p.unsaved), maxUnsaved)], unsaved{page.Next, m.view.Stamp()})
-		})
-	}
-}
-
-// fetch pulls pages while those before them are learned, and closes pages when ctx ends.
-func (m *Mirror) fetch(ctx context.Context, p *peer, pages chan<- page) {
-	defer close(pages)
-	var fetched, saved cursor
-	allSaved := func() bool {
-		for len(p.unsaved) > 0 && p.unsaved[0].at <= m.saved {
-			saved, p.unsaved = p.unsaved[0].cursor, p.unsaved[1:]
-		}
-		return saved == fetched
-	}
+	// saving will be on disk once our own view is, up to savedAt.
+	var learned, saving, saved cursor
+	var savedAt atlas.Stamp
+	var buffer bytes.Buffer
 	for ctx.Err() == nil {
-		page, err := m.pull(ctx, p, pull{Fetched: fetched, Saved: saved})
+		head, page, err := m.pull(ctx, p, pull{Learned: learned, Saved: saved}, &buffer)
+		if err == nil {
+			err = m.learn(page)
+		}
 		if err != nil {
 			slog.Debug("cannot pull routes", "from", p.addr, "error", err)
 			pause(ctx)
 			continue
 		}
-		fetched = page.Next
-		pages <- page
+		learned = head.Next
+		caughtUp := learned.Stamp == head.Last
+		m.update(func() {
+			p.learned = learned
+			if m.saved >= savedAt {
+				saved = saving
+			}
+			if saved == saving || caughtUp {
+				saving, savedAt = learned, m.view.Stamp()
+			}
+		})
 		// With more to pull the disk works alongside. With none, the peer's answers are waiting for it.
-		patience := time.Duration(0)
-		if fetched.Stamp == page.Last {
-			patience = maxHold
+		if caughtUp && m.awaitFor(ctx, maxHold, func() bool { return m.saved >= savedAt }) {
+			saved = saving
 		}
-		m.awaitFor(ctx, patience, allSaved)
-		if !page.Leading && len(page.routes) > 0 {
+		if !head.Leading && len(page) > 0 {
 			m.awaitFor(ctx, leisure, func() bool { return m.gathering })
 		}
 	}
@@ -175,7 +150,7 @@ func (m *Mirror) fetch(ctx context.Context, p *peer, pages chan<- page) {
 // catchUp returns once this view has everything that the peer's had at some moment after the call.
 func (m *Mirror) catchUp(ctx context.Context, p *peer) error {
 	for {
-		head, err := m.pull(ctx, p, pull{Peek: true})
+		head, _, err := m.pull(ctx, p, pull{Peek: true}, new(bytes.Buffer))
 		reached := func() bool {
 			return head.Last == 0 || p.learned.Incarnation == head.Next.Incarnation && p.learned.Stamp >= head.Last
 		}
@@ -189,32 +164,30 @@ func (m *Mirror) catchUp(ctx context.Context, p *peer) error {
 	}
 }
 
-func (m *Mirror) pull(ctx context.Context, p *peer, ask pull) (got page, err error) {
+func (m *Mirror) pull(ctx context.Context, p *peer, ask pull, buffer *bytes.Buffer) (head pageHead, page []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
-	group := m.look()
-	ask.ClusterID, ask.From = group.ClusterID, group.Self
+	m.mu.Lock()
+	ask.ClusterID, ask.From = m.group.ClusterID, m.group.Self
+	m.mu.Unlock()
 	body, _ := json.Marshal(ask)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+p.addr+Path, bytes.NewReader(body))
 	if err != nil {
-		return got, err
+		return head, nil, err
 	}
 	answer, err := m.client.Do(request)
 	if err != nil {
-		return got, err
+		return head, nil, err
 	}
 	defer answer.Body.Close()
-	body = make([]byte, min(max(answer.ContentLength, 0), maxAnswerBytes))
-	if _, err = io.ReadFull(answer.Body, body); err != nil {
-		return got, err
+	buffer.Reset()
+	if _, err = buffer.ReadFrom(http.MaxBytesReader(nil, answer.Body, maxAnswerBytes)); err != nil {
+		return head, nil, err
 	}
+	page = buffer.Bytes()
 	if answer.StatusCode != http.StatusOK || !m.dialer.Machine.Hears(p.addr) {
-		return got, fmt.Errorf("no routes from %s: %s", p.addr, answer.Status)
+		return head, nil, fmt.Errorf("no routes from %s: %s", p.addr, answer.Status)
 	}
-	size, err := binary.Decode(body, binary.LittleEndian, &got.pageHead)
-	if err != nil {
-		return got, err
-	}
-	got.routes = body[size:]
-	return got, atlas.Decode(got.routes, func(atlas.Range) {})
+	size, err := binary.Decode(page, binary.LittleEndian, &head)
+	return head, page[size:], err
 }
