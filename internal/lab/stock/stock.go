@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -29,6 +30,7 @@ func Alarms() int64 { return alarms.Load() }
 
 // Hush silences the clients, which log to standard output, and turns their panics into Alarms.
 var Hush = sync.OnceFunc(func() {
+	os.Setenv("ETCD_CLIENT_DEBUG", "fatal") // The etcd client inside txnkv has a log of its own.
 	level := zap.NewAtomicLevelAt(zap.PanicLevel)
 	core := zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(io.Discard), level)
 	log.ReplaceGlobals(zap.New(core, zap.Hooks(func(zapcore.Entry) error {

@@ -130,10 +130,23 @@ func (r *round) awaitRecovery() {
 	r.awaitUntil(recovered)
 }
 
-// awaitUntil is the check of liveness.
+// awaitUntil is the check of liveness. It reports the commonest complaint, since the last may be a passing one.
 func (r *round) awaitUntil(done func(context.Context) error) {
-	if err := r.await(patience, done); err != nil && r.ctx.Err() == nil {
-		r.history.Violate("liveness", "at %.2fs, after waiting %v: %v", r.history.Now().Seconds(), patience, err)
+	complaints := map[string]int{}
+	var commonest string
+	tries := 0
+	err := r.await(patience, func(ctx context.Context) error {
+		err := done(ctx)
+		if tries++; err != nil {
+			if complaints[err.Error()]++; complaints[err.Error()] > complaints[commonest] {
+				commonest = err.Error()
+			}
+		}
+		return err
+	})
+	if err != nil && r.ctx.Err() == nil {
+		r.history.Violate("liveness", "at %.2fs, after waiting %v, %d of %d tries found: %s",
+			r.history.Now().Seconds(), patience, complaints[commonest], tries, commonest)
 	}
 }
 

@@ -82,7 +82,10 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		}
 	}
 	config.Cluster.Faulty, config.Cluster.Ranges = true, laidOutRanges
-	config.Cluster.Flags = map[cluster.Role][]string{cluster.Store: {"--range-bytes", rangeBytes}}
+	config.Cluster.Flags = map[cluster.Role][]string{
+		cluster.Member: {"--log-level", "debug"},
+		cluster.Store:  {"--log-level", "debug", "--range-bytes", rangeBytes},
+	}
 	c, err := cluster.New(config.Cluster)
 	if err != nil {
 		return Report{}, err
