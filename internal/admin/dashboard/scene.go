@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
@@ -38,7 +39,10 @@ type Node struct {
 // Look fills the scene in.
 func (s *Scene) Look(view *atlas.View, plan *planner.Planner, now time.Duration) error {
 	*s = Scene{Nodes: []Node{}, Ranges: view.Len(), Bytes: view.Bytes(), Progress: plan.Progress()}
-	why := s.Progress.Hold
+	if hold := s.Progress.Hold; hold.Cause != "" {
+		s.Why = hold.String()
+	}
+	var away *atlas.Node
 	for _, n := range view.Nodes() {
 		if n.State == atlas.Removed {
 			continue
@@ -50,15 +54,18 @@ func (s *Scene) Look(view *atlas.View, plan *planner.Planner, now time.Duration)
 			Replicas: n.Totals.Replicas, Leaders: n.Totals.Leaders, KeysPerS: n.Totals.LeaderLoad.ReadKeys + n.Totals.ReplicaLoad.WriteKeys,
 			Latency: n.Stats.Latency, CopiesIn: n.Stats.CopiesIn, CopiesOut: n.Stats.CopiesOut, Trouble: trouble, Silent: silent,
 		})
-		// One of a silent node's ranges speaks for the rest.
 		if silent && n.Totals.Replicas > 0 {
-			if e, err := plan.ExplainRange(view.RangeOn(n, 0).ID); err == nil && len(e.Reasons) > 0 {
-				why = e.Reasons[len(e.Reasons)-1]
-			}
+			away = n
 		}
 	}
-	if why.Cause != "" && why.Cause != planner.Settled && len(s.Nodes) > 0 {
-		s.Why = why.String()
+	if away == nil {
+		return nil
 	}
-	return nil
+	// One of a silent node's ranges speaks for the rest.
+	id := view.RangeOn(away, 0).ID
+	explanation, err := plan.ExplainRange(id)
+	if reasons := explanation.Reasons; len(reasons) > 0 {
+		s.Why = fmt.Sprintf("range %d, for one: %v", id, reasons[len(reasons)-1])
+	}
+	return err
 }

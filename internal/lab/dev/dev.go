@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *screen) runBank(ctx context.Context, ranges int) error {
-	light := bank.Config{Addrs: s.cluster.Addrs(), Rate: transfersPerS, Workers: 4, AuditEvery: 10 * time.Second, Progress: s.addTransfers}
+	light := bank.Config{Addrs: s.cluster.Addrs(), Rate: transfersPerS, Workers: 4, AuditEvery: 5 * time.Second, Progress: s.addTransfers}
 	if ranges <= mostRangesToCollect {
 		light.Retain = 10 * time.Minute
 	}
