@@ -41,7 +41,7 @@ func (h *History) keepMeasuring(ctx context.Context) {
 	})
 }
 
-// measure is empty unless the member leads throughout.
+// measure is empty unless the member leads throughout, and the view stays much the same.
 func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
 	err := h.Inspect(ctx, func(view *atlas.View, _ *planner.Planner, _ time.Duration) error {
 		ranges = view.Len()
@@ -51,17 +51,17 @@ func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
 		return Heat{}, 0
 	}
 	heat.Serial = rand.Uint32()
-	rows, seen := min(heatRows, ranges), 0
+	// Ranges that appear meanwhile fall into the last row. More than a few would make it look hot.
+	rows, seen, most := min(heatRows, ranges), 0, ranges+ranges/1000
 	err = h.Sweep(ctx, func(r *atlas.Range) bool {
-		// Ranges that appear meanwhile lengthen the last row.
 		if len(heat.Loads) <= min(seen*rows/ranges, rows-1) {
 			heat.Loads, heat.FirstKeys = append(heat.Loads, 0), append(heat.FirstKeys, bytes.Clone(r.Start[:min(len(r.Start), maxLabelBytes)]))
 		}
 		heat.Loads[len(heat.Loads)-1] += r.Load.ReadKeys + r.Load.WriteKeys
 		seen++
-		return true
+		return seen <= most
 	})
-	if err != nil {
+	if err != nil || seen > most {
 		return Heat{}, 0
 	}
 	return heat, ranges

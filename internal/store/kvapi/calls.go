@@ -3,6 +3,7 @@ package kvapi
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
@@ -45,8 +46,27 @@ func (s *server) KvCheckTxnStatus(ctx context.Context, req *kvrpcpb.CheckTxnStat
 	return write[kvrpcpb.CheckTxnStatusResponse](ctx, s.ranges, req)
 }
 
+// KvResolveLock without keys means the whole range. That is searched here, where it holds up no other write.
 func (s *server) KvResolveLock(ctx context.Context, req *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
-	return write[kvrpcpb.ResolveLockResponse](ctx, s.ranges, req)
+	keys := req.Keys
+	if len(keys) == 0 {
+		found, err := s.KvScanLock(ctx, &kvrpcpb.ScanLockRequest{Context: req.Context, MaxVersion: math.MaxUint64})
+		if err != nil || found.RegionError != nil {
+			return &kvrpcpb.ResolveLockResponse{RegionError: found.GetRegionError()}, err
+		}
+		fates := mvcc.Fates(req)
+		for _, lock := range found.Locks {
+			if _, decided := fates[lock.LockVersion]; decided {
+				keys = append(keys, lock.Key)
+			}
+		}
+	}
+	for req.Keys = range slices.Chunk(keys, keysPerCommand) {
+		if reply, err := write[kvrpcpb.ResolveLockResponse](ctx, s.ranges, req); err != nil || reply.RegionError != nil {
+			return reply, err
+		}
+	}
+	return new(kvrpcpb.ResolveLockResponse), nil
 }
 
 func (s *server) KvTxnHeartBeat(ctx context.Context, req *kvrpcpb.TxnHeartBeatRequest) (*kvrpcpb.TxnHeartBeatResponse, error) {

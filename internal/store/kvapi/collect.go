@@ -10,15 +10,15 @@ import (
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// keysPerCollection keeps each command short, so that clients' writes are applied between them.
-const keysPerCollection = 128
+// keysPerCommand keeps the commands that the node makes up short, so that clients' writes are applied between them.
+const keysPerCommand = 128
 
 // Collect removes the versions that no transaction at or after safePoint can see, from the ranges that this
 // node leads. It searches local, the node's own database, so that a range without garbage is not woken.
 // A range that fails does not stop the rest; call again to finish it.
 func Collect(ctx context.Context, ranges Ranges, local pebble.Reader, safePoint uint64) (failure error) {
 	for start := []byte(nil); ctx.Err() == nil; {
-		keys, err := mvcc.FindGarbage(local, start, safePoint, keysPerCollection)
+		keys, err := mvcc.FindGarbage(local, start, safePoint, keysPerCommand)
 		if err != nil || len(keys) == 0 {
 			return errors.Join(failure, err)
 		}

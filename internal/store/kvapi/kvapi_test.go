@@ -162,6 +162,37 @@ func TestCollectionKeepsOnlyWhatTheSafePointSees(t *testing.T) {
 	}
 }
 
+func TestTheLocksOfADeadClientAreSettledAsItsPrimaryWas(t *testing.T) {
+	cluster, txns, _ := start(t)
+	ctx := t.Context()
+	conn := must(port.Dialer{Machine: machine.Real()}.GRPC(cluster.Addrs[0]))
+	defer conn.Close()
+	node := tikvpb.NewTikvClient(conn)
+	route, _ := cluster.Leading(nil)
+	const size = 300
+	for _, name := range []string{"committed", "abandoned"} {
+		prewrite := &kvrpcpb.PrewriteRequest{Context: route, PrimaryLock: []byte(name + "0"), StartVersion: must(txns.GetTimestamp(ctx)), LockTtl: 1, TxnSize: size}
+		for i := range size {
+			prewrite.Mutations = append(prewrite.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, name, i), Value: []byte(name)})
+		}
+		must(node.KvPrewrite(ctx, prewrite))
+		if name == "committed" {
+			must(node.KvCommit(ctx, &kvrpcpb.CommitRequest{
+				Context: route, Keys: [][]byte{prewrite.PrimaryLock}, StartVersion: prewrite.StartVersion, CommitVersion: must(txns.GetTimestamp(ctx)),
+			}))
+		}
+	}
+	now := must(txns.GetTimestamp(ctx))
+	must(txns.GC(ctx, now))
+	seen := map[string]int{}
+	for _, pair := range must(node.KvScan(ctx, &kvrpcpb.ScanRequest{Context: route, Version: now, Limit: 2 * size})).Pairs {
+		seen[string(pair.Value)]++ // A lock has none.
+	}
+	if !maps.Equal(seen, map[string]int{"committed": size}) {
+		t.Errorf("values seen: %v", seen)
+	}
+}
+
 func TestWhatIsLackingIsSaid(t *testing.T) {
 	_, txns, raw := start(t)
 	ctx, key := t.Context(), []byte("a")

@@ -47,31 +47,31 @@ func (a *access) checkLock(req *kvrpcpb.CheckTxnStatusRequest, position []byte, 
 	return reply
 }
 
+// resolveLock settles only the keys that are named. Finding a transaction's locks is a read, and no job for the log.
 func (a *access) resolveLock(req *kvrpcpb.ResolveLockRequest) *kvrpcpb.ResolveLockResponse {
-	commitTSOf := map[uint64]uint64{req.StartVersion: req.CommitVersion} // 0 rolls back.
-	for _, txn := range req.TxnInfos {
-		commitTSOf[txn.Txn] = txn.Status
-	}
-	settle := func(position []byte) {
+	fates := Fates(req)
+	for _, key := range req.Keys {
+		position := a.touch(Position(key))
 		l := a.lockAt(position)
 		if l == nil {
-			return
+			continue
 		}
-		if commitTS, decided := commitTSOf[l.LockVersion]; commitTS > l.LockVersion {
+		if commitTS, decided := fates[l.LockVersion]; commitTS > l.LockVersion {
 			a.commitLock(position, l, commitTS)
 		} else if decided && commitTS == 0 {
 			a.rollBack(position, l.LockVersion)
 		}
 	}
-	for _, key := range req.Keys {
-		settle(a.touch(Position(key)))
-	}
-	if len(req.Keys) == 0 {
-		for _, position := range a.keys(nil, nil, false) {
-			settle(position)
-		}
-	}
 	return new(kvrpcpb.ResolveLockResponse)
+}
+
+// Fates maps the start timestamp of each transaction that a request settles to its commit timestamp, or to 0 for a rollback.
+func Fates(req *kvrpcpb.ResolveLockRequest) map[uint64]uint64 {
+	fates := map[uint64]uint64{req.StartVersion: req.CommitVersion}
+	for _, txn := range req.TxnInfos {
+		fates[txn.Txn] = txn.Status
+	}
+	return fates
 }
 
 func (a *access) txnHeartBeat(req *kvrpcpb.TxnHeartBeatRequest) *kvrpcpb.TxnHeartBeatResponse {

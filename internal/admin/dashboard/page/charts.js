@@ -40,7 +40,9 @@ let columns = [], firstKeys = [];
 const keyAt = fraction => firstKeys[Math.min(firstKeys.length - 1, Math.floor(fraction * firstKeys.length))] || "(start)";
 
 function drawHeat({ ctx, bbox, valToPos }) {
-  const hottest = Math.max(1, ...columns.map(column => Math.max(...column.loads)));
+  // An even load is no hot spot, so the top of the scale is well above the mean.
+  const top = ({ loads }) => Math.max(...loads, 6 * loads.reduce((sum, load) => sum + load) / loads.length);
+  const hottest = Math.max(1, ...columns.map(top));
   ctx.save();
   ctx.beginPath();
   ctx.roundRect(bbox.left, bbox.top, bbox.width, bbox.height, 6);
@@ -49,10 +51,10 @@ function drawHeat({ ctx, bbox, valToPos }) {
   ctx.fill();
   columns.forEach(({ at, loads }, i) => {
     const [left, right] = [at, columns[i + 1]?.at ?? shown.to].map(t => Math.round(valToPos(t, "x", true)));
-    const top = row => Math.round(bbox.top + bbox.height * row / loads.length);
+    const edge = row => Math.round(bbox.top + bbox.height * row / loads.length);
     loads.forEach((load, row) => {
       ctx.fillStyle = heatColour(Math.sqrt(load / hottest));
-      if (load > 0) ctx.fillRect(left, top(row), right - left, top(row + 1) - top(row));
+      if (load > 0) ctx.fillRect(left, edge(row), right - left, edge(row + 1) - edge(row));
     });
   });
   ctx.restore();
