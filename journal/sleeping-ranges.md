@@ -1,0 +1,34 @@
+# Sleeping ranges
+
+**Problem.** A node holds 6,000 replicas, nearly all idle, and must do so in 200 MB and 5% of a core.
+
+All figures are from one shared 32-core machine whose load average was between 50 and 180. CPU is the scheduler's
+own count for the process, over 10 s.
+
+| 6 nodes, 12,000 ranges, idle | CPU a node | resident |
+|---|---|---|
+| every Raft group ticking, heartbeat every 300 ms | 39% | 115–119 MB |
+| sleeping, no Raft state machine | 0.6–0.8% | 58–66 MB (24 MB of it heap) |
+| sleeping, 5 s after a node's death (the worst seen) | 2.0–3.1% | 85 MB at the peak |
+| 320 nodes, 640,000 ranges, seconds after starting | 1.9–3.2% | 78 MB, 166 open files |
+
+The first row is this code with the call of `rest` in `tickLeader` disabled. The guess was that memory would be the
+reason to drop the state machines. It was wrong: they would have fitted. CPU is what rules out ticking, and a group
+that is kept but not ticked would have done too. That was not built. Dropping them halves the memory, and makes a
+restart and a wake the same code.
+
+**Waking a leader.** etcd's Raft cannot be restored as a leader. An election at each wake would cost two more round trips
+and two more synced writes before the first request, and a new term to report each time. Instead `resume` replays the
+election that was won, in the same term. This is safe only because a leader never sends an entry before it is on its
+own disk, so the usual trick of sending while syncing is given up.
+
+**Reading without waking.** Raft's `ReadIndex` needs live groups on a majority, and its counter restarts with each
+rebuilt state machine, so a late answer could confirm a new read. Reads therefore ask for terms with a message of their own
+(`read.go`), which a sleeping replica answers from memory.
+
+**Noticing deaths.** One link for each pair of nodes, pinged every second. Time until the coordinator showed new leaders for all
+of a node's 2,000 ranges: killed, 0.58 s (6 nodes) and 0.44 s (320 nodes); frozen, 3.4 s. With free placement a node would ping
+319 others; the layout uses 16 sets of partners for each leader, which bounds it at 96.
+
+A node that was frozen or cut off one way cannot know that it was missed. So the node that missed it says so when it
+returns, and all their shared ranges check how they stand.
