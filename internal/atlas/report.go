@@ -110,29 +110,26 @@ func (v *View) makeRoom(r *Range) (slotID, error) {
 	if last := v.evicted.epochOf(r.ID); r.Epoch.Before(last) {
 		return 0, fmt.Errorf("%w: range %d has been at epoch %v, which is after %v", ErrStale, r.ID, last, r.Epoch)
 	}
-	under, next := v.tiling.under(r.Start, r.End, v.scratch[:0])
-	v.scratch = under
-	for _, t := range under {
-		if err := v.mayReplace(r, t); err != nil {
+	first := v.tiling.seek(r.Start)
+	for p, ok := first, true; ok; p, ok = v.tiling.nextBefore(p, r.End) {
+		if err := v.mayReplace(r, v.tiling.tile(p)); err != nil {
 			return 0, err
 		}
 	}
-	for i, t := range under {
-		if t.slot != 0 {
-			under[i] = v.evict(t.slot)
-		}
+	if old, known := v.Range(r.ID); known {
+		v.evict(v.tiling.seek(old.Start))
 	}
-	if elsewhere := v.slotOf[r.ID]; elsewhere != 0 {
-		v.evict(elsewhere)
+	for p, ok := first, true; ok; p, ok = v.tiling.nextBefore(p, r.End) {
+		v.evict(p)
 	}
 	at := v.newSlot()
 	s := v.slot(at)
 	s.id, v.slotOf[r.ID] = r.ID, at
-	s.start, s.end = v.tiling.lay(r.Start, r.End, at, under, next)
+	s.start, s.end = v.tiling.lay(first, r.Start, r.End, at)
 	return at, nil
 }
 
-func (v *View) mayReplace(r *Range, t tile) error {
+func (v *View) mayReplace(r *Range, t *tile) error {
 	if t.slot == 0 {
 		if r.Epoch.Version < t.floor {
 			return fmt.Errorf("%w: range %d at epoch %v has keys that have reached version %d", ErrStale, r.ID, r.Epoch, t.floor)
@@ -147,21 +144,23 @@ func (v *View) mayReplace(r *Range, t tile) error {
 	return fmt.Errorf("%w: range %d at epoch %v overlaps range %d at epoch %v", ErrStale, r.ID, r.Epoch, s.id, s.epoch)
 }
 
-// evict turns a range into a gap, which it returns.
-func (v *View) evict(at slotID) tile {
+// evict turns a tile into a gap, if it is not one.
+func (v *View) evict(p position) {
+	at := v.tiling.tile(p).slot
+	if at == 0 {
+		return
+	}
 	s := v.slot(at)
 	if s.freshIn == v.era {
 		v.queue(s)
 	}
 	v.evicted.add(s.id, s.epoch)
-	gap := tile{start: s.start, floor: s.epoch.Version}
-	v.tiling.set(gap)
+	v.tiling.vacate(p, s.epoch.Version)
 	v.count(at, -1)
 	v.unlist(at)
 	delete(v.slotOf, s.id)
 	*s = slot{}
 	v.free = append(v.free, at)
-	return gap
 }
 
 // count adds a range to the totals, or takes it out of them.

@@ -2,10 +2,13 @@ package atlas
 
 import (
 	"bytes"
-	"math"
-
-	"github.com/tidwall/btree"
+	"encoding/binary"
+	"slices"
+	"sort"
 )
+
+// leafLen tiles share a leaf at most. It is a variable so that tests can split leaves with few ranges.
+var leafLen = 128
 
 // tile is the keys from start up to the next tile's start: one range, or a gap between ranges.
 type tile struct {
@@ -17,86 +20,148 @@ type tile struct {
 	floor uint64
 }
 
-// tiling divides all keys into tiles, so ranges cannot overlap. There is always a tile at the empty key.
-type tiling struct {
-	tiles *btree.BTreeG[tile]
-	keys  arena[byte]
-	gaps  int
-	// sought is the key of the probe, the one tile whose key is not in the arena.
-	sought []byte
-	hint   btree.PathHint
+// leaf is a run of tiles. All keys from its first up to the next leaf's begin with the same shared bytes.
+type leaf struct {
+	first  []byte
+	shared int
+	// heads has the eight bytes after those of each tile's key, which settle a search without a cache miss
+	// for every key that it passes.
+	heads []uint64
+	tiles []tile
 }
 
-var probe = tile{start: span{at: math.MaxUint32, len: math.MaxUint32}}
+// tiling divides all keys into tiles, so ranges cannot overlap. There is always a tile at the empty key.
+// It is a sorted list of leaves, and not a library's tree, so that a report costs one search and not four.
+type tiling struct {
+	leaves []*leaf
+	keys   arena[byte]
+	gaps   int
+}
+
+// position locates a tile until one is inserted or removed before it.
+type position struct{ leaf, index int }
 
 func newTiling() *tiling {
-	t := &tiling{gaps: 1}
-	less := func(a, b tile) bool { return bytes.Compare(t.key(a), t.key(b)) < 0 }
-	t.tiles = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
-	t.tiles.Set(tile{})
-	return t
+	return &tiling{leaves: []*leaf{{heads: []uint64{0}, tiles: []tile{{}}}}, gaps: 1}
 }
 
-func (t *tiling) key(of tile) []byte {
-	if of.start == probe.start {
-		return t.sought
-	}
-	return t.keys.get(of.start)
+func (t *tiling) tile(p position) *tile { return &t.leaves[p.leaf].tiles[p.index] }
+
+func (t *tiling) key(p position) []byte { return t.keys.get(t.tile(p).start) }
+
+func (l *leaf) head(key []byte) uint64 {
+	var head [8]byte
+	copy(head[:], key[l.shared:])
+	return binary.BigEndian.Uint64(head[:])
 }
 
-// downFrom visits the tile that holds key, and then those before it, until visit returns false.
-func (t *tiling) downFrom(key []byte, visit func(tile) bool) {
-	t.sought = key
-	t.tiles.DescendHint(probe, visit, &t.hint)
-}
-
-func (t *tiling) at(key []byte) (found tile) {
-	t.downFrom(key, func(first tile) bool { found = first; return false })
-	return found
-}
-
-// upFrom visits first, and then the tiles after it, until visit returns false.
-func (t *tiling) upFrom(first tile, visit func(tile) bool) { t.tiles.AscendHint(first, visit, &t.hint) }
-
-// under appends the tiles that overlap [start, end) to buffer, and returns the next one too, if any.
-func (t *tiling) under(start, end []byte, buffer []tile) (under []tile, next tile) {
-	t.upFrom(t.at(start), func(each tile) bool {
-		if !beforeEnd(t.key(each), end) {
-			next = each
-			return false
-		}
-		buffer = append(buffer, each)
-		return true
+// seek finds the tile that holds key.
+func (t *tiling) seek(key []byte) position {
+	at := sort.Search(len(t.leaves), func(i int) bool { return bytes.Compare(t.leaves[i].first, key) > 0 }) - 1
+	l := t.leaves[at]
+	head := l.head(key)
+	after := sort.Search(len(l.heads), func(i int) bool {
+		return l.heads[i] > head || l.heads[i] == head && bytes.Compare(t.keys.get(l.tiles[i].start), key) > 0
 	})
-	return buffer, next
+	return position{at, after - 1}
 }
 
-// lay gives [start, end) to slot, and returns where the bounds are kept. under and next are what under
-// returned, with every range among them already turned into a gap.
-func (t *tiling) lay(start, end []byte, slot slotID, under []tile, next tile) (startAt, endAt span) {
-	first, last := under[0], under[len(under)-1]
-	for _, inner := range under[1:] {
-		t.tiles.DeleteHint(inner, &t.hint)
-		t.keys.drop(inner.start)
-		t.gaps--
+func (t *tiling) next(p position) (position, bool) {
+	if p.index+1 < len(t.leaves[p.leaf].tiles) {
+		return position{p.leaf, p.index + 1}, true
 	}
-	startAt, endAt = first.start, next.start
-	if !bytes.Equal(t.key(first), start) {
-		startAt = t.keys.put(start)
-	}
-	t.set(tile{start: startAt, slot: slot})
-	if !bytes.Equal(t.key(next), end) {
-		endAt = t.keys.put(end)
-		t.set(tile{start: endAt, floor: last.floor})
-	}
-	return startAt, endAt
+	return position{p.leaf + 1, 0}, p.leaf+1 < len(t.leaves)
 }
 
-func (t *tiling) set(to tile) {
-	if old, replaced := t.tiles.SetHint(to, &t.hint); replaced && old.slot == 0 {
-		t.gaps--
+func (t *tiling) previous(p position) (position, bool) {
+	if p.index > 0 || p.leaf == 0 {
+		return position{p.leaf, p.index - 1}, p.index > 0
 	}
-	if to.slot == 0 {
-		t.gaps++
+	return position{p.leaf - 1, len(t.leaves[p.leaf-1].tiles) - 1}, true
+}
+
+// nextBefore is next, but only to a tile that begins before end.
+func (t *tiling) nextBefore(p position, end []byte) (position, bool) {
+	p, ok := t.next(p)
+	return p, ok && beforeEnd(t.key(p), end)
+}
+
+// vacate turns a range's tile into a gap.
+func (t *tiling) vacate(p position, floor uint64) {
+	t.tile(p).slot, t.tile(p).floor = 0, floor
+	t.gaps++
+}
+
+// lay gives [start, end) to slot, and returns where the bounds are kept. Those keys must all be in gaps, the
+// first of which is at p.
+func (t *tiling) lay(p position, start, end []byte, slot slotID) (startAt, endAt span) {
+	lastFloor := t.tile(p).floor
+	for inner, ok := t.nextBefore(p, end); ok; inner, ok = t.nextBefore(p, end) {
+		lastFloor = t.tile(inner).floor
+		t.removeGap(inner)
+	}
+	if !bytes.Equal(t.key(p), start) {
+		p = t.insertGap(p, start, 0)
+	}
+	t.tile(p).slot, startAt = slot, t.tile(p).start
+	t.gaps--
+	if len(end) == 0 {
+		return startAt, span{}
+	}
+	next, ok := t.next(p)
+	if !ok || !bytes.Equal(t.key(next), end) {
+		next = t.insertGap(p, end, lastFloor)
+	}
+	return startAt, t.tile(next).start
+}
+
+// insertGap cuts the tile at p short at key, and returns the gap that takes the rest.
+func (t *tiling) insertGap(p position, key []byte, floor uint64) position {
+	if l := t.leaves[p.leaf]; len(l.tiles) == leafLen {
+		half := leafLen / 2
+		right := &leaf{heads: make([]uint64, 0, leafLen), tiles: append(make([]tile, 0, leafLen), l.tiles[half:]...)}
+		l.tiles, t.leaves = l.tiles[:half], slices.Insert(t.leaves, p.leaf+1, right)
+		t.index(p.leaf + 1)
+		t.index(p.leaf)
+		if p.index >= half {
+			p = position{p.leaf + 1, p.index - half}
+		}
+	}
+	p.index++
+	l := t.leaves[p.leaf]
+	l.tiles = slices.Insert(l.tiles, p.index, tile{start: t.keys.put(key), floor: floor})
+	l.heads = slices.Insert(l.heads, p.index, l.head(key))
+	t.gaps++
+	return p
+}
+
+// removeGap gives a gap's keys to the tile before it.
+func (t *tiling) removeGap(p position) {
+	l := t.leaves[p.leaf]
+	t.keys.drop(l.tiles[p.index].start)
+	l.tiles, l.heads = slices.Delete(l.tiles, p.index, p.index+1), slices.Delete(l.heads, p.index, p.index+1)
+	t.gaps--
+	if p.index > 0 {
+		return
+	}
+	if len(l.tiles) == 0 {
+		t.leaves = slices.Delete(t.leaves, p.leaf, p.leaf+1)
+	} else {
+		t.index(p.leaf)
+	}
+	t.index(p.leaf - 1)
+}
+
+// index works a leaf's other fields out from its tiles, and from the first key of the next.
+func (t *tiling) index(at int) {
+	l := t.leaves[at]
+	l.first, l.shared, l.heads = slices.Clone(t.key(position{at, 0})), 0, l.heads[:0]
+	if at+1 < len(t.leaves) {
+		for next := t.leaves[at+1].first; l.shared < len(l.first) && l.first[l.shared] == next[l.shared]; {
+			l.shared++
+		}
+	}
+	for _, each := range l.tiles {
+		l.heads = append(l.heads, l.head(t.keys.get(each.start)))
 	}
 }

@@ -32,7 +32,7 @@ type slot struct {
 	freshIn, queuedIn uint32
 }
 
-// View is everything known of ranges and nodes. It is not safe for concurrent use, not even by readers.
+// View is everything known of ranges and nodes. It is not safe for concurrent use.
 type View struct {
 	tiling   *tiling
 	slotOf   map[RangeID]slotID
@@ -42,8 +42,6 @@ type View struct {
 	replicas arena[Replica]
 	totals   Totals
 	evicted  evictions
-	// scratch saves an allocation for each report.
-	scratch []tile
 
 	nodes    map[NodeID]*Node
 	recorded []*Node
@@ -94,19 +92,16 @@ func (v *View) Load() Load { return v.totals.ReplicaLoad }
 func (v *View) Range(id RangeID) (Range, bool) { return v.find(v.slotOf[id]) }
 
 // At returns the range that holds key. At(r.End) is r's right neighbour, unless r.End is empty.
-func (v *View) At(key []byte) (Range, bool) { return v.find(v.tiling.at(key).slot) }
+func (v *View) At(key []byte) (Range, bool) { return v.find(v.tiling.tile(v.tiling.seek(key)).slot) }
 
 // Before returns the left neighbour of the range that holds key.
 func (v *View) Before(key []byte) (Range, bool) {
-	var seen []slotID
-	v.tiling.downFrom(key, func(t tile) bool {
-		seen = append(seen, t.slot)
-		return len(seen) < 2
-	})
-	if len(seen) < 2 || seen[0] == 0 {
+	holder := v.tiling.seek(key)
+	before, ok := v.tiling.previous(holder)
+	if !ok || v.tiling.tile(holder).slot == 0 {
 		return Range{}, false
 	}
-	return v.find(seen[1])
+	return v.find(v.tiling.tile(before).slot)
 }
 
 // Scan yields the ranges that overlap [start, end), in order. The view must not change meanwhile.
@@ -115,9 +110,11 @@ func (v *View) Scan(start, end []byte) iter.Seq[Range] {
 		if len(end) > 0 && bytes.Compare(start, end) >= 0 {
 			return
 		}
-		v.tiling.upFrom(v.tiling.at(start), func(t tile) bool {
-			return beforeEnd(v.tiling.key(t), end) && (t.slot == 0 || yield(v.load(t.slot)))
-		})
+		for p, ok := v.tiling.seek(start), true; ok; p, ok = v.tiling.nextBefore(p, end) {
+			if at := v.tiling.tile(p).slot; at != 0 && !yield(v.load(at)) {
+				return
+			}
+		}
 	}
 }
 

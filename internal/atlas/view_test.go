@@ -25,10 +25,10 @@ func drawWorld(t *rapid.T) *world {
 	w := &world{lastID: 1}
 	w.ranges = []Range{{ID: 1, Epoch: Epoch{1, 1}, Term: 1, Leader: 1, Replicas: []Replica{{ID: 1, Node: 1}, {ID: 2, Node: 2}}}}
 	w.report(0)
-	for range rapid.IntRange(0, 40).Draw(t, "changes") {
+	for range rapid.IntRange(10, 60).Draw(t, "changes") {
 		i := rapid.IntRange(0, len(w.ranges)-1).Draw(t, "range")
 		r := &w.ranges[i]
-		switch key := []byte(rapid.StringMatching("[a-f]{1,2}").Draw(t, "key")); rapid.IntRange(0, 4).Draw(t, "change") {
+		switch key := []byte(rapid.StringMatching("(c{9})?[a-f\\x00]{1,2}").Draw(t, "key")); rapid.IntRange(0, 4).Draw(t, "change") {
 		case 0, 1:
 			if r.Contains(key) && !bytes.Equal(key, r.Start) {
 				r.Epoch.Version++
@@ -95,8 +95,9 @@ func audit(t *rapid.T, v *View) {
 		if before, ok := v.Before(r.Start); ok != adjoins || ok && before.ID != ranges[i-1].ID {
 			t.Fatalf("before range %d is %d", r.ID, before.ID)
 		}
-		if byID, _ := v.Range(r.ID); !reflect.DeepEqual(byID, r) {
-			t.Fatalf("by ID %v, by key %v", byID, r)
+		byID, _ := v.Range(r.ID)
+		if byKey, _ := v.At(r.Start); !reflect.DeepEqual(byID, r) || byKey.ID != r.ID {
+			t.Fatalf("by ID %v, by key %v, in a scan %v", byID, byKey, r)
 		}
 		for _, replica := range r.Replicas {
 			totals[replica.Node].add(&r, replica.Node == r.Leader, 1)
@@ -122,6 +123,8 @@ func audit(t *rapid.T, v *View) {
 }
 
 func TestReportsInAnyOrderNeverGoBackAndEndAtTheTruth(t *testing.T) {
+	defer func(shipped int) { leafLen = shipped }(leafLen)
+	leafLen = 4
 	rapid.Check(t, func(t *rapid.T) {
 		w, v := drawWorld(t), viewOfNodes(worldNodes)
 		epochOf, versionAt := map[RangeID]Epoch{}, map[string]uint64{}
@@ -209,7 +212,7 @@ func TestFreshnessAndTheFeedOfChanges(t *testing.T) {
 	v.Report(simple(2, "m", "", 1, false)) // It was made before the fresh one.
 	expect(true)
 	v.Report(simple(2, "", "", 2, true))
-	expect(true, 1, 2, 2)
+	expect(true, 2, 1, 2)
 	v.Learn(simple(2, "", "", 3, true))
 	expect(false, 2)
 	v.Report(simple(2, "", "", 3, true))
