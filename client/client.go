@@ -100,7 +100,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 		return nil, err
 	}
 	c.caller = fastlane.Caller{Dial: c.dial, MaxBackoff: 500 * time.Millisecond, Join: c.join, Receive: c.receiveFrame, Changed: c.linkChanged}
-	if !c.noDatagrams {
+	if !c.noDatagrams && !trialTCP {
 		if c.socket, err = net.ListenUDP("udp", nil); err != nil {
 			return nil, err
 		}

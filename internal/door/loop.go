@@ -98,8 +98,9 @@ func (l *loop) run() {
 		{Fd: int32(l.front.fd), Events: unix.POLLIN},
 		{Fd: int32(l.inbox.bell), Events: unix.POLLIN},
 	}
+	wait := l.waiter(waits)
 	for {
-		l.wait(waits)
+		wait()
 		if waits[0].Revents != 0 {
 			l.readVouches()
 		}
