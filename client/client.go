@@ -40,8 +40,8 @@ var (
 // policy tries another door after a few round trips. A door holds a request through a failover, so there is
 // no need to ask often.
 var policy = batch.Policy{
-	Capacity: 1 << 17, InFlight: 2, Stride: 4 * time.Millisecond,
-	MinRetry: 4 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1,
+	Capacity: 1 << 17, InFlight: 1, Stride: 4 * time.Millisecond,
+	MinRetry: 12 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1,
 }
 
 // Option changes how a Client connects.

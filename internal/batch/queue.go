@@ -12,13 +12,13 @@ import (
 )
 
 // Window is how many questions are remembered. Callers may index their own notes by Serial % Window.
-const Window = 64
+const Window = 16
 
 // Policy is how eagerly a queue asks.
 type Policy struct {
 	// Capacity bounds the requests that wait, and is a power of two. Beyond it Add refuses.
 	Capacity uint64
-	// InFlight is how many questions may be open at once. A long round trip earns one more for each Stride in it.
+	// InFlight is how many questions may be open at once. A long distance earns one more for each Stride in it.
 	InFlight int
 	Stride   time.Duration
 	// A question is asked again after four round trips, at least MinRetry, or 1/Backoff of the time already waited.
@@ -60,9 +60,10 @@ type Queue[T any] struct {
 	questions [Window]question
 	serial    uint64
 	// Questions before oldest no longer count as in flight, though their answers are still welcome.
-	oldest    uint64
-	retries   int
-	roundTrip time.Duration
+	oldest  uint64
+	retries int
+	// roundTrip is smoothed. distance is the least of late, so it leaves out queues, which more questions would only lengthen.
+	roundTrip, distance time.Duration
 }
 
 // New returns an empty queue, which grows with its load.
@@ -122,7 +123,7 @@ func (q *Queue[T]) mayAsk(now time.Duration) bool {
 	if inFlight == 0 {
 		return true
 	}
-	limit := min(q.policy.InFlight+int(q.roundTrip/q.policy.Stride), Window/4)
+	limit := min(q.policy.InFlight+int(q.distance/q.policy.Stride), Window/2)
 	return q.retries == 0 && inFlight < limit && now-q.questions[q.serial%Window].askedAt >= q.roundTrip/time.Duration(limit)
 }
 
@@ -158,6 +159,7 @@ func (q *Queue[T]) Answer(now time.Duration, serial uint64, last oracle.Timestam
 	asked.open, q.retries = false, 0
 	// One stall must not look like a long link, or the next failure would be noticed late.
 	q.roundTrip += (min(now-asked.askedAt, 4*q.roundTrip+q.policy.MinRetry) - q.roundTrip) / 8
+	q.distance = min(now-asked.askedAt, q.distance+q.roundTrip/256)
 	next := last - oracle.Timestamp(asked.Count)
 	for position := max(asked.from, q.head); position < asked.to; position++ {
 		if r := q.at(position); !r.done {
