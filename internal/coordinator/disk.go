@@ -49,6 +49,10 @@ func openDisk(m *machine.Machine, dir, name string) (*disk, error) {
 	if err := m.FS.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("cannot make the data directory: %w", err)
 	}
+	// A new directory lasts only if its parents are synced. One that cannot be opened was not made here.
+	for path := dir; path != m.FS.PathDir(path); path = m.FS.PathDir(path) {
+		_ = syncDir(m.FS, m.FS.PathDir(path))
+	}
 	lock, err := m.FS.Lock(m.FS.PathJoin(dir, "LOCK"))
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s is in use by another process, or cannot be locked (%w): stop that one, or choose another --data", dir, err)
@@ -112,6 +116,10 @@ func parseLog(data []byte) (first firstLine, err error) {
 
 func formatLine(v any) []byte {
 	data, _ := json.Marshal(v) // Only plain structs are written.
+	return checksummed(data)
+}
+
+func checksummed(data []byte) []byte {
 	return fmt.Appendf(nil, "%08x %s\n", crc32.Checksum(data, castagnoli), data)
 }
 
@@ -184,7 +192,11 @@ func (d *disk) rewrite() (err error) {
 	if err := host.Rename(next, d.path(logFile)); err != nil {
 		return err
 	}
-	dir, err := host.OpenDir(d.dir)
+	return syncDir(host, d.dir)
+}
+
+func syncDir(host vfs.FS, path string) error {
+	dir, err := host.OpenDir(path)
 	if err != nil {
 		return err
 	}

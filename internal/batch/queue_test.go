@@ -1,0 +1,112 @@
+package batch
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/ledgerline/meridian/internal/oracle"
+)
+
+var policy = Policy{Capacity: 64, InFlight: 2, Stride: time.Millisecond, MinRetry: 5 * time.Millisecond, MaxRetry: time.Second, Backoff: 2}
+
+// Answers come late, twice or never. Each request must get at most one share, of its own size, from a question
+// asked after it arrived, and get it in the end.
+func TestEveryRequestGetsAFreshShareOnce(t *testing.T) {
+	type ask struct {
+		count    uint32
+		position uint64
+		issued   oracle.Timestamp
+		waiting  bool
+	}
+	type grant struct {
+		serial uint64
+		last   oracle.Timestamp
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		q := New[*ask](policy)
+		var now time.Duration
+		var issued oracle.Timestamp
+		var asks []*ask
+		var grants []grant
+		var shares [][2]oracle.Timestamp
+		answer := func(g grant) {
+			q.Answer(now, g.serial, g.last, func(who **ask, last oracle.Timestamp) {
+				a := *who
+				first := last - oracle.Timestamp(a.count) + 1
+				if !a.waiting || first <= a.issued || last > g.last {
+					t.Fatalf("%+v got %d to %d of a grant up to %d", a, first, last, g.last)
+				}
+				for _, s := range shares {
+					if first <= s[1] && s[0] <= last {
+						t.Fatalf("%d to %d overlaps %v", first, last, s)
+					}
+				}
+				a.waiting, shares = false, append(shares, [2]oracle.Timestamp{first, last})
+			})
+		}
+		pump := func() {
+			for question, ok := q.Next(now); ok; question, ok = q.Next(now) {
+				if question.Count > oracle.MaxCount {
+					t.Fatalf("a question for %d", question.Count)
+				}
+				issued += oracle.Timestamp(question.Count)
+				grants = append(grants, grant{question.Serial, issued})
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"": func(*rapid.T) { pump() },
+			"add": func(t *rapid.T) {
+				for range rapid.IntRange(1, 20).Draw(t, "requests") {
+					a := &ask{count: rapid.Uint32Range(1, oracle.MaxCount).Draw(t, "count"), issued: issued}
+					if a.position, a.waiting = q.Add(now, a.count, a); a.waiting {
+						asks = append(asks, a)
+					}
+				}
+			},
+			"wait": func(t *rapid.T) { now += time.Duration(rapid.IntRange(0, 20).Draw(t, "ms")) * time.Millisecond },
+			"answer": func(t *rapid.T) {
+				if len(grants) > 0 {
+					answer(grants[len(grants)-1-rapid.IntRange(0, len(grants)-1).Draw(t, "age")])
+				}
+			},
+			"remove": func(t *rapid.T) {
+				if len(asks) > 0 {
+					a := rapid.SampledFrom(asks).Draw(t, "which")
+					if q.Remove(a.position) != a.waiting {
+						t.Fatalf("Remove is wrong about %+v", a)
+					}
+					a.waiting = false
+				}
+			},
+			"restart": func(*rapid.T) { q.Restart() },
+		})
+		for range 2 * policy.Capacity {
+			now += policy.MaxRetry
+			if pump(); len(grants) > 0 {
+				answer(grants[len(grants)-1])
+			}
+		}
+		for _, a := range asks {
+			if a.waiting {
+				t.Fatalf("%+v was never answered", a)
+			}
+		}
+	})
+}
+
+func TestALoneRequestLeavesAtOnceAndAFullQueueRefuses(t *testing.T) {
+	q := New[int](policy)
+	q.Add(0, 1, 0)
+	if question, ok := q.Next(0); !ok || question.Count != 1 {
+		t.Fatal("it waits for company")
+	}
+	accepted := uint64(1)
+	for _, ok := q.Add(0, 1, 0); ok; _, ok = q.Add(0, 1, 0) {
+		accepted++
+	}
+	if q.Expire(1, func(*int) { accepted-- }); accepted != 0 || q.tail != policy.Capacity {
+		t.Fatalf("%d were taken, and %d of them not expired", q.tail, accepted)
+	}
+}
