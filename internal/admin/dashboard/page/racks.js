@@ -66,3 +66,5 @@ export function drawRacks(latest) {
   keep(byID("racks"), racks, ([name]) => name, rackBox);
   drawChosen(chosen.size === 1 && nodes.find(node => chosen.has(node.id)));
 }
+
+addEventListener("themed", () => drawRacks(nodes));
