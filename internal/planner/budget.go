@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
@@ -37,10 +38,8 @@ func (a *account) freeBytesPerS() int64 {
 // admits lets a range that is larger than the whole budget through alone, or it could never move.
 func (a *account) admits(bytes int64) bool {
 	inFlight := a.reserved.BytesInFlight + a.assumed.BytesInFlight
-	return inFlight == 0 || inFlight+bytes <= a.limit.BytesInFlight
+	return a.freeBytesPerS() > 0 && (inFlight == 0 || inFlight+bytes <= a.limit.BytesInFlight)
 }
-
-func (a *account) spent() bool { return a.freeBytesPerS() <= 0 }
 
 func (a *account) hasLane() bool { return a.copies+a.inherited < lanes }
 
@@ -109,6 +108,10 @@ func (r *reservation) charge(times int) {
 		a.copies += times
 		a.reserved.add(r.Budget, times)
 	}
+}
+
+func (r *reservation) uncertain() bool {
+	return slices.ContainsFunc(r.accounts[:], func(a *account) bool { return a.assumed != Budget{} })
 }
 
 // grow makes the copies that come later allow for a range that turns out larger than it was reported.

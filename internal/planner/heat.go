@@ -42,20 +42,7 @@ func (p *Planner) loadAt(multiple float64) float64 {
 func (p *Planner) loadScale() float64 { return max(p.climate.meanLoad, trivialLoad/(hotAbove-1)) }
 
 func (p *Planner) wouldHeat(n *node, w weight) bool {
-	load := n.load()
-	if p.now < n.expectedUntil {
-		load = max(load, n.expectedLoad)
-	}
-	return w.load > 0 && load+float64(w.load) > p.loadAt(warm)
-}
-
-// expect notes the load that a node is being given. A range's new leader reports none until it has measured
-// some, and meanwhile the node would look cool enough for more.
-func (n *node) expect(now time.Duration, more int64) {
-	if now >= n.expectedUntil {
-		n.expectedLoad = 0
-	}
-	n.expectedLoad, n.expectedUntil = max(n.expectedLoad, n.load())+float64(more), now+2*hotFor
+	return w.load > 0 && n.load()+float64(w.load) > p.loadAt(warm)
 }
 
 func (p *Planner) relieveHeat() {
@@ -92,7 +79,6 @@ func (p *Planner) cool(n *node) (acted bool) {
 			continue
 		}
 		if to := p.coolerFollower(&r.Range); to != nil {
-			to.expect(p.now, leading(&r.Range).load)
 			p.start(&r.Range, Move{Kind: Transfer, To: to.ID, Reason: why})
 			acted = true
 		}
@@ -106,7 +92,6 @@ func (p *Planner) cool(n *node) (acted bool) {
 			p.start(&r.Range, Move{Kind: Split, Reason: why})
 			splitting, acted = splitting+float64(r.load), true
 		} else if to := p.coolerNode(&r, n); to != nil {
-			to.expect(p.now, r.load)
 			p.start(&r.Range, Move{Kind: AddLearner, From: n.ID, To: to.ID, Reason: why})
 			acted = true
 		}

@@ -70,7 +70,7 @@ func (p *Planner) mergeNeed(r *atlas.Range) (wait need) {
 			continue
 		}
 		mine, theirs := p.partner(r.ID), p.partner(other.ID)
-		if mine == 0 && theirs == 0 || mine == other.ID && p.pins[r.ID].proposed {
+		if mine == 0 && theirs == 0 || mine == other.ID && p.pinned(r.ID).proposed {
 			return p.towardsMerge(r, other.ID, Small)
 		}
 		wait = held(Reason{Cause: Busy}, recheckAfter)

@@ -160,12 +160,15 @@ func (p *Planner) advance(r *atlas.Range, t *ticket) {
 	if p.now >= m.deadline {
 		p.end(t)
 		p.shun(m.sent)
+		if m.Kind == Split {
+			p.pin(r.ID).unsplittable = true
+		}
 		t.need = held(Reason{Cause: Stuck}, stuckAfter)
 		return
 	}
 	p.project(r, m)
 	m.wake = m.deadline
-	if step.Kind != "" {
+	if step.Kind != "" || m.sent.Leader != r.Leader {
 		m.wake = min(m.wake, max(m.resendAt, p.now+firstResend))
 	}
 }
@@ -238,7 +241,9 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 			p.abandon(m, OverBudget)
 			return p.copyStep(r, m, step)
 		}
-	case added && m.sent.Kind == AddLearner && m.sent.Leader == r.Leader:
+	}
+	// A learner that was found may be waiting for a rate, which would add its copy to those assumed.
+	if added && (m.sent.Leader == r.Leader || m.reservation.uncertain()) {
 		return Step{}, false
 	}
 	step.BytesPerS = m.BytesPerS

@@ -62,12 +62,13 @@ func (p *Planner) diagnose(r *atlas.Range, c census, request *Move, sinceReport 
 		split := wants(Split, Reason{Cause: RuleBoundary}, 0, 0)
 		split.Key = ruleEnd
 		return split
+	case r.Bytes > p.policy.Settings.SplitBytes && !p.pinned(r.ID).unsplittable:
+		// Even before a repair: it takes a moment, and the halves are then copied side by side.
+		return wants(Split, Reason{Cause: TooLarge}, 0, 0)
 	case repair.Kind != "":
 		return repair
 	case c.voters < rule.Replicas:
 		return wants(AddLearner, Reason{Cause: TooFewReplicas}, 0, 0)
-	case r.Bytes > p.policy.Settings.SplitBytes:
-		return wants(Split, Reason{Cause: TooLarge}, 0, 0)
 	case repair.exists():
 		return repair
 	}

@@ -46,9 +46,6 @@ type node struct {
 
 	// hotSince is when it began to stand out by load, and zero while it does not.
 	hotSince time.Duration
-	// expectedLoad is what recent moves for heat should have brought it to.
-	expectedLoad  float64
-	expectedUntil time.Duration
 	// The node is left alone until these times, after a search for something to move found nothing.
 	restDisk, restLeaders, restHeat time.Duration
 }

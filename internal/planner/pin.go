@@ -19,6 +19,8 @@ type pin struct {
 	left []atlas.NodeID
 	// firm ranges are where they are for a better reason than balance.
 	firm bool
+	// unsplittable is set after a split that got stuck, as it does on one huge key.
+	unsplittable bool
 	// partner is the neighbour that it is being merged with. Only the one that proposed it moves.
 	partner  atlas.RangeID
 	proposed bool
@@ -30,6 +32,14 @@ func (p *Planner) pin(id atlas.RangeID) *pin {
 	}
 	p.pins[id].until = p.now + pinFor
 	return p.pins[id]
+}
+
+// pinned returns the zero pin for a range that has none.
+func (p *Planner) pinned(id atlas.RangeID) pin {
+	if pin := p.pins[id]; pin != nil {
+		return *pin
+	}
+	return pin{}
 }
 
 func (p *Planner) pinAfter(m *Move) {
@@ -48,23 +58,17 @@ func (p *Planner) pinAfter(m *Move) {
 }
 
 func (p *Planner) left(id atlas.RangeID, n *node) bool {
-	pin := p.pins[id]
-	return pin != nil && slices.Contains(pin.left, n.ID)
+	return slices.Contains(p.pinned(id).left, n.ID)
 }
 
 func (p *Planner) partner(id atlas.RangeID) atlas.RangeID {
-	if pin := p.pins[id]; pin != nil && pin.partner != 0 {
-		if _, exists := p.view.Range(pin.partner); exists {
-			return pin.partner
-		}
-	}
-	return 0
+	partner, _ := p.view.Range(p.pinned(id).partner)
+	return partner.ID
 }
 
 // loose says whether balance may move a range.
 func (p *Planner) loose(r *atlas.Range) bool {
-	pin := p.pins[r.ID]
-	return (pin == nil || !pin.firm && p.partner(r.ID) == 0) && p.sound(r)
+	return !p.pinned(r.ID).firm && p.partner(r.ID) == 0 && p.sound(r)
 }
 
 func (p *Planner) expirePins() {

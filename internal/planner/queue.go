@@ -151,32 +151,29 @@ func (p *Planner) serveQueues() {
 				break
 			}
 		}
-		if n.copies.Len() > 0 && n.Fresh && p.maySend(n) {
+		if p.maySend(n) {
 			sources = append(sources, n)
 		}
 	}
 	for searches := 0; len(sources) > 0 && searches < maxSearches; {
 		i := neediest(sources)
-		served := false
-		if p.maySend(sources[i]) {
-			for _, t := range firstTickets(sources[i].copies) {
-				if searches++; p.due(t) && p.serve(t) {
-					served = true
-					break
-				}
-			}
-		}
-		if !served || sources[i].copies.Len() == 0 {
+		served := slices.ContainsFunc(firstTickets(sources[i].copies), func(t *ticket) bool {
+			searches++
+			return p.due(t) && p.serve(t)
+		})
+		if served {
+			sources = slices.DeleteFunc(sources, func(n *node) bool { return !p.maySend(n) })
+		} else {
 			sources = slices.Delete(sources, i, i+1)
-		}
-		if p.cluster.spent() {
-			return
 		}
 	}
 }
 
+// maySend spares the search for a target when the first copy in a node's queue could not even leave it.
 func (p *Planner) maySend(n *node) bool {
-	return n.out.hasLane() && !n.out.spent() && !n.rack.out.spent() && !p.cluster.spent()
+	first, ok := n.copies.Min()
+	return ok && n.Fresh && n.out.hasLane() &&
+		n.out.admits(first.bytes) && n.rack.out.admits(first.bytes) && p.cluster.admits(first.bytes)
 }
 
 // neediest picks the source with the most urgent copy. Among equals it is the one with the longest queue,
