@@ -160,7 +160,7 @@ func (p *Planner) advance(r *atlas.Range, t *ticket) {
 	if p.now >= m.deadline {
 		p.end(t)
 		p.shun(m.sent)
-		if m.Kind == Split {
+		if m.Reason.Cause == TooLarge {
 			p.pin(r.ID).unsplittable = true
 		}
 		t.need = held(Reason{Cause: Stuck}, stuckAfter)
