@@ -22,11 +22,11 @@ type node struct {
 	start <-chan struct{}
 }
 
-// live reports to one leader after another until ctx ends. Only a failure before the flood is an error:
-// a later one shows when the routes are read back.
+// live reports to one leader after another until ctx ends. Only never getting ready is an error:
+// a later failure shows when the routes are read back.
 func (n *node) live(ctx context.Context) error {
-	for ; ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
-		if err := n.reportToLeader(ctx); n.ready != nil && ctx.Err() == nil {
+	for began := time.Now(); ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
+		if err := n.reportToLeader(ctx); n.ready != nil && ctx.Err() == nil && time.Since(began) > patience {
 			return err
 		}
 	}
