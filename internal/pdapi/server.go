@@ -42,9 +42,14 @@ func (s *Server) Register(server *grpc.Server) {
 func (s *Server) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
+	// The caller may have seen the leader die before this member has, so the leader must answer now.
+	_, fence, err := s.Member.Door().Take(ctx, 0)
 	group := s.Member.AwaitLeader(ctx)
 	if group.Cluster == 0 {
 		return nil, status.Errorf(codes.Unavailable, "no leader: %s has not joined a group: %s", group.Name, group.Waiting)
+	}
+	if err != nil || group.Term < fence.Term {
+		group.Leader = ""
 	}
 	answer := &pdpb.GetMembersResponse{Header: &pdpb.ResponseHeader{ClusterId: group.Cluster}}
 	for _, m := range group.Members {
