@@ -75,7 +75,9 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	plan.Watch = load.Progress(os.Stderr)
 	fmt.Fprintf(os.Stderr, "connecting %d gateways\n", plan.Gateways)
 	result, err := load.Run(ctx, plan)
-	if err != nil {
+	if errors.Is(err, load.ErrCannotConnect) {
+		return exitError{err, exitUnavailable}
+	} else if err != nil {
 		return err
 	}
 	return c.printLoad(result)

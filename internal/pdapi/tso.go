@@ -32,7 +32,7 @@ const (
 
 	// When the process leaves, its streams are told at random times within leaveSpread, so that their clients do
 	// not all look for the leader at once. Each then has leaveQuiet to bring a last request.
-	leaveSpread, leaveQuiet = 500 * time.Millisecond, 100 * time.Millisecond
+	leaveSpread, leaveQuiet = 400 * time.Millisecond, 200 * time.Millisecond
 )
 
 var (

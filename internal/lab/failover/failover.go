@@ -204,7 +204,11 @@ func (t trial) strikeAndMend(ctx context.Context, turn int) (f Fault, err error)
 			return f, err
 		}
 	}
-	if err := t.timeline.await(ctx, later(f.At.Add(minHold), time.Now()), flowing); err != nil {
+	recovered := flowing
+	if !t.kind.outage() {
+		recovered = anyMoment // An overload is a result, and no reason to fail.
+	}
+	if err := t.timeline.await(ctx, later(f.At.Add(minHold), time.Now().Add(calmMoments*load.MomentLength)), recovered); err != nil {
 		return f, err
 	}
 

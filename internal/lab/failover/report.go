@@ -43,9 +43,11 @@ type Fault struct {
 	// StallMs is the longest wait while the fault lasted, and MendedStallMs the longest while its victim came back.
 	StallMs       float64 `json:"stall_ms"`
 	MendedStallMs float64 `json:"mended_stall_ms"`
-	// NormalAfterMs is the time until the p99 was normal, and stayed so for three moments.
+	// NormalAfterMs runs from the strike until the p99 was normal, and stayed so for calmMoments.
 	NormalAfterMs float64 `json:"normal_after_ms"`
 }
+
+const calmMoments = 3
 
 func (f *Fault) judge(moments []load.Moment, quietP99Ms float64) {
 	during := between(moments, f.At, f.MendedAt)
@@ -60,7 +62,7 @@ func (f *Fault) judge(moments []load.Moment, quietP99Ms float64) {
 	for i, m := range between(moments, f.At, f.EndedAt) {
 		if calm++; !flowing(m) || m.P99Ms > normalMs {
 			calm, f.NormalAfterMs = 0, float64(end(m).Sub(f.At).Milliseconds())
-		} else if calm >= 3 && i > stalled {
+		} else if calm >= calmMoments && i > stalled {
 			return
 		}
 	}

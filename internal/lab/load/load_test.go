@@ -142,7 +142,7 @@ func TestUnansweredRequestsCount(t *testing.T) {
 func TestAGatewayThatCannotConnectEndsTheRun(t *testing.T) {
 	plan := planFor(nil)
 	plan.dial = func(context.Context, []string, *worker) (gateway, error) { return nil, errors.New("refused") }
-	if _, err := Run(t.Context(), plan); err == nil || !strings.Contains(err.Error(), "refused") {
+	if _, err := Run(t.Context(), plan); !errors.Is(err, ErrCannotConnect) || !strings.Contains(err.Error(), "refused") {
 		t.Fatal(err)
 	}
 }
@@ -258,10 +258,11 @@ func FuzzSavedRun(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	seed := newTally()
+	seed := new(tick).reset()
 	seed.saw(7)
 	seed.waited(time.Millisecond)
-	file.write(seed.cut(time.Unix(1, 0), false))
+	sum, _ := sumTicks([]*tick{seed})
+	file.write(sum)
 	file.close()
 	whole, _ := os.ReadFile(name)
 	f.Add(whole)

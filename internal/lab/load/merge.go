@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -95,13 +96,13 @@ func (m *merge) all(streams []stream) (*Result, error) {
 }
 
 func sumTicks(ticks []*tick) (*tick, error) {
-	sum := &tick{At: ticks[0].At, Waits: newHistogram().Export(), Lags: newHistogram().Export()}
+	sum, waits, lags := &tick{At: ticks[0].At}, newHistogram(), newHistogram()
 	for _, t := range ticks {
 		if !t.At.Equal(sum.At) {
 			return nil, fmt.Errorf("one run was at %v when another was at %v: give every machine the same --start-at", sum.At, t.At)
 		}
-		if !addCounts(sum.Waits, t.Waits) || !addCounts(sum.Lags, t.Lags) {
-			return nil, errors.New("a histogram is damaged, or was saved by another version")
+		if err := cmp.Or(t.Waits.countInto(waits), t.Lags.countInto(lags)); err != nil {
+			return nil, err
 		}
 		sum.add(t.Counts)
 		sum.Draining = sum.Draining || t.Draining
@@ -109,35 +110,22 @@ func sumTicks(ticks []*tick) (*tick, error) {
 		sum.Worst = max(sum.Worst, t.Worst)
 		sum.Timestamps = append(sum.Timestamps, t.Timestamps...)
 	}
+	sum.Waits.Counted, sum.Lags.Counted = waits.Export(), lags.Export()
 	return sum, nil
-}
-
-// addCounts is Histogram.Merge for two of the same shape, at a small part of its cost.
-func addCounts(sum, more *hdrhistogram.Snapshot) bool {
-	if more == nil || len(more.Counts) != len(sum.Counts) {
-		return false
-	}
-	for i, n := range more.Counts {
-		if n < 0 || n > math.MaxInt32 {
-			return false
-		}
-		sum.Counts[i] += n
-	}
-	return true
 }
 
 func (m *merge) add(t *tick) {
 	if m.ticks++; m.ticks%ledgerTicks == 0 {
 		m.ledger.age()
 	}
-	for ts := range t.timestamps() {
+	for ts := range t.timestamps {
 		if !m.ledger.add(ts) {
 			t.violate("timestamp %d was given twice", ts)
 		}
 	}
-	waits := hdrhistogram.Import(t.Waits)
+	waits := hdrhistogram.Import(t.Waits.Counted)
 	m.waits.Merge(waits)
-	m.lags.Merge(hdrhistogram.Import(t.Lags))
+	m.lags.Merge(hdrhistogram.Import(t.Lags.Counted))
 	m.result.add(t.Counts)
 	m.result.LongestStallMs = max(m.result.LongestStallMs, ms(t.Worst))
 	if !t.Draining {

@@ -21,8 +21,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A worker's process reads its share and writes an empty tick once connected. It then reads the time to
-// start at, and writes ticks. The end of its input stops it, so it cannot outlive its parent for long.
+// A worker's process reads its share and writes a tick that is empty, or says why it cannot connect.
+// It then reads the time to start at, and writes ticks. The end of its input stops it, so it cannot outlive
+// its parent for long.
 
 // maxUnsentTicks may wait for a parent that is busy; then the worker waits too, and that shows as lag.
 const maxUnsentTicks = 600
@@ -72,7 +73,7 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
 
 	w, err := connect(ctx, s, shared)
 	if err != nil {
-		return err
+		return reports.Encode(&tick{Counts: Counts{FirstError: err.Error()}})
 	}
 	defer w.close()
 	if err := reports.Encode(&tick{}); err != nil {
@@ -91,6 +92,10 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
 	for t := range ticks {
 		if reports.Encode(t) != nil {
 			cancel()
+		}
+		select {
+		case w.spare <- t:
+		default:
 		}
 	}
 	return err

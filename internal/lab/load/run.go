@@ -3,10 +3,14 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 )
+
+// ErrCannotConnect means that no load was run.
+var ErrCannotConnect = errors.New("a gateway cannot connect")
 
 // Run connects the gateways, warms them up, and plays the plan. If ctx ends while it is measuring, the
 // result covers the time until then.
@@ -85,8 +89,10 @@ func (c *crew) hire(plan Plan, shared *highest) error {
 // start waits until all gateways are connected, and then sets them off.
 func (c crew) start(at time.Time) error {
 	for _, worker := range c {
-		if _, err := worker.next(); err != nil {
+		if ready, err := worker.next(); err != nil {
 			return err
+		} else if ready.FirstError != "" {
+			return fmt.Errorf("%w: %s", ErrCannotConnect, ready.FirstError)
 		}
 	}
 	if at.IsZero() {

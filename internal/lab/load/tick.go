@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -17,11 +18,12 @@ type tick struct {
 	Draining bool      // No more requests fall due; late answers are awaited.
 
 	// Waits run from when a request was due to its answer, and Lags to when it was handed to its client.
-	Waits, Lags *hdrhistogram.Snapshot
+	Waits, Lags durations
 	Worst       time.Duration // The longest of Waits, unrounded.
 	Overdue     int64         // Requests that waited through the whole tick.
 	// Timestamps holds every answer, in strings of varints that each give the step from the one before.
 	Timestamps [][]byte
+	last       uint64 // The latest that saw was given.
 
 	Counts
 }
@@ -61,15 +63,34 @@ func (c *Counts) violate(format string, args ...any) {
 	}
 }
 
-// Histograms count microseconds, to within 1%.
+// durations are microseconds. A worker only lists them, as varints: a histogram would have to be copied at each
+// tick, which held its gateways up. The merge then counts them, to within 1%.
+type durations struct {
+	List    []byte
+	Counted *hdrhistogram.Snapshot
+}
+
 const longestRecorded = time.Hour
 
 func newHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, longestRecorded.Microseconds(), 2)
 }
 
-func record(h *hdrhistogram.Histogram, d time.Duration) {
-	h.RecordValue(min(max(d, 0), longestRecorded).Microseconds())
+func (d *durations) add(one time.Duration) {
+	d.List = binary.AppendVarint(d.List, min(max(one, 0), longestRecorded).Microseconds())
+}
+
+func (d *durations) countInto(h *hdrhistogram.Histogram) error {
+	for micros := range varints(d.List) {
+		h.RecordValue(micros)
+	}
+	if c := d.Counted; c != nil {
+		if c.HighestTrackableValue != h.HighestTrackableValue() || c.SignificantFigures != h.SignificantFigures() || c.Validate() != nil {
+			return errors.New("a histogram is damaged, or was saved by another version")
+		}
+		h.Merge(hdrhistogram.Import(c))
+	}
+	return nil
 }
 
 func percentileMs(h *hdrhistogram.Histogram, percent float64) float64 {
@@ -78,52 +99,42 @@ func percentileMs(h *hdrhistogram.Histogram, percent float64) float64 {
 
 func ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 
-// tally is a tick in the making.
-type tally struct {
-	Counts
-	waits, lags *hdrhistogram.Histogram
-	worst       time.Duration
-	steps       []byte
-	last        uint64 // What steps add up to.
+// reset empties a worker's tick, and keeps its memory: in a VM, touching a new page can take longer than a request.
+func (t *tick) reset() *tick {
+	steps := append(t.Timestamps, nil)[:1]
+	steps[0] = steps[0][:0]
+	*t = tick{Waits: durations{List: t.Waits.List[:0]}, Lags: durations{List: t.Lags.List[:0]}, Timestamps: steps}
+	return t
 }
 
-func newTally() *tally { return &tally{waits: newHistogram(), lags: newHistogram()} }
-
-func (t *tally) waited(d time.Duration) {
-	record(t.waits, d)
-	t.worst = max(t.worst, d)
+func (t *tick) waited(d time.Duration) {
+	t.Waits.add(d)
+	t.Worst = max(t.Worst, d)
 }
 
-func (t *tally) saw(ts uint64) {
-	t.steps, t.last = binary.AppendVarint(t.steps, int64(ts-t.last)), ts
+func (t *tick) saw(ts uint64) {
+	t.Timestamps[0], t.last = binary.AppendVarint(t.Timestamps[0], int64(ts-t.last)), ts
 }
 
-// cut returns the tick and starts the next.
-func (t *tally) cut(at time.Time, draining bool) *tick {
-	done := &tick{
-		At: at, Draining: draining, Counts: t.Counts,
-		Waits: t.waits.Export(), Lags: t.lags.Export(), Worst: t.worst, Timestamps: [][]byte{t.steps},
-	}
-	t.waits.Reset()
-	t.lags.Reset()
-	*t = tally{waits: t.waits, lags: t.lags, steps: make([]byte, 0, len(t.steps)*5/4)}
-	return done
-}
-
-func (t *tick) timestamps() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for _, steps := range t.Timestamps {
-			var ts uint64
-			for {
-				step, n := binary.Varint(steps)
-				if n <= 0 {
-					break
-				}
-				steps, ts = steps[n:], ts+uint64(step)
-				if !yield(ts) {
-					return
-				}
+func (t *tick) timestamps(yield func(uint64) bool) {
+	for _, steps := range t.Timestamps {
+		var ts uint64
+		for step := range varints(steps) {
+			if ts += uint64(step); !yield(ts) {
+				return
 			}
+		}
+	}
+}
+
+func varints(b []byte) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for rest := b; ; {
+			value, n := binary.Varint(rest)
+			if n <= 0 || !yield(value) {
+				return
+			}
+			rest = rest[n:]
 		}
 	}
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -26,7 +25,7 @@ const (
 	// stopGrace is the same for a run that is stopped: somebody is waiting.
 	stopGrace = time.Second
 
-	dialTimeout = 15 * time.Second
+	dialTimeout = 10 * time.Second
 	maxDialing  = 16
 )
 
@@ -35,6 +34,7 @@ type worker struct {
 	share    share
 	gateways []gateway
 	highest  *highest
+	spare    chan *tick // Ticks that have been sent, to be used again.
 
 	mu    sync.Mutex // Never held while calling a gateway, which may answer at once.
 	start time.Time
@@ -42,7 +42,7 @@ type worker struct {
 	requests []request
 	free     []uint32
 	failed   []uint32
-	tally    *tally
+	tally    *tick // The one in the making.
 	// recent counts the waiting requests that fell due since the last tick was cut, at cutAt.
 	recent int
 	cutAt  time.Duration
@@ -67,7 +67,7 @@ const (
 
 // connect gives each of the share's gateways its client.
 func connect(ctx context.Context, s share, h *highest) (*worker, error) {
-	w := &worker{share: s, gateways: make([]gateway, len(s.rates())), highest: h, tally: newTally(), alarms: stock.Alarms()}
+	w := &worker{share: s, gateways: make([]gateway, len(s.rates())), highest: h, tally: new(tick).reset(), spare: make(chan *tick, 2), alarms: stock.Alarms()}
 	dial := s.Plan.dial
 	if dial == nil {
 		var err error
@@ -90,7 +90,7 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 	}
 	if err := dialing.Wait(); err != nil {
 		w.close()
-		return nil, fmt.Errorf("a gateway cannot connect: %w", err)
+		return nil, err
 	}
 	return w, nil
 }
@@ -174,7 +174,7 @@ func (w *worker) enter(due time.Duration, gateway int) (tag uint32) {
 		w.recent++
 	}
 	if due >= 0 {
-		record(w.tally.lags, time.Since(w.start)-due)
+		w.tally.Lags.add(time.Since(w.start) - due)
 	}
 	return tag
 }
@@ -255,7 +255,14 @@ func (w *worker) cut(at time.Time, draining bool) *tick {
 	for ; w.alarms < stock.Alarms(); w.alarms++ {
 		w.tally.violate("a stock client saw a timestamp go back")
 	}
-	t := w.tally.cut(at, draining)
+	t := w.tally
+	select {
+	case w.tally = <-w.spare:
+	default:
+		w.tally = new(tick)
+	}
+	w.tally.reset()
+	t.At, t.Draining = at, draining
 	t.Overdue = int64(len(w.requests) - len(w.free) - w.recent)
 	w.recent, w.cutAt = 0, time.Since(w.start)
 	return t
