@@ -144,6 +144,10 @@ func (p *Planner) vetTransfer(r *atlas.Range, m *Move) error {
 }
 
 func (p *Planner) vetMerge(r *atlas.Range, m *Move) error {
+	// A merge can wait a long time for its neighbour, and must not keep a repair waiting behind it.
+	if c := p.census(r); c.live != c.voters || c.voters != p.ruleAt(r.Start).Replicas {
+		return refused("range %d does not have the replicas that its rule asks for: let it be repaired first", r.ID)
+	}
 	for _, into := range slices.Backward(p.neighbours(r)) {
 		switch {
 		case m.Into != 0 && m.Into != into.ID:
@@ -154,6 +158,9 @@ func (p *Planner) vetMerge(r *atlas.Range, m *Move) error {
 			return refused("ranges %d and %d together are larger than split_bytes, and would be split again: raise it first", r.ID, into.ID)
 		case !p.sound(&into):
 			return refused("range %d is being moved, or lacks a healthy replica: try again when it has settled", into.ID)
+		}
+		if why := p.towardsMerge(r, into.ID, Requested).hold; why.Cause != "" {
+			return refused("range %d cannot join range %d on its nodes: %v", r.ID, into.ID, why)
 		}
 		m.Into = into.ID
 		return nil

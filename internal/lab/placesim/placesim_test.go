@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	seeds     = flag.Int("seeds", 60, "how many random scenarios to play")
+	seeds     = flag.Int("seeds", 40, "how many random scenarios to play")
 	firstSeed = flag.Uint64("seed", 1, "the seed of the first random scenario")
 )
 
@@ -68,8 +68,11 @@ func TestNoMajorityIsLeftAlone(t *testing.T) {
 // After any mix of faults and orders, once the faults end, the cluster heals and then stays still, with
 // nothing left reserved.
 func TestRandomScenarios(t *testing.T) {
+	all := []uint64{85, 144, 411, 436, 700, 998, 1442} // Each of these once found a bug.
 	for i := range uint64(*seeds) {
-		seed := *firstSeed + i
+		all = append(all, *firstSeed+i)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			text := randomScenario(seed)
