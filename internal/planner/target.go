@@ -92,12 +92,8 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 // there is none to wait for, exists is false.
 func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 	source, best := p.node(v.Leader), math.MaxInt
-	heir := p.copysetHeir(v)
 	lacksPreferred := !slices.ContainsFunc(v.staying, v.rule.prefers)
 	for _, n := range p.nodes {
-		if heir != nil && n != heir {
-			continue
-		}
 		score := n.crowding(v.staying)
 		if lacksPreferred && !v.rule.prefers(n) {
 			score++
@@ -121,22 +117,6 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 		}
 	}
 	return target, best < math.MaxInt
-}
-
-// copysetHeir is the one node that completes all ranges with the same survivors, so that a repair makes no
-// more sets of nodes than there were.
-func (p *Planner) copysetHeir(v *vacancy) (heir *node) {
-	var set, best uint64
-	for _, n := range v.staying {
-		set += uint64(n.ID) * uint64(n.ID+7) * 0x9e3779b97f4a7c15
-	}
-	for _, n := range p.nodes {
-		rank := (set ^ uint64(n.ID)*0xbf58476d1ce4e5b9) * 0x94d049bb133111eb
-		if rank ^= rank >> 31; rank > best && n.crowding(v.staying) == 0 && p.refusal(v, n).Cause == "" {
-			heir, best = n, rank
-		}
-	}
-	return heir
 }
 
 // leaver picks the voter that a range can best do without. The one that a move set out to replace gives way

@@ -50,9 +50,6 @@ type Report struct {
 	CopiedBytes    int64                `json:"copied_bytes"`
 	PeakBytesPerS  int64                `json:"peak_bytes_per_s"`
 
-	// Copysets is how many sets of nodes hold all replicas of some range.
-	Copysets int `json:"copysets"`
-
 	// Misses has each thing that the scenario required and the run did not show.
 	Misses []string `json:"misses"`
 
@@ -89,15 +86,6 @@ func (w *World) require(ok bool, format string, args ...any) {
 func (w *World) Report() Report {
 	r := w.report
 	r.Nodes, r.Ranges, r.SimulatedS = len(w.nodes), w.shape.Ranges, w.now.Seconds()
-	sets := map[[3]int]bool{}
-	for _, each := range w.ranges {
-		if each != nil && len(each.replicas) == 3 {
-			set := [3]int{int(each.replicas[0].node.ID), int(each.replicas[1].node.ID), int(each.replicas[2].node.ID)}
-			slices.Sort(set[:])
-			sets[set] = true
-		}
-	}
-	r.Copysets = len(sets)
 	r.OffMeanUse, _ = w.imbalance()
 	r.Misses = append([]string{}, r.Misses...)
 	none := func(count int, what string) {
