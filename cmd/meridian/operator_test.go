@@ -118,9 +118,9 @@ func TestMaintenanceDrainAndRemoval(t *testing.T) {
 	s.shows("drain 4 --cancel", "No longer")
 	s.shows("node show 4", " up ")
 	s.shows("resume", "")
+	s.shows("drain 4 --yes", "Emptied and removed node 4")
 
 	c.Stores[5].Kill()
-	s.shows("drain 4 --yes", "Emptied and removed node 4")
 	s.shows("status", "^DEGRADED(.|\n)*cannot afford to lose: a storage node; a rack(.|\n)*nothing heard from node 6")
 	s.shows("explain", "may return: repair begins in")
 	s.shows("range list --state short --node 6", `^\d+ `)
