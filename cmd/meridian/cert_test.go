@@ -61,6 +61,8 @@ func TestBadInputGetsOneLineWithItsRemedy(t *testing.T) {
 		"status --addr 10.0.0.1":        "write HOST:PORT",
 		"status --certs nowhere":        "meridian cert issue",
 		"range show --key hex:0":        "is not a key: write",
+		"range split m":                 "not a range's ID",
+		"drain 1 two":                   "not a node's ID",
 		"range show":                    "either a range's ID or --key",
 		"drain":                         "either node IDs or --rack",
 		"drain 1 --dry-run --cancel":    "can't be used together",

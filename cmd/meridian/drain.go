@@ -22,7 +22,7 @@ type drainCmd struct {
 }
 
 func (drainCmd) Help() string {
-	return `A drain that the other nodes cannot hold is refused. An emptied node is removed for good, and can then be stopped. For a reboot, use 'meridian maintenance' instead.
+	return `A drain that the other nodes cannot hold is refused. An emptied node is removed for good, and exits. For a reboot, use 'meridian maintenance' instead.
 
     meridian drain 4 --dry-run
     meridian drain --rack r2
@@ -81,7 +81,7 @@ func (c drainCmd) Run(ctx context.Context) error {
 	if c.NoWait {
 		return present[any](c.operatorFlags, plan, say("Draining %s: `meridian node list` shows what is left.", names))
 	}
-	return present[any](c.operatorFlags, plan, say("Emptied and removed %s, which can now be stopped.", names))
+	return present[any](c.operatorFlags, plan, say("Emptied and removed %s. A removed node exits by itself.", names))
 }
 
 func (c drainCmd) progress(ctx context.Context, plan drainPlan) (string, error) {

@@ -6,8 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -55,6 +58,22 @@ func checkAddr(flag, addr string) error {
 		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379", flag, addr)
 	}
 	return nil
+}
+
+// idMapper reads the ID of a node or a range.
+func idMapper(noun string) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		var text string
+		if err := ctx.Scan.PopValueInto("ID", &text); err != nil {
+			return err
+		}
+		id, err := strconv.ParseUint(text, 10, 63)
+		if err != nil || id == 0 {
+			return fmt.Errorf("%q is not a %s's ID: give a number from `meridian %[2]s list`", text, noun)
+		}
+		target.SetUint(id)
+		return nil
+	}
 }
 
 type jsonFlag struct {

@@ -3,18 +3,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -85,6 +88,9 @@ func run(ctx context.Context, m *machine.Machine, args []string) error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(m),
+		kong.PostBuild(inheritExamples),
+		kong.TypeMapper(reflect.TypeFor[atlas.NodeID](), idMapper("node")),
+		kong.TypeMapper(reflect.TypeFor[atlas.RangeID](), idMapper("range")),
 		kong.Vars{"key_syntax": admin.KeySyntax},
 	)
 	if len(args) == 0 {
@@ -96,6 +102,16 @@ func run(ctx context.Context, m *machine.Machine, args []string) error {
 	}
 	slog.SetDefault(cli.logger())
 	return parsed.Run()
+}
+
+// inheritExamples gives a subcommand without examples those of its command.
+func inheritExamples(k *kong.Kong) error {
+	for _, command := range k.Model.Children {
+		for _, sub := range command.Children {
+			sub.Detail = cmp.Or(sub.Detail, command.Detail)
+		}
+	}
+	return nil
 }
 
 func withHelpHint(err error) error {

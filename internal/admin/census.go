@@ -164,14 +164,16 @@ type strength struct {
 }
 
 func (nodes roster) weigh(r *atlas.Range) (s strength) {
-	voters, racks := 0, make([]int, 0, atlas.MaxReplicas)
+	voters, live, racks := 0, 0, make([]int, 0, atlas.MaxReplicas)
 	for _, replica := range r.Replicas {
 		if replica.Learner {
 			continue
 		}
 		voters++
 		if n := nodes[replica.Node]; !replica.Down() && !isAway(n.state) {
-			racks = append(racks, n.rack)
+			if live++; !replica.Pending {
+				racks = append(racks, n.rack)
+			}
 		}
 	}
 	for _, rack := range racks {
@@ -183,6 +185,8 @@ func (nodes roster) weigh(r *atlas.Range) (s strength) {
 		}
 		s.inOneRack = max(s.inOneRack, together)
 	}
-	s.spare, s.short = len(racks)-(voters/2+1), len(racks) < voters
+	// A voter that is behind keeps a range alive, since it will catch up, but is nothing to count on.
+	majority := voters/2 + 1
+	s.spare, s.short = max(len(racks)-majority, min(live-majority, 0)), len(racks) < voters
 	return s
 }

@@ -17,6 +17,9 @@ const (
 	askTimeout      = 3 * time.Second
 	askDoubtTimeout = 300 * time.Millisecond
 	censusTimeout   = 10 * time.Second
+	// An election is over sooner than a person can read about it, so a look that falls into one is made again.
+	maxLooks  = 4
+	lookPause = 200 * time.Millisecond
 )
 
 // Verdict is the state of a cluster in a word.
@@ -78,10 +81,22 @@ func (m Member) votes() bool {
 
 // Overview asks every member how it is, and the leader how the data is.
 func (s *Server) Overview(ctx context.Context) Overview {
+	for looks := 1; ; looks++ {
+		o := s.look(ctx)
+		have, need := o.votes()
+		if o.Census != nil || have < need || looks == maxLooks || ctx.Err() != nil {
+			return o
+		}
+		time.Sleep(lookPause)
+	}
+}
+
+func (s *Server) look(ctx context.Context) Overview {
 	o := Overview{Members: s.askMembers(ctx)}
 	if leader := o.findLeader(); leader != nil {
 		ctx, cancel := context.WithTimeout(ctx, censusTimeout)
 		defer cancel()
+		go s.whenReplaced(ctx, leader.Addr, cancel)
 		o.censusErr = exchange(ctx, s.peers, http.MethodGet, leader.Addr, "/api/census", nil, &o.Census)
 		if o.censusErr != nil {
 			o.Census = nil
@@ -101,12 +116,13 @@ func (s *Server) askMembers(ctx context.Context) []Member {
 			continue
 		}
 		asking.Go(func() {
-			timeout := askTimeout
-			if !m.Up {
-				timeout = askDoubtTimeout
-			}
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
+			defer time.AfterFunc(askDoubtTimeout, func() {
+				if !s.hears(m.Name) {
+					cancel()
+				}
+			}).Stop()
 			var theirs Status
 			err := exchange(ctx, s.peers, http.MethodGet, m.Addr, "/api/status", nil, &theirs)
 			if err == nil && (theirs.Name != m.Name || theirs.Cluster != own.Cluster && theirs.Cluster != 0 && own.Cluster != 0) {
@@ -119,6 +135,10 @@ func (s *Server) askMembers(ctx context.Context) []Member {
 	}
 	asking.Wait()
 	return members
+}
+
+func (s *Server) hears(name string) bool {
+	return slices.ContainsFunc(s.member.Status().Members, func(m leadership.MemberStatus) bool { return m.Name == name && m.Up })
 }
 
 // findLeader believes only a member that names itself, which it does only while it holds the lease.
@@ -177,7 +197,9 @@ func (o *Overview) judge(now time.Time) {
 	}
 	if c := o.Census; c != nil {
 		o.Stores, o.Ranges = c.Stores, c.Ranges
-		o.Survives.Stores, o.Survives.Rack = c.SpareVoters, c.Ranges > 0 && c.RackBound == 0
+		if c.Gaps == 0 { // Nothing can be promised for keys whose replicas are unknown.
+			o.Survives.Stores, o.Survives.Rack = c.SpareVoters, c.RackBound == 0
+		}
 	}
 	o.Verdict, o.Warnings = Healthy, o.warnings(now)
 	if len(o.Warnings) > 0 {

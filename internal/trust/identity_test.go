@@ -1,8 +1,11 @@
 package trust
 
 import (
+	"crypto/tls"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +46,49 @@ func TestReloadTakesOnlyAWholeCertificateOfTheSameRole(t *testing.T) {
 	expect("second")
 	issue(t, must(NewAuthority(t.TempDir())), dir, Caller{Member, "new-authority"}, time.Hour)
 	expect("new-authority")
+}
+
+// This follows "Changing the authority" in docs/operating.md.
+func TestTheAuthorityChangesWithoutAGap(t *testing.T) {
+	old, nextDir := must(NewAuthority(t.TempDir())), t.TempDir()
+	nextAlone := must(NewAuthority(nextDir)).trusted
+	serverDir, clientDir := issue(t, old, t.TempDir(), Caller{Member, "a"}, time.Hour), issue(t, old, t.TempDir(), Caller{Admin, "b"}, time.Hour)
+	server, client := must(Load(serverDir)), must(Load(clientDir))
+	stolen := must(Load(issue(t, old, t.TempDir(), Caller{Admin, "thief"}, time.Hour)))
+
+	both := slices.Concat(nextAlone, old.trusted)
+	replace(nextDir, CAFile, both, 0o644)
+	replace(stolen.dir, CAFile, both, 0o644)
+	for i, step := range []func(dir string){
+		func(dir string) { replace(dir, CAFile, both, 0o644) },
+		func(dir string) { issue(t, must(OpenAuthority(nextDir)), dir, must(Load(dir)).Self(), time.Hour) },
+		func(dir string) { replace(dir, CAFile, nextAlone, 0o644) },
+	} {
+		for _, dir := range []string{serverDir, clientDir} {
+			step(dir)
+			if err := handshake(server, client); err != nil {
+				t.Fatalf("step %d: %v", i+1, err)
+			}
+		}
+	}
+	if handshake(server, stolen) == nil {
+		t.Error("a certificate of the old authority still works")
+	}
+}
+
+// handshake returns the server's verdict.
+func handshake(server, client *Identity) error {
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", server.ServerTLS()))
+	defer listener.Close()
+	go func() {
+		if conn, err := tls.Dial("tcp", listener.Addr().String(), client.ClientTLS()); err == nil {
+			io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	conn := must(listener.Accept())
+	defer conn.Close()
+	return conn.(*tls.Conn).Handshake()
 }
 
 func TestBadDirectoriesAreRefusedWithARemedy(t *testing.T) {

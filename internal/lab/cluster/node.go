@@ -96,7 +96,7 @@ func (n *Node) Start() error {
 		args = append([]string{"faulty", n.pagePath()}, args...)
 	}
 	cmd := exec.Command(n.binary, args...)
-	cmd.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+n.bootDir())
+	cmd.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+n.bootDir(), "MERIDIAN_CERTS=") // An operator's shell may name their own.
 	cmd.Stdout, cmd.Stderr = log, log
 	// In its own group a child does not see the terminal's Ctrl-C, so the parent chooses the order of stopping.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
