@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -47,11 +48,12 @@ type Safety struct {
 	RackBound int `json:"rack_bound"`
 }
 
-// safetyMemo is the last count.
+// safetyMemo is the last count. It is void as soon as the leader or the state of a node changes.
 type safetyMemo struct {
 	sync.Mutex
 	Safety
 	by    *placement.Leader
+	nodes roster
 	until time.Duration
 }
 
@@ -97,7 +99,7 @@ func (s *Server) safety(ctx context.Context, leader *placement.Leader, nodes ros
 	memo.Lock()
 	defer memo.Unlock()
 	began := now()
-	if memo.by == leader && began < memo.until {
+	if memo.by == leader && began < memo.until && maps.Equal(memo.nodes, nodes) {
 		return memo.Safety, nil
 	}
 	var counted Safety
@@ -112,7 +114,7 @@ func (s *Server) safety(ctx context.Context, leader *placement.Leader, nodes ros
 	if err := leader.Confirmed(ctx, ctx.Err()); err != nil {
 		return counted, err
 	}
-	memo.Safety, memo.by, memo.until = counted, leader, began+censusRest*took
+	memo.Safety, memo.by, memo.nodes, memo.until = counted, leader, nodes, began+censusRest*took
 	return counted, nil
 }
 
