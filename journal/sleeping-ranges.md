@@ -8,7 +8,7 @@ own count for the process, over 10 s.
 | 6 nodes, 12,000 ranges, idle | CPU a node | resident |
 |---|---|---|
 | every Raft group ticking, heartbeat every 300 ms | 39% | 115–119 MB |
-| sleeping, no Raft state machine | 0.6–0.8% | 58–66 MB (24 MB of it heap) |
+| sleeping, no Raft state machine | 0.6–0.8% | 58–66 MB (24 MB of it not the binary's own pages) |
 | sleeping, 5 s after a node's death (the worst seen) | 2.0–3.1% | 85 MB at the peak |
 | 320 nodes, 640,000 ranges, seconds after starting | 1.9–3.2% | 78 MB, 166 open files |
 

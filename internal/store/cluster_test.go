@@ -59,9 +59,13 @@ func loopback() string {
 
 // newCluster starts nodes. If there are ranges, they are laid out over the first three.
 func newCluster(t *testing.T, nodes, ranges int) *cluster {
+	return newClusterUnder(t, pdext.Fence{Generation: 1, Term: 1}, nodes, ranges)
+}
+
+func newClusterUnder(t *testing.T, fence pdext.Fence, nodes, ranges int) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, puppet: &puppet{
-		addr: loopback(), fence: pdext.Fence{Generation: 1, Term: 1},
+		addr: loopback(), fence: fence,
 		nodes: map[uint64]*metapb.Store{}, stats: map[uint64]*pdpb.StoreStats{}, known: map[uint64]pdext.Fence{},
 		ranges: map[uint64]route{}, streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
 	}}

@@ -25,6 +25,18 @@ func TestFirstNodeBootstrapsAndItsRangeMoves(t *testing.T) {
 	c.await("the removed replica is cleaned up", c.replicasMatchRoutes)
 }
 
+func TestNodesNeedNothingBeyondPDsProtocol(t *testing.T) {
+	c, key := newClusterUnder(t, pdext.Fence{}, 4, 20), testKey(3)
+	fourth := c.hosts[3].id()
+	if fourth <= c.hosts[0].layout.HighestID() {
+		t.Fatalf("ID %d was handed out, though the layout uses it", fourth)
+	}
+	c.write(key, "", "a")
+	c.grow(key, fourth)
+	c.lead(key, fourth)
+	c.expect(key, "a")
+}
+
 func TestSplitAndMergeKeepDataAndRefuseOldRoutes(t *testing.T) {
 	c, key := newCluster(t, 3, 2), testKey(1)
 	c.write(key, "", "a")

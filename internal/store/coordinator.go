@@ -31,6 +31,7 @@ const (
 
 var (
 	errRemoved         = errors.New("this node was removed from the cluster: to join again, start with an empty directory")
+	errRefused         = errors.New("the coordinator refused")
 	errNotBootstrapped = errors.New("the cluster has no range yet")
 	errBootstrapped    = errors.New("the cluster already has its first range")
 )
@@ -215,8 +216,6 @@ func ask[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
 		return answer, fmt.Errorf("%w: %s", errRefused, refusal.Message)
 	}
 }
-
-var errRefused = errors.New("the coordinator refused")
 
 func (c *contact) header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterId: c.cluster} }
 

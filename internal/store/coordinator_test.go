@@ -41,7 +41,9 @@ type route struct {
 
 func (p *puppet) header() *pdpb.ResponseHeader {
 	header := &pdpb.ResponseHeader{ClusterId: testCluster}
-	pdext.SetFence(header, p.fence)
+	if p.fence != (pdext.Fence{}) {
+		pdext.SetFence(header, p.fence)
+	}
 	return header
 }
 
@@ -52,6 +54,12 @@ func (p *puppet) refusal(why pdpb.ErrorType) *pdpb.ResponseHeader {
 func (p *puppet) locked() (unlock func()) {
 	p.mu.Lock()
 	return p.mu.Unlock
+}
+
+// isPD says that it has no fence, and is blind to everything else that PD's protocol lacks.
+func (p *puppet) isPD() bool {
+	defer p.locked()()
+	return p.fence == pdext.Fence{}
 }
 
 func (p *puppet) newID() uint64 {
@@ -101,7 +109,10 @@ func (p *puppet) PutStore(_ context.Context, r *pdpb.PutStoreRequest) (*pdpb.Put
 	if p.nodes[r.Store.Id].GetPhysicallyDestroyed() {
 		return &pdpb.PutStoreResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
-	join := pdext.JoinOf(r.Store)
+	var join pdext.Join
+	if p.fence != (pdext.Fence{}) {
+		join = pdext.JoinOf(r.Store)
+	}
 	if old := p.nodes[join.Replaces]; old != nil {
 		p.nodes[old.Id] = &metapb.Store{Id: old.Id, Address: old.Address, Labels: old.Labels, PhysicallyDestroyed: true}
 	}
@@ -157,6 +168,9 @@ func (p *puppet) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
 	}()
 	for {
 		reports, err := stream.Recv()
+		if err == nil && p.isPD() {
+			reports.XXX_unrecognized = nil
+		}
 		if err == nil {
 			err = pdext.Unpack(reports, p.note)
 		}

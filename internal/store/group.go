@@ -265,20 +265,28 @@ func (n *node) tickFollower(r *replica) {
 	case len(g.waiters) == 0 && r.rested && r.Applied == r.Last,
 		n.now >= g.busyUntil && !r.Majority(n.alive):
 		n.sleep(r)
-	case leader == nil || n.now-r.ledAt <= heartbeatTicks && n.alive(leader):
+	case leader == nil: // Raft's own timeout sees to it.
 	case n.alive(leader):
-		if n.now%heartbeatTicks == 0 {
+		if n.now-r.ledAt > heartbeatTicks && n.now%heartbeatTicks == 0 {
 			n.send(leader.StoreId, r.message(kindRouse, leader.Id))
 		}
 	default:
 		_ = g.raft.ForgetLeader()
-		// One heir stands at once, so that votes are not split. If its log is short, the others time out.
-		heirs := slices.DeleteFunc(slices.Clone(r.Region.Peers), func(p *metapb.Peer) bool { return !shape.Votes(p) || !n.alive(p) })
-		if len(heirs) > 0 && heirs[r.id()%uint64(len(heirs))] == r.self && n.now >= g.standsAt {
+		if n.heir(r) == r.self && n.now >= g.standsAt {
 			g.standsAt = n.now + heartbeatTicks
 			_ = g.raft.Campaign()
 		}
 	}
+}
+
+// heir is the one voter that stands as soon as the leader's node dies, so that votes are not split. If its log
+// is too short to win, the others time out.
+func (n *node) heir(r *replica) *metapb.Peer {
+	heirs := slices.DeleteFunc(slices.Clone(r.Region.Peers), func(p *metapb.Peer) bool { return !shape.Votes(p) || !n.alive(p) })
+	if len(heirs) == 0 {
+		return nil
+	}
+	return heirs[r.id()%uint64(len(heirs))]
 }
 
 // trimLog drops the start of the log, if at least so many entries can go.

@@ -70,7 +70,7 @@ func (n *node) driveMerge(target *replica) {
 	if n.held(target) || !target.Majority(n.alive) {
 		return
 	}
-	switch {
+	switch { // The source's part. proposeStage does nothing on a node that does not lead it.
 	case movedOn || n.held(source):
 	case m.Abandoned:
 		n.proposeStage(source, shape.Thaw, m)
@@ -83,11 +83,11 @@ func (n *node) driveMerge(target *replica) {
 		note.Index = m.Attempt
 		n.send(target.Peer(target.Leader).StoreId, note)
 	}
-	if gathered := n.gather(target); gathered == nil {
-		return
-	} else if m.Abandoned && movedOn {
+	switch gathered := n.gather(target); { // The part of the target's leader.
+	case gathered == nil:
+	case m.Abandoned && movedOn:
 		n.proposeStage(target, shape.Release, m)
-	} else if !m.Abandoned && (movedOn || n.now-gathered.beganAt > gatherTicks) {
+	case !m.Abandoned && (movedOn || n.now-gathered.beganAt > gatherTicks):
 		n.proposeStage(target, shape.Abandon, m)
 	}
 }
