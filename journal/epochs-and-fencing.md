@@ -29,5 +29,7 @@ could recreate a piece that had already come and gone.
 
 **Evidence.** `TestRandomFaults` runs five nodes under power cuts, reboots and partitions, with about 30 random commands a second,
 each sent to every node and replayed later. Readers use old routes. At the end all replicas must be where the routes say,
-with equal data and nothing left over. Twelve runs of 60 faults each passed on the first version.
+with equal data and nothing left over. Twelve runs of 60 faults passed on the first version, and six of 120 under the
+race detector. Those runs wrote too little to fill a log, so the test now trims them
+early; eight more runs of 60 passed, and their coverage includes a merge that arrives as a copy.
 `TestEachSafeguardIsMissedWhenRemoved` edits out six safeguards in turn, and a named test fails for each.

@@ -124,8 +124,11 @@ func TestStepMustLeaveAHealthyMajority(t *testing.T) {
 	c.shrink(key, 3)
 }
 
-func TestCopyIsChargedAtDeclaredSizeAndAwaited(t *testing.T) {
+func TestLearnerIsNotPromotedBeforeItsCopyEnds(t *testing.T) {
 	c, key := newCluster(t, 4, 1), testKey(0)
+	for i := range 3 {
+		c.write(append(testKey(0), byte(i)), "", strings.Repeat("x", chunkBytes*2/3))
+	}
 	to := c.hosts[3].id()
 	add := c.addLearner(to)
 	at := func(bytesPerS uint64) func(route) command {
@@ -134,7 +137,7 @@ func TestCopyIsChargedAtDeclaredSizeAndAwaited(t *testing.T) {
 			return add
 		}
 	}
-	// At this rate its real bytes would take a second, and its declared ones over a minute.
+	// At this rate the copy would take minutes.
 	c.insist(key, at(5000), func(r route) bool { return slices.Contains(r.pending, to) })
 	r := c.routeTo(key)
 	if err := c.try(r, c.stamp(r, promote(r, to))); err != errUnhealthy {
@@ -142,6 +145,23 @@ func TestCopyIsChargedAtDeclaredSizeAndAwaited(t *testing.T) {
 	}
 	c.insist(key, at(1<<30), func(r route) bool { return len(r.pending) == 0 })
 	c.await("the learner holds the data", c.replicasMatchRoutes)
+}
+
+func TestCopyIsChargedAtDeclaredSize(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.hosts[0].inspect(func(n *node) {
+		r := n.replicaAt(nil)
+		for _, stored := range []uint64{0, 100 * chunkBytes} {
+			var charged uint64
+			err := cutChunks(r.Shape, stored, n.disk.db, func(declared uint64, _ []byte) error {
+				charged += declared
+				return nil
+			})
+			if err != nil || charged != r.Declared {
+				t.Errorf("charged %d of %d declared bytes: %v", charged, r.Declared, err)
+			}
+		}
+	})
 }
 
 func TestMergeThatCannotFinishIsUndone(t *testing.T) {

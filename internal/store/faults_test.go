@@ -128,6 +128,18 @@ func TestRandomFaults(t *testing.T) {
 		c.send(pick(random, sent))
 	})
 
+	// With logs trimmed early, replicas that fall behind need copies, and skip splits and merges.
+	repeat(102, 200*time.Millisecond, func(random *rand.Rand) {
+		pick(random, c.hosts).inspect(func(n *node) {
+			for r := range n.awake {
+				if n.advance(r); r.group != nil {
+					r.group.floor = r.Applied
+					n.trimLog(r, 1)
+				}
+			}
+		})
+	})
+
 	random := rand.New(rand.NewPCG(seed, 101))
 	for round := 0; round < *rounds && !t.Failed(); round++ {
 		c.dealFault(random)
