@@ -14,11 +14,14 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/ledgerline/meridian/internal/lab/wiretap"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 const (
 	meddleEvery = 100 * time.Millisecond
 	copies      = 3
+	// forgedCopyBytesPerS makes copies last long enough for faults to meet them.
+	forgedCopyBytesPerS = 20_000_000
 
 	// A split that must be refused names a key that ends in one of these, and so betrays itself if it is not.
 	staleEpochMark = "!stale-epoch"
@@ -32,6 +35,7 @@ const (
 func (s *storage) meddle(ctx context.Context) {
 	random := rand.New(rand.NewPCG(s.Seed, 3))
 	for pause(ctx, meddleEvery) {
+		s.meddling.Lock()
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		if ranges, nodes, err := s.survey(ctx); err == nil && len(ranges) > 0 {
 			i := random.IntN(len(ranges))
@@ -41,6 +45,7 @@ func (s *storage) meddle(ctx context.Context) {
 			s.probe(ctx, ranges[random.IntN(len(ranges))], nodes)
 		}
 		cancel()
+		s.meddling.Unlock()
 	}
 }
 
@@ -67,7 +72,9 @@ func (s *storage) nextStep(ctx context.Context, random *rand.Rand, ranges []*pdp
 		for node := range nodes {
 			if !slices.Contains(nodesOf(ranges[i]), node) {
 				if id := s.allocID(ctx); id != 0 {
-					return change(eraftpb.ConfChangeType_AddLearnerNode, id, node)
+					add := change(eraftpb.ConfChangeType_AddLearnerNode, id, node)
+					pdext.SetCopyRate(add, forgedCopyBytesPerS)
+					return add
 				}
 			}
 		}

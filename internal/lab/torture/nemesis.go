@@ -10,8 +10,8 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 )
 
-// underFire is how long storage nodes are left to recover while the coordinator is still being attacked.
-// They are owed a coordinator that stays up before their liveness is judged.
+// underFire is how long storage nodes are left to recover while the members are still attacked and steps still
+// forged. Their liveness is judged only once both have stopped.
 const underFire = 10 * time.Second
 
 // fault is one thing that goes wrong. It stays in force until its round is mended.
@@ -121,9 +121,12 @@ func (r *round) awaitRecovery() {
 		return r.recovered(ctx, since)
 	}
 	if !r.attacksGroup {
-		if r.await(underFire, recovered) == nil {
+		// Half the time there is no such trial, for a forged step can also free a range that is stuck.
+		if r.heads() && r.await(underFire, recovered) == nil {
 			return
 		}
+		r.storage.meddling.Lock()
+		defer r.storage.meddling.Unlock()
 		r.truce.Lock()
 		defer r.truce.Unlock()
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -18,10 +19,17 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/wiretap"
 )
 
-// Few and small ranges let a wiped node be replaced in seconds, and the workloads meet every change.
-const (
-	laidOutRanges = 24
-	rangeBytes    = "8000000"
+// The ranges are few, so that the workloads meet every change. One node may hold all 192 MB of them, and on a busy
+// machine the budgets shrink to a sixteenth. These still refill it in 10 s, so they are no excuse for a late recovery.
+const laidOutRanges = 24
+
+var (
+	storeFlags = []string{"--range-bytes", "8000000", "--copy-bytes-per-s", "320000000"}
+	settings   = map[string]string{
+		"source.bytes_per_s": "320MB", "target.bytes_per_s": "320MB",
+		// Short waits have the planner repair around nodes that are about to return.
+		"repair_wait": "2s", "rack_wait": "4s",
+	}
 )
 
 // commandFaults attack what the coordinator tells the storage nodes.
@@ -36,6 +44,8 @@ type storage struct {
 	tap    *wiretap.Tap
 	kv     map[*cluster.Node]tikvpb.TikvClient
 	health map[*cluster.Node]grpc_health_v1.HealthClient
+	// meddling is held while a step is forged, or to prevent that.
+	meddling sync.Mutex
 	// reported is the newest report of each range, and belongs to checkReport.
 	reported map[atlas.RangeID]atlas.Range
 }

@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	config.Cluster.Faulty, config.Cluster.Ranges = true, laidOutRanges
 	config.Cluster.Flags = map[cluster.Role][]string{
 		cluster.Member: {"--log-level", "debug"},
-		cluster.Store:  {"--log-level", "debug", "--range-bytes", rangeBytes},
+		cluster.Store:  append([]string{"--log-level", "debug"}, storeFlags...),
 	}
 	c, err := cluster.New(config.Cluster)
 	if err != nil {

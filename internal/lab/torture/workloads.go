@@ -2,11 +2,13 @@ package torture
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/internal/admin"
 	"github.com/ledgerline/meridian/internal/lab/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/register"
@@ -16,7 +18,10 @@ import (
 func (s *storage) torture(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := cluster.Await(starting, func() error { return s.whole(starting) }); err != nil {
+	operator := admin.NewClient(s.cluster.Addrs(), s.cluster.Dialer())
+	if err := cluster.Await(starting, func() error {
+		return errors.Join(operator.Post(starting, "/api/settings", settings, nil), s.whole(starting))
+	}); err != nil {
 		return err
 	}
 
