@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"time"
 
@@ -149,6 +150,13 @@ func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error
 	return s, nil
 }
 
+// refuse is for what will not mend by itself, and so is worth a warning now and then.
+func (m *Mesh) refuse(format string, args ...any) error {
+	err := fmt.Errorf(format, args...)
+	m.refusals.Do(func() { slog.Warn("refused a storage node", "why", err) })
+	return err
+}
+
 // checkHolder keeps one storage node from passing for another.
 func (m *Mesh) checkHolder(conn net.Conn, node uint64) error {
 	other := trust.CallerOf(conn)
@@ -157,7 +165,7 @@ func (m *Mesh) checkHolder(conn net.Conn, node uint64) error {
 	}
 	holder, err := m.HolderOf(m.ctx, node)
 	if err == nil && holder != "" && holder != other.Name {
-		return fmt.Errorf("%s may not speak for node %d, which belongs to %s", other, node, holder)
+		return m.refuse("%s may not speak for node %d, which belongs to %s", other, node, holder)
 	}
 	return err
 }
@@ -165,8 +173,10 @@ func (m *Mesh) checkHolder(conn net.Conn, node uint64) error {
 // weigh takes what another node remembers of this one as evidence about this one's disk.
 func (m *Mesh) weigh(p *peer, answer welcome) error {
 	switch {
-	case answer.Version != version || answer.Cluster != m.Cluster:
-		return fmt.Errorf("node %d's address is held by version %d of cluster %x", p.id, answer.Version, answer.Cluster)
+	case answer.Version != version:
+		return m.refuse("node %d speaks version %d, and this one %d: upgrade the older", p.id, answer.Version, version)
+	case answer.Cluster != m.Cluster:
+		return m.refuse("node %d's address is held by a node of cluster %x: check its --addr", p.id, answer.Cluster)
 	case answer.Node != p.id:
 		p.vouched.Store(true) // Whatever it remembered went with its disk: there is nothing to wait for.
 		return fmt.Errorf("node %d's address now belongs to node %d", p.id, answer.Node)

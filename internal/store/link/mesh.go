@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -76,6 +78,7 @@ type Mesh struct {
 	graceEnds time.Duration
 	writes    atomic.Uint64
 	running   sync.WaitGroup
+	refusals  rate.Sometimes
 
 	mu    sync.Mutex
 	peers map[uint64]*peer
@@ -108,6 +111,7 @@ func New(ctx context.Context, config Config) *Mesh {
 	m := &Mesh{
 		Config: config, ctx: ctx, started: Memory{rand.Uint64(), config.Writes},
 		graceEnds: config.Dialer.Machine.Now() + config.Grace,
+		refusals:  rate.Sometimes{Interval: time.Minute},
 		peers:     map[uint64]*peer{}, unsaved: map[uint64]Memory{},
 	}
 	m.writes.Store(config.Writes)
