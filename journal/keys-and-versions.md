@@ -38,3 +38,12 @@ leaves every final balance known exactly. The price is three keys to a transacti
 
 With timestamps made to repeat, the stock client notices first, and panics in a goroutine of its own. The lab
 turns that into a counted violation (`stock.Alarms`), so that the run still reports.
+
+## What running it showed
+- Clients start without etcd's `MemberList`, so we left it unimplemented. But a client given one address then reads its safe
+  point only there, and would fail every read 99 s after that member died. We noticed from the warning that it logs
+  every 30 s, and now answer it.
+- A lock resolution that names no keys first searched the whole range as it was applied, holding up every range on
+  the node. The search is now a read, and only the keys that it finds go through the log.
+- On `meridian dev` (6 nodes, 1,000 ranges, machine shared), a bank of 130 s at 100 transfers a second made 12,999
+  commits and 238 snapshots with no error or violation, p99 47 ms.
