@@ -135,8 +135,12 @@ func TestBadReportsAreRejectedWithAReasonAndChangeNothing(t *testing.T) {
 func TestEpochNeverGoesBackInAnswersAfterFailoverToAStaleMember(t *testing.T) {
 	g := newGroup(t)
 	a, c := g.members[0], g.members[2]
-	a.tell(three()...)
+	// Having given the old route out itself, c knows that a majority has it, and only gathering can hold it back.
+	c.lead()
+	c.tell(three()...)
+	c.resign()
 	c.deaf.Store(true)
+	a.lead()
 	a.tell(report(200, "g", "k", 4, 1))
 	a.stop()
 	c.lead()
