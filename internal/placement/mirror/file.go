@@ -22,8 +22,8 @@ const (
 	fileName = "routes"
 	// syncBytes bounds what one sync flushes, because the consensus log may be queued behind it.
 	syncBytes = 1 << 20
-	// The file is written afresh when it has three times what the view needs, and at least this much.
-	minRewriteBytes = 16 << 20
+	// The file is written afresh after twice as many changes as there are ranges, and this many more.
+	rewriteSlack = 1 << 16
 	// saveAgainAfter is how long a disk that failed is left alone.
 	saveAgainAfter = 10 * time.Second
 )
@@ -39,8 +39,8 @@ type routeFile struct {
 
 	// file is nil until it has been written afresh, and again after an error.
 	file vfs.File
-	// wholeBytes is what the file had after it was written afresh, and bytes what it has now.
-	wholeBytes, bytes int
+	// writtenAt is how far the view had come when the file was written afresh.
+	writtenAt atlas.Stamp
 	// pages is the room in which a write is put together.
 	pages []byte
 }
@@ -91,7 +91,6 @@ func appendPage(b, page []byte) []byte {
 }
 
 func (f *routeFile) write(b []byte) error {
-	f.bytes += len(b)
 	if _, err := f.file.Write(b); err != nil {
 		return err
 	}
@@ -109,12 +108,17 @@ func (m *Mirror) keepSaving(ctx context.Context, f *routeFile) {
 	defer f.close()
 	var saved atlas.Stamp
 	var failedAt time.Time
-	for m.await(ctx, func() bool { return m.view.Stamp() > saved }) == nil {
+	var bloated bool
+	changed := func() bool {
+		bloated = m.view.Stamp()-f.writtenAt > atlas.Stamp(2*m.view.Len()+rewriteSlack)
+		return m.view.Stamp() > saved
+	}
+	for m.await(ctx, changed) == nil {
 		var err error
 		switch {
 		case time.Since(failedAt) < saveAgainAfter:
 			m.With(func(v *atlas.View) { saved = v.Stamp() })
-		case f.file == nil || f.bytes > max(3*f.wholeBytes, minRewriteBytes):
+		case f.file == nil || bloated:
 			saved, err = m.saveAfresh(f)
 		default:
 			saved, _, err = m.saveSome(f, saved)
@@ -136,7 +140,6 @@ func (m *Mirror) saveAfresh(f *routeFile) (saved atlas.Stamp, err error) {
 	if f.file, err = f.fs.Create(draft, vfs.WriteCategoryUnspecified); err != nil {
 		return 0, err
 	}
-	f.bytes = 0
 	err = f.write(f.heading())
 	for all := false; err == nil && !all; {
 		saved, all, err = m.saveSome(f, saved)
@@ -147,7 +150,7 @@ func (m *Mirror) saveAfresh(f *routeFile) (saved atlas.Stamp, err error) {
 	if err != nil {
 		return 0, err
 	}
-	f.wholeBytes = f.bytes
+	f.writtenAt = saved
 	dir, err := f.fs.OpenDir(f.dir)
 	if err != nil {
 		return 0, err
