@@ -180,6 +180,6 @@ func (p *Planner) balanceLeaders() {
 // mayLead says whether a transfer that the range does not need would upset nothing else.
 func (p *Planner) mayLead(r *atlas.Range, to *node) bool {
 	rule := p.ruleAt(r.Start)
-	return to.fit() && p.trusts(to) && !p.left(r.ID, to) && !p.wouldHeat(to, leading(r)) &&
+	return to.fit() && !to.overdue && p.now >= to.shunnedUntil && !p.left(r.ID, to) && !p.wouldHeat(to, leading(r)) &&
 		(rule.prefers(to) || !rule.prefers(p.node(r.Leader)))
 }

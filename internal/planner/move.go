@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A step that shows no effect is sent again after firstResend, and then at twice the wait each time.
-	firstResend = 500 * time.Millisecond
+	// A step that shows no effect is sent again after firstResend, by when its report should have come, and
+	// then at twice the wait each time.
+	firstResend = 1500 * time.Millisecond
 	maxResend   = 8 * time.Second
 	// stuckAfter is how long a step may take, besides thrice the time of its copy.
 	stuckAfter = 30 * time.Second
@@ -167,10 +168,7 @@ func (p *Planner) advance(r *atlas.Range, t *ticket) {
 		return
 	}
 	p.project(r, m)
-	m.wake = m.deadline
-	if step.Kind != "" || m.sent.Leader != r.Leader {
-		m.wake = min(m.wake, max(m.resendAt, p.now+firstResend))
-	}
+	m.wake = min(m.deadline, max(m.resendAt, p.now+firstResend))
 }
 
 // nextStep reads from a range's report what its move should do next. While it waits, that is no step.
@@ -243,7 +241,7 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 		}
 	}
 	// A learner that was found may be waiting for a rate, which would add its copy to those assumed.
-	if added && (m.sent.Leader == r.Leader || m.reservation.uncertain()) {
+	if added && m.reservation.uncertain() {
 		return Step{}, false
 	}
 	step.BytesPerS = m.BytesPerS
@@ -256,6 +254,8 @@ func (p *Planner) send(m *move, step Step) {
 		m.resendAfter = firstResend
 		if step.Kind != AddLearner {
 			m.deadline = p.now + stuckAfter
+		} else if m.added {
+			m.resendAfter = maxResend // No report shows a rate, so it is repeated for as long as the copy runs.
 		}
 	case p.now < m.resendAt:
 		return

@@ -79,8 +79,6 @@ func (n *node) wanted() bool { return n.State == atlas.Serving && !n.Lost }
 func (n *node) fit() bool    { return n.standing == "" }
 func (n *node) sick() bool   { return n.standing == Slow || n.standing == Flapping }
 
-func (p *Planner) trusts(n *node) bool { return !n.overdue && p.now >= n.shunnedUntil }
-
 // node never returns nil: a range that is not fresh may name a node that the log has yet to record.
 func (p *Planner) node(id atlas.NodeID) *node {
 	if n := p.nodeByID[id]; n != nil {

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	pinFor  = 30 * time.Minute
+	// pinFor runs from when a move begins, and is meant to last half an hour beyond its end.
+	pinFor  = 35 * time.Minute
 	maxLeft = 8
 )
 

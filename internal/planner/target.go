@@ -149,9 +149,10 @@ func (p *Planner) successor(r *atlas.Range) (best *node) {
 		}
 		if best == nil || cmp.Or(
 			trueFirst(n.fit(), best.fit()),
-			trueFirst(p.trusts(n), p.trusts(best)),
+			trueFirst(p.now >= n.shunnedUntil, p.now >= best.shunnedUntil),
 			trueFirst(rule.prefers(n), rule.prefers(best)),
 			trueFirst(!p.left(r.ID, n), !p.left(r.ID, best)),
+			trueFirst(!n.overdue, !best.overdue),
 			cmp.Compare(n.leaders(), best.leaders())) < 0 {
 			best = n
 		}

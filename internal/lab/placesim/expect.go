@@ -16,6 +16,8 @@ type expectRepairedCmd struct {
 	// Within runs from the end of the wait.
 	Within    time.Duration `default:"2h"`
 	OverBound float64
+	// IfPossible exempts the ranges that have lost their majority, which no planner may touch.
+	IfPossible bool
 }
 
 func (c *expectRepairedCmd) Run(w *World) error {
@@ -23,7 +25,7 @@ func (c *expectRepairedCmd) Run(w *World) error {
 	if w.judge.lostBytes == 0 {
 		due = w.now
 	}
-	repaired := w.repaired()
+	repaired := w.repaired(func(r *keyRange) bool { return c.IfPossible && !hasMajority(r.replicas, replica.healthy) })
 	w.require(repaired() || w.runUntil(due+c.Within-w.now, repaired), "not repaired within %v of the wait's end", c.Within)
 	// The bound is for one loss: after several, some of the copying was done before the last wait ended.
 	if least > 0 && w.judge.firstDueAt == due {

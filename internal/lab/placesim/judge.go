@@ -109,6 +109,7 @@ func (w *World) noteMove(r *keyRange, step planner.Step) {
 	case planner.AddLearner:
 		if at, ok := w.judge.left[placement{r.id, w.nodes[step.Node-1], step.Kind == planner.Transfer}]; ok && w.now-at < undoneWithin {
 			w.report.MovesUndone++
+			w.trace("UNDONE %v", step)
 		}
 	}
 }
@@ -168,21 +169,24 @@ func (w *World) leastRepairTime() time.Duration {
 	return time.Duration(float64(w.judge.lostBytes) / float64(max(limit(total, s.Cluster), 1)) * float64(time.Second))
 }
 
-// repaired returns a test of whether every range has just its rule's number of replicas, all healthy voters
+// repaired returns a test of whether every range has its rule's number of voters, all healthy and
 // on nodes that are to stay. It goes on from the last range that did not, so that asking often is cheap.
-func (w *World) repaired() func() bool {
+func (w *World) repaired(exempt func(*keyRange) bool) func() bool {
 	next := 0
 	return func() bool {
 		for range w.ranges {
-			r := w.ranges[next]
-			if r != nil && slices.ContainsFunc(r.replicas, func(r replica) bool { return r.node.State != atlas.Serving || !r.healthy() && !r.learner }) ||
-				r != nil && voters(r.replicas) < w.wantedReplicas(r) {
+			if r := w.ranges[next]; r != nil && !w.whole(r) && !exempt(r) {
 				return false
 			}
 			next = (next + 1) % len(w.ranges)
 		}
 		return true
 	}
+}
+
+func (w *World) whole(r *keyRange) bool {
+	unwanted := func(r replica) bool { return r.node.State != atlas.Serving || !r.healthy() && !r.learner }
+	return voters(r.replicas) >= w.wantedReplicas(r) && !slices.ContainsFunc(r.replicas, unwanted)
 }
 
 func (w *World) live() []*node {
