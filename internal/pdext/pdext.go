@@ -25,6 +25,7 @@ const (
 	packField
 	joinField
 	holderField
+	copyBytesField
 )
 
 // Fence orders coordinators. A restore raises Generation, and an election Term.
@@ -129,6 +130,18 @@ func NodeOf(stats *pdpb.StoreStats) (n Node) {
 // may come again for a learner that already exists, to change the rate of its copy.
 func SetCopyRate(command *pdpb.RegionHeartbeatResponse, bytesPerS uint64) {
 	command.XXX_unrecognized = field(copyRateField, bytesPerS)
+}
+
+// LimitCopyBytes follows SetCopyRate. A range that has grown beyond what the coordinator has reserved for its
+// copy refuses the command, and reports.
+func LimitCopyBytes(command *pdpb.RegionHeartbeatResponse, bytes uint64) {
+	command.XXX_unrecognized = append(command.XXX_unrecognized, field(copyBytesField, bytes)...)
+}
+
+// Outgrown says whether a range of this size is too large for a command.
+func Outgrown(command *pdpb.RegionHeartbeatResponse, bytes uint64) bool {
+	var limit uint64
+	return read(command.XXX_unrecognized, copyBytesField, &limit) && bytes > limit
 }
 
 // CopyRateOf returns a command's copy rate, or 0 if only the node's own limit applies.

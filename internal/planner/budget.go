@@ -60,6 +60,7 @@ func (p *Planner) makeOffer(source, target *node, bytes int64, running bool) (re
 	if !running && (!source.out.hasLane() || !target.in.hasLane()) {
 		return reservation{}, false
 	}
+	bytes = withHeadroom(bytes)
 	offer := reservation{
 		Budget:   Budget{BytesPerS: p.laneBytesPerS(source, target), BytesInFlight: bytes},
 		source:   source,
@@ -83,6 +84,9 @@ func (p *Planner) makeOffer(source, target *node, bytes int64, running bool) (re
 	offer.BytesPerS = free
 	return offer, true
 }
+
+// withHeadroom is what is reserved for a range, which may grow between its report and the start of its copy.
+func withHeadroom(bytes int64) int64 { return bytes + bytes/16 + megabyte }
 
 // laneBytesPerS is the most that one copy gets, and zero if no budget bounds the rate.
 func (p *Planner) laneBytesPerS(source, target *node) int64 {
@@ -112,13 +116,6 @@ func (r *reservation) charge(times int) {
 
 func (r *reservation) uncertain() bool {
 	return slices.ContainsFunc(r.accounts[:], func(a *account) bool { return a.assumed != Budget{} })
-}
-
-// grow makes the copies that come later allow for a range that turns out larger than it was reported.
-func (r *reservation) grow(bytes int64) {
-	r.charge(-1)
-	r.BytesInFlight = max(r.BytesInFlight, bytes)
-	r.charge(+1)
 }
 
 func (b *Budget) add(other Budget, times int) {
@@ -185,7 +182,7 @@ func (p *Planner) assumeInherited(n *node) {
 	if n.out.inherited+n.in.inherited == 0 {
 		return
 	}
-	each := Budget{BytesPerS: p.laneBytesPerS(n, n), BytesInFlight: p.policy.Settings.SplitBytes}
+	each := Budget{BytesPerS: p.laneBytesPerS(n, n), BytesInFlight: withHeadroom(p.policy.Settings.SplitBytes)}
 	for _, a := range [...]*account{&n.out, &n.rack.out} {
 		a.assumed.add(each, n.out.inherited)
 	}

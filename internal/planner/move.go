@@ -114,11 +114,15 @@ func (p *Planner) begin(r *atlas.Range, t *ticket, goal Move) {
 	p.advance(r, t)
 }
 
-// reserve charges a copy to the budgets, if they have room.
+// reserve charges a copy to the budgets, in place of what it had, if they have room.
 func (p *Planner) reserve(r *atlas.Range, m *move, running bool) bool {
+	old := m.reservation
 	m.release()
 	offer, ok := p.makeOffer(p.node(r.Leader), p.node(m.To), r.Bytes, running)
 	if !ok {
+		if m.reservation = old; old != nil {
+			old.charge(+1)
+		}
 		return false
 	}
 	offer.charge(+1)
@@ -146,9 +150,6 @@ func (p *Planner) advance(r *atlas.Range, t *ticket) {
 		if target := p.node(m.To); p.now >= m.deadline || target.gone() || !target.wanted() {
 			p.abandon(m, Stuck)
 		}
-	}
-	if m.reservation != nil {
-		m.reservation.grow(r.Bytes)
 	}
 	step, done := p.nextStep(r, m)
 	if done {
@@ -233,8 +234,8 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 		return step, false
 	case !p.commandable(r):
 		return Step{}, false
-	case m.reservation == nil || m.reservation.source.ID != r.Leader:
-		// A new leader begins the copy again, from its own node, and must be told the rate.
+	case m.reservation == nil || m.reservation.source.ID != r.Leader || !added && r.Bytes > m.reservation.BytesInFlight:
+		// A new leader begins the copy again, from its own node.
 		if !p.reserve(r, m, added) {
 			p.abandon(m, OverBudget)
 			return p.copyStep(r, m, step)
@@ -244,7 +245,7 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 	if added && m.reservation.uncertain() {
 		return Step{}, false
 	}
-	step.BytesPerS = m.BytesPerS
+	step.BytesPerS, step.MaxBytes = m.BytesPerS, m.reservation.BytesInFlight
 	return step, false
 }
 

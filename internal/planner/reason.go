@@ -133,7 +133,7 @@ var wording = map[Cause]string{
 	MostlySilent:    "most nodes are silent at once, which points at the network and not at their disks: planning waits for them",
 	Paused:          "planning is paused: resume it to go on",
 	NoTarget:        "no node can take it: add one, or loosen its rule",
-	OverBudget:      "the budgets have no room for the copy to node {node}, now that the range has another leader",
+	OverBudget:      "the budgets have no room for the copy to node {node}, now that the range has grown or has another leader",
 	Cancelled:       "an operator cancelled the move",
 	HotKey:          "its load is on a single key, which splitting does not divide",
 	PartialView:     "balancing waits until every node and range has reported to this leader",

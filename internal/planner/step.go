@@ -30,6 +30,8 @@ type Step struct {
 	// BytesPerS limits an AddLearner's copy; zero leaves that to the nodes. If the learner exists already,
 	// the step only sets the rate.
 	BytesPerS int64 `json:"bytes_per_s,omitempty"`
+	// MaxBytes is what has been reserved for that copy. A range that has grown beyond it refuses the step.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
 	// Key is where to split. Without one the leader halves the range: its load if the cause is Hot, or else
 	// its bytes.
 	Key []byte `json:"key,omitempty"`

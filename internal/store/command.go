@@ -96,6 +96,10 @@ func (n *node) obey(command *pdpb.RegionHeartbeatResponse, s *step) {
 		slog.Debug("command refused", "node", n.id, "range", r.id(), "why", errDeposedCoordinator)
 		return // Before it can wake the range, or displace a step of the present coordinator's.
 	}
+	if pdext.Outgrown(command, r.Declared) {
+		n.toReport[r] = true
+		return
+	}
 	if learner := s.change.Peer; s.change.Kind == shape.AddLearner && r.At(s.change.Epoch) && r.Peer(learner.Id) != nil {
 		n.setCopyRate(r, learner.Id, s.change.CopyBytesPerS)
 		return

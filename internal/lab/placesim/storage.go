@@ -22,6 +22,10 @@ func (w *World) obey(step planner.Step, term uint64) {
 	if r == nil || r.leader == nil || r.leader.ID != step.Leader || r.leader.link.fence > term || r.epoch != step.Epoch {
 		return
 	}
+	if step.Kind == planner.AddLearner && r.bytes > step.MaxBytes {
+		w.sendReport(r)
+		return
+	}
 	after, changes := w.replicasAfter(r, step)
 	if !hasMajority(r.replicas, replica.healthy) || !hasMajority(after, replica.healthy) {
 		w.report.RefusedByNodes++
