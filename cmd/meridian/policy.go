@@ -55,7 +55,7 @@ type ruleSetCmd struct {
 	Replicas int               `required:"" placeholder:"N" help:"How many replicas each range gets."`
 	Start    admin.Key         `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
 	End      admin.Key         `placeholder:"KEY" help:"The first key after it (default: none)."`
-	Spread   string            `enum:",zone,rack,host" default:"" placeholder:"LABEL" help:"Never put two replicas in one zone, rack or host, even if that holds up a repair."`
+	Spread   string            `placeholder:"LABEL" help:"Never put two replicas in one zone, rack or host, even if that holds up a repair."`
 	Require  map[string]string `mapsep:"," placeholder:"K=V,..." help:"Labels that a replica's node must have."`
 	Leader   map[string]string `mapsep:"," placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
 	yesFlag

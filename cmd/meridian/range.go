@@ -43,7 +43,7 @@ func (f rangeFilter) query() url.Values {
 
 type rangeListCmd struct {
 	Key   admin.Key `placeholder:"KEY" help:"Start with the range of this key: ${key_syntax}."`
-	State string    `enum:",no-majority,short,rack-bound,unreported,copying,behind,draining" default:"" placeholder:"STATE" help:"Only ranges that are no-majority, short, rack-bound, unreported, copying, behind or draining."`
+	State string    `help:"Only ranges that are no-majority, short, rack-bound, unreported, copying, behind or draining."`
 	rangeFilter
 	operatorFlags
 }

@@ -130,7 +130,9 @@ type rangeTransferCmd struct {
 }
 
 func (c rangeTransferCmd) Run(ctx context.Context) error {
-	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Transfer, To: c.To}, func(_, now admin.Range) bool { return now.Leader == c.To })
+	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Transfer, To: c.To}, func(_, now admin.Range) bool {
+		return now.Leader == c.To
+	})
 }
 
 type rangeCancelCmd struct {

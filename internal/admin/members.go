@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/admin/metrics"
 	"github.com/ledgerline/meridian/internal/coordinator"
 	"github.com/ledgerline/meridian/internal/leadership"
 )
@@ -18,10 +18,7 @@ func (s *Server) memberRoutes() []route {
 		{"GET /api/status", everyone, answer(func(*http.Request) (any, error) { return s.status(), nil })},
 		{"GET /api/overview", readers, answer(func(r *http.Request) (any, error) { return s.Overview(r.Context()), nil })},
 		{"POST /api/handover", admins, s.atLeader(answer(s.handover))},
-
-		{"GET /debug/pprof/", admins, http.HandlerFunc(pprof.Index)},
-		{"GET /debug/pprof/profile", admins, http.HandlerFunc(pprof.Profile)},
-		{"GET /debug/pprof/trace", admins, http.HandlerFunc(pprof.Trace)},
+		{metrics.ProfilesPattern, admins, http.HandlerFunc(metrics.Profiles)},
 	}
 }
 

@@ -148,7 +148,8 @@ func pdStoreOf(n Node) object {
 			"labels": pdLabels(n.Labels, func(key, value string) object { return object{"key": key, "value": value} }),
 		},
 		"status": object{
-			"capacity": size(n.Stats.CapacityBytes), "used_size": size(n.Stats.UsedBytes), "available": size(n.Stats.CapacityBytes - n.Stats.UsedBytes),
+			"capacity": size(n.Stats.CapacityBytes), "used_size": size(n.Stats.UsedBytes),
+			"available":    size(n.Stats.CapacityBytes - n.Stats.UsedBytes),
 			"leader_count": n.Totals.Leaders, "region_count": n.Totals.Replicas, "region_size": n.Totals.Bytes / humanize.MiByte,
 			"sending_snap_count": n.Stats.CopiesOut, "receiving_snap_count": n.Stats.CopiesIn,
 			"last_heartbeat_ts": time.Now().Add(-n.Silence),
@@ -192,7 +193,10 @@ func pdSchedule(p planner.Policy) object {
 
 func pdReplication(p planner.Policy) object {
 	rule := defaultRule(p)
-	return object{"max-replicas": rule.Replicas, "location-labels": "zone,rack,host", "isolation-level": rule.Spread, "enable-placement-rules": "true"}
+	return object{
+		"max-replicas": rule.Replicas, "location-labels": "zone,rack,host",
+		"isolation-level": rule.Spread, "enable-placement-rules": "true",
+	}
 }
 
 func pdRules(p planner.Policy) (rules []object) {
@@ -200,7 +204,9 @@ func pdRules(p planner.Policy) (rules []object) {
 		rules = append(rules, object{
 			"group_id": "pd", "id": r.Name, "start_key": pdKey(r.Start), "end_key": pdKey(r.End), "override": r.Name != planner.DefaultRule,
 			"role": "voter", "count": r.Replicas, "location_labels": []string{"zone", "rack", "host"}, "isolation_level": r.Spread,
-			"label_constraints": pdLabels(r.Require, func(key, value string) object { return object{"key": key, "op": "in", "values": []string{value}} }),
+			"label_constraints": pdLabels(r.Require, func(key, value string) object {
+				return object{"key": key, "op": "in", "values": []string{value}}
+			}),
 		})
 	}
 	return rules

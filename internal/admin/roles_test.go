@@ -135,6 +135,13 @@ func testHTTPRights(s secured) {
 			}
 		}
 	}
+	for _, n := range []*cluster.Node{s.Relays[0], s.Stores[0]} {
+		for _, role := range trust.Roles {
+			if code, _ := send(s, s.as(role, "eve"), n.Addr, "GET /debug/pprof/heap", ""); (code == http.StatusOK) != (role == trust.Admin) {
+				s.Errorf("%s: a profile of %s got %d", role, n.Name, code)
+			}
+		}
+	}
 	for role, request := range map[trust.Role]string{trust.Admin: "GET /debug/pprof/heap", trust.Gateway: "GET /api/nodes", trust.Relay: "GET /readyz"} {
 		labtest.Await(s, func() error {
 			if code, body := send(s, s.as(role, "ann"), s.follower.Addr, request, ""); code != http.StatusOK {

@@ -69,10 +69,11 @@ func Handler(id *trust.Identity, sources ...Source) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }
 
-// Alone serves /metrics and /healthz for a relay or a storage node, which have no admin API.
+// Alone serves /metrics, /healthz and profiles for a relay or a storage node, which have no admin API.
 func Alone(id *trust.Identity, source Source) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", Handler(id, source))
+	mux.HandleFunc(ProfilesPattern, Profiles)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	return mux
 }
