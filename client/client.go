@@ -149,7 +149,7 @@ func (c *Client) join(cluster uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cluster != 0 && c.cluster != cluster {
-		return fmt.Errorf("a door is of cluster %x, and the first was of cluster %x: check the addresses", cluster, c.cluster)
+		return fmt.Errorf("a door is of cluster %d, and the first was of cluster %d: check the addresses", cluster, c.cluster)
 	}
 	c.cluster = cluster
 	return nil

@@ -40,7 +40,7 @@ type root struct {
 	Status      statusCmd      `cmd:"" group:"Look" help:"Say whether the data is safe, what more could fail, and what to do."`
 	Explain     explainCmd     `cmd:"" group:"Look" help:"Say why a range is where it is, or why nothing moves."`
 	Moves       movesCmd       `cmd:"" group:"Look" help:"List the moves in flight, and recent decisions."`
-	Member      memberCmd      `cmd:"" group:"Operate" help:"List the members, and hand leadership over."`
+	Member      memberCmd      `cmd:"" group:"Operate" help:"List, add, remove and replace members, and hand leadership over."`
 	Node        nodeCmd        `cmd:"" group:"Operate" help:"List, inspect and remove storage nodes."`
 	Range       rangeCmd       `cmd:"" group:"Operate" help:"List, inspect, split, merge and move ranges."`
 	Drain       drainCmd       `cmd:"" group:"Operate" help:"Empty storage nodes, and then remove them."`
@@ -49,6 +49,9 @@ type root struct {
 	Resume      resumeCmd      `cmd:"" group:"Operate" help:"End a pause."`
 	Rule        ruleCmd        `cmd:"" group:"Operate" help:"Say how many replicas keys get, and where."`
 	Settings    settingsCmd    `cmd:"" group:"Operate" help:"Show and change waits, sizes and copy budgets."`
+	Backup      backupCmd      `cmd:"" group:"Survive a disaster" help:"Save the coordinator's state to a file."`
+	Recover     recoverCmd     `cmd:"" group:"Survive a disaster" help:"Carry on from the members that are left, after a majority is lost for good."`
+	Restore     restoreCmd     `cmd:"" group:"Survive a disaster" help:"Start again from a backup, after every member is lost."`
 	Cert        certCmd        `cmd:"" group:"Set up" help:"Make and check certificates for mutual TLS."`
 	Completion  completionCmd  `cmd:"" group:"Set up" help:"Print the script that completes commands in a shell."`
 

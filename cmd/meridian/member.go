@@ -11,11 +11,19 @@ import (
 type memberCmd struct {
 	List     memberListCmd     `cmd:"" default:"withargs" help:"List the members, as each describes itself."`
 	Handover memberHandoverCmd `cmd:"" help:"Give leadership to another member. Gateways see no error."`
+	Add      memberAddCmd      `cmd:"" help:"Add a member, and print the command that starts it."`
+	Remove   memberRemoveCmd   `cmd:"" help:"Remove a member. A leader hands over first."`
+	Replace  memberReplaceCmd  `cmd:"" help:"Add one member and remove another, in the safe order."`
 }
 
 func (memberCmd) Help() string {
 	return `    meridian member list
-    meridian member handover b`
+    meridian member handover b
+    meridian member add d=10.0.0.4:2379
+    meridian member remove a
+    meridian member replace b e=10.0.0.5:2379
+
+A member that has only lost its disk needs none of these: start it as before, with an empty directory.`
 }
 
 type memberListCmd struct{ operatorFlags }
@@ -38,6 +46,8 @@ func printMembers(members []admin.Member) {
 		}
 		state := "ok"
 		switch {
+		case m.Status.Stopping:
+			state = "stopping"
 		case m.Status.Sick:
 			state = "sick disk"
 		case m.Status.Standing != leadership.Current:

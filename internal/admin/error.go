@@ -49,3 +49,11 @@ func writeError(w http.ResponseWriter, err error) {
 	}
 	writeJSON(w, status, Error{Message: err.Error()})
 }
+
+// asRefusal is for the group's own errors, which all mean that nothing was changed, but for a lost leader or a timeout.
+func asRefusal(err error) error {
+	if err != nil && StatusOf(err) == http.StatusInternalServerError {
+		return failure(http.StatusConflict, "%v", err)
+	}
+	return err
+}

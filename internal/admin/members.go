@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -17,7 +16,10 @@ func (s *Server) memberRoutes() []route {
 		{"GET /readyz", everyone, http.HandlerFunc(s.serveReady)},
 		{"GET /api/status", everyone, answer(func(*http.Request) (any, error) { return s.status(), nil })},
 		{"GET /api/overview", readers, answer(func(r *http.Request) (any, error) { return s.Overview(r.Context()), nil })},
+		{"GET /api/group", readers, s.atLeader(answer(func(*http.Request) (any, error) { return s.status(), nil }))},
 		{"POST /api/handover", admins, s.atLeader(answer(s.handover))},
+		{"POST /api/members", admins, s.atLeader(answer(s.addMember))},
+		{"POST /api/members/{name}/remove", admins, s.atLeader(answer(s.removeMember))},
 		{metrics.ProfilesPattern, admins, http.HandlerFunc(metrics.Profiles)},
 	}
 }
@@ -41,6 +43,8 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 	switch status := s.member.Status(); {
 	case status.Standing != leadership.Current:
 		http.Error(w, "catching up: "+status.Waiting, http.StatusServiceUnavailable)
+	case status.Stopping:
+		http.Error(w, "it is stopping", http.StatusServiceUnavailable)
 	case status.Sick:
 		http.Error(w, "its disk is not keeping up", http.StatusServiceUnavailable)
 	case status.Leader == "":
@@ -60,10 +64,26 @@ func (s *Server) handover(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.member.Handover(r.Context(), request.To); errors.Is(err, coordinator.ErrNotLeader) {
+	err = s.member.Handover(r.Context(), request.To)
+	return s.status(), asRefusal(err)
+}
+
+func (s *Server) addMember(r *http.Request) (any, error) {
+	member, err := bodyOf[leadership.Member](r)
+	if err != nil {
 		return nil, err
-	} else if err != nil {
-		return nil, failure(http.StatusConflict, "%v", err)
 	}
-	return s.status(), nil
+	term, err := s.member.Term()
+	if err == nil {
+		err = term.AddMember(r.Context(), member.Name, member.Addr)
+	}
+	return s.status(), asRefusal(err)
+}
+
+func (s *Server) removeMember(r *http.Request) (any, error) {
+	term, err := s.member.Term()
+	if err == nil {
+		err = term.RemoveMember(r.Context(), r.PathValue("name"))
+	}
+	return s.status(), asRefusal(err)
 }

@@ -126,7 +126,7 @@ func (s *Server) askMembers(ctx context.Context) []Member {
 			var theirs Status
 			err := exchange(ctx, s.peers, http.MethodGet, m.Addr, "/api/status", nil, &theirs)
 			if err == nil && (theirs.Name != m.Name || theirs.Cluster != own.Cluster && theirs.Cluster != 0 && own.Cluster != 0) {
-				err = fmt.Errorf("%s is member %s of cluster %x", m.Addr, theirs.Name, theirs.Cluster)
+				err = fmt.Errorf("%s is member %s of cluster %d", m.Addr, theirs.Name, theirs.Cluster)
 			}
 			if members[i].Status = &theirs; err != nil {
 				members[i].Status, members[i].Problem = nil, err.Error()

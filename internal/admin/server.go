@@ -66,7 +66,7 @@ type route struct {
 }
 
 func (s *Server) routes() []route {
-	return slices.Concat(s.memberRoutes(), s.nodeRoutes(), s.rangeRoutes(), s.moveRoutes(), s.policyRoutes(), s.pdRoutes(), s.watchRoutes())
+	return slices.Concat(s.memberRoutes(), s.recoveryRoutes(), s.nodeRoutes(), s.rangeRoutes(), s.moveRoutes(), s.policyRoutes(), s.pdRoutes(), s.watchRoutes())
 }
 
 // Handle adds the API to a member's HTTP server.

@@ -35,7 +35,8 @@ var warnings = []struct {
 	remedy  string
 }{
 	{"no-leader", Unavailable, noLeader,
-		"start the members that are down, with their data, and mend the network between them"},
+		"start the members that are down, with their data, and mend the network between them; " +
+			"if a majority is lost for good, run `meridian recover`, and if all are, `meridian restore`"},
 	{"ranges-without-majority", Impaired, ofRanges(func(c *Census) int { return c.NoMajority }, "cannot be read or written: most replicas are away"),
 		"bring their storage nodes back, with their data; `meridian range list --state no-majority` shows them"},
 
@@ -45,7 +46,7 @@ var warnings = []struct {
 		"check the network between the members, for TCP and UDP, and that their --peers agree"},
 	{"member-waiting", Degraded, memberWaiting,
 		"a member that has restarted votes again once it has caught up: start every member, and follow its advice if this lasts"},
-	{"member-sick", Degraded, ofMembers(func(m Member, _ time.Time) bool { return m.Status != nil && m.Status.Sick }, "the disk of %s hangs or is full"),
+	{"member-sick", Degraded, ofMembers(func(m Member, _ time.Time) bool { return m.Status != nil && m.Status.Sick && !m.Status.Stopping }, "the disk of %s hangs or is full"),
 		"free or replace the disk; the member stays out of elections until then"},
 	{"member-learning", Degraded, ofMembers(func(m Member, _ time.Time) bool { return m.Learner }, "no vote yet for %s"),
 		"start the new member; it gets its vote once it has caught up"},

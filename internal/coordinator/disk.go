@@ -19,6 +19,7 @@ import (
 // and each later one is a write.
 const (
 	logFile   = "member.log"
+	lockFile  = "LOCK"
 	logFormat = 1
 )
 
@@ -53,7 +54,7 @@ func openDisk(m *machine.Machine, dir, name string) (*disk, error) {
 	for path := dir; path != m.FS.PathDir(path); path = m.FS.PathDir(path) {
 		_ = syncDir(m.FS, m.FS.PathDir(path))
 	}
-	lock, err := m.FS.Lock(m.FS.PathJoin(dir, "LOCK"))
+	lock, err := m.FS.Lock(m.FS.PathJoin(dir, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s is in use by another process, or cannot be locked (%w): stop that one, or choose another --data", dir, err)
 	}

@@ -226,15 +226,22 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 
 func logChange(was, is Status) {
 	switch {
-	case is.Standing != was.Standing:
+	case is.Generation > was.Generation && was.Generation != 0:
+		slog.Warn("the group has been recovered or restored, so this member gives up its own log", "generation", is.Generation)
+	case is.Standing != was.Standing && is.Standing == leadership.Current:
 		slog.Info("caught up with the group", "cluster", is.Cluster, "term", is.Term)
 	case is.Leader != was.Leader && is.Leader == "":
 		slog.Warn("no leader", "was", was.Leader, "term", is.Term)
 	case is.Leader != was.Leader:
 		slog.Info("new leader", "leader", is.Leader, "term", is.Term)
 	}
-	if is.Sick && !was.Sick {
-		slog.Warn("this member will not lead: it is stopping, or its disk is slow")
+	switch {
+	case is.Stopping && !was.Stopping:
+		slog.Info("this member will not lead: it is stopping")
+	case is.Sick && !was.Sick:
+		slog.Warn("this member will not lead: its disk is slow, hung or full")
+	case was.Sick && !is.Sick:
+		slog.Info("this member may lead again: its disk keeps up")
 	}
 }
 

@@ -67,7 +67,7 @@ func (m *Member) Handover(ctx context.Context, to string) error {
 		return leader != "" && leader != v.status.Name && (to == "" || leader == to)
 	})
 	if err != nil {
-		return fmt.Errorf("the successor did not take over (%w): see `meridian status`", err)
+		return fmt.Errorf("the successor did not take over (%v): see `meridian status`", err)
 	}
 	return nil
 }

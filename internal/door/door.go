@@ -61,7 +61,9 @@ type Door struct {
 	roster   roster
 	// cluster is the one that a relay met first. It never serves another.
 	cluster atomic.Uint64
-	waits   prometheus.Histogram
+	// generation is the highest that any member has shown. A majority of an earlier one may still be alive.
+	generation atomic.Uint64
+	waits      prometheus.Histogram
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -141,7 +143,7 @@ func logChanges() func(*fastlane.Link, error) {
 func (d *Door) join(cluster uint64) error {
 	d.cluster.CompareAndSwap(0, cluster)
 	if own := d.Cluster(); own != cluster {
-		return fmt.Errorf("it is of cluster %x, and this door is of cluster %x: check --addr", cluster, own)
+		return fmt.Errorf("it is of cluster %d, and this door is of cluster %d: check --addr", cluster, own)
 	}
 	return nil
 }

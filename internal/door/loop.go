@@ -230,6 +230,9 @@ func (l *loop) hear(link *fastlane.Link, serial uint64, v *leadership.Vouch) boo
 	if !l.queue.Open(serial) || link != nil && !l.door.config.Machine.Hears(link.Addr) {
 		return false
 	}
+	if !l.door.believes(v) {
+		return false
+	}
 	if v.Granted {
 		l.granter = link
 	}

@@ -40,3 +40,12 @@ func parseVouch(b []byte) (v leadership.Vouch, ok bool) {
 	}
 	return v, true
 }
+
+// believes refuses a vouch from a generation that is known to be over.
+func (d *Door) believes(v *leadership.Vouch) bool {
+	known := d.generation.Load()
+	for v.Fence.Generation > known && !d.generation.CompareAndSwap(known, v.Fence.Generation) {
+		known = d.generation.Load()
+	}
+	return v.Fence.Generation >= known
+}

@@ -26,7 +26,7 @@ var (
 		cores,
 		{"internal/machine", "internal/trust", "internal/port", "internal/fastlane", "client"},
 		{"internal/door", "internal/coordinator", "internal/placement", "internal/pdext", "internal/store"},
-		{"internal/pdapi"},
+		{"internal/pdapi", "internal/recovery"},
 		{"internal/admin"},
 		{"internal/lab"},
 		{"cmd"},

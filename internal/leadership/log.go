@@ -69,11 +69,22 @@ func (l Log) lastTerm() uint64 {
 	return l.Entries[len(l.Entries)-1].GetTerm()
 }
 
-// CompareLogs orders logs as Raft's elections do. The rest decides among rival foundings.
-func CompareLogs(a, b Log) int {
-	return cmp.Or(cmp.Compare(a.lastTerm(), b.lastTerm()), cmp.Compare(a.lastIndex(), b.lastIndex()),
-		cmp.Compare(a.Term, b.Term), cmp.Compare(a.Base.Cluster, b.Base.Cluster))
+// generation is zero until the log's group has formed: a restore that was never completed outranks nothing.
+func (l Log) generation() uint64 {
+	if !l.founded() {
+		return 0
+	}
+	return l.Base.Generation
 }
+
+// CompareLogs orders the logs of one generation as Raft's elections do.
+func CompareLogs(a, b Log) int {
+	return cmp.Or(cmp.Compare(a.generation(), b.generation()), cmp.Compare(a.lastTerm(), b.lastTerm()),
+		cmp.Compare(a.lastIndex(), b.lastIndex()), cmp.Compare(a.Term, b.Term), compareFoundings(a.Base, b.Base))
+}
+
+// Last adds up all entries.
+func (l Log) Last() State { return l.StateAt(l.lastIndex()) }
 
 // StateAt adds up the entries through index, committed or not.
 func (l Log) StateAt(index uint64) State {

@@ -18,7 +18,20 @@ func (n *Node) AddMember(t Time, ticket uint64, name, addr string) error {
 	if err != nil {
 		return err
 	}
+	if old, used := n.state.formerAddr(name); used && old != addr {
+		return fmt.Errorf("there has been a member %s at %s, which may still run and pass for this one: choose another name", name, old)
+	}
 	return n.changeMembers(pb.ConfChangeAddLearnerNode, IDOf(name), Command{Ticket: ticket, Members: members})
+}
+
+func (s State) formerAddr(name string) (string, bool) {
+	for _, list := range s.Lists {
+		members, _ := ParseMembers(list)
+		if m, listed := members.Find(IDOf(name)); listed {
+			return m.Addr, true
+		}
+	}
+	return "", false
 }
 
 // RemoveMember refuses to leave a group whose majority is not up.

@@ -108,7 +108,7 @@ func New(t Time, config Config, log Log, standing Standing) (*Node, error) {
 	n.incarnation = n.random.Uint64() | 1
 	if log.founded() {
 		n.state = log.StateAt(log.Commit)
-		if err := checkList(config.Peers.String(), log.StateAt(log.lastIndex())); err != nil {
+		if err := checkList(config.Peers.String(), log.Last()); err != nil {
 			return nil, err
 		}
 	}
@@ -125,7 +125,7 @@ func checkList(list string, state State) error {
 	if slices.Contains(state.Lists, list) {
 		return nil
 	}
-	return fmt.Errorf("peer lists disagree: --peers is %s, but cluster %x is %s: correct --peers and --data, or use `meridian member add`",
+	return fmt.Errorf("peer lists disagree: --peers is %s, but cluster %d is %s: correct --peers and --data, or use `meridian member add`",
 		list, state.Cluster, state.Members)
 }
 

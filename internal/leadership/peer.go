@@ -226,12 +226,11 @@ func (n *Node) acquainted(m Message) bool {
 	var quarrel, refusal error
 	switch both := m.Cluster != 0 && n.state.Cluster != 0; {
 	case both && m.Cluster != n.state.Cluster:
-		quarrel = fmt.Errorf("data directory belongs to cluster %x, but %s is of cluster %x: check --peers, or start with an empty directory",
+		quarrel = fmt.Errorf("data directory belongs to cluster %d, but %s is of cluster %d: check --peers, or start with an empty directory",
 			n.state.Cluster, m.From.Addr, m.Cluster)
 	case both && m.Generation > n.state.Generation:
-		quarrel = fmt.Errorf("the cluster has been restored as generation %d, and this member is of generation %d: start it with an empty directory",
-			m.Generation, n.state.Generation)
-		n.ready.Err = quarrel
+		n.leaveGeneration(m.Cluster, m.Generation)
+		return false
 	case both && m.Generation < n.state.Generation:
 	case m.List != "" && n.state.Cluster == 0 && m.List != n.config.Peers.String():
 		quarrel = fmt.Errorf("peer lists disagree: this member has %s, but %s has %s: give every member the same --peers",

@@ -36,6 +36,8 @@ type pendingWrite struct {
 	Write
 	// held may be delivered only once the write is durable.
 	held []*pb.Message
+	// adopts says that the write ends a step of rejoining.
+	adopts bool
 }
 
 func (d *disk) gather() *pendingWrite {
@@ -80,7 +82,7 @@ func (n *Node) Stored(t Time) {
 	if d.lastTook > slowWrite {
 		d.sickUntil = n.Now + sickFor
 	}
-	if n.raft == nil && !done.Lost {
+	if done.adopts {
 		n.finishRejoin()
 	}
 	n.deliver(done.held)

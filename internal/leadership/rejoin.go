@@ -52,7 +52,7 @@ type rejoin struct {
 }
 
 func (n *Node) startRejoin(own Log) {
-	if n.standing == Lost && !own.Empty() && !own.Lost {
+	if n.standing == Lost && !own.Empty() && !n.ballot.Lost {
 		own.Lost, n.ballot.Lost = true, true
 		n.disk.gather()
 	}
@@ -69,11 +69,7 @@ func (n *Node) lacksEvidence(p *peer) bool {
 
 func (n *Node) stepRejoin(p *peer, m Message) {
 	if m.WantsLog {
-		if n.rejoin != nil {
-			n.send(p, Message{Evidence: new(n.rejoin.evidence[n.id])})
-		} else {
-			n.send(p, Message{Evidence: &Log{Base: n.state, Entries: n.log.unapplied(), Ballot: n.ballot}})
-		}
+		n.send(p, Message{Evidence: new(n.ownLog())})
 	}
 	if n.rejoin == nil || n.rejoin.adopted != nil {
 		return
@@ -126,11 +122,11 @@ func (n *Node) weighEvidence() {
 	}
 	groups := []Members{n.config.Peers}
 	if !best.Empty() {
-		groups = []Members{best.StateAt(best.Commit).Members.Voters(), best.StateAt(best.lastIndex()).Members.Voters()}
+		groups = []Members{best.StateAt(best.Commit).Members.Voters(), best.Last().Members.Voters()}
 	}
 	r.needed = slices.Concat(groups...)
 	for _, voters := range groups {
-		if r.waiting = r.lacking(voters, term); r.waiting != "" {
+		if r.waiting = r.lacking(voters, best.Base, term); r.waiting != "" {
 			return
 		}
 	}
@@ -144,14 +140,13 @@ func (n *Node) weighEvidence() {
 func (n *Node) found(best Log) {
 	r := n.rejoin
 	r.waiting = "a new group is forming"
-	differs := func(m Member) bool { return r.evidence[m.ID()].Base.Cluster != best.Base.Cluster }
+	differs := func(m Member) bool { return compareFoundings(r.evidence[m.ID()].Base, best.Base) != 0 }
 	switch {
 	case n.Now < r.foundAfter || slices.ContainsFunc(n.peers, func(p *peer) bool { return n.up(p) && p.last.Cluster != 0 }):
 	case best.Empty() && n.config.Peers[0] == n.self:
-		n.adopt(Log{Base: State{
-			Index: 1, IndexTerm: foundingTerm, Cluster: n.random.Uint64()>>1 | 1, Generation: 1,
-			Members: n.config.Peers, Lists: []string{n.config.Peers.String()},
-		}}, foundingTerm)
+		n.adopt(Founding(State{
+			Cluster: n.random.Uint64()>>1 | 1, Generation: 1, Members: n.config.Peers, Lists: []string{n.config.Peers.String()},
+		}), foundingTerm)
 	case best.Empty():
 	case differs(n.self) || r.evidence[n.id].Lost:
 		n.adopt(best, foundingTerm)
@@ -161,18 +156,18 @@ func (n *Node) found(best Log) {
 }
 
 // lacking says what is missing from these voters' evidence, if anything.
-func (r *rejoin) lacking(voters Members, term uint64) string {
+func (r *rejoin) lacking(voters Members, best State, term uint64) string {
 	var silent, lost []string
 	for _, m := range voters {
 		if l, ok := r.evidence[m.ID()]; !ok {
 			silent = append(silent, m.Name)
-		} else if l.Empty() || l.Lost {
+		} else if l.Lost || l.Base.Cluster != best.Cluster || l.Base.Generation != best.Generation {
 			lost = append(lost, m.Name)
 		}
 	}
 	switch {
 	case len(silent) > 0 && term <= foundingTerm:
-		return fmt.Sprintf("its directory is empty, and it needs a leader or else every member: start %s", strings.Join(silent, ", "))
+		return fmt.Sprintf("its directory is empty or just restored, and it needs a leader or else every member: start %s", strings.Join(silent, ", "))
 	case len(silent) > 0:
 		return fmt.Sprintf("it cannot show that its disk is current without a leader or else every member: start %s, or if lost for good, run `meridian recover`",
 			strings.Join(silent, ", "))
@@ -184,14 +179,14 @@ func (r *rejoin) lacking(voters Members, term uint64) string {
 
 // adopt votes for this member itself, which is to abstain: it may have voted in that term already.
 func (n *Node) adopt(l Log, term uint64) {
-	if err := checkList(n.config.Peers.String(), l.StateAt(l.lastIndex())); err != nil {
+	if err := checkList(n.config.Peers.String(), l.Last()); err != nil {
 		n.ready.Err = err
 		return
 	}
 	n.ballot = Ballot{Term: term, Vote: n.id, Commit: l.Commit}
 	n.rejoin.adopted, n.rejoin.waiting = &l, "it is saving the group's log"
 	w := n.disk.gather()
-	w.Base, w.Entries = &l.Base, l.Entries
+	w.Base, w.Entries, w.adopts = &l.Base, l.Entries, true
 }
 
 func (n *Node) finishRejoin() {

@@ -77,6 +77,14 @@ func (ms Members) String() string {
 	return strings.Join(items, ",")
 }
 
+// Addrs are in the order of the list.
+func (ms Members) Addrs() (addrs []string) {
+	for _, m := range ms {
+		addrs = append(addrs, m.Addr)
+	}
+	return addrs
+}
+
 // Find looks a member up.
 func (ms Members) Find(id ID) (Member, bool) {
 	if i := slices.IndexFunc(ms, func(m Member) bool { return m.ID() == id }); i >= 0 {
@@ -116,7 +124,12 @@ type State struct {
 	Records map[string][]byte `json:"records,omitempty"`
 }
 
-const keptLists = 32
+const keptLists = 64
+
+func withList(lists []string, list string) []string {
+	lists = slices.DeleteFunc(slices.Clone(lists), func(l string) bool { return l == list })
+	return append(lists[max(len(lists)-keptLists, 0):], list)
+}
 
 // Command is one entry of the log. Its zero fields change nothing.
 type Command struct {
@@ -142,7 +155,7 @@ func (s State) after(index, term uint64, c Command) State {
 	}
 	if c.Members != nil {
 		s.Members = c.Members
-		s.Lists = append(slices.Clone(s.Lists[max(len(s.Lists)-keptLists, 0):]), c.Members.String())
+		s.Lists = withList(s.Lists, c.Members.String())
 	}
 	if len(c.Records) > 0 {
 		records := make(map[string][]byte, len(s.Records)+len(c.Records))

@@ -14,8 +14,10 @@ type Status struct {
 	Term       uint64   `json:"term"`
 	Standing   Standing `json:"standing"`
 	// Waiting says why a member that is not Current takes no part, and what would help.
-	Waiting   string           `json:"waiting,omitempty"`
+	Waiting string `json:"waiting,omitempty"`
+	// Sick says that the member will not lead. Unless it is Stopping, its disk is the reason.
 	Sick      bool             `json:"sick"`
+	Stopping  bool             `json:"stopping,omitempty"`
 	LeaseOnly bool             `json:"lease_only"`
 	Applied   uint64           `json:"applied"`
 	Ceiling   oracle.Timestamp `json:"ceiling,string"`
@@ -40,7 +42,8 @@ type MemberStatus struct {
 func (n *Node) Status() Status {
 	s := Status{
 		Name: n.self.Name, Addr: n.self.Addr, Cluster: n.state.Cluster, Generation: n.state.Generation, Term: n.ballot.Term,
-		Standing: n.standing, Sick: n.fitness() == Sick, LeaseOnly: n.state.LeaseOnly, Applied: n.state.Index, Ceiling: n.state.Ceiling,
+		Standing: n.standing, Sick: n.fitness() == Sick, Stopping: n.retiring,
+		LeaseOnly: n.state.LeaseOnly, Applied: n.state.Index, Ceiling: n.state.Ceiling,
 	}
 	if n.rejoin != nil {
 		s.Waiting = n.rejoin.waiting

@@ -69,6 +69,17 @@ type Joiner struct {
 
 func nodeKey(id atlas.NodeID) string { return nodePrefix + strconv.FormatUint(uint64(id), 10) }
 
+// NodeAddrs reads from a log's records where the storage nodes listen, but for those that are gone.
+func NodeAddrs(records map[string][]byte) (addrs []string) {
+	for key := range records {
+		var record nodeRecord
+		if strings.HasPrefix(key, nodePrefix) && decodeRecord(records, key, &record) == nil && !record.gone() {
+			addrs = append(addrs, record.Addr)
+		}
+	}
+	return addrs
+}
+
 func (l *Leader) loadNodes(v *atlas.View, records map[string][]byte) error {
 	for key := range records {
 		if !strings.HasPrefix(key, nodePrefix) {

@@ -169,7 +169,7 @@ func (c *coordinator) persist(ctx context.Context, cluster uint64, work func(*co
 		began := c.dialer.Machine.Now()
 		leader, err := c.findLeader(ctx)
 		if err == nil && cluster != 0 && leader.cluster != cluster {
-			return fmt.Errorf("the data directory belongs to cluster %x, but the coordinator is cluster %x: "+
+			return fmt.Errorf("the data directory belongs to cluster %d, but the coordinator is cluster %d: "+
 				"check --addr, or start with an empty directory", cluster, leader.cluster)
 		}
 		if err == nil {

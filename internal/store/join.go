@@ -64,6 +64,9 @@ func (s *server) join(ctx context.Context, d *disk) (who identity, isNew bool, e
 			return err
 		}
 		err = c.register(ctx, s.describe(who))
+		if errors.Is(err, errNotBootstrapped) && !isNew {
+			return nil // The coordinator was restored from a backup older than any range. The first heartbeat mends that.
+		}
 		if successor := s.holderOfAddr(nodes); errors.Is(err, errRemoved) && successor != 0 && successor != who.Node {
 			return fatal{fmt.Errorf("%w: node %d has since taken its place", errOldDisk, successor)}
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -80,12 +81,12 @@ func signal(to chan<- struct{}) {
 func (s *session) beat(ctx context.Context) error {
 	n := s.node
 	var request pdpb.StoreHeartbeatRequest
+	var known pdext.Fence
 	var mustList bool
-	if err := n.call(ctx, func() {
-		request.Header, request.Stats, mustList = s.fencedHeader(n.fence), n.stats(), n.mustListNodes()
-	}); err != nil {
+	if err := n.call(ctx, func() { known, request.Stats, mustList = n.fence, n.stats(), n.mustListNodes() }); err != nil {
 		return err
 	}
+	request.Header = s.fencedHeader(known)
 	stats := request.Stats
 	stats.UsedSize += storedBytes(n.disk.db, nil, nil)
 	if space, err := n.Machine.FS.GetDiskUsage(n.Dir); err == nil && space.AvailBytes < minFreeBytes {
@@ -93,9 +94,18 @@ func (s *session) beat(ctx context.Context) error {
 	}
 	stats.Available = stats.Capacity - min(stats.UsedSize, stats.Capacity)
 	answer, err := ask(ctx, s.pd.StoreHeartbeat, &request)
+	if fence, fenced := pdext.FenceOf(answer.GetHeader()); fenced && fence.Generation < known.Generation {
+		return fmt.Errorf("%s leads a group that has been replaced by generation %d: stop its members", s.addr, known.Generation)
+	}
 	switch {
 	case errors.Is(err, errRefused): // A coordinator that was restored from a backup may not know this node.
 		return s.register(ctx, n.describe(n.identity))
+	case errors.Is(err, errNotBootstrapped): // Or even that there are ranges. Any one will do, since all will report.
+		var first *metapb.Region
+		if err := n.call(ctx, func() { first = n.anyRegion() }); err != nil || first == nil {
+			return err
+		}
+		return s.bootstrap(ctx, n.describe(n.identity), first)
 	case errors.Is(err, errRemoved):
 		return err
 	case err != nil:
@@ -111,6 +121,13 @@ func (s *session) beat(ctx context.Context) error {
 		}
 	}
 	return s.noteFence(ctx, answer.Header)
+}
+
+func (n *node) anyRegion() *metapb.Region {
+	if r, ok := n.byStart.Min(); ok {
+		return r.Region
+	}
+	return nil
 }
 
 func (s *session) noteFence(ctx context.Context, header *pdpb.ResponseHeader) error {

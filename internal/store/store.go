@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
@@ -51,6 +52,7 @@ type server struct {
 	Config
 	coordinator *coordinator
 	ranges      *ranges
+	memory      memory
 	// openToClients is called when there is a node to serve them.
 	openToClients func()
 }
@@ -68,10 +70,12 @@ func (s *server) run(ctx context.Context) error {
 	clientListener, linkListener := s.Port.GRPC(), s.Port.Magic(link.Magic)
 
 	var serving sync.WaitGroup
+	mux, webListener := http.NewServeMux(), s.Port.HTTP()
+	mux.HandleFunc("GET "+pdext.MemoryPath, s.serveMemory)
 	if s.Watch != nil {
-		web, listener := port.NewHTTPServer(s.Watch(s.ranges.stats)), s.Port.HTTP()
-		serving.Go(func() { _ = web.Serve(listener) })
+		mux.Handle("/", s.Watch(s.ranges.stats))
 	}
+	serving.Go(func() { _ = port.NewHTTPServer(mux).Serve(webListener) })
 	serving.Go(s.Port.Serve)
 	serving.Go(func() { s.acceptLinks(linkListener) })
 	s.openToClients = sync.OnceFunc(func() { serving.Go(func() { _ = clients.Serve(clientListener) }) })
@@ -111,6 +115,8 @@ func (s *server) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.close()) }()
+	s.memory.use(d.db)
+	defer s.memory.use(nil)
 	who, isNew, err := s.join(ctx, d)
 	if err != nil {
 		return err

@@ -28,8 +28,10 @@ type traffic struct {
 
 type ask func(context.Context) (uint64, error)
 
-func ownClient(t *testing.T, c *cluster.Cluster) ask {
-	own, err := client.Dial(labtest.Context(t), c.Addrs())
+func ownClient(t *testing.T, c *cluster.Cluster) ask { return ownClientAt(t, c.Addrs()) }
+
+func ownClientAt(t *testing.T, addrs []string, options ...client.Option) ask {
+	own, err := client.Dial(labtest.Context(t), addrs, options...)
 	labtest.Must(t, err)
 	t.Cleanup(func() { own.Close() })
 	return func(ctx context.Context) (uint64, error) {

@@ -27,7 +27,7 @@ type judge struct {
 	newest  leadership.Fence
 	leaders map[leadership.Fence]process
 	// log is the state after each index, as first applied. ceiling is the highest in it.
-	log     map[uint64]summary
+	log     map[position]summary
 	ceiling oracle.Timestamp
 	// confirmedIDs is the highest reservation of IDs that a leader has confirmed. Its ticket is its value.
 	confirmedIDs uint64
@@ -40,13 +40,15 @@ type process struct {
 	life int
 }
 
+type position struct{ generation, index uint64 }
+
 type summary struct {
 	term, ids uint64
 	ceiling   oracle.Timestamp
 }
 
 func newJudge() judge {
-	return judge{answeredAt: map[string]time.Duration{}, given: map[oracle.Timestamp]bool{}, leaders: map[leadership.Fence]process{}, log: map[uint64]summary{}}
+	return judge{answeredAt: map[string]time.Duration{}, given: map[oracle.Timestamp]bool{}, leaders: map[leadership.Fence]process{}, log: map[position]summary{}}
 }
 
 // request remembers what was true when it was sent.
@@ -93,11 +95,11 @@ func (w *World) observe(m *Member, applied []uint64) {
 		return
 	}
 	m.damaged = false
-	now := summary{state.IndexTerm, state.IDs, state.Ceiling}
-	if before, known := j.log[state.Index]; known && before != now {
+	at, now := position{state.Generation, state.Index}, summary{state.IndexTerm, state.IDs, state.Ceiling}
+	if before, known := j.log[at]; known && before != now {
 		w.violatef("P7: %s has %+v at index %d, where another had %+v", m.name, now, state.Index, before)
 	}
-	j.log[state.Index], j.ceiling = now, max(j.ceiling, state.Ceiling)
+	j.log[at], j.ceiling = now, max(j.ceiling, state.Ceiling)
 	if state.Index > j.membersAt {
 		j.members, j.membersAt = state.Members, state.Index
 	}

@@ -1,6 +1,7 @@
 package groupsim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type Member struct {
 	// Writes counts what has reached the disk.
 	Writes int
 
+	// alias, if set, is its name in the group, which is otherwise that of its machine.
+	alias string
 	peers leadership.Members
 	// node is nil while the process is down.
 	node   *leadership.Node
@@ -40,7 +43,7 @@ func (w *World) addMember() *Member {
 }
 
 func (m *Member) listed() leadership.Member {
-	return leadership.Member{Name: m.name, Addr: m.name + ":1"}
+	return leadership.Member{Name: cmp.Or(m.alias, m.name), Addr: m.name + ":1"}
 }
 
 func (m *Member) time() leadership.Time {
@@ -65,7 +68,7 @@ func (m *Member) Start() {
 		m.mark = m.disk.Stamp
 	}
 	m.world.tracef("start %s, %s", m.name, standing)
-	config := leadership.Config{Name: m.name, Peers: m.peers, LeaseOnly: m.LeaseOnly, Seed: m.world.random.Uint64()}
+	config := leadership.Config{Name: m.listed().Name, Peers: m.peers, LeaseOnly: m.LeaseOnly, Seed: m.world.random.Uint64()}
 	node, err := leadership.New(m.time(), config, m.SaveDisk(), standing)
 	if err != nil {
 		m.world.violatef("%s cannot start: %v", m.name, err)

@@ -48,6 +48,14 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			[]mutant.Edit{{File: leadership + "rejoin.go", Old: "case marked && mark != l.Stamp", New: "case false && mark != l.Stamp"}},
 			"TestAnOldDiskDoesNotElect", "a door answers",
 		},
+		"giving a name to two machines": {
+			[]mutant.Edit{{File: leadership + "membership.go", Old: "used && old != addr", New: "used && false"}},
+			"TestARemovedMemberCannotWitness", "P1",
+		},
+		"counting a restored disk as evidence": {
+			[]mutant.Edit{{File: leadership + "rejoin.go", Old: " || l.Base.Generation != best.Generation", New: ""}},
+			"TestARestoredDiskIsNoEvidence", "a door answers",
+		},
 		"admitting without a barrier": {
 			[]mutant.Edit{{File: leadership + "rejoin.go", Old: "n.state.Index < b.index", New: "false"}},
 			"TestADeposedLeaderAdmitsNobody", "caught up to the past",

@@ -176,7 +176,7 @@ func (m *Mesh) weigh(p *peer, answer welcome) error {
 	case answer.Version != version:
 		return m.refuse("node %d speaks version %d, and this one %d: upgrade the older", p.id, answer.Version, version)
 	case answer.Cluster != m.Cluster:
-		return m.refuse("node %d's address is held by a node of cluster %x: check its --addr", p.id, answer.Cluster)
+		return m.refuse("node %d's address is held by a node of cluster %d: check its --addr", p.id, answer.Cluster)
 	case answer.Node != p.id:
 		p.vouched.Store(true) // Whatever it remembered went with its disk: there is nothing to wait for.
 		return fmt.Errorf("node %d's address now belongs to node %d", p.id, answer.Node)

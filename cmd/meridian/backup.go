@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/recovery"
+)
+
+type backupCmd struct {
+	File string `arg:"" help:"Where to write the backup."`
+	operatorFlags
+	yesFlag
+}
+
+func (backupCmd) Help() string {
+	return `A backup holds the members, storage nodes, rules and settings, and the floors for time and IDs. It holds no ranges and no data: those stay on the storage nodes.
+
+    meridian backup /backups/meridian-$(date +%F)`
+}
+
+type backupSummary struct {
+	File    string    `json:"file"`
+	Cluster uint64    `json:"cluster,string"`
+	Time    time.Time `json:"time"`
+	Nodes   int       `json:"nodes"`
+}
+
+func (c backupCmd) Run(ctx context.Context) error {
+	if _, err := os.Stat(c.File); err == nil {
+		if err := c.confirm(ctx, "%s exists. Replace it?", c.File); err != nil {
+			return err
+		}
+	}
+	var state leadership.State
+	if err := c.api.Post(ctx, "/api/backup", nil, &state); err != nil {
+		return err
+	}
+	if err := writeWhole(c.File, recovery.EncodeBackup(state)); err != nil {
+		return fmt.Errorf("cannot write %s (%w): choose another place", c.File, err)
+	}
+	summary := backupSummary{c.File, state.Cluster, time.UnixMilli(state.ClockMillis).UTC(), len(placement.NodeAddrs(state.Records))}
+	return present(c.operatorFlags, summary, func(s backupSummary) {
+		fmt.Printf("Wrote %s: cluster %d, with %s, as of %s.\n", s.File, s.Cluster, admin.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339))
+	})
+}
+
+// writeWhole leaves either the old file or the new one, whenever the power fails.
+func writeWhole(path string, content []byte) error {
+	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	_, err = draft.Write(content)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
