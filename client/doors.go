@@ -26,7 +26,7 @@ type doors struct {
 	// current is home, unless another door has lately answered when it did not. strikes counts those times since the last check.
 	current *fastlane.Link
 	strikes int
-	// roster is the last one from a door that had a leader, and parsed is the buffer for the next.
+	// roster is the last one from a door that had a leader, or else the first, and parsed is the buffer for the next.
 	roster, parsed []fastlane.Door
 	lastFailure    error
 }
@@ -107,10 +107,10 @@ func (c *Client) isConnected() bool {
 
 func (c *Client) hearRoster(body []byte) {
 	d := &c.doors
-	if d.parsed, _ = fastlane.ParseDoors(d.parsed, body); !fastlane.Led(d.parsed) || c.pinned {
+	if d.parsed, _ = fastlane.ParseDoors(d.parsed, body); len(d.parsed) == 0 || c.pinned || d.roster != nil && !fastlane.Led(d.parsed) {
 		return
 	}
-	first := d.roster == nil
+	first := !fastlane.Led(d.roster)
 	if d.roster, d.parsed = d.parsed, d.roster; first {
 		c.chooseDoors(true)
 	}
@@ -149,9 +149,15 @@ func (c *Client) tendDoors() {
 	}
 }
 
+// linkSeeds takes every known member for a seed too: those that were down may be all that is left.
 func (c *Client) linkSeeds() {
 	for _, addr := range c.seeds {
 		c.link(addr)
+	}
+	for _, door := range c.doors.roster {
+		if door.Flags&fastlane.IsMember != 0 {
+			c.link(door.Addr)
+		}
 	}
 }
 
@@ -179,7 +185,7 @@ func (c *Client) chooseDoors(afresh bool) {
 			d.current = d.links[0]
 		}
 	}
-	if d.links[0].Line() == nil && len(d.links) < 2*keptLinks {
+	if d.pick(0) == nil || d.links[0].Line() == nil && len(d.links) < 2*keptLinks {
 		return // Perhaps only the seeds can be reached from here.
 	}
 	rank := func(l *fastlane.Link) int {

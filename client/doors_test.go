@@ -1,8 +1,12 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/fastlane"
 )
@@ -51,6 +55,39 @@ func TestGatewaysSpreadByCapacityAndLeaveTheLeader(t *testing.T) {
 		for i, share := range settle(roster, 30) {
 			if share < c.want[i]*0.75 || share > c.want[i]*1.25 {
 				t.Errorf("%v: door %d has %.2f of the load, not %.2f", c.flags, i, share, c.want[i])
+			}
+		}
+	}
+}
+
+func TestAClientWithNoDoorLeftTriesEveryMemberThatItHasHeardOf(t *testing.T) {
+	const down = fastlane.IsMember | fastlane.IsDown
+	for name, seed := range map[string]fastlane.Flags{"with a leader": fastlane.IsMember | fastlane.IsLeader, "without": fastlane.IsMember} {
+		roster, dialled := []fastlane.Door{{Addr: "seed:1", Flags: seed, Loops: 1}}, make(chan bool)
+		for i := range 6 {
+			roster = append(roster, fastlane.Door{Addr: fmt.Sprintf("member%d:1", i), Flags: down})
+		}
+		c := &Client{seeds: []string{"seed:1"}, life: t.Context()}
+		c.caller = fastlane.Caller{
+			MaxBackoff: time.Second, Changed: func(*fastlane.Link, error) {},
+			Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr == "member5:1" && ctx.Err() == nil {
+					select {
+					case dialled <- true:
+					case <-ctx.Done():
+					}
+				}
+				return nil, errors.New("nothing listens")
+			},
+		}
+		c.linkSeeds()
+		c.hearRoster(fastlane.AppendDoors(nil, roster...))
+		go c.tendDoors()
+		for range 2 { // A link that is dropped at once gets one try at most.
+			select {
+			case <-dialled:
+			case <-time.After(time.Minute):
+				t.Fatalf("a roster %s: the last member is never tried", name)
 			}
 		}
 	}
