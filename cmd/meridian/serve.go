@@ -78,6 +78,7 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 	api.Buttons = c.Buttons
 	api.Handle(mux)
 	go api.Run(ctx)
+	go pd.AnnounceMembers(ctx)
 
 	go member.ServePeers(p.Magic(coordinator.PeerMagic))
 	go member.Door().Serve(p.Magic(fastlane.Magic))
@@ -87,6 +88,7 @@ func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	select {
 	case <-member.Stopped():
+		pd.Leave() // A member that has been removed is still a door.
 		return member.Err()
 	case <-ctx.Done():
 	}

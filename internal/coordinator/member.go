@@ -72,7 +72,7 @@ type view struct {
 	state  leadership.State
 	status Status
 	term   *Term
-	// next is closed when the leader, the term or the standing changes.
+	// next is closed when the leader, the term, the standing or the list of members changes.
 	next chan struct{}
 }
 
@@ -204,7 +204,8 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 	if v.term == nil && stance.Leads() {
 		v.term = newTerm(m, stance.Fence(), v.state.IDs)
 	}
-	changed := v.term != old.term || v.status.Leader != old.status.Leader || v.status.Standing != old.status.Standing
+	changed := v.term != old.term || v.status.Leader != old.status.Leader || v.status.Standing != old.status.Standing ||
+		!slices.Equal(v.state.Members, old.state.Members)
 	if changed {
 		v.next = make(chan struct{})
 	}
@@ -296,6 +297,11 @@ func (m *Member) Addrs() (addrs []string) {
 		addrs = append(addrs, member.Addr)
 	}
 	return addrs
+}
+
+// AwaitOtherAddrs waits until the members' addresses differ from these.
+func (m *Member) AwaitOtherAddrs(ctx context.Context, addrs []string) error {
+	return m.await(ctx, func(*view) bool { return !slices.Equal(m.Addrs(), addrs) })
 }
 
 // Record is as applied here.

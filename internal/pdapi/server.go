@@ -38,6 +38,14 @@ func (s *Server) Register(server *grpc.Server) {
 	grpc_health_v1.RegisterHealthServer(server, health{serving: func() bool { return s.Member.Status().Leader != "" }})
 }
 
+// AnnounceMembers has the stock clients ask for the members whenever those change, until ctx ends. Otherwise they ask
+// once a minute while their stream lasts, and could outlive every member that they know.
+func (s *Server) AnnounceMembers(ctx context.Context) {
+	for known := s.Member.Addrs(); s.Member.AwaitOtherAddrs(ctx, known) == nil; s.renew() {
+		known = s.Member.Addrs()
+	}
+}
+
 // GetMembers names no leader that is suspected, this member included, or clients would stay pinned to it.
 func (s *Server) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)

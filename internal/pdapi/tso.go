@@ -36,7 +36,7 @@ const (
 )
 
 var (
-	errLeaving = status.Error(codes.Unavailable, "not leader: this process is stopping")
+	errLeaving = status.Error(codes.Unavailable, "not leader: this process is stopping, or the members have changed")
 	errDeaf    = status.Error(codes.ResourceExhausted, "this stream's answers are not being read: receive one for each request")
 
 	tsoBypass = bypass.New("/pdpb.PD/Tso")
@@ -67,6 +67,15 @@ func (t *tsoStreams) Leave() {
 	t.mu.Unlock()
 	if streams > 0 {
 		time.Sleep(leaveSpread + 2*leaveQuiet)
+	}
+}
+
+// renew ends each stream in the same silent way, but only with an answer, so that an idle one runs no risk.
+func (t *tsoStreams) renew() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for s := range t.open {
+		time.AfterFunc(rand.N(leaveSpread), func() { s.last.Store(true) })
 	}
 }
 
