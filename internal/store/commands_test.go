@@ -147,6 +147,23 @@ func TestLearnerIsNotPromotedBeforeItsCopyEnds(t *testing.T) {
 	c.await("the learner holds the data", c.replicasMatchRoutes)
 }
 
+func TestRangeRefusesACopyThatItHasOutgrown(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	r, add := c.routeTo(testKey(0)), c.addLearner(c.hosts[3].id())
+	c.write(testKey(0), "", "wakes the leader")
+	c.hostOf(r.leader).inspect(func(n *node) {
+		leader := n.replicas[r.Region.Id]
+		for _, reserved := range []uint64{leader.Declared - 1, leader.Declared} {
+			order := c.stamp(r, add)
+			pdext.LimitCopyBytes(order, reserved)
+			n.obey(order, stepOf(order))
+			if begun := leader.group != nil && leader.group.step != nil; begun != (reserved == leader.Declared) {
+				t.Errorf("with %d of %d bytes reserved, the step was begun: %v", reserved, leader.Declared, begun)
+			}
+		}
+	})
+}
+
 func TestCopyIsChargedAtDeclaredSize(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.hosts[0].inspect(func(n *node) {
