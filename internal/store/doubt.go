@@ -22,8 +22,9 @@ const (
 	// doubtTicks is how long a node that may remember more is waited for. After that its ranges go on without
 	// its word, since it may be gone for good.
 	doubtTicks = 60 * ticksPerSecond
-	// foundingGrace is how long the nodes of a new cluster wait for each other before they elect other leaders.
-	foundingGrace = 30 * time.Second
+	// foundingGrace is how long the nodes of a new cluster wait for one to register, before they elect other
+	// leaders for its ranges. There is no hurry: until it does, those ranges have no routes.
+	foundingGrace = 10 * time.Minute
 )
 
 var errOldDisk = errors.New("the data directory is older than what this node has told others")

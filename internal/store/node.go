@@ -59,6 +59,8 @@ type node struct {
 	now   tick
 	// lastID numbers proposals and rounds. It starts at random, so that no answer to an earlier run matches.
 	lastID uint64
+	// patience is added to the silence after which another node is taken for dead.
+	patience, tickedAt time.Duration
 	// syncTime is a moving average of how long a synced batch takes.
 	syncTime time.Duration
 
@@ -70,7 +72,7 @@ type node struct {
 	// shared counts the ranges in common with each other node, and silent is those taken for dead.
 	shared map[uint64]int
 	silent map[uint64]bool
-	// registered is the nodes that the coordinator has listed, which it last did at listedAt.
+	// registered says whether the coordinator listed a node, when it was last asked at listedAt.
 	registered map[uint64]bool
 	listedAt   tick
 
@@ -185,6 +187,7 @@ func (n *node) loop(ctx context.Context) error {
 	defer close(n.stopped)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	n.tickedAt = n.Machine.Now()
 	n.watch()
 	for {
 		select {

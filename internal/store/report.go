@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -26,12 +28,14 @@ func (n *node) reportAll() {
 	}
 }
 
+func (n *node) retryReports() {
+	maps.Copy(n.toReport, n.reportLater)
+	clear(n.reportLater)
+}
+
 func (n *node) tickReports() {
 	if n.now%retryReportTicks == 0 {
-		for r := range n.reportLater {
-			n.toReport[r] = true
-		}
-		clear(n.reportLater)
+		n.retryReports()
 	}
 	if n.now%tick(loadWindow/tickInterval) != 0 {
 		return
@@ -54,14 +58,15 @@ func (n *node) tickReports() {
 }
 
 // takeReports describes some of the ranges that are due. A leader that may have been deposed keeps quiet: its
-// report would be stamped as fresh.
+// report would be stamped as fresh. So does one with a replica on a node that has yet to register: it would be rejected.
 func (n *node) takeReports() (reports []*pdpb.RegionHeartbeatRequest) {
+	registered := func(p *metapb.Peer) bool { return p.StoreId == n.id || n.registered[p.StoreId] }
 	for r := range n.toReport {
 		delete(n.toReport, r)
 		if !n.holds(r) || !r.leads() {
 			continue
 		}
-		if !r.serves() || n.held(r) || !r.Majority(n.alive) {
+		if !r.serves() || n.held(r) || !r.Majority(n.alive) || !r.All(registered) {
 			n.reportLater[r] = true
 		} else if reports = append(reports, n.report(r)); len(reports) == pdext.PackSize {
 			break

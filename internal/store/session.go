@@ -18,7 +18,7 @@ import (
 const (
 	heartbeatInterval = 500 * time.Millisecond
 	collectInterval   = 10 * time.Second
-	// listTicks is how often the nodes are listed while one is silent, in case it has moved.
+	// listTicks is how often the nodes are listed while one has yet to register, or is silent and may have moved.
 	listTicks = 5 * ticksPerSecond
 	// slowSync is the time for a synced write at which a node calls itself slow: a score of 100, in PD's terms.
 	slowSync = 100 * time.Millisecond
@@ -156,9 +156,12 @@ func (n *node) stats() *pdpb.StoreStats {
 	return stats
 }
 
+// mustListNodes is true at once for a node that was never asked about. Hundreds may be waiting for the same
+// late one, so further lists come ever more rarely.
 func (n *node) mustListNodes() bool {
+	due := n.now-n.listedAt > min(n.now/4, listTicks)
 	for node := range n.shared {
-		if !n.registered[node] || n.silent[node] && n.now-n.listedAt > listTicks {
+		if registered, asked := n.registered[node]; !asked || due && (!registered || n.silent[node]) {
 			return true
 		}
 	}
@@ -166,6 +169,9 @@ func (n *node) mustListNodes() bool {
 }
 
 func (n *node) learnNodes(nodes []*metapb.Store) {
+	for node := range n.shared {
+		n.registered[node] = false
+	}
 	for _, node := range nodes {
 		n.registered[node.Id] = true
 		if node.State == metapb.StoreState_Tombstone {
@@ -175,6 +181,7 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 		}
 	}
 	n.listedAt = n.now
+	n.retryReports()
 }
 
 // collect removes old versions from the ranges that this node leads, whenever the safe point has moved.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3"
@@ -15,8 +16,13 @@ import (
 
 const (
 	idleTicks = 3 * ticksPerSecond
-	// maxWakesPerTick spreads the work that follows a restart or a death, so that requests get their turns too.
-	maxWakesPerTick = 200
+	// Sleepers are woken until so many replicas are awake, and beyond that only a few at each tick. The work that
+	// follows a restart or a death thus goes as fast as it gets done, and leaves turns for requests.
+	maxAwakeToWake  = 512
+	minWakesPerTick = 4
+	// Each node that is heard again after a silence adds to the patience with all of them, and each tick takes
+	// some away. When many come and go, the machines are overloaded, and elections would make it worse.
+	patiencePerReturn, patiencePerTick, maxPatience = 250 * time.Millisecond, 20 * time.Millisecond, 15 * time.Second
 )
 
 // wake returns r's group, or nil if the disk has failed.
@@ -124,8 +130,15 @@ func (n *node) watch() {
 // checkNodes notices the nodes that have died or returned.
 func (n *node) checkNodes() {
 	now, changed := n.Machine.Now(), map[uint64]bool{}
+	// A node that was itself paused or starved heard nobody meanwhile.
+	n.patience = min(max(n.patience-patiencePerTick, now-n.tickedAt-tickInterval, 0), maxPatience)
+	n.tickedAt = now
 	check := func(node uint64) {
-		if _, silent := n.mesh.Silence(node, now); silent != n.silent[node] {
+		excused := n.patience
+		if n.silent[node] {
+			excused = 0 // Only a word from it ends its silence.
+		}
+		if _, silent := n.mesh.Silence(node, now-excused); silent != n.silent[node] {
 			changed[node] = true
 		}
 	}
@@ -138,6 +151,7 @@ func (n *node) checkNodes() {
 	for node := range changed {
 		if n.silent[node] {
 			delete(n.silent, node)
+			n.patience = min(n.patience+patiencePerReturn, maxPatience)
 			n.send(node, message{Kind: kindMissed})
 		} else {
 			n.silent[node] = true
@@ -196,7 +210,7 @@ func (n *node) wakeRestless() {
 		delete(n.restless, r)
 		if n.holds(r) && r.group == nil && !r.rested && r.Majority(n.alive) {
 			n.wake(r)
-			if woken++; woken == maxWakesPerTick {
+			if woken++; woken >= minWakesPerTick && len(n.awake) >= maxAwakeToWake {
 				return
 			}
 		}

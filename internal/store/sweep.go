@@ -18,7 +18,7 @@ const (
 	sweepInterval = time.Second
 	// orphanTicks is how long a replica goes without a leader before the coordinator is asked about it.
 	orphanTicks     = 3 * ticksPerSecond
-	maxOrphans      = 128 // For each sweep. The others get their turn in the next.
+	maxOrphans      = 32 // For each sweep. The others get their turn in the next.
 	maxOrphanRoutes = 1024
 )
 

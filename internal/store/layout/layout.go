@@ -19,7 +19,7 @@ const (
 	maxRanges = 100_000_000 // Key has eight digits.
 	// patterns is how many sets of partners a node leads ranges with. It then shares ranges with at most six
 	// times as many nodes: enough to spread a repair, and few enough to keep a connection to each.
-	patterns = 16
+	patterns = 24
 )
 
 // Layout is one node's place in a cluster that is laid out directly.
@@ -78,34 +78,37 @@ type Range struct {
 // Share is the ranges that have a replica on this node, in order.
 func (l Layout) Share() iter.Seq[Range] {
 	return func(yield func(Range) bool) {
-		sets := make([][]int, l.Nodes*patterns)
+		sets := make([][][]int, l.Nodes)
+		distances := rand.New(rand.NewPCG(0, 0)).Perm(l.Nodes)
+		for leader := range sets {
+			sets[leader] = l.holders(leader, distances)
+		}
 		for i := range l.Ranges {
-			set := &sets[i%len(sets)]
-			if *set == nil {
-				*set = l.holders(i%l.Nodes, i/l.Nodes%patterns)
-			}
-			if slices.Contains(*set, l.Index) && !yield(l.rangeAt(i, *set)) {
+			set := sets[i%l.Nodes][i/l.Nodes%patterns]
+			if slices.Contains(set, l.Index) && !yield(l.rangeAt(i, set)) {
 				return
 			}
 		}
 	}
 }
 
-// holders picks nodes at distances from the leader that depend only on the pattern, so that all nodes hold
-// the same number of replicas. It steps past any that would share a rack needlessly.
-func (l Layout) holders(leader, pattern int) []int {
-	distances := rand.NewPCG(uint64(pattern), 0)
+// holders is the sets of nodes that hold one leader's ranges. Every leader goes down the same list of distances,
+// passing those that would share a rack needlessly. So all nodes hold equally many replicas, and no partner is
+// used twice while there are others, which would make it the bottleneck of a repair.
+func (l Layout) holders(leader int, distances []int) (sets [][]int) {
 	set := []int{leader}
-	for len(set) < min(replicas, l.Nodes) {
-		node := (leader + int(distances.Uint64()%uint64(l.Nodes))) % l.Nodes
-		for slices.ContainsFunc(set, func(held int) bool {
+	for next := 0; len(sets) < patterns; next++ {
+		node := (leader + distances[next%l.Nodes]) % l.Nodes
+		if !slices.ContainsFunc(set, func(held int) bool {
 			return held == node || len(set) < l.Racks && held%l.Racks == node%l.Racks
 		}) {
-			node = (node + 1) % l.Nodes
+			set = append(set, node)
 		}
-		set = append(set, node)
+		if len(set) == min(replicas, l.Nodes) {
+			sets, set = append(sets, set), []int{leader}
+		}
 	}
-	return set
+	return sets
 }
 
 func (l Layout) rangeAt(i int, holders []int) Range {

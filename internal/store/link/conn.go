@@ -22,7 +22,9 @@ const (
 	version       = 1
 	maxFrameBytes = 32 << 20 // Twice the largest request that a client can send.
 	maxHelloBytes = 1 << 10
-	helloTimeout  = 2 * time.Second
+	dialTimeout   = 2 * time.Second
+	// helloTimeout is long, because hanging up on a node that is merely busy looks to it like a crash.
+	helloTimeout = 10 * time.Second
 	// patience is how long a connection may make no progress before it is given up for a new one.
 	patience = 30 * time.Second
 )
@@ -125,12 +127,13 @@ func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %d is unknown", to)
 	}
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := m.Dialer.Dial(ctx, addr)
+	conn, err := m.Dialer.Dial(dialCtx, addr)
 	if err != nil {
 		return nil, err
 	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	// Little ever comes back to the node that dialled, and there are hundreds of these buffers.
 	s := &Stream{conn, bufio.NewReaderSize(conn, 64), func() bool { return m.Dialer.Machine.Hears(addr) }}
 	var answer welcome
