@@ -24,6 +24,11 @@ tombstone stops a late copy from bringing one back without its votes. Two mistak
 the tombstone first compared replica IDs, which nothing promises are used in order; and a split applied from a slow copy
 could recreate a piece that had already come and gone.
 
+That rule had a price that only torture found (seed 103). A deaf node was dropped from a range before it had applied that
+range's split, so it never got its replica of the new piece. When the piece's leader then lost its disk, the other two nodes
+were a majority, but one had nothing to vote with, and only leaders sent copies. Now a replica that has long had no leader
+copies its committed state to a voter that is missing.
+
 **A wrong guess about rates.** A copy waited for each 256 KB at a time. A test that raised a very low rate in mid-copy took
 54 s instead of 2, since the wait had already been reserved. Copies now pay in tenths of a second.
 

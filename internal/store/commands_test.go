@@ -240,3 +240,16 @@ func TestSplitDoesNotBringBackABuriedReplica(t *testing.T) {
 		t.Fatal("the replica was made again")
 	}
 }
+
+// Found by torture: one lost disk left a range with a majority of its nodes, but no leader ever again.
+func TestRangeElectsALeaderThoughAVoterSkippedItsSplit(t *testing.T) {
+	c, left, right := newCluster(t, 3, 1), []byte("a"), testKey(0)
+	c.write(right, "", "a")
+	c.hostOf(3).stop()
+	c.insist(right, func(route) command { return split(right) }, func(r route) bool { return len(r.Region.StartKey) > 0 })
+	c.write(right, "a", "b")
+	c.shrink(left, 3)
+	c.hostOf(c.routeTo(right).leader).stop()
+	c.hostOf(3).start()
+	c.expect(right, "b")
+}

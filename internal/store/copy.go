@@ -32,13 +32,12 @@ const (
 	catchUpShare = 4
 )
 
-// manifest is a range as it was at one index of its log.
+// manifest is a range as it was at one committed index of its log.
 type manifest struct {
 	Shape       shape.Shape
 	Marks       mvcc.Marks
 	Index, Term uint64
-	Leader      uint64
-	LeaderTerm  uint64
+	SenderTerm  uint64
 	RecipientID uint64
 }
 
@@ -88,9 +87,19 @@ func (n *node) copyRate(r *replica, to *metapb.Peer, f *follower) uint64 {
 	return n.CopyBytesPerS
 }
 
+// supplyVoters is for a replica that has long had no leader. A voter that skipped the split which made this range
+// has no replica to vote with, and its vote may be the one that is needed. Any replica can copy what is committed.
+func (n *node) supplyVoters(r *replica) {
+	for id, f := range r.group.followers {
+		if peer := r.Peer(id); f.missing && peer != nil && shape.Votes(peer) {
+			n.beginCopy(r, peer, f)
+		}
+	}
+}
+
 // beginCopy starts a copy to a follower that the log cannot bring up to date, unless it is too soon.
 func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
-	if f.copying != nil || n.now < f.copyAt || n.copiesOut >= maxCopies || !r.serves() {
+	if f.copying != nil || n.now < f.copyAt || n.copiesOut >= maxCopies {
 		return
 	}
 	// A rate was granted to one sender. The copy of a new leader, or of a range just split off, needs its own.
@@ -102,8 +111,8 @@ func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
 	f.copying = job
 	n.copiesOut++
 	n.afterCommit(func() {
-		m := manifest{Shape: r.Shape, Marks: r.Marks, Index: r.Applied, Leader: r.self.Id, LeaderTerm: r.Term, RecipientID: to.Id}
-		if r.group == nil || !r.leads() {
+		m := manifest{Shape: r.Shape, Marks: r.Marks, Index: r.Applied, SenderTerm: r.Term, RecipientID: to.Id}
+		if r.group == nil {
 			cancel()
 		} else {
 			m.Term, _ = r.group.log.Term(r.Applied)
@@ -122,7 +131,7 @@ func (n *node) endCopy(r *replica, f *follower, m manifest, err error) {
 	f.copying, f.missing, f.copyAt = nil, false, n.now+copyRetryTicks
 	if err != nil {
 		slog.Debug("copy failed", "node", n.id, "range", r.id(), "to", m.RecipientID, "why", err)
-	} else if r.group != nil && r.leads() && r.Term == m.LeaderTerm {
+	} else if r.group != nil && r.leads() && r.Term == m.SenderTerm {
 		n.tell(r, m.RecipientID, raftpb.MsgAppResp, &raftpb.Message{Index: &m.Index})
 	}
 }

@@ -55,7 +55,7 @@ func FuzzProposal(f *testing.F) {
 
 func FuzzShapeAndManifest(f *testing.F) {
 	f.Add(encodeJSON(sampleShape))
-	f.Add(encodeJSON(manifest{Shape: sampleShape, Index: 1, Term: 1, LeaderTerm: 1, Leader: 3, RecipientID: 2}))
+	f.Add(encodeJSON(manifest{Shape: sampleShape, Index: 1, Term: 1, SenderTerm: 1, RecipientID: 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if s, err := decodeShape(data); err == nil {
 			reach(s)

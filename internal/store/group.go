@@ -48,7 +48,7 @@ type group struct {
 	// stranger is the last sender that joined the range after the shape that this replica knows.
 	stranger *metapb.Peer
 
-	// The rest is a leader's, and is cleared with each change of leader.
+	// The rest is cleared with each change of leader, and is seldom used by any other replica.
 	followers map[uint64]*follower
 	step      *step
 	// changingUntil is the index of the last change proposed. No other is, until that one is applied.
@@ -261,6 +261,9 @@ func (n *node) tickGroup(r *replica) {
 // tickFollower finds a leader for a follower that has not heard from one.
 func (n *node) tickFollower(r *replica) {
 	g, leader := r.group, r.Peer(r.Leader)
+	if n.now-r.ledAt > electionTicks {
+		n.supplyVoters(r)
+	}
 	switch {
 	case len(g.waiters) == 0 && r.rested && r.Applied == r.Last,
 		n.now >= g.busyUntil && !r.Majority(n.alive):

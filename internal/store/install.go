@@ -25,8 +25,8 @@ func decodeManifest(data []byte, node uint64) (m manifest, err error) {
 	if err := m.Shape.Validate(); err != nil {
 		return m, err
 	}
-	if self := m.Shape.PeerOn(node); self == nil || self.Id != m.RecipientID || self.Id == m.Leader ||
-		m.Index < birthIndex || m.Term < birthTerm || m.LeaderTerm < m.Term {
+	if self := m.Shape.PeerOn(node); self == nil || self.Id != m.RecipientID ||
+		m.Index < birthIndex || m.Term < birthTerm || m.SenderTerm < m.Term {
 		return m, errors.New("a copy is for another node, or from no point in its range's log")
 	}
 	return m, nil
@@ -154,12 +154,12 @@ func (n *node) install(m manifest, staged *pebble.Batch) string {
 		return verdict
 	}
 	p := progress{
-		Term: m.LeaderTerm, Vote: m.Leader, Leader: m.Leader,
+		Term: m.SenderTerm,
 		Base: m.Index, BaseTerm: m.Term, Last: m.Index, Applied: m.Index, Marks: m.Marks,
 	}
 	if old := n.replicas[m.Shape.Region.Id]; old != nil {
-		if old.Term > p.Term {
-			p.Term, p.Vote, p.Leader = old.Term, old.Vote, 0
+		if old.Term >= p.Term {
+			p.Term, p.Vote = old.Term, old.Vote
 		}
 		n.forget(old)
 		n.disk.deleteData(old.Shape)

@@ -44,7 +44,7 @@ func (n *node) deliver(from *metapb.Peer, m message, inner *raftpb.Message) {
 		n.wasMissed(from.StoreId)
 	case r == nil || r.self.Id != m.To:
 		// Only a copy makes a replica: one made by a message could vote without knowing its range.
-		if inner.GetType() == raftpb.MsgApp || inner.GetType() == raftpb.MsgHeartbeat {
+		if t := inner.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgPreVote {
 			n.send(from.StoreId, m.answer(kindMissing))
 		}
 	case r.Peer(from.Id) != nil && r.Peer(from.Id).StoreId != from.StoreId:
@@ -64,7 +64,7 @@ func (n *node) handle(r *replica, from *metapb.Peer, m message, inner *raftpb.Me
 	case kindRaft:
 		n.stepRaft(r, from, inner, m.Floor)
 	case kindMissing:
-		if r.group != nil && r.leads() && r.Peer(from.Id) != nil {
+		if r.group != nil && r.Peer(from.Id) != nil {
 			n.follower(r, from.Id).missing = true
 		}
 	case kindRest:
