@@ -31,7 +31,7 @@ var machineFaults = []fault{
 // FaultNames lists what Config.Faults may hold.
 func FaultNames() []string {
 	var all []string
-	for _, f := range slices.Concat(machineFaults, groupFaults, commandFaults) {
+	for _, f := range slices.Concat(machineFaults, groupFaults, storageFaults) {
 		all = append(all, f.name)
 	}
 	return all

@@ -125,10 +125,7 @@ func (r *round) awaitRecovery() {
 		if r.heads() && r.await(underFire, recovered) == nil {
 			return
 		}
-		r.storage.meddling.Lock()
-		defer r.storage.meddling.Unlock()
-		r.truce.Lock()
-		defer r.truce.Unlock()
+		defer r.storage.ceasefire()()
 	}
 	r.awaitUntil(recovered)
 }

@@ -32,12 +32,6 @@ var (
 	}
 )
 
-// commandFaults attack what the coordinator tells the storage nodes.
-var commandFaults = []fault{
-	{name: "replay", inject: (*round).replay},
-	{name: "deposed-commands", inject: (*round).deposedCommands, alone: true},
-}
-
 // storage is the half of a run that needs storage nodes.
 type storage struct {
 	*run
@@ -75,7 +69,7 @@ func (s *storage) nemesis() *nemesis {
 	return &nemesis{
 		run: s.run, stream: 2, calm: 3 * time.Second,
 		nodes:     s.cluster.Stores,
-		faults:    slices.Concat(machineFaults, commandFaults),
+		faults:    slices.Concat(machineFaults, storageFaults),
 		victim:    func(r *round) *cluster.Node { return r.oneOf(r.nodes) },
 		recovered: func(ctx context.Context, _ time.Duration) error { return s.whole(ctx) },
 		// Any two nodes may share a range.
@@ -128,6 +122,12 @@ func (s *storage) whole(ctx context.Context) error {
 			return fmt.Errorf("%s is not serving: %v %v", n.Name, answer.GetStatus(), err)
 		}
 	}
+	return s.everyRange(ctx, s.rangeWhole)
+}
+
+func (s *storage) everyRange(ctx context.Context, check func(context.Context, *pdpb.Region, nodesByID) error) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
 	ranges, nodes, err := s.survey(ctx)
 	if err != nil {
 		return err
@@ -138,7 +138,7 @@ func (s *storage) whole(ctx context.Context) error {
 			return fmt.Errorf("the routes go from %q to %q", covered, r.Region.StartKey)
 		}
 		covered = r.Region.EndKey
-		if err := s.rangeWhole(ctx, r, nodes); err != nil {
+		if err := check(ctx, r, nodes); err != nil {
 			return fmt.Errorf("%w: %v", err, r)
 		}
 	}
@@ -155,6 +155,10 @@ func (s *storage) rangeWhole(ctx context.Context, r *pdpb.Region, nodes nodesByI
 	if len(r.DownPeers) > 0 {
 		return errors.New("a range has a replica that is down")
 	}
+	return s.rangeServes(ctx, r, nodes)
+}
+
+func (s *storage) rangeServes(ctx context.Context, r *pdpb.Region, nodes nodesByID) error {
 	leader := nodes[r.Leader.GetStoreId()]
 	if leader == nil {
 		return errors.New("a range has no leader")
@@ -167,26 +171,12 @@ func (s *storage) rangeWhole(ctx context.Context, r *pdpb.Region, nodes nodesByI
 	return nil
 }
 
-func (r *round) replay() {
-	r.note("replay %d commands, shuffled and doubled", r.storage.tap.Replay(r.Rand))
-}
-
-// deposedCommands holds a leader's commands back, and lets them arrive while its successor gives its own.
-func (r *round) deposedCommands() {
-	r.note("hold all commands")
-	r.storage.tap.Hold(true)
-	r.wait(time.Second, 3*time.Second)
-	r.truce.Lock() // The leader is the other nemesis's to attack.
-	if leader, err := r.cluster.Leader(r.ctx); err == nil {
-		r.note("depose %s", leader.Name)
-		leader.Kill()
-		r.must(leader.Start())
-	}
-	r.awaitUntil(func(ctx context.Context) error { return r.cluster.Settle(ctx) })
-	r.truce.Unlock()
-	r.storage.tap.Hold(false)
-	for range 3 {
-		r.replay()
-		r.wait(10*time.Millisecond, time.Second)
+// ceasefire stops the forging of steps and the attacks on the members, until end is called.
+func (s *storage) ceasefire() (end func()) {
+	s.meddling.Lock()
+	s.truce.Lock()
+	return func() {
+		s.truce.Unlock()
+		s.meddling.Unlock()
 	}
 }
