@@ -28,7 +28,16 @@ rebuilt state machine, so a late answer could confirm a new read. Reads therefor
 
 **Noticing deaths.** One link for each pair of nodes, pinged every second. Time until the coordinator showed new leaders for all
 of a node's 2,000 ranges: killed, 0.58 s (6 nodes) and 0.44 s (320 nodes); frozen, 3.4 s. With free placement a node would ping
-319 others; the layout uses 16 sets of partners for each leader, which bounds it at 96.
+319 others; the layout bounds that with a few sets of partners for each leader. It had 16 sets (the figures above), which
+left too few sources to repair a node in five minutes. It now has 24, and so at most 144 partners: 80 idle nodes that all
+share ranges take 1.3–1.4% of a core each.
 
 A node that was frozen or cut off one way cannot know that it was missed. So the node that missed it says so when it
 returns, and all their shared ranges check how they stand.
+
+**What failed: an overloaded machine.** 320 nodes started in about 15 s once, and then twice did not, with other work leaving
+about 7 of the 32 cores idle. Starved nodes took each other for dead, each mistake woke ranges, and that was more load:
+nodes grew to 60–85 MB of their own and up to 8% of a core. Rejected reports of ranges on nodes that had yet to register were
+also sent again every 2 s. Now sleepers are woken only as fast as the awake ones finish, patience grows with every false
+alarm (by up to 15 s), and such reports wait. In the same conditions nodes then stayed at 43 MB and 3–4.6%, but the cluster
+still did not form within 50 s: the members were starved too. The pings of 320 nodes need several cores of their own.

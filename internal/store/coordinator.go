@@ -23,6 +23,8 @@ import (
 
 const (
 	callTimeout = 2 * time.Second
+	// registerTimeout is longer, because nodes register one at a time, and hundreds may start together.
+	registerTimeout = 10 * time.Second
 	// The pause before looking for a leader again doubles between these.
 	minRetryPause, maxRetryPause = 50 * time.Millisecond, time.Second
 	// quietFailures is how many tries in a row may fail before it is worth a warning.
@@ -197,7 +199,11 @@ func (c *coordinator) persist(ctx context.Context, cluster uint64, work func(*co
 func ask[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
 	ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Answer, error), request Request,
 ) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if _, registers := any(request).(*pdpb.PutStoreRequest); registers {
+		timeout = registerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answer, err := call(ctx, request)
 	if err != nil {
