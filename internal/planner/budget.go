@@ -114,6 +114,7 @@ func (r *reservation) charge(times int) {
 	}
 }
 
+// uncertain says whether a copy shares a budget with some that are only assumed.
 func (r *reservation) uncertain() bool {
 	return slices.ContainsFunc(r.accounts[:], func(a *account) bool { return a.assumed != Budget{} })
 }
@@ -170,7 +171,7 @@ func (p *Planner) surveyBudgets() {
 // reported, a node's own count of its copies is reserved, and every lane of a node that has not been heard.
 func (p *Planner) assumeInherited(n *node) {
 	switch {
-	case p.climate.whole && p.view.Backlog() == 0 || p.now-p.view.Began() > takeover:
+	case p.view.Whole() && p.view.Backlog() == 0 || p.now-p.view.Began() > takeover:
 		n.out.inherited, n.in.inherited = 0, 0
 	case n.Lost || n.State == atlas.Removed || p.view.Began()-n.Heard > takeover:
 		// No copy has reached it, or left it, for longer than one lasts.

@@ -51,14 +51,11 @@ func (p *Planner) diagnose(r *atlas.Range, c census, request *Move, sinceReport 
 			return wants(Transfer, p.reason(leader), 0, next.ID)
 		}
 	}
-	straddles := len(ruleEnd) > 0 && beforeEnd(ruleEnd, r.End)
-	// While part of a range is under another rule, that part may need the replicas that this one does not.
-	if c.voters > rule.Replicas && !straddles {
-		return wants(Remove, Reason{Cause: TooManyReplicas}, 0, 0)
-	}
 	repair := p.repairNeed(r, c, sinceReport)
 	switch {
-	case straddles:
+	case p.hasSurplus(r, c):
+		return wants(Remove, Reason{Cause: TooManyReplicas}, 0, 0)
+	case straddles(r, ruleEnd):
 		split := wants(Split, Reason{Cause: RuleBoundary}, 0, 0)
 		split.Key = ruleEnd
 		return split
@@ -76,6 +73,16 @@ func (p *Planner) diagnose(r *atlas.Range, c census, request *Move, sinceReport 
 		return placement
 	}
 	return p.mergeNeed(r)
+}
+
+// hasSurplus is false while part of a range is under another rule, which may want more replicas.
+func (p *Planner) hasSurplus(r *atlas.Range, c census) bool {
+	rule, ruleEnd := p.ruleSpan(r.Start)
+	return c.voters > rule.Replicas && !straddles(r, ruleEnd)
+}
+
+func straddles(r *atlas.Range, ruleEnd []byte) bool {
+	return len(ruleEnd) > 0 && beforeEnd(ruleEnd, r.End)
 }
 
 // repairNeed replaces a replica that has been away for long enough, or else says how long that will be.

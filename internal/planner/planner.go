@@ -4,8 +4,8 @@
 // Work reaches it in two ways. A range that reports, or whose node changes standing, is diagnosed (need.go),
 // and if it needs something it gets a ticket, which waits its turn (queue.go). And twice a second the nodes
 // are surveyed (node.go), and those that stand out shed heat, bytes or leaders (heat.go, balance.go). Either
-// way a move begins, and is carried out one safe step at a time (move.go). So a round costs what changed,
-// and the number of nodes, but not the number of ranges.
+// way a move begins, and is carried out one safe step at a time (advance.go, safety.go), within the budgets
+// (budget.go). So a round costs what changed, and the number of nodes, but not the number of ranges.
 package planner
 
 import (
