@@ -159,7 +159,7 @@ type addedMember struct {
 
 func (a addedMember) String() string {
 	return fmt.Sprintf("Member %s is added, and gets its vote once it has caught up. Start it with an empty directory:\n\n    %s\n\n"+
-		"The other members' command lines stay as they are.\n", a.Name, a.Command)
+		"The others keep running. Give them the same --peers for their next start.\n", a.Name, a.Command)
 }
 
 // addMember succeeds if the member is there already, so that a command whose outcome was unknown can be repeated.

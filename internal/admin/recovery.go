@@ -38,7 +38,12 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan, err := recovery.Ask(r.Context(), s.dialer, append(request.Members, s.member.Status().Addr), request.Nodes).Recovery()
+	self := s.member.Status().Addr
+	survey := recovery.Ask(r.Context(), s.dialer, append(request.Members, self), request.Nodes)
+	if r.Context().Err() != nil || survey.Members[self] == nil {
+		return nil, failure(http.StatusConflict, "%s could not finish asking itself and the others: check its network, and try again", self)
+	}
+	plan, err := survey.Recovery()
 	if err == nil && !request.DryRun {
 		err = s.member.Recover(r.Context(), plan.State, plan.Term)
 	}

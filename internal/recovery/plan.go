@@ -198,7 +198,7 @@ func (s Survey) weighNodes(p *Plan, e *evidence) (foreign error) {
 		}
 	}
 	if len(silent) > 0 {
-		p.caveat("No answer from the storage nodes at %s. For writes that only they hold, the floors rest on clocks. Start them first if you can.", list(silent))
+		p.caveat("No answer from the storage nodes at %s. For writes that only they hold, the floors rest on clocks. Start them first if you can, and check --certs.", list(silent))
 	}
 	if len(absurd) > 0 {
 		p.caveat("The storage nodes at %s hold a timestamp or an ID that no coordinator can have given, so their word was left out.", list(absurd))

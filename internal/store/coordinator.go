@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -49,6 +50,9 @@ type coordinator struct {
 	seeds  []string
 	// holders maps node IDs to certificate names, which never change once they are bound.
 	holders sync.Map
+	// joined is the cluster, once the node has joined it. A member of another is then passed over: one that was
+	// started on an empty disk, where it should have been restored, must not stop every storage node.
+	joined atomic.Uint64
 
 	mu sync.Mutex
 	// members is as last heard, and conns is to the seeds and to them.
@@ -118,6 +122,9 @@ func (c *coordinator) findLeader(ctx context.Context) (*contact, error) {
 			pd, err := c.client(addr)
 			if err == nil {
 				answer, err = ask(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
+			}
+			if own, theirs := c.joined.Load(), answer.GetHeader().GetClusterId(); err == nil && own != 0 && theirs != own {
+				err = fmt.Errorf("it is of cluster %d, and this node of cluster %d: stop it, and see `meridian restore --help`", theirs, own)
 			}
 			if err == nil && addrOf(answer.Leader) != "" && answer.Header.GetClusterId() != 0 {
 				answers <- answer

@@ -121,6 +121,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.coordinator.joined.Store(who.Cluster)
 	n := newNode(s.Config, s.coordinator, who, d)
 	if n.mark, err = s.Machine.OpenMark(fmt.Sprintf("store-%x-%d", who.Cluster, who.Node)); err != nil {
 		return err

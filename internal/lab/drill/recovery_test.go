@@ -181,6 +181,26 @@ func TestABackupOlderThanEveryStorageNodeIsRestored(t *testing.T) {
 	swap(t, c, "key", "old", "new")
 }
 
+func TestStorageNodesOutlastAGroupThatWasStartedEmptyByMistake(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	swap(t, c, "key", "", "old")
+	file := backUp(t, c)
+	wipe(t, c.Members...)
+	labtest.Must(t, c.Members[0].Start())
+	labtest.Await(t, func() error {
+		if log := c.Stores[0].LogTail(5); !strings.Contains(log, "of cluster") && c.Stores[0].Running() {
+			return fmt.Errorf("the storage node has not met the new cluster: %s", log)
+		}
+		return nil
+	})
+	labtest.Must(t, c.Stores[0].Crash())
+	wipe(t, c.Members...)
+	restore(t, c, file, c.Members[0])
+	labtest.Must(t, c.Members[0].Start())
+	swap(t, c, "key", "old", "new")
+}
+
 func TestAGroupIsRecoveredFromItsStalestMember(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, Faulty: true})
