@@ -36,6 +36,10 @@ A stock client holds about 700 KB, mostly pointers, so one collection of a worke
 pinning to help, as it does in the floor. It lost, probably because a pinned worker cannot step aside from
 whatever else lands on its core.
 
+With our own client, copying two histograms into new memory at each tick took 3% of a worker's profile, all in one
+piece, which is enough to reach a p99. A worker now only lists its waits, in buffers that it uses again, and the
+merge counts them. Huge pages for the workers' heaps were tried only on a machine too busy to tell, and left out.
+
 ## Checking P1 at 6M/s, in bounded memory
 
 Keeping every (sent, received, timestamp) and sorting them at the end would take 32 GB for 15 minutes at peak.
@@ -46,7 +50,8 @@ Keeping every (sent, received, timestamp) and sorting them at the end would take
   own by what arrives. What has arrived was received before anything that is sent afterwards, whatever the clocks
   say. This is a sample: it is as sharp as the network is quick.
 - **Uniqueness.** Workers send every timestamp to the merge, which keeps a bit for each for one to two minutes.
-  An older repeat is caught by the check of order, unless its request waited longer than that.
+  An older repeat is caught by the check of order, unless its request waited longer than that. Fed 15 made-up
+  minutes at 1.5M/s, the merge held 27 to 36 MB throughout.
 - **Between machines** the same merge reads saved files in place of workers' pipes.
 
 Tests give the checker a duplicate that is in order, a unique timestamp that goes back, a duplicate across two

@@ -48,8 +48,8 @@ What is left is 56% system calls. Answering from the door's loop, to save a goro
 write, 41% of the leader's time, on that one loop, to save about 5%. I did not build it.
 
 **What failed.** One run let the clients' bandwidth probes through to grpc-go, to see what holding them is worth.
-It had 160,000 to 180,000 errors and a p99 over 110 ms. grpc-go allows a ping for each DATA frame that *it* has
-sent, took the others for abuse, and closed the connections. That would have happened to any client whose pings I
+It had 160,000 to 180,000 errors and a p99 of 110 to 122 ms. grpc-go allows a ping for each DATA frame that *it* has
+sent, and, as a test then showed, takes the others for abuse and closes the connection. That would have happened to any client whose pings I
 do not recognise, so the bypass now answers the pings that its own frames earn, and a test pings as such a client
 does. What holding them is worth is still not measured.
 
@@ -67,7 +67,7 @@ leader has answered the door.
 
 | 50 clients, 20,000/s, four faults each, on a very busy machine | stall | errors |
 |---|---|---|
-| SIGTERM (500 ms and an error, before) | 9 to 14 ms | none |
+| SIGTERM | 9 to 14 ms | none |
 | leader killed | 522 to 538 ms | the batches in flight |
 | leader frozen | 3.1 s, or 4.1 to 4.2 s | yes |
 
@@ -76,4 +76,5 @@ server can shorten that. A relay avoids it, as long as the relay lives: at peak,
 leaders cost 87 to 123 ms and no error, against a longest wait of about 80 ms with no fault.
 
 At peak, four SIGTERMs at 82a839e moved 10,000 streams with 26 failed requests and stalls of 92 to 259 ms. The time
-that a stream is given for its last request has since been doubled to 200 ms.
+that a stream is given for its last request has since been doubled to 200 ms. Neither that nor the change to
+`GetMembers` has been measured at peak.
