@@ -58,8 +58,11 @@ type Mirror struct {
 
 // New returns a mirror with an empty view. It keeps a file in dir.
 func New(dialer port.Dialer, dir string, look func() Group) *Mirror {
+	transport := dialer.HTTP()
+	// A pull that is called off leaves a connection that never spoke, and the peer would soon complain of it.
+	transport.IdleConnTimeout = pullTimeout
 	return &Mirror{
-		dialer: dialer, client: &http.Client{Transport: dialer.HTTP()}, dir: dir, look: look,
+		dialer: dialer, client: &http.Client{Transport: transport}, dir: dir, look: look,
 		incarnation: rand.Uint64(), view: atlas.NewView(), peers: map[string]*peer{},
 	}
 }
