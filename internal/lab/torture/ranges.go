@@ -1,8 +1,14 @@
 package torture
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 )
@@ -11,6 +17,7 @@ import (
 var storageFaults = []fault{
 	{name: "replay", inject: (*round).replay},
 	{name: "deposed-commands", inject: (*round).deposedCommands, alone: true},
+	{name: "deposed-range-leader", inject: (*round).deposedRangeLeader, alone: true},
 	{name: "away-then-lost", inject: (*round).awayThenLost, alone: true},
 	{name: "stays-dead", inject: (*round).staysDead, alone: true},
 }
@@ -37,6 +44,66 @@ func (r *round) deposedCommands() {
 		r.replay()
 		r.wait(10*time.Millisecond, time.Second)
 	}
+}
+
+// deposedRangeLeader pauses a range's leader with its clocks, writes through its successor, and then reads from
+// the old one, which wakes cut off from the news. The registers seldom catch that moment by chance.
+func (r *round) deposedRangeLeader() {
+	s := r.storage
+	defer s.ceasefire()()
+	var old *pdpb.Region
+	var deposed *cluster.Node
+	pick := r.Int()
+	r.awaitUntil(func(ctx context.Context) error {
+		ranges, nodes, err := s.survey(ctx)
+		if err != nil || len(ranges) == 0 {
+			return fmt.Errorf("no routes: %v", err)
+		}
+		old = ranges[pick%len(ranges)]
+		deposed = nodes[old.Leader.GetStoreId()]
+		return s.rangeServes(ctx, old, nodes)
+	})
+	if deposed == nil {
+		return
+	}
+	r.note("freeze %s, which leads range %d, and stop its clocks", deposed.Name, old.Region.Id)
+	deposed.Freeze()
+	deposed.Host.StopClocks()
+	r.isolate(deposed)
+
+	key, value := firstKeyOf(old), fmt.Append(nil, r.history.Now())
+	written := false
+	r.awaitUntil(func(ctx context.Context) error {
+		err := s.put(ctx, key, value, deposed)
+		written = err == nil
+		return err
+	})
+	r.note("thaw %s, still cut off", deposed.Name)
+	deposed.Thaw()
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	read, err := s.kv[deposed].RawGet(ctx, &kvrpcpb.RawGetRequest{Context: routeTo(old), Key: key})
+	if written && err == nil && read.RegionError == nil && !bytes.Equal(read.Value, value) {
+		r.history.Violate("stale read", "the deposed %s read %q from range %d after %q was written", deposed.Name, read.Value, old.Region.Id, value)
+	}
+}
+
+// put writes through whichever node now leads the key's range, unless that is the one to avoid.
+func (s *storage) put(ctx context.Context, key, value []byte, avoid *cluster.Node) error {
+	return s.everyRange(ctx, func(ctx context.Context, r *pdpb.Region, nodes nodesByID) error {
+		if bytes.Compare(key, r.Region.StartKey) < 0 || len(r.Region.EndKey) > 0 && bytes.Compare(key, r.Region.EndKey) >= 0 {
+			return nil
+		}
+		leader := nodes[r.Leader.GetStoreId()]
+		if leader == nil || leader == avoid {
+			return errors.New("a range has no new leader")
+		}
+		write, err := s.kv[leader].RawPut(ctx, &kvrpcpb.RawPutRequest{Context: routeTo(r), Key: key, Value: value})
+		if err != nil || write.RegionError != nil || write.Error != "" {
+			return fmt.Errorf("%s takes no write (%v %v)", leader.Name, write, err)
+		}
+		return nil
+	})
 }
 
 // leaveBehind cuts a node off for long enough that ranges split, merge and move without it, and then strikes

@@ -163,13 +163,19 @@ func (s *storage) rangeServes(ctx context.Context, r *pdpb.Region, nodes nodesBy
 	if leader == nil {
 		return errors.New("a range has no leader")
 	}
-	route := &kvrpcpb.Context{RegionId: r.Region.Id, RegionEpoch: r.Region.RegionEpoch, Peer: r.Leader}
-	read, err := s.kv[leader].RawGet(ctx, &kvrpcpb.RawGetRequest{Context: route, Key: append(slices.Clone(r.Region.StartKey), 0)})
+	read, err := s.kv[leader].RawGet(ctx, &kvrpcpb.RawGetRequest{Context: routeTo(r), Key: firstKeyOf(r)})
 	if err != nil || read.RegionError != nil {
 		return fmt.Errorf("%s does not serve a range (%v %v)", leader.Name, read.GetRegionError(), err)
 	}
 	return nil
 }
+
+func routeTo(r *pdpb.Region) *kvrpcpb.Context {
+	return &kvrpcpb.Context{RegionId: r.Region.Id, RegionEpoch: r.Region.RegionEpoch, Peer: r.Leader}
+}
+
+// firstKeyOf is a raw key in the range that no workload uses.
+func firstKeyOf(r *pdpb.Region) []byte { return append(slices.Clone(r.Region.StartKey), 0) }
 
 // ceasefire stops the forging of steps and the attacks on the members, until end is called.
 func (s *storage) ceasefire() (end func()) {

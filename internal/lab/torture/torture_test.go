@@ -70,6 +70,9 @@ func TestTortureCatchesMutants(t *testing.T) {
 		name: "requests skip the epoch", fault: "replay", breaks: "P3", stores: 4,
 		edits: []mutant.Edit{{File: "internal/store/ranges.go", Old: "version != r.Region.RegionEpoch.Version", New: "false"}},
 	}, {
+		name: "reads skip the witnesses", fault: "deposed-range-leader", breaks: "stale read", stores: 4,
+		edits: []mutant.Edit{{File: "internal/store/read.go", Old: " && r.Majority(q.counts)", New: ""}},
+	}, {
 		name: "commands skip the epoch", fault: "replay", breaks: "P3", stores: 4,
 		edits: []mutant.Edit{{File: "internal/store/shape/shape.go", Old: "At(epoch *metapb.RegionEpoch) bool {", New: "At(epoch *metapb.RegionEpoch) bool { return true"}},
 	}, {
