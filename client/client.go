@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -67,7 +66,7 @@ type Client struct {
 	seeds  []string
 	began  time.Time
 	caller fastlane.Caller
-	socket *net.UDPConn
+	socket *socket
 	// life ends at Close.
 	life context.Context
 	stop context.CancelFunc
@@ -101,10 +100,14 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	}
 	c.caller = fastlane.Caller{Dial: c.dial, MaxBackoff: 500 * time.Millisecond, Join: c.join, Receive: c.receiveFrame, Changed: c.linkChanged}
 	if !c.noDatagrams && !trialTCP {
-		if c.socket, err = net.ListenUDP("udp", nil); err != nil {
+		conn, err := net.ListenUDP("udp", nil)
+		if err == nil {
+			c.socket, err = newSocket(conn)
+		}
+		if err != nil {
 			return nil, err
 		}
-		c.caller.Ping = c.sendDatagram
+		c.caller.Ping = c.socket.send
 		go c.readDatagrams()
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
@@ -155,10 +158,6 @@ func (c *Client) join(cluster uint64) error {
 	return nil
 }
 
-func (c *Client) sendDatagram(datagram []byte, to netip.AddrPort) {
-	_, _ = c.socket.WriteToUDPAddrPort(datagram, to) // A lost one is sent again.
-}
-
 // Close ends the requests that wait, and releases the connections.
 func (c *Client) Close() error {
 	var waiting []request
@@ -170,7 +169,7 @@ func (c *Client) Close() error {
 
 	c.stop()
 	if c.socket != nil {
-		_ = c.socket.Close()
+		go c.socket.Close() // It waits for the reader, which may be our caller.
 	}
 	for _, r := range waiting {
 		r.receiver.Receive(r.tag, 0, ErrClosed)

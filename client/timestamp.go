@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"encoding/binary"
-	"errors"
-	"net"
 	"sync"
 	"time"
 
@@ -95,7 +93,7 @@ func (c *Client) ask(now time.Duration) {
 		c.floors[q.Serial%batch.Window] = c.highest
 		f := fastlane.Frame{Kind: fastlane.Ask, Serial: q.Serial, Body: binary.LittleEndian.AppendUint32(c.packet.Body(), q.Count)}
 		if line := c.doors.pick(q.Retries); line != nil && line.Datagrams() {
-			c.sendDatagram(line.Seal(&c.packet, f), line.To)
+			c.socket.send(line.Seal(&c.packet, f), line.To)
 		} else if line != nil {
 			line.Send(f)
 		}
@@ -118,19 +116,15 @@ func (c *Client) retryNow() {
 
 func (c *Client) readDatagrams() {
 	packet := new(fastlane.Packet)
-	for {
-		n, err := c.socket.Read(packet.Bytes[:])
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
+	c.socket.receive(packet.Bytes[:], func(n int) bool {
 		f, ok := fastlane.Parse(packet.Bytes[:n])
 		if !ok {
-			continue
+			return true
 		}
 		c.mu.Lock()
 		link := c.doors.open(packet, &f)
-		c.answerAndUnlock(link, f)
-	}
+		return c.answerAndUnlock(link, f)
+	})
 }
 
 func (c *Client) receiveFrame(link *fastlane.Link, f fastlane.Frame) {
@@ -142,11 +136,12 @@ func (c *Client) receiveFrame(link *fastlane.Link, f fastlane.Frame) {
 }
 
 // answerAndUnlock takes a frame that may be an Answer, and calls the receivers without the lock.
-func (c *Client) answerAndUnlock(link *fastlane.Link, f fastlane.Frame) {
+// It reports whether the answer to an earlier question may still be waiting to be read.
+func (c *Client) answerAndUnlock(link *fastlane.Link, f fastlane.Frame) (more bool) {
 	last, ok := f.Number()
 	if link == nil || f.Kind != fastlane.Answer || !ok {
 		c.mu.Unlock()
-		return
+		return true
 	}
 	c.doors.answered(link, c.queue.Open(f.Serial))
 	done := outcomes.Get().(*[]outcome)
@@ -160,6 +155,7 @@ func (c *Client) answerAndUnlock(link *fastlane.Link, f fastlane.Frame) {
 			c.highest = max(c.highest, Timestamp(ts))
 		}
 	})
+	_, more = c.queue.RetryAt()
 	c.ask(now)
 	c.mu.Unlock()
 
@@ -169,4 +165,5 @@ func (c *Client) answerAndUnlock(link *fastlane.Link, f fastlane.Frame) {
 	clear(*done)
 	*done = (*done)[:0]
 	outcomes.Put(done)
+	return more
 }

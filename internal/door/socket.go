@@ -60,6 +60,8 @@ func openSocket(addr netip.AddrPort) (*socket, error) {
 			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, plain, bufferBytes)
 		}
 	}
+	// A datagram that may not be fragmented needs no number from a counter that all cores share.
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	if s.ipv6 {
 		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
 	}

@@ -127,7 +127,13 @@ func (c *child) next() (*tick, error) {
 	return t, nil
 }
 
+var pinned int
+
 func startProcess(command []string, shared *highest) (*child, error) {
+	if os.Getenv("TRIAL_PIN") == "1" {
+		pinned++
+		command = append([]string{"taskset", "-c", fmt.Sprint(32 - pinned)}, command...)
+	}
 	cmd := exec.Command(command[0], command[1:]...)
 	var complaint bytes.Buffer
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")

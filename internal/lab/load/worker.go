@@ -36,6 +36,11 @@ type worker struct {
 	highest  *highest
 	spare    chan *tick // Ticks that have been sent, to be used again.
 
+	// pacing guards the schedule, which is nil outside run, and its end.
+	pacing   sync.Mutex
+	schedule *schedule
+	end      time.Duration
+
 	mu    sync.Mutex // Never held while calling a gateway, which may answer at once.
 	start time.Time
 	// requests is indexed by tag. Every entry is free, with its client, or in failed.
@@ -114,42 +119,61 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 	w.start = time.Now().Add(time.Until(start)) // From here on the wall clock may step.
 	w.mu.Unlock()
 
-	schedule := newSchedule(w.share.rates(), max(-warmUp, time.Since(w.start)))
-	end := w.share.Plan.length()
-	giveUp := end + grace
+	w.pacing.Lock()
+	defer w.pacing.Unlock()
+	w.schedule, w.end = newSchedule(w.share.rates(), max(-warmUp, time.Since(w.start))), w.share.Plan.length()
+	defer func() { w.schedule = nil }()
+	schedule, giveUp := w.schedule, w.end+grace
 	var began, retryAt time.Duration = 0, -warmUp
 	for {
 		now := time.Since(w.start)
-		if ctx.Err() != nil && began+tickLength < end {
+		if ctx.Err() != nil && began+tickLength < w.end {
 			if now < 0 {
 				return ctx.Err()
 			}
-			end = began + tickLength
-			giveUp = end + stopGrace
+			w.end = began + tickLength
+			giveUp = w.end + stopGrace
 		}
-		for n := 0; n < maxBurst && schedule.next() < min(now, end) && w.waiting() < maxWaiting; n++ {
-			w.ask(w.enter(schedule.take()))
-		}
+		w.askDue(now)
 		if now >= retryAt {
 			// The pause grows with the backlog, or a client that refuses everything would take the whole core.
 			retryAt = now + time.Millisecond + time.Duration(w.retry())*2*time.Microsecond
 		}
 		if now >= began+tickLength {
-			last := began+tickLength >= giveUp || began+tickLength >= end && schedule.next() >= end && w.waiting() == 0
+			last := began+tickLength >= giveUp || began+tickLength >= w.end && schedule.next() >= w.end && w.waiting() == 0
 			if last {
-				w.abandon(schedule, end, now)
+				w.abandon(schedule, w.end, now)
 			}
-			emit(w.cut(start.Add(began), began >= end))
+			emit(w.cut(start.Add(began), began >= w.end))
 			if began += tickLength; last {
 				return nil
 			}
 		}
 		pause := maxSleep
-		if next := schedule.next(); next < end {
+		if next := schedule.next(); next < w.end {
 			pause = min(max(next-time.Since(w.start), minSleep), maxSleep)
 		}
-		if err := alarm.sleep(pause); err != nil {
+		w.pacing.Unlock()
+		err := alarm.sleep(pause)
+		if w.pacing.Lock(); err != nil {
 			return err
+		}
+	}
+}
+
+func (w *worker) askDue(now time.Duration) {
+	for n := 0; n < maxBurst && w.schedule.next() < min(now, w.end) && w.waiting() < maxWaiting; n++ {
+		w.ask(w.enter(w.schedule.take()))
+	}
+}
+
+// keepPace is called between answers. A burst of those takes milliseconds, and a request that fell due meanwhile
+// would miss its gateway's next question only because the gateways share a thread.
+func (w *worker) keepPace() {
+	if w.pacing.TryLock() {
+		defer w.pacing.Unlock()
+		if w.schedule != nil {
+			w.askDue(time.Since(w.start))
 		}
 	}
 }

@@ -1,0 +1,27 @@
+//go:build !linux
+
+package client
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+)
+
+type socket struct{ *net.UDPConn }
+
+func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn}, nil }
+
+// send may lose the datagram, as the network may.
+func (s *socket) send(datagram []byte, to netip.AddrPort) { _, _ = s.WriteToUDPAddrPort(datagram, to) }
+
+// receive reads into buffer until the socket is closed.
+func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
+	for {
+		n, err := s.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		take(n)
+	}
+}
