@@ -39,8 +39,8 @@ var (
 // policy tries another door after a few round trips. A door holds a request through a failover, so there is
 // no need to ask often.
 var policy = batch.Policy{
-	Capacity: 1 << 17, InFlight: 1, Stride: 4 * time.Millisecond,
-	MinRetry: 12 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1,
+	Capacity: 1 << 17, InFlight: 1, Stride: 10 * time.Millisecond,
+	MinRetry: 12 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1, MaxWary: 48 * time.Millisecond,
 }
 
 // Option changes how a Client connects.

@@ -3,21 +3,12 @@ package client
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/fastlane"
 )
 
-const (
-	checkEvery = time.Second
-	// keptLinks are the home door and two spares, which in a group of three without relays is every member.
-	keptLinks = 3
-	// Gateways move away from a door that has over busyDoor messages a second for each core, and is
-	// unevenBy busier than another.
-	busyDoor = 2000
-	unevenBy = 1.2
-)
+const checkEvery = time.Second
 
 // doors is which doors the client uses. The Client's lock guards it.
 type doors struct {
@@ -33,18 +24,19 @@ type doors struct {
 
 // pick is the session for a question: the current door's, or for each retry the next one's. It is nil if none is up.
 func (d *doors) pick(retries int) *fastlane.Line {
-	var up [2 * keptLinks]*fastlane.Line
-	n, current := 0, 0
+	up, current := make([]*fastlane.Line, 0, 8), 0
 	for _, link := range d.links {
-		if line := link.Line(); line != nil && n < len(up) {
+		if line := link.Line(); line != nil {
 			if link == d.current {
-				current = n
+				current = len(up)
 			}
-			up[n] = line
-			n++
+			up = append(up, line)
 		}
 	}
-	return up[(current+retries)%max(n, 1)]
+	if len(up) == 0 {
+		return nil
+	}
+	return up[(current+retries)%len(up)]
 }
 
 func (d *doors) open(p *fastlane.Packet, f *fastlane.Frame) *fastlane.Link {
@@ -173,126 +165,4 @@ func (c *Client) link(addr string) int {
 
 func (d *doors) indexOf(addr string) int {
 	return slices.IndexFunc(d.links, func(l *fastlane.Link) bool { return l.Addr == addr })
-}
-
-// chooseDoors settles on a home, and on spares that are up, with the leader last.
-func (c *Client) chooseDoors(afresh bool) {
-	d := &c.doors
-	if home := d.chooseHome(afresh); home != "" {
-		i := c.link(home)
-		d.links[0], d.links[i] = d.links[i], d.links[0]
-		if afresh && d.links[0].Line() != nil {
-			d.current = d.links[0]
-		}
-	}
-	if d.pick(0) == nil || d.links[0].Line() == nil && len(d.links) < 2*keptLinks {
-		return // Perhaps only the seeds can be reached from here.
-	}
-	rank := func(l *fastlane.Link) int {
-		i := slices.IndexFunc(d.roster, func(door fastlane.Door) bool { return door.Addr == l.Addr })
-		switch {
-		case i < 0:
-			return 3
-		case d.roster[i].Flags&fastlane.IsDown != 0:
-			return 2
-		case d.roster[i].Flags&fastlane.IsLeader != 0:
-			return 1
-		}
-		return 0
-	}
-	spare := d.roster[rand.IntN(len(d.roster))]
-	if len(d.links) < keptLinks || rank(d.links[len(d.links)-1]) > 0 && spare.Flags&(fastlane.IsDown|fastlane.IsLeader) == 0 {
-		c.link(spare.Addr)
-	}
-	for i := 0; len(d.links) < min(keptLinks, len(d.roster)) && i < len(d.roster); i++ {
-		c.link(d.roster[i].Addr)
-	}
-	slices.SortStableFunc(d.links[1:], func(a, b *fastlane.Link) int { return rank(a) - rank(b) })
-	for last := len(d.links) - 1; last > 0 && (last >= keptLinks || rank(d.links[last]) == 3); last-- {
-		if d.links[last] == d.current || !d.links[0].Answers() && d.links[last].Line() != nil {
-			break
-		}
-		d.links[last].Close()
-		d.links = slices.Delete(d.links, last, last+1)
-	}
-}
-
-// chooseHome draws a door by capacity. It moves there if home will not do, and otherwise with a chance that is
-// just enough, over all gateways, to even the two out by half.
-func (d *doors) chooseHome(afresh bool) string {
-	here := ""
-	if line := d.pick(0); line != nil {
-		here = line.LocalHost
-	}
-	var home, drawn *fastlane.Door
-	var best preference
-	var total float64
-	followers := 0
-	for _, door := range d.roster {
-		if door.Flags&(fastlane.IsDown|fastlane.IsLeader) == 0 {
-			followers++
-		}
-	}
-	for i := range d.roster {
-		door := &d.roster[i]
-		p := d.prefer(door, here, followers)
-		if p == unusable || p < best {
-			continue
-		}
-		if p > best {
-			best, home, total = p, nil, 0
-		}
-		if door.Addr == d.links[0].Addr {
-			home = door
-		}
-		if total += capacity(door); rand.Float64()*total < capacity(door) {
-			drawn = door
-		}
-	}
-	if drawn == nil {
-		return ""
-	}
-	if home != nil && !afresh {
-		mine, theirs := float64(home.Messages)/capacity(home), float64(drawn.Messages)/capacity(drawn)
-		if mine < busyDoor || mine < theirs*unevenBy || rand.Float64() > (mine-theirs)/(mine+theirs) {
-			return home.Addr
-		}
-	}
-	return drawn.Addr
-}
-
-type preference int
-
-const (
-	unusable preference = iota
-	// lastResort is the leader, whose link must stay free for polls and heartbeats, once two other doors can share the load.
-	lastResort
-	ordinary
-	// sidecar is a relay on the gateway's own machine, in a cluster that is elsewhere.
-	sidecar
-)
-
-func (d *doors) prefer(door *fastlane.Door, here string, others int) preference {
-	local := func(door fastlane.Door) bool {
-		return strings.Trim(door.Addr[:max(strings.LastIndexByte(door.Addr, ':'), 0)], "[]") == here
-	}
-	i := d.indexOf(door.Addr)
-	switch {
-	case door.Flags&fastlane.IsDown != 0 || i >= 0 && d.links[i].Failed():
-		return unusable
-	case door.Flags&fastlane.IsLeader != 0 && others >= 2:
-		return lastResort
-	case door.Flags&fastlane.IsMember == 0 && local(*door) &&
-		!slices.ContainsFunc(d.roster, func(m fastlane.Door) bool { return m.Flags&fastlane.IsMember != 0 && local(m) }):
-		return sidecar
-	}
-	return ordinary
-}
-
-// capacity counts a member for half, since it also witnesses for every relay.
-func capacity(door *fastlane.Door) float64 {
-	if door.Flags&fastlane.IsMember != 0 {
-		return float64(door.Loops) / 2
-	}
-	return float64(door.Loops)
 }

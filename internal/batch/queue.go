@@ -14,6 +14,12 @@ import (
 // Window is how many questions are remembered. Callers may index their own notes by Serial % Window.
 const Window = 16
 
+// Time passes this many times faster than wariness falls, and than a distance that is no longer seen rises.
+const (
+	waryFades     = 32
+	distanceFades = 1 << 17
+)
+
 // Policy is how eagerly a queue asks.
 type Policy struct {
 	// Capacity bounds the requests that wait, and is a power of two. Beyond it Add refuses.
@@ -24,6 +30,9 @@ type Policy struct {
 	// A question is asked again after four round trips, at least MinRetry, or 1/Backoff of the time already waited.
 	MinRetry, MaxRetry time.Duration
 	Backoff            time.Duration
+	// MaxWary bounds how far frequent retries raise the patience for the next. Retries are load too: if every
+	// gateway retried whenever doors were slow, they would keep them slow.
+	MaxWary time.Duration
 }
 
 // Question asks for Count consecutive timestamps.
@@ -62,8 +71,10 @@ type Queue[T any] struct {
 	// Questions before oldest no longer count as in flight, though their answers are still welcome.
 	oldest  uint64
 	retries int
-	// roundTrip is smoothed. distance is the least of late, so it leaves out queues, which more questions would only lengthen.
+	// roundTrip is smoothed. distance is the least for minutes, so it leaves out queues, which more questions would only lengthen.
 	roundTrip, distance time.Duration
+	// wary doubles with each request that needs a retry, and fades as time passes from answeredAt.
+	wary, answeredAt time.Duration
 }
 
 // New returns an empty queue, which grows with its load.
@@ -89,7 +100,9 @@ func (q *Queue[T]) Add(now time.Duration, count uint32, who T) (uint64, bool) {
 // Next returns a question to send, if one is due. Call it until it returns false, after every other call and at RetryAt.
 func (q *Queue[T]) Next(now time.Duration) (Question, bool) {
 	if at, ok := q.RetryAt(); ok && now >= at {
-		q.retries++
+		if q.retries++; q.retries == 1 {
+			q.wary = min(2*max(q.wary, q.policy.MinRetry), q.policy.MaxWary)
+		}
 		q.Restart()
 	}
 	for q.asked < q.tail && q.at(q.asked).done {
@@ -136,7 +149,7 @@ func (q *Queue[T]) RetryAt() (time.Duration, bool) {
 		return 0, false
 	}
 	r, p := q.at(q.head), &q.policy
-	patience := max(4*q.roundTrip, p.MinRetry)
+	patience := max(4*q.roundTrip, p.MinRetry, q.wary)
 	if q.retries > 0 {
 		patience = max(patience, (r.askedAt-r.arrived)/p.Backoff)
 	}
@@ -157,9 +170,7 @@ func (q *Queue[T]) Answer(now time.Duration, serial uint64, last oracle.Timestam
 	}
 	asked := &q.questions[serial%Window]
 	asked.open, q.retries = false, 0
-	// One stall must not look like a long link, or the next failure would be noticed late.
-	q.roundTrip += (min(now-asked.askedAt, 4*q.roundTrip+q.policy.MinRetry) - q.roundTrip) / 8
-	q.distance = min(now-asked.askedAt, q.distance+q.roundTrip/256)
+	q.measure(now, now-asked.askedAt)
 	next := last - oracle.Timestamp(asked.Count)
 	for position := max(asked.from, q.head); position < asked.to; position++ {
 		if r := q.at(position); !r.done {
@@ -171,6 +182,17 @@ func (q *Queue[T]) Answer(now time.Duration, serial uint64, last oracle.Timestam
 	}
 	q.trim()
 	return waited
+}
+
+func (q *Queue[T]) measure(now, took time.Duration) {
+	passed := now - q.answeredAt
+	if q.answeredAt == 0 {
+		q.distance = took
+	}
+	// One stall must not look like a long link, or the next failure would be noticed late.
+	q.roundTrip += (min(took, 4*q.roundTrip+q.policy.MinRetry) - q.roundTrip) / 8
+	q.distance = min(took, q.distance+passed/distanceFades)
+	q.wary, q.answeredAt = max(q.wary-passed/waryFades, 0), now
 }
 
 // Count is what an open question asked for.

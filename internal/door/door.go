@@ -77,7 +77,7 @@ func Open(config Config) (*Door, error) {
 	d := &Door{config: config, waits: newWaits()}
 	d.roster.heard = map[string]announcement{}
 	d.roster.frame.Store(new([]byte))
-	for range trial("LOOPS", min(max(runtime.GOMAXPROCS(0)/2, 1), maxLoops)) {
+	for range trial("LOOPS", min(max((runtime.GOMAXPROCS(0)-1)/2, 1), maxLoops)) {
 		l, err := d.openLoop()
 		if err != nil {
 			return nil, err

@@ -29,7 +29,7 @@ func (l *loop) waiter(waits []unix.PollFd) func() {
 		runtime.LockOSThread()
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: 100_000}, 0)
 	}
-	switch trial("WAIT", 0) {
+	switch trial("WAIT", 1) {
 	case 1: // Keep the processor while busy.
 		return func() {
 			if !raw(&unix.Timespec{Nsec: 500_000}) {

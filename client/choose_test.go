@@ -32,7 +32,7 @@ func settle(roster []fastlane.Door, seconds int) []float64 {
 		}
 		for i, home := range homes {
 			d := doors{roster: roster, links: []*fastlane.Link{{Addr: home}}}
-			homes[i] = d.chooseHome(false)
+			homes[i] = d.chooseHome(d.preferences(), false)
 		}
 	}
 	return shares
@@ -47,6 +47,7 @@ func TestGatewaysSpreadByCapacityAndLeaveTheLeader(t *testing.T) {
 		{[]fastlane.Flags{leader, member, member}, []float64{0, 0.5, 0.5}},
 		{[]fastlane.Flags{member, leader, down}, []float64{0.5, 0.5, 0}},
 		{[]fastlane.Flags{member, leader, member, 0, 0}, []float64{1. / 6, 0, 1. / 6, 1. / 3, 1. / 3}},
+		{[]fastlane.Flags{member, leader, member, 0, 0, 0, 0}, []float64{0, 0, 0, 0.25, 0.25, 0.25, 0.25}},
 	} {
 		var roster []fastlane.Door
 		for i, flags := range c.flags {
