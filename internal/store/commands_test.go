@@ -253,3 +253,17 @@ func TestRangeElectsALeaderThoughAVoterSkippedItsSplit(t *testing.T) {
 	c.hostOf(3).start()
 	c.expect(right, "b")
 }
+
+// Found by torture: the new leader waited to commit before it would copy, and needed that copy to commit.
+func TestLeaderMadeFromACopySuppliesTheVoterThatItNeeds(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	c.lead(key, 1)
+	c.hostOf(3).stop()
+	c.write(key, "", "a")
+	c.grow(key, c.hosts[3].id())
+	c.shrink(key, 2)
+	c.write(key, "a", "b")
+	c.hostOf(1).stop()
+	c.hostOf(3).start()
+	c.expect(key, "b")
+}

@@ -71,7 +71,8 @@ func (n *node) tickLeader(r *replica) {
 		}
 		if !n.alive(peer) {
 			f.cancelCopy()
-		} else if r.serves() && (f.missing || p.Next <= r.Base && n.now-f.heardAt < lagTicks) {
+		} else if f.missing || p.Next <= r.Base && n.now-f.heardAt < lagTicks {
+			// Also before it serves: this may be the follower without which it can commit nothing.
 			n.beginCopy(r, peer, f)
 		}
 		// A silent node is timed by its link. A copy is a sign of life only if it is not refused at once.
