@@ -25,6 +25,8 @@ type Census struct {
 	UsedBytes     int64 `json:"used_bytes"`
 	// Ailing lists, by state, the nodes that are neither up nor removed. Full ones are listed there too.
 	Ailing map[planner.Cause][]atlas.NodeID `json:"ailing"`
+	// Ahead are the nodes that hold a write with a timestamp that the group has yet to reach.
+	Ahead []atlas.NodeID `json:"ahead,omitempty"`
 
 	Ranges int   `json:"ranges"`
 	Bytes  int64 `json:"bytes"`
@@ -77,9 +79,24 @@ func (s *Server) census(r *http.Request, leader *placement.Leader) (any, error) 
 	if err != nil {
 		return nil, err
 	}
+	if c.Ahead, err = s.nodesAhead(r.Context(), leader); err != nil {
+		return nil, err
+	}
 	c.Safety, err = s.safety(r.Context(), leader, nodes)
 	c.Short = max(c.Short, c.Progress.Degraded) // Only the planner knows how many a rule asks for.
 	return c, err
+}
+
+// nodesAhead finds out afterwards what a recovery could not: that a node which did not answer then had later writes.
+func (s *Server) nodesAhead(ctx context.Context, leader *placement.Leader) (ahead []atlas.NodeID, err error) {
+	nodes, err := leader.Nodes(ctx)
+	ceiling := uint64(s.member.State().Ceiling)
+	for _, n := range nodes {
+		if n.Seen.Timestamp > ceiling {
+			ahead = append(ahead, n.ID)
+		}
+	}
+	return ahead, err
 }
 
 func (c *Census) count(n *atlas.Node, state planner.Cause) {

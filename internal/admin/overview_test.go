@@ -53,6 +53,7 @@ func TestEveryWarningIsRaisedByItsFaultAlone(t *testing.T) {
 		"ranges-blocked":          {func(o *Overview) { o.Census.Progress.Blocked = 1 }, Degraded, 2},
 		"ranges-unreported":       {func(o *Overview) { o.Census.Gaps = 1 }, Degraded, 2},
 		"ranges-misplaced":        {func(o *Overview) { o.Census.Progress.Misplaced = 1 }, Degraded, 2},
+		"writes-ahead":            {func(o *Overview) { o.Census.Ahead = []atlas.NodeID{1} }, Degraded, 2},
 		"paused":                  {func(o *Overview) { o.Census.Paused = true }, Degraded, 2},
 		"clock-skew":              {func(o *Overview) { o.Members[0].Status.Members[3].SkewMillis = -6000 }, Degraded, 2},
 		"certificate-expiring":    {func(o *Overview) { o.Members[2].Status.CertificateExpires = today.AddDate(0, 0, 13) }, Degraded, 2},

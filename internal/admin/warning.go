@@ -40,6 +40,9 @@ var warnings = []struct {
 	{"ranges-without-majority", Impaired, ofRanges(func(c *Census) int { return c.NoMajority }, "cannot be read or written: most replicas are away"),
 		"bring their storage nodes back, with their data; `meridian range list --state no-majority` shows them"},
 
+	{"writes-ahead", Degraded, writesAhead,
+		"after a recovery, reads may miss those writes: take a backup, stop the members and restore it with every storage node running; " +
+			"otherwise a client has made a timestamp up"},
 	{"member-down", Degraded, ofMembers(func(m Member, _ time.Time) bool { return m.Status == nil }, "no answer from %s"),
 		"start it again with the same command line; it catches up by itself, even from an empty directory"},
 	{"member-cut-off", Degraded, ofMembers(func(m Member, _ time.Time) bool { return m.CutOff }, "the leader does not hear %s"),
@@ -128,6 +131,13 @@ func noCensus(o *Overview, _ time.Time) string {
 		return ""
 	}
 	return fmt.Sprintf("the leader did not say how the data is: %v", o.censusErr)
+}
+
+func writesAhead(o *Overview, _ time.Time) string {
+	if o.Census == nil {
+		return ""
+	}
+	return about("node", o.Census.Ahead, "writes on %s have timestamps that are still to come")
 }
 
 func rangesShort(o *Overview, _ time.Time) string {

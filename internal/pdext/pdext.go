@@ -107,7 +107,7 @@ type Node struct {
 	Latency time.Duration
 	// CopyBytesPerS is how fast the node can copy, each way, in declared bytes.
 	CopyBytesPerS uint64
-	// HighestTimestamp and HighestID are the highest that the node has seen. A restore starts above them.
+	// HighestTimestamp and HighestID are the highest that the node has seen. The coordinator should be above both.
 	HighestTimestamp, HighestID uint64
 }
 

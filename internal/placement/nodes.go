@@ -43,7 +43,7 @@ type nodeExtras struct {
 	seen   Highest
 }
 
-// Highest is the highest timestamp and ID that a storage node has seen. A restore starts above them.
+// Highest is the highest timestamp and ID that a storage node has seen.
 type Highest struct{ Timestamp, ID uint64 }
 
 // Node is a copy of what is known of a storage node.

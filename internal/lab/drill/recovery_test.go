@@ -146,6 +146,37 @@ func TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock(t *tes
 	}
 }
 
+func TestStatusWarnsOfWritesThatARestoreDidNotHearOf(t *testing.T) {
+	t.Parallel()
+	c := labtest.New(t, cluster.Config{Members: 1, Stores: 1, Faulty: true})
+	member, node := c.Members[0], c.Stores[0]
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	swap(t, c, "key", "", "now")
+	file := backUp(t, c)
+	member.Kill()
+	member.Host.SetWall(time.Hour)
+	labtest.Must(t, member.Start())
+	swap(t, c, "key", "now", "in an hour")
+
+	node.Kill()
+	wipe(t, member)
+	member.Host.SetWall(0)
+	restore(t, c, file, member)
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	labtest.Await(t, func() error {
+		if printed, err := labtest.Run(t, "status", "--addr", member.Addr); !strings.Contains(printed, "still to come") {
+			return fmt.Errorf("no warning (%v) in %s", err, printed)
+		}
+		return nil
+	})
+
+	file = backUp(t, c) // The warning's remedy.
+	wipe(t, member)
+	restore(t, c, file, member)
+	labtest.Must(t, member.Start())
+	swap(t, c, "key", "in an hour", "later")
+}
+
 func TestOneBackupRestoredTwiceRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true})
