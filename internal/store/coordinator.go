@@ -79,7 +79,7 @@ func (c *coordinator) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, conn := range c.conns {
-		_ = conn.Close()
+		go conn.Close() // It waits 5 s to say goodbye to a member that is cut off.
 	}
 	c.conns = nil
 }
