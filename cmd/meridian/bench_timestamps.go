@@ -93,12 +93,13 @@ func (f jsonFlag) printLoad(result *load.Result) error {
 }
 
 type benchMergeCmd struct {
-	Files []string `arg:"" type:"existingfile" help:"What 'bench timestamps --save' wrote on each machine."`
+	Files    []string        `arg:"" type:"existingfile" help:"What 'bench timestamps --save' wrote on each machine."`
+	PhasesAt []time.Duration `placeholder:"1m,90s" help:"Also sum up each phase, cutting at these times from the start."`
 	jsonFlag
 }
 
 func (c *benchMergeCmd) Run() error {
-	result, err := load.Merge(c.Files)
+	result, err := load.Merge(c.Files, c.PhasesAt...)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 )
 
 // A saved run is its ticks, gob-encoded and gzipped: a little over a byte for each timestamp.
@@ -55,7 +56,8 @@ func (s *savedRun) next() (*tick, error) {
 }
 
 // Merge sums up the runs that several machines saved, and checks that no two of them got the same timestamp.
-func Merge(names []string) (*Result, error) {
+// Each of cuts begins a Phase.
+func Merge(names []string, cuts ...time.Duration) (*Result, error) {
 	var streams []stream
 	for _, name := range names {
 		file, err := os.Open(name)
@@ -69,5 +71,7 @@ func Merge(names []string) (*Result, error) {
 		}
 		streams = append(streams, run)
 	}
-	return newMerge(true).all(streams)
+	merge := newMerge(true)
+	merge.phases = newPhases(cuts)
+	return merge.all(streams)
 }

@@ -177,7 +177,7 @@ func TestMergeFindsWhatTwoMachinesBothGot(t *testing.T) {
 	})
 	even.Save, odd.Save = filepath.Join(t.TempDir(), "even"), filepath.Join(t.TempDir(), "odd")
 	alone := together(t, t.Context(), even, odd)
-	merged, err := Merge([]string{even.Save, odd.Save})
+	merged, err := Merge([]string{even.Save, odd.Save}, tickLength)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -187,6 +187,10 @@ func TestMergeFindsWhatTwoMachinesBothGot(t *testing.T) {
 	if merged.Answered != alone[0].Answered+alone[1].Answered ||
 		merged.LongestStallMs != max(alone[0].LongestStallMs, alone[1].LongestStallMs) {
 		t.Fatalf("%v%v%v", alone[0], alone[1], merged)
+	}
+	if first, rest := merged.Phases[0], merged.Phases[1]; first.Answered != merged.Timeline[0].Count ||
+		first.Answered+rest.Answered != merged.Answered || max(first.LongestStallMs, rest.LongestStallMs) != merged.LongestStallMs {
+		t.Fatalf("the phases do not add up:\n%v", merged)
 	}
 
 	whole, _ := os.ReadFile(odd.Save)

@@ -24,6 +24,7 @@ type Result struct {
 	LagP99Ms float64  `json:"lag_p99_ms"`
 	LagMaxMs float64  `json:"lag_max_ms"`
 	Seconds  float64  `json:"seconds"`
+	Phases   []Phase  `json:"phases,omitempty"`
 	Timeline []Moment `json:"timeline,omitempty"`
 }
 
@@ -57,6 +58,7 @@ type merge struct {
 	keepTimeline bool
 	waits, lags  *hdrhistogram.Histogram
 	ledger       ledger
+	phases       phases
 	// Answers that come while draining are timed, but do not add to the rate achieved.
 	ticks, ticksInTime int
 	answeredInTime     int64
@@ -125,6 +127,7 @@ func (m *merge) add(t *tick) {
 	}
 	waits := hdrhistogram.Import(t.Waits.Counted)
 	m.waits.Merge(waits)
+	m.phases.add(time.Duration(m.ticks-1)*tickLength, t, waits)
 	m.lags.Merge(hdrhistogram.Import(t.Lags.Counted))
 	m.result.add(t.Counts)
 	m.result.LongestStallMs = max(m.result.LongestStallMs, ms(t.Worst))
@@ -155,5 +158,6 @@ func (m *merge) finish() *Result {
 	wait := func(percent float64) float64 { return min(percentileMs(m.waits, percent), r.LongestStallMs) }
 	r.P50Ms, r.P99Ms, r.P999Ms = wait(50), wait(99), wait(99.9)
 	r.LagP99Ms, r.LagMaxMs = percentileMs(m.lags, 99), percentileMs(m.lags, 100)
+	r.Phases = m.phases.finish()
 	return r
 }
