@@ -48,11 +48,11 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	report, err := torture.Run(ctx, config)
-	if err != nil {
+	if err != nil && report.Operations == 0 {
 		return err
 	}
 	if c.JSON {
-		err = printJSON(report)
+		err = errors.Join(err, printJSON(report))
 	} else {
 		fmt.Print(report)
 	}

@@ -62,10 +62,10 @@ func TestTortureCatchesMutants(t *testing.T) {
 		},
 	}, {
 		name: "an old disk votes", fault: "forgotten-majority", breaks: "P7",
-		edits: []mutant.Edit{
-			{File: "internal/leadership/rejoin.go", Old: "return Unproven", New: "return Current"},
-			{File: "internal/leadership/rejoin.go", Old: "mark == l.Stamp ||", New: "true ||"},
-		},
+		edits: []mutant.Edit{{
+			File: "internal/leadership/rejoin.go",
+			Old:  "marked bool) Standing {", New: "marked bool) Standing { mark, marked = l.Stamp, true",
+		}},
 	}, {
 		name: "requests skip the epoch", fault: "replay", breaks: "P3", stores: 4,
 		edits: []mutant.Edit{{File: "internal/store/ranges.go", Old: "version != r.Region.RegionEpoch.Version", New: "false"}},
