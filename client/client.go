@@ -40,7 +40,7 @@ var (
 // no need to ask often.
 var policy = batch.Policy{
 	Capacity: 1 << 17, InFlight: 1, Stride: 10 * time.Millisecond,
-	MinRetry: 12 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1, MaxWary: 48 * time.Millisecond,
+	MinRetry: 12 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1, MaxWary: 32 * time.Millisecond,
 }
 
 // Option changes how a Client connects.
@@ -99,7 +99,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 		return nil, err
 	}
 	c.caller = fastlane.Caller{Dial: c.dial, MaxBackoff: 500 * time.Millisecond, Join: c.join, Receive: c.receiveFrame, Changed: c.linkChanged}
-	if !c.noDatagrams && !trialTCP {
+	if !c.noDatagrams {
 		conn, err := net.ListenUDP("udp", nil)
 		if err == nil {
 			c.socket, err = newSocket(conn)

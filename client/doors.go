@@ -83,9 +83,6 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 			c.ask(c.now())
 		}
 	}
-	if err == nil && link == d.links[0] {
-		d.current = link
-	}
 }
 
 func (c *Client) isConnected() bool {
@@ -97,8 +94,11 @@ func (c *Client) isConnected() bool {
 	}
 }
 
-func (c *Client) hearRoster(body []byte) {
+func (c *Client) hearRoster(link *fastlane.Link, body []byte) {
 	d := &c.doors
+	if link == d.links[0] {
+		d.current = link // Home has answered a check, and gets another chance.
+	}
 	if d.parsed, _ = fastlane.ParseDoors(d.parsed, body); len(d.parsed) == 0 || c.pinned || d.roster != nil && !fastlane.Led(d.parsed) {
 		return
 	}
@@ -129,9 +129,6 @@ func (c *Client) tendDoors() {
 		}
 		if d.roster != nil {
 			c.chooseDoors(false)
-		}
-		if home := d.links[0]; home.Answers() {
-			d.current = home
 		}
 		d.strikes = 0
 		for _, link := range d.links {

@@ -130,7 +130,7 @@ func (c *Client) readDatagrams() {
 func (c *Client) receiveFrame(link *fastlane.Link, f fastlane.Frame) {
 	c.mu.Lock()
 	if f.Kind == fastlane.Roster {
-		c.hearRoster(f.Body)
+		c.hearRoster(link, f.Body)
 	}
 	c.answerAndUnlock(link, f)
 }

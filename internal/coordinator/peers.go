@@ -11,7 +11,10 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/port"
@@ -97,6 +100,7 @@ func (b *outbox) run(ctx context.Context, dialer port.Dialer, addr string) {
 func (b *outbox) write(ctx context.Context, conn net.Conn) {
 	defer time.Sleep(redialPause)
 	defer conn.Close()
+	defer closeFirstAtExit(conn)()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	out := bufio.NewWriter(conn)
 	out.WriteString(PeerMagic + peerVersion + "\n")
@@ -117,6 +121,26 @@ func (b *outbox) write(ctx context.Context, conn net.Conn) {
 			}
 		}
 	}
+}
+
+// closeFirstAtExit tells a peer of this process's death before thousands of gateways, who take tens of milliseconds.
+// Linux closes the highest descriptor first, so a duplicate is kept above theirs until release.
+func closeFirstAtExit(conn net.Conn) (release func()) {
+	release = func() {}
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return closeFirstAtExit(wrapper.NetConn())
+	}
+	var limit unix.Rlimit
+	if socket, ok := conn.(syscall.Conn); ok && unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				if high, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, 1<<16))-maxOutboxes); err == nil {
+					release = func() { _ = unix.Close(high) }
+				}
+			})
+		}
+	}
+	return release
 }
 
 // ServePeers takes connections from the listener for PeerMagic, until that is closed.

@@ -69,21 +69,26 @@ type Door struct {
 	running sync.WaitGroup
 }
 
-// maxLoops is more than one network card can feed.
-const maxLoops = 8
+// loopCount leaves cores for the kernel's share of the work, and for a leader on the same machine. Each loop
+// also polls for itself, so more than are needed only load the members. Eight is more than a network card feeds.
+var loopCount = min(max((runtime.GOMAXPROCS(0)-1)/2, 1), 8)
+
+// addProcessors gives the loops theirs, which they keep while they are busy.
+var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + loopCount) })
 
 // Open starts a door. Its sessions come through Serve.
 func Open(config Config) (*Door, error) {
 	d := &Door{config: config, waits: newWaits()}
 	d.roster.heard = map[string]announcement{}
 	d.roster.frame.Store(new([]byte))
-	for range trial("LOOPS", min(max((runtime.GOMAXPROCS(0)-1)/2, 1), maxLoops)) {
+	for range loopCount {
 		l, err := d.openLoop()
 		if err != nil {
 			return nil, err
 		}
 		d.loops = append(d.loops, l)
 	}
+	addProcessors()
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
 	for _, l := range d.loops {

@@ -1,9 +1,11 @@
 package door
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +20,13 @@ var policy = batch.Policy{
 	Capacity: 1 << 16, InFlight: 2, Stride: 4 * time.Millisecond,
 	MinRetry: time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 32,
 }
+
+const (
+	shortWait = 500 * time.Microsecond
+	slice     = 100 * time.Microsecond
+	// priority is three times the usual weight, so an overloaded door still leaves Raft its turn.
+	priority = -5
+)
 
 // asker is where an answer goes: to a Waiter in this process, or to a gateway's session.
 type asker struct {
@@ -93,14 +102,18 @@ func (in *inbox) take() (letters []letter, closed bool) {
 }
 
 func (l *loop) run() {
+	// A short slice lets this thread run as soon as it wakes. A higher priority needs a privilege, and is welcome.
+	runtime.LockOSThread()
+	if unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(slice), Nice: priority}, 0) != nil {
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(slice)}, 0)
+	}
 	waits := []unix.PollFd{
 		{Fd: int32(l.back.fd), Events: unix.POLLIN},
 		{Fd: int32(l.front.fd), Events: unix.POLLIN},
 		{Fd: int32(l.inbox.bell), Events: unix.POLLIN},
 	}
-	wait := l.waiter(waits)
 	for {
-		wait()
+		l.wait(waits)
 		if waits[0].Revents != 0 {
 			l.readVouches()
 		}
@@ -121,12 +134,18 @@ func (l *loop) run() {
 	}
 }
 
+// wait keeps its processor through a short wait, by not telling the runtime. Having to win one back would put
+// timestamps behind the collector, and behind every goroutine that absorbs reports.
 func (l *loop) wait(waits []unix.PollFd) {
 	var timeout *unix.Timespec
 	if at, ok := l.queue.RetryAt(); ok {
-		timeout = new(unix.NsecToTimespec(int64(max(at-l.now, 0))))
+		timeout = new(unix.NsecToTimespec(int64(max(at-l.now-shortWait, 0))))
 	}
-	_, _ = unix.Ppoll(waits, timeout, nil)
+	short := unix.NsecToTimespec(int64(shortWait))
+	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&waits[0])), uintptr(len(waits)), uintptr(unsafe.Pointer(&short)), 0, 0, 0)
+	if n == 0 && errno == 0 {
+		_, _ = unix.Ppoll(waits, timeout, nil)
+	}
 }
 
 func (l *loop) readQuestions() {

@@ -70,12 +70,6 @@ func (l *Link) Line() *Line { return l.line.Load() }
 // Failed is false while the link is up, and during its first attempt.
 func (l *Link) Failed() bool { return l.failed.Load() }
 
-// Answers says that the link is up, and that its last Check was answered.
-func (l *Link) Answers() bool {
-	line := l.Line()
-	return line != nil && line.unanswered.Load() == 0
-}
-
 func (l *Link) keep(ctx context.Context) {
 	for failures := 0; ; failures = min(failures+1, 10) {
 		// The time allowed grows, or a door that is slow under a storm of handshakes would finish none.

@@ -10,36 +10,31 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/load"
 )
 
 // SetAside returns the first n of this process's cores, for the servers, and confines the process and its
 // future children to the rest. For n = 0 it takes the same part as 10 are of 32.
 func SetAside(n int) (cores []int, err error) {
-	var rest unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &rest); err != nil {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
 	}
-	if rest.Count() == 1 && n == 0 {
+	if allowed.Count() == 1 && n == 0 {
 		return nil, nil
 	} else if n == 0 {
-		n = max(1, rest.Count()*10/32)
+		n = max(1, allowed.Count()*10/32)
 	}
-	if n < 0 || n >= rest.Count() {
-		return nil, fmt.Errorf("--server-cores must leave the load some of the %d cores", rest.Count())
+	if n < 0 || n >= allowed.Count() {
+		return nil, fmt.Errorf("--server-cores must leave the load some of the %d cores", allowed.Count())
 	}
-	for core := 0; len(cores) < n; core++ {
-		if rest.IsSet(core) {
-			rest.Clear(core)
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}
 	}
-	runtime.GOMAXPROCS(rest.Count())
-	threads, err := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		unix.SchedSetaffinity(id, &rest) // It fails only for a thread that has ended.
-	}
-	return cores, err
+	runtime.GOMAXPROCS(len(cores) - n)
+	return cores[:n], load.Confine(cores[n:])
 }
 
 // cpuSeconds is what the group's running processes have used, in user and kernel mode.

@@ -118,3 +118,6 @@ func (l *link) SetWriteDeadline(at time.Time) error {
 	l.out.deadline.Store(&at)
 	return l.Conn.SetWriteDeadline(at)
 }
+
+// NetConn is the true connection, as for a tls.Conn.
+func (l *link) NetConn() net.Conn { return l.Conn }

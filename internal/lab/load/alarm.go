@@ -20,16 +20,19 @@ type alarm struct {
 	ring  func(fd uintptr) bool // Made once, so that a sleep allocates nothing.
 }
 
-func newAlarm() (*alarm, error) {
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+// newAlarm with spin rings at once, which still gives the clients their turn.
+func newAlarm(spin bool) (*alarm, error) {
+	create := func() (int, error) {
+		return unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	}
+	if spin {
+		create = func() (int, error) { return unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC) }
+	}
+	fd, err := create()
 	if err != nil {
 		return nil, fmt.Errorf("cannot make a timer: %w", err)
 	}
-	if os.Getenv("TRIAL_SPIN") == "1" {
-		fd, _ = unix.Eventfd(0, unix.EFD_NONBLOCK)
-	}
-	spin, one := os.Getenv("TRIAL_SPIN") == "1", uint64(1)
-	a := &alarm{file: os.NewFile(uintptr(fd), "alarm")}
+	a, one := &alarm{file: os.NewFile(uintptr(fd), "alarm")}, uint64(1)
 	// The first call sets the timer and the second is its expiry. Setting it again clears it, which saves a read.
 	a.ring = func(fd uintptr) bool {
 		if a.armed {

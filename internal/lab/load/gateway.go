@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	pd "github.com/tikv/pd/client"
 	"github.com/tikv/pd/client/clients/tso"
@@ -48,8 +47,6 @@ func dialer(plan Plan) (dialFunc, error) {
 	return nil, fmt.Errorf("there is no client %q: choose %s or %s", plan.Client, OwnClient, StockClient)
 }
 
-var trialPace = os.Getenv("TRIAL_PACE") == "1"
-
 // ownGateway is Meridian's client with its default options.
 type ownGateway struct {
 	client *client.Client
@@ -63,9 +60,7 @@ func (g *ownGateway) Receive(tag uint64, ts client.Timestamp, err error) {
 		err = nil // Its zero then counts as the violation that it is.
 	}
 	g.worker.answer(tag, uint64(ts), err)
-	if trialPace {
-		g.worker.keepPace()
-	}
+	g.worker.keepPace()
 }
 
 func (g *ownGateway) close() { g.client.Close() }

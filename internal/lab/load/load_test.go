@@ -234,11 +234,11 @@ func TestSharesAddUpToThePlan(t *testing.T) {
 	var gateways int
 	var total float64
 	for i := range 21 {
-		for _, rate := range (share{plan, i, 21}).rates() {
+		for _, rate := range (share{Plan: plan, Index: i, Of: 21}).rates() {
 			gateways, total = gateways+1, total+rate
 		}
 	}
-	first, second := share{plan, 0, 21}.rates()[0], share{plan, 1, 21}.rates()[0]
+	first, second := share{Plan: plan, Index: 0, Of: 21}.rates()[0], share{Plan: plan, Index: 1, Of: 21}.rates()[0]
 	if gateways != plan.Gateways || math.Abs(total-plan.Rate) > 1 || math.Abs(first-2*second) > 1 {
 		t.Fatalf("%d gateways, %f a second, the hottest %f and %f", gateways, total, first, second)
 	}

@@ -98,6 +98,8 @@ func (p Plan) workers() int {
 type share struct {
 	Plan      Plan
 	Index, Of int
+	// Cores is set for a worker that has a core to itself, and then never sleeps.
+	Cores []int
 }
 
 // rates gives the requests a second of each of the share's gateways. They are dealt round like cards, so

@@ -59,6 +59,11 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
 		return err
 	}
 	s.Plan.dial = dial
+	if s.Cores != nil {
+		if err := Confine(s.Cores); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	starts := make(chan time.Time, 1)
@@ -127,13 +132,7 @@ func (c *child) next() (*tick, error) {
 	return t, nil
 }
 
-var pinned int
-
 func startProcess(command []string, shared *highest) (*child, error) {
-	if os.Getenv("TRIAL_PIN") == "1" {
-		pinned++
-		command = append([]string{"taskset", "-c", fmt.Sprint(32 - pinned)}, command...)
-	}
 	cmd := exec.Command(command[0], command[1:]...)
 	var complaint bytes.Buffer
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")

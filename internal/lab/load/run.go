@@ -69,7 +69,7 @@ func Run(ctx context.Context, plan Plan) (*Result, error) {
 type crew []*child
 
 func (c *crew) hire(plan Plan, shared *highest) error {
-	workers := plan.workers()
+	workers, cores := plan.workers(), ownCores()
 	for i := range workers {
 		var worker *child
 		var err error
@@ -79,7 +79,11 @@ func (c *crew) hire(plan Plan, shared *highest) error {
 			return err
 		}
 		*c = append(*c, worker)
-		if err := worker.order(share{plan, i, workers}); err != nil {
+		s := share{Plan: plan, Index: i, Of: workers}
+		if len(plan.Worker) > 0 && len(cores) > workers && plan.Rate >= spinRate*float64(workers) {
+			s.Cores = cores[i+1 : i+2]
+		}
+		if err := worker.order(s); err != nil {
 			return err
 		}
 	}

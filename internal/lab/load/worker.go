@@ -110,7 +110,7 @@ func (w *worker) close() {
 
 // run plays the schedule, with time zero at start, and emits every tick.
 func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) error {
-	alarm, err := newAlarm()
+	alarm, err := newAlarm(w.share.Cores != nil)
 	if err != nil {
 		return err
 	}
