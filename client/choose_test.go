@@ -82,7 +82,7 @@ func TestAClientWithNoDoorLeftTriesEveryMemberThatItHasHeardOf(t *testing.T) {
 			},
 		}
 		c.linkSeeds()
-		c.hearRoster(fastlane.AppendDoors(nil, roster...))
+		c.hearRoster(nil, fastlane.AppendDoors(nil, roster...))
 		go c.tendDoors()
 		for range 2 { // A link that is dropped at once gets one try at most.
 			select {

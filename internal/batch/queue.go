@@ -169,6 +169,9 @@ func (q *Queue[T]) Answer(now time.Duration, serial uint64, last oracle.Timestam
 		return 0
 	}
 	asked := &q.questions[serial%Window]
+	if q.retries > 0 {
+		defer q.Restart() // The retries may have gone to someone dead, and now we know who is alive.
+	}
 	asked.open, q.retries = false, 0
 	q.measure(now, now-asked.askedAt)
 	next := last - oracle.Timestamp(asked.Count)

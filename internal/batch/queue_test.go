@@ -110,3 +110,17 @@ func TestALoneRequestLeavesAtOnceAndAFullQueueRefuses(t *testing.T) {
 		t.Fatalf("%d were taken, and %d of them not expired", q.tail, accepted)
 	}
 }
+
+func TestAnAnswerDuringRetriesHasTheRestAskedAtOnce(t *testing.T) {
+	q := New[int](Policy{Capacity: 64, InFlight: 1, Stride: time.Hour, MinRetry: time.Second, MaxRetry: time.Hour, Backoff: 1})
+	q.Add(0, 1, 0)
+	first, _ := q.Next(0)
+	q.Add(1, 1, 0)
+	if retry, _ := q.Next(time.Second); retry.Count != 2 || retry.Retries != 1 {
+		t.Fatalf("the retry is %+v", retry)
+	}
+	q.Answer(time.Second, first.Serial, 1, func(*int, oracle.Timestamp) {})
+	if rest, _ := q.Next(time.Second); rest.Count != 1 || rest.Retries != 0 {
+		t.Fatalf("the second request waits for a retry that may have gone to a dead door: %+v", rest)
+	}
+}
