@@ -153,3 +153,11 @@ func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
 	c.Members[2].Kill()
 	s.fails(exitUnavailable, "status", "nothing listens on .*check --addr")
 }
+
+// The planner's transcript of a drain holds this order to a time.
+func TestDrainBegunJustAfterAnotherNodeDied(t *testing.T) {
+	c, s := startSix(t)
+	c.Stores[5].Kill()
+	s.shows("drain 4 --yes", "Emptied and removed node 4")
+	s.shows("status", "^DEGRADED(.|\n)*nothing heard from node 6")
+}

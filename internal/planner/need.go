@@ -90,7 +90,9 @@ func (p *Planner) repairNeed(r *atlas.Range, c census, sinceReport time.Duration
 	if c.live == c.voters {
 		return need{}
 	}
-	atRisk := slices.ContainsFunc(p.liveVoters(r, 0, nil), func(n *node) bool { return n.sick() || n.standing == Draining })
+	survivors := p.liveVoters(r, 0, nil)
+	draining := slices.ContainsFunc(survivors, func(n *node) bool { return n.standing == Draining })
+	atRisk := draining || slices.ContainsFunc(survivors, (*node).sick)
 	for _, replica := range r.Replicas {
 		if !p.away(replica) {
 			continue
@@ -104,6 +106,9 @@ func (p *Planner) repairNeed(r *atlas.Range, c census, sinceReport time.Duration
 			away = max(away, p.now-n.Heard)
 		}
 		wait, why := p.patience(n, atRisk)
+		if draining {
+			wait = 0 // The drain cannot go on before the repair, and an operator is waiting for it.
+		}
 		left := wait - min(away, p.now-p.climate.calmSince)
 		switch {
 		case why == InMaintenance:
