@@ -20,6 +20,9 @@ One bank worker on 6 nodes, alternately, on a shared machine with a load average
 | with the sync | 14.1 ms | 14.7 ms |
 | without | 13.1 ms | 14.4 ms |
 
-**A choice against safety, stated.** After a reboot, a range waits for all its other nodes to vouch, but for 60 s at most.
-Waiting for ever would be exact, and would turn one dead node plus one reboot into an outage that only an operator could
-end. To lose a write this way takes a rollback, a reboot, and a minute's absence of every node that remembers, all together.
+**A choice against safety, taken back.** After a reboot, a range first waited for its other nodes to vouch for 60 s at most,
+so that one dead node plus one reboot would not be an outage that only an operator can end. A review turned that into a lost
+write: a rollback, a reboot, and a minute's absence of the one node that remembered. A restart during the wait did the same
+at once, because the count had grown past the remembered one. P7 has no time limit, so now there is none: the range waits
+until that node returns or is removed, as the members do, and the count that is judged is the one at which the doubt began.
+The price is that outage, for the ranges that the two nodes share.

@@ -139,7 +139,7 @@ func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
 	}
 	after := shapes[0]
 	if after.PeerOn(n.id) == nil {
-		n.destroy(r, "it applied its own removal")
+		n.leave(r, n.lastApplied(r), "it applied its own removal")
 		return result
 	}
 	if conf := confChangeOf(&c); conf != nil {
@@ -157,7 +157,7 @@ func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
 			delete(r.group.followers, c.Peer.Id)
 		}
 		if r.leads() {
-			n.send(c.Peer.StoreId, r.message(kindRemoved, c.Peer.Id))
+			n.dismiss(r, c.Peer)
 		}
 	case shape.Absorb:
 		n.absorb(r, &after)

@@ -267,3 +267,28 @@ func TestLeaderMadeFromACopySuppliesTheVoterThatItNeeds(t *testing.T) {
 	c.hostOf(3).start()
 	c.expect(key, "b")
 }
+
+// Two of the three voters that remain are a majority, though they believe that they are two of four.
+func TestRangeElectsALeaderThoughOnlyTheRemovedVoterHeardOfItsRemoval(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	fourth := c.hosts[3].id()
+	c.lead(key, 1)
+	c.grow(key, fourth)
+	c.write(key, "", "a")
+	r, leader := c.routeTo(key), c.hostOf(1)
+	leader.inspect(func(n *node) {
+		// The leader sends the removal to all, and the news of its commit only to the fourth.
+		led := n.replicas[r.Region.Id]
+		n.proposeChange(led, shape.Change{Kind: shape.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(fourth)}, nil)
+		for led.PeerOn(fourth) != nil && n.endTurn() == nil {
+			(<-n.inbox)()
+			n.advance(led)
+		}
+		n.outbox = slices.DeleteFunc(n.outbox, func(e envelope) bool { return e.to != fourth })
+		n.dropGroup(led)
+		n.unindex(led)
+	})
+	c.await("the fourth replica is gone", func() bool { return c.hosts[3].count(func(*replica) bool { return true }) == 0 })
+	leader.stop()
+	c.expect(key, "a")
+}

@@ -20,6 +20,7 @@ import (
 
 // A Pebble key is one of these, then IDs and indexes in big-endian order. Package mvcc has 'd'.
 const (
+	keyCommitted = 'c' // range: the index and term of an entry that was committed when its replica here was removed
 	keyFence     = 'f'
 	keyIdentity  = 'i'
 	keyLog       = 'l' // range, index
@@ -27,6 +28,7 @@ const (
 	keyProgress  = 'p' // range
 	keyShape     = 's' // range
 	keyTombstone = 't' // range: the ID and conf_ver of its last replica here
+	keyDoubt     = 'u' // the link.Spell, while the disk is doubted
 	keyWrites    = 'w'
 )
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -19,9 +20,8 @@ const (
 	currentDir  = "current"
 	setAsideDir = "set-aside"
 
-	// doubtTicks is how long a node that may remember more is waited for. After that its ranges go on without
-	// its word, since it may be gone for good.
-	doubtTicks = 60 * ticksPerSecond
+	// warnTicks is how often the nodes that have yet to vouch for the disk are named.
+	warnTicks = 10 * ticksPerSecond
 	// foundingGrace is how long the nodes of a new cluster wait for one to register, before they elect other
 	// leaders for its ranges. There is no hurry: until it does, those ranges have no routes.
 	foundingGrace = 10 * time.Minute
@@ -43,11 +43,22 @@ func (n *node) checkMark(isNew bool) error {
 	return nil
 }
 
+// spell carries on that of an earlier run which ended in doubt, or else begins one.
+func (n *node) spell() link.Spell {
+	s := link.Spell{ID: rand.Uint64(), Writes: n.disk.writes}
+	if n.disk.getNumbers(key(keyDoubt), &s.ID, &s.Writes) {
+		n.doubted = true
+	} else if n.doubted {
+		n.disk.setNumbers(key(keyDoubt), &s.ID, &s.Writes)
+	}
+	return s
+}
+
 // connect joins the mesh, with what this node remembers of the others.
 func (n *node) connect(isNew bool, exposed func(evidence error)) {
 	config := link.Config{
 		Dialer: n.dialer(trust.Store), Cluster: n.Cluster, Node: n.id, Addr: n.Addr,
-		Writes: n.disk.writes, Memories: map[uint64]link.Memory{},
+		Writes: n.disk.writes, Spell: n.spell(), Memories: map[uint64]link.Memory{},
 		Receive: n.receive, Stream: n.receiveCopy, Exposed: exposed, HolderOf: n.coordinator.holderOf,
 	}
 	if isNew && n.LaidOut != "" {
@@ -55,7 +66,7 @@ func (n *node) connect(isNew bool, exposed func(evidence error)) {
 	}
 	n.disk.each(keyMemory, func(node uint64, value []byte) error {
 		var m link.Memory
-		_, err := readNumbers(value, &m.Run, &m.Writes)
+		_, err := readNumbers(value, &m.Spell, &m.Run, &m.Writes)
 		config.Memories[node] = m
 		return err
 	})
@@ -69,6 +80,7 @@ func (n *node) held(r *replica) bool {
 	return n.doubted && !r.All(func(p *metapb.Peer) bool { return p == r.self || n.mesh.Vouched(p.StoreId) })
 }
 
+// weighDoubt has no time limit: the node that stays away may be the only one that remembers a write.
 func (n *node) weighDoubt() {
 	if !n.doubted {
 		return
@@ -79,18 +91,13 @@ func (n *node) weighDoubt() {
 			unheard = append(unheard, node)
 		}
 	}
-	switch {
-	case len(unheard) == 0:
-	case n.now >= doubtTicks:
-		slog.Warn("trusting the disk without the word of some nodes", "node", n.id, "unheard", unheard)
-	default:
-		if n.now == 5*ticksPerSecond {
-			slog.Warn("the machine has rebooted, so ranges shared with these nodes wait up to a minute for them to vouch for the disk",
-				"node", n.id, "unheard", unheard)
-		}
-		return
+	if len(unheard) == 0 {
+		n.doubted, n.disk.mustSync = false, true
+		n.disk.delete(key(keyDoubt))
+	} else if n.now%warnTicks == 0 {
+		slog.Warn("the machine has rebooted, so ranges shared with these nodes wait for them to vouch for the disk: "+
+			"start them, or if they are lost for good, run `meridian node remove`", "node", n.id, "unheard", unheard)
 	}
-	n.doubted, n.disk.mustSync = false, true
 }
 
 // setAside keeps an old disk for the operator, in place of any earlier one, and leaves an empty one.

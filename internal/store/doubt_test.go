@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/metapb"
 )
 
 // loseAWrite leaves a write on nodes 1 and 2 only, stops both, and gives node 2 its disk from before the write.
@@ -41,8 +42,16 @@ func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
 	liar := c.hosts[1]
 	liar.reboot()
 	liar.start()
+	// Neither a restart, with more writes by now than anyone remembers, nor an hour's wait makes the disk current.
+	for range 1000 {
+		liar.inspect(func(n *node) { n.disk.mustSync = true })
+	}
+	liar.stop()
+	liar.start()
+	const hour = 3600 * ticksPerSecond
+	liar.inspect(func(n *node) { n.now += hour })
 	c.await("there has been time for elections", func() (long bool) {
-		liar.inspect(func(n *node) { long = n.now > 3*electionTicks })
+		liar.inspect(func(n *node) { long = n.now > hour+6*electionTicks })
 		for _, h := range c.hosts[1:] {
 			if h.count((*replica).leads) > 0 {
 				t.Fatal("the old disk helped to elect a leader")
@@ -54,6 +63,26 @@ func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
 	c.await("the old disk is set aside", func() bool { return liar.id() > 3 })
 	c.expectNewAndEmpty(liar, 2)
 	c.expect(key, "new")
+}
+
+func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
+	c, key := newCluster(t, 3, 1), testKey(0)
+	c.write(key, "", "a")
+	c.hosts[0].stop()
+	rebooted := c.hosts[1]
+	rebooted.reboot()
+	for range 2 {
+		rebooted.stop()
+		rebooted.start()
+		c.await("the third node vouches", func() (vouched bool) {
+			rebooted.inspect(func(n *node) { vouched, n.disk.mustSync = n.mesh.Vouched(3), true })
+			return vouched
+		})
+	}
+	unlock := c.locked()
+	c.nodes[1] = &metapb.Store{Id: 1, Address: c.hosts[0].addr, PhysicallyDestroyed: true}
+	unlock()
+	c.expect(key, "a")
 }
 
 func TestEmptyDiskDoesNotLayItselfOutAgain(t *testing.T) {

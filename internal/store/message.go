@@ -16,7 +16,8 @@ const (
 	kindRaft kind = iota + 1
 	// kindMissing answers for a replica that the node does not have.
 	kindMissing
-	// kindRemoved tells a replica that it is no longer part of its range.
+	// kindRemoved tells a replica that it is no longer part of its range. In both, Index and Term name a
+	// committed entry, if any is known.
 	kindRemoved
 	// kindRest lets a follower sleep, if its log ends at Index.
 	kindRest
@@ -54,11 +55,6 @@ func (m message) encode() []byte { return append(appendNumbers(nil, m.numbers().
 func decodeMessage(data []byte) (m message, err error) {
 	m.Body, err = readNumbers(data, m.numbers()...)
 	return m, err
-}
-
-// answer is a message back to the sender of m.
-func (m message) answer(k kind) message {
-	return message{Kind: k, Range: m.Range, From: m.To, To: m.From, Index: m.Index}
 }
 
 // proposal is an entry in a range's log: a change of shape, or else a client's write.

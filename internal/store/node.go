@@ -237,7 +237,7 @@ func (n *node) commit() error {
 	if !n.disk.mustSync {
 		return n.disk.commit()
 	}
-	n.mesh.Unsaved(func(node uint64, m link.Memory) { n.disk.setNumbers(key(keyMemory, node), &m.Run, &m.Writes) })
+	n.mesh.Unsaved(func(node uint64, m link.Memory) { n.disk.setNumbers(key(keyMemory, node), &m.Spell, &m.Run, &m.Writes) })
 	began := n.Machine.Now()
 	if err := n.disk.commit(); err != nil {
 		return err

@@ -45,15 +45,15 @@ func (n *node) deliver(from *metapb.Peer, m message, inner *raftpb.Message) {
 	case r == nil || r.self.Id != m.To:
 		// Only a copy makes a replica: one made by a message could vote without knowing its range.
 		if t := inner.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgPreVote {
-			n.send(from.StoreId, m.answer(kindMissing))
+			n.answerMissing(from, m)
 		}
 	case r.Peer(from.Id) != nil && r.Peer(from.Id).StoreId != from.StoreId:
 		// A node speaks only for its own replicas.
 	case m.Kind == kindRemoved:
-		n.destroy(r, "another replica knows of its removal")
+		n.leave(r, entryID{m.Index, m.Term}, "another replica knows of its removal")
 	case n.held(r):
 	case m.Kind != kindMissing && r.Peer(from.Id) == nil && m.ConfVer < r.Region.RegionEpoch.ConfVer:
-		n.send(from.StoreId, m.answer(kindRemoved))
+		n.dismiss(r, from)
 	default:
 		n.handle(r, from, m, inner)
 	}
@@ -66,6 +66,7 @@ func (n *node) handle(r *replica, from *metapb.Peer, m message, inner *raftpb.Me
 	case kindMissing:
 		if r.group != nil && r.Peer(from.Id) != nil {
 			n.follower(r, from.Id).missing = true
+			n.learnCommit(r, from, entryID{m.Index, m.Term})
 		}
 	case kindRest:
 		n.obeyRest(r, m)

@@ -174,6 +174,9 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 	}
 	for _, node := range nodes {
 		n.registered[node.Id] = true
+		if node.State == metapb.StoreState_Tombstone || node.PhysicallyDestroyed {
+			n.mesh.GiveUp(node.Id)
+		}
 		if node.State == metapb.StoreState_Tombstone {
 			n.mesh.SetAddr(node.Id, "")
 		} else if node.Id != n.id {

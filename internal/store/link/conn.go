@@ -37,6 +37,8 @@ type hello struct {
 	Addr     string
 	// Started is the sender's run, and the count of writes that it found on its disk.
 	Started Memory
+	// SpellWrites is the count at which its spell began.
+	SpellWrites uint64
 	// Stream asks for a connection of its own, instead of the one that carries the sender's messages.
 	Stream bool
 }
@@ -137,7 +139,7 @@ func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error
 	// Little ever comes back to the node that dialled, and there are hundreds of these buffers.
 	s := &Stream{conn, bufio.NewReaderSize(conn, 64), func() bool { return m.Dialer.Machine.Hears(addr) }}
 	var answer welcome
-	if err = s.sendJSON(Magic, hello{version, m.Cluster, m.Node, to, m.Addr, m.started, stream}); err == nil {
+	if err = s.sendJSON(Magic, hello{version, m.Cluster, m.Node, to, m.Addr, m.started, m.Spell.Writes, stream}); err == nil {
 		err = s.receiveJSON(&answer)
 	}
 	if err == nil {
@@ -183,8 +185,8 @@ func (m *Mesh) weigh(p *peer, answer welcome) error {
 	case answer.Node != p.id:
 		p.vouched.Store(true) // Whatever it remembered went with its disk: there is nothing to wait for.
 		return fmt.Errorf("node %d's address now belongs to node %d", p.id, answer.Node)
-	case answer.Writes > m.started.Writes:
-		err := fmt.Errorf("node %d was told of write %d, but the disk ended at %d", p.id, answer.Writes, m.started.Writes)
+	case answer.Writes > 0:
+		err := fmt.Errorf("node %d was told of write %d, but the disk ended at %d", p.id, answer.Writes, m.Spell.Writes)
 		m.Exposed(err)
 		return err
 	}

@@ -29,8 +29,9 @@ func TestOnlyALaterRunWithFewerWritesIsOld(t *testing.T) {
 		{"the same run dials again", Memory{Run: 1, Writes: 3}, 0},
 		{"a restart", Memory{Run: 2, Writes: 10}, 0},
 		{"a restart from an older disk", Memory{Run: 2, Writes: 9}, 10},
+		{"an older disk that has since been written to", Memory{Spell: 5, Run: 2, Writes: 20}, 10},
 	} {
-		if proof := newMesh(t.Context()).meet(hello{From: 2, Started: c.started}); proof != c.proof {
+		if proof := newMesh(t.Context()).meet(hello{From: 2, Started: c.started, SpellWrites: 9}); proof != c.proof {
 			t.Errorf("%s: answered with write %d, want %d", c.name, proof, c.proof)
 		}
 	}

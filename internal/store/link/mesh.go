@@ -44,18 +44,23 @@ const (
 
 // Memory is the latest that is known of a node's disk.
 type Memory struct {
-	// Run is drawn at each start of the node.
-	Run    uint64
-	Writes uint64
+	// Spell is the ID of the node's Spell, and Run is drawn at each of its starts.
+	Spell, Run uint64
+	Writes     uint64
 }
+
+// Spell is the runs of a node since its disk was last known to be current, and the count of writes at which they
+// began. A node that has met none of them judges the disk by that count, which restarting does not raise.
+type Spell struct{ ID, Writes uint64 }
 
 // Config is a node's end of the mesh.
 type Config struct {
 	Dialer        port.Dialer
 	Cluster, Node uint64
 	Addr          string
-	// Writes and Memories are as found on the disk.
+	// Writes, Spell and Memories are as found on the disk.
 	Writes   uint64
+	Spell    Spell
 	Memories map[uint64]Memory
 	// Grace is added to the time that other nodes have to be heard from, after this one starts.
 	Grace time.Duration
@@ -109,7 +114,7 @@ type peer struct {
 // New returns a mesh that works until ctx ends.
 func New(ctx context.Context, config Config) *Mesh {
 	m := &Mesh{
-		Config: config, ctx: ctx, started: Memory{rand.Uint64(), config.Writes},
+		Config: config, ctx: ctx, started: Memory{config.Spell.ID, rand.Uint64(), config.Writes},
 		graceEnds: config.Dialer.Machine.Now() + config.Grace,
 		refusals:  rate.Sometimes{Interval: time.Minute},
 		peers:     map[uint64]*peer{}, unsaved: map[uint64]Memory{},
@@ -161,6 +166,13 @@ func (m *Mesh) Vouched(node uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.peer(node).vouched.Load()
+}
+
+// GiveUp counts a node that is gone for good as having vouched: whatever it remembered went with it.
+func (m *Mesh) GiveUp(node uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.peer(node).vouched.Store(true)
 }
 
 // Silence is how long a watched node has not been heard from, and whether it should be taken for dead.
@@ -295,7 +307,11 @@ func (m *Mesh) meet(h hello) (writes uint64) {
 	defer m.mu.Unlock()
 	p := m.peer(h.From)
 	if h.Started.Run != p.memory.Run {
-		if h.Started.Writes < p.memory.Writes {
+		found := h.Started.Writes
+		if h.Started.Spell != p.memory.Spell {
+			found = h.SpellWrites
+		}
+		if found < p.memory.Writes {
 			return p.memory.Writes
 		}
 		p.memory = h.Started
