@@ -154,8 +154,8 @@ func (p *Planner) surveyBudgets() {
 		if p.assumeInherited(n); n.gone() {
 			continue
 		}
-		n.out.limit = nodeBudget(s.Source, n).scaled(n.throttle.share)
-		n.in.limit = nodeBudget(s.Target, n).scaled(n.throttle.share)
+		n.out.limit = nodeBudget(s.Source, n).scaled(min(n.throttle.share, p.pace))
+		n.in.limit = nodeBudget(s.Target, n).scaled(min(n.throttle.share, p.pace))
 		n.rack.nodes++
 		n.rack.shares += n.throttle.share
 		nodes, shares = nodes+1, shares+n.throttle.share

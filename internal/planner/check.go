@@ -149,14 +149,15 @@ func (p *Planner) takers(hosts []*node, leaving []atlas.NodeID) (takers []*node)
 
 // intake is the rate at which the budgets let some nodes receive. They may be listed more than once.
 func (p *Planner) intake(nodes []*node) (bytesPerS int64) {
+	s := &p.policy.Settings
 	seen, racks := map[*node]bool{}, map[*rack]int64{}
 	for _, n := range nodes {
 		if !seen[n] {
-			seen[n], racks[n.rack] = true, min(racks[n.rack]+n.in.limit.BytesPerS, n.rack.in.limit.BytesPerS)
+			seen[n], racks[n.rack] = true, min(racks[n.rack]+nodeBudget(s.Target, n).BytesPerS, orUnbounded(s.Rack.BytesPerS))
 		}
 	}
 	for _, rate := range racks {
-		bytesPerS = min(bytesPerS+rate, p.cluster.limit.BytesPerS)
+		bytesPerS = min(bytesPerS+rate, orUnbounded(s.Cluster.BytesPerS))
 	}
 	return bytesPerS
 }

@@ -235,7 +235,7 @@ func (p *Planner) ExplainNode(id atlas.NodeID) (Explanation, error) {
 	}
 	weighed, disks, leaders := n.fit() && p.climate.whole, p.diskBand(), p.leaderBand()
 	about(Shunned, p.now < n.shunnedUntil)
-	about(Throttled, !n.gone() && n.throttle.share < 1)
+	about(Throttled, !n.gone() && (n.throttle.share < 1 || p.pace < firstPace))
 	about(DiskFull, n.Fresh && p.fullness(n) > FullDisk)
 	about(Hot, n.hotSince != 0)
 	about(DiskBalance, weighed && p.use(n) > disks.mean+disks.width)

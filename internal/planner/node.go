@@ -108,6 +108,7 @@ func (p *Planner) survey() {
 	}
 	p.climate.whole = p.climate.whole || p.viewIsWhole()
 	p.surveyMeans()
+	p.surveyPace()
 	p.surveyBudgets()
 	p.expirePins()
 }

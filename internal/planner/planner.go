@@ -53,6 +53,7 @@ type Planner struct {
 	nodeByID map[atlas.NodeID]*node
 	racks    map[string]*rack
 	cluster  account
+	pace     float64 // from minShare to 1: see surveyPace
 	climate  climate
 
 	// tickets has every range that needs something. Each is in one queue: parked, or one of a node's.

@@ -19,6 +19,7 @@ import (
 const (
 	// repairWait leaves time for new range leaders to be elected, and for the bank to find them.
 	repairWait  = 15 * time.Second
+	electFor    = 5 * time.Second
 	stillFor    = 15 * time.Second
 	maxSettling = 2 * time.Minute
 	quietFor    = 20 * time.Second
@@ -143,7 +144,7 @@ func (r *run) faults(ctx context.Context) error {
 	if err := r.repair(ctx, "rack", r.cluster.Rack(r.cluster.Stores[1].Rack)); err != nil {
 		return err
 	}
-	// If this differs much from the first quiet phase, something else was using the machine.
+	// If this differs much from the first quiet phase, the bank is still behind, or the machine is shared.
 	return r.phase(ctx, "quiet again", lasts(quietFor))
 }
 
@@ -151,8 +152,12 @@ func (r *run) repair(ctx context.Context, what string, nodes []*cluster.Node) er
 	for _, n := range nodes {
 		n.Kill()
 	}
-	// A short repair could begin and end between two looks, so the phase begins just before the wait ends.
-	if _, err := r.await(ctx, "the wait is over", lasts(repairWait-time.Second/2)); err != nil {
+	if _, err := r.await(ctx, "leaders are elected", lasts(electFor)); err != nil {
+		return err
+	}
+	// This shows what the loss itself costs. It ends a little early, since a short repair could begin and end
+	// between two looks.
+	if err := r.phase(ctx, "without a "+what, lasts(repairWait-electFor-time.Second/2)); err != nil {
 		return err
 	}
 	return r.phase(ctx, "repair of a "+what, func(c admin.Census) bool { return c.Short+c.NoMajority+c.Progress.Degraded == 0 })
