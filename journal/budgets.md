@@ -74,7 +74,7 @@ which in the middle of a repair is too high, so it throttles less until the repa
 96 MB, and runs the bank at 150 transfers a second. It kills a node, then a rack, and times the bank from the end
 of the wait until every range is whole. The nodes' own limit on copies is lifted, so only the budgets hold them back.
 
-**The target of 1.5 times the quiet p99 has not been shown.** Every run healed by itself with no violation, but all
+**The target of 1.5 times the quiet p99 has not been shown.** Every run below healed by itself with no violation, but all
 were on a machine with 32 cores and a load average of 60 to 500, where the quiet p99 itself ranged from 30 ms to 12 s.
 The first two, at 300 transfers a second, were saturated before any fault and were stopped.
 
