@@ -1,0 +1,48 @@
+# Measurements on one machine
+
+**Conditions.** A quiet 32-core VM (AMD EPYC), a fresh one for each section. Members and relays share cores 0-9, and
+the load has 10-31. Settings are the defaults. Every answer is checked, and no run below had a violation. Waits are
+in milliseconds, from when a request fell due. Every run that was made is listed, in order. The VM has neighbours:
+*steal* is how long its 32 processors, taken together, waited for the host's during a run.
+
+## The peak, against the baseline and the floor
+
+The baseline 3eba114 and e2bcf59, alternately, three runs each, of 6 s for each line. Both are loaded by e2bcf59's
+generator. The floor is a bare counter over TCP, with no consensus, lease or failover, run just before each.
+
+    meridian bench failover --kinds none --faults 4 [--rate 150000] [--skew 1] [--tls] [--client pd]
+
+    # The baseline has no `bench failover`: start its three members under `taskset -c 0-9`, then
+    taskset -c 10-31 meridian bench timestamps --addr A,B,C --client pd --gateways 2500 --rate 1.5e6 --duration 6s
+
+    taskset -c 0-9 floor serve -threads 10 -for 6s &
+    taskset -c 10-31 floor load -threads 20 -for 5s -gateways 2500 -rate 1.5e6
+
+| 2,500 gateways, 1.5M/s | p50 | p99 | p99.9 | CPU s per million |
+|---|---|---|---|---|
+| floor, in the baseline's runs | 3.5, 3.0, 2.6 | 7.0, 6.6, 6.1 | 9.4, 9.0, 7.7 | 6.6, 6.7, 6.7 |
+| baseline, stock client | 41, 33, 27 | 89, 69, 52 | 124, 101, 60 | 5.5, 5.8, 6.1 |
+| floor, in e2bcf59's runs | 3.6, 3.2, 2.2 | 7.6, 6.3, 6.5 | 11.6, 7.8, 9.7 | 6.7, 6.7, 6.7 |
+| our client | 4.1, 3.1, 3.1 | **10.9, 7.8, 7.5** | 17.3, 9.9, 9.3 | 5.4, 5.7, 5.7 |
+| our client, skewed | 0.61, 0.74, 0.59 | **3.1, 3.1, 2.7** | 6.5, 5.7, 4.8 | 5.5, 5.7, 5.7 |
+| our client, mutual TLS | 3.5, 3.0, 3.0 | **9.0, 6.6, 7.2** | 13.0, 9.2, 9.3 | 5.7, 5.7, 5.8 |
+| stock client | 15, 13, 12 | **34, 28, 24** | 48, 37, 30 | 5.9, 6.2, 6.3 |
+
+| 2,500 gateways, 150,000/s | p50 | p99 | p99.9 | CPU s per million |
+|---|---|---|---|---|
+| floor, in the baseline's runs | 0.06, 0.06, 0.05 | 0.32, 0.16, 0.15 | 2.2, 0.60, 0.66 | 19, 19, 18 |
+| baseline, stock client | 31, 23, 18 | 68, 56, 44 | 86, 68, 54 | 61, 61, 62 |
+| floor, in e2bcf59's runs | 0.07, 0.06, 0.05 | 1.9, 0.17, 0.13 | 4.3, 0.51, 1.8 | 19, 19, 17 |
+| our client | 0.37, 0.34, 0.32 | 1.17, 0.95, 0.88 | 2.2, 1.6, 1.5 | 50, 50, 50 |
+| stock client | 1.04, 0.87, 0.83 | 18, 9.2, 3.8 | 48, 22, 8.4 | 55, 54, 54 |
+
+Steal was 27 s and 32 s in the first pair of runs, and at most 1.2 s in the others.
+
+- Our p99 at peak is 1.44, 1.25 and 1.16 times the floor's (2 is required), and the stock client's 4.5, 4.4 and 3.7
+  times (15 is required, and the aim was 6). Our p99.9 is at most 2.1 times our p99 (4 is required).
+- **The aim of 1 ms is missed.** On this machine the floor itself fills all ten cores at the peak, and its p99 is 6 to
+  8 ms, where the machine on which the targets were set gave 1.7 to 2.9. These ratios may not carry over to that one.
+- CPU per million is no better than the baseline's. Servers that are full batch more, so at the peak the figure
+  only says that 8 to 9 cores were busy. At a tenth of the peak we still use 7.5 cores, and the floor uses 2.8.
+- TLS costs nothing that these runs can show.
+- Killing the baseline's leader at peak stalled stock clients for 762, 739 and 766 ms, with 23,000 to 41,000 errors.
