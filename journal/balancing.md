@@ -49,13 +49,14 @@ is due.
 
 ## Results
 
-`meridian sim SCENARIO --seed S` at commit 1b9a7ef, from the least to the most over the seeds. No run had an unsafe step,
+`meridian sim SCENARIO --seed S` at commit 54a18a7 (the last column at 1b9a7ef, before copying began gently), from the
+least to the most over the seeds. No run had an unsafe step,
 a budget breach, a stale command or an undone move. The times are CPU seconds on a shared machine.
 
 | scenario | must show | 320 nodes, 640,000 ranges, 20 seeds | 1,000 nodes, 2 million, 2 seeds |
 |---|---|---|---|
-| `dead-node` | `over_bound` 1.25, in 5 minutes | 1.114-1.132, 156-159 s (3 s) | 1.156-1.169 (8 s) |
-| `dead-rack` | `over_bound` 1.25, in an hour | 1.083-1.084, 51 minutes (19 s) | 1.083 (56 s) |
-| `failover-flood` | no stale command | 0, and repair resumes in 1.6-2.1 s (8 s) | 0, in 2.1 s (31 s) |
-| `add-nodes` | `over_bound` 1.15, then still | 1.021, within 3%, no later step (24 s) | 1.021 (46 s) |
-| `hot-spot` | `hottest_over_mean` 1.2 | 1.118-1.153, over the next 30 minutes too (3 s) | 1.140-1.145 (10 s) |
+| `dead-node` | `over_bound` 1.25, in 5 minutes | 1.126-1.160, 157-163 s (10 s) | 1.156-1.169 (8 s) |
+| `dead-rack` | `over_bound` 1.25, in an hour | 1.084-1.085, 51 minutes (33 s) | 1.083 (56 s) |
+| `failover-flood` | no stale command | 0, and repair resumes in 2.1-6.1 s (30 s) | 0, in 2.1 s (31 s) |
+| `add-nodes` | `over_bound` 1.15, then still | 1.021, within 3%, no later step (27 s) | 1.021 (46 s) |
+| `hot-spot` | `hottest_over_mean` 1.2 | 1.120-1.153, over the next 30 minutes too (3 s) | 1.140-1.145 (10 s) |

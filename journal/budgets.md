@@ -90,6 +90,6 @@ The first three rows show that the budgets are what protects the bank, by a fact
 one with a steady machine, and it misses. There, a node's repair was a single wave of 60 copies, all allowed before any
 had ended, and a copy hurts as it ends, when its 4 MB are written and synced in the node's one loop. So with clients
 about, all nodes now begin on one lane and gain the rest over 24 s, and slow down together when the sum of their p99s
-rises by 15% (`surveyPace`). That costs `dead-node` about 1%. Whether it is enough is not known: in both runs with it
+rises by 15% (`surveyPace`). That costs `dead-node` 1 to 3%. Whether it is enough is not known: in both runs with it
 the machine was swamped, and in the first the bank was already 8 s behind before the rack's repair began. If a quiet
 machine still misses, the next thing to try is to ingest a copy as a table file, outside the loop.
