@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -184,6 +185,10 @@ func (n *node) staleRoute(r *replica) error {
 			current = append(current, next.Region)
 		}
 	}
+	// Nor does it name a node that has yet to register: client-go would look it up, and give it up for good.
+	current = slices.DeleteFunc(current, func(region *metapb.Region) bool {
+		return slices.ContainsFunc(region.Peers, func(p *metapb.Peer) bool { return !n.mesh.Knows(p.StoreId) })
+	})
 	return refusal(errorpb.Error{EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: current}})
 }
 

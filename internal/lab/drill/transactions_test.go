@@ -1,11 +1,13 @@
 package drill
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tikv/client-go/v2/config"
 	"github.com/tikv/client-go/v2/rawkv"
@@ -88,4 +90,35 @@ func TestEtcdsClientLearnsOfEveryMemberFromOne(t *testing.T) {
 	if err != nil || len(list.Members) != 3 || list.Members[2].ClientURLs[0] != "http://"+c.Members[2].Addr {
 		t.Error(list, err)
 	}
+}
+
+// client-go never again uses a node that the coordinator has once called unknown.
+func TestAClientThatCameBeforeTheLastNodeStillUsesIt(t *testing.T) {
+	t.Parallel()
+	c, ctx := labtest.New(t, cluster.Config{Stores: 3, Ranges: 10}), labtest.Context(t)
+	late := c.Stores[2]
+	for _, n := range append(slices.Clone(c.Members), c.Stores[0]) {
+		labtest.Must(t, n.Start())
+	}
+	labtest.Await(t, func() error { // The first range's leader is then the one that bootstraps.
+		_, err := labtest.Run(t, "node", "show", "1", "--addr", c.AddrFlag())
+		return err
+	})
+	labtest.Must(t, c.Stores[1].Start())
+	raw, err := rawkv.NewClient(ctx, c.Addrs(), config.Security{})
+	labtest.Must(t, err)
+	defer raw.Close()
+	put := func() error { return raw.Put(ctx, []byte("a"), []byte("v")) }
+	early, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for early.Err() == nil && raw.Put(early, []byte("a"), []byte("v")) != nil {
+	}
+
+	labtest.Must(t, late.Start())
+	labtest.Await(t, put)
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "range", "transfer", "4", "--to", "3", "--addr", c.AddrFlag())
+		return err
+	})
+	labtest.Must(t, put())
 }

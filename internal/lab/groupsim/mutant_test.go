@@ -23,7 +23,7 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		},
 		"skipping the lease": {
 			[]mutant.Edit{{File: leadership + "witness.go", Old: "now < s.leaseEnd", New: "true"}},
-			"TestStorms", "P1",
+			"TestALoneLeaseEnds", "P1",
 		},
 		"not waiting out a lone lease": {
 			[]mutant.Edit{{File: leadership + "reign.go", Old: "n.state.LeaseOnly &&", New: "false &&"}},
@@ -31,7 +31,7 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		},
 		"skipping the witnesses": {
 			[]mutant.Edit{{File: leadership + "witness.go", Old: "witnesses >= majorityOf(voters)", New: "witnesses >= 0"}},
-			"TestStorms", "P1",
+			"TestALeaderThatWakes", "P1",
 		},
 		"prefetching in a door": {
 			[]mutant.Edit{

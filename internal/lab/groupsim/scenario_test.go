@@ -96,6 +96,29 @@ func TestTimeDoesNotFallBackWhenAMemberLeadsLosesAndLeadsAgain(t *testing.T) {
 	})
 }
 
+// The old leader's own door keeps asking it, while its successor serves the others.
+func TestALeaderThatWakesWithStoppedClocksIsNotBelieved(t *testing.T) {
+	play(t, 3, func(s scene) {
+		old := s.Leader()
+		s.Isolate(old)
+		old.Freeze(time.Second, true)
+		s.Run(2 * time.Second)
+	})
+}
+
+func TestALoneLeaseEndsBeforeTheSuccessorServes(t *testing.T) {
+	for seed := range uint64(5) {
+		s := scene{New(seed, 3, true), t}
+		s.mustServe(time.Second)
+		s.Run(time.Second)
+		old := s.Leader()
+		s.Isolate(old)
+		if s.Run(2 * time.Second); s.Leader() == old || s.Violations() != nil {
+			t.Fatalf("seed %d: it still leads, or %s", seed, strings.Join(s.Violations(), "\n"))
+		}
+	}
+}
+
 // tikv/pd 9157 and 11086.
 func TestADeposedLeaderCannotSaveItsCeilingOrTouchTheNextTerm(t *testing.T) {
 	play(t, 3, func(s scene) {

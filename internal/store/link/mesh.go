@@ -161,6 +161,13 @@ func (m *Mesh) Unsaved(visit func(node uint64, memory Memory)) {
 	clear(m.unsaved)
 }
 
+// Knows says whether the coordinator has listed a node.
+func (m *Mesh) Knows(node uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return node == m.Node || m.peers[node] != nil && m.peers[node].addr != ""
+}
+
 // Vouched says whether a node has been asked since this one started, and remembers no write that the disk lacks.
 func (m *Mesh) Vouched(node uint64) bool {
 	m.mu.Lock()
