@@ -49,6 +49,7 @@ func (c *benchRepairCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		defer os.Remove(dir) // It stays if a failed run has left logs in it.
 		report, err := heal.Run(ctx, heal.Config{
 			Dir: dir, Stores: c.Stores, Racks: c.Racks, Ranges: c.Ranges, FillerBytes: c.FillerBytes, Rate: c.Rate,
 			Budgets: budgets == "on", CPUs: cpus,
