@@ -33,8 +33,9 @@ func churn(seed uint64, trace io.Writer) (violations []string) {
 		case !s.isMember(m) && len(s.Members) < 6 && s.random.IntN(2) == 0:
 			s.AddMember(leader)
 		case !s.isMember(m):
-			if m.node == nil && m.disk.Term > 1 { // It has been a member, and has stopped.
+			if m.disk.Term > 1 { // It has been a member, and may still run.
 				s.tracef("take %s back", m.name)
+				m.dismissed = m.node != nil
 				leader.Do(func(n *leadership.Node, t leadership.Time) { _ = n.AddMember(t, 0, m.name, m.listed().Addr) })
 				s.restartLater(m)
 			}

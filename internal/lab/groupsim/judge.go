@@ -2,6 +2,7 @@ package groupsim
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/leadership"
@@ -123,7 +124,7 @@ func (w *World) observe(m *Member, applied []uint64) {
 }
 
 func (w *World) observeExit(m *Member, why error) {
-	if w.isMember(m) {
+	if told := m.dismissed && strings.Contains(why.Error(), "is not a member"); w.isMember(m) && !told {
 		w.violatef("%s stopped: %v", m.name, why)
 	}
 }

@@ -33,6 +33,8 @@ type Member struct {
 	marked  bool
 	// damaged is set from when the disk loses state until the member is current again.
 	damaged bool
+	// dismissed says that this process ran while it was no member, so that word to stop may be on its way to it.
+	dismissed bool
 }
 
 func (w *World) addMember() *Member {
@@ -144,6 +146,7 @@ func (m *Member) Kill() {
 		m.syncWrite(w.random.IntN(2) == 0)
 	}
 	m.node, m.door, m.writing, m.frozen, m.deferred = nil, nil, nil, false, nil
+	m.dismissed = false
 	m.life++
 }
 

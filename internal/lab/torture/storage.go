@@ -25,11 +25,10 @@ const laidOutRanges = 24
 
 var (
 	storeFlags = []string{"--range-bytes", "8000000", "--copy-bytes-per-s", "320000000"}
-	settings   = map[string]string{
-		"source.bytes_per_s": "320MB", "target.bytes_per_s": "320MB",
-		// Short waits have the planner repair around nodes that are about to return.
-		"repair_wait": "2s", "rack_wait": "4s",
-	}
+	budgets    = map[string]string{"source.bytes_per_s": "320MB", "target.bytes_per_s": "320MB"}
+	// shortWaits have the planner repair around nodes that are about to return. They also have it replace a replica
+	// that should have recovered by itself, and so they hold only in the second half of a run.
+	shortWaits = map[string]string{"repair_wait": "2s", "rack_wait": "4s"}
 )
 
 // storage is the half of a run that needs storage nodes.

@@ -20,7 +20,7 @@ func (s *storage) torture(ctx context.Context) error {
 	defer cancel()
 	operator := admin.NewClient(s.cluster.Addrs(), s.cluster.Dialer())
 	if err := cluster.Await(starting, func() error {
-		return errors.Join(operator.Post(starting, "/api/settings", settings, nil), s.whole(starting))
+		return errors.Join(operator.Post(starting, "/api/settings", budgets, nil), s.whole(starting))
 	}); err != nil {
 		return err
 	}
@@ -40,6 +40,11 @@ func (s *storage) torture(ctx context.Context) error {
 
 	var meddling, attacks sync.WaitGroup
 	meddling.Go(func() { s.meddle(ctx) })
+	meddling.Go(func() {
+		if pause(ctx, s.remaining()/2) {
+			_ = cluster.Await(ctx, func() error { return operator.Post(ctx, "/api/settings", shortWaits, nil) }) // Until the run ends.
+		}
+	})
 	attacks.Go(func() { s.coordinatorNemesis().attack(ctx) })
 	attacks.Go(func() { s.nemesis().attack(ctx) })
 	attacks.Wait()

@@ -1,0 +1,30 @@
+# Fault tests that were changed
+
+A fault test that fails is a reason to fix the system. It may be changed only if it was itself wrong, and only for one
+as strict. Each change below was reviewed by someone who did not write the change.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| Torture stops forging steps before it judges storage nodes, and has 8 times the budgets (436d65f) | Yes. It wanted every range at rest in one pass while it forged seven changes a second, and in 60 s where the budgets allow 77. | Yes, and stricter in the rounds where forging stops at once. |
+| The same commit cut `repair_wait` from 5 min to 2 s | No: neither failure called for it. | **No.** The planner replaced a stuck replica that used to have to recover by itself. Now the first half of each run has the default wait, and the second the short one. |
+| The failover test of routes lets the stale member lead first (ce9b95c) | Too weak: a second wait could hide the missing one. | Stricter, with the same assertions. Its mutant was caught 5 times of 5. |
+| The command test drains before it kills a node (7a27a1d) | **No.** It had found a drain that stood still for 30 s. | **No.** See below. |
+| The drill for PD's 2576 sets clocks an hour behind, not ahead | Yes. Its own clocks broke the check that timestamps are near the true time. | Yes. The restore is still an hour behind the last write, and the drill fails when the storage nodes' timestamps are left out of the floor. |
+| The storm of membership changes took back only members that had stopped | In part. A member that was rightly told to stop may do so just after it is added again: 4 seeds of 400. | **No.** Every other check had lost the case too. It takes back running members again, and excuses only that exit, of that process. 400 seeds pass. |
+| `failover-flood` exempts ranges without a majority (fb8990c) | Yes. No planner may touch them. | Yes. The exemption is read from the simulated truth, unsafe steps are judged apart, and the ranges must heal once a node is back. |
+
+Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
+Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
+
+**The drain.** The guess was a transfer aimed at the dead node. The simulator showed otherwise: a range with one replica
+dead and another draining waited a tenth of `repair_wait` for the dead one, and its drain waited behind that. Such a range
+is now repaired at once. In the transcript `planner/testdata/drain` the last replica leaves after 6 s instead of 33, and
+the original order runs on real processes again. The price is a copy of each range that a draining node shares with one that
+merely restarts.
+
+**What the same review found in the storage node**, each with a test that failed first:
+
+- A rolled-back disk was trusted after a minute, and so lost an acknowledged write: see [old disks](storage-node-old-disks.md).
+- A leader that died having told only the removed voter of a removal left two of three voters waiting for three of four
+  votes, for good. The removed voter's node now passes the commit on. One way in is left: a voter that learns of its
+  removal from the coordinator's routes, within the seconds of that election, has no commit to pass on.
