@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -160,4 +161,20 @@ func TestDrainBegunJustAfterAnotherNodeDied(t *testing.T) {
 	c.Stores[5].Kill()
 	s.shows("drain 4 --yes", "Emptied and removed node 4")
 	s.shows("status", "^DEGRADED(.|\n)*nothing heard from node 6")
+}
+
+func TestRemovingADeadNodeFreesRangesThatWaitForItToVouch(t *testing.T) {
+	c, s := startSix(t)
+	c.Stores[0].Kill()
+	s.shows("status", "nothing heard from node 1")
+	for _, n := range c.Stores[1:] {
+		n.Kill()
+	}
+	s.shows("status", "nothing heard from nodes 1, 2, 3, 4")
+	s.until(exitRefused, "node remove 1 --yes", "bring back another of its nodes")
+	for _, n := range c.Stores[1:] {
+		labtest.Must(t, errors.Join(n.Reboot(), n.Start()))
+	}
+	s.shows("node remove 1 --yes", "given up")
+	s.shows("status --strict", `^HEALTHY(.|\n)*Storage +5 nodes`)
 }

@@ -88,7 +88,7 @@ func (l *Leader) GiveUp(ctx context.Context, id atlas.NodeID) error {
 			return fmt.Errorf("%w: node %d was heard %v ago: drain it, or stop it and wait %v",
 				ErrRefused, id, silence.Round(time.Second), loggedSilenceStep)
 		}
-		return l.planner.CheckMaintenance(id)
+		return l.planner.CheckLoss(id)
 	})
 }
 

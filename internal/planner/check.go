@@ -194,3 +194,25 @@ func (p *Planner) CheckMaintenance(ids ...atlas.NodeID) error {
 	}
 	return nil
 }
+
+// CheckLoss refuses to give a node up if a range would have no majority without it. It goes by which nodes are there,
+// and not by the range's report: one whose replicas are waiting for this node has no leader to bring that up to date.
+func (p *Planner) CheckLoss(id atlas.NodeID) error {
+	p.survey()
+	n, err := p.findNode(id)
+	if err != nil {
+		return err
+	}
+	for i := range n.Totals.Replicas {
+		r, left := p.view.RangeOn(n.Node, i), 0
+		for _, replica := range r.Replicas {
+			if other := p.node(replica.Node); !replica.Learner && other != n && other.Fresh && !other.overdue && !other.gone() {
+				left++
+			}
+		}
+		if voters := p.census(&r).voters; !isMajority(left, voters) {
+			return refused("range %d would be left with %d replicas of %d: bring back another of its nodes first", r.ID, left, voters)
+		}
+	}
+	return nil
+}

@@ -96,7 +96,8 @@ func (n *node) weighDoubt() {
 		n.disk.delete(key(keyDoubt))
 	} else if n.now%warnTicks == 0 {
 		slog.Warn("the machine has rebooted, so ranges shared with these nodes wait for them to vouch for the disk: "+
-			"start them, or if they are lost for good, run `meridian node remove`", "node", n.id, "unheard", unheard)
+			"start them, or if they are lost for good, run `meridian node remove` or start empty nodes at their addresses",
+			"node", n.id, "unheard", unheard)
 	}
 }
 
