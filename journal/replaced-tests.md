@@ -12,6 +12,7 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | The drill for PD's 2576 sets clocks an hour behind, not ahead | Yes. Its own clocks broke the check that timestamps are near the true time. | Yes. The restore is still an hour behind the last write, and the drill fails when the storage nodes' timestamps are left out of the floor. |
 | The storm of membership changes took back only members that had stopped | In part. A member that was rightly told to stop may do so just after it is added again: 4 seeds of 400. | **No.** Every other check had lost the case too. It takes back running members again, and excuses only that exit, of that process. 400 seeds pass. |
 | `failover-flood` exempts ranges without a majority (fb8990c) | Yes. No planner may touch them. | Yes. The exemption is read from the simulated truth, unsafe steps are judged apart, and the ranges must heal once a node is back. |
+| The simulator's lease and witness mutants are caught by set scenes, not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenes still demand P1, but nothing showed that the storms catch them. Now both must. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
@@ -25,6 +26,8 @@ merely restarts.
 **What the same review found in the storage node**, each with a test that failed first:
 
 - A rolled-back disk was trusted after a minute, and so lost an acknowledged write: see [old disks](storage-node-old-disks.md).
+  The remedy for the wait that replaced it, `node remove`, was at first refused for good, on the word of a report that no
+  leader could renew. It now goes by which nodes are there.
 - A leader that died having told only the removed voter of a removal left two of three voters waiting for three of four
   votes, for good. The removed voter's node now passes the commit on. One way in is left: a voter that learns of its
   removal from the coordinator's routes, within the seconds of that election, has no commit to pass on.

@@ -9,6 +9,8 @@ import (
 
 func TestEachMissingSafeguardIsCaught(t *testing.T) {
 	const leadership = "internal/leadership/"
+	noLease := []mutant.Edit{{File: leadership + "witness.go", Old: "now < s.leaseEnd", New: "true"}}
+	noWitnesses := []mutant.Edit{{File: leadership + "witness.go", Old: "witnesses >= majorityOf(voters)", New: "witnesses >= 0"}}
 	for name, c := range map[string]struct {
 		edits    []mutant.Edit
 		by, says string
@@ -21,17 +23,13 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			[]mutant.Edit{{File: leadership + "reign.go", Old: "		n.proposeCeiling(ceiling)\n", New: "n.proposeCeiling(ceiling); n.reign.oracle.Raise(ceiling)\n"}},
 			"TestSlowOrHungFollowerDisks", "above the committed ceiling",
 		},
-		"skipping the lease": {
-			[]mutant.Edit{{File: leadership + "witness.go", Old: "now < s.leaseEnd", New: "true"}},
-			"TestALoneLeaseEnds", "P1",
-		},
+		"skipping the lease":                 {noLease, "TestALoneLeaseEnds", "P1"},
+		"skipping the lease, in a storm":     {noLease, "TestStorms", "P"},
+		"skipping the witnesses":             {noWitnesses, "TestALeaderThatWakes", "P1"},
+		"skipping the witnesses, in a storm": {noWitnesses, "TestStorms", "P"},
 		"not waiting out a lone lease": {
 			[]mutant.Edit{{File: leadership + "reign.go", Old: "n.state.LeaseOnly &&", New: "false &&"}},
 			"TestStorms", "P",
-		},
-		"skipping the witnesses": {
-			[]mutant.Edit{{File: leadership + "witness.go", Old: "witnesses >= majorityOf(voters)", New: "witnesses >= 0"}},
-			"TestALeaderThatWakes", "P1",
 		},
 		"prefetching in a door": {
 			[]mutant.Edit{
