@@ -102,7 +102,7 @@ func (n *Node) hearLeader(p *peer) {
 func (n *Node) LinkDown(t Time, name string) {
 	n.advance(t)
 	if p := n.peer(IDOf(name)); p != nil && n.raft != nil {
-		p.excused = -upWithin
+		p.excused, p.closedUntil = -upWithin, n.Now+beatEvery
 		if p.ID() == n.election.leader && !n.election.suspecting {
 			n.suspect()
 		}

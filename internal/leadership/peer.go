@@ -69,6 +69,8 @@ type peer struct {
 	// wallMillis was read after wallAfter. A late message may carry a clock that has since been put right.
 	wallMillis int64
 	wallAfter  time.Duration
+	// closedUntil keeps a message that the closing of its connection overtook from reviving a dead leader.
+	closedUntil time.Duration
 	// quarrel is why whoever answers at this address is not our peer.
 	quarrel error
 }
@@ -172,6 +174,9 @@ func (n *Node) Step(t Time, m Message) {
 		return
 	}
 	p := n.meet(m.From)
+	if n.Now < p.closedUntil {
+		return
+	}
 	n.hear(p, m.Header)
 	if answersUs {
 		p.roundTrip += (max(n.Now-m.Echo-m.EchoAge, 0) - p.roundTrip) / 8
@@ -220,6 +225,9 @@ func (n *Node) hear(p *peer, h Header) {
 	n.greet(p)
 }
 
+// knowsMembers is false on a leader whose slow disk has kept it from applying a change that others have.
+func (n *Node) knowsMembers() bool { return n.leased() && n.reign.changeAt <= n.state.Index }
+
 // acquainted turns away a sender that is not of this group, and finds out if we are the stranger.
 func (n *Node) acquainted(m Message) bool {
 	known, listed := n.members().Find(m.From.ID())
@@ -235,9 +243,9 @@ func (n *Node) acquainted(m Message) bool {
 	case m.List != "" && n.state.Cluster == 0 && m.List != n.config.Peers.String():
 		quarrel = fmt.Errorf("peer lists disagree: this member has %s, but %s has %s: give every member the same --peers",
 			n.config.Peers, m.From.Name, m.List)
-	case m.List != "" && n.leased() && checkList(m.List, n.state) != nil:
+	case m.List != "" && n.knowsMembers() && checkList(m.List, n.state) != nil:
 		refusal = checkList(m.List, n.state)
-	case !listed && n.leased() && m.Term <= n.ballot.Term:
+	case !listed && n.knowsMembers() && m.Term <= n.ballot.Term:
 		refusal = fmt.Errorf("%s is not a member of %s: if it was removed, stop it; to add it, use `meridian member add`", m.From.Name, n.state.Members)
 	case m.To != n.id || m.From.Name == n.self.Name || listed && known.Addr != m.From.Addr:
 	default:

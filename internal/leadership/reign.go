@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,7 +37,10 @@ type reign struct {
 	proposedAt time.Duration
 	// changeAt is the index of the last change of members that was proposed.
 	changeAt uint64
-	barriers map[ID]barrier
+	// firstWalls were all read before firstWallsAt.
+	firstWalls   map[ID]int64
+	firstWallsAt time.Duration
+	barriers     map[ID]barrier
 }
 
 func (n *Node) followRole() {
@@ -63,7 +67,11 @@ func (n *Node) open() {
 	if n.state.LeaseOnly && n.Now-r.electedAt < loneLeaseWait {
 		return
 	}
-	n.clock.Resume(n.Now, n.state.ClockMillis, n.wallClocks(), n.majority())
+	walls, ready := n.startingWalls()
+	if !ready {
+		return
+	}
+	n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.majority())
 	n.proposeCeiling(oracle.CeilingAbove(n.state.Ceiling, n.clock.Millis(n.Now)))
 }
 
@@ -94,7 +102,7 @@ func (n *Node) lead() {
 	if !n.serving() {
 		return
 	}
-	n.clock.Steer(n.Now, n.wallClocks(), n.majority())
+	n.clock.Steer(n.Now, slices.Collect(maps.Values(n.wallClocks(n.Now-witnessedLease))), n.majority())
 	ceiling, due := n.reign.oracle.Wanted(n.clock.Millis(n.Now), n.Now-n.reign.proposedAt)
 	if due && n.log.lastIndex()-n.state.Index < maxUncommitted {
 		n.proposeCeiling(ceiling)
@@ -217,12 +225,34 @@ func (n *Node) fitToLead() bool {
 	return heard >= n.majority() && n.disk.stuckFor(n.Now) <= hungWrite
 }
 
-func (n *Node) wallClocks() []int64 {
-	walls := []int64{n.WallMillis}
+// wallClocks are those of the voters that were read after a moment.
+func (n *Node) wallClocks(after time.Duration) map[ID]int64 {
+	walls := map[ID]int64{n.id: n.WallMillis}
 	for _, p := range n.otherVoters() {
-		if p.wallAfter != 0 && n.Now-p.wallAfter < witnessedLease {
-			walls = append(walls, p.wallMillis)
+		if p.wallAfter != 0 && p.wallAfter >= after {
+			walls[p.ID()] = p.wallMillis
 		}
 	}
 	return walls
+}
+
+// startingWalls are for a leader that nobody has told the time, and that will believe a majority at once. It reads
+// each clock twice and takes the earlier, or clocks that were wrong one after another could pass for a majority.
+func (n *Node) startingWalls() (walls []int64, ready bool) {
+	r := n.reign
+	if n.clock.Running() {
+		return nil, true
+	}
+	if r.firstWalls == nil {
+		r.firstWalls, r.firstWallsAt = n.wallClocks(n.Now-witnessedLease), n.Now
+	}
+	for id, second := range n.wallClocks(r.firstWallsAt + 1) {
+		if first, ok := r.firstWalls[id]; ok {
+			walls = append(walls, min(first, second))
+		}
+	}
+	if len(walls) < n.majority() && n.Now-r.firstWallsAt > witnessedLease {
+		r.firstWalls = nil
+	}
+	return walls, len(walls) >= n.majority() && (len(walls) == len(r.firstWalls) || n.Now-r.firstWallsAt > greetEvery)
 }

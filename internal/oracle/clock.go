@@ -22,14 +22,16 @@ const (
 // leader, and takes from wall clocks only what a majority of them agree on. Only accuracy rests on it.
 type Clock struct {
 	offsetMillis int64
-	// running is false until the group has told this process the time.
-	running bool
+	running      bool
 	// agreedAt is when the wall clocks were last within a small step.
 	agreedAt time.Duration
 }
 
 // Millis reads the clock at a moment of steady time.
 func (c Clock) Millis(now time.Duration) int64 { return now.Milliseconds() + c.offsetMillis }
+
+// Running is false until the group has told this process the time.
+func (c Clock) Running() bool { return c.running }
 
 // Follow adopts the leader's reading.
 func (c *Clock) Follow(now time.Duration, millis int64) {

@@ -163,6 +163,43 @@ func TestAWallClockFarOffNeitherPoisonsTheCeilingNorStallsIt(t *testing.T) {
 	}
 }
 
+func TestClocksThatWereWrongOneAfterAnotherAreNoMajority(t *testing.T) {
+	play(t, 3, func(s scene) {
+		for _, m := range s.Members {
+			m.Kill()
+			m.Start()
+		}
+		b, c := s.Members[1], s.Members[2]
+		b.WallOffset = time.Hour
+		s.Run(100 * time.Millisecond)
+		b.Freeze(time.Second, false)
+		b.WallOffset, c.WallOffset = 0, time.Hour
+		s.mustServe(time.Second)
+		s.onTime()
+	})
+}
+
+func TestANewMemberIsNotTurnedAwayByALeaderWhoseDiskLags(t *testing.T) {
+	play(t, 3, func(s scene) {
+		leader := s.Leader()
+		for _, m := range s.followers() {
+			m.DiskTime = 900 * time.Millisecond // So that the leader does not give way.
+		}
+		s.Run(2 * time.Second)
+		for _, m := range s.followers() {
+			m.DiskTime = time.Millisecond
+		}
+		s.Run(time.Second)
+		leader.HangDisk(true)
+		added := s.AddMember(leader)
+		s.Run(2 * time.Second)
+		leader.HangDisk(false)
+		if s.Run(2 * time.Second); added.Status().Standing != leadership.Current {
+			t.Fatal("it has not joined")
+		}
+	})
+}
+
 func TestAStepOfEveryWallClockIsDoubted(t *testing.T) {
 	play(t, 1, func(s scene) {
 		s.Members[0].WallOffset = time.Hour

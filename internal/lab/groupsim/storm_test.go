@@ -48,6 +48,16 @@ func TestStorms(t *testing.T) {
 	}
 }
 
+// Long runs found these: a leader that told a new member it was a stranger, and four groups that believed wall clocks
+// which had been wrong one after another.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{1011234, 1014722, 1026266, 1032854, 1036717} {
+		if _, violations := survive(seed); violations != nil {
+			t.Errorf("%s; rerun with -seed=%d", violations[0], seed)
+		}
+	}
+}
+
 func survive(seed uint64) (w *World, violations []string) {
 	defer func() {
 		if why := recover(); why != nil {
