@@ -136,7 +136,7 @@ var wording = map[Cause]string{
 	OverBudget:      "the budgets have no room for the copy to node {node}, now that the range has grown or has another leader",
 	Cancelled:       "an operator cancelled the move",
 	HotKey:          "its load is on a single key, which splitting does not divide",
-	PartialView:     "balancing waits until every node and range has reported to this leader",
+	PartialView:     "balancing waits until every node and range has reported to this leader, or been silent for repair_wait",
 	Busy:            "a move of it, or of its neighbour, is under way",
 	RepairFirst:     "balancing waits until repairs and drains are done",
 }
