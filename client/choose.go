@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 
@@ -32,11 +33,14 @@ const (
 	sidecar
 )
 
+// hostname is how this machine's doors are advertised where certificates are for names, not addresses.
+var hostname, _ = os.Hostname()
+
 // preferences returns a function that judges a door by its address.
 func (d *doors) preferences() func(addr string) preference {
 	local := func(door fastlane.Door) bool {
-		line := d.pick(0)
-		return line != nil && strings.Trim(door.Addr[:max(strings.LastIndexByte(door.Addr, ':'), 0)], "[]") == line.LocalHost
+		host, line := strings.Trim(door.Addr[:max(strings.LastIndexByte(door.Addr, ':'), 0)], "[]"), d.pick(0)
+		return host == hostname || line != nil && host == line.LocalHost
 	}
 	others, relays, membersElsewhere := 0, 0, true
 	for _, door := range d.roster {

@@ -61,6 +61,15 @@ func TestGatewaysSpreadByCapacityAndLeaveTheLeader(t *testing.T) {
 	}
 }
 
+func TestARelayThatGoesByThisMachinesNameIsPreferred(t *testing.T) {
+	roster := []fastlane.Door{
+		{Addr: "member:1", Flags: fastlane.IsMember | fastlane.IsLeader, Loops: 1}, {Addr: "relay:1", Loops: 1}, {Addr: hostname + ":1", Loops: 1},
+	}
+	if shares := settle(roster, 3); shares[2] != 1 {
+		t.Fatalf("the doors have %.2f of the load", shares)
+	}
+}
+
 func TestAClientWithNoDoorLeftTriesEveryMemberThatItHasHeardOf(t *testing.T) {
 	const down = fastlane.IsMember | fastlane.IsDown
 	for name, seed := range map[string]fastlane.Flags{"with a leader": fastlane.IsMember | fastlane.IsLeader, "without": fastlane.IsMember} {
