@@ -122,6 +122,7 @@ func (p *Planner) Plan(now time.Duration) []Step {
 		p.serveQueues()
 	}
 	if surveying && p.hold().Cause == "" {
+		p.shareBacklogs()
 		p.relieveFullDisks()
 		if p.climate.whole {
 			p.relieveHeat()

@@ -31,6 +31,7 @@ const (
 	Small           Cause = "small"
 	DiskBalance     Cause = "disk-balance"
 	LeaderBalance   Cause = "leader-balance"
+	Backlog         Cause = "backlog"
 )
 
 // Why a node is passed over, or its leaders leave it.
@@ -102,6 +103,7 @@ var wording = map[Cause]string{
 	Hot:             "node {node} is busier than the rest",
 	DiskBalance:     "node {node} is fuller than the rest",
 	LeaderBalance:   "node {node} leads more ranges than the rest",
+	Backlog:         "node {node} has more repairs to send than the other live replica's node",
 	Unheard:         "node {node} has not reported to this leader yet",
 	Overdue:         "node {node} has missed its last reports",
 	Silent:          "node {node} has been silent for {time}",
