@@ -46,3 +46,50 @@ Steal was 27 s and 32 s in the first pair of runs, and at most 1.2 s in the othe
   only says that 8 to 9 cores were busy. At a tenth of the peak we still use 7.5 cores, and the floor uses 2.8.
 - TLS costs nothing that these runs can show.
 - Killing the baseline's leader at peak stalled stock clients for 762, 739 and 766 ms, with 23,000 to 41,000 errors.
+
+## Reports
+
+At 54a18a7. Three fresh members for each line of each run; 640,000 ranges from 320 nodes report at once to an empty
+view. Steal was 21 s in the first run, and under 1 s in the others.
+
+    taskset -c 10-31 meridian bench reports --addr A,B,C [--plain]    # members under `taskset -c 0-7`
+
+| | seconds (3 is required) | leader's peak resident MiB (600 MB is allowed) |
+|---|---|---|
+| packed, as our nodes report | 2.47, 2.32, 2.24 | 479, 474, 481 |
+| plain, as TiKV reports | **3.55**, 2.42, 2.33 | 536, 539, 522 |
+
+With those ranges reporting once a minute (`bench failover --kinds none --faults 4 --ranges 640000`), the peak's p99 was
+8.9, 5.4 and 5.3, and its p99.9 13.6, 10.2 and 7.1. The floor's p99 in the same runs was 6.0, 5.5 and 5.7.
+
+**A flood at the peak more than doubles the p99, in three runs of four: a miss.** Here the members have cores 0-9, the
+gateways 10-27, and the reports 28-31. `bench timestamps --save`, and `bench merge --phases-at`, cut the run where the
+flood began and where its routes could be read back. "Before" is the run's first three seconds.
+
+| | the flood took | p50 before, during | p99 before, during | ratio | longest wait |
+|---|---|---|---|---|---|
+| packed | 8.6 s | 3.8, 7.0 | 10.6, 24.7 | 2.3 | 105 |
+| packed | 6.6 s | 2.3, 4.5 | 7.5, 13.6 | 1.8 | 25 |
+| packed | 5.5 s | 1.6, 4.0 | 4.7, 15.9 | 3.3 | 29 |
+| plain | 5.7 s | 1.8, 4.0 | 5.1, 15.0 | 2.9 | 33 |
+
+The likely cause is that the peak leaves these ten cores nothing to spare, so what the flood uses is taken from the doors.
+
+## From idle to four times the peak
+
+At 54a18a7, on the same VM, 5 s for each run: `bench failover --kinds none --faults 3 --gateways G --rate R`. No request
+failed and no election was held. The generator's own lag is part of every wait.
+
+| gateways | a second | p50 | p99 | p99.9 | own lag, p99 | CPU s per million | floor's p50 and p99 |
+|---|---|---|---|---|---|---|---|
+| 25 | 15,000 | 0.23 | 0.56 | 0.94 | 0.12 | 102 | |
+| 2,500 | 15,000 | 0.33, 0.27, 0.27 | 0.80, 0.66, 0.63 | 1.5, 1.1, 1.2 | 0.3 | 194, 166, 166 | 0.07, 0.33 |
+| 5,000 | 1.5M | 4.5 | 10.4 | 13.6 | 0.08 | 6.0 | |
+| 10,000 | 1.5M | 11.9 | 29 | 41 | 0.09 | 6.2 | |
+| 2,500 | 3M | 3.3 | 6.0 | 19 | 0.09 | 2.9 | |
+| 2,500 | 6M | 4.1 | 18 | 28 | 8.9 | 1.4 | |
+| 5,000 | 3M | 8.1, 7.4 | 22, 18 | 34, 28 | 5.3, 2.6 | 2.9, 2.9 | 7.6, 13 |
+| 10,000 | 6M | 19, 16 | 51, 47 | 64, 59 | 16, 16 | 1.5, 1.6 | 16, 29 |
+
+The wait grows with the number of gateways, and hardly with the rate: the cost is in messages. At 6M/s the generator
+is itself short of CPU. Three members with no client at all used 0.32 of a core between them.
