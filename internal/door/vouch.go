@@ -2,6 +2,7 @@ package door
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/oracle"
@@ -35,7 +36,11 @@ func parseVouch(b []byte) (v leadership.Vouch, ok bool) {
 	if voters > 0 {
 		v.Granted, v.Last = true, oracle.Timestamp(le.Uint64(b[testimonySize:]))
 		for i := range voters {
-			v.Voters[i] = leadership.ID(le.Uint64(b[testimonySize+8+8*i:]))
+			id := leadership.ID(le.Uint64(b[testimonySize+8+8*i:]))
+			if slices.Contains(v.Voters[:i], id) {
+				return leadership.Vouch{}, false // One witness would count twice.
+			}
+			v.Voters[i] = id
 		}
 	}
 	return v, true

@@ -9,6 +9,7 @@ import (
 func FuzzVouch(f *testing.F) {
 	f.Add(appendVouch(nil, &leadership.Vouch{From: 1, Cluster: 2}))
 	f.Add(appendVouch(nil, &leadership.Vouch{From: 1, Granted: true, Last: 5, Voters: leadership.Voters{1, 2, 3}}))
+	f.Add(appendVouch(nil, &leadership.Vouch{From: 1, Granted: true, Last: 5, Voters: leadership.Voters{1, 1, 2}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		v, ok := parseVouch(body)
 		var tally leadership.Tally
