@@ -75,3 +75,26 @@ func FuzzConnection(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDatagram(f *testing.F) {
+	key, _ := newSeal(bytes.Repeat([]byte{7}, 16))
+	plain, secure := &Session{ID: 9}, &Session{ID: 9, in: key, out: key}
+	ask := Frame{Kind: Ask, Serial: 3, Body: []byte{1, 0, 0, 0}}
+	sealed := slices.Clone(secure.Seal(new(Packet), ask))
+	f.Add(sealed)
+	f.Add(plain.Seal(new(Packet), ask))
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		for _, session := range []*Session{plain, secure} {
+			p := new(Packet)
+			frame, ok := Parse(p.Bytes[:copy(p.Bytes[:], datagram)])
+			if !ok || !session.Open(p, &frame) {
+				continue
+			}
+			frame.Count()
+			frame.Number()
+			if session == secure && !bytes.Equal(datagram, sealed) {
+				t.Fatalf("%x opens, though it was never sealed", datagram)
+			}
+		}
+	})
+}

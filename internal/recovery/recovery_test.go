@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"reflect"
 	"strings"
 	"testing"
@@ -114,6 +115,27 @@ func FuzzDecodeBackup(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if state, err := DecodeBackup(file); err == nil && state.Cluster == 0 {
 			t.Error("a backup of no cluster passes")
+		}
+	})
+}
+
+func FuzzSurveyAnswers(f *testing.F) {
+	member, _ := json.Marshal(leadership.Memory{Log: leadership.Log{Base: backup}, WallMillis: now})
+	storageNode, _ := json.Marshal(node(now, now))
+	f.Add(member, storageNode)
+	f.Add([]byte(`{"log":{"base":{"cluster":7},"entries":[null]}}`), []byte("null"))
+	f.Fuzz(func(t *testing.T, member, storageNode []byte) {
+		var m *leadership.Memory
+		var n *pdext.Memory
+		if json.Unmarshal(member, &m) != nil || json.Unmarshal(storageNode, &n) != nil {
+			return
+		}
+		s := nodes(n)
+		s.Members = map[string]*leadership.Memory{"a:1": m}
+		s.Recovery()
+		p, err := s.Restoration(backup, members, now)
+		if err == nil && (p.Timestamp <= backup.Ceiling || p.ID < backup.IDs || p.Generation <= backup.Generation) {
+			t.Fatalf("%+v is not above the backup", p)
 		}
 	})
 }

@@ -175,3 +175,26 @@ func FuzzStoredRecords(f *testing.F) {
 		parseKey(record)
 	})
 }
+
+func FuzzRead(f *testing.F) {
+	scan, _ := (&kvrpcpb.ScanRequest{StartKey: []byte("c"), Limit: 9, Version: 1 << 62}).Marshal()
+	f.Add(scan)
+	db := openDB(f)
+	for _, key := range []string{"a-foreign", "c", "z-foreign"} {
+		Seed(db, []byte(key), []byte(key))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		for _, request := range []interface{ Unmarshal([]byte) error }{
+			new(kvrpcpb.GetRequest), new(kvrpcpb.BatchGetRequest), new(kvrpcpb.ScanRequest), new(kvrpcpb.ScanLockRequest),
+			new(kvrpcpb.RawGetRequest), new(kvrpcpb.RawBatchGetRequest), new(kvrpcpb.RawScanRequest), new(kvrpcpb.RawChecksumRequest),
+		} {
+			if request.Unmarshal(encoded) != nil {
+				continue
+			}
+			result, err := Read(db, Range{Start: []byte("b"), End: []byte("m")}, request)
+			if err != nil || result.Outside == nil && strings.Contains(fmt.Sprint(result.Reply), "-foreign") {
+				t.Fatalf("%T %v read %v, %v", request, request, result.Reply, err)
+			}
+		}
+	})
+}
