@@ -1,5 +1,7 @@
 # Independent check of the baseline (3eba114)
 
+This is the record of that early commit, and is not kept up to date.
+
 **No violation of P1, P2, P7 or ID uniqueness. Two bad inputs get no error.**
 
 ## Promises checked
@@ -33,7 +35,7 @@ Every group recovered. Time ran at most 3.0 s ahead. Hung and full disks gave wa
 | frozen | 152 / 359 | 4,018 / 4,011 |
 
 These are single closed-loop samples for each group. The 4 s is the stock client's documented floor.
-- SIGTERM of the leader failed a stock request in all four groups; PROTOCOL.md expects a few round trips.
+- SIGTERM of the leader failed a stock request in all four groups, where a handover should cost a few round trips.
 - One-way cuts of the leader stalled survivors up to 0.84 s (1.16 s lease-only).
 - Back-to-back leader kills stalled the stock client up to 4.6 s.
 
