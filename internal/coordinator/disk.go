@@ -52,7 +52,7 @@ func openDisk(m *machine.Machine, dir, name string) (*disk, error) {
 	}
 	// A new directory lasts only if its parents are synced. One that cannot be opened was not made here.
 	for path := dir; path != m.FS.PathDir(path); path = m.FS.PathDir(path) {
-		_ = syncDir(m.FS, m.FS.PathDir(path))
+		_ = m.SyncDir(m.FS.PathDir(path))
 	}
 	lock, err := m.FS.Lock(m.FS.PathJoin(dir, lockFile))
 	if err != nil {
@@ -193,16 +193,7 @@ func (d *disk) rewrite() (err error) {
 	if err := host.Rename(next, d.path(logFile)); err != nil {
 		return err
 	}
-	return syncDir(host, d.dir)
-}
-
-func syncDir(host vfs.FS, path string) error {
-	dir, err := host.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return d.machine.SyncDir(d.dir)
 }
 
 func (d *disk) path(name string) string { return d.machine.FS.PathJoin(d.dir, name) }

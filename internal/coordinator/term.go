@@ -91,7 +91,7 @@ func (m *Member) receive(ctx context.Context, result <-chan error) error {
 }
 
 // Fence is what the term's commands carry.
-func (t *Term) Fence() (generation, term uint64) { return t.fence.Generation, t.fence.Term }
+func (t *Term) Fence() leadership.Fence { return t.fence }
 
 // Done is closed when this member learns that the term is over, which may be long after it was.
 func (t *Term) Done() <-chan struct{} { return t.done }

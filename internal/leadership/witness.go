@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,12 +10,21 @@ import (
 )
 
 // Fence orders leaderships, across restores as well as elections.
-type Fence struct{ Generation, Term uint64 }
+// A restore raises Generation, and an election Term.
+type Fence struct {
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"`
+}
 
 // Compare returns -1, 0 or 1.
 func (f Fence) Compare(g Fence) int {
 	return cmp.Or(cmp.Compare(f.Generation, g.Generation), cmp.Compare(f.Term, g.Term))
 }
+
+// Before says whether f belongs to an earlier leader than g.
+func (f Fence) Before(g Fence) bool { return f.Compare(g) < 0 }
+
+func (f Fence) String() string { return fmt.Sprintf("%d.%d", f.Generation, f.Term) }
 
 // Voters is a list of IDs, ended by a zero.
 type Voters [MaxMembers]ID

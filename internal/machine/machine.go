@@ -48,6 +48,25 @@ func Real() *Machine {
 	}
 }
 
+// SyncDir makes the names in a directory durable: without it, a power cut can undo a rename.
+func (m *Machine) SyncDir(path string) error {
+	dir, err := m.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// Sleep waits for d or the end of ctx, and says whether ctx lives on.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
 func sinceBoot() time.Duration {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {

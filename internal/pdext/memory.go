@@ -1,13 +1,15 @@
 package pdext
 
+import "github.com/ledgerline/meridian/internal/leadership"
+
 // MemoryPath is where a storage node serves its Memory over HTTP, with or without a coordinator.
 const MemoryPath = "/api/memory"
 
 // Memory is all that a storage node knows that a restore or a recovery can use.
 type Memory struct {
 	// Cluster is zero if the node has never joined one.
-	Cluster uint64 `json:"cluster,string"`
-	Fence   Fence  `json:"fence"`
+	Cluster uint64           `json:"cluster,string"`
+	Fence   leadership.Fence `json:"fence"`
 	// Timestamp and ID are the highest on its disk.
 	Timestamp  uint64 `json:"timestamp,string"`
 	ID         uint64 `json:"id"`

@@ -9,12 +9,13 @@ package pdext
 
 import (
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/leadership"
 )
 
 // A field's layout may grow at its end. Any other change takes a new number.
@@ -28,38 +29,25 @@ const (
 	copyBytesField
 )
 
-// Fence orders coordinators. A restore raises Generation, and an election Term.
-type Fence struct {
-	Generation uint64 `json:"generation"`
-	Term       uint64 `json:"term"`
-}
-
-// Before says whether f belongs to an earlier coordinator than other.
-func (f Fence) Before(other Fence) bool {
-	return f.Generation < other.Generation || f.Generation == other.Generation && f.Term < other.Term
-}
-
-func (f Fence) String() string { return fmt.Sprintf("%d.%d", f.Generation, f.Term) }
-
 // SetFence names the coordinator that sends an answer or a command.
-func SetFence(h *pdpb.ResponseHeader, f Fence) {
+func SetFence(h *pdpb.ResponseHeader, f leadership.Fence) {
 	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
 }
 
 // FenceOf returns the fence of an answer or a command, or false if it came from PD.
-func FenceOf(h *pdpb.ResponseHeader) (f Fence, ok bool) {
+func FenceOf(h *pdpb.ResponseHeader) (f leadership.Fence, ok bool) {
 	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
 	return f, ok
 }
 
 // SetKnownFence names the highest fence that the node had stored before it looked at what it now reports.
 // A node that knows none yet sets the zero Fence.
-func SetKnownFence(h *pdpb.RequestHeader, f Fence) {
+func SetKnownFence(h *pdpb.RequestHeader, f leadership.Fence) {
 	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
 }
 
 // KnownFence returns the fence of a report or a heartbeat, or false if its node knows nothing of fences.
-func KnownFence(h *pdpb.RequestHeader) (f Fence, ok bool) {
+func KnownFence(h *pdpb.RequestHeader) (f leadership.Fence, ok bool) {
 	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
 	return f, ok
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/leadership"
 )
 
 func overTheWire[T any, M interface {
@@ -24,7 +25,7 @@ func overTheWire[T any, M interface {
 }
 
 func TestExtrasSurviveTheWire(t *testing.T) {
-	fence, node, join := Fence{2, 9}, Node{1, 2, 3, 4}, Join{5, 6}
+	fence, node, join := leadership.Fence{Generation: 2, Term: 9}, Node{1, 2, 3, 4}, Join{5, 6}
 	command := &pdpb.RegionHeartbeatResponse{Header: new(pdpb.ResponseHeader)}
 	beat := &pdpb.StoreHeartbeatRequest{Header: new(pdpb.RequestHeader), Stats: new(pdpb.StoreStats)}
 	store := new(metapb.Store)
@@ -33,7 +34,7 @@ func TestExtrasSurviveTheWire(t *testing.T) {
 	}
 	SetFence(command.Header, fence)
 	SetCopyRate(command, 7)
-	SetKnownFence(beat.Header, Fence{})
+	SetKnownFence(beat.Header, leadership.Fence{})
 	SetNode(beat.Stats, node)
 	SetJoin(store, join)
 

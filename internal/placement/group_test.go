@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdapi"
 	"github.com/ledgerline/meridian/internal/pdext"
@@ -203,9 +204,9 @@ func (m *member) AwaitTerm(ctx context.Context) (placement.Term, error) {
 	}
 }
 
-func (t *term) Fence() (generation, term uint64) { return 1, t.number }
-func (t *term) Done() <-chan struct{}            { return t.done }
-func (t *term) Confirm(context.Context) error    { return t.ifCurrent(func() {}) }
+func (t *term) Fence() leadership.Fence       { return leadership.Fence{Generation: 1, Term: t.number} }
+func (t *term) Done() <-chan struct{}         { return t.done }
+func (t *term) Confirm(context.Context) error { return t.ifCurrent(func() {}) }
 
 func (t *term) Commit(_ context.Context, records map[string][]byte) error {
 	return t.ifCurrent(func() { maps.Copy(t.records, records) })
@@ -262,7 +263,7 @@ func report(id uint64, start, end string, version, confVer uint64) *pdpb.RegionH
 
 func knowing(term uint64) *pdpb.RequestHeader {
 	h := header()
-	pdext.SetKnownFence(h, pdext.Fence{Generation: 1, Term: term})
+	pdext.SetKnownFence(h, leadership.Fence{Generation: 1, Term: term})
 	return h
 }
 

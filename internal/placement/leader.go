@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/placement/mirror"
 	"github.com/ledgerline/meridian/internal/planner"
 )
@@ -32,7 +32,7 @@ const maxLearnedID = 1 << 62
 type Leader struct {
 	member    Member
 	term      Term
-	fence     pdext.Fence
+	fence     leadership.Fence
 	clusterID uint64
 	mirror    *mirror.Mirror
 	now       func() time.Duration
@@ -71,7 +71,7 @@ func newLeader(s *Service, term Term) *Leader {
 		gathered: make(chan struct{}), reporting: make(chan *Session, maxNodes),
 		nodes: map[atlas.NodeID]*nodeExtras{}, sessions: map[atlas.NodeID]*Session{}, missed: map[*Session]atlas.NodeID{},
 	}
-	l.fence.Generation, l.fence.Term = term.Fence()
+	l.fence = term.Fence()
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	records := s.member.Records(recordPrefix)
 	l.mirror.With(func(v *atlas.View) {
@@ -147,7 +147,7 @@ func (l *Leader) withView(use func(*atlas.View) error) (err error) {
 func (l *Leader) ClusterID() uint64 { return l.clusterID }
 
 // Fence is what this leader's commands and answers carry.
-func (l *Leader) Fence() pdext.Fence { return l.fence }
+func (l *Leader) Fence() leadership.Fence { return l.fence }
 
 // Bootstrapped says whether the cluster has its first range.
 func (l *Leader) Bootstrapped() bool { return l.bootstrapped.Load() }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ledgerline/meridian/internal/coordinator"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/placement/mirror"
 )
 
@@ -21,7 +22,7 @@ type Member interface {
 
 // Term is one spell of leadership. Its methods are those of coordinator.Term.
 type Term interface {
-	Fence() (generation, term uint64)
+	Fence() leadership.Fence
 	Done() <-chan struct{}
 	Confirm(context.Context) error
 	Commit(ctx context.Context, records map[string][]byte) error

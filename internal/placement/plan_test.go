@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/planner"
 )
@@ -57,7 +58,7 @@ func TestMissingReplicaIsAddedWithFencedCommands(t *testing.T) {
 	fence, _ := pdext.FenceOf(add.Header)
 	learner := add.ChangePeer.GetPeer()
 	want(t, "command", []any{fence, add.RegionEpoch, add.TargetPeer, add.ChangePeer.GetChangeType()},
-		[]any{pdext.Fence{Generation: 1, Term: 1}, short.Region.RegionEpoch, short.Leader, eraftpb.ConfChangeType_AddLearnerNode})
+		[]any{leadership.Fence{Generation: 1, Term: 1}, short.Region.RegionEpoch, short.Leader, eraftpb.ConfChangeType_AddLearnerNode})
 	want(t, "in the third rack, with a new ID and a rate", []bool{learner.StoreId%3 == 0, learner.Id > 102, pdext.CopyRateOf(add) > 0}, []bool{true, true, true})
 
 	short.Region.Peers, short.Region.RegionEpoch.ConfVer = append(short.Region.Peers, learner), 5

@@ -20,8 +20,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
@@ -59,14 +59,14 @@ func loopback() string {
 
 // newCluster starts nodes. If there are ranges, they are laid out over the first three.
 func newCluster(t *testing.T, nodes, ranges int) *cluster {
-	return newClusterUnder(t, pdext.Fence{Generation: 1, Term: 1}, nodes, ranges)
+	return newClusterUnder(t, leadership.Fence{Generation: 1, Term: 1}, nodes, ranges)
 }
 
-func newClusterUnder(t *testing.T, fence pdext.Fence, nodes, ranges int) *cluster {
+func newClusterUnder(t *testing.T, fence leadership.Fence, nodes, ranges int) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, puppet: &puppet{
 		addr: loopback(), fence: fence,
-		nodes: map[uint64]*metapb.Store{}, stats: map[uint64]*pdpb.StoreStats{}, known: map[uint64]pdext.Fence{},
+		nodes: map[uint64]*metapb.Store{}, stats: map[uint64]*pdpb.StoreStats{}, known: map[uint64]leadership.Fence{},
 		ranges: map[uint64]route{}, streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
 	}}
 	listener, err := net.Listen("tcp", c.addr)

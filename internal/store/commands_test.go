@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
@@ -26,7 +27,7 @@ func TestFirstNodeBootstrapsAndItsRangeMoves(t *testing.T) {
 }
 
 func TestNodesNeedNothingBeyondPDsProtocol(t *testing.T) {
-	c, key := newClusterUnder(t, pdext.Fence{}, 4, 20), testKey(3)
+	c, key := newClusterUnder(t, leadership.Fence{}, 4, 20), testKey(3)
 	fourth := c.hosts[3].id()
 	if fourth <= c.hosts[0].layout.HighestID() {
 		t.Fatalf("ID %d was handed out, though the layout uses it", fourth)

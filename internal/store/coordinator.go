@@ -16,6 +16,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/shape"
@@ -232,7 +233,7 @@ func ask[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
 
 func (c *contact) header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterId: c.cluster} }
 
-func (c *contact) fencedHeader(known pdext.Fence) *pdpb.RequestHeader {
+func (c *contact) fencedHeader(known leadership.Fence) *pdpb.RequestHeader {
 	header := c.header()
 	pdext.SetKnownFence(header, known)
 	return header

@@ -11,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
@@ -23,11 +24,11 @@ type puppet struct {
 	addr string
 
 	mu      sync.Mutex
-	fence   pdext.Fence
+	fence   leadership.Fence
 	lastID  uint64
 	nodes   map[uint64]*metapb.Store
 	stats   map[uint64]*pdpb.StoreStats
-	known   map[uint64]pdext.Fence
+	known   map[uint64]leadership.Fence
 	ranges  map[uint64]route
 	streams map[chan *pdpb.RegionHeartbeatResponse]bool
 }
@@ -41,7 +42,7 @@ type route struct {
 
 func (p *puppet) header() *pdpb.ResponseHeader {
 	header := &pdpb.ResponseHeader{ClusterId: testCluster}
-	if p.fence != (pdext.Fence{}) {
+	if p.fence != (leadership.Fence{}) {
 		pdext.SetFence(header, p.fence)
 	}
 	return header
@@ -59,7 +60,7 @@ func (p *puppet) locked() (unlock func()) {
 // isPD says that it has no fence, and is blind to everything else that PD's protocol lacks.
 func (p *puppet) isPD() bool {
 	defer p.locked()()
-	return p.fence == pdext.Fence{}
+	return p.fence == leadership.Fence{}
 }
 
 func (p *puppet) newID() uint64 {
@@ -110,7 +111,7 @@ func (p *puppet) PutStore(_ context.Context, r *pdpb.PutStoreRequest) (*pdpb.Put
 		return &pdpb.PutStoreResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
 	var join pdext.Join
-	if p.fence != (pdext.Fence{}) {
+	if p.fence != (leadership.Fence{}) {
 		join = pdext.JoinOf(r.Store)
 	}
 	if old := p.nodes[join.Replaces]; old != nil {

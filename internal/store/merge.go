@@ -7,7 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
 
@@ -21,7 +21,7 @@ const gatherTicks = 2 * ticksPerSecond
 type offer struct {
 	Source      *metapb.Region
 	TargetEpoch *metapb.RegionEpoch
-	Fence       pdext.Fence
+	Fence       leadership.Fence
 }
 
 func (o offer) change() shape.Change {

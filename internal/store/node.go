@@ -11,8 +11,8 @@ import (
 	"github.com/tidwall/btree"
 	"golang.org/x/time/rate"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/link"
 )
 
@@ -55,7 +55,7 @@ type node struct {
 	// doubted says that the disk may be older than what this node has told others. See held.
 	doubted bool
 	// fence is the highest that any coordinator has shown, and is on the disk.
-	fence pdext.Fence
+	fence leadership.Fence
 	now   tick
 	// lastID numbers proposals and rounds. It starts at random, so that no answer to an earlier run matches.
 	lastID uint64

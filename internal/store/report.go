@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 )
 
@@ -46,7 +47,7 @@ func (n *node) tickReports() {
 		}
 	}
 	every := refreshTicks
-	if n.fence == (pdext.Fence{}) {
+	if n.fence == (leadership.Fence{}) {
 		every = pdRefreshTicks
 	}
 	window, windows := uint64(n.now/tick(loadWindow/tickInterval)), uint64(every/tick(loadWindow/tickInterval))
@@ -107,7 +108,7 @@ func (s *session) sendReports(ctx context.Context) error {
 	n := s.node
 	for err := n.call(ctx, n.reportAll); ; {
 		var reports []*pdpb.RegionHeartbeatRequest
-		var known pdext.Fence
+		var known leadership.Fence
 		if err == nil {
 			err = n.call(ctx, func() { reports, known = n.takeReports(), n.fence })
 		}
@@ -125,13 +126,13 @@ func (s *session) sendReports(ctx context.Context) error {
 	}
 }
 
-func (s *session) send(reports []*pdpb.RegionHeartbeatRequest, known pdext.Fence) error {
+func (s *session) send(reports []*pdpb.RegionHeartbeatRequest, known leadership.Fence) error {
 	header := s.fencedHeader(known)
 	for _, report := range reports {
 		report.Header = header
 		report.ApproximateSize += storedBytes(s.node.disk.db, report.Region.StartKey, report.Region.EndKey)
 	}
-	if len(reports) > 1 && known != (pdext.Fence{}) {
+	if len(reports) > 1 && known != (leadership.Fence{}) {
 		return s.stream.Send(pdext.Pack(header, reports))
 	}
 	for _, report := range reports {

@@ -11,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 )
@@ -81,7 +82,7 @@ func signal(to chan<- struct{}) {
 func (s *session) beat(ctx context.Context) error {
 	n := s.node
 	var request pdpb.StoreHeartbeatRequest
-	var known pdext.Fence
+	var known leadership.Fence
 	var mustList bool
 	if err := n.call(ctx, func() { known, request.Stats, mustList = n.fence, n.stats(), n.mustListNodes() }); err != nil {
 		return err

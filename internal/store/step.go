@@ -7,7 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
 
@@ -18,7 +18,7 @@ type step struct {
 	change     shape.Change
 	transferTo *metapb.Peer
 	mergeInto  *metapb.Region
-	fence      pdext.Fence
+	fence      leadership.Fence
 	// finish may be nil. The coordinator learns from reports, and sends a command again until they show it done.
 	finish func(outcome)
 
@@ -32,7 +32,7 @@ var (
 )
 
 // raiseFence notes a coordinator. A new one trusts only what it has been told itself, so every range reports again.
-func (n *node) raiseFence(fence pdext.Fence) {
+func (n *node) raiseFence(fence leadership.Fence) {
 	if n.fence.Before(fence) {
 		n.fence, n.disk.mustSync = fence, true
 		n.disk.setNumbers(key(keyFence), &fence.Generation, &fence.Term)

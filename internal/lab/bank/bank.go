@@ -17,6 +17,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 const (
@@ -117,18 +118,18 @@ func (b *bank) trade(ctx context.Context) []*teller {
 		staff.Go(func() { tellers[i].work(hours, queue) })
 	}
 	staff.Go(func() {
-		for sleep(hours, b.AuditEvery) {
+		for machine.Sleep(hours, b.AuditEvery) {
 			b.audit(hours) // A snapshot that cannot be read proves nothing either way.
 		}
 	})
 	staff.Go(func() {
-		for b.Retain > 0 && sleep(hours, b.Retain) {
+		for b.Retain > 0 && machine.Sleep(hours, b.Retain) {
 			b.collect(hours) // The next one makes up for a failure.
 		}
 	})
 	for open := true; open; {
 		second := time.Now().Truncate(time.Second)
-		if open = sleep(hours, time.Until(second.Add(time.Second))); !open {
+		if open = machine.Sleep(hours, time.Until(second.Add(time.Second))); !open {
 			staff.Wait()
 		}
 		if ended := b.endSecond(second); b.Progress != nil {
@@ -160,17 +161,8 @@ func persist(ctx context.Context, try func(context.Context) error) error {
 		attempt, cancel := context.WithTimeout(ctx, patience/4)
 		err := try(attempt)
 		cancel()
-		if err == nil || !sleep(ctx, retryPause) {
+		if err == nil || !machine.Sleep(ctx, retryPause) {
 			return err
 		}
 	}
-}
-
-// sleep is false if ctx has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	tikverr "github.com/tikv/client-go/v2/error"
+
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // queue says when each transfer is due.
@@ -54,7 +56,7 @@ func newTeller(b *bank, number int) *teller {
 }
 
 func (t *teller) work(ctx context.Context, queue *queue) {
-	for due := queue.next(); sleep(ctx, time.Until(due)); due = queue.next() {
+	for due := queue.next(); machine.Sleep(ctx, time.Until(due)); due = queue.next() {
 		next := transfer{from: int(t.busy.Uint64()), amount: 1 + t.random.Int64N(100)}
 		for next.to = next.from; next.to == next.from; {
 			next.to = int(t.busy.Uint64())
@@ -74,7 +76,7 @@ func (t *teller) work(ctx context.Context, queue *queue) {
 				t.tally.conflict()
 			} else if ctx.Err() == nil {
 				t.tally.failure(err)
-				sleep(ctx, retryPause)
+				machine.Sleep(ctx, retryPause)
 			}
 		}
 	}

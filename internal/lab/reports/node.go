@@ -7,6 +7,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 )
 
@@ -25,7 +27,7 @@ type node struct {
 // live reports to one leader after another until ctx ends. Only never getting ready is an error:
 // a later failure shows when the routes are read back.
 func (n *node) live(ctx context.Context) error {
-	for began := time.Now(); ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
+	for began := time.Now(); ctx.Err() == nil; machine.Sleep(ctx, 100*time.Millisecond) {
 		if err := n.reportToLeader(ctx); n.ready != nil && ctx.Err() == nil && time.Since(began) > patience {
 			return err
 		}
@@ -77,7 +79,7 @@ func (n *node) reportToLeader(ctx context.Context) error {
 			}
 		}
 		_, _, err = n.beat(ctx, leader, header)
-		sleep(ctx, time.Second)
+		machine.Sleep(ctx, time.Second)
 		messages = n.messages(header, beats%beatsPerRound, beatsPerRound)
 	}
 	return err
@@ -100,7 +102,7 @@ func (n *node) messages(header *pdpb.RequestHeader, first, every int) (messages 
 	return messages
 }
 
-func (n *node) beat(ctx context.Context, leader pdpb.PDClient, header *pdpb.RequestHeader) (fence pdext.Fence, fenced bool, err error) {
+func (n *node) beat(ctx context.Context, leader pdpb.PDClient, header *pdpb.RequestHeader) (fence leadership.Fence, fenced bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	held := uint64(n.Ranges * min(replicas, n.Stores) / n.Stores)

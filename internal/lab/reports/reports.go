@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -93,7 +94,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		if r.Absorbed != nil {
 			r.Absorbed()
 		}
-		sleep(ctx, r.Stay)
+		machine.Sleep(ctx, r.Stay)
 	}
 	stop()
 	if failure := nodes.Wait(); failure != nil {
@@ -106,7 +107,7 @@ func (r *run) header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterI
 
 func (r *run) findLeader(ctx context.Context) (*grpc.ClientConn, uint64, error) {
 	var failure error
-	for began := time.Now(); time.Since(began) < patience && ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
+	for began := time.Now(); time.Since(began) < patience && ctx.Err() == nil; machine.Sleep(ctx, 100*time.Millisecond) {
 		for _, addr := range r.Addrs {
 			members, err := r.askMembers(ctx, addr)
 			if failure = err; len(members.GetLeader().GetClientUrls()) == 0 {
@@ -218,7 +219,7 @@ func (r *run) readBack(ctx context.Context, next, end int) (late bool, err error
 		}
 		if late = late || next-before < int(scan.Limit); next > before {
 			lastFound = time.Now()
-		} else if sleep(ctx, 10*time.Millisecond); time.Since(lastFound) > patience {
+		} else if machine.Sleep(ctx, 10*time.Millisecond); time.Since(lastFound) > patience {
 			return late, fmt.Errorf("range %d has had no right route for %v", r.rangeID(next), patience)
 		}
 	}
@@ -230,11 +231,4 @@ func refusal(answer interface{ GetHeader() *pdpb.ResponseHeader }, err error) er
 		return errors.New(refused.Message)
 	}
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/history"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -38,7 +39,7 @@ func (r *run) startClients(ctx context.Context, running *sync.WaitGroup) error {
 		for _, timeout := range callTimeouts {
 			call := newCaller()
 			running.Go(func() {
-				for pause(ctx, rand.N(2*timestampEvery)) {
+				for machine.Sleep(ctx, rand.N(2*timestampEvery)) {
 					ctx, cancel := context.WithTimeout(ctx, timeout)
 					call(ctx, r.history.Begin(who))
 					cancel()
@@ -173,7 +174,7 @@ func (s *stream) timestamps(ctx context.Context, call history.Call) {
 // askPlacement asks one member for IDs and routes. A follower may refuse, so no answer is ever owed.
 func (r *run) askPlacement(ctx context.Context, d *door, n *cluster.Node) {
 	who := history.Client{Name: "placement@" + n.Name, Door: n.Name}
-	for pause(ctx, rand.N(placementEvery)) {
+	for machine.Sleep(ctx, rand.N(placementEvery)) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeouts[rand.IntN(2)])
 		if call := r.history.Begin(who); rand.IntN(2) == 0 {
 			if answer, _ := d.AllocID(ctx, &pdpb.AllocIDRequest{Header: d.header}); answer.GetId() != 0 {

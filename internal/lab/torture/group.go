@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // groupFaults are set pieces against the coordinator, in which the lab knows who must and must not answer.
@@ -128,7 +129,7 @@ func (r *round) deposedLeader() {
 	r.wait(0, time.Second)
 	r.note("thaw %s, still cut off", n.Name)
 	n.Thaw()
-	pause(r.ctx, time.Second) // Its clocks stand a little longer, so that its clients surely get to it in time.
+	machine.Sleep(r.ctx, time.Second) // Its clocks stand a little longer, so that its clients surely get to it in time.
 	n.Host.StartClocks()
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 
 	"github.com/ledgerline/meridian/internal/lab/wiretap"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 )
 
@@ -34,7 +35,7 @@ const (
 // may be out of date, and leaves it to the storage nodes to refuse what is stale or unsafe.
 func (s *storage) meddle(ctx context.Context) {
 	random := rand.New(rand.NewPCG(s.Seed, 3))
-	for pause(ctx, meddleEvery) {
+	for machine.Sleep(ctx, meddleEvery) {
 		s.meddling.Lock()
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		if ranges, nodes, err := s.survey(ctx); err == nil && len(ranges) > 0 {

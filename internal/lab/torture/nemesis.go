@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // underFire is how long storage nodes are left to recover while the members are still attacked and steps still
@@ -197,7 +198,7 @@ func (r *round) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(float64(most-least)*r.Float64()*r.Float64())
 }
 
-func (r *round) wait(least, most time.Duration) { pause(r.ctx, r.between(least, most)) }
+func (r *round) wait(least, most time.Duration) { machine.Sleep(r.ctx, r.between(least, most)) }
 
 func (r *round) heads() bool { return r.IntN(2) == 0 }
 

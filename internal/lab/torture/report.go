@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // Report is the outcome of a run.
@@ -75,7 +76,7 @@ func (r *run) sampleUsage(ctx context.Context) {
 	for until := part; ; until += part {
 		peak := map[cluster.Role]cluster.Usage{}
 		for r.history.Now() < until {
-			if !pause(ctx, part/10) {
+			if !machine.Sleep(ctx, part/10) {
 				return
 			}
 			for _, n := range r.cluster.Nodes() {

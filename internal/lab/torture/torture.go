@@ -183,13 +183,3 @@ func (r *run) note(format string, args ...any) {
 	defer r.mu.Unlock()
 	fmt.Fprintf(r.Progress, "%s %7.2fs  %s\n", time.Now().Format("15:04:05.000"), r.history.Now().Seconds(), remark)
 }
-
-// pause says whether ctx outlasted it.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/register"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // torture attacks the members and the storage nodes at once, under the bank and the registers.
@@ -41,7 +42,7 @@ func (s *storage) torture(ctx context.Context) error {
 	var meddling, attacks sync.WaitGroup
 	meddling.Go(func() { s.meddle(ctx) })
 	meddling.Go(func() {
-		if pause(ctx, s.remaining()/2) {
+		if machine.Sleep(ctx, s.remaining()/2) {
 			_ = cluster.Await(ctx, func() error { return operator.Post(ctx, "/api/settings", shortWaits, nil) }) // Until the run ends.
 		}
 	})

@@ -18,6 +18,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -48,7 +49,7 @@ type line struct {
 	commands chan *Command
 	// clusterID and fence are from the node's latest report, so it has stored that fence.
 	clusterID uint64
-	fence     pdext.Fence
+	fence     leadership.Fence
 }
 
 // Attach leads the storage nodes' calls to the members through a new tap, until ctx ends. The cluster must be
@@ -197,7 +198,7 @@ func (t *Tap) Forge(command *Command, termsAgo uint64) {
 		return
 	}
 	command.Header = &pdpb.ResponseHeader{ClusterId: l.clusterID}
-	pdext.SetFence(command.Header, pdext.Fence{Generation: l.fence.Generation, Term: l.fence.Term - termsAgo})
+	pdext.SetFence(command.Header, leadership.Fence{Generation: l.fence.Generation, Term: l.fence.Term - termsAgo})
 	t.mu.Unlock()
 	t.deliver(l, command)
 }

@@ -151,11 +151,7 @@ func (m *Mirror) saveAfresh(f *routeFile) (saved atlas.Stamp, err error) {
 		return 0, err
 	}
 	f.writtenAt = saved
-	dir, err := f.fs.OpenDir(f.dir)
-	if err != nil {
-		return 0, err
-	}
-	return saved, errors.Join(dir.Sync(), dir.Close())
+	return saved, m.dialer.Machine.SyncDir(f.dir)
 }
 
 // saveSome appends about syncBytes of the changes after since, and says whether that was all of them.

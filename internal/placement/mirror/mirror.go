@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -72,7 +73,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	defer m.client.CloseIdleConnections()
 	group := m.look()
 	for ; group.ClusterID == 0; group = m.look() {
-		if !pause(ctx) {
+		if !machine.Sleep(ctx, retryEvery) {
 			return
 		}
 	}
@@ -81,7 +82,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { m.keepSaving(ctx, &file) })
-	for ok := true; ok; ok = pause(ctx) {
+	for ok := true; ok; ok = machine.Sleep(ctx, retryEvery) {
 		group := m.look()
 		m.mu.Lock()
 		if !maps.Equal(group.Votes, m.group.Votes) {
@@ -213,15 +214,5 @@ func (m *Mirror) announce() {
 	if m.news != nil {
 		close(m.news)
 		m.news = nil
-	}
-}
-
-// pause waits before another try, and returns false if ctx ends first.
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(retryEvery):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

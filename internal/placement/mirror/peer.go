@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -123,7 +124,7 @@ func (m *Mirror) follow(ctx context.Context, p *peer) {
 		}
 		if err != nil {
 			slog.Debug("cannot pull routes", "from", p.addr, "error", err)
-			pause(ctx)
+			machine.Sleep(ctx, retryEvery)
 			continue
 		}
 		learned = head.Next
@@ -158,7 +159,7 @@ func (m *Mirror) catchUp(ctx context.Context, p *peer) error {
 		if err == nil && m.awaitFor(ctx, pullTimeout, reached) {
 			return nil
 		}
-		if !pause(ctx) {
+		if !machine.Sleep(ctx, retryEvery) {
 			return ctx.Err()
 		}
 	}
