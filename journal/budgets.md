@@ -71,12 +71,13 @@ which in the middle of a repair is too high, so it throttles less until the repa
 ## On real processes
 
 `meridian bench repair` starts 24 storage nodes in 6 racks, with 480 ranges of 4 MB of real data that each declare
-96 MB, and runs the bank at 150 transfers a second. It kills a node, then a rack, and times the bank from the end
+96 MB, and runs the bank at 300 transfers a second. It kills a node, then a rack, and times the bank from the end
 of the wait until every range is whole. The nodes' own limit on copies is lifted, so only the budgets hold them back.
 
 **The target of 1.5 times the quiet p99 has not been shown.** Every run below healed by itself with no violation, but all
 were on a machine with 32 cores and a load average of 60 to 500, where the quiet p99 itself ranged from 30 ms to 12 s.
-The first two, at 300 transfers a second, were saturated before any fault and were stopped.
+The first two were saturated before any fault and were stopped. The rate was then halved, so **the table below is at
+`--rate 150`**. Runs at that rate were saturated too, which points at the machine, and the default is 300 again.
 
 | budgets | load average | quiet p99 | repair of a node | repair of a rack | quiet again |
 |---|---|---|---|---|---|

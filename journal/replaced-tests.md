@@ -13,6 +13,7 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | The storm of membership changes took back only members that had stopped | In part. A member that was rightly told to stop may do so just after it is added again: 4 seeds of 400. | **No.** Every other check had lost the case too. It takes back running members again, and excuses only that exit, of that process. 400 seeds pass. |
 | `failover-flood` exempts ranges without a majority (fb8990c) | Yes. No planner may touch them. | Yes. The exemption is read from the simulated truth, unsafe steps are judged apart, and the ranges must heal once a node is back. |
 | The simulator's lease and witness mutants are caught by set scenes, not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenes still demand P1, but nothing showed that the storms catch them. Now both must. |
+| `bench repair` ran the bank at 150 transfers a second, not 300 (5ffd684) | Not shown. It was saturated before any fault, but on a swamped machine, where 150 was saturated too. | **No.** Half the load is easier to protect. The default is 300 again, and [budgets.md](budgets.md) says which rows were at 150. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.

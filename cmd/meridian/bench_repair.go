@@ -17,7 +17,7 @@ type benchRepairCmd struct {
 	Racks       int      `default:"6" help:"Racks that they stand in."`
 	Ranges      int      `default:"480" help:"Ranges, each declaring about 96 MB."`
 	FillerBytes int      `default:"4000000" help:"Real bytes in each range."`
-	Rate        float64  `default:"150" help:"The bank's transfers a second."`
+	Rate        float64  `default:"300" help:"The bank's transfers a second."`
 	ServerCores int      `placeholder:"N" help:"The cores that the cluster shares; the bank has the rest. By default, 10 in 32."`
 	jsonFlag
 }
