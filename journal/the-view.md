@@ -57,3 +57,17 @@ restarted. With each range reporting once a minute and each node once a second, 
 **Not shown here: the timestamps' p99 during a flood.** At 100,000 a second from 200 gateways, the median p99 of a 100 ms window
 went from 10.9 to 14.6 ms. At the peak it went from 212 to 522 ms, but the generator itself then lagged by 770 ms, so that run
 says nothing. On a quiet machine, run `bench reports` beside `bench timestamps --json` and compare the timeline.
+
+## The flood at peak
+
+With the door loops already filling eight of the ten cores, a flood raised the timestamps' p99 by 1.8 to 3.3 times
+([measurements](measurements.md)), where at most 2 is allowed. So while any door is busy, the one goroutine that absorbs reports
+now rests 3 ms for each that it works, and back-pressure slows all the rest. On a shared Xeon, alternately, as the range of
+each second's typical p99:
+
+| | before the flood | during it | the flood took |
+|---|---|---|---|
+| at full speed | 1.0 to 2.2 ms; 0.9 to 3.3 | 4.0 to 6.4; 3.5 to 7.0 | 5.0 s; 4.5 |
+| resting | 1.6 to 2.3; 2.3 to 3.3 | 1.4 to 2.9; 1.9 to 4.9 | 6.4 s; 6.8 |
+
+Reading every route back afterwards is not paced: one second of it showed 6 to 8 ms. Away from the peak nothing rests.

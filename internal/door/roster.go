@@ -80,6 +80,12 @@ func (d *Door) Doors() []fastlane.Door {
 	return doors
 }
 
+// Busy says whether the loops of some door have a quarter or more of the messages that they can answer.
+func (d *Door) Busy() bool {
+	const busyLoop = 50_000
+	return slices.ContainsFunc(d.Doors(), func(door fastlane.Door) bool { return door.Messages > busyLoop*uint32(door.Loops) })
+}
+
 // Leader is the address of the member that leads, as far as the roster knows, or empty.
 func (d *Door) Leader() string {
 	for _, door := range d.Doors() {

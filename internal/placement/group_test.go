@@ -174,6 +174,8 @@ func (m *member) Group() mirror.Group {
 	return mirror.Group{ClusterID: clusterID, Self: m.addr, Votes: votes}
 }
 
+func (g *group) Busy() bool { return false }
+
 func (g *group) LeaderAddr() string {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -15,6 +15,8 @@ type Member interface {
 	LeaderAddr() string
 	// Records returns the log's records under a prefix, as applied here.
 	Records(prefix string) map[string][]byte
+	// Busy says whether timestamps are near their peak.
+	Busy() bool
 	// Term returns the term in which this member leads, or nil.
 	Term() Term
 	AwaitTerm(context.Context) (Term, error)
@@ -43,6 +45,8 @@ func (m running) Group() mirror.Group {
 	}
 	return group
 }
+
+func (m running) Busy() bool { return m.Door().Busy() }
 
 func (m running) LeaderAddr() string { return m.Status().LeaderAddr }
 

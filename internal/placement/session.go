@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -102,10 +103,19 @@ func (s *Session) Next() (Message, error) {
 }
 
 // absorbReports is all the bulk work of a flood, on one goroutine, so that timestamps keep the other cores.
+// While they are busy it also rests, which slows the decoding before it and the followers after it.
 func (l *Leader) absorbReports() {
+	const shift, restPerShift = time.Millisecond, 3
+	var worked time.Duration
 	for {
+		if worked >= shift {
+			if worked = 0; l.member.Busy() {
+				time.Sleep(restPerShift * shift)
+			}
+		}
 		select {
 		case s := <-l.reporting:
+			began := time.Now()
 			s.inbox.empty(func(reports []atlas.Range) {
 				l.mirror.With(func(v *atlas.View) {
 					for i := range reports {
@@ -114,6 +124,7 @@ func (l *Leader) absorbReports() {
 				})
 				l.reported.Add(uint64(len(reports)))
 			})
+			worked += time.Since(began)
 		case <-l.ctx.Done():
 			return
 		}
