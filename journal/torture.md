@@ -48,9 +48,10 @@ Two more mutants were tried against a minute of the full mix, and **both survive
 | seed | what | cause | regression test |
 |---|---|---|---|
 | 103 | a range had no leader for good after one lost disk | A voter that was dropped from a range before applying its split never got the new piece, so it could not vote, and only leaders sent copies. | `TestRangeElectsALeaderThoughAVoterSkippedItsSplit` |
-| 303 | the same symptom, with a leader elected | A leader made from a copy lacked the log that a lagging voter needed, and would not copy until it had committed, which took that voter. | `TestLeaderMadeFromACopySuppliesTheVoterThatItNeeds` |
+| 1896866012 | a storage node that was cut off took 15 s to stop | Closing each connection to a member waited 5 s, one after another (151f790). | none but torture |
+| 303 | as 103, with a leader elected | A leader made from a copy lacked the log that a lagging voter needed, and would not copy until it had committed, which took that voter. | `TestLeaderMadeFromACopySuppliesTheVoterThatItNeeds` |
 
-Both take a replica that has missed changes, and then the loss of another. `away-then-lost` and `stays-dead` now arrange
+Seeds 103 and 303 both take a replica that has missed changes, and then the loss of another. `away-then-lost` and `stays-dead` now arrange
 that on purpose. No run has shown a wrong answer.
 
 ## A check that was itself wrong
@@ -76,7 +77,36 @@ The baseline, 3eba114, had only members: the stock client, and a `Tso` and an `A
 | 3eba114 | 4 | 3 members, TLS | 10 | 280 | 853,028 | 0 |
 | 3eba114 | 5 | 3 members, race detector | 10 | 268 | 748,591 | 0 |
 
+Later runs add our client and storage nodes. Below are all that were meant to last ten minutes and were not stopped by
+hand, and every failure. About 25 shorter runs, many with only some of the faults, passed.
+
+| commit | seed | members, relays, storage nodes | minutes | faults | operations | violations |
+|---|---|---|---|---|---|---|
+| 5346b4a | 20 | 3, 0, 6 | 10 | 323 | 1,887,745 | 0 |
+| 5346b4a | 24 | 5, 0, 3 | 9 | 241 | 2,565,339 | 1, the wrong check |
+| 5346b4a | 25 | 3, 0, 6, race detector | 7 | 92 | 650,776 | 1, the wrong check |
+| 3368d01 | 42 | 3, 0, 6, race detector, only `replay` | 2 | 4 | 234,187 | 1, the wrong check |
+| e22e91b | 300 | 3, 1, 4, race detector | 10 | 178 | 1,414,989 | 0 |
+| 436d65f | 103 | 5, 2, 4 | 3 | 72 | 1,428,468 | **1, a range lost** |
+| 436d65f | 24 | 5, 0, 3 | 10 | 320 | 3,096,255 | 0 |
+| 436d65f | 25 | 3, 0, 6, race detector | 10 | 226 | 1,188,106 | 0 |
+| 7f380eb | 303 | 3, 1, 4, race detector | 5 | 89 | 749,086 | **1, a range lost** |
+| c160bf7 | 500 | 3, 2, 6 (the default) | 10 | 283 | 3,010,849 | 0 |
+| c5c5678 | 501 | 5, 2, 6 | 10 | 268 | 3,912,009 | 0 |
+
+Seed 500 had 46,578 bank commits and 142,660 register operations, across 602 splits, 595 merges, 5,350 changes of replicas
+and 2,237 of range leaders. The peaks of its twelve parts were 146 to 223 MB, 0.3 MB of disk and 115 open files at most for
+a member, and 87 to 97 MB, 56 MB of disk and 47 files for a storage node.
+
+The race detector has reported nothing in our code. It did once (seed 400) in `client-go`'s cache of stores, which the
+bank runs inside the torture process. That makes the process exit with 66, whatever the report says.
+
 ## What it cannot show
+
+Torture missed faults that [a review](replaced-tests.md) then found by reading, among them an old disk that was trusted after
+a minute without its peers: no round keeps a node away for that long. It takes one storage node's disk at a time, and waits
+for the repair to end before it takes another.
+
 
 Clients are never cut off, since one that still reaches a deposed leader is the harder case. A power cut loses appended
 bytes, but no unsynced rename or directory entry. The wiretap cannot listen in on TLS, so `--tls` needs `--stores 0`.
