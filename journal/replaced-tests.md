@@ -15,6 +15,11 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | The simulator's lease and witness mutants are caught by set scenes, not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenes still demand P1, but nothing showed that the storms catch them. Now both must. |
 | `bench repair` ran the bank at 150 transfers a second, not 300 (5ffd684) | Not shown. It was saturated before any fault, but on a swamped machine, where 150 was saturated too. | **No.** Half the load is easier to protect. The default is 300 again, and [budgets.md](budgets.md) says which rows were at 150. |
 
+**Not yet reviewed by anyone but its author:** the storms stopped at their fifth failure, and on 2 cores the first five
+of the mutant that votes with an old disk were all Raft's panics, so its test, which demands a broken promise, failed.
+With 32 cores more seeds were under way by then. Panics still fail the storms, but no longer end the search. Seeds and
+demands are the same, and all 13 mutants are caught with one worker, which runs the fewest seeds.
+
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
 

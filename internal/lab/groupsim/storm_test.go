@@ -18,6 +18,8 @@ var (
 	seeds = flag.Uint64("seeds", 2000, "how many seeds to run")
 )
 
+const maxShown = 5
+
 func TestStorms(t *testing.T) {
 	if *seed >= 0 {
 		if v := Storm(uint64(*seed), os.Stdout).Violations(); v != nil {
@@ -25,14 +27,19 @@ func TestStorms(t *testing.T) {
 		}
 		return
 	}
-	var next, answers, terms, failures atomic.Uint64
+	var next, answers, terms, failures, panics atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && failures.Load() < 5; i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < maxShown; i = next.Add(1) - 1 {
 				w, violations := survive(*first + i)
 				if violations != nil {
-					failures.Add(1)
+					// Panics do not end the search, or they could hide a broken promise in a later seed.
+					if w != nil {
+						failures.Add(1)
+					} else if panics.Add(1) > maxShown {
+						continue
+					}
 					t.Errorf("%s; rerun with -seed=%d", violations[0], *first+i)
 					continue
 				}
@@ -58,10 +65,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+// survive returns no world after a panic.
 func survive(seed uint64) (w *World, violations []string) {
 	defer func() {
 		if why := recover(); why != nil {
-			violations = []string{fmt.Sprint("panic: ", why)}
+			w, violations = nil, []string{fmt.Sprint("panic: ", why)}
 		}
 	}()
 	w = Storm(seed, nil)
