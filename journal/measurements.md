@@ -93,3 +93,36 @@ failed and no election was held. The generator's own lag is part of every wait.
 
 The wait grows with the number of gateways, and hardly with the rate: the cost is in messages. At 6M/s the generator
 is itself short of CPU. Three members with no client at all used 0.32 of a core between them.
+
+## Stalls
+
+At bc21ccd, at the peak. A stall is the longest wait of any gateway, and the worst includes the victim's return. No
+request failed, and each leader lost cost exactly one term. Steal was 161 s in the 152 s that the first three kinds
+took, and at most 10 s in each later run of 100 s. [The chart](../docs/failover.svg) is of those first three.
+
+    meridian bench failover --kinds leader-killed,leader-frozen,leader-stopped --chart docs/failover.svg
+    meridian bench failover --kinds leader-cut-off,follower-killed,follower-frozen
+    meridian bench failover --kinds leader-disk-hung --faults 10
+    meridian bench failover --kinds relay-killed,relay-frozen --relays 2
+    meridian bench failover --kinds leader-killed,leader-frozen,leader-stopped --faults 5 --ranges 640000
+
+| fault | times | worst | median | required | aim | p99 normal after, at worst |
+|---|---|---|---|---|---|---|
+| leader killed | 20 | 74 | 54 | 150 | 50 | 132 |
+| leader frozen | 20 | 175 | 153 | 300 | 150 | 243 |
+| leader stopped (SIGTERM) | 20 | **43** | 30 | 25 | 5 | 386 |
+| leader cut off | 20 | 177 | 152 | 300 | 150 | 240 |
+| leader's disk hangs | 10 | 393 | 156 | 1,000 | none | 5,127 |
+| follower killed | 20 | 60 | 42 | 100 | 20 | **2,287** |
+| follower frozen | 20 | 73 | 55 | 100 | 20 | 115 |
+| relay killed | 20 | 72 | 22 | 100 | 20 | 241 |
+| relay frozen | 20 | 38 | 21 | 100 | 20 | **1,024** |
+| 640,000 ranges: leader killed | 5 | 111 | 87 | 150 | 50 | **2,327** |
+| 640,000 ranges: leader frozen | 5 | 154 | 141 | 300 | 150 | **2,216** |
+| 640,000 ranges: leader stopped | 5 | **114** | 59 | 25 | 5 | **2,287** |
+
+- **A planned handover misses its 25 ms**, in 14 tries of 20, and in every try with 640,000 ranges.
+- **The p99 is not always normal within a second.** Normal is within twice the quiet p99. With 640,000 ranges, every
+  range reports again to a new leader, which is the flood above. The clock of the last column starts at the fault,
+  and a hung disk is not felt until the leader next writes, so that row says little.
+- No aim is reached by the worst fault of any kind.
