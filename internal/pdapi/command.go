@@ -24,6 +24,10 @@ func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
 	case planner.Promote:
 		peer.Role = metapb.PeerRole_Voter
 		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_AddNode}
+		if c.Replaces != 0 {
+			leaves := &pdpb.ChangePeer{Peer: pdext.PeerOf(c.Replaced), ChangeType: eraftpb.ConfChangeType_RemoveNode}
+			out.ChangePeer, out.ChangePeerV2 = nil, &pdpb.ChangePeerV2{Changes: []*pdpb.ChangePeer{out.ChangePeer, leaves}}
+		}
 	case planner.Remove:
 		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_RemoveNode}
 	case planner.Transfer:

@@ -23,6 +23,8 @@ type Command struct {
 	planner.Step
 	// LeaderReplica is told, and Replica is the one to add, promote, hand over to or remove.
 	LeaderReplica, Replica atlas.Replica
+	// Replaced is the voter that a promoted replica takes over from.
+	Replaced atlas.Replica
 	// Target is the range that a merge goes into.
 	Target atlas.Range
 
@@ -71,6 +73,7 @@ func (l *Leader) commandFor(v *atlas.View, step planner.Step) *Command {
 	r, _ := v.Range(step.Range)
 	c := &Command{Step: step, to: l.sessions[step.Leader]}
 	c.LeaderReplica, _ = r.On(step.Leader)
+	c.Replaced, _ = r.On(step.Replaces)
 	var exists bool
 	if c.Replica, exists = r.On(step.Node); !exists {
 		c.Replica = atlas.Replica{Node: step.Node, Learner: true}

@@ -82,7 +82,7 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 		return step, false
 	case added && p.healthy(learner):
 		m.release()
-		step.Kind = Promote
+		step.Kind, step.Replaces = Promote, p.replaced(r, m)
 		return step, false
 	case !p.commandable(r):
 		return Step{}, false
@@ -99,6 +99,18 @@ func (p *Planner) copyStep(r *atlas.Range, m *move, step Step) (_ Step, done boo
 	}
 	step.BytesPerS, step.MaxBytes = m.BytesPerS, m.reservation.BytesInFlight
 	return step, false
+}
+
+// replaced is the dead voter that must go as the learner is promoted, if there is one. Were it removed afterwards,
+// two live voters of three would become three of four, and the loss of the new one would stop the range for good.
+func (p *Planner) replaced(r *atlas.Range, m *move) atlas.NodeID {
+	c := p.census(r)
+	c.voters++
+	leaver, _ := r.On(p.leaver(r, m.From))
+	if isMajority(c.healthy, c.voters) || !p.hasSurplus(r, c) || !p.away(leaver) {
+		return 0
+	}
+	return leaver.Node
 }
 
 // dropStep removes a voter, if the range has one too many, after taking the lead away from it.

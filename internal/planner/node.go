@@ -221,10 +221,10 @@ func (p *Planner) countSilence() (changed bool) {
 	return changed
 }
 
-// viewIsWhole lets one range in a hundred stay unreported once RepairWait has passed, or else a single range
-// without a majority would stop all balancing for good.
+// viewIsWhole lets one range in a hundred stay unreported once RepairWait, and at least a minute, has passed, or
+// else a single range without a majority would stop all balancing for good.
 func (p *Planner) viewIsWhole() bool {
-	if !p.view.Whole() && p.now-p.view.Began() < p.policy.Settings.RepairWait || p.view.Backlog() > maxReviews {
+	if !p.view.Whole() && p.now-p.view.Began() < max(p.policy.Settings.RepairWait, takeover) || p.view.Backlog() > maxReviews {
 		return false
 	}
 	for _, n := range p.nodes {

@@ -27,6 +27,8 @@ type Step struct {
 	Leader atlas.NodeID  `json:"leader"`
 	// Node is the one that gets a learner, has it promoted, takes the lead, or loses its replica.
 	Node atlas.NodeID `json:"node,omitempty"`
+	// Replaces is the node of a dead voter that a Promote removes in the same change.
+	Replaces atlas.NodeID `json:"replaces,omitempty"`
 	// BytesPerS limits an AddLearner's copy; zero leaves that to the nodes. If the learner exists already,
 	// the step only sets the rate.
 	BytesPerS int64 `json:"bytes_per_s,omitempty"`
@@ -51,6 +53,9 @@ func (s Step) action() (what string) {
 		}
 	case Promote:
 		what = fmt.Sprintf("promote node %d", s.Node)
+		if s.Replaces != 0 {
+			what += fmt.Sprintf(" in place of node %d", s.Replaces)
+		}
 	case Transfer:
 		what = fmt.Sprintf("lead from node %d", s.Node)
 	case Remove:
@@ -68,5 +73,5 @@ func (s Step) action() (what string) {
 
 // repeats says whether s asks for just what other did.
 func (s Step) repeats(other Step) bool {
-	return s.Kind == other.Kind && s.Node == other.Node && s.Epoch == other.Epoch && s.Leader == other.Leader
+	return s.Kind == other.Kind && s.Node == other.Node && s.Replaces == other.Replaces && s.Epoch == other.Epoch && s.Leader == other.Leader
 }

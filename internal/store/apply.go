@@ -34,7 +34,8 @@ var confChanges = map[shape.Kind]raftpb.ConfChangeType{
 	shape.Remove:     raftpb.ConfChangeRemoveNode,
 }
 
-func confChangeOf(c *shape.Change) *raftpb.ConfChange {
+// confChangeOf is what a change to a range of this shape means to Raft, or nil.
+func confChangeOf(s shape.Shape, c *shape.Change) *raftpb.ConfChangeV2 {
 	if c == nil {
 		return nil
 	}
@@ -42,7 +43,16 @@ func confChangeOf(c *shape.Change) *raftpb.ConfChange {
 	if !ok {
 		return nil
 	}
-	return &raftpb.ConfChange{Type: &what, NodeId: new(c.Peer.GetId())}
+	conf := new(raftpb.ConfChangeV2)
+	if s.Outgoing() != nil {
+		return conf // An empty change leaves the joint consensus.
+	}
+	conf.Changes = []*raftpb.ConfChangeSingle{{Type: &what, NodeId: new(c.Peer.GetId())}}
+	if c.Kind == shape.Promote && c.Replaces != nil {
+		conf.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		conf.Changes = append(conf.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(c.Replaces.GetId())})
+	}
+	return conf
 }
 
 // propose appends to the log of a range that this node leads. finish, if not nil, is called once.
@@ -53,7 +63,7 @@ func (n *node) propose(r *replica, p proposal, finish func(outcome)) {
 	}
 	p.ID = n.nextID()
 	var err error
-	if conf := confChangeOf(p.Change); conf != nil {
+	if conf := confChangeOf(r.Shape, p.Change); conf != nil {
 		conf.Context = p.encode()
 		err = g.raft.ProposeConfChange(conf)
 	} else {
@@ -95,8 +105,8 @@ func (n *node) apply(r *replica, entry *raftpb.Entry) {
 		}
 		return
 	}
-	if entry.GetType() == raftpb.EntryConfChange {
-		var conf raftpb.ConfChange
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		var conf raftpb.ConfChangeV2
 		n.disk.fail(proto.Unmarshal(data, &conf))
 		data = conf.Context
 	}
@@ -142,7 +152,7 @@ func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
 		n.leave(r, n.lastApplied(r), "it applied its own removal")
 		return result
 	}
-	if conf := confChangeOf(&c); conf != nil {
+	if conf := confChangeOf(r.Shape, &c); conf != nil {
 		r.group.raft.ApplyConfChange(conf)
 	}
 	switch c.Kind {

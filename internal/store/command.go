@@ -71,6 +71,9 @@ func stepOf(command *pdpb.RegionHeartbeatResponse) *step {
 	member := command.ChangePeer
 	if several := command.ChangePeerV2.GetChanges(); member == nil && len(several) == 1 {
 		member = several[0]
+	} else if member == nil && len(several) == 2 &&
+		several[0].GetChangeType() == eraftpb.ConfChangeType_AddNode && several[1].GetChangeType() == eraftpb.ConfChangeType_RemoveNode {
+		member, s.change.Replaces = several[0], several[1].Peer
 	}
 	switch {
 	case member.GetPeer() != nil:

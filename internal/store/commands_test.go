@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
+
 	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/shape"
@@ -292,4 +294,23 @@ func TestRangeElectsALeaderThoughOnlyTheRemovedVoterHeardOfItsRemoval(t *testing
 	c.await("the fourth replica is gone", func() bool { return c.hosts[3].count(func(*replica) bool { return true }) == 0 })
 	leader.stop()
 	c.expect(key, "a")
+}
+
+// The incoming voter is lost at the worst moment: when its promotion has been accepted, and is not yet committed.
+func TestRangeOutlivesADeadVoterAndItsReplacement(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	c.write(key, "", "kept")
+	spare := c.hosts[3].id()
+	c.insist(key, func(route) command { return c.addLearner(spare) }, func(r route) bool { return r.PeerOn(spare) != nil && len(r.pending) == 0 })
+	r := c.routeTo(key)
+	dead := r.Region.Peers[slices.IndexFunc(r.Region.Peers, func(p *metapb.Peer) bool { return p.StoreId != r.leader && p.StoreId != spare })]
+	c.hostOf(dead.StoreId).cutPower()
+	c.hostOf(spare).cutPower()
+	c.write(key, "kept", "woken")
+	c.hostOf(r.leader).inspect(func(n *node) {
+		change := shape.Change{Kind: shape.Promote, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(spare), Replaces: dead}
+		n.proposeChange(n.replicas[r.Region.Id], change, nil)
+	})
+	c.await("the dead voter is gone", func() bool { return c.routeTo(key).PeerOn(dead.StoreId) == nil })
+	c.write(key, "woken", "written by the other two")
 }

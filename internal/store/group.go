@@ -92,10 +92,15 @@ func (n *node) newGroup(r *replica, term, vote uint64) (*group, error) {
 	g.logBytes = sizeOf(entries)
 	voters := new(raftpb.ConfState)
 	for _, p := range r.Region.Peers {
-		if shape.Votes(p) {
-			voters.Voters = append(voters.Voters, p.Id)
-		} else {
+		if !shape.Votes(p) {
 			voters.Learners = append(voters.Learners, p.Id)
+			continue
+		}
+		if p != r.Outgoing() {
+			voters.Voters = append(voters.Voters, p.Id)
+		}
+		if r.Outgoing() != nil && p.Role != metapb.PeerRole_IncomingVoter {
+			voters.VotersOutgoing = append(voters.VotersOutgoing, p.Id)
 		}
 	}
 	var err error
@@ -248,6 +253,7 @@ func (n *node) tickGroup(r *replica) {
 	}
 	if r.leads() {
 		n.tickLeader(r)
+		n.finishReplacing(r)
 	} else {
 		n.tickFollower(r)
 	}

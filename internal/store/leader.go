@@ -54,7 +54,7 @@ func (g *group) matched() map[uint64]uint64 {
 func (n *node) tickLeader(r *replica) {
 	g := r.group
 	r.ledAt, g.floor = n.now, r.Applied
-	idle := n.now >= g.busyUntil && r.Applied == r.Last && g.step == nil && !r.Expecting()
+	idle := n.now >= g.busyUntil && r.Applied == r.Last && g.step == nil && !r.Expecting() && r.Outgoing() == nil
 	var behind, short []uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		peer := r.Peer(id)

@@ -4,10 +4,30 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/meridian/internal/store/shape"
 )
 
 // A removal takes effect on each replica when it is applied there. If the leader dies having told only the removed
 // voter, the rest still count on a vote that is gone. So its node remembers what was committed, and tells them.
+
+// finishReplacing removes an outgoing voter without a command. The coordinator counts four voters, and would give the
+// range up if both that one and the incoming one were gone, though the other two can go on.
+func (n *node) finishReplacing(r *replica) {
+	outgoing := r.Outgoing()
+	if outgoing == nil || r.group == nil || !r.serves() || r.Applied < r.group.changingUntil {
+		return
+	}
+	if outgoing != r.self {
+		n.proposeChange(r, shape.Change{Kind: shape.Remove, Epoch: r.Region.RegionEpoch, Peer: outgoing}, nil)
+		return
+	}
+	for _, p := range r.Region.Peers { // It has come back, and been elected.
+		if p.Role == metapb.PeerRole_Voter && n.alive(p) && r.group.raft.BasicStatus().LeadTransferee == 0 {
+			r.group.raft.TransferLeader(p.Id)
+		}
+	}
+}
 
 // entryID names an entry in a range's log.
 type entryID struct{ index, term uint64 }

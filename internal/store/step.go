@@ -85,7 +85,7 @@ func (n *node) checkStep(r *replica, s *step) (shape.Shape, error) {
 		return r.Shape, nil
 	case s.mergeInto != nil:
 		return r.Shape, n.checkMerge(r, s.mergeInto)
-	case s.change.Kind == shape.Remove && s.change.Peer.GetId() == r.self.Id:
+	case s.change.Kind == shape.Remove && s.change.Peer.GetId() == r.self.Id, s.change.Replaces.GetId() == r.self.Id:
 		return r.Shape, errors.New("a leader does not remove itself: transfer leadership first")
 	}
 	shapes, err := r.After(s.change, 0)

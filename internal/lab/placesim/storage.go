@@ -60,7 +60,7 @@ func (w *World) replicasAfter(r *keyRange, step planner.Step) (_ []replica, chan
 		return append(after, replica{node: w.nodes[step.Node-1], learner: true, behind: true}), true
 	case step.Kind == planner.Promote && i >= 0 && after[i].learner:
 		after[i].learner = false
-		return after, true
+		return slices.DeleteFunc(after, func(r replica) bool { return r.node.ID == step.Replaces }), true
 	case step.Kind == planner.Remove && i >= 0 && after[i].node != r.leader:
 		return slices.Delete(after, i, i+1), true
 	}

@@ -33,7 +33,9 @@ type Change struct {
 	Epoch *metapb.RegionEpoch
 
 	// Peer is the replica to add, promote or remove. For a split, the new ranges are first led from its node.
-	Peer          *metapb.Peer `json:",omitempty"`
+	Peer *metapb.Peer `json:",omitempty"`
+	// Replaces is the voter that a promoted replica takes over from, if any. See Shape.Outgoing.
+	Replaces      *metapb.Peer `json:",omitempty"`
 	CopyBytesPerS uint64       `json:",omitempty"`
 	Pieces        []Piece      `json:",omitempty"`
 	Merge         *Merge       `json:",omitempty"`
@@ -57,6 +59,9 @@ var errMerging = errors.New("the range is in the middle of a merge")
 func (s Shape) After(c Change, index uint64) ([]Shape, error) {
 	if !s.At(c.Epoch) {
 		return nil, ErrStaleEpoch
+	}
+	if outgoing := s.Outgoing(); outgoing != nil && (c.Kind != Remove || c.Peer.GetId() != outgoing.Id) {
+		return nil, errors.New("the range is in the middle of replacing a voter")
 	}
 	region, epoch := *s.Region, *s.Region.RegionEpoch
 	s.Region, region.RegionEpoch = &region, &epoch
@@ -83,8 +88,11 @@ func (s Shape) After(c Change, index uint64) ([]Shape, error) {
 }
 
 func (s *Shape) changeMembers(c Change) error {
-	old := s.Peer(c.Peer.GetId())
+	old, replaced := s.Peer(c.Peer.GetId()), s.Peer(c.Replaces.GetId())
 	peers := slices.Clone(s.Region.Peers)
+	become := func(p *metapb.Peer, role metapb.PeerRole) {
+		peers[slices.Index(peers, p)] = &metapb.Peer{Id: p.Id, StoreId: p.StoreId, Role: role}
+	}
 	switch {
 	case s.Merge != nil:
 		return errMerging
@@ -95,10 +103,18 @@ func (s *Shape) changeMembers(c Change) error {
 		return errors.New("the range has no such replica")
 	case c.Kind == Remove:
 		peers = slices.DeleteFunc(peers, func(p *metapb.Peer) bool { return p == old })
+		if i := slices.IndexFunc(peers, func(p *metapb.Peer) bool { return p.Role == metapb.PeerRole_IncomingVoter }); i >= 0 {
+			become(peers[i], metapb.PeerRole_Voter)
+		}
 	case Votes(old):
 		return errors.New("the replica already votes")
+	case c.Replaces == nil:
+		become(old, metapb.PeerRole_Voter)
+	case replaced == nil || !Votes(replaced):
+		return errors.New("the range has no such voter to replace")
 	default:
-		peers[slices.Index(peers, old)] = &metapb.Peer{Id: old.Id, StoreId: old.StoreId}
+		become(old, metapb.PeerRole_IncomingVoter)
+		become(replaced, metapb.PeerRole_DemotingVoter)
 	}
 	s.Region.Peers = peers
 	s.Region.RegionEpoch.ConfVer++

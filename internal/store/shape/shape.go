@@ -65,19 +65,33 @@ func find(region *metapb.Region, match func(*metapb.Peer) bool) *metapb.Peer {
 }
 
 // Votes says whether a replica is a voter.
-func Votes(p *metapb.Peer) bool { return p.Role == metapb.PeerRole_Voter }
+func Votes(p *metapb.Peer) bool { return p.Role != metapb.PeerRole_Learner }
 
-// Majority says whether more than half of the voters count.
+// Outgoing is the voter that is being replaced, or nil. While there is one, the range is in Raft's joint consensus:
+// it needs a majority without the incoming voter and one without the outgoing, and can only go on to remove it.
+func (s Shape) Outgoing() *metapb.Peer {
+	return find(s.Region, func(p *metapb.Peer) bool { return p.GetRole() == metapb.PeerRole_DemotingVoter })
+}
+
+// Majority says whether more than half of the voters count, both before and after any replacement.
 func (s Shape) Majority(counts func(*metapb.Peer) bool) bool {
-	lead := 0
+	before, after := 0, 0
 	for _, p := range s.Region.Peers {
-		if Votes(p) && counts(p) {
-			lead++
-		} else if Votes(p) {
-			lead--
+		if !Votes(p) {
+			continue
+		}
+		vote := -1
+		if counts(p) {
+			vote = 1
+		}
+		if p.Role != metapb.PeerRole_IncomingVoter {
+			before += vote
+		}
+		if p.Role != metapb.PeerRole_DemotingVoter {
+			after += vote
 		}
 	}
-	return lead > 0
+	return before > 0 && after > 0
 }
 
 // All says whether every replica counts, learners too.
