@@ -14,7 +14,8 @@ type Caller struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Door is the caller's own address, if it is one.
 	Door string
-	// MaxBackoff bounds the pause between two attempts to connect.
+	// MaxBackoff bounds the random pause before each new attempt to connect. Even the first is spread over all of it:
+	// thousands of gateways lose a door together, just when their other doors need the machines most.
 	MaxBackoff time.Duration
 	// Ping sends a datagram from the socket that the caller reads answers on. If it is nil, none are used.
 	Ping func(datagram []byte, to netip.AddrPort)
@@ -71,19 +72,18 @@ func (l *Link) Line() *Line { return l.line.Load() }
 func (l *Link) Failed() bool { return l.failed.Load() }
 
 func (l *Link) keep(ctx context.Context) {
-	for failures := 0; ; failures = min(failures+1, 10) {
+	for failures := 0; ; failures = min(failures+1, 2) {
 		// The time allowed grows, or a door that is slow under a storm of handshakes would finish none.
-		err := l.run(ctx, time.Second<<min(failures, 2))
+		err := l.run(ctx, time.Second<<failures)
 		if l.line.Swap(nil) != nil {
 			failures = 0
 		}
 		l.failed.Store(true)
 		l.caller.Changed(l, err)
-		pause := min(20*time.Millisecond<<failures, l.caller.MaxBackoff)
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause/2 + rand.N(pause/2)):
+		case <-time.After(rand.N(l.caller.MaxBackoff)):
 		}
 	}
 }

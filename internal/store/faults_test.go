@@ -13,6 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
@@ -69,6 +73,10 @@ func (c *cluster) meddle(random *rand.Rand, nodes []uint64) *command {
 		return r.PeerOn(node) != nil || neighbour.PeerOn(node) == nil && random.IntN(8) > 0
 	})
 	switch dice := random.IntN(10); {
+	case !r.All(shape.Votes) && dice < 4: // The voter that is replaced may well be alive, or lead.
+		learner := r.Region.Peers[slices.IndexFunc(r.Region.Peers, func(p *metapb.Peer) bool { return !shape.Votes(p) })]
+		changes := []*pdpb.ChangePeer{promote(r, learner.StoreId).ChangePeer, remove(r, someone).ChangePeer}
+		return c.stamp(r, command{ChangePeerV2: &pdpb.ChangePeerV2{Changes: changes}})
 	case !r.All(shape.Votes) && dice < 8:
 		return c.stamp(r, promote(r, someone))
 	case len(r.Region.Peers) > 3 && (neighbour.PeerOn(someone) == nil || dice < 2):
