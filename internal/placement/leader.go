@@ -90,8 +90,8 @@ func (l *Leader) load(v *atlas.View, records map[string][]byte) error {
 		return err
 	}
 	l.bootstrapped.Store(first.ID != 0)
-	// Any route at all descends from the first range.
-	if v.Len() == 0 {
+	// Any route at all descends from the first range. After a restore those may have been lost, and it is long out of date.
+	if v.Len() == 0 && l.fence.Generation == 1 {
 		v.Learn(first)
 	}
 	return l.loadPlanner(v, records)

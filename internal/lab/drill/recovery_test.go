@@ -212,6 +212,30 @@ func TestABackupOlderThanEveryStorageNodeIsRestored(t *testing.T) {
 	swap(t, c, "key", "old", "new")
 }
 
+func TestARestoredGroupDoesNotRouteToTheRangeThatItBeganWith(t *testing.T) {
+	t.Parallel()
+	c, ctx := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, Ranges: 2}), labtest.Context(t)
+	swap(t, c, "key", "", "old")
+	file := backUp(t, c)
+	wipe(t, c.Members...)
+	restore(t, c, file, c.Members[0])
+	c.Stores[0].Kill()
+	labtest.Must(t, c.Members[0].Start())
+	conn, err := c.GRPC(labtest.Leader(t, c))
+	labtest.Must(t, err)
+	defer conn.Close()
+	status, err := c.Status(ctx, c.Members[0])
+	labtest.Must(t, err)
+	var answer *pdpb.GetRegionResponse
+	labtest.Await(t, func() (err error) {
+		answer, err = pdpb.NewPDClient(conn).GetRegion(ctx, &pdpb.GetRegionRequest{Header: &pdpb.RequestHeader{ClusterId: status.Cluster}})
+		return err
+	})
+	if answer.Region != nil {
+		t.Fatalf("before any report, it gives out %v", answer.Region)
+	}
+}
+
 func TestStorageNodesOutlastAGroupThatWasStartedEmptyByMistake(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
