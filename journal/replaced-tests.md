@@ -14,6 +14,9 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | `failover-flood` exempts ranges without a majority (fb8990c) | Yes. No planner may touch them. | Yes. The exemption is read from the simulated truth, unsafe steps are judged apart, and the ranges must heal once a node is back. |
 | The simulator's lease and witness mutants are caught by set scenes, not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenes still demand P1, but nothing showed that the storms catch them. Now both must. |
 | `bench repair` ran the bank at 150 transfers a second, not 300 (5ffd684) | Not shown. It was saturated before any fault, but on a swamped machine, where 150 was saturated too. | **No.** Half the load is easier to protect. The default is 300 again, and [budgets.md](budgets.md) says which rows were at 150. |
+| The independent check keeps its disks in memory | In part. The shared disk stalled for 10 s under every node at once, a fault that no scenario had planned and no time limit allows for. | **No.** The limits are the same, but a sync takes no time, so few kills land in one. Only its first round ran on a real disk, and its later verdicts say nothing of one. |
+| It lets a new cluster's first range have fewer than three voters | Yes. That range is documented to start with one replica. | Yes. Only the very first epoch is exempt: after any split or change, the check applies. |
+| It counts balancing on a partial view as a false document, not under P5 | Yes, in its label: P5 is about ranges and targets that have not reported. | Yes. Those still fail under P5, the balancing still fails the check, and it watches for 30 s instead of 9. |
 
 **Not yet reviewed by anyone but its author:** the storms stopped at their fifth failure, and on 2 cores the first five
 of the mutant that votes with an old disk were all Raft's panics, so its test, which demands a broken promise, failed.
