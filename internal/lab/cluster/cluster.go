@@ -145,7 +145,7 @@ func (c *Cluster) commandLine(n *Node) []string {
 	case Store:
 		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(), "--labels", "rack="+n.Rack)
 		if index := slices.Index(c.Stores, n); c.config.Ranges > 0 && index < c.config.Stores {
-			args = append(args, "--layout", fmt.Sprintf("%d/%d/%d/%d", index, c.config.Stores, c.config.Racks, c.config.Ranges))
+			args = append(args, "--layout", fmt.Sprintf("%d/%d/%d/%d", index, c.config.Stores, min(c.config.Racks, c.config.Stores), c.config.Ranges))
 		}
 	}
 	if c.config.TLS {
