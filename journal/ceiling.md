@@ -41,5 +41,7 @@ are mended.
 - One seed in the first 2,900 gave a timestamp an hour ahead, after a restart of the whole group, with never more than
   one clock wrong at a time. Messages there may be two seconds late, and could carry a clock that had since been put right.
   A reading now counts only if it answers a message of ours from the last 500 ms.
+- That was not enough: four seeds in 37,000 did it again, with readings that were fresh but from different moments. A leader
+  that nobody has told the time now reads each clock twice and takes the earlier. Then 100,000 seeds passed (c5c5678).
 - With both followers' disks hung, service stopped after 6 s, though the ceiling had room. Their bound on replies that
   wait for the disk also dropped heartbeats. Heartbeats are now exempt.

@@ -37,6 +37,10 @@ At peak the stall was still about 90 ms, for two reasons:
    retry had gone to the dead leader, and when its own door then answered the first question, the newer requests went on
    waiting for that retry. Now any answer during retries has the rest asked at once. Three kills then cost 39 to 52 ms.
 
+A door's death also made every gateway redial it within 20 ms, just when the machines were busiest. Redials are now spread over
+half a second. On a shared Xeon, four faults each, that took a killed leader's median stall from 38 to 22 ms, and a stopped one's
+from 14 to 19: too few and too noisy to call a gain, and kept because it is simpler than the back-off that it replaced.
+
 ## The other ways to fail
 
 - **Deaf**: followers hear a leader that cannot hear them, and would never suspect it. It falls silent after 100 ms.

@@ -47,6 +47,9 @@ No seed has shown this protocol giving a wrong answer. Its first 3,000 seeds did
 - **A deposed leader told a new member that it was a stranger**, and it exited. Refusals must now outlast a lease.
 - **A power cut just after a removal** left the rest waiting for the removed member. The commit index is now written at once.
 
+A run of 100,000 seeds, with 487,081 leaderships and 115 million answers, then passed at c5c5678, after one more fix: a leader
+whose disk lagged turned away a member that its followers had already added.
+
 ## What cannot be detected
 
 A majority rolled back together and rebooted. A machine restored along with its memory. One member wiped while another is
