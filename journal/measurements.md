@@ -126,3 +126,33 @@ took, and at most 10 s in each later run of 100 s. [The chart](../docs/failover.
   range reports again to a new leader, which is the flood above. The clock of the last column starts at the fault,
   and a hung disk is not felt until the leader next writes, so that row says little.
 - No aim is reached by the worst fault of any kind.
+
+### Without witnesses, and for stock clients
+
+At 45cee71, on a VM whose **host was busy**: steal was 1.5 to 2.4 s in every second, so read these as rough.
+
+| `bench failover` with | fault | each stall | errors |
+|---|---|---|---|
+| `--lease-only` | leader killed | 269, 299, 253 | 0 |
+| `--lease-only` | leader frozen | 408, 386, 386 | 0 |
+| `--client pd` | leader killed | 726, 772, 1,163 | 48,744 |
+| `--client pd` | leader stopped | 175, 260, 341 | 0 |
+| `--client pd` | 50 ms CPU hiccup | 120, 129, 87, and no election | 0 |
+| `--rate 150000` | leader stopped | 177, 48, 14, 32, 17, 19, 22, 13, 37, 30 | 0 |
+| `--rate 150000` | none | 9, 5, 19, 6, 5, 40, 6, 8, 8, 57 | 0 |
+| the peak | none | 33, 20, 15, 17, 15, 16, 31, 83, 42, 16 | 0 |
+
+On the lease alone, both failovers miss what is required. Stock clients that talk to members directly do no better
+through a killed leader than they did at the baseline. The rows with no fault give the longest wait in each second: at
+the peak that alone is most of a handover's 25 ms, but at a tenth of the peak a handover still stands well above it.
+With no fault, the peak's p99 was 21.6 with `--lease-only` and 9.2 without, which shows only the host's noise.
+
+## Repair
+
+`meridian bench repair` at 45cee71, on that busy VM. **At its default of 300 transfers a second it measures nothing:**
+the cluster's ten cores were full before any fault, and the bank's backlog only grew. Both runs healed by themselves.
+
+| budgets | rate | quiet p99 | repair of a node | repair of a rack | quiet again |
+|---|---|---|---|---|---|
+| on | 300 | 12.5 s | 26.7 s, for 30 s | 90 s, for 88 s | 99 s |
+| off | 300 | 14.1 s | 21.4 s, for 1.7 s | 29.8 s, for 4.1 s | 40 s |
