@@ -14,14 +14,12 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | `failover-flood` exempts ranges without a majority (fb8990c) | Yes. No planner may touch them. | Yes. The exemption is read from the simulated truth, unsafe steps are judged apart, and the ranges must heal once a node is back. |
 | The simulator's lease and witness mutants are caught by set scenes, not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenes still demand P1, but nothing showed that the storms catch them. Now both must. |
 | `bench repair` ran the bank at 150 transfers a second, not 300 (5ffd684) | Not shown. It was saturated before any fault, but on a swamped machine, where 150 was saturated too. | **No.** Half the load is easier to protect. The default is 300 again, and [budgets.md](budgets.md) says which rows were at 150. |
-| The independent check keeps its disks in memory | In part. The shared disk stalled for 10 s under every node at once, a fault that no scenario had planned and no time limit allows for. | **No.** The limits are the same, but a sync takes no time, so few kills land in one. Only its first round ran on a real disk, and its later verdicts say nothing of one. |
+| The independent check keeps its disks in memory | In part. The shared disk stalled for 10 s under every node at once, a fault that no scenario had planned and no time limit allows for. | **No.** The limits are the same, but a sync takes no time, so few kills land in one. So its [last round](independent-check.md) ran on real disks again, like its first. |
 | It lets a new cluster's first range have fewer than three voters | Yes. That range is documented to start with one replica. | Yes. Only the very first epoch is exempt: after any split or change, the check applies. |
 | It counts balancing on a partial view as a false document, not under P5 | Yes, in its label: P5 is about ranges and targets that have not reported. | Yes. Those still fail under P5, the balancing still fails the check, and it watches for 30 s instead of 9. |
-
-**Not yet reviewed by anyone but its author:** the storms stopped at their fifth failure, and on 2 cores the first five
-of the mutant that votes with an old disk were all Raft's panics, so its test, which demands a broken promise, failed.
-With 32 cores more seeds were under way by then. Panics still fail the storms, but no longer end the search. Seeds and
-demands are the same, and all 13 mutants are caught with one worker, which runs the fewest seeds.
+| Panics no longer end the storms' search (88e6ee8) | Yes. It stopped at five failures, and on 2 cores those of the mutant that votes with an old disk were all Raft's panics, so the verdict depended on the number of cores. | Yes. The seeds and demands are the same, any panic still fails the storms, and no fewer seeds run. That mutant is caught on 2 cores by a broken promise. |
+| The planner's transcripts were regenerated for the joint replacement (b605b8e) | Yes. They recorded the order, promote and then drop, that could stop a range. | Yes. No input or `expect` line changed. Each pair that drops a dead voter became one step on the same nodes, and the rest moved by a second at most, but for who leads in `silent-rack` (still 1 to 3 a node) and one snapshot in `throttle` (461 degraded, not 462; 65 MB/s of 2,955, not 61 of 3,289). Undoing the fix fails them. |
+| `placesim`'s promotion also removes the voter that it replaces (b605b8e) | No, but it did not know the new step. | Yes: its judge is unchanged, and counts voters and a healthy majority after the whole swap. But the swap is instant, so no fault falls inside it, and undoing the fix passes the random scenarios tried. Unlike a node, the model does not refuse to replace the leader; a planner that asks for that fails by a panic. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
