@@ -173,8 +173,18 @@ func addMember(ctx context.Context, f operatorFlags, member leadership.Member) (
 	return addedMember{member, peers.String(), serveCommand(member, defaultData(member), peers, f.Certs != "")}, err
 }
 
+// removeMember keeps a live member until stock clients have heard of those that stay. A client that is left knowing
+// none of them, after a further change or a death, is cut off for good.
 func removeMember(ctx context.Context, f operatorFlags, name string) (group admin.Status, err error) {
-	if group, err = groupWith(ctx, f, name); err == nil && group.Leader == name {
+	err = waitFlag{}.watch(ctx, func() (string, error) {
+		group, err = groupWith(ctx, f, name)
+		leaving, _ := findMember(group, name)
+		if leaving.Up && slices.ContainsFunc(group.Members, func(m leadership.MemberStatus) bool { return !m.Familiar && m.Name != name }) {
+			return "waiting up to 35 s for clients to hear of the new members", err
+		}
+		return "", err
+	})
+	if err = errors.Join(err, ctx.Err()); err == nil && group.Leader == name {
 		err = f.api.Post(ctx, "/api/handover", admin.Handover{}, &group)
 	}
 	if err != nil {

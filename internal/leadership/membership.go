@@ -3,12 +3,28 @@ package leadership
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // Members change one at a time. Majorities before and after a change then always meet, so witnesses
 // need only the one list that the leader has applied.
+
+// familiarAfter outlasts the 30 s after which the etcd client inside client-go asks who the members are.
+const familiarAfter = 35 * time.Second
+
+// familiar holds for a founder, and for any other member once this process has known it for long enough.
+func (n *Node) familiar(m Member) bool {
+	since := n.startedAt
+	if p := n.peer(m.ID()); p != nil {
+		since = p.metAt
+	}
+	lists := n.state.Lists
+	return n.Now-since >= familiarAfter ||
+		len(lists) > 0 && len(lists) <= keptLists && strings.Contains(","+lists[0]+",", ","+Members{m}.String()+",")
+}
 
 // AddMember adds a learner, which becomes a voter by itself once it has started and caught up.
 func (n *Node) AddMember(t Time, ticket uint64, name, addr string) error {

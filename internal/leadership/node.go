@@ -73,7 +73,7 @@ type Node struct {
 	reign *reign
 	clock oracle.Clock
 
-	nextBeat time.Duration
+	startedAt, nextBeat time.Duration
 	// shakyUntil follows a start or a long pause, and lets steadier members win elections.
 	shakyUntil time.Duration
 	retiring   bool
@@ -102,7 +102,7 @@ func New(t Time, config Config, log Log, standing Standing) (*Node, error) {
 	}
 	n := &Node{
 		config: config, self: self, id: self.ID(), Time: t, standing: standing,
-		random: rand.New(rand.NewPCG(config.Seed, uint64(self.ID()))), shakyUntil: t.Now + shakyFor,
+		random: rand.New(rand.NewPCG(config.Seed, uint64(self.ID()))), startedAt: t.Now, shakyUntil: t.Now + shakyFor,
 		ballot: log.Ballot,
 	}
 	n.incarnation = n.random.Uint64() | 1

@@ -58,6 +58,7 @@ const (
 
 type peer struct {
 	Member
+	metAt time.Duration
 	// last is zero until the peer is heard, at heardAt. excused is how long this process has paused since.
 	last             Header
 	heardAt, excused time.Duration
@@ -108,7 +109,7 @@ func (n *Node) meet(m Member) *peer {
 		n.peers = append(n.peers[max(len(n.peers)+1-maxPeers, 0):], p)
 	}
 	if p.Addr != m.Addr {
-		*p = peer{Member: m, greetedAt: n.Now - greetEvery}
+		*p = peer{Member: m, metAt: n.Now, greetedAt: n.Now - greetEvery}
 	}
 	return p
 }

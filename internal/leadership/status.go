@@ -33,6 +33,8 @@ type MemberStatus struct {
 	Up       bool     `json:"up"`
 	Standing Standing `json:"standing"`
 	Sick     bool     `json:"sick"`
+	// Familiar says that it has been a member for long enough for every client to have heard of it.
+	Familiar bool `json:"familiar"`
 	// SkewMillis is how far its wall clock is ahead of this member's.
 	SkewMillis      int64   `json:"skew_ms"`
 	RoundTripMillis float64 `json:"round_trip_ms"`
@@ -54,7 +56,7 @@ func (n *Node) Status() Status {
 		s.Leader, s.LeaderAddr = p.Name, p.Addr
 	}
 	for _, m := range n.members() {
-		ms := MemberStatus{ID: m.ID(), Name: m.Name, Addr: m.Addr, Learner: m.Learner}
+		ms := MemberStatus{ID: m.ID(), Name: m.Name, Addr: m.Addr, Learner: m.Learner, Familiar: n.familiar(m)}
 		if p := n.peer(m.ID()); m.Name == n.self.Name {
 			ms.Up, ms.Standing, ms.Sick = true, n.standing, s.Sick
 		} else if n.up(p) {

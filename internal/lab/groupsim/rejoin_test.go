@@ -2,6 +2,7 @@ package groupsim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,6 +139,15 @@ func TestAMemberIsReplacedUnderLoad(t *testing.T) {
 		s.keepsServing(2*time.Second, func() {})
 		if removed.node != nil {
 			t.Error("the removed member was not told to stop")
+		}
+		familiar := func() bool {
+			return slices.ContainsFunc(s.Leader().Status().Members, func(m leadership.MemberStatus) bool { return m.Name == added.name && m.Familiar })
+		}
+		if s.Run(27 * time.Second); familiar() {
+			t.Error("clients are not given 30 s to hear of the new member")
+		}
+		if s.Run(10 * time.Second); !familiar() {
+			t.Error("the new member never becomes familiar")
 		}
 		s.handOver(added)
 		s.mustServe(10 * time.Millisecond)
