@@ -20,6 +20,8 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | Panics no longer end the storms' search (88e6ee8) | Yes. It stopped at five failures, and on 2 cores those of the mutant that votes with an old disk were all Raft's panics, so the verdict depended on the number of cores. | Yes. The seeds and demands are the same, any panic still fails the storms, and no fewer seeds run. That mutant is caught on 2 cores by a broken promise. |
 | The planner's transcripts were regenerated for the joint replacement (b605b8e) | Yes. They recorded the order, promote and then drop, that could stop a range. | Yes. No input or `expect` line changed. Each pair that drops a dead voter became one step on the same nodes, and the rest moved by a second at most, but for who leads in `silent-rack` (still 1 to 3 a node) and one snapshot in `throttle` (461 degraded, not 462; 65 MB/s of 2,955, not 61 of 3,289). Undoing the fix fails them. |
 | `placesim`'s promotion also removes the voter that it replaces (b605b8e) | No, but it did not know the new step. | Yes: its judge is unchanged, and counts voters and a healthy majority after the whole swap. But the swap is instant, so no fault falls inside it, and undoing the fix passes the random scenarios tried. Unlike a node, the model does not refuse to replace the leader; a planner that asks for that fails by a panic. |
+| The [full-size run](full-size.md) had the bank at 50 transfers a second, not 200 | Not shown. In a rehearsal on 10 VMs, 200 was slow before any fault and never caught up after one. That may be the accounts' conflicts or a weakness of the system, and 200 was not tried at full size. | **No.** A quarter of the transfers meet each fault, and a lighter bank is easier to protect. Its verdicts on P3, P4 and P6 hold for 50 a second only. |
+| Its disk faults were moved while it ran | In part. The rack's repair was late, which is the system's miss. A storage disk wiped during it could have been a range's second loss, which no promise covers. | **No.** The members' disk faults fell on followers only, and the storage nodes' after the repair. An old disk during a repair, and a leader's lost disk, were not tried at this size. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
