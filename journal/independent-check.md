@@ -1,10 +1,10 @@
 # Independent check of the whole system
 
-**The last round, on a7337e1 and real disks, ended in FAIL.** It recorded no wrong answer: P1 to P7 held. But in one
-scenario of 150 a stock transactional client stopped for good, after all three members were replaced within 15 s.
+**In the last round, on 735dca0 and real disks, every promise held and no violation was recorded. Its printed verdict is
+FAIL all the same, because one of the check's 16 controls was missed:** that control planted nothing. The round was not repeated.
 
 The check was written from the documents alone, by someone who wrote none of the system and did not read it. Another such
-person ran the last round, with the check unchanged. There is an earlier [check of the baseline](independent-check-baseline.md).
+person ran the last two rounds, with the check unchanged. There is an earlier [check of the baseline](independent-check-baseline.md).
 
 ## What is promised
 
@@ -39,7 +39,8 @@ a node that stays away) and faults planted in a record.
 | c160bf7 | memory | 1,130 | 2,158,596 | FAIL | 1, 2 and 3 |
 | ea7bc98 | memory | 1,179 | 2,924,163 | FAIL | 1, 2 and 3 |
 | the fix of 1 and 2, some scenarios only | memory | 283 | 541,269 | FAIL | 4 |
-| **a7337e1** | real | 1,246 | 2,743,411 | **FAIL** | 5 |
+| a7337e1 | real | 1,246 | 2,743,411 | FAIL | 5 |
+| **735dca0** | real | 1,237 | 2,779,797 | FAIL | no violation; one control missed |
 
 1. **One machine that lost its disk twice stopped a range for good.** Repair promoted the new replica before it removed the
    lost one, and two of four voters remained. The two are now [swapped in one joint change](replacing-a-dead-voter.md) (b605b8e).
@@ -47,43 +48,45 @@ a node that stays away) and faults planted in a record.
    with 2 live nodes unheard, though only reported ones were used. It now waits at least a minute for a whole view (b605b8e).
 3. Both `meridian store` examples in the storage node's guide were refused as written. They are mended.
 4. **P3 was broken once:** after a `restore`, clients were routed to the bootstrap range, so an epoch went back. Fixed in 948d141.
-5. **A stock transactional client is stranded when every member it knows is replaced within 30 s.** See below.
+5. **A stock transactional client stopped for good when all three members were replaced within 15 s.** `txnkv` polls the GC safe
+   point through an etcd client, which refreshes its list of members only every 30 s. It went on dialling the old addresses, and
+   soon refused its own reads: "start timestamp may fall behind safe point". Earlier rounds had been slow enough for a refresh.
+   No data was lost: a new client found all 1,634 acknowledged transfers on a copy of the disks. A live member is now removed only
+   once those that stay have been members for 35 s (735dca0). Dead ones go at once, so a client whose members all die within 30 s
+   [must still be restarted](../docs/recovery.md).
 
-## The last round: a7337e1
+## The last round: 735dca0
 
 | promise | verdict | checked |
 |---|---|---|
-| P1 | held | 2,743,411 timestamps: 354,666 of stock clients, 735,260 through relays |
-| P2 | held | 136 required silences, with 187,961 refusals in them |
-| P3 | held | 43,981 routes, 4,236 epochs, 57,039 stale-route probes |
-| P4 | held | 10,184 transfers, 4,624 snapshots, 6 audits, 138,286 raw operations, 255 changes with dead nodes |
-| P5 | held | 235 lists of moves after a failover |
-| P6 | held | 69 copies, at 5.6 MB/s (node) and 11.7 MB/s (rack) of a budget of 24, while the bank went on |
+| P1 | held | 2,779,797 timestamps: 346,781 of stock clients, 732,601 through relays |
+| P2 | held | 136 required silences, with 199,743 refusals in them |
+| P3 | held | 38,882 routes, 4,423 epochs, 46,147 stale-route probes |
+| P4 | held | 16,384 transfers, 5,847 snapshots, 7 audits, 129,188 raw operations, 254 changes with dead nodes |
+| P5 | held | 244 lists of moves after a failover |
+| P6 | held | 65 copies, at 7.1 MB/s (node) and 5.9 MB/s (rack) of a budget of 24, while the bank went on |
 | P7, time, bad input, the documents' statements | held | |
-| IDs, TLS | held | 65,597 IDs, 19 forbidden calls |
-| liveness | **broken** | 150 scenarios; three violations, all in the random faults with TLS |
-| controls | 16 of 16 caught | |
+| IDs, TLS | held | 67,893 IDs, 19 forbidden calls |
+| liveness | held | 150 scenarios |
+| controls | **15 of 16 caught** | missed: an epoch that goes back |
 
-The faults, counting the kills that end each run: 666 kills, 22 stops, 71 freezes, 162 partitions, 90 wipes, 76 old disks,
-152 reboots, 3 member replacements, a recovery, a restore, a hung and a full disk. Also 273 splits, merges, moves and transfers
-by hand. Findings 1, 2 and 4 did not recur.
+The faults, counting the kills that end each run: 663 kills, 22 stops, 71 freezes, 158 partitions, 89 wipes, 76 old disks,
+151 reboots, 3 member replacements, a recovery, a restore, a hung and a full disk. Also 357 splits, merges, moves and transfers
+by hand.
 
-**The failure.** "The bank does not run after 60s", twice, and "no final audit". `txnkv` polls the GC safe point through an etcd
-client, which refreshes its list of members only every 30 s. The client started at 12 s, and the three members were replaced at
-18, 25 and 31 s, before its first refresh. It went on dialling the old addresses, and from 137 s to the end at 309 s refused its
-own reads: "start timestamp may fall behind safe point". This is no effect of a busy machine: earlier rounds were slower, so a
-refresh had time to fall before the last old member stopped.
+**The missed control** repeats a record's twentieth route answer at its end. This time that answer came half a second after the
+storage nodes were started and was empty, so the copy held no fault. Six other early answers, put in its place by hand in the same
+record, were all caught. The same check caught its control on a7337e1, and found the real fault 4.
 
-Every range was whole, and the other clients went on. Afterwards, outside the verdict, a new client audited a copy of that
-run's disks: all 1,634 acknowledged transfers were there, and the accounts added up. Replacing members a minute apart should
-avoid it; a restart of the client ends it.
+`member replace` of a live member now outlasts the 30 s that the check gives a command. It was killed once, and the check's
+ordinary second try finished the replacement.
 
 ## Changes to the check
 
 After the first round the disks moved to memory, since the shared disk had stalled for 10 s at a time and two bad-input cases
 had missed their limit; a new cluster's first range was exempted from "at least three voters"; and finding 2 was moved from P5
-to the documents' statements. All three were [reviewed](replaced-tests.md). The first was less strict, so the last round is
-on real disks again. On ea7bc98 two controls were missed, because the system itself exposed the rollback they rest on; that
+to the documents' statements. All three were [reviewed](replaced-tests.md). The first was less strict, so the last two rounds
+were on real disks again. On ea7bc98 two controls were missed, because the system itself exposed the rollback they rest on; that
 scenario was mended.
 
 ## Not covered
