@@ -1,6 +1,6 @@
 # Measurements on one machine
 
-**Conditions.** A quiet 32-core VM (AMD EPYC), a fresh one for each section. Members and relays share cores 0-9, and
+**Conditions.** A quiet 32-core VM (AMD EPYC), a fresh one for each commit named. Members and relays share cores 0-9, and
 the load has 10-31. Settings are the defaults. Every answer is checked, and no run below had a violation. Waits are
 in milliseconds, from when a request fell due. Every run that was made is listed, in order. The VM has neighbours:
 *steal* is how long its 32 processors, taken together, waited for the host's during a run.
@@ -156,3 +156,38 @@ the cluster's ten cores were full before any fault, and the bank's backlog only 
 |---|---|---|---|---|---|
 | on | 300 | 12.5 s | 26.7 s, for 30 s | 90 s, for 88 s | 99 s |
 | off | 300 | 14.1 s | 21.4 s, for 1.7 s | 29.8 s, for 4.1 s | 40 s |
+| on | 100 | 27.0 ms | 30.3 ms (1.12 times), for 32 s | **55.7 ms (2.07 times)**, for 77 s | 22.6 ms |
+| off | 100 | 24.3 ms | 801 ms (33 times), for 1.5 s | 2,949 ms (121 times), for 4.5 s | 3,609 ms |
+
+The rows at `--rate 100` are one run each, at e3587df, on another VM with about 1 s of steal in each run. The budgets are
+what protects the bank. The target of 1.5 times the quiet p99 is met for a node, and **missed for a rack**.
+
+## The flood again, once it yields to the doors
+
+At e3587df, which absorbs reports more slowly while the doors are busy (dcd4fcb). Steal was 41 s in 112 s. The flood now
+outlasted the load, so "during" covers its first 7.5 to 8 s.
+
+| | the flood took | p50 before, during | p99 before, during | ratio | longest wait |
+|---|---|---|---|---|---|
+| packed | 9.6 s | 3.5, 6.4 | 16.0, 29.1 | 1.8 | 121 |
+| packed | 10.0 s | 4.2, 5.8 | 12.5, 19.2 | 1.5 | 39 |
+| packed | 10.2 s | 3.8, 6.7 | 13.4, 22.9 | 1.7 | 98 |
+
+The ratio is now under 2, but **this does not prove the change**: the p99 during the flood is no lower than it was, and
+the p99 before it is higher on this VM. With 640,000 ranges, a killed leader cost 91, 104, 119, 109 and 92 ms, and
+SIGTERM **221, 68, 83, 97 and 90**. The p99 was normal again only after 2.4 and 2.3 s, so those misses stand.
+
+In the same VM, the peak's p99 was 8.45 both with `--lease-only` and without, for 5.6 s of CPU per million: witnesses
+cost nothing that this can show.
+
+## Hiccups
+
+At e3587df, at the peak: `bench failover --kinds cpu-hiccup --faults 197`, and `--kinds disk-hiccup --faults 110`.
+
+| 50 ms, on each member in turn | times | for | elections | errors | worst stall | median | steal |
+|---|---|---|---|---|---|---|---|
+| CPU | 197 | 225 s | 0 | 0 | 207 | 74 | 841 s |
+| disk | 110 | 125 s | 0 | 0 | 38 | 22 | 116 s |
+
+That is **six minutes, and not the thirty that are asked for**. The host was at its busiest during the first, which
+added hiccups of its own.
