@@ -74,7 +74,8 @@ which in the middle of a repair is too high, so it throttles less until the repa
 96 MB, and runs the bank at 300 transfers a second. It kills a node, then a rack, and times the bank from the end
 of the wait until every range is whole. The nodes' own limit on copies is lifted, so only the budgets hold them back.
 
-**The target of 1.5 times the quiet p99 has not been shown.** Every run below healed by itself with no violation, but all
+**The target of 1.5 times the quiet p99 is met for a node and missed for a rack**, at a third of that rate: see the last
+table. Every run in the first table healed by itself with no violation, but all
 were on a machine with 32 cores and a load average of 60 to 500, where the quiet p99 itself ranged from 30 ms to 12 s.
 The first two were saturated before any fault and were stopped. The rate was then halved, so **the table below is at
 `--rate 150`**. Runs at that rate were saturated too, which points at the machine, and the default is 300 again.
@@ -94,3 +95,12 @@ about, all nodes now begin on one lane and gain the rest over 24 s, and slow dow
 rises by 15% (`surveyPace`). That costs `dead-node` 1 to 3%. Whether it is enough is not known: in both runs with it
 the machine was swamped, and in the first the bank was already 8 s behind before the rack's repair began. If a quiet
 machine still misses, the next thing to try is to ingest a copy as a table file, outside the loop.
+
+On a 32-core VM that ran nothing else ([conditions](measurements.md#repair)), 300 transfers a second also filled the
+cluster's ten cores before any fault, with a quiet p99 of 12 to 14 s. Its host was busy, but that rate is probably too
+much for ten cores in any case. With `--rate 100`, at e3587df, one run each:
+
+| budgets | quiet p99 | repair of a node | repair of a rack | quiet again |
+|---|---|---|---|---|
+| on | 27.0 ms | 30.3 ms (1.12 times), for 32 s | 55.7 ms (2.07 times), for 77 s | 22.6 ms |
+| off | 24.3 ms | 801 ms (33 times), for 1.5 s | 2,949 ms (121 times), for 4.5 s | 3,609 ms |
