@@ -47,3 +47,8 @@ from 14 to 19: too few and too noisy to call a gain, and kept because it is simp
 - **A hung disk** blocks nothing, since writes are asynchronous and the ceiling has 3 s of slack. After 400 ms the leader
   hands over as if planned, unless the others are no better. After 3 s it loses its lease regardless.
 - **A door**: a gateway asks its next door after four round trips, and at least 12 ms. See [fast-lane.md](fast-lane.md).
+
+## Thirty milliseconds apart
+
+On 23 VMs at c4498f2, with a 30 ms round trip between each pair of members and all gateways at one site, two minutes at
+peak caused no election. The wait was 37 ms at the median and 45 at p99: one round trip to a witness, and a little.
