@@ -7,7 +7,7 @@ in each of the three final runs. Times are in ms. Stalls are worst / median. No 
 
 | timestamps | required (aim) | measured | | on |
 |---|---|---|---|---|
-| p99, our client | twice the floor's (1 ms) | 7.5, 7.2, 7.5: 1.2 times | met; aim missed | final |
+| p99, our client | twice the floor's (1 ms) | 7.5, 7.2, 7.5: 1.2 times | met here; **missed on a faster machine**, below | final |
 | p99, skewed | the same | 2.9, 2.6, 1.3 | met | final |
 | p99.9 | 4 times p99 (5 ms) | 10.3, 9.7, 10.7; skewed 4.9, 5.9, 3.9 | met | final |
 | p99, stock client | 15 times the floor's (6) | 32, 30, 24; the baseline 89, 69, 52 | aim met | final |
@@ -58,14 +58,30 @@ in each of the three final runs. Times are in ms. Stalls are worst / median. No 
 ## Why the misses
 
 - **A handover** takes about 6 ms in the members' logs. At peak on this VM the longest wait of a second with no fault is already
-  15 to 30 ms, and the old leader's exit closes 2,500 connections on the same cores. On a shared Xeon, eight handovers cost 14 to 33 ms.
+  15 to 30 ms, and the old leader's exit closes 2,500 connections on the same cores.
 - **With 640,000 ranges**, each new leader has them all report again, and that shares the ten cores with the doors for over 2 s.
 - **A killed follower** leaves two doors to carry the load of the peak until it is back.
 - **The stock client** waits for its own timers, which no server can shorten.
 - **A rack's repair** hurts the bank as each copy ends, probably because it is written in the node's one loop ([budgets](budgets.md)).
 
-On that Xeon, at a7337e1 and beside other work that took nine cores, three runs gave a p50 of 0.3 to 0.6 and a p99 of 2.7, 3.9 and 4.2,
-against the floor's 2.9, 3.7 and 0.7. So there the ratio held twice in three, and the p99.9 of skewed traffic was 4 to 26 times its p99.
+## On a faster machine, the p99 misses
+
+The final code again, on a quiet 32-core Xeon VM, which is like the one on which the targets were set. There the floor has room to
+spare and we do not, so **the main figure is missed**.
+
+| | measured | |
+|---|---|---|
+| TCP floor's p99 | 1.5, 1.0, 0.84 | |
+| p99, even | 4.3, 5.3, 2.8: 2.9 to 5.3 times the floor's, at a p50 of 0.3 to 0.7 | **missed** |
+| p99, skewed | 1.3, 1.3, 1.3 | met |
+| p99.9 | even 10.4, 8.2, 6.7; skewed 20, 6.4, 4.3 | met; skewed **missed** in two runs of three |
+| p99, stock client, one run | 15: 18 times the floor just before it, 10 times the slowest | borderline |
+| planned handover, 20 times | 20 / 11, no error | met |
+| leader killed; frozen, 5 times | 39 / 37; 139 / 130 | aims met |
+
+The cause has not been shown. The servers use 8.2 of their 10 cores, and each request waits on two threads in turn, so a loop that
+loses its core for a few milliseconds is the first suspect. Four, five or six loops, on their own threads or not, all gave 2.9 to 4.9
+in three runs each. Untried: pinning loops to cores, and letting the leader's answers go straight to the gateways.
 
 Sources: [measurements](measurements.md), [fast lane](fast-lane.md), [full size](full-size.md), [the view](the-view.md),
 [sleeping ranges](sleeping-ranges.md), [budgets](budgets.md). [docs/promises.md](../docs/promises.md) has the checks of correctness.

@@ -112,3 +112,16 @@ Clients are never cut off, since one that still reaches a deposed leader is the 
 bytes, but no unsynced rename or directory entry. The wiretap cannot listen in on TLS, so `--tls` needs `--stores 0`.
 Members are not added or removed. Processes are killed every few seconds, so a slow leak inside one would not show in the
 table of memory and open files, though one on disk would.
+
+## An hour under the race detector
+
+Seed 401 at c160bf7, with 3 members, a relay and 4 storage nodes: 1,416 faults, 12,245,321 operations, no violation and no race.
+The peaks of its twelve five-minute parts showed no trend (memory includes the detector's own):
+
+| | memory, MB | disk, MB | open files |
+|---|---|---|---|
+| member | 665 to 816 | 0.1 to 0.3 | 102 to 107 |
+| relay | 482 to 718 | 0 | 61 |
+| storage node | 523 to 712 | 55.6 to 56.1 | 40 to 44 |
+
+It predates the joint replacement of a voter. After that, seed 2027 at a7337e1 ran ten minutes: 287 faults, 3,259,653 operations, no violation.
