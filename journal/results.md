@@ -26,7 +26,7 @@ in each of the three final runs. Times are in ms. Stalls are worst / median. No 
 | needless elections, 30 ms apart | none | none in 2 min, on 23 VMs | met, briefly | final |
 | a hundredth of the load | about a round trip a hop, no spinning | p50 0.3, p99 0.6 to 0.8 (floor 0.07, 0.33); three idle members use 0.32 core | met; idle cost is high | 54a18a7 |
 | 10,000 gateways, 6M/s | report | p99 47 to 51 (floor 29), of which 16 is the generator's lag | | 54a18a7 |
-| real machines: p99 | 1.5 times the floor's | 0.7 to 1.2 times, and falling with relays: 24, 18, 11, 6.5 | met | before 0be6028 |
+| real machines: p99 | 1.5 times the floor's | 0.7 to 1.25 times, and falling with relays: 24, 18, 11, 6.5 | met | before 0be6028 |
 | real machines: power loss; cut off | 500 | 166; 144 | met | 0be6028 |
 | time after 100 failovers | within 5 s | 3.0 s | met | 3eba114 |
 
