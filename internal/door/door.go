@@ -71,22 +71,26 @@ type Door struct {
 
 // loopCount leaves cores for the kernel's share of the work, and for a leader on the same machine. Each loop
 // also polls for itself, so more than are needed only load the members. Eight is more than a network card feeds.
-var loopCount = min(max((runtime.GOMAXPROCS(0)-1)/2, 1), 8)
+var loopCount = trial("LOOPS", min(max((runtime.GOMAXPROCS(0)-1)/2, 1), 8))
 
 // addProcessors gives the loops theirs, which they keep while they are busy.
-var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + loopCount) })
+var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + loopCount + trialSteer) })
 
 // Open starts a door. Its sessions come through Serve.
 func Open(config Config) (*Door, error) {
 	d := &Door{config: config, waits: newWaits()}
 	d.roster.heard = map[string]announcement{}
 	d.roster.frame.Store(new([]byte))
-	for range loopCount {
+	for range loopCount + trialSteer {
 		l, err := d.openLoop()
 		if err != nil {
 			return nil, err
 		}
 		d.loops = append(d.loops, l)
+	}
+	d.rotate()
+	if err := d.steer(); err != nil {
+		return nil, err
 	}
 	addProcessors()
 	ctx, stop := context.WithCancel(context.Background())
@@ -99,7 +103,7 @@ func Open(config Config) (*Door, error) {
 }
 
 func (d *Door) openLoop() (l *loop, err error) {
-	l = &loop{door: d, queue: batch.New[asker](policy)}
+	l = &loop{door: d, index: len(d.loops), queue: batch.New[asker](policy)}
 	if l.front, err = openSocket(d.config.Listen.(*net.TCPAddr).AddrPort()); err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package door
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,7 @@ import (
 
 // policy asks again soon and often: a poll is cheap, and the next one may find the new leader.
 var policy = batch.Policy{
-	Capacity: 1 << 16, InFlight: 2, Stride: 4 * time.Millisecond,
+	Capacity: 1 << 16, InFlight: trial("FLIGHT", 2), Stride: 4 * time.Millisecond,
 	MinRetry: time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 32,
 }
 
@@ -54,8 +53,13 @@ type loop struct {
 	grant   leadership.Vouch
 	scratch [fastlane.MaxDatagram]byte
 
-	inbox    inbox
-	counters counters
+	index, thread int
+	knobs         *knobs
+	_             [64]byte
+	visited       atomic.Int64
+	_             [64]byte
+	inbox         inbox
+	counters      counters
 }
 
 // inbox brings work from other goroutines.
@@ -65,6 +69,7 @@ type inbox struct {
 	letters, spare []letter
 	bell           int
 	closed         bool
+	rung           atomic.Bool
 }
 
 // letter is a request, or with a link the vouch that came over its connection.
@@ -89,10 +94,14 @@ func (in *inbox) post(l letter) bool {
 	return true
 }
 
-func (in *inbox) ring() { _, _ = unix.Write(in.bell, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
+func (in *inbox) ring() {
+	in.rung.Store(true)
+	_, _ = unix.Write(in.bell, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+}
 
 func (in *inbox) take() (letters []letter, closed bool) {
 	var rung [8]byte
+	in.rung.Store(false)
 	_, _ = unix.Read(in.bell, rung[:])
 	clear(in.spare)
 	in.mu.Lock()
@@ -103,24 +112,37 @@ func (in *inbox) take() (letters []letter, closed bool) {
 
 func (l *loop) run() {
 	// A short slice lets this thread run as soon as it wakes. A higher priority needs a privilege, and is welcome.
-	runtime.LockOSThread()
-	if unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(slice), Nice: priority}, 0) != nil {
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(slice)}, 0)
-	}
 	waits := []unix.PollFd{
 		{Fd: int32(l.back.fd), Events: unix.POLLIN},
 		{Fd: int32(l.front.fd), Events: unix.POLLIN},
 		{Fd: int32(l.inbox.bell), Events: unix.POLLIN},
 	}
+	var yielded, workedAt time.Duration
 	for {
-		l.wait(waits)
-		if waits[0].Revents != 0 {
-			l.readVouches()
+		l.favour()
+		trialSpin, trialYield := l.spin()
+		if l.now-workedAt < trialSpin {
+			waits[2].Revents = 0
+			if l.work() {
+				workedAt = l.now
+			} else if trialYield {
+				unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			}
+		} else {
+			l.visited.Store(0)
+			waits[1].Fd = int32(l.source())
+			l.wait(waits)
+			if waits[0].Revents != 0 {
+				l.readVouches()
+			}
+			if waits[1].Revents != 0 {
+				l.readQuestions(int(waits[1].Fd))
+			}
+			l.now = l.door.config.Machine.Now()
+			workedAt = l.now
+			l.visited.Store(int64(l.now))
 		}
-		if waits[1].Revents != 0 {
-			l.readQuestions()
-		}
-		if waits[2].Revents != 0 && !l.readInbox() {
+		if (waits[2].Revents != 0 || l.inbox.rung.Load()) && !l.readInbox() {
 			l.queue.Expire(1<<62, l.refuse)
 			return
 		}
@@ -131,6 +153,10 @@ func (l *loop) run() {
 		}
 		l.back.flush()
 		l.front.flush()
+		if x := l.knobs.X; x > 0 && l.now-yielded > time.Duration(x)*time.Microsecond {
+			yielded = l.now
+			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		}
 	}
 }
 
@@ -148,8 +174,8 @@ func (l *loop) wait(waits []unix.PollFd) {
 	}
 }
 
-func (l *loop) readQuestions() {
-	n := l.front.receive()
+func (l *loop) readQuestions(fd int) bool {
+	n := l.front.receive(fd)
 	l.now = l.door.config.Machine.Now()
 	for i := range n {
 		packet, f, ok := l.front.received(i)
@@ -175,6 +201,7 @@ func (l *loop) readQuestions() {
 			}
 		}
 	}
+	return n > 0
 }
 
 func (l *loop) readInbox() (open bool) {
@@ -228,8 +255,8 @@ func (l *loop) poll(q batch.Question) {
 	}
 }
 
-func (l *loop) readVouches() {
-	n := l.back.receive()
+func (l *loop) readVouches() bool {
+	n := l.back.receive(l.back.fd)
 	l.now = l.door.config.Machine.Now()
 	for i := range n {
 		packet, f, ok := l.back.received(i)
@@ -242,6 +269,7 @@ func (l *loop) readVouches() {
 			}
 		}
 	}
+	return n > 0
 }
 
 // hear counts a vouch, from the door's own member if link is nil, and reports whether it settled the question.

@@ -96,8 +96,8 @@ func (s *socket) sockaddr(addr netip.AddrPort) (raw sockaddr) {
 }
 
 // receive fills in, and returns how many datagrams there were.
-func (s *socket) receive() int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.in.headers)), burst, 0, 0, 0)
+func (s *socket) receive(fd int) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&s.in.headers)), uintptr(knob.Load().BURST), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
