@@ -57,6 +57,7 @@ type Door struct {
 	config   Config
 	loops    []*loop
 	turn     atomic.Uint32
+	steering steering
 	sessions sessions
 	roster   roster
 	// cluster is the one that a relay met first. It never serves another.
@@ -69,29 +70,31 @@ type Door struct {
 	running sync.WaitGroup
 }
 
-// loopCount leaves cores for the kernel's share of the work, and for a leader on the same machine. Each loop
-// also polls for itself, so more than are needed only load the members. Eight is more than a network card feeds.
-var loopCount = trial("LOOPS", min(max((runtime.GOMAXPROCS(0)-1)/2, 1), 8))
+// loopCount is how many loops serve gateways. It leaves cores for the kernel's share of the work, and for a leader
+// on the same machine. Eight is more than a network card feeds.
+var loopCount = min(max((runtime.GOMAXPROCS(0)-1)/2, 1), 8)
 
 // addProcessors gives the loops theirs, which they keep while they are busy.
-var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + loopCount + trialSteer) })
+var addProcessors = sync.OnceFunc(func() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + loopCount + 1) })
 
 // Open starts a door. Its sessions come through Serve.
 func Open(config Config) (*Door, error) {
 	d := &Door{config: config, waits: newWaits()}
 	d.roster.heard = map[string]announcement{}
 	d.roster.frame.Store(new([]byte))
-	for range loopCount + trialSteer {
+	count := loopCount
+	if config.Member != nil {
+		count++
+	}
+	for range count {
 		l, err := d.openLoop()
 		if err != nil {
 			return nil, err
 		}
 		d.loops = append(d.loops, l)
 	}
-	d.rotate()
-	if err := d.steer(); err != nil {
-		return nil, err
-	}
+	d.steering.socket, d.steering.sockets = d.loops[0].front.fd, count
+	d.steering.review(0)
 	addProcessors()
 	ctx, stop := context.WithCancel(context.Background())
 	d.stop = stop
@@ -103,7 +106,7 @@ func Open(config Config) (*Door, error) {
 }
 
 func (d *Door) openLoop() (l *loop, err error) {
-	l = &loop{door: d, index: len(d.loops), queue: batch.New[asker](policy)}
+	l = &loop{door: d, witness: len(d.loops) == loopCount, queue: batch.New[asker](policy)}
 	if l.front, err = openSocket(d.config.Listen.(*net.TCPAddr).AddrPort()); err != nil {
 		return nil, err
 	}
@@ -182,7 +185,7 @@ func (d *Door) Close() {
 	}
 }
 
-func (d *Door) pickLoop() *loop { return d.loops[d.turn.Add(1)%uint32(len(d.loops))] }
+func (d *Door) pickLoop() *loop { return d.loops[d.turn.Add(1)%uint32(loopCount)] }
 
 // Waiter takes the answer to one Ask: the last of its timestamps, and whose they are. It must not block.
 type Waiter interface {

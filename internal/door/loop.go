@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,16 +15,12 @@ import (
 
 // policy asks again soon and often: a poll is cheap, and the next one may find the new leader.
 var policy = batch.Policy{
-	Capacity: 1 << 16, InFlight: trial("FLIGHT", 2), Stride: 4 * time.Millisecond,
+	Capacity: 1 << 16, InFlight: 2, Stride: 4 * time.Millisecond,
 	MinRetry: time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 32,
 }
 
-const (
-	shortWait = 500 * time.Microsecond
-	slice     = 100 * time.Microsecond
-	// priority is three times the usual weight, so an overloaded door still leaves Raft its turn.
-	priority = -5
-)
+// lateBy is how long a loop may be away from its socket before another reads it.
+const lateBy = 100 * time.Microsecond
 
 // asker is where an answer goes: to a Waiter in this process, or to a gateway's session.
 type asker struct {
@@ -37,14 +32,17 @@ type asker struct {
 }
 
 // loop is one core's share of a door: its own sockets, its own sessions with the members, its own queue.
-// Only the inbox, the links and the counters are touched by other goroutines.
+// Only the inbox, the links, the counters and lookedAt are touched by other goroutines.
 type loop struct {
 	door *Door
+	// witness marks the loop that a member keeps for other doors' polls.
+	witness bool
 	// front takes questions on the door's port, and back polls the members.
 	front, back *socket
 	links       atomic.Pointer[[]*fastlane.Link]
 	caller      fastlane.Caller
 
+	pace    pace
 	now     time.Duration
 	queue   *batch.Queue[asker]
 	tallies [batch.Window]leadership.Tally
@@ -53,13 +51,10 @@ type loop struct {
 	grant   leadership.Vouch
 	scratch [fastlane.MaxDatagram]byte
 
-	index, thread int
-	knobs         *knobs
-	_             [64]byte
-	visited       atomic.Int64
-	_             [64]byte
-	inbox         inbox
-	counters      counters
+	inbox    inbox
+	counters counters
+	// lookedAt is when the loop last looked at its sockets, or zero while it sleeps on them.
+	lookedAt atomic.Int64
 }
 
 // inbox brings work from other goroutines.
@@ -69,7 +64,6 @@ type inbox struct {
 	letters, spare []letter
 	bell           int
 	closed         bool
-	rung           atomic.Bool
 }
 
 // letter is a request, or with a link the vouch that came over its connection.
@@ -94,14 +88,10 @@ func (in *inbox) post(l letter) bool {
 	return true
 }
 
-func (in *inbox) ring() {
-	in.rung.Store(true)
-	_, _ = unix.Write(in.bell, []byte{1, 0, 0, 0, 0, 0, 0, 0})
-}
+func (in *inbox) ring() { _, _ = unix.Write(in.bell, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
 
 func (in *inbox) take() (letters []letter, closed bool) {
 	var rung [8]byte
-	in.rung.Store(false)
 	_, _ = unix.Read(in.bell, rung[:])
 	clear(in.spare)
 	in.mu.Lock()
@@ -111,38 +101,24 @@ func (in *inbox) take() (letters []letter, closed bool) {
 }
 
 func (l *loop) run() {
-	// A short slice lets this thread run as soon as it wakes. A higher priority needs a privilege, and is welcome.
+	takeThread()
 	waits := []unix.PollFd{
 		{Fd: int32(l.back.fd), Events: unix.POLLIN},
 		{Fd: int32(l.front.fd), Events: unix.POLLIN},
 		{Fd: int32(l.inbox.bell), Events: unix.POLLIN},
 	}
-	var yielded, workedAt time.Duration
-	for {
-		l.favour()
-		trialSpin, trialYield := l.spin()
-		if l.now-workedAt < trialSpin {
-			waits[2].Revents = 0
-			if l.work() {
-				workedAt = l.now
-			} else if trialYield {
-				unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-			}
-		} else {
-			l.visited.Store(0)
-			waits[1].Fd = int32(l.source())
-			l.wait(waits)
-			if waits[0].Revents != 0 {
-				l.readVouches()
-			}
-			if waits[1].Revents != 0 {
-				l.readQuestions(int(waits[1].Fd))
-			}
-			l.now = l.door.config.Machine.Now()
-			workedAt = l.now
-			l.visited.Store(int64(l.now))
+	for worked := false; ; {
+		l.wait(waits, worked)
+		vouches, questions, letters := waits[0].Revents != 0, waits[1].Revents != 0, waits[2].Revents != 0
+		if vouches {
+			l.readVouches()
 		}
-		if (waits[2].Revents != 0 || l.inbox.rung.Load()) && !l.readInbox() {
+		if questions {
+			l.readQuestions(l)
+		} else if late := l.lateSibling(); late != nil && !vouches {
+			questions = l.readQuestions(late)
+		}
+		if letters && !l.readInbox() {
 			l.queue.Expire(1<<62, l.refuse)
 			return
 		}
@@ -153,29 +129,44 @@ func (l *loop) run() {
 		}
 		l.back.flush()
 		l.front.flush()
-		if x := l.knobs.X; x > 0 && l.now-yielded > time.Duration(x)*time.Microsecond {
-			yielded = l.now
-			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		worked = vouches || questions || letters
+	}
+}
+
+func (l *loop) wait(waits []unix.PollFd, worked bool) {
+	began := elapsed()
+	spin := l.pace.account(began, worked)
+	if spin {
+		glance(waits)
+	} else {
+		l.lookedAt.Store(0)
+		retryAt, asking := l.queue.RetryAt()
+		sleep(waits, retryAt-l.now, asking)
+	}
+	l.pace.waited(began, elapsed(), spin)
+	l.lookedAt.Store(int64(l.pace.wokeAt))
+}
+
+// lateSibling finds a loop that has fallen behind, or lost its core. Cores differ in speed from moment to moment,
+// and the slowest would otherwise set the p99.
+func (l *loop) lateSibling() *loop {
+	if l.witness {
+		return nil
+	}
+	for _, other := range l.door.loops[:loopCount] {
+		if at := other.lookedAt.Load(); at != 0 && l.pace.wokeAt-time.Duration(at) > lateBy {
+			return other
 		}
 	}
+	return nil
 }
 
-// wait keeps its processor through a short wait, by not telling the runtime. Having to win one back would put
-// timestamps behind the collector, and behind every goroutine that absorbs reports.
-func (l *loop) wait(waits []unix.PollFd) {
-	var timeout *unix.Timespec
-	if at, ok := l.queue.RetryAt(); ok {
-		timeout = new(unix.NsecToTimespec(int64(max(at-l.now-shortWait, 0))))
+// readQuestions takes a burst from a loop's front socket, and says whether there was any.
+func (l *loop) readQuestions(of *loop) bool {
+	n := l.front.receive(of.front)
+	if n == burst {
+		l.door.steering.widen(of.witness)
 	}
-	short := unix.NsecToTimespec(int64(shortWait))
-	n, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&waits[0])), uintptr(len(waits)), uintptr(unsafe.Pointer(&short)), 0, 0, 0)
-	if n == 0 && errno == 0 {
-		_, _ = unix.Ppoll(waits, timeout, nil)
-	}
-}
-
-func (l *loop) readQuestions(fd int) bool {
-	n := l.front.receive(fd)
 	l.now = l.door.config.Machine.Now()
 	for i := range n {
 		packet, f, ok := l.front.received(i)
@@ -255,8 +246,8 @@ func (l *loop) poll(q batch.Question) {
 	}
 }
 
-func (l *loop) readVouches() bool {
-	n := l.back.receive(l.back.fd)
+func (l *loop) readVouches() {
+	n := l.back.receive(l.back)
 	l.now = l.door.config.Machine.Now()
 	for i := range n {
 		packet, f, ok := l.back.received(i)
@@ -269,7 +260,6 @@ func (l *loop) readVouches() bool {
 			}
 		}
 	}
-	return n > 0
 }
 
 // hear counts a vouch, from the door's own member if link is nil, and reports whether it settled the question.

@@ -104,6 +104,7 @@ func (d *Door) announce(ctx context.Context) {
 	for {
 		now := d.config.Machine.Now()
 		self := meter.read(d, now)
+		d.steering.review(self.Messages)
 		members := d.members()
 		if member := d.config.Member; member != nil {
 			self.Flags = fastlane.IsMember

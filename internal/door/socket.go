@@ -13,7 +13,7 @@ import (
 
 const (
 	// burst is how many datagrams one system call moves.
-	burst = 64
+	burst = 32
 	// bufferBytes holds every gateway's request at once, where the kernel allows that much.
 	bufferBytes = 4 << 20
 )
@@ -40,7 +40,7 @@ type datagrams struct {
 	packets [burst]fastlane.Packet
 }
 
-// openSocket binds to an address that other sockets of this process may share; the kernel spreads senders over them.
+// openSocket binds to an address that other sockets of this process may share; steering says which gets what.
 // The zero address is any port, of both families where the machine has both.
 func openSocket(addr netip.AddrPort) (*socket, error) {
 	s := &socket{ipv6: !addr.Addr().Unmap().Is4()}
@@ -95,9 +95,9 @@ func (s *socket) sockaddr(addr netip.AddrPort) (raw sockaddr) {
 	return raw
 }
 
-// receive fills in, and returns how many datagrams there were.
-func (s *socket) receive(fd int) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&s.in.headers)), uintptr(knob.Load().BURST), 0, 0, 0)
+// receive fills in from this socket or another on its port, and returns how many datagrams there were.
+func (s *socket) receive(from *socket) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(from.fd), uintptr(unsafe.Pointer(&s.in.headers)), burst, 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}

@@ -63,7 +63,7 @@ type meter struct {
 func (m *meter) read(d *Door, now time.Duration) fastlane.Door {
 	stats, seconds := d.Stats(), max(now-m.at, announceEvery/2).Seconds()
 	self := fastlane.Door{
-		Addr: d.config.Addr, Loops: uint8(len(d.loops)),
+		Addr: d.config.Addr, Loops: uint8(loopCount),
 		Messages:   uint32(float64(stats.Answers-m.last.Answers) / seconds),
 		Timestamps: uint32(float64(stats.Timestamps-m.last.Timestamps) / seconds),
 	}

@@ -18,6 +18,9 @@ const (
 	// MaxDatagram is more than any frame that may travel as a datagram.
 	MaxDatagram = 160
 
+	// KindAt and SessionAt are offsets in a frame, for the kernel to steer by.
+	KindAt, SessionAt = 1, 2
+
 	headerSize = 18
 )
 
@@ -59,7 +62,7 @@ func Parse(b []byte) (Frame, bool) {
 	if len(b) < headerSize || b[0] != Version {
 		return Frame{}, false
 	}
-	return Frame{Kind: Kind(b[1]), Session: le.Uint64(b[2:]), Serial: le.Uint64(b[10:]), Body: b[headerSize:]}, true
+	return Frame{Kind: Kind(b[KindAt]), Session: le.Uint64(b[SessionAt:]), Serial: le.Uint64(b[10:]), Body: b[headerSize:]}, true
 }
 
 // Count reads the body of an Ask or a Poll.
@@ -93,7 +96,7 @@ func newSeal(key []byte) (seal, error) {
 // nonce is the end of the header: the serial, and before it the kind in place of part of the session.
 // No key seals two frames with the same kind and serial, except a repeated Pong, which is identical.
 func nonce(scratch *[12]byte, header []byte) []byte {
-	scratch[0] = header[1]
+	scratch[0] = header[KindAt]
 	copy(scratch[4:], header[10:headerSize])
 	return scratch[:]
 }
