@@ -7,13 +7,14 @@ import (
 	"os"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/bank"
 )
 
 type benchBankCmd struct {
-	addrFlag
-	certsFlag
-	jsonFlag
+	cli.AddrFlag
+	cli.CertsFlag
+	cli.JSONFlag
 	Duration time.Duration `default:"10s" help:"How long to transfer for."`
 	Rate     float64       `help:"Transfers a second, timed from when each was due. By default, as many as the workers can do."`
 	Workers  int           `default:"16" help:"Transfers under way at once."`
@@ -31,9 +32,9 @@ Each run has accounts of its own, so several can share a cluster.
 
 func (c *benchBankCmd) Run(ctx context.Context) error {
 	if c.Duration <= 0 || c.Rate < 0 || c.Workers < 1 || c.Accounts < 2 {
-		return badInput(errors.New("a bank needs a --duration, a --rate that is not negative, at least 1 of --workers and 2 of --accounts"))
+		return cli.BadInput(errors.New("a bank needs a --duration, a --rate that is not negative, at least 1 of --workers and 2 of --accounts"))
 	}
-	if _, err := c.identity(); err != nil {
+	if _, err := c.Identity(); err != nil {
 		return err
 	}
 	report, err := bank.Run(ctx, bank.Config{
@@ -43,10 +44,10 @@ func (c *benchBankCmd) Run(ctx context.Context) error {
 		},
 	})
 	if err != nil && len(report.Timeline) == 0 && report.Violations == 0 {
-		return exitError{err, exitUnavailable}
+		return cli.Unavailable(err)
 	}
 	if c.JSON {
-		err = errors.Join(err, printJSON(report))
+		err = errors.Join(err, cli.PrintJSON(report))
 	} else {
 		fmt.Printf("%d commits (%.0f a second), %d conflicts, %d errors\nwait: p50 %.1f ms, p99 %.1f ms, longest %.1f ms\n%d snapshots, %d violations\n",
 			report.Commits, report.PerSecond, report.Conflicts, report.Errors, report.P50Ms, report.P99Ms, report.MaxMs, report.Snapshots, report.Violations)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/failover"
 )
@@ -21,7 +22,7 @@ type benchFailoverCmd struct {
 	TLS         bool         `name:"tls" help:"Use mutual TLS."`
 	LeaseOnly   bool         `help:"Run the members without witnesses."`
 	Chart       string       `placeholder:"FILE" help:"Draw the wait through the worst fault of each kind, as SVG."`
-	jsonFlag
+	cli.JSONFlag
 }
 
 func (c *benchFailoverCmd) Help() string {
@@ -53,10 +54,10 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 		config.Cluster.Flags = map[cluster.Role][]string{cluster.Member: {"--lease-only"}}
 	}
 	if err := config.Check(); err != nil {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	if config.Cluster.CPUs, err = failover.SetAside(c.ServerCores); err != nil {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 
 	report, err := failover.Run(ctx, config)
@@ -69,7 +70,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 		err = cmp.Or(err, os.WriteFile(c.Chart, []byte(report.Chart(conditions)), 0o644))
 	}
 	if c.JSON {
-		err = cmp.Or(err, printJSON(report))
+		err = cmp.Or(err, cli.PrintJSON(report))
 	} else {
 		fmt.Print(report)
 	}

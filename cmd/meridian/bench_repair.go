@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/failover"
 	"github.com/ledgerline/meridian/internal/lab/heal"
 )
@@ -19,7 +20,7 @@ type benchRepairCmd struct {
 	FillerBytes int      `default:"4000000" help:"Real bytes in each range."`
 	Rate        float64  `default:"300" help:"The bank's transfers a second."`
 	ServerCores int      `placeholder:"N" help:"The cores that the cluster shares; the bank has the rest. By default, 10 in 32."`
-	jsonFlag
+	cli.JSONFlag
 }
 
 func (c *benchRepairCmd) Help() string {
@@ -33,11 +34,11 @@ Examples:
 
 func (c *benchRepairCmd) Run(ctx context.Context) error {
 	if c.Racks < 3 || c.Stores < 2*c.Racks || c.Ranges < c.Stores || c.FillerBytes < 0 || c.Rate <= 0 {
-		return badInput(errors.New("give at least 3 --racks, 2 --stores in each, 1 of --ranges for each, and a --rate above 0"))
+		return cli.BadInput(errors.New("give at least 3 --racks, 2 --stores in each, 1 of --ranges for each, and a --rate above 0"))
 	}
 	cpus, err := failover.SetAside(c.ServerCores)
 	if err != nil {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	var table io.Writer = os.Stdout
 	if c.JSON {
@@ -67,7 +68,7 @@ func (c *benchRepairCmd) Run(ctx context.Context) error {
 		reports = append(reports, report)
 	}
 	if c.JSON {
-		return printJSON(reports)
+		return cli.PrintJSON(reports)
 	}
 	return nil
 }

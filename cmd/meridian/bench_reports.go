@@ -7,15 +7,16 @@ import (
 	"os"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/reports"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
 type benchReportsCmd struct {
-	addrFlag
-	certsFlag
-	jsonFlag
+	cli.AddrFlag
+	cli.CertsFlag
+	cli.JSONFlag
 	Stores int           `default:"320" help:"Storage nodes to make up, each with a connection of its own."`
 	Ranges int           `default:"640000" help:"Ranges that they report."`
 	Plain  bool          `help:"Send one report in each message, as TiKV does, and not in packs, as our storage nodes do."`
@@ -31,9 +32,9 @@ func (c *benchReportsCmd) Help() string {
 
 func (c *benchReportsCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if c.Stores < 1 || c.Stores > 10_000 || c.Ranges < 1 || c.Ranges > 10_000_000 || c.Stay < 0 {
-		return badInput(errors.New("give 1 to 10,000 --stores, 1 to 10,000,000 --ranges, and a --stay that is not negative"))
+		return cli.BadInput(errors.New("give 1 to 10,000 --stores, 1 to 10,000,000 --ranges, and a --stay that is not negative"))
 	}
-	id, err := c.identity()
+	id, err := c.Identity()
 	if err != nil {
 		return err
 	}
@@ -43,11 +44,11 @@ func (c *benchReportsCmd) Run(ctx context.Context, m *machine.Machine) error {
 	})
 	switch {
 	case errors.Is(err, reports.ErrInUse):
-		return exitError{err, exitRefused}
+		return cli.Refused(err)
 	case err != nil:
 		return err
 	case c.JSON:
-		return printJSON(result)
+		return cli.PrintJSON(result)
 	}
 	fmt.Printf("%d ranges from %d nodes: routes could be read back after %.2f s, and all had been checked after %.2f s\n", result.Ranges, result.Stores, result.Seconds, result.CheckedSeconds)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/load"
 )
 
@@ -27,12 +28,12 @@ func (f gatewayFlags) plan() (load.Plan, error) {
 }
 
 type benchTimestampsCmd struct {
-	addrFlag
+	cli.AddrFlag
 	Load        gatewayFlags  `kong:"embed,set='gateways=100',set='rate=60000'"`
 	Duration    time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
 	OneAddrEach bool          `help:"Deal the addresses out, one to each gateway: for stock clients on several relays."`
-	certsFlag
-	jsonFlag
+	cli.CertsFlag
+	cli.JSONFlag
 
 	StartAt int64    `group:"On several machines" placeholder:"UNIX-SECONDS" help:"Begin measuring at this time, the same on every machine."`
 	Save    string   `group:"On several machines" placeholder:"FILE" help:"Save the run, for 'meridian bench merge'."`
@@ -58,11 +59,11 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.identity(); err != nil {
+	if _, err := c.Identity(); err != nil {
 		return err
 	}
 	if c.Duration <= 0 {
-		return badInput(errors.New("--duration must be positive, such as 30s"))
+		return cli.BadInput(errors.New("--duration must be positive, such as 30s"))
 	}
 	plan.Addrs, plan.OneAddrEach, plan.Certs, plan.Duration = c.Addr, c.OneAddrEach, c.Certs, c.Duration
 	plan.Save, plan.PassOn, plan.PassTo = c.Save, c.PassOn, c.PassTo
@@ -70,23 +71,23 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 		plan.StartAt = time.Unix(c.StartAt, 0)
 	}
 	if err := plan.Check(); err != nil {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	plan.Watch = load.Progress(os.Stderr)
 	fmt.Fprintf(os.Stderr, "connecting %d gateways\n", plan.Gateways)
 	result, err := load.Run(ctx, plan)
 	if errors.Is(err, load.ErrCannotConnect) {
-		return exitError{err, exitUnavailable}
+		return cli.Unavailable(err)
 	} else if err != nil {
 		return err
 	}
-	return c.printLoad(result)
+	return printLoad(result, c.JSON)
 }
 
-func (f jsonFlag) printLoad(result *load.Result) error {
-	if !f.JSON {
+func printLoad(result *load.Result, asJSON bool) error {
+	if !asJSON {
 		fmt.Print(result)
-	} else if err := printJSON(result); err != nil {
+	} else if err := cli.PrintJSON(result); err != nil {
 		return err
 	}
 	return result.Err()
@@ -95,7 +96,7 @@ func (f jsonFlag) printLoad(result *load.Result) error {
 type benchMergeCmd struct {
 	Files    []string        `arg:"" type:"existingfile" help:"What 'bench timestamps --save' wrote on each machine."`
 	PhasesAt []time.Duration `placeholder:"1m,90s" help:"Also sum up each phase, cutting at these times from the start."`
-	jsonFlag
+	cli.JSONFlag
 }
 
 func (c *benchMergeCmd) Run() error {
@@ -103,7 +104,7 @@ func (c *benchMergeCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	return c.printLoad(result)
+	return printLoad(result, c.JSON)
 }
 
 // benchWorkerCmd is how a load starts its own processes.

@@ -1,5 +1,5 @@
 // Command meridian is every process of a cluster and every tool for one. This package holds flags and
-// wiring, one file for each command, and nothing else.
+// wiring, one file for each command, and nothing else. The operator's commands are in internal/cli.
 package main
 
 import (
@@ -10,14 +10,12 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"reflect"
 	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -35,25 +33,7 @@ type root struct {
 	Relay relayCmd `cmd:"" group:"Run a cluster" help:"Run a stateless door, for more gateways."`
 	Store storeCmd `cmd:"" group:"Run a cluster" help:"Run a storage node."`
 
-	// Operating a cluster.
-	Timestamp   timestampCmd   `cmd:"" group:"Look" help:"Print a new timestamp, or explain a given one."`
-	Status      statusCmd      `cmd:"" group:"Look" help:"Say whether the data is safe, what more could fail, and what to do."`
-	Explain     explainCmd     `cmd:"" group:"Look" help:"Say why a range is where it is, or why nothing moves."`
-	Moves       movesCmd       `cmd:"" group:"Look" help:"List the moves in flight, and recent decisions."`
-	Member      memberCmd      `cmd:"" group:"Operate" help:"List, add, remove and replace members, and hand leadership over."`
-	Node        nodeCmd        `cmd:"" group:"Operate" help:"List, inspect and remove storage nodes."`
-	Range       rangeCmd       `cmd:"" group:"Operate" help:"List, inspect, split, merge and move ranges."`
-	Drain       drainCmd       `cmd:"" group:"Operate" help:"Empty storage nodes, and then remove them."`
-	Maintenance maintenanceCmd `cmd:"" group:"Operate" help:"Let a node or a rack go away for a while without a repair."`
-	Pause       pauseCmd       `cmd:"" group:"Operate" help:"Begin no more repair or balancing."`
-	Resume      resumeCmd      `cmd:"" group:"Operate" help:"End a pause."`
-	Rule        ruleCmd        `cmd:"" group:"Operate" help:"Say how many replicas keys get, and where."`
-	Settings    settingsCmd    `cmd:"" group:"Operate" help:"Show and change waits, sizes and copy budgets."`
-	Backup      backupCmd      `cmd:"" group:"Survive a disaster" help:"Save the coordinator's state to a file."`
-	Recover     recoverCmd     `cmd:"" group:"Survive a disaster" help:"Carry on from the members that are left, after a majority is lost for good."`
-	Restore     restoreCmd     `cmd:"" group:"Survive a disaster" help:"Start again from a backup, after every member is lost."`
-	Cert        certCmd        `cmd:"" group:"Set up" help:"Make and check certificates for mutual TLS."`
-	Completion  completionCmd  `cmd:"" group:"Set up" help:"Print the script that completes commands in a shell."`
+	cli.Commands
 
 	// The lab.
 	Dev     devCmd     `cmd:"" group:"Try and measure" help:"Start a whole cluster on this machine, under a light load."`
@@ -78,32 +58,30 @@ func main() {
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	if err := run(ctx, machine.Real(), os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "meridian:", strings.ReplaceAll(err.Error(), "\n", "; "))
-		os.Exit(exitCodeOf(err))
+		os.Exit(cli.ExitCode(err))
 	}
 }
 
 // run parses args and runs the command that they name on the host m.
 func run(ctx context.Context, m *machine.Machine, args []string) error {
-	var cli root
-	parser := kong.Must(&cli,
+	var commands root
+	parser := kong.Must(&commands,
 		kong.Name("meridian"),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(m),
 		kong.PostBuild(inheritExamples),
-		kong.TypeMapper(reflect.TypeFor[atlas.NodeID](), idMapper("node")),
-		kong.TypeMapper(reflect.TypeFor[atlas.RangeID](), idMapper("range")),
-		kong.Vars{"key_syntax": admin.KeySyntax},
+		cli.NodeIDs, cli.RangeIDs, cli.Vars,
 	)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
 	parsed, err := parser.Parse(args)
 	if err != nil {
-		return badInput(withHelpHint(err))
+		return cli.BadInput(withHelpHint(err))
 	}
-	slog.SetDefault(cli.logger())
+	slog.SetDefault(commands.logger())
 	return parsed.Run()
 }
 

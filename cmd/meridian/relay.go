@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/admin/metrics"
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/door"
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -24,7 +25,7 @@ const relayHold = 2500 * time.Millisecond
 type relayCmd struct {
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for gateways and HTTP, over TCP and UDP."`
 	Advertise string `placeholder:"HOST:PORT" help:"How gateways reach this relay, if not at --listen."`
-	addrFlag
+	cli.AddrFlag
 	serverFlags
 }
 
@@ -43,8 +44,8 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	defer p.Close()
 	addr := cmp.Or(c.Advertise, p.Addr().String())
-	if err := checkAddr("--advertise", addr); err != nil {
-		return badInput(err)
+	if err := cli.CheckAddr("--advertise", addr); err != nil {
+		return cli.BadInput(err)
 	}
 	machine.PaceCollector()
 	d, err := door.Open(door.Config{Machine: m, Identity: id, Listen: p.Addr(), Addr: addr, Seeds: c.Addr, Hold: relayHold})

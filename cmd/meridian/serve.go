@@ -10,6 +10,7 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/coordinator"
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/leadership"
@@ -45,7 +46,7 @@ Example:
 func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
 	peers, err := leadership.ParseMembers(c.Peers)
 	if err != nil {
-		return badInput(fmt.Errorf("--peers: %w", err))
+		return cli.BadInput(fmt.Errorf("--peers: %w", err))
 	}
 	p, id, err := c.listen(c.Listen, trust.Member)
 	if err != nil {

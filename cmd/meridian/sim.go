@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/placesim"
 )
 
@@ -17,7 +18,7 @@ type simCmd struct {
 	Ranges   uint32 `help:"Use this many ranges."`
 	Trace    bool   `help:"Print each step as it takes effect, with its reason."`
 	Source   bool   `help:"Print the scenario and do not run it, as a start for one of your own."`
-	jsonFlag
+	cli.JSONFlag
 }
 
 func (c *simCmd) Help() string {
@@ -35,7 +36,7 @@ func (c *simCmd) Run(ctx context.Context) error {
 	if c.Source {
 		text, err := placesim.Source(c.Scenario)
 		fmt.Print(text)
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	options := placesim.Options{Seed: c.Seed, Nodes: int(c.Nodes), Ranges: int(c.Ranges), Out: os.Stdout, Trace: c.Trace}
 	if c.JSON {
@@ -44,11 +45,11 @@ func (c *simCmd) Run(ctx context.Context) error {
 	report, err := placesim.Run(ctx, c.Scenario, options)
 	switch {
 	case errors.Is(err, placesim.ErrScenario):
-		return badInput(err)
+		return cli.BadInput(err)
 	case err != nil:
 		return err
 	case c.JSON:
-		err = printJSON(report)
+		err = cli.PrintJSON(report)
 	default:
 		report.Print(os.Stdout)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/admin/metrics"
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/store"
 	"github.com/ledgerline/meridian/internal/store/layout"
@@ -23,7 +24,7 @@ type storeCmd struct {
 	Data      string `required:"" placeholder:"DIR" help:"Where to keep the replicas."`
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for clients and other storage nodes."`
 	Advertise string `placeholder:"HOST:PORT" help:"Where others reach this node, if not at --listen."`
-	addrFlag
+	cli.AddrFlag
 	Labels        map[string]string `mapsep:"," placeholder:"rack=r1,..." help:"Where the node stands: zone, rack, host."`
 	CapacityBytes uint64            `placeholder:"N" help:"Declared bytes that fit here (default: 1 TB, or twice the layout's share)."`
 	CopyBytesPerS uint64            `default:"100000000" name:"copy-bytes-per-s" placeholder:"N" help:"The fastest that it copies in or out, in declared bytes."`
@@ -45,7 +46,7 @@ Examples:
 func (c *storeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	config, err := c.config(m)
 	if err != nil {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	if config.Port, config.Identity, err = c.listen(c.Listen, trust.Store); err != nil {
 		return err
@@ -69,7 +70,7 @@ func (c *storeCmd) config(m *machine.Machine) (store.Config, error) {
 	if c.Advertise != "" {
 		flag, config.Addr = "--advertise", c.Advertise
 	}
-	if err := checkAddr(flag, config.Addr); err != nil {
+	if err := cli.CheckAddr(flag, config.Addr); err != nil {
 		return config, err
 	}
 	if host, _, _ := net.SplitHostPort(config.Addr); host == "" || net.ParseIP(host).IsUnspecified() {

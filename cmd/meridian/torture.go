@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/torture"
 )
@@ -22,7 +23,7 @@ type tortureCmd struct {
 	TLS      bool          `name:"tls" help:"Use mutual TLS."`
 	Faults   []string      `placeholder:"NAME" help:"Inject only these faults."`
 	Dir      string        `placeholder:"DIR" help:"Keep the history, logs and disks in this new directory."`
-	jsonFlag
+	cli.JSONFlag
 }
 
 func (c *tortureCmd) Help() string {
@@ -45,14 +46,14 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 		config.Seed = *c.Seed
 	}
 	if err := config.Check(); err != nil {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	report, err := torture.Run(ctx, config)
 	if err != nil && report.Operations == 0 {
 		return err
 	}
 	if c.JSON {
-		err = errors.Join(err, printJSON(report))
+		err = errors.Join(err, cli.PrintJSON(report))
 	} else {
 		fmt.Print(report)
 	}

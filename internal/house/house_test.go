@@ -24,10 +24,11 @@ var (
 	// layers go from the inside out. A package may import its own layer and those before it.
 	layers = [][]string{
 		cores,
-		{"internal/machine", "internal/trust", "internal/port", "internal/fastlane", "client"},
+		{"internal/machine", "internal/trust", "internal/port", "internal/fastlane", "internal/bypass", "client"},
 		{"internal/door", "internal/coordinator", "internal/placement", "internal/pdext", "internal/store"},
 		{"internal/pdapi", "internal/recovery"},
 		{"internal/admin"},
+		{"internal/cli"},
 		{"internal/lab"},
 		{"cmd"},
 	}
@@ -71,6 +72,7 @@ func TestTheRepositoryKeepsTheRules(t *testing.T) {
 func TestEachRuleCanBeBroken(t *testing.T) {
 	for _, c := range []struct{ rule, file, code string }{
 		{"imports point inwards", "internal/atlas/a.go", `import "` + module + `internal/coordinator"`},
+		{"imports point inwards", "internal/newcomer/a.go", ``},
 		{"cores are pure", "internal/oracle/a.go", `import "net/http"`},
 		{"cores are pure", "internal/oracle/a.go", `import "time"; var at = time.Now()`},
 		{"cores are pure", "internal/planner/a.go", `import "math/rand/v2"; var n = rand.IntN(3)`},
@@ -91,8 +93,13 @@ func importsPointInwards(sources []source) (breaches []string) {
 		return slices.IndexFunc(layers, func(layer []string) bool { return under(dir, layer...) })
 	}
 	for _, s := range sources {
+		from := layerOf(s.dir)
+		if from < 0 {
+			breaches = append(breaches, s.dir+" is in no layer: give it one, here and in docs/architecture.md")
+			continue
+		}
 		for _, imported := range s.imports {
-			if from := layerOf(s.dir); from >= 0 && layerOf(imported) > from {
+			if layerOf(imported) > from {
 				breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
 			}
 		}

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -148,7 +148,7 @@ func (c settingsSetCmd) Run(ctx context.Context) error {
 	for _, pair := range c.Pairs {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok {
-			return badInput(fmt.Errorf("%q has no value: write NAME=VALUE, such as repair_wait=10m", pair))
+			return BadInput(fmt.Errorf("%q has no value: write NAME=VALUE, such as repair_wait=10m", pair))
 		}
 		values[name] = value
 	}

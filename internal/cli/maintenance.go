@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -30,7 +30,7 @@ type maintenanceStartCmd struct {
 
 func (c maintenanceStartCmd) Run(ctx context.Context) error {
 	if c.For <= 0 {
-		return badInput(fmt.Errorf("--for is %v: give a time such as 30m", c.For))
+		return BadInput(fmt.Errorf("--for is %v: give a time such as 30m", c.For))
 	}
 	ids, err := c.resolve(ctx, c.api)
 	if err != nil {

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -22,8 +22,8 @@ type restoreCmd struct {
 	Data  string `required:"" placeholder:"DIR" help:"That member's data directory, which must be empty."`
 	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the members in the backup)."`
 	generationFlags
-	certsFlag
-	jsonFlag
+	CertsFlag
+	JSONFlag
 }
 
 func (restoreCmd) Help() string {
@@ -35,20 +35,20 @@ func (restoreCmd) Help() string {
 func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	backup, peers, err := c.check(m)
 	if err != nil {
-		return badInput(err)
+		return BadInput(err)
 	}
-	id, err := c.identity()
+	id, err := c.Identity()
 	if err != nil {
 		return err
 	}
 	if self := id.Self(); !self.Is(trust.Admin, trust.Member) {
-		return badInput(fmt.Errorf("%s may not ask the storage nodes: use a certificate with the role admin or member", self))
+		return BadInput(fmt.Errorf("%s may not ask the storage nodes: use a certificate with the role admin or member", self))
 	}
 	survey := func() (recovery.Plan, error) {
 		members, nodes := slices.Concat(backup.Members, peers).Addrs(), append(placement.NodeAddrs(backup.Records), c.Stores...)
 		plan, err := recovery.Ask(ctx, port.Dialer{Machine: m, Identity: id}, members, nodes).Restoration(backup, peers, m.Wall().UnixMilli())
 		if err != nil {
-			return plan, exitError{err, exitRefused}
+			return plan, Refused(err)
 		}
 		return plan, ctx.Err()
 	}
@@ -94,7 +94,7 @@ func (c restoreCmd) check(m *machine.Machine) (backup leadership.State, peers le
 
 func (c restoreCmd) report(plan recovery.Plan) error {
 	if c.JSON {
-		return printJSON(plan)
+		return PrintJSON(plan)
 	}
 	if c.DryRun || c.Yes {
 		printPlan(os.Stdout, plan)

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -43,7 +43,7 @@ func (c memberRemoveCmd) Run(ctx context.Context) error {
 	}
 	left := len(slices.DeleteFunc(membersOf(group).Voters(), func(m leadership.Member) bool { return m.Name == c.Name }))
 	if left == 0 {
-		return exitError{fmt.Errorf("%s is the only voter: add another member first", c.Name), exitRefused}
+		return Refused(fmt.Errorf("%s is the only voter: add another member first", c.Name))
 	}
 	if err := c.confirm(ctx, "Remove member %s? That leaves %s, of which %d may fail.", c.Name, admin.Count(left, "voter"), (left-1)/2); err != nil {
 		return err
@@ -71,7 +71,7 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if member.Name == c.Old {
-		return badInput(errors.New("give the new member a name of its own; or, at the same address, just start it with an empty directory"))
+		return BadInput(errors.New("give the new member a name of its own; or, at the same address, just start it with an empty directory"))
 	}
 	group, err := groupWith(ctx, c.operatorFlags, c.Old)
 	if err != nil {
@@ -120,10 +120,10 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 func parseMember(text string) (leadership.Member, error) {
 	members, err := leadership.ParseMembers(text)
 	if err != nil {
-		return leadership.Member{}, badInput(err)
+		return leadership.Member{}, BadInput(err)
 	}
 	if len(members) > 1 {
-		return leadership.Member{}, badInput(errors.New("members change one at a time: give one NAME=HOST:PORT"))
+		return leadership.Member{}, BadInput(errors.New("members change one at a time: give one NAME=HOST:PORT"))
 	}
 	return members[0], nil
 }
@@ -132,7 +132,7 @@ func parseMember(text string) (leadership.Member, error) {
 func groupWith(ctx context.Context, f operatorFlags, name string) (group admin.Status, err error) {
 	err = f.api.Get(ctx, "/api/group", &group)
 	if _, listed := findMember(group, name); err == nil && !listed {
-		err = badInput(fmt.Errorf("%s is not a member: the group is %s", name, membersOf(group)))
+		err = BadInput(fmt.Errorf("%s is not a member: the group is %s", name, membersOf(group)))
 	}
 	return group, err
 }

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"errors"
@@ -24,14 +24,22 @@ type exitError struct {
 
 func (e exitError) Unwrap() error { return e.error }
 
-func badInput(err error) error {
+// BadInput marks an error, if there is one, as the fault of the command line.
+func BadInput(err error) error {
 	if err == nil {
 		return nil
 	}
 	return exitError{err, exitBadInput}
 }
 
-func exitCodeOf(err error) int {
+// Unavailable marks an error that trying again may mend.
+func Unavailable(err error) error { return exitError{err, exitUnavailable} }
+
+// Refused marks an error after which nothing was changed.
+func Refused(err error) error { return exitError{err, exitRefused} }
+
+// ExitCode is the code to exit with after an error.
+func ExitCode(err error) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -36,7 +36,7 @@ type certCACmd struct{ authorityFlag }
 
 func (c certCACmd) Run() error {
 	if _, err := trust.NewAuthority(c.CA); err != nil {
-		return badInput(err)
+		return BadInput(err)
 	}
 	fmt.Printf("Made a certificate authority in %s. Whoever has %s can make any role: keep it off the cluster.\n", c.CA, trust.CAKeyFile)
 	return nil
@@ -54,15 +54,15 @@ type certIssueCmd struct {
 func (c certIssueCmd) Run() error {
 	const maxDays = 3650
 	if c.Days < 1 || c.Days > maxDays {
-		return badInput(fmt.Errorf("--days must be between 1 and %d", maxDays))
+		return BadInput(fmt.Errorf("--days must be between 1 and %d", maxDays))
 	}
 	authority, err := trust.OpenAuthority(c.CA)
 	if err != nil {
-		return badInput(err)
+		return BadInput(err)
 	}
 	out, holder := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name)), trust.Caller{Role: c.Role, Name: c.Name}
 	if err := authority.Issue(out, holder, c.Host, time.Duration(c.Days)*24*time.Hour); err != nil {
-		return badInput(err)
+		return BadInput(err)
 	}
 	fmt.Printf("Made a certificate for %s, valid for %d days. Use it with --certs %s\n", holder, c.Days, out)
 	return nil
@@ -70,13 +70,13 @@ func (c certIssueCmd) Run() error {
 
 type certShowCmd struct {
 	Dir string `arg:"" help:"A certificate directory."`
-	jsonFlag
+	JSONFlag
 }
 
 func (c certShowCmd) Run() error {
 	id, err := trust.Load(c.Dir)
 	if err != nil {
-		return badInput(err)
+		return BadInput(err)
 	}
 	cert := id.Certificate()
 	hosts := slices.Clone(cert.DNSNames)
@@ -84,7 +84,7 @@ func (c certShowCmd) Run() error {
 		hosts = append(hosts, ip.String())
 	}
 	if c.JSON {
-		return printJSON(map[string]any{"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts, "expires": cert.NotAfter})
+		return PrintJSON(map[string]any{"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts, "expires": cert.NotAfter})
 	}
 	fmt.Printf("%s, signed by %s, valid until %s\n", id.Self(), cert.Issuer.CommonName, cert.NotAfter.Format(time.DateOnly))
 	if len(hosts) > 0 {

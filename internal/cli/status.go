@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -33,7 +33,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case o.Verdict == admin.Unavailable:
-		return exitError{errors.New("no member leads"), exitUnavailable}
+		return Unavailable(errors.New("no member leads"))
 	case c.Strict && len(o.Warnings) > 0:
 		return exitError{errors.New(admin.Count(len(o.Warnings), "warning")), exitWarnings}
 	}

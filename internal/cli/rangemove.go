@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bytes"
@@ -89,7 +89,7 @@ func (c rangeSplitCmd) Run(ctx context.Context) error {
 	which, m := rangeChoice{ID: c.ID}, admin.MoveRequest{Kind: planner.Split}
 	if c.Key != nil {
 		if m.Key = *c.Key; len(m.Key) == 0 {
-			return badInput(fmt.Errorf("--key is empty: give the first key of the new range"))
+			return BadInput(fmt.Errorf("--key is empty: give the first key of the new range"))
 		}
 	}
 	if c.ID == 0 {

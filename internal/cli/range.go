@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -109,7 +109,7 @@ func (c rangeChoice) resolve(ctx context.Context, api *admin.Client) (atlas.Rang
 	if c.ID != 0 && c.Key == nil {
 		return c.ID, nil
 	} else if c.ID != 0 || c.Key == nil {
-		return 0, badInput(errors.New("give either a range's ID or --key: see `meridian range list`"))
+		return 0, BadInput(errors.New("give either a range's ID or --key: see `meridian range list`"))
 	}
 	var ranges []admin.Range
 	query := url.Values{"key": {c.Key.String()}, "end": {append(*c.Key, 0).String()}}
@@ -117,7 +117,7 @@ func (c rangeChoice) resolve(ctx context.Context, api *admin.Client) (atlas.Rang
 		return 0, err
 	}
 	if len(ranges) == 0 {
-		return 0, exitError{fmt.Errorf("no range is known for the key %q: see `meridian status`", c.Key), exitUnavailable}
+		return 0, Unavailable(fmt.Errorf("no range is known for the key %q: see `meridian status`", c.Key))
 	}
 	return ranges[0].ID, nil
 }

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -86,7 +86,7 @@ type nodeChoice struct {
 
 func (c nodeChoice) resolve(ctx context.Context, api *admin.Client) ([]atlas.NodeID, error) {
 	if (len(c.Nodes) == 0) == (c.Rack == "") {
-		return nil, badInput(fmt.Errorf("give either node IDs or --rack: see `meridian node list`"))
+		return nil, BadInput(fmt.Errorf("give either node IDs or --rack: see `meridian node list`"))
 	} else if c.Rack == "" {
 		return c.Nodes, nil
 	}
@@ -101,7 +101,7 @@ func (c nodeChoice) resolve(ctx context.Context, api *admin.Client) ([]atlas.Nod
 		}
 	}
 	if len(ids) == 0 {
-		return nil, badInput(fmt.Errorf("no node is in rack %q: see `meridian node list`, and write ZONE/RACK if they have a zone", c.Rack))
+		return nil, BadInput(fmt.Errorf("no node is in rack %q: see `meridian node list`, and write ZONE/RACK if they have a zone", c.Rack))
 	}
 	return ids, nil
 }

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -12,9 +12,9 @@ import (
 type timestampCmd struct {
 	Explain *uint64       `arg:"" optional:"" name:"timestamp" help:"Explain this timestamp instead of asking for one."`
 	Timeout time.Duration `default:"5s" help:"How long to wait for a leader."`
-	addrFlag
-	certsFlag
-	jsonFlag
+	AddrFlag
+	CertsFlag
+	JSONFlag
 }
 
 func (*timestampCmd) Help() string {
@@ -34,7 +34,7 @@ func (c *timestampCmd) Run(ctx context.Context) (err error) {
 	at := ts.Time().UTC().Format("2006-01-02T15:04:05.000Z")
 	switch {
 	case c.JSON:
-		return printJSON(map[string]any{"timestamp": ts, "time": at, "physical": ts.Time().UnixMilli(), "logical": ts.Counter()})
+		return PrintJSON(map[string]any{"timestamp": ts, "time": at, "physical": ts.Time().UnixMilli(), "logical": ts.Counter()})
 	case c.Explain != nil:
 		fmt.Printf("timestamp  %d\ntime       %s\nphysical   %d ms since 1970\nlogical    %d\n", ts, at, ts.Time().UnixMilli(), ts.Counter())
 	default:
@@ -44,7 +44,7 @@ func (c *timestampCmd) Run(ctx context.Context) (err error) {
 }
 
 func (c *timestampCmd) ask(ctx context.Context) (client.Timestamp, error) {
-	id, err := c.identity()
+	id, err := c.Identity()
 	if err != nil {
 		return 0, err
 	}
@@ -52,12 +52,12 @@ func (c *timestampCmd) ask(ctx context.Context) (client.Timestamp, error) {
 	defer cancel()
 	gateway, err := client.Dial(ctx, c.Addr, client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
 	if err != nil {
-		return 0, exitError{fmt.Errorf("%w: check --addr and --certs", err), exitUnavailable}
+		return 0, Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
 	}
 	defer gateway.Close()
 	ts, err := gateway.Timestamp(ctx)
 	if err != nil {
-		return 0, exitError{fmt.Errorf("no timestamp within %v (%w): see `meridian status`", c.Timeout, err), exitUnavailable}
+		return 0, Unavailable(fmt.Errorf("no timestamp within %v (%w): see `meridian status`", c.Timeout, err))
 	}
 	return ts, nil
 }

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bufio"
@@ -17,19 +17,19 @@ import (
 
 // operatorFlags are taken by every command that calls the admin API.
 type operatorFlags struct {
-	addrFlag
-	certsFlag
-	jsonFlag
+	AddrFlag
+	CertsFlag
+	JSONFlag
 
 	api *admin.Client
 }
 
 // AfterApply makes the client.
 func (f *operatorFlags) AfterApply(m *machine.Machine) error {
-	if err := f.addrFlag.AfterApply(); err != nil {
+	if err := f.AddrFlag.AfterApply(); err != nil {
 		return err
 	}
-	id, err := f.identity()
+	id, err := f.Identity()
 	f.api = admin.NewClient(f.Addr, port.Dialer{Machine: m, Identity: id})
 	return err
 }
@@ -54,7 +54,7 @@ func act[T any](ctx context.Context, f operatorFlags, path string, request any, 
 
 func present[T any](f operatorFlags, value T, forPeople func(T)) error {
 	if f.JSON {
-		return printJSON(value)
+		return PrintJSON(value)
 	}
 	forPeople(value)
 	return nil
@@ -91,7 +91,7 @@ func (f yesFlag) confirm(ctx context.Context, format string, args ...any) error 
 	if answer = strings.ToLower(strings.TrimSpace(answer)); answer == "y" || answer == "yes" {
 		return nil
 	}
-	return exitError{errors.New("nothing was changed: answer y, or add --yes"), exitRefused}
+	return Refused(errors.New("nothing was changed: answer y, or add --yes"))
 }
 
 type waitFlag struct {

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -61,8 +61,8 @@ func (c drainCmd) Run(ctx context.Context) error {
 		query.Add("node", fmt.Sprint(id))
 	}
 	if err := c.api.Get(ctx, "/api/drain?"+query.Encode(), &plan.Drain); err != nil {
-		if c.DryRun && c.JSON && exitCodeOf(err) == exitRefused {
-			printJSON(map[string]any{"nodes": ids, "fits": false, "why": err.Error()})
+		if c.DryRun && c.JSON && ExitCode(err) == exitRefused {
+			PrintJSON(map[string]any{"nodes": ids, "fits": false, "why": err.Error()})
 		}
 		return err
 	}

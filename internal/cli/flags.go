@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// AddrFlag says where the cluster is.
+type AddrFlag struct {
+	Addr []string `env:"MERIDIAN_ADDR" default:"127.0.0.1:2379" placeholder:"HOST:PORT" help:"One or more members, separated by commas."`
+}
+
+// AfterApply drops the scheme that PD's tools put before an address, and refuses what is no address.
+func (f *AddrFlag) AfterApply() error {
+	if len(f.Addr) == 0 {
+		return fmt.Errorf("--addr is empty: give a member's HOST:PORT")
+	}
+	for i, addr := range f.Addr {
+		addr = strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(addr), "http://"), "https://")
+		f.Addr[i] = strings.TrimSuffix(addr, "/")
+		if err := CheckAddr("--addr", f.Addr[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckAddr refuses a flag's value that is not HOST:PORT.
+func CheckAddr(flag, addr string) error {
+	_, number, err := net.SplitHostPort(addr)
+	if err == nil {
+		_, err = strconv.ParseUint(number, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379", flag, addr)
+	}
+	return nil
+}
+
+// idMapper reads the ID of a node or a range.
+func idMapper(noun string) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		var text string
+		if err := ctx.Scan.PopValueInto("ID", &text); err != nil {
+			return err
+		}
+		id, err := strconv.ParseUint(text, 10, 63)
+		if err != nil || id == 0 {
+			return fmt.Errorf("%q is not a %s's ID: give a number from `meridian %[2]s list`", text, noun)
+		}
+		target.SetUint(id)
+		return nil
+	}
+}
+
+// JSONFlag is taken by every command that prints a result.
+type JSONFlag struct {
+	JSON bool `name:"json" help:"Print JSON, for scripts."`
+}
+
+// PrintJSON writes a result to stdout.
+func PrintJSON(value any) error {
+	out := json.NewEncoder(os.Stdout)
+	out.SetIndent("", "  ")
+	out.SetEscapeHTML(false)
+	return out.Encode(value)
+}
+
+// CertsFlag is taken by every command that calls or listens.
+type CertsFlag struct {
+	Certs string `env:"MERIDIAN_CERTS" placeholder:"DIR" help:"Use mutual TLS, with a directory made by 'meridian cert'."`
+}
+
+// Identity is nil without --certs.
+func (f CertsFlag) Identity() (*trust.Identity, error) {
+	if f.Certs == "" {
+		return nil, nil
+	}
+	id, err := trust.Load(f.Certs)
+	return id, BadInput(err)
+}
