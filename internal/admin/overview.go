@@ -119,7 +119,7 @@ func (s *Server) askMembers(ctx context.Context) []Member {
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
 			defer time.AfterFunc(askDoubtTimeout, func() {
-				if !s.hears(m.Name) {
+				if heard, _ := s.member.Status().Member(m.Name); !heard.Up {
 					cancel()
 				}
 			}).Stop()
@@ -135,10 +135,6 @@ func (s *Server) askMembers(ctx context.Context) []Member {
 	}
 	asking.Wait()
 	return members
-}
-
-func (s *Server) hears(name string) bool {
-	return slices.ContainsFunc(s.member.Status().Members, func(m leadership.MemberStatus) bool { return m.Name == name && m.Up })
 }
 
 // findLeader believes only a member that names itself, which it does only while it holds the lease.

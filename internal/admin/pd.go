@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/pdapi"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/planner"
 )
@@ -62,20 +63,8 @@ func (s *Server) pdRoutes() []route {
 	}
 }
 
-func (s *Server) pdMember(m leadership.MemberStatus) *pdpb.Member {
-	urls := []string{s.dialer.Identity.Scheme() + "://" + m.Addr}
-	return &pdpb.Member{Name: m.Name, MemberId: uint64(m.ID), PeerUrls: urls, ClientUrls: urls}
-}
-
 func (s *Server) pdMemberList() *pdpb.GetMembersResponse {
-	status := s.member.Status()
-	list := &pdpb.GetMembersResponse{Header: &pdpb.ResponseHeader{ClusterId: status.Cluster}}
-	for _, m := range status.Members {
-		if list.Members = append(list.Members, s.pdMember(m)); m.Name == status.Leader {
-			list.Leader, list.EtcdLeader = s.pdMember(m), s.pdMember(m)
-		}
-	}
-	return list
+	return pdapi.MembersOf(s.member.Status(), s.dialer.Identity.Scheme())
 }
 
 func (s *Server) pdMembers(*http.Request) (any, error) { return s.pdMemberList(), nil }
@@ -88,7 +77,7 @@ func (s *Server) pdHealth(*http.Request) (any, error) {
 	var members []object
 	for _, m := range s.member.Status().Members {
 		members = append(members, object{
-			"name": m.Name, "member_id": m.ID, "client_urls": s.pdMember(m).ClientUrls,
+			"name": m.Name, "member_id": m.ID, "client_urls": []string{s.dialer.Identity.Scheme() + "://" + m.Addr},
 			"health": m.Up && !m.Sick && m.Standing == leadership.Current,
 		})
 	}
@@ -115,7 +104,7 @@ func pdStores(r *http.Request, leader *placement.Leader) (any, error) {
 	}
 	stores := []object{}
 	for _, n := range nodes {
-		if state, _, _ := pdStates(n); slices.Contains(wanted, fmt.Sprint(int(state))) {
+		if state, _ := pdStates(n); slices.Contains(wanted, fmt.Sprint(int(state))) {
 			stores = append(stores, pdStoreOf(n))
 		}
 	}
@@ -127,20 +116,16 @@ func pdStore(r *http.Request, leader *placement.Leader) (any, error) {
 	return pdStoreOf(node), err
 }
 
-func pdStates(n Node) (_ metapb.StoreState, _ metapb.NodeState, name string) {
-	switch {
-	case n.Intent == atlas.Removed:
-		return metapb.StoreState_Tombstone, metapb.NodeState_Removed, "Tombstone"
-	case n.Intent == atlas.Draining || n.State == planner.Lost:
-		return metapb.StoreState_Offline, metapb.NodeState_Removing, "Offline"
-	case n.State == planner.Silent:
-		return metapb.StoreState_Up, metapb.NodeState_Serving, "Disconnected"
-	}
-	return metapb.StoreState_Up, metapb.NodeState_Serving, "Up"
+func pdStates(n Node) (metapb.StoreState, metapb.NodeState) {
+	return pdapi.StatesOf(atlas.NodeRecord{State: n.Intent, Lost: n.State == planner.Lost})
 }
 
 func pdStoreOf(n Node) object {
-	state, nodeState, name := pdStates(n)
+	state, nodeState := pdStates(n)
+	name := state.String()
+	if state == metapb.StoreState_Up && n.State == planner.Silent {
+		name = "Disconnected"
+	}
 	size := func(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
 	return object{
 		"store": object{

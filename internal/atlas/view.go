@@ -85,9 +85,6 @@ func (v *View) Whole() bool { return v.Gaps() == 0 && v.FreshLen() == v.Len() }
 // Bytes is the size of all ranges, each counted once.
 func (v *View) Bytes() int64 { return v.totals.Bytes }
 
-// Load is the load of all ranges, each counted once.
-func (v *View) Load() Load { return v.totals.ReplicaLoad }
-
 // Range returns the range with this ID.
 func (v *View) Range(id RangeID) (Range, bool) { return v.find(v.slotOf[id]) }
 

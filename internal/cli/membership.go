@@ -41,7 +41,7 @@ func (c memberRemoveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	left := len(slices.DeleteFunc(membersOf(group).Voters(), func(m leadership.Member) bool { return m.Name == c.Name }))
+	left := len(slices.DeleteFunc(group.Peers().Voters(), func(m leadership.Member) bool { return m.Name == c.Name }))
 	if left == 0 {
 		return Refused(fmt.Errorf("%s is the only voter: add another member first", c.Name))
 	}
@@ -81,7 +81,7 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	// A dead voter would only raise the majority. The address of a live one must be given up before it is taken.
-	old, _ := findMember(group, c.Old)
+	old, _ := group.Member(c.Old)
 	if !old.Up || old.Addr == member.Addr {
 		if _, err := removeMember(ctx, c.operatorFlags, c.Old); err != nil {
 			return err
@@ -98,7 +98,7 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	fmt.Fprint(os.Stderr, added)
 	err = waitFlag{}.watch(ctx, func() (string, error) {
 		err := c.api.Get(ctx, "/api/group", &group)
-		if m, listed := findMember(group, member.Name); err == nil && !listed {
+		if m, listed := group.Member(member.Name); err == nil && !listed {
 			err = fmt.Errorf("%s has been removed meanwhile, so %s stays", member.Name, c.Old)
 		} else if m.Learner || !m.Up {
 			return "waiting for " + member.Name + " to start and catch up", err
@@ -131,24 +131,10 @@ func parseMember(text string) (leadership.Member, error) {
 // groupWith is the leader's status, and fails unless that lists a member.
 func groupWith(ctx context.Context, f operatorFlags, name string) (group admin.Status, err error) {
 	err = f.api.Get(ctx, "/api/group", &group)
-	if _, listed := findMember(group, name); err == nil && !listed {
-		err = BadInput(fmt.Errorf("%s is not a member: the group is %s", name, membersOf(group)))
+	if _, listed := group.Member(name); err == nil && !listed {
+		err = BadInput(fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
 	}
 	return group, err
-}
-
-func findMember(group admin.Status, name string) (leadership.MemberStatus, bool) {
-	if i := slices.IndexFunc(group.Members, func(m leadership.MemberStatus) bool { return m.Name == name }); i >= 0 {
-		return group.Members[i], true
-	}
-	return leadership.MemberStatus{}, false
-}
-
-func membersOf(group admin.Status) (members leadership.Members) {
-	for _, m := range group.Members {
-		members = append(members, leadership.Member{Name: m.Name, Addr: m.Addr, Learner: m.Learner})
-	}
-	return members
 }
 
 type addedMember struct {
@@ -166,10 +152,10 @@ func (a addedMember) String() string {
 func addMember(ctx context.Context, f operatorFlags, member leadership.Member) (addedMember, error) {
 	var group admin.Status
 	err := f.api.Get(ctx, "/api/group", &group)
-	if known, _ := findMember(group, member.Name); err == nil && known.Addr != member.Addr {
+	if known, _ := group.Member(member.Name); err == nil && known.Addr != member.Addr {
 		err = f.api.Post(ctx, "/api/members", member, &group)
 	}
-	peers := membersOf(group)
+	peers := group.Peers()
 	return addedMember{member, peers.String(), serveCommand(member, defaultData(member), peers, f.Certs != "")}, err
 }
 
@@ -178,7 +164,7 @@ func addMember(ctx context.Context, f operatorFlags, member leadership.Member) (
 func removeMember(ctx context.Context, f operatorFlags, name string) (group admin.Status, err error) {
 	err = waitFlag{}.watch(ctx, func() (string, error) {
 		group, err = groupWith(ctx, f, name)
-		leaving, _ := findMember(group, name)
+		leaving, _ := group.Member(name)
 		if leaving.Up && slices.ContainsFunc(group.Members, func(m leadership.MemberStatus) bool { return !m.Familiar && m.Name != name }) {
 			return "waiting up to 35 s for clients to hear of the new members", err
 		}
@@ -196,7 +182,7 @@ func removeMember(ctx context.Context, f operatorFlags, name string) (group admi
 
 func printRemoved(name string) func(admin.Status) {
 	return func(group admin.Status) {
-		fmt.Printf("Member %s is removed, and stops by itself: take it out of service. The group is %s.\n", name, membersOf(group))
+		fmt.Printf("Member %s is removed, and stops by itself: take it out of service. The group is %s.\n", name, group.Peers())
 	}
 }
 

@@ -292,22 +292,11 @@ func (m *Member) ClusterID() uint64 { return m.view.Load().state.Cluster }
 func (m *Member) State() leadership.State { return m.view.Load().state }
 
 // Addrs are those of all members.
-func (m *Member) Addrs() (addrs []string) {
-	for _, member := range m.Status().Members {
-		addrs = append(addrs, member.Addr)
-	}
-	return addrs
-}
+func (m *Member) Addrs() []string { return m.Status().Peers().Addrs() }
 
 // AwaitOtherAddrs waits until the members' addresses differ from these.
 func (m *Member) AwaitOtherAddrs(ctx context.Context, addrs []string) error {
 	return m.await(ctx, func(*view) bool { return !slices.Equal(m.Addrs(), addrs) })
-}
-
-// Record is as applied here.
-func (m *Member) Record(key string) ([]byte, bool) {
-	value, ok := m.State().Records[key]
-	return slices.Clone(value), ok
 }
 
 // Records are those whose keys have a prefix, as applied here.

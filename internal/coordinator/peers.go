@@ -145,20 +145,14 @@ func closeFirstAtExit(conn net.Conn) (release func()) {
 
 // ServePeers takes connections from the listener for PeerMagic, until that is closed.
 func (m *Member) ServePeers(listener net.Listener) {
-	for {
-		conn, err := listener.Accept()
-		if err != nil {
-			return
+	port.Accept(listener, func(conn net.Conn) {
+		defer conn.Close()
+		if err := m.readPeer(conn); err != nil {
+			slog.Warn("refused a peer", "from", conn.RemoteAddr(), "why", err)
+			_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+			_, _ = io.WriteString(conn, err.Error()+"\n")
 		}
-		go func() {
-			defer conn.Close()
-			if err := m.readPeer(conn); err != nil {
-				slog.Warn("refused a peer", "from", conn.RemoteAddr(), "why", err)
-				_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
-				_, _ = io.WriteString(conn, err.Error()+"\n")
-			}
-		}()
-	}
+	})
 }
 
 func (m *Member) readPeer(conn net.Conn) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/fastlane"
 	"github.com/ledgerline/meridian/internal/oracle"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -109,15 +110,7 @@ func (d *Door) vouchFor(s *session, now time.Duration, count uint32, body []byte
 }
 
 // Serve takes sessions from the listener for fastlane.Magic, until that is closed.
-func (d *Door) Serve(listener net.Listener) {
-	for {
-		conn, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		go d.serveSession(conn)
-	}
-}
+func (d *Door) Serve(listener net.Listener) { port.Accept(listener, d.serveSession) }
 
 func (d *Door) serveSession(conn net.Conn) {
 	defer conn.Close()

@@ -1,6 +1,10 @@
 package leadership
 
-import "github.com/ledgerline/meridian/internal/oracle"
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/oracle"
+)
 
 // Status is one member's view of its group.
 type Status struct {
@@ -38,6 +42,22 @@ type MemberStatus struct {
 	// SkewMillis is how far its wall clock is ahead of this member's.
 	SkewMillis      int64   `json:"skew_ms"`
 	RoundTripMillis float64 `json:"round_trip_ms"`
+}
+
+// Peers is the list of members.
+func (s Status) Peers() (peers Members) {
+	for _, m := range s.Members {
+		peers = append(peers, Member{Name: m.Name, Addr: m.Addr, Learner: m.Learner})
+	}
+	return peers
+}
+
+// Member looks a member up by name.
+func (s Status) Member(name string) (MemberStatus, bool) {
+	if i := slices.IndexFunc(s.Members, func(m MemberStatus) bool { return m.Name == name }); i >= 0 {
+		return s.Members[i], true
+	}
+	return MemberStatus{}, false
 }
 
 // Status describes the group.

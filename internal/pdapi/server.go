@@ -59,16 +59,21 @@ func (s *Server) GetMembers(ctx context.Context, _ *pdpb.GetMembersRequest) (*pd
 	if err != nil || group.Term < fence.Term {
 		group.Leader = ""
 	}
+	return MembersOf(group, s.Scheme), nil
+}
+
+// MembersOf describes a group in PD's terms.
+func MembersOf(group coordinator.Status, scheme string) *pdpb.GetMembersResponse {
 	answer := &pdpb.GetMembersResponse{Header: &pdpb.ResponseHeader{ClusterId: group.Cluster}}
 	for _, m := range group.Members {
-		urls := []string{s.Scheme + "://" + m.Addr}
+		urls := []string{scheme + "://" + m.Addr}
 		member := &pdpb.Member{Name: m.Name, MemberId: uint64(m.ID), PeerUrls: urls, ClientUrls: urls}
 		answer.Members = append(answer.Members, member)
 		if m.Name == group.Leader {
 			answer.Leader, answer.EtcdLeader = member, member
 		}
 	}
-	return answer, nil
+	return answer
 }
 
 // GetClusterInfo says that there is no separate timestamp service.

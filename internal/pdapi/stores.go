@@ -103,14 +103,15 @@ func storeOf(node placement.Node) *metapb.Store {
 		LastHeartbeat: time.Now().Add(-node.Silence).UnixNano(),
 	}
 	pdext.SetHolder(store, node.Holder)
-	store.State, store.NodeState = statesOf(node.NodeRecord)
+	store.State, store.NodeState = StatesOf(node.NodeRecord)
 	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
 		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})
 	}
 	return store
 }
 
-func statesOf(node atlas.NodeRecord) (metapb.StoreState, metapb.NodeState) {
+// StatesOf is a node's state in both of PD's forms.
+func StatesOf(node atlas.NodeRecord) (metapb.StoreState, metapb.NodeState) {
 	switch {
 	case node.State == atlas.Removed:
 		return metapb.StoreState_Tombstone, metapb.NodeState_Removed
@@ -127,7 +128,7 @@ func (p *Placement) StoreHeartbeat(ctx context.Context, r *pdpb.StoreHeartbeatRe
 		extras := pdext.NodeOf(r.Stats)
 		seen := placement.Highest{Timestamp: extras.HighestTimestamp, ID: extras.HighestID}
 		state, err := l.Hear(ctx, atlas.NodeID(r.Stats.GetStoreId()), statsOf(r.Stats, extras), seen, fresh(l, r.Header))
-		_, out.State = statesOf(atlas.NodeRecord{State: state})
+		_, out.State = StatesOf(atlas.NodeRecord{State: state})
 		return err
 	})
 	return out, err

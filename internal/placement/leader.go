@@ -222,13 +222,3 @@ func (l *Leader) noteID(id uint64) {
 		l.highestID = max(l.highestID, id)
 	}
 }
-
-// sleep returns false if the term ends first.
-func (l *Leader) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-l.ctx.Done():
-		return false
-	}
-}

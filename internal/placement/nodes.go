@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -293,7 +294,7 @@ func (l *Leader) describe(n *atlas.Node) Node {
 
 // keepNodeRecords commits what time alone does to nodes.
 func (l *Leader) keepNodeRecords() {
-	for l.sleep(time.Second) {
+	for machine.Sleep(l.ctx, time.Second) {
 		l.writing.Lock()
 		err := errors.Join(l.commitNodes(nil, l.lapsedRecords), l.logSilences())
 		l.writing.Unlock()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/planner"
 )
 
@@ -44,7 +45,7 @@ func (l *Leader) loadPlanner(v *atlas.View, records map[string][]byte) error {
 }
 
 func (l *Leader) keepPlanning() {
-	for pause := planEvery; l.sleep(pause); {
+	for pause := planEvery; machine.Sleep(l.ctx, pause); {
 		var commands []*Command
 		l.mirror.With(func(v *atlas.View) {
 			for _, step := range l.planner.Plan(l.now()) {

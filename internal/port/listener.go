@@ -7,6 +7,13 @@ import (
 	"time"
 )
 
+// Accept serves each connection of a listener on a goroutine of its own, until the listener is closed.
+func Accept(l net.Listener, serve func(net.Conn)) {
+	for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+		go serve(conn)
+	}
+}
+
 // listener is one protocol's share of a port.
 type listener struct {
 	port     *Port

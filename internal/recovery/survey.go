@@ -43,13 +43,10 @@ func Ask(ctx context.Context, dialer port.Dialer, members, nodes []string) Surve
 
 func askOnce(ctx context.Context, dialer port.Dialer, members, nodes []string) (s Survey) {
 	dialer.Expect = []trust.Role{trust.Member}
-	s.Members = askAll(ctx, dialer, members, func(m *leadership.Memory) (others []string) {
+	s.Members = askAll(ctx, dialer, members, func(m *leadership.Memory) []string {
 		state := m.Log.Last()
 		nodes = append(nodes, placement.NodeAddrs(state.Records)...)
-		for _, listed := range m.Status.Members {
-			others = append(others, listed.Addr)
-		}
-		return append(others, state.Members.Addrs()...)
+		return append(m.Status.Peers().Addrs(), state.Members.Addrs()...)
 	})
 	dialer.Expect = []trust.Role{trust.Store}
 	s.Nodes = askAll(ctx, dialer, nodes, func(m *pdext.Memory) []string { return m.Nodes })

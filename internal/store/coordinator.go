@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/shape"
@@ -195,9 +196,7 @@ func (c *coordinator) persist(ctx context.Context, cluster uint64, work func(*co
 			slog.Warn("waiting for the coordinator", "why", strings.ReplaceAll(err.Error(), "\n", ": "))
 		}
 		pause := min(minRetryPause<<min(failures, quietFailures), maxRetryPause)
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-ctx.Done():
+		if !machine.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return context.Cause(ctx)
 		}
 	}

@@ -77,7 +77,7 @@ func (s *server) run(ctx context.Context) error {
 	}
 	serving.Go(func() { _ = port.NewHTTPServer(mux).Serve(webListener) })
 	serving.Go(s.Port.Serve)
-	serving.Go(func() { s.acceptLinks(linkListener) })
+	serving.Go(func() { port.Accept(linkListener, s.acceptLink) })
 	s.openToClients = sync.OnceFunc(func() { serving.Go(func() { _ = clients.Serve(clientListener) }) })
 
 	err := s.runNode(ctx)
@@ -96,15 +96,9 @@ func (s *server) run(ctx context.Context) error {
 	return err
 }
 
-func (s *server) acceptLinks(listener net.Listener) {
-	for {
-		conn, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		if s.ranges.with(func(n *node) error { return n.mesh.Accept(conn) }) != nil {
-			_ = conn.Close() // The other node dials again soon.
-		}
+func (s *server) acceptLink(conn net.Conn) {
+	if s.ranges.with(func(n *node) error { return n.mesh.Accept(conn) }) != nil {
+		_ = conn.Close() // The other node dials again soon.
 	}
 }
 
