@@ -55,16 +55,16 @@ type safetyMemo struct {
 	sync.Mutex
 	Safety
 	by    *placement.Leader
-	nodes roster
+	nodes presences
 	until time.Duration
 }
 
 func (s *Server) census(r *http.Request, leader *placement.Leader) (any, error) {
 	c := Census{Ailing: map[planner.Cause][]atlas.NodeID{}}
-	var nodes roster
+	var nodes presences
 	err := leader.Inspect(r.Context(), func(v *atlas.View, p *planner.Planner, now time.Duration) error {
 		c.Ranges, c.Bytes, c.Unreported, c.Gaps = v.Len(), v.Bytes(), v.Len()-v.FreshLen(), v.Gaps()
-		c.Paused, c.Progress, nodes = p.Policy().Paused, p.Progress(), rosterOf(v, p, now)
+		c.Paused, c.Progress, nodes = p.Policy().Paused, p.Progress(), presencesOf(v, p, now)
 		racks := map[string]bool{}
 		for _, n := range v.Nodes() {
 			if state := nodes[n.ID].state; state != planner.Removed {
@@ -111,7 +111,7 @@ func (c *Census) count(n *atlas.Node, state planner.Cause) {
 	}
 }
 
-func (s *Server) safety(ctx context.Context, leader *placement.Leader, nodes roster) (Safety, error) {
+func (s *Server) safety(ctx context.Context, leader *placement.Leader, nodes presences) (Safety, error) {
 	memo, now := &s.lastSafety, s.dialer.Machine.Now
 	memo.Lock()
 	defer memo.Unlock()
@@ -153,16 +153,16 @@ func (s *Safety) add(r strength, first bool) bool {
 	return true
 }
 
-// roster is what a range's strength depends on, for each node.
-type roster map[atlas.NodeID]presence
+// presences is what a range's strength depends on, for each node.
+type presences map[atlas.NodeID]presence
 
 type presence struct {
 	state planner.Cause
 	rack  int // Nodes without a rack label all have the same, since nothing says that they are apart.
 }
 
-func rosterOf(v *atlas.View, p *planner.Planner, now time.Duration) roster {
-	nodes, racks := roster{}, map[string]int{}
+func presencesOf(v *atlas.View, p *planner.Planner, now time.Duration) presences {
+	nodes, racks := presences{}, map[string]int{}
 	for _, n := range v.Nodes() {
 		rack := rackOf(n.Labels)
 		if racks[rack] == 0 {
@@ -182,7 +182,7 @@ type strength struct {
 	short     bool
 }
 
-func (nodes roster) weigh(r *atlas.Range) (s strength) {
+func (nodes presences) weigh(r *atlas.Range) (s strength) {
 	voters, live, racks := 0, 0, make([]int, 0, atlas.MaxReplicas)
 	for _, replica := range r.Replicas {
 		if replica.Learner {

@@ -66,7 +66,7 @@ func rackOf(labels map[string]string) string {
 }
 
 func stateOf(n *atlas.Node, p *planner.Planner, now time.Duration) planner.Cause {
-	state := p.Standing(n.ID).Cause
+	state := p.Trouble(n.ID).Cause
 	ours := n.Stats.CopyBytesPerS > 0 // TiKV does not give a rate, and beats only every 10 s.
 	switch {
 	case n.State == atlas.Removed:

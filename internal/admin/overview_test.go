@@ -82,7 +82,7 @@ func TestOfTwoWhoThinkTheyLeadTheLaterIsBelieved(t *testing.T) {
 }
 
 func TestWhatARangeCanSurvive(t *testing.T) {
-	nodes := roster{1: {up, 1}, 2: {up, 2}, 3: {up, 3}, 4: {up, 1}, 5: {up, 2}, 6: {planner.Silent, 3}}
+	nodes := presences{1: {up, 1}, 2: {up, 2}, 3: {up, 3}, 4: {up, 1}, 5: {up, 2}, 6: {planner.Silent, 3}}
 	on := func(ids ...atlas.NodeID) (replicas []atlas.Replica) {
 		for _, id := range ids {
 			replicas = append(replicas, atlas.Replica{Node: id})

@@ -42,18 +42,18 @@ func rangeOf(r *atlas.Range) Range {
 }
 
 // rangeStates are what ranges can be searched for.
-var rangeStates = map[string]func(*atlas.Range, roster) bool{
-	"no-majority": func(r *atlas.Range, nodes roster) bool { return nodes.weigh(r).spare < 0 },
-	"short":       func(r *atlas.Range, nodes roster) bool { return nodes.weigh(r).short },
-	"rack-bound":  func(r *atlas.Range, nodes roster) bool { s := nodes.weigh(r); return s.inOneRack > s.spare },
-	"unreported":  func(r *atlas.Range, _ roster) bool { return !r.Fresh },
-	"copying":     anyReplica(func(r atlas.Replica, _ roster) bool { return r.Learner }),
-	"behind":      anyReplica(func(r atlas.Replica, _ roster) bool { return r.Pending }),
-	"draining":    anyReplica(func(r atlas.Replica, nodes roster) bool { return nodes[r.Node].state == planner.Draining }),
+var rangeStates = map[string]func(*atlas.Range, presences) bool{
+	"no-majority": func(r *atlas.Range, nodes presences) bool { return nodes.weigh(r).spare < 0 },
+	"short":       func(r *atlas.Range, nodes presences) bool { return nodes.weigh(r).short },
+	"rack-bound":  func(r *atlas.Range, nodes presences) bool { s := nodes.weigh(r); return s.inOneRack > s.spare },
+	"unreported":  func(r *atlas.Range, _ presences) bool { return !r.Fresh },
+	"copying":     anyReplica(func(r atlas.Replica, _ presences) bool { return r.Learner }),
+	"behind":      anyReplica(func(r atlas.Replica, _ presences) bool { return r.Pending }),
+	"draining":    anyReplica(func(r atlas.Replica, nodes presences) bool { return nodes[r.Node].state == planner.Draining }),
 }
 
-func anyReplica(is func(atlas.Replica, roster) bool) func(*atlas.Range, roster) bool {
-	return func(r *atlas.Range, nodes roster) bool {
+func anyReplica(is func(atlas.Replica, presences) bool) func(*atlas.Range, presences) bool {
+	return func(r *atlas.Range, nodes presences) bool {
 		return slices.ContainsFunc(r.Replicas, func(replica atlas.Replica) bool { return is(replica, nodes) })
 	}
 }
@@ -62,7 +62,7 @@ func anyReplica(is func(atlas.Replica, roster) bool) func(*atlas.Range, roster) 
 type search struct {
 	start, end Key
 	node       atlas.NodeID
-	state      func(*atlas.Range, roster) bool
+	state      func(*atlas.Range, presences) bool
 	limit      int
 }
 
@@ -88,9 +88,9 @@ func searchOf(query url.Values) (s search, err error) {
 
 // each shows visit the ranges that match, in order, until it returns false.
 func (s search) each(ctx context.Context, leader *placement.Leader, visit func(*atlas.Range) bool) error {
-	var nodes roster
+	var nodes presences
 	err := leader.Inspect(ctx, func(v *atlas.View, p *planner.Planner, now time.Duration) error {
-		if nodes = rosterOf(v, p, now); s.node != 0 && v.Node(s.node) == nil {
+		if nodes = presencesOf(v, p, now); s.node != 0 && v.Node(s.node) == nil {
 			return noSuchNode(s.node)
 		}
 		return nil

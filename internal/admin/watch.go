@@ -22,7 +22,7 @@ func (s *Server) watchRoutes() []route {
 		{"GET /dashboard/{file...}", readers, http.HandlerFunc(dashboard.Page)},
 		{"GET /api/history", readers, answer(s.recentHistory)},
 		{"GET /api/scene", readers, s.atLeader(answer(s.scene))},
-		{"GET /api/survey", readers, answer(func(r *http.Request) (any, error) { return s.history.Survey(r.Context()) })},
+		{"GET /api/digest", readers, answer(func(r *http.Request) (any, error) { return s.history.Digest(r.Context()) })},
 		{"GET /metrics", everyone, metrics.Handler(s.dialer.Identity,
 			metrics.Member(s.member.Status), metrics.Door(s.member.Door()), metrics.Placement(s.inspect))},
 	}
@@ -39,13 +39,13 @@ func (s *Server) newHistory() *dashboard.History {
 			leader.Sweep(nil, nil, visit)
 			return leader.Confirm(ctx)
 		},
-		AskLeader: func(ctx context.Context) (survey dashboard.Survey, err error) {
+		AskLeader: func(ctx context.Context) (digest dashboard.Digest, err error) {
 			leader := s.member.Status().LeaderAddr
 			if leader == "" {
-				return survey, errNoLeader
+				return digest, errNoLeader
 			}
-			err = exchange(ctx, s.peers, http.MethodGet, leader, "/api/survey", nil, &survey)
-			return survey, err
+			err = exchange(ctx, s.peers, http.MethodGet, leader, "/api/digest", nil, &digest)
+			return digest, err
 		},
 	}}
 }

@@ -58,8 +58,8 @@ type Member struct {
 	ticket   uint64
 	writes   chan *leadership.Write
 
-	stance atomic.Pointer[leadership.Stance]
-	view   atomic.Pointer[view]
+	stance    atomic.Pointer[leadership.Stance]
+	published atomic.Pointer[published]
 
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -67,8 +67,8 @@ type Member struct {
 	closing sync.Once
 }
 
-// view is what the loop last published.
-type view struct {
+// published is what the loop last showed to other goroutines.
+type published struct {
 	state  leadership.State
 	status Status
 	term   *Term
@@ -100,7 +100,7 @@ func Start(config Config) (_ *Member, err error) {
 		return nil, err
 	}
 	m.stance.Store(new(leadership.Stance))
-	m.view.Store(&view{state: m.node.State(), status: m.node.Status(), next: make(chan struct{})})
+	m.published.Store(&published{state: m.node.State(), status: m.node.Status(), next: make(chan struct{})})
 	m.door, err = door.Open(door.Config{
 		Machine: config.Machine, Identity: config.Identity, Listen: config.Listen, Addr: m.Status().Addr, Member: m, Hold: hold,
 	})
@@ -195,8 +195,8 @@ func (m *Member) store(ctx context.Context) {
 
 func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 	m.stance.Store(stance)
-	old := m.view.Load()
-	v := &view{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
+	old := m.published.Load()
+	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
 	if v.term != nil && (!stance.Leads() || stance.Fence() != v.term.fence) {
 		v.term = nil
 	}
@@ -209,7 +209,7 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 	if changed {
 		v.next = make(chan struct{})
 	}
-	m.view.Store(v)
+	m.published.Store(v)
 	for _, ticket := range applied {
 		m.settleTicket(ticket, nil)
 	}
@@ -249,7 +249,7 @@ func logChange(was, is Status) {
 // Retire hands leadership over, if this member has it and another can take it.
 func (m *Member) Retire(ctx context.Context) {
 	m.do(m.node.Retire)
-	_ = m.await(ctx, func(v *view) bool {
+	_ = m.await(ctx, func(v *published) bool {
 		s := v.status
 		up := 0
 		for _, peer := range s.Members {
@@ -283,20 +283,20 @@ func (m *Member) Door() *door.Door { return m.door }
 func (m *Member) Stance() *leadership.Stance { return m.stance.Load() }
 
 // Status must not be changed by the caller.
-func (m *Member) Status() Status { return m.view.Load().status }
+func (m *Member) Status() Status { return m.published.Load().status }
 
 // ClusterID is zero until the group has formed.
-func (m *Member) ClusterID() uint64 { return m.view.Load().state.Cluster }
+func (m *Member) ClusterID() uint64 { return m.published.Load().state.Cluster }
 
 // State is the log as applied here, which on a follower may lag. It must not be changed by the caller.
-func (m *Member) State() leadership.State { return m.view.Load().state }
+func (m *Member) State() leadership.State { return m.published.Load().state }
 
 // Addrs are those of all members.
 func (m *Member) Addrs() []string { return m.Status().Peers().Addrs() }
 
 // AwaitOtherAddrs waits until the members' addresses differ from these.
 func (m *Member) AwaitOtherAddrs(ctx context.Context, addrs []string) error {
-	return m.await(ctx, func(*view) bool { return !slices.Equal(m.Addrs(), addrs) })
+	return m.await(ctx, func(*published) bool { return !slices.Equal(m.Addrs(), addrs) })
 }
 
 // Records are those whose keys have a prefix, as applied here.
@@ -313,13 +313,13 @@ func (m *Member) Records(prefix string) map[string][]byte {
 // AwaitLeader returns the status once it names a leader, or as it is when the context ends.
 func (m *Member) AwaitLeader(ctx context.Context) Status {
 	status := m.Status()
-	_ = m.await(ctx, func(v *view) bool { status = v.status; return status.Leader != "" })
+	_ = m.await(ctx, func(v *published) bool { status = v.status; return status.Leader != "" })
 	return status
 }
 
-func (m *Member) await(ctx context.Context, reached func(*view) bool) error {
+func (m *Member) await(ctx context.Context, reached func(*published) bool) error {
 	for {
-		v := m.view.Load()
+		v := m.published.Load()
 		if reached(v) {
 			return nil
 		}

@@ -24,7 +24,7 @@ func (m *Member) Recover(ctx context.Context, state leadership.State, aboveTerm 
 	if err := m.call(ctx, func(t leadership.Time) error { return m.node.Recover(t, state, aboveTerm) }); err != nil {
 		return err
 	}
-	return m.await(ctx, func(v *view) bool { return v.status.Leader != "" })
+	return m.await(ctx, func(v *published) bool { return v.status.Leader != "" })
 }
 
 // CheckEmpty fails unless a directory is missing or has nothing in it.

@@ -39,7 +39,7 @@ func newTerm(m *Member, fence leadership.Fence, reservedID uint64) *Term {
 
 // Term fails unless this member leads.
 func (m *Member) Term() (*Term, error) {
-	if t := m.view.Load().term; t != nil {
+	if t := m.published.Load().term; t != nil {
 		return t, nil
 	}
 	return nil, ErrNotLeader
@@ -47,7 +47,7 @@ func (m *Member) Term() (*Term, error) {
 
 // AwaitTerm waits until this member leads.
 func (m *Member) AwaitTerm(ctx context.Context) (term *Term, err error) {
-	err = m.await(ctx, func(v *view) bool { term = v.term; return term != nil })
+	err = m.await(ctx, func(v *published) bool { term = v.term; return term != nil })
 	return term, err
 }
 
@@ -62,7 +62,7 @@ func (m *Member) Handover(ctx context.Context, to string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
-	err = m.await(ctx, func(v *view) bool {
+	err = m.await(ctx, func(v *published) bool {
 		leader := v.status.Leader
 		return leader != "" && leader != v.status.Name && (to == "" || leader == to)
 	})
@@ -98,7 +98,7 @@ func (t *Term) Done() <-chan struct{} { return t.done }
 
 // Confirm shows that no later term had begun when it was called, just as for a timestamp.
 func (t *Term) Confirm(ctx context.Context) error {
-	if t.member.view.Load().term != t {
+	if t.member.published.Load().term != t {
 		return ErrNotLeader
 	}
 	_, fence, err := t.member.door.Take(ctx, 0)
@@ -136,7 +136,7 @@ func (t *Term) propose(ctx context.Context, propose func(now leadership.Time, ti
 		m.do(func(now leadership.Time) {
 			m.ticket++
 			m.tickets[m.ticket] = applied
-			if m.view.Load().term != t {
+			if m.published.Load().term != t {
 				m.settleTicket(m.ticket, ErrNotLeader)
 			} else if err := propose(now, m.ticket); err != nil {
 				m.settleTicket(m.ticket, err)

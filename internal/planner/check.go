@@ -93,7 +93,7 @@ func (p *Planner) CheckDrain(ids ...atlas.NodeID) (Drain, error) {
 		}
 		d.Replicas, d.Bytes = d.Replicas+n.Totals.Replicas, d.Bytes+n.Totals.Bytes
 	}
-	if i := slices.IndexFunc(p.nodes, func(n *node) bool { return n.standing == Unheard }); i >= 0 {
+	if i := slices.IndexFunc(p.nodes, func(n *node) bool { return n.trouble == Unheard }); i >= 0 {
 		return d, refused("%v: try again in a moment", p.reason(p.nodes[i]))
 	}
 	if d.Replicas == 0 {

@@ -260,8 +260,8 @@ func (p *Planner) ExplainNode(id atlas.NodeID) (Explanation, error) {
 	return e, nil
 }
 
-// Standing is what is wrong with a node, or the zero Reason if it is fit to take replicas and to lead.
-func (p *Planner) Standing(id atlas.NodeID) Reason {
+// Trouble is what is wrong with a node, or the zero Reason if it is fit to take replicas and to lead.
+func (p *Planner) Trouble(id atlas.NodeID) Reason {
 	if n := p.node(id); !n.fit() {
 		return p.reason(n)
 	}

@@ -46,7 +46,7 @@ func (p *Planner) diagnose(r *atlas.Range, c census, request *Move, sinceReport 
 		return need{Move: *request}
 	}
 	rule, ruleEnd := p.ruleSpan(r.Start)
-	if leader := p.node(r.Leader); !leader.fit() && leader.standing != Unheard {
+	if leader := p.node(r.Leader); !leader.fit() && leader.trouble != Unheard {
 		if next := p.successor(r); next != nil && next.fit() {
 			return wants(Transfer, p.reason(leader), 0, next.ID)
 		}
@@ -91,7 +91,7 @@ func (p *Planner) repairNeed(r *atlas.Range, c census, sinceReport time.Duration
 		return need{}
 	}
 	survivors := p.liveVoters(r, 0, nil)
-	draining := slices.ContainsFunc(survivors, func(n *node) bool { return n.standing == Draining })
+	draining := slices.ContainsFunc(survivors, func(n *node) bool { return n.trouble == Draining })
 	atRisk := draining || slices.ContainsFunc(survivors, (*node).sick)
 	for _, replica := range r.Replicas {
 		if !p.away(replica) {

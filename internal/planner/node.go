@@ -18,12 +18,12 @@ const (
 // node is what the planner knows of a storage node beyond the view.
 type node struct {
 	*atlas.Node
-	// standing is what is wrong with the node, and empty if it is fit to take replicas and to lead.
-	standing Cause
-	state    atlas.State // as of the last survey
-	path     path
-	domains  domains
-	rack     *rack
+	// trouble is what is wrong with the node, and empty if it is fit to take replicas and to lead.
+	trouble Cause
+	state   atlas.State // as of the last survey
+	path    path
+	domains domains
+	rack    *rack
 	// returned holds the last two times that it came back from silence, the later one last.
 	returned     [2]time.Duration
 	shunnedUntil time.Duration
@@ -41,7 +41,7 @@ type node struct {
 	// wait for the budgets, and the others, which wait only until choresRunning is below maxChores.
 	copies, chores *btree.BTreeG[*ticket]
 	choresRunning  int
-	// unreviewed is how many of its ranges are yet to be looked at since its standing changed.
+	// unreviewed is how many of its ranges are yet to be looked at since its trouble changed.
 	unreviewed int
 
 	// hotSince is when it began to stand out by load, and zero while it does not.
@@ -73,26 +73,26 @@ type climate struct {
 }
 
 func (n *node) gone() bool {
-	return n.standing == Silent || n.standing == Lost || n.standing == Removed
+	return n.trouble == Silent || n.trouble == Lost || n.trouble == Removed
 }
 func (n *node) wanted() bool { return n.State == atlas.Serving && !n.Lost }
-func (n *node) fit() bool    { return n.standing == "" }
-func (n *node) sick() bool   { return n.standing == Slow || n.standing == Flapping }
+func (n *node) fit() bool    { return n.trouble == "" }
+func (n *node) sick() bool   { return n.trouble == Slow || n.trouble == Flapping }
 
 // node never returns nil: a range that is not fresh may name a node that the log has yet to record.
 func (p *Planner) node(id atlas.NodeID) *node {
 	if n := p.nodeByID[id]; n != nil {
 		return n
 	}
-	return &node{Node: &atlas.Node{NodeRecord: atlas.NodeRecord{ID: id}}, standing: Unheard, rack: &rack{}}
+	return &node{Node: &atlas.Node{NodeRecord: atlas.NodeRecord{ID: id}}, trouble: Unheard, rack: &rack{}}
 }
 
-// reason gives a node's standing as a Reason.
+// reason gives a node's trouble as a Reason.
 func (p *Planner) reason(n *node) Reason {
-	if n.standing == Silent {
+	if n.trouble == Silent {
 		return Reason{Cause: Silent, Node: n.ID, For: p.now - n.Heard}
 	}
-	return Reason{Cause: n.standing, Node: n.ID}
+	return Reason{Cause: n.trouble, Node: n.ID}
 }
 
 // survey brings all that is derived from the nodes up to date.
@@ -121,7 +121,7 @@ func (p *Planner) admitNodes() (changed bool) {
 	for _, known := range p.view.Nodes() {
 		if p.nodeByID[known.ID] == nil {
 			p.nodeByID[known.ID] = &node{
-				Node: known, standing: Unheard, state: known.State, returned: [2]time.Duration{longAgo, longAgo},
+				Node: known, trouble: Unheard, state: known.State, returned: [2]time.Duration{longAgo, longAgo},
 				throttle: throttle{share: 1}, out: account{inherited: lanes}, in: account{inherited: lanes},
 				copies: newQueue(goesBefore), chores: newQueue(goesBefore),
 			}
@@ -131,11 +131,11 @@ func (p *Planner) admitNodes() (changed bool) {
 	return true
 }
 
-// judge sets a node's standing and its place among the others, and says whether they changed.
+// judge sets a node's trouble and its place among the others, and says whether they changed.
 func (p *Planner) judge(n *node) bool {
 	// Silence that a predecessor saw counts only once this term has seen some too: the node may be back.
 	silent := p.now-max(n.Heard, p.view.Began()) >= min(maxSilence, p.policy.Settings.RepairWait/2)
-	if n.standing == Silent && !silent {
+	if n.trouble == Silent && !silent {
 		n.returned = [2]time.Duration{n.returned[1], p.now}
 	}
 	if n.Fresh && n.Heard != n.heard {
@@ -143,37 +143,37 @@ func (p *Planner) judge(n *node) bool {
 		n.throttle.observe(n.Stats.Latency, p.cluster.copies > 0)
 	}
 	n.overdue = p.now-n.Heard > max(minOverdue, 3*n.interval)
-	was := n.standing
+	was := n.trouble
 	switch {
 	case n.State == atlas.Removed:
-		n.standing = Removed
+		n.trouble = Removed
 	case n.Lost:
-		n.standing = Lost
+		n.trouble = Lost
 	case silent:
-		n.standing = Silent
+		n.trouble = Silent
 	case !n.Fresh:
-		n.standing = Unheard
+		n.trouble = Unheard
 	case n.State == atlas.Draining:
-		n.standing = Draining
+		n.trouble = Draining
 	case n.Maintenance:
-		n.standing = InMaintenance
+		n.trouble = InMaintenance
 	case n.Stats.Slow:
-		n.standing = Slow
+		n.trouble = Slow
 	case p.now-n.returned[0] < 2*p.policy.Settings.RepairWait:
-		n.standing = Flapping
+		n.trouble = Flapping
 	default:
-		n.standing = ""
+		n.trouble = ""
 	}
 	relabelled := n.rack != nil && pathOf(n.Labels) != n.path
 	if relabelled || n.rack == nil {
 		p.locate(n)
 	}
 	// A node's first report of the term, if all is well, changes nothing for its ranges.
-	if relabelled || n.state != n.State || n.standing != was && (was != Unheard || !n.fit()) {
+	if relabelled || n.state != n.State || n.trouble != was && (was != Unheard || !n.fit()) {
 		n.state, n.unreviewed = n.State, n.Totals.Replicas
 		return true
 	}
-	return n.standing != was
+	return n.trouble != was
 }
 
 // locate finds a node's failure domains and its rack.
@@ -202,10 +202,10 @@ func (p *Planner) countSilence() (changed bool) {
 		}
 		nodes++
 		n.rack.nodes++
-		if n.standing == Silent {
+		if n.trouble == Silent {
 			silent++
 		}
-		if n.standing == Silent || n.standing == Unheard {
+		if n.trouble == Silent || n.trouble == Unheard {
 			n.rack.missing++
 		}
 	}
@@ -229,7 +229,7 @@ func (p *Planner) viewIsWhole() bool {
 	}
 	for _, n := range p.nodes {
 		known := max(n.Totals.Replicas, n.Stats.Replicas)
-		if n.standing == Unheard || !p.view.Whole() && !n.gone() && 100*n.Totals.FreshReplicas < 99*known {
+		if n.trouble == Unheard || !p.view.Whole() && !n.gone() && 100*n.Totals.FreshReplicas < 99*known {
 			return false
 		}
 	}

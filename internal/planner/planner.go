@@ -1,9 +1,9 @@
 // Package planner decides where every replica and range leader lives. It is a core: a function of the view,
 // the policy, the time and a seed, with no sockets, files, goroutines or clock.
 //
-// Work reaches it in two ways. A range that reports, or whose node changes standing, is diagnosed (need.go),
-// and if it needs something it gets a ticket, which waits its turn (queue.go). And twice a second the nodes
-// are surveyed (node.go), and those that stand out shed heat, bytes or leaders (heat.go, balance.go). Either
+// Work reaches it in two ways. A range that reports, or whose node gets into trouble or out of it, is diagnosed
+// (need.go), and if it needs something it gets a ticket, which waits its turn (queue.go). And twice a second the
+// nodes are surveyed (node.go), and those that stand out shed heat, bytes or leaders (heat.go, balance.go). Either
 // way a move begins, and is carried out one safe step at a time (advance.go, safety.go), within the budgets
 // (budget.go). So a round costs what changed, and the number of nodes, but not the number of ranges.
 package planner
@@ -152,7 +152,7 @@ func (p *Planner) reviewReported() {
 	}
 }
 
-// reviewUnsettled goes through the ranges of nodes whose standing changed. It goes downwards because the
+// reviewUnsettled goes through the ranges of nodes whose trouble changed. It goes downwards because the
 // view fills a hole in a node's list from the end, which then cannot make it miss one.
 func (p *Planner) reviewUnsettled() {
 	left := maxReviews

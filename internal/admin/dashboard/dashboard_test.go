@@ -78,8 +78,8 @@ func TestHistoryAddsUpTheDoorsAndForgets(t *testing.T) {
 				return []fastlane.Door{{Timestamps: 100, WorstWaitMicros: 500}, {Timestamps: 20, WorstWaitMicros: 3000}}
 			},
 			Inspect: func(context.Context, Look) error { return leadership.ErrNotLeader },
-			AskLeader: func(context.Context) (Survey, error) {
-				return Survey{Backlog{ToRepair: 4}, Heat{Serial: uint32(time.Since(began) / time.Minute), Loads: []int64{1}}}, nil
+			AskLeader: func(context.Context) (Digest, error) {
+				return Digest{Backlog{ToRepair: 4}, Heat{Serial: uint32(time.Since(began) / time.Minute), Loads: []int64{1}}}, nil
 			},
 		}}
 		ctx, stop := context.WithTimeout(t.Context(), time.Hour+time.Second/2)

@@ -17,7 +17,7 @@ const (
 	kept = 10 * time.Minute
 	// Doors announce their figures four times a second. Looking twice as often misses none.
 	looksPerMoment = 8
-	surveyTimeout  = 2 * time.Second
+	digestTimeout  = 2 * time.Second
 )
 
 // Moment is one second. Times are seconds on the member's own clock since boot.
@@ -38,8 +38,8 @@ type Backlog struct {
 	Moves    int `json:"moves"`
 }
 
-// Survey is what only the leader knows. Every member asks for it, so that the history outlives a failover.
-type Survey struct {
+// Digest is what only the leader knows. Every member asks for it, so that the history outlives a failover.
+type Digest struct {
 	Backlog
 	Heat Heat `json:"heat"`
 }
@@ -61,8 +61,8 @@ type Sources struct {
 	// Inspect and Sweep fail unless this member leads. Sweep visits every range, holding the view only briefly at a time.
 	Inspect func(context.Context, Look) error
 	Sweep   func(ctx context.Context, visit func(*atlas.Range) bool) error
-	// AskLeader returns the Survey of the leader's History.
-	AskLeader func(context.Context) (Survey, error)
+	// AskLeader returns the Digest of the leader's History.
+	AskLeader func(context.Context) (Digest, error)
 }
 
 // History is one member's. It is safe for concurrent use.
@@ -104,10 +104,10 @@ func after[T interface{ time() float64 }](list []T, at float64) []T {
 
 // Record keeps the history until ctx ends.
 func (h *History) Record(ctx context.Context) {
-	var surveying sync.WaitGroup
-	defer surveying.Wait()
-	surveying.Go(func() { every(ctx, time.Second, func() { h.askLeader(ctx) }) })
-	surveying.Go(func() { h.keepMeasuring(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { every(ctx, time.Second, func() { h.askLeader(ctx) }) })
+	tasks.Go(func() { h.keepMeasuring(ctx) })
 	var moment Moment
 	looks := 0
 	every(ctx, time.Second/looksPerMoment, func() {
@@ -136,32 +136,32 @@ func (h *History) add(moment Moment) {
 	h.moments = append(after(h.moments, moment.At-kept.Seconds()), moment)
 }
 
-// Survey is the leader's answer to AskLeader.
-func (h *History) Survey(ctx context.Context) (survey Survey, err error) {
+// Digest is the leader's answer to AskLeader.
+func (h *History) Digest(ctx context.Context) (digest Digest, err error) {
 	err = h.Inspect(ctx, func(_ *atlas.View, plan *planner.Planner, _ time.Duration) error {
 		progress := plan.Progress()
-		survey.Backlog = Backlog{ToRepair: progress.Degraded + progress.NoMajority, Moves: progress.Moves}
+		digest.Backlog = Backlog{ToRepair: progress.Degraded + progress.NoMajority, Moves: progress.Moves}
 		return nil
 	})
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	survey.Heat = h.measured
-	return survey, err
+	digest.Heat = h.measured
+	return digest, err
 }
 
 func (h *History) askLeader(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	survey, err := h.AskLeader(ctx)
+	digest, err := h.AskLeader(ctx)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.backlog = nil; err != nil {
 		return
 	}
-	h.backlog = &survey.Backlog
-	if survey.Heat.Serial != h.heat.Serial && len(survey.Heat.Loads) > 0 {
+	h.backlog = &digest.Backlog
+	if digest.Heat.Serial != h.heat.Serial && len(digest.Heat.Loads) > 0 {
 		now := h.Now().Seconds()
-		h.heat, h.columns = survey.Heat, append(after(h.columns, now-kept.Seconds()), Column{now, survey.Heat.Loads})
+		h.heat, h.columns = digest.Heat, append(after(h.columns, now-kept.Seconds()), Column{now, digest.Heat.Loads})
 	}
 }
 

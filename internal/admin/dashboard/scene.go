@@ -47,7 +47,7 @@ func (s *Scene) Look(view *atlas.View, plan *planner.Planner, now time.Duration)
 		if n.State == atlas.Removed {
 			continue
 		}
-		trouble := plan.Standing(n.ID).Cause
+		trouble := plan.Trouble(n.ID).Cause
 		silent := trouble == planner.Silent || n.Lost
 		s.Nodes = append(s.Nodes, Node{
 			ID: n.ID, Addr: n.Addr, Rack: n.Labels["rack"], UsedBytes: n.Stats.UsedBytes, CapacityBytes: n.Stats.CapacityBytes,
