@@ -37,6 +37,7 @@ spec:
           image: meridian
           args:
             - serve
+            - --log-format=json
             - --name=$(POD)
             - --data=/data/member
             - --listen=0.0.0.0:2379
@@ -45,7 +46,6 @@ spec:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: MERIDIAN_CERTS, value: /certs}
             - {name: MERIDIAN_BOOT_DIR, value: /boot-memory}
-            - {name: MERIDIAN_LOG_FORMAT, value: json}
           ports:
             - {name: tcp, containerPort: 2379, protocol: TCP}
             - {name: udp, containerPort: 2379, protocol: UDP}
@@ -96,6 +96,7 @@ spec:
           image: meridian
           args:
             - store
+            - --log-format=json
             - --data=/data/store
             - --listen=0.0.0.0:20160
             - --advertise=$(POD).store.meridian.svc:20160
@@ -106,7 +107,6 @@ spec:
             - {name: HOST, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: MERIDIAN_CERTS, value: /certs/$(POD)}
             - {name: MERIDIAN_BOOT_DIR, value: /boot-memory}
-            - {name: MERIDIAN_LOG_FORMAT, value: json}
           ports: [{name: tcp, containerPort: 20160}]
           readinessProbe: {tcpSocket: {port: 20160}}
           resources: {requests: {cpu: "2", memory: 2Gi}}

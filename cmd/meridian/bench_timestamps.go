@@ -29,9 +29,8 @@ func (f gatewayFlags) plan() (load.Plan, error) {
 
 type benchTimestampsCmd struct {
 	cli.AddrFlag
-	Load        gatewayFlags  `kong:"embed,set='gateways=100',set='rate=60000'"`
-	Duration    time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
-	OneAddrEach bool          `help:"Deal the addresses out, one to each gateway: for stock clients on several relays."`
+	Load     gatewayFlags  `kong:"embed,set='gateways=100',set='rate=60000'"`
+	Duration time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
 	cli.CertsFlag
 	cli.JSONFlag
 
@@ -65,7 +64,7 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	if c.Duration <= 0 {
 		return cli.BadInput(errors.New("--duration must be positive, such as 30s"))
 	}
-	plan.Addrs, plan.OneAddrEach, plan.Certs, plan.Duration = c.Addr, c.OneAddrEach, c.Certs, c.Duration
+	plan.Addrs, plan.Certs, plan.Duration = c.Addr, c.Certs, c.Duration
 	plan.Save, plan.PassOn, plan.PassTo = c.Save, c.PassOn, c.PassTo
 	if c.StartAt != 0 {
 		plan.StartAt = time.Unix(c.StartAt, 0)

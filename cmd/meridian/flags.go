@@ -10,12 +10,15 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-type logFlags struct {
-	LogLevel  slog.Level `default:"info" env:"MERIDIAN_LOG_LEVEL" placeholder:"LEVEL" help:"Log at debug, info, warn or error."`
-	LogFormat string     `default:"text" env:"MERIDIAN_LOG_FORMAT" placeholder:"FORMAT" enum:"text,json" help:"Log as text or json."`
+// serverFlags are taken by every command that listens.
+type serverFlags struct {
+	cli.CertsFlag
+	Insecure  bool       `help:"Allow listening beyond loopback without TLS."`
+	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at debug, info, warn or error."`
+	LogFormat string     `default:"text" placeholder:"FORMAT" enum:"text,json" help:"Log as text or json."`
 }
 
-func (f logFlags) logger() *slog.Logger {
+func (f serverFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options))
@@ -23,14 +26,9 @@ func (f logFlags) logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
-// serverFlags are taken by every command that listens.
-type serverFlags struct {
-	cli.CertsFlag
-	Insecure bool `help:"Allow listening beyond loopback without TLS."`
-}
-
-// listen opens the one port of a server that acts in the given role.
+// listen starts the log, and opens the one port, of a server that acts in the given role.
 func (f serverFlags) listen(addr string, role trust.Role) (*port.Port, *trust.Identity, error) {
+	slog.SetDefault(f.logger())
 	if err := cli.CheckAddr("--listen", addr); err != nil {
 		return nil, nil, cli.BadInput(err)
 	}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
@@ -26,8 +25,6 @@ Exit codes: 0 done, 1 failed, 2 bad input, 3 cluster unreachable or without a le
 // root is the command line. A command's Run method may take a context.Context, which ends at SIGINT or
 // SIGTERM, and a *machine.Machine.
 type root struct {
-	logFlags
-
 	// Servers.
 	Serve serveCmd `cmd:"" group:"Run a cluster" help:"Run one member of the coordinator group."`
 	Relay relayCmd `cmd:"" group:"Run a cluster" help:"Run a stateless door, for more gateways."`
@@ -64,8 +61,7 @@ func main() {
 
 // run parses args and runs the command that they name on the host m.
 func run(ctx context.Context, m *machine.Machine, args []string) error {
-	var commands root
-	parser := kong.Must(&commands,
+	parser := kong.Must(new(root),
 		kong.Name("meridian"),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
@@ -81,7 +77,6 @@ func run(ctx context.Context, m *machine.Machine, args []string) error {
 	if err != nil {
 		return cli.BadInput(withHelpHint(err))
 	}
-	slog.SetDefault(commands.logger())
 	return parsed.Run()
 }
 

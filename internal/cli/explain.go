@@ -106,16 +106,16 @@ func sentences(reasons []admin.Reason) string {
 	return strings.Join(texts, "; ")
 }
 
-type movesCmd struct {
-	Limit uint `default:"15" help:"How many of each to list. JSON has them all."`
-	operatorFlags
-}
+// shownMoves of each kind are listed for people. JSON has them all.
+const shownMoves = 15
+
+type movesCmd struct{ operatorFlags }
 
 func (c movesCmd) Run(ctx context.Context) error {
 	return show(ctx, c.operatorFlags, "/api/moves", func(m admin.Moves) {
 		fmt.Printf("Moving: %s.\n", activity(m.Progress))
-		printMoves("In flight, oldest first", m.InFlight[:min(uint(len(m.InFlight)), c.Limit)])
-		printMoves("Recent decisions, newest first", m.Recent[:min(uint(len(m.Recent)), c.Limit)])
+		printMoves("In flight, oldest first", m.InFlight[:min(len(m.InFlight), shownMoves)])
+		printMoves("Recent decisions, newest first", m.Recent[:min(len(m.Recent), shownMoves)])
 	})
 }
 
