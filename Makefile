@@ -1,6 +1,6 @@
 # Building and testing need only Go. The rules on imports and cores are tests, in internal/house.
 
-.PHONY: build test lint race browser alerts
+.PHONY: build test lint race fuzz browser alerts
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -18,6 +18,16 @@ lint:
 # The race detector needs a C compiler too.
 race:
 	go test -race -p 2 -timeout 60m ./...
+
+# Every fuzzer under IN, for FUZZTIME each, JOBS at a time on two cores each. Read the counts: a low one says little.
+FUZZTIME = 15s
+JOBS = 1
+IN = client internal
+fuzz:
+	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z]*' $(IN) | sed 's|/[^/]*:func | |' | xargs -L 1 -P $(JOBS) sh -c ' \
+		out=$$(go test -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x -parallel 2 "./$$0" 2>&1) \
+			&& echo "ok   $$0 $$1" $$(echo "$$out" | grep -o "execs: [0-9]*" | tail -n 1) \
+			|| { echo "FAIL $$0 $$1"; echo "$$out"; exit 1; }'
 
 # The dashboard, in Chromium.
 browser:

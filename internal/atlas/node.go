@@ -103,6 +103,14 @@ func (v *View) PutNode(record NodeRecord, now time.Duration) {
 	v.recorded = slices.Insert(v.recorded, i, n)
 }
 
+// KeepNodes forgets the records of all but some nodes. After a recovery, the log may lack one that it once had.
+func (v *View) KeepNodes(keep func(NodeID) bool) {
+	v.recorded = slices.DeleteFunc(v.recorded, func(n *Node) bool {
+		n.recorded = keep(n.ID)
+		return !n.recorded
+	})
+}
+
 // Hear takes a node's heartbeat. One that is not fresh shows only that the node is alive.
 func (v *View) Hear(id NodeID, stats NodeStats, fresh bool, now time.Duration) error {
 	n := v.Node(id)

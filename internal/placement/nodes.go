@@ -92,6 +92,7 @@ func (l *Leader) loadNodes(v *atlas.View, records map[string][]byte) error {
 		}
 		l.putNode(v, record)
 	}
+	v.KeepNodes(func(id atlas.NodeID) bool { return l.nodes[id] != nil })
 	err := decodeRecord(records, silencesKey, &l.silences)
 	for id, silence := range l.silences {
 		v.Backdate(id, silence)

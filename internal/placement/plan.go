@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -39,6 +40,9 @@ func (l *Leader) loadPlanner(v *atlas.View, records map[string][]byte) error {
 	}
 	if err := decodeRecord(records, policyKey, &policy); err != nil {
 		return err
+	}
+	if err := policy.Rules.Validate(); err != nil {
+		return fmt.Errorf("cannot use the record %s (%v): run the version of meridian that wrote it", policyKey, err)
 	}
 	l.planner = planner.New(v, policy, rand.Uint64())
 	return nil

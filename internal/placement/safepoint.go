@@ -33,8 +33,11 @@ type Hold struct {
 }
 
 func (l *Leader) safePoints() (safePoints, error) {
-	points := safePoints{Holds: map[string]Hold{}}
+	var points safePoints
 	err := decodeRecord(l.member.Records(safePointsKey), safePointsKey, &points)
+	if points.Holds == nil {
+		points.Holds = map[string]Hold{}
+	}
 	maps.DeleteFunc(points.Holds, func(_ string, h Hold) bool { return h.Expires < l.wall().Unix() })
 	return points, err
 }

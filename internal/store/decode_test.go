@@ -2,12 +2,18 @@ package store
 
 import (
 	"bytes"
+	"encoding/json"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/eraftpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
@@ -40,15 +46,8 @@ func FuzzProposal(f *testing.F) {
 	f.Add(proposal{Change: &shape.Change{Kind: shape.Split, Pieces: []shape.Piece{{Start: []byte("m"), ID: 4, PeerIDs: []uint64{5, 6}}}}}.encode())
 	f.Add(proposal{Change: &shape.Change{Kind: shape.Freeze, Merge: &shape.Merge{Source: sampleShape.Region, Target: 9}}}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		p, err := decodeProposal(data)
-		if err != nil || p.Change == nil {
-			return
-		}
-		shapes, _ := sampleShape.After(*p.Change, 7)
-		for _, s := range shapes {
-			if _, err := decodeShape(encodeJSON(s)); err != nil {
-				t.Fatalf("%s led to a shape that cannot be loaded: %v", data, err)
-			}
+		if p, err := decodeProposal(data); err == nil && p.Change != nil {
+			checkChange(t, *p.Change)
 		}
 	})
 }
@@ -89,6 +88,69 @@ func FuzzBetween(f *testing.F) {
 		start, end := mvcc.Position(low), mvcc.Position(high)
 		if middle := between(start, end); bytes.Compare(start, middle) >= 0 || bytes.Compare(middle, end) >= 0 {
 			t.Fatalf("%q is not between %q and %q", middle, start, end)
+		}
+	})
+}
+
+// Whatever the coordinator commands or a neighbour offers, a range either refuses or takes a shape that can be loaded.
+func FuzzCommandAndOffer(f *testing.F) {
+	learner := &pdpb.ChangePeer{Peer: &metapb.Peer{Id: 4, StoreId: 3}, ChangeType: eraftpb.ConfChangeType_AddLearnerNode}
+	command := &pdpb.RegionHeartbeatResponse{Header: new(pdpb.ResponseHeader), RegionEpoch: sampleShape.Region.RegionEpoch, ChangePeer: learner}
+	pdext.SetFence(command.Header, leadership.Fence{Generation: 1, Term: 2})
+	pdext.SetCopyRate(command, 1000)
+	encoded, _ := command.Marshal()
+	f.Add(encoded)
+	f.Add(encodeJSON(offer{Source: sampleShape.Region, TargetEpoch: sampleShape.Region.RegionEpoch}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var command pdpb.RegionHeartbeatResponse
+		var o offer
+		if json.Unmarshal(data, &o) == nil {
+			checkChange(t, o.change())
+		}
+		if command.Unmarshal(data) == nil && stepOf(&command) != nil {
+			pdext.FenceOf(command.Header)
+			pdext.Outgrown(&command, 1)
+			checkChange(t, stepOf(&command).change)
+		}
+	})
+}
+
+func checkChange(t *testing.T, change shape.Change) {
+	shapes, _ := sampleShape.After(change, 7)
+	for _, s := range shapes {
+		if _, err := decodeShape(encodeJSON(s)); err != nil {
+			t.Fatalf("%+v led to a shape that cannot be loaded: %v", change, err)
+		}
+	}
+}
+
+// Whatever one of its records holds, the disk is read or said to be damaged.
+func FuzzDisk(f *testing.F) {
+	r := &replica{Shape: sampleShape, progress: newborn(2, mvcc.Marks{})}
+	r.Last++
+	keys := [][]byte{key(keyIdentity), key(keyFence), key(keyShape, 1), key(keyProgress, 1), key(keyLog, 1, r.Last)}
+	sound := [][]byte{encodeJSON(identity{Cluster: 7, Node: 1}), {1, 2}, encodeJSON(sampleShape), appendNumbers(nil, r.numbers()...), {16, 1, 24, 2}}
+	for i, value := range sound {
+		f.Add(uint8(i), value)
+	}
+	d, err := openDisk(vfs.NewMem(), "/")
+	if err != nil {
+		f.Fatal(err)
+	}
+	defer d.close()
+	f.Fuzz(func(t *testing.T, which uint8, value []byte) {
+		d.err = nil
+		for i := range keys {
+			d.set(keys[i], sound[i])
+		}
+		i := int(which) % len(keys)
+		d.set(keys[i], value)
+		if err := d.commit(); err != nil {
+			t.Fatal(err)
+		}
+		_, err := (&memory{db: d.db}).read()
+		if d.loadLog(r); bytes.Equal(value, sound[i]) && (err != nil || d.err != nil) {
+			t.Fatalf("a sound disk is refused: %v, %v", err, d.err)
 		}
 	})
 }
