@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -91,6 +92,7 @@ func (l *Leader) loadNodes(v *atlas.View, records map[string][]byte) error {
 		}
 		l.putNode(v, record)
 	}
+	v.KeepNodes(func(id atlas.NodeID) bool { return l.nodes[id] != nil })
 	err := decodeRecord(records, silencesKey, &l.silences)
 	for id, silence := range l.silences {
 		v.Backdate(id, silence)
@@ -293,7 +295,7 @@ func (l *Leader) describe(n *atlas.Node) Node {
 
 // keepNodeRecords commits what time alone does to nodes.
 func (l *Leader) keepNodeRecords() {
-	for l.sleep(time.Second) {
+	for machine.Sleep(l.ctx, time.Second) {
 		l.writing.Lock()
 		err := errors.Join(l.commitNodes(nil, l.lapsedRecords), l.logSilences())
 		l.writing.Unlock()

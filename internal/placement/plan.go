@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/planner"
 )
 
@@ -39,12 +41,15 @@ func (l *Leader) loadPlanner(v *atlas.View, records map[string][]byte) error {
 	if err := decodeRecord(records, policyKey, &policy); err != nil {
 		return err
 	}
+	if err := policy.Rules.Validate(); err != nil {
+		return fmt.Errorf("cannot use the record %s (%v): run the version of meridian that wrote it", policyKey, err)
+	}
 	l.planner = planner.New(v, policy, rand.Uint64())
 	return nil
 }
 
 func (l *Leader) keepPlanning() {
-	for pause := planEvery; l.sleep(pause); {
+	for pause := planEvery; machine.Sleep(l.ctx, pause); {
 		var commands []*Command
 		l.mirror.With(func(v *atlas.View) {
 			for _, step := range l.planner.Plan(l.now()) {
