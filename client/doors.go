@@ -8,7 +8,9 @@ import (
 	"github.com/ledgerline/meridian/internal/fastlane"
 )
 
-const checkEvery = time.Second
+// The doors in use are checked every checkEvery, and the spares a quarter as often: a check costs a door as much
+// as twenty requests.
+const checkEvery, sparesEvery = time.Second, 4
 
 // doors is which doors the client uses. The Client's lock guards it.
 type doors struct {
@@ -115,7 +117,7 @@ func (c *Client) tendDoors() {
 	// Gateways that started together must not all check, or move, together.
 	timer := time.NewTimer(rand.N(checkEvery))
 	defer timer.Stop()
-	for {
+	for turn := rand.N(sparesEvery); ; turn++ {
 		select {
 		case <-c.life.Done():
 			return
@@ -131,8 +133,10 @@ func (c *Client) tendDoors() {
 			c.chooseDoors(false)
 		}
 		d.strikes = 0
-		for _, link := range d.links {
-			link.Check(nil)
+		for i, link := range d.links {
+			if i == 0 || link == d.current || turn%sparesEvery == 0 {
+				link.Check(nil)
+			}
 		}
 		c.mu.Unlock()
 	}

@@ -42,10 +42,12 @@ type loop struct {
 	links       atomic.Pointer[[]*fastlane.Link]
 	caller      fastlane.Caller
 
-	pace    pace
-	now     time.Duration
-	queue   *batch.Queue[asker]
-	tallies [batch.Window]leadership.Tally
+	pace pace
+	// fullBursts counts the reads in a row that left questions waiting.
+	fullBursts int
+	now        time.Duration
+	queue      *batch.Queue[asker]
+	tallies    [batch.Window]leadership.Tally
 	// granter is the link that gave the last grant, and grant is that grant.
 	granter *fastlane.Link
 	grant   leadership.Vouch
@@ -164,7 +166,9 @@ func (l *loop) lateSibling() *loop {
 // readQuestions takes a burst from a loop's front socket, and says whether there was any.
 func (l *loop) readQuestions(of *loop) bool {
 	n := l.front.receive(of.front)
-	if n == burst {
+	if l.fullBursts++; n < burst {
+		l.fullBursts = 0
+	} else if l.fullBursts >= backlog {
 		l.door.steering.widen(of.witness)
 	}
 	l.now = l.door.config.Machine.Now()

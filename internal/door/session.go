@@ -18,7 +18,7 @@ import (
 const (
 	// maxSessions is a power of two. Beyond it callers are turned away, and try another door.
 	maxSessions = 1 << 16
-	// idleTime ends a session. Callers check in every second.
+	// idleTime ends a session. Callers check in every few seconds.
 	idleTime = 15 * time.Second
 
 	// A gateway may send 250,000 messages or take 16 million timestamps a second, and be maxDebt ahead of that.
@@ -114,7 +114,7 @@ func (d *Door) Serve(listener net.Listener) { port.Accept(listener, d.serveSessi
 
 func (d *Door) serveSession(conn net.Conn) {
 	defer conn.Close()
-	_ = conn.SetReadDeadline(time.Now().Add(idleTime))
+	_ = conn.SetDeadline(time.Now().Add(idleTime))
 	lane, door, err := fastlane.Accept(conn)
 	s := &session{Session: lane, door: reachable(door, conn), loop: d.pickLoop()}
 	caller := trust.CallerOf(conn)
@@ -145,11 +145,11 @@ func (d *Door) readSession(s *session, conn net.Conn) error {
 		}
 		now := d.config.Machine.Now()
 		if f.Kind == fastlane.Check {
-			_ = conn.SetReadDeadline(time.Now().Add(idleTime))
+			_ = conn.SetDeadline(time.Now().Add(idleTime))
 			if doors, _ := fastlane.ParseDoors(nil, f.Body); s.door != "" && len(doors) == 1 && d.config.Machine.Hears(s.door) {
 				d.roster.note(s, doors[0], now)
 			}
-			s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: d.roster.encoded()})
+			s.Reply(fastlane.Frame{Kind: fastlane.Roster, Body: d.roster.encoded()})
 			continue
 		}
 		count, err := s.check(f)

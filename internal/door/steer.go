@@ -10,8 +10,12 @@ import (
 	"github.com/ledgerline/meridian/internal/fastlane"
 )
 
-// perLoop is how many messages a second one loop is given before another joins in: under half of what it can take.
-const perLoop = 80_000
+const (
+	// perLoop is how many messages a second one loop is given before another joins in: under half of what it can take.
+	perLoop = 80_000
+	// backlog is how many full bursts in a row mean that a loop cannot keep up. Fewer may follow a mere pause.
+	backlog = 16
+)
 
 // steering tells the kernel which loop gets each datagram. Gateways fill the loops from the first, and polls from
 // the last, which in a member is kept for them: a witness is then not slowed by its own gateways. Each uses as few
@@ -21,7 +25,7 @@ const perLoop = 80_000
 type steering struct {
 	// socket is any of those that share the port. The kernel numbers them as they were opened.
 	socket, sockets int
-	// askBacklog and pollBacklog say that a loop has had more than a burst waiting, since the last review.
+	// askBacklog and pollBacklog say that a loop has had a backlog since the last review.
 	askBacklog, pollBacklog atomic.Bool
 
 	mu sync.Mutex
@@ -32,11 +36,11 @@ type steering struct {
 
 // widen brings in every loop at once, for a surge cannot wait for the next review.
 func (s *steering) widen(polls bool) {
-	backlog := &s.askBacklog
+	seen := &s.askBacklog
 	if polls {
-		backlog = &s.pollBacklog
+		seen = &s.pollBacklog
 	}
-	if backlog.Load() || backlog.Swap(true) {
+	if seen.Load() || seen.Swap(true) {
 		return
 	}
 	s.mu.Lock()

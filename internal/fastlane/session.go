@@ -136,17 +136,29 @@ func (s *Session) Read() (Frame, error) {
 
 // Send writes a frame to the connection, and never blocks.
 func (s *Session) Send(f Frame) {
+	if s.queue(f) {
+		go s.flush()
+	}
+}
+
+// Reply is Send for the session's reader, which saves waking another goroutine. It may block until the
+// connection's deadline.
+func (s *Session) Reply(f Frame) {
+	if s.queue(f) {
+		s.flush()
+	}
+}
+
+func (s *Session) queue(f Frame) (mustFlush bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.unsent) > maxUnsent {
 		_ = s.conn.SetDeadline(time.Unix(1, 0)) // This ends Read, whose caller closes.
-		return
+		return false
 	}
 	s.unsent = s.appendFrame(s.unsent, f)
-	if !s.flushing {
-		s.flushing = true
-		go s.flush()
-	}
+	mustFlush, s.flushing = !s.flushing, true
+	return mustFlush
 }
 
 func (s *Session) appendFrame(b []byte, f Frame) []byte {
