@@ -56,7 +56,7 @@ func (c *storeCmd) Run(ctx context.Context, m *machine.Machine) error {
 		config.Addr = net.JoinHostPort(host, number)
 	}
 	config.Watch = func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler {
-		return metrics.Alone(config.Identity, metrics.StorageNode(stats))
+		return metrics.Alone(config.Identity, metrics.StorageNode(stats, config.Counts))
 	}
 	return store.Run(ctx, config)
 }
@@ -64,7 +64,7 @@ func (c *storeCmd) Run(ctx context.Context, m *machine.Machine) error {
 func (c *storeCmd) config(m *machine.Machine) (store.Config, error) {
 	config := store.Config{
 		Machine: m, Dir: c.Data, Addr: c.Listen, Coordinators: c.Addr, Labels: map[string]string{},
-		CapacityBytes: defaultCapacityBytes, CopyBytesPerS: c.CopyBytesPerS,
+		CapacityBytes: defaultCapacityBytes, CopyBytesPerS: c.CopyBytesPerS, Counts: new(store.Counts),
 	}
 	flag := "--listen"
 	if c.Advertise != "" {

@@ -15,6 +15,9 @@ const (
 	planEvery = 100 * time.Millisecond
 	// planAgain follows a round that left changes unread.
 	planAgain = 10 * time.Millisecond
+	// A copy's rate is idle from its end until the next round. So a round that gave commands is soon followed by
+	// another, unless that would take over a fifth of the view's time.
+	planSoon, restPerRound = 25 * time.Millisecond, 4
 	// While floodStreams or more have reports waiting, routes go first.
 	floodStreams = 16
 	planInFlood  = 400 * time.Millisecond
@@ -52,7 +55,8 @@ func (l *Leader) keepPlanning() {
 	for pause := planEvery; machine.Sleep(l.ctx, pause); {
 		var commands []*Command
 		l.mirror.With(func(v *atlas.View) {
-			for _, step := range l.planner.Plan(l.now()) {
+			began := l.now()
+			for _, step := range l.planner.Plan(began) {
 				if c := l.commandFor(v, step); c != nil {
 					commands = append(commands, c)
 				}
@@ -62,6 +66,8 @@ func (l *Leader) keepPlanning() {
 				pause = planInFlood
 			case v.Backlog() > 0:
 				pause = planAgain
+			case len(commands) > 0:
+				pause = min(max(planSoon, restPerRound*(l.now()-began)), planEvery)
 			default:
 				pause = planEvery
 			}

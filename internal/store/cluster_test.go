@@ -135,7 +135,7 @@ func (h *host) launch() {
 	h.must(err)
 	s := newServer(Config{
 		Machine: m, Port: listening, Addr: h.addr, Dir: "data", Coordinators: []string{h.puppet.addr},
-		Layout: h.layout, CapacityBytes: 1 << 40, CopyBytesPerS: 1 << 30,
+		Layout: h.layout, CapacityBytes: 1 << 40, CopyBytesPerS: 1 << 30, Counts: new(Counts),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)

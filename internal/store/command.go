@@ -99,6 +99,9 @@ func (n *node) obey(command *pdpb.RegionHeartbeatResponse, s *step) {
 		slog.Debug("command refused", "node", n.id, "range", r.id(), "why", errDeposedCoordinator)
 		return // Before it can wake the range, or displace a step of the present coordinator's.
 	}
+	if n.Counts.Commands.Add(1); r.reportedTo.Before(s.fence) && command.TargetPeer.GetId() == r.self.Id {
+		n.Counts.Unprompted.Add(1)
+	}
 	if pdext.Outgrown(command, r.Declared) {
 		n.toReport[r] = true
 		return

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
 
@@ -148,6 +150,43 @@ func TestLearnerIsNotPromotedBeforeItsCopyEnds(t *testing.T) {
 	}
 	c.insist(key, at(1<<30), func(r route) bool { return len(r.pending) == 0 })
 	c.await("the learner holds the data", c.replicasMatchRoutes)
+}
+
+func TestLargeCopyReplacesLeftoversAndOutlastsAPowerCut(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	large := strings.Repeat("x", chunkBytes*2/3)
+	for i := range 3 {
+		c.write(append(testKey(0), byte(i)), "", large)
+	}
+	// A crash between a table and its replica leaves keys that the next copy has too, and others that it has not.
+	h, deleted := c.hosts[3], append(testKey(0), "deleted"...)
+	c.write(deleted, "", "long ago")
+	leftovers := map[string][]byte{}
+	c.hostOf(c.routeTo(key).leader).inspect(func(n *node) {
+		lower, upper := mvcc.Span(nil, nil)
+		n.disk.fail(scan(n.disk.db, lower, upper, func(key, value []byte) error {
+			leftovers[string(key)] = slices.Clone(value)
+			return nil
+		}))
+	})
+	h.inspect(func(n *node) {
+		for key, value := range leftovers {
+			n.disk.set([]byte(key), value)
+		}
+	})
+	c.await("a key is deleted", func() bool {
+		r := c.routeTo(key)
+		answer, err := c.hostOf(r.leader).kv.RawDelete(t.Context(), &kvrpcpb.RawDeleteRequest{Context: r.via(r.leader), Key: deleted})
+		return err == nil && answer.RegionError == nil
+	})
+	c.grow(key, h.id())
+	h.cutPower()
+	h.start()
+	c.lead(key, h.id())
+	c.expect(deleted, "")
+	for i := range 3 {
+		c.expect(append(testKey(0), byte(i)), large)
+	}
 }
 
 func TestRangeRefusesACopyThatItHasOutgrown(t *testing.T) {

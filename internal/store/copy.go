@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -22,10 +23,10 @@ import (
 const (
 	// maxCopies bounds a node's copies in each direction, whatever the coordinator asks. Others wait their turn.
 	maxCopies = 8
-	// chunkBytes is the most that a frame is charged, and about the most that it holds.
-	chunkBytes      = 256 << 10
-	instalmentsPerS = 10
-	copyRetryTicks  = ticksPerSecond / 2
+	// chunkBytes is about the most that a frame holds, and maxCharge the most that it is charged.
+	chunkBytes, maxCharge = 256 << 10, 16 << 20
+	instalmentsPerS       = 10
+	copyRetryTicks        = ticksPerSecond / 2
 	// grantTicks is how long a learner's copy waits to be given a rate, before it goes on at the last one.
 	grantTicks = 30 * ticksPerSecond
 	// catchUpShare divides the node's rate for a copy that no command has set one for.
@@ -56,6 +57,14 @@ type outgoingCopy struct {
 
 func newPace(bytesPerS uint64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerS), max(chunkBytes, int(bytesPerS/50)))
+}
+
+// pay waits for any number of bytes, where a limiter takes no more than its burst.
+func pay(ctx context.Context, pace *rate.Limiter, bytes uint64) (err error) {
+	for owed := int(bytes); owed > 0 && err == nil; owed -= pace.Burst() {
+		err = pace.WaitN(ctx, min(owed, pace.Burst()))
+	}
+	return err
 }
 
 func (f *follower) cancelCopy() {
@@ -133,6 +142,9 @@ func (n *node) endCopy(r *replica, f *follower, m manifest, err error) {
 		slog.Debug("copy failed", "node", n.id, "range", r.id(), "to", m.RecipientID, "why", err)
 	} else if r.group != nil && r.leads() && r.Term == m.SenderTerm {
 		n.tell(r, m.RecipientID, raftpb.MsgAppResp, &raftpb.Message{Index: &m.Index})
+		if m.Index == r.Applied { // Its rate stays reserved until it is reported, so this does not wait for the tick.
+			r.behind, n.toReport[r] = slices.DeleteFunc(r.behind, func(id uint64) bool { return id == m.RecipientID }), true
+		}
 	}
 }
 
@@ -161,12 +173,12 @@ func (n *node) sendCopy(ctx context.Context, to uint64, m manifest, data pebble.
 // sendChunk pays for a chunk in instalments, which keep the stream alive and let a new rate take effect soon.
 func (n *node) sendChunk(ctx context.Context, s *link.Stream, pace *rate.Limiter, declared uint64, pairs []byte) error {
 	for owed := declared + uint64(len(pairs)); owed > 0; {
-		charge := min(owed, chunkBytes, uint64(min(pace.Limit(), n.copyOut.Limit()))/instalmentsPerS+1)
+		charge := min(owed, maxCharge, uint64(min(pace.Limit(), n.copyOut.Limit()))/instalmentsPerS+1)
 		frame := appendNumbers(nil, &charge)
 		if owed -= charge; owed == 0 {
 			frame = append(frame, pairs...)
 		}
-		if err := errors.Join(pace.WaitN(ctx, int(charge)), n.copyOut.WaitN(ctx, int(charge))); err != nil {
+		if err := errors.Join(pay(ctx, pace, charge), pay(ctx, n.copyOut, charge)); err != nil {
 			return err
 		}
 		if err := s.Send(frame); err != nil {

@@ -42,7 +42,10 @@ func key(prefix byte, numbers ...uint64) []byte {
 
 // disk is a node's database, and the one batch in which a turn's changes to all ranges are made together.
 type disk struct {
-	db *pebble.DB
+	db      *pebble.DB
+	options *pebble.Options
+	// incoming is the directory for copies on their way in.
+	incoming string
 	// batch is indexed, so that it reads as the database will once it is committed.
 	batch *pebble.Batch
 	// mustSync says that the batch holds a promise, and so must be on the disk before anyone hears of it.
@@ -59,11 +62,13 @@ func openDisk(fs vfs.FS, dir string) (*disk, error) {
 		CacheSize: 32 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("cannot open %s (%w): stop any other node that uses it, or if it is damaged start with an empty directory", dir, err)
 	}
-	d := &disk{db: db, batch: db.NewIndexedBatch()}
+	d := &disk{db: db, options: options, incoming: fs.PathJoin(dir, incomingDir), batch: db.NewIndexedBatch()}
+	d.fail(errors.Join(fs.RemoveAll(d.incoming), fs.MkdirAll(d.incoming, 0o700)))
 	d.getNumbers(key(keyWrites), &d.writes)
 	return d, nil
 }

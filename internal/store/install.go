@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
 
-// maxCopyBytes bounds the real data of a copy, which waits in memory so that it can be installed in one batch.
+// maxCopyBytes bounds the real data of a copy, which may have to wait in memory to be installed in one batch.
 // It is twice the size at which the planner splits a range.
 const maxCopyBytes = 512 << 20
 
@@ -32,7 +32,7 @@ func decodeManifest(data []byte, node uint64) (m manifest, err error) {
 	return m, nil
 }
 
-// receiveCopy serves the other end of sendCopy. Nothing is stored until all has arrived.
+// receiveCopy serves the other end of sendCopy. Nothing is installed until all has arrived.
 func (n *node) receiveCopy(ctx context.Context, _ uint64, s *link.Stream) error {
 	frame, err := s.Receive()
 	if err != nil {
@@ -43,21 +43,23 @@ func (n *node) receiveCopy(ctx context.Context, _ uint64, s *link.Stream) error 
 		return err
 	}
 	id := m.Shape.Region.Id
+	var staged *staging
 	verdict, err := await(ctx, n, func(finish func(string)) {
 		verdict := n.judgeCopy(m)
 		if verdict == verdictSend && (n.copiesIn[id] || len(n.copiesIn) >= maxCopies) {
 			verdict = "this node is receiving all the copies that it can"
 		} else if verdict == verdictSend {
-			n.copiesIn[id] = true
+			n.copiesIn[id], staged = true, n.disk.stage(id, n.vacant(m.Shape))
 		}
 		finish(verdict)
 	})
 	if err == nil && verdict == verdictSend {
 		defer func() { _ = n.post(ctx, func() { delete(n.copiesIn, id) }) }()
-		staged := n.disk.db.NewBatch()
-		if err = n.receiveChunks(ctx, s, m.Shape, staged); err == nil {
-			verdict, err = await(ctx, n, func(finish func(string)) { finish(n.install(m, staged)) })
+		if err = n.receiveChunks(ctx, s, m.Shape, staged); err != nil {
+			staged.discard()
+			return err
 		}
+		verdict, err = await(ctx, n, func(finish func(string)) { finish(n.install(m, staged)) })
 	}
 	if err != nil {
 		return err
@@ -65,23 +67,27 @@ func (n *node) receiveCopy(ctx context.Context, _ uint64, s *link.Stream) error 
 	return s.Send([]byte(verdict))
 }
 
-func (n *node) receiveChunks(ctx context.Context, s *link.Stream, of shape.Shape, staged *pebble.Batch) error {
+func (n *node) receiveChunks(ctx context.Context, s *link.Stream, of shape.Shape, staged *staging) error {
 	if err := s.Send([]byte(verdictSend)); err != nil {
 		return err
 	}
 	lower, upper := mvcc.Span(of.Region.StartKey, of.Region.EndKey)
-	for staged.Len() < maxCopyBytes {
+	for staged.bytes() < maxCopyBytes {
 		chunk, err := s.Receive()
-		if err != nil || len(chunk) == 0 {
+		if err != nil {
 			return err
 		}
-		charge, err := stageChunk(chunk, lower, upper, staged)
+		if len(chunk) == 0 {
+			return staged.seal()
+		}
+		charge, err := stageChunk(chunk, lower, upper, staged.batch)
 		if err == nil {
-			err = n.copyIn.WaitN(ctx, int(charge))
+			err = errors.Join(staged.spill(), pay(ctx, n.copyIn, charge))
 		}
 		if err != nil {
 			return err
 		}
+		n.Counts.CopiedInBytes.Add(charge)
 	}
 	return fmt.Errorf("range %d holds over %d bytes: split it before moving it", of.Region.Id, maxCopyBytes)
 }
@@ -102,7 +108,7 @@ func stageChunk(chunk, lower, upper []byte, staged *pebble.Batch) (charge uint64
 		}
 		err, chunk = staged.Set(key, chunk[keySize:keySize+valueSize], nil), chunk[keySize+valueSize:]
 	}
-	return min(charge, chunkBytes), err
+	return min(charge, maxCharge), err
 }
 
 // judgeCopy gives the verdict on a copy, were it installed now.
@@ -148,10 +154,18 @@ func (n *node) hasEntry(r *replica, index, term uint64) bool {
 	return err == nil && found == term
 }
 
-func (n *node) install(m manifest, staged *pebble.Batch) string {
-	defer staged.Close()
+// vacant says whether a copy would replace nothing. Only then may its data be stored ahead of its replica.
+func (n *node) vacant(s shape.Shape) bool {
+	return n.replicas[s.Region.Id] == nil && len(n.overlapping(s.Region.StartKey, s.Region.EndKey)) == 0
+}
+
+func (n *node) install(m manifest, staged *staging) string {
+	defer staged.discard()
 	if verdict := n.judgeCopy(m); verdict != verdictSend {
 		return verdict
+	}
+	if staged.spilt > 0 && !n.vacant(m.Shape) {
+		return "a replica has come in the way"
 	}
 	p := progress{
 		Term: m.SenderTerm,
@@ -167,7 +181,14 @@ func (n *node) install(m manifest, staged *pebble.Batch) string {
 	for _, absorbed := range n.overlapping(m.Shape.Region.StartKey, m.Shape.Region.EndKey) {
 		n.destroy(absorbed, "its target arrived with its keys")
 	}
-	n.disk.fail(n.disk.batch.Apply(staged, nil))
+	n.disk.deleteData(m.Shape) // A crash may have left an earlier copy's table without its replica.
+	if staged.spilt > 0 {
+		// The batch so far goes first, or its deletions would fall on the table.
+		if n.disk.fail(n.commit()); n.disk.err == nil {
+			n.disk.fail(staged.ingest())
+		}
+	}
+	n.disk.fail(n.disk.batch.Apply(staged.batch, nil))
 	n.create(m.Shape, p)
 	return verdictHeld
 }

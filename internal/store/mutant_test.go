@@ -13,6 +13,7 @@ func TestEachSafeguardIsMissedWhenRemoved(t *testing.T) {
 		"TestFenceOutlastsARestart":              {File: "step.go", Old: "case s.fence.Before(n.fence):", New: "case false:"},
 		"TestStepMustLeaveAHealthyMajority":      {File: "step.go", Old: "return after.Majority(healthy)", New: "return true"},
 		"TestDeposedLeaderServesNoRead":          {File: "read.go", Old: " && r.Majority(q.counts)", New: ""},
+		"TestLargeCopyReplacesLeftovers":         {File: "install.go", Old: "n.disk.deleteData(m.Shape)", New: ""},
 		"TestOldDiskIsExposedByTheMark":          {File: "doubt.go", Old: "if ok && marked > n.disk.writes", New: "if false"},
 		"TestOldDiskAfterARebootWaits":           {File: "doubt.go", Old: "return n.doubted && ", New: "return false && "},
 	} {

@@ -122,7 +122,7 @@ func (n *node) load(justLaidOut bool) error {
 	n.disk.getNumbers(key(keyFence), &n.fence.Generation, &n.fence.Term)
 	n.disk.each(keyShape, func(id uint64, value []byte) error {
 		s, err := decodeShape(value)
-		r := &replica{Shape: s, rested: justLaidOut}
+		r := &replica{Shape: s, rested: justLaidOut, reportedTo: n.fence}
 		if err != nil || s.PeerOn(n.id) == nil || !n.disk.getNumbers(key(keyProgress, id), r.numbers()...) {
 			return fmt.Errorf("the record of range %d is damaged (%v): start with an empty directory", id, err)
 		}

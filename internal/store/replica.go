@@ -6,6 +6,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/shape"
 )
@@ -54,6 +55,8 @@ type replica struct {
 	behind []uint64
 	// ledAt is the tick at which it last led or heard from a leader.
 	ledAt tick
+	// reportedTo is the last coordinator to which it may have reported.
+	reportedTo leadership.Fence
 }
 
 func (r *replica) id() uint64 { return r.Region.Id }

@@ -69,7 +69,9 @@ func (n *node) takeReports() (reports []*pdpb.RegionHeartbeatRequest) {
 		}
 		if !r.serves() || n.held(r) || !r.Majority(n.alive) || !r.All(registered) {
 			n.reportLater[r] = true
-		} else if reports = append(reports, n.report(r)); len(reports) == pdext.PackSize {
+			continue
+		}
+		if reports, r.reportedTo = append(reports, n.report(r)), n.fence; len(reports) == pdext.PackSize {
 			break
 		}
 	}

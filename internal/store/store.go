@@ -39,6 +39,8 @@ type Config struct {
 	Layout *layout.Layout
 	// CapacityBytes and CopyBytesPerS are in declared bytes, and above zero.
 	CapacityBytes, CopyBytesPerS uint64
+	// Counts is where the node keeps its totals.
+	Counts *Counts
 	// Watch, if not nil, makes the node's HTTP side, given a way to ask what its next heartbeat would say.
 	Watch func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler
 }

@@ -6,11 +6,15 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/store"
 )
 
-// StorageNode is the metrics of a storage node, as it would give them in a heartbeat.
-func StorageNode(ask func(context.Context) (*pdpb.StoreStats, error)) Source {
+// StorageNode is the metrics of a storage node, which are its counts and what it would say in a heartbeat.
+func StorageNode(ask func(context.Context) (*pdpb.StoreStats, error), counts *store.Counts) Source {
 	return func(s Sheet) {
+		s.Counter("store_commands_total", "Commands for ranges that this node led.", counts.Commands.Load())
+		s.Counter("store_commands_unprompted_total", "Commands for a range that had not reported to their sender. There should be none.", counts.Unprompted.Load())
+		s.Counter("store_copied_in_bytes_total", "The declared bytes of the copies received.", counts.CopiedInBytes.Load())
 		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
 		defer cancel()
 		stats, err := ask(ctx)

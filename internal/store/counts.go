@@ -1,0 +1,12 @@
+package store
+
+import "sync/atomic"
+
+// Counts are totals since the process began. They let the coordinator be judged by what its nodes received.
+type Counts struct {
+	// Commands were for a range that this node led. The Unprompted among them came from a coordinator to which
+	// that range had not yet reported, which promise P5 forbids.
+	Commands, Unprompted atomic.Uint64
+	// CopiedInBytes are declared bytes, counted as they arrive.
+	CopiedInBytes atomic.Uint64
+}
