@@ -45,6 +45,7 @@ type benchCmd struct {
 	Reports    benchReportsCmd    `cmd:"" help:"Have many made-up storage nodes report all their ranges at once, and read the routes back."`
 	Timestamps benchTimestampsCmd `cmd:"" help:"Ask for timestamps from many gateways, time each wait, and check each answer."`
 	Merge      benchMergeCmd      `cmd:"" help:"Sum up the timestamp runs of several machines."`
+	Probe      benchProbeCmd      `cmd:"" help:"Watch a cluster through its faults, and sum up routes, scheduling, repair and the bank by phase."`
 	Failover   benchFailoverCmd   `cmd:"" help:"Start a group here, and measure what each kind of fault costs the gateways."`
 	Repair     benchRepairCmd     `cmd:"" help:"Start a cluster here, kill a node and then a rack, and measure what repair costs the bank."`
 	Worker     benchWorkerCmd     `cmd:"" hidden:""`

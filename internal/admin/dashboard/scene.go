@@ -14,6 +14,8 @@ type Scene struct {
 	Ranges   int              `json:"ranges"`
 	Bytes    int64            `json:"bytes"`
 	Progress planner.Progress `json:"progress"`
+	// Unreported ranges are known only from earlier leaders.
+	Unreported int `json:"unreported"`
 	// Why is the reason that nothing is being copied, if there is one.
 	Why string `json:"why"`
 }
@@ -38,7 +40,7 @@ type Node struct {
 
 // Look fills the scene in.
 func (s *Scene) Look(view *atlas.View, plan *planner.Planner, now time.Duration) error {
-	*s = Scene{Nodes: []Node{}, Ranges: view.Len(), Bytes: view.Bytes(), Progress: plan.Progress()}
+	*s = Scene{Nodes: []Node{}, Ranges: view.Len(), Bytes: view.Bytes(), Progress: plan.Progress(), Unreported: view.Len() - view.FreshLen()}
 	if hold := s.Progress.Hold; hold.Cause != "" {
 		s.Why = hold.String()
 	}
