@@ -10,7 +10,7 @@ const (
 	IsDown
 )
 
-// Door is what a door announces about itself, twice a second.
+// Door is what a door announces about itself, four times a second.
 type Door struct {
 	Addr  string
 	Flags Flags

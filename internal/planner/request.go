@@ -36,7 +36,7 @@ func (p *Planner) findNode(id atlas.NodeID) (*node, error) {
 	if n := p.nodeByID[id]; n != nil {
 		return n, nil
 	}
-	return nil, fmt.Errorf("node %d %w: list the nodes to see their IDs", id, ErrNotFound)
+	return nil, fmt.Errorf("node %d %w: see `meridian node list`", id, ErrNotFound)
 }
 
 // Request queues a move for an operator, ahead of all others but under the same budgets and safety checks,

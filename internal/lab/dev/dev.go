@@ -4,6 +4,7 @@ package dev
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/admin"
 	"github.com/ledgerline/meridian/internal/lab/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/load"
@@ -90,6 +92,17 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *screen) runBank(ctx context.Context, ranges int) error {
+	// Accounts are spread over the ranges that are known, and at the first start that is just one.
+	reporting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	_ = cluster.Await(reporting, func() error {
+		var census admin.Census
+		err := s.cluster.Get(reporting, s.cluster.Members[0], "/api/census", &census)
+		if err == nil && census.Unreported+census.Gaps > 0 {
+			err = errors.New("some ranges have not reported")
+		}
+		return err
+	})
 	light := bank.Config{Addrs: s.cluster.Addrs(), Rate: transfersPerS, Workers: 4, AuditEvery: 5 * time.Second, Progress: s.addTransfers}
 	if ranges <= mostRangesToCollect {
 		light.Retain = 10 * time.Minute

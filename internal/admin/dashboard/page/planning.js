@@ -20,6 +20,7 @@ export function drawPlanning({ progress, why, decisions }, moments) {
   const since = moments.findLastIndex(moment => moment.to_repair === 0);
   const worst = Math.max(1, progress.degraded, ...moments.slice(since + 1).map(moment => moment.to_repair ?? 0));
   byID("progress").value = 1 - progress.degraded / worst;
+  byID("decisions").className = "known";
   byID("decisions").replaceChildren(...decisions.map(({ range, what, reason, age_ns }) => make("li",
     make("span", `Range ${range}: ${what}`), make("span.quiet", `${span(age_ns / 1e9)} ago`), make("span.quiet", sentence(reason.text)))));
 }
