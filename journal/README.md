@@ -29,6 +29,7 @@ figure that was asked for, met or missed.
 | for people | |
 |---|---|
 | [status](status.md) · [dashboard](dashboard.md) | Answering "is my data safe?" without slowing a timestamp |
+| [settings](settings.md) | Which settings there are and why, and why the tree did not shrink |
 | [one-port-and-roles](one-port-and-roles.md) | Who may do what |
 
 | evidence | |

@@ -3,7 +3,7 @@
 All 32 fuzzers ran at bd252a0, for 15 s each with 2 workers, on a shared machine with a load average of 40 to 80:
 4,378,216 inputs, and no failure. That is a short search, and says little about the slower ones.
 
-    go test -run '^$' -fuzz '^FuzzVouch$' -fuzztime 15s -fuzzminimizetime 10x -parallel 2 ./internal/door
+    make fuzz FUZZTIME=15s
 
 | package | inputs for each fuzzer |
 |---|---|
@@ -35,6 +35,16 @@ hence `-fuzzminimizetime`, and read the counts.
 **Added, since they had none:** datagrams (`FuzzDatagram`), both sides of a pull of routes (`FuzzPullAndItsAnswer`), the
 answers to a recovery's survey (`FuzzSurveyAnswers`), and a storage node's reads (`FuzzRead`).
 
-**Still without one**, where a library does the decoding: the handlers of PD's unary calls, what members send each other
-once they know each other (only a stranger's message is fuzzed), placement's records, a storage node's identity, log and
-merge offers, and the answers that the command line reads.
+**Added later**, where a library does the decoding but our code must cope with the result: PD's calls (`FuzzCalls`), placement's
+records (`FuzzRecords`), a member's connection (`FuzzPeerConnection`), a storage node's commands, merge offers, identity and log
+(`FuzzCommandAndOffer`, `FuzzDisk`), and the answers that members and the command line read (`FuzzAnswers`).
+
+A seed of `FuzzRecords` found a panic: a member that led before keeps its view, and could then lead with a log that lacks one of
+the view's nodes, as after a recovery. It now forgets that node. Stored rules are now checked too, since a list without the
+default rule would have crashed the planner.
+
+**Left out on purpose:** the meaning of a well-formed Raft message from a known peer. etcd's Raft panics on one that no correct
+peer could send, and the promises assume that nodes do not lie.
+
+`FuzzBetween` once ended with "context deadline exceeded" as its time ran out, and no failing input. That looks like Go's own
+deadline, and not a finding; `make fuzz` does not hide it.

@@ -62,23 +62,24 @@ func main() {
 
 // run parses args and runs the command that they name on the host m.
 func run(ctx context.Context, m *machine.Machine, args []string) error {
-	parser := kong.Must(new(root),
-		kong.Name("meridian"),
-		kong.Description(description),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(m),
-		kong.PostBuild(inheritExamples),
-		cli.NodeIDs, cli.RangeIDs, cli.Vars,
-	)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	parsed, err := parser.Parse(args)
+	parsed, err := newParser(kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(m)).Parse(args)
 	if err != nil {
 		return cli.BadInput(withHelpHint(err))
 	}
 	return parsed.Run()
+}
+
+func newParser(bindings ...kong.Option) *kong.Kong {
+	return kong.Must(new(root), append(bindings,
+		kong.Name("meridian"),
+		kong.Description(description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
+		kong.PostBuild(inheritExamples),
+		cli.NodeIDs, cli.RangeIDs, cli.Vars,
+	)...)
 }
 
 // inheritExamples gives a subcommand without examples those of its command.
