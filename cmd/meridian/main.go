@@ -45,6 +45,7 @@ type benchCmd struct {
 	Reports    benchReportsCmd    `cmd:"" help:"Have many made-up storage nodes report all their ranges at once, and read the routes back."`
 	Timestamps benchTimestampsCmd `cmd:"" help:"Ask for timestamps from many gateways, time each wait, and check each answer."`
 	Merge      benchMergeCmd      `cmd:"" help:"Sum up the timestamp runs of several machines."`
+	Probe      benchProbeCmd      `cmd:"" help:"Watch a cluster through its faults, and sum up routes, scheduling, repair and the bank by phase."`
 	Failover   benchFailoverCmd   `cmd:"" help:"Start a group here, and measure what each kind of fault costs the gateways."`
 	Repair     benchRepairCmd     `cmd:"" help:"Start a cluster here, kill a node and then a rack, and measure what repair costs the bank."`
 	Worker     benchWorkerCmd     `cmd:"" hidden:""`
@@ -61,23 +62,24 @@ func main() {
 
 // run parses args and runs the command that they name on the host m.
 func run(ctx context.Context, m *machine.Machine, args []string) error {
-	parser := kong.Must(new(root),
-		kong.Name("meridian"),
-		kong.Description(description),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
-		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(m),
-		kong.PostBuild(inheritExamples),
-		cli.NodeIDs, cli.RangeIDs, cli.Vars,
-	)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	parsed, err := parser.Parse(args)
+	parsed, err := newParser(kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(m)).Parse(args)
 	if err != nil {
 		return cli.BadInput(withHelpHint(err))
 	}
 	return parsed.Run()
+}
+
+func newParser(bindings ...kong.Option) *kong.Kong {
+	return kong.Must(new(root), append(bindings,
+		kong.Name("meridian"),
+		kong.Description(description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
+		kong.PostBuild(inheritExamples),
+		cli.NodeIDs, cli.RangeIDs, cli.Vars,
+	)...)
 }
 
 // inheritExamples gives a subcommand without examples those of its command.
