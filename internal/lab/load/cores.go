@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -34,10 +35,22 @@ func Confine(cores []int) error {
 	for _, core := range cores {
 		set.Set(core)
 	}
+	return eachThread(func(id int) { unix.SchedSetaffinity(id, &set) })
+}
+
+// occupy is Confine, and where it is allowed keeps other programs off those cores. A hundred gateways would not all
+// stop for a time slice on machines of their own.
+func occupy(cores []int) error {
+	const priority = -15
+	return errors.Join(Confine(cores), eachThread(func(id int) { unix.Setpriority(unix.PRIO_PROCESS, id, priority) }))
+}
+
+// eachThread may name a thread that has ended.
+func eachThread(do func(id int)) error {
 	threads, err := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
-		unix.SchedSetaffinity(id, &set) // It fails only for a thread that has ended.
+		do(id)
 	}
 	return err
 }

@@ -35,7 +35,11 @@ func Work() error {
 		return fmt.Errorf("this command is for `meridian bench` to start: %w", err)
 	}
 	defer runtime.KeepAlive(makeCollectionsRare())
-	return work(os.Stdin, os.Stdout, shared, nil)
+	// A write that blocked would keep the worker's one processor from its gateways, for up to 10 ms.
+	if err := unix.SetNonblock(unix.Stdout, true); err != nil {
+		return err
+	}
+	return work(os.Stdin, os.NewFile(uintptr(unix.Stdout), "ticks"), shared, nil)
 }
 
 // makeCollectionsRare lets the heap grow to a gigabyte, or to its core's share of a quarter of
@@ -60,7 +64,7 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
 	}
 	s.Plan.dial = dial
 	if s.Cores != nil {
-		if err := Confine(s.Cores); err != nil {
+		if err := occupy(s.Cores); err != nil {
 			return err
 		}
 	}
