@@ -42,9 +42,13 @@ func (d *doors) preferences() func(addr string) preference {
 		host, line := strings.Trim(door.Addr[:max(strings.LastIndexByte(door.Addr, ':'), 0)], "[]"), d.pick(0)
 		return host == hostname || line != nil && host == line.LocalHost
 	}
+	isDown := func(door fastlane.Door) bool {
+		link := d.indexOf(door.Addr)
+		return door.Flags&fastlane.IsDown != 0 || link >= 0 && d.links[link].Failed()
+	}
 	others, relays, membersElsewhere := 0, 0, true
 	for _, door := range d.roster {
-		if door.Flags&(fastlane.IsDown|fastlane.IsLeader) == 0 {
+		if door.Flags&fastlane.IsLeader == 0 && !isDown(door) {
 			others++
 		}
 		if door.Flags&fastlane.IsMember == 0 {
@@ -54,12 +58,12 @@ func (d *doors) preferences() func(addr string) preference {
 		}
 	}
 	return func(addr string) preference {
-		i, link := slices.IndexFunc(d.roster, func(door fastlane.Door) bool { return door.Addr == addr }), d.indexOf(addr)
+		i := slices.IndexFunc(d.roster, func(door fastlane.Door) bool { return door.Addr == addr })
 		if i < 0 {
 			return unlisted
 		}
 		switch door := d.roster[i]; {
-		case door.Flags&fastlane.IsDown != 0 || link >= 0 && d.links[link].Failed():
+		case isDown(door):
 			return down
 		case door.Flags&fastlane.IsLeader != 0 && others >= enoughDoors:
 			return sparedLeader
@@ -131,12 +135,18 @@ func (d *doors) chooseHome(prefer func(string) preference, afresh bool) string {
 		return ""
 	}
 	if home != nil && !afresh {
-		mine, theirs := float64(home.Messages)/capacity(home), float64(drawn.Messages)/capacity(drawn)
+		mine, theirs := demand(home), demand(drawn)
 		if mine < busyDoor || mine < theirs*unevenBy || rand.Float64() > (mine-theirs)/(mine+theirs) {
 			return home.Addr
 		}
 	}
 	return drawn.Addr
+}
+
+// demand is what a door is asked, for each core. One that is behind answers no more messages than one that just
+// keeps up, since its gateways wait and batch.
+func demand(door *fastlane.Door) float64 {
+	return float64(door.Messages) * (1 + float64(door.Behind)/200) / capacity(door)
 }
 
 // capacity counts a member for half, since it also witnesses for every relay.

@@ -115,10 +115,13 @@ func (l *loop) run() {
 		if vouches {
 			l.readVouches()
 		}
+		read := 0
 		if questions {
-			l.readQuestions(l)
-		} else if late := l.lateSibling(); late != nil && !vouches {
-			questions = l.readQuestions(late)
+			read = l.readQuestions(l)
+			l.noteBacklog(read)
+		}
+		if read < burst/2 {
+			read += l.helpSibling()
 		}
 		if letters && !l.readInbox() {
 			l.queue.Expire(1<<62, l.refuse)
@@ -131,7 +134,7 @@ func (l *loop) run() {
 		}
 		l.back.flush()
 		l.front.flush()
-		worked = vouches || questions || letters
+		worked = vouches || letters || read > 0
 	}
 }
 
@@ -149,28 +152,36 @@ func (l *loop) wait(waits []unix.PollFd, worked bool) {
 	l.lookedAt.Store(int64(l.pace.wokeAt))
 }
 
-// lateSibling finds a loop that has fallen behind, or lost its core. Cores differ in speed from moment to moment,
+func (l *loop) noteBacklog(read int) {
+	if l.fullBursts > 0 && !l.witness {
+		l.counters.queued.Add(uint64(read))
+	}
+	if l.fullBursts++; read < burst {
+		l.fullBursts = 0
+	} else if l.fullBursts >= backlog {
+		l.door.steering.widen(l.witness)
+	}
+}
+
+// helpSibling reads for a loop that has fallen behind, or lost its core. Cores differ in speed from moment to moment,
 // and the slowest would otherwise set the p99.
-func (l *loop) lateSibling() *loop {
+func (l *loop) helpSibling() (read int) {
 	if l.witness {
-		return nil
+		return 0
 	}
 	for _, other := range l.door.loops[:loopCount] {
 		if at := other.lookedAt.Load(); at != 0 && l.pace.wokeAt-time.Duration(at) > lateBy {
-			return other
+			if read = l.readQuestions(other); read > 0 {
+				break
+			}
 		}
 	}
-	return nil
+	return read
 }
 
-// readQuestions takes a burst from a loop's front socket, and says whether there was any.
-func (l *loop) readQuestions(of *loop) bool {
+// readQuestions takes a burst from a loop's front socket, and returns its size.
+func (l *loop) readQuestions(of *loop) int {
 	n := l.front.receive(of.front)
-	if l.fullBursts++; n < burst {
-		l.fullBursts = 0
-	} else if l.fullBursts >= backlog {
-		l.door.steering.widen(of.witness)
-	}
 	l.now = l.door.config.Machine.Now()
 	for i := range n {
 		packet, f, ok := l.front.received(i)
@@ -196,7 +207,7 @@ func (l *loop) readQuestions(of *loop) bool {
 			}
 		}
 	}
-	return n > 0
+	return n
 }
 
 func (l *loop) readInbox() (open bool) {

@@ -11,7 +11,7 @@ import (
 
 // counters are moved once for a batch, not for each request.
 type counters struct {
-	answers, timestamps, refused atomic.Uint64
+	answers, timestamps, refused, queued atomic.Uint64
 	// worstWait is cleared at each announcement.
 	worstWait atomic.Int64
 }
@@ -28,7 +28,9 @@ func (c *counters) record(answers, timestamps uint64, waited time.Duration) {
 type Stats struct {
 	Answers, Timestamps uint64
 	// Refused requests were malformed, replayed, greedy, beyond the queue, or held for too long.
-	Refused  uint64
+	Refused uint64
+	// Queued requests were read behind a full burst of others.
+	Queued   uint64
 	Sessions int64
 }
 
@@ -39,6 +41,7 @@ func (d *Door) Stats() Stats {
 		s.Answers += l.counters.answers.Load()
 		s.Timestamps += l.counters.timestamps.Load()
 		s.Refused += l.counters.refused.Load()
+		s.Queued += l.counters.queued.Load()
 	}
 	return s
 }
@@ -62,9 +65,10 @@ type meter struct {
 
 func (m *meter) read(d *Door, now time.Duration) fastlane.Door {
 	stats, seconds := d.Stats(), max(now-m.at, announceEvery/2).Seconds()
+	answers := stats.Answers - m.last.Answers
 	self := fastlane.Door{
-		Addr: d.config.Addr, Loops: uint8(loopCount),
-		Messages:   uint32(float64(stats.Answers-m.last.Answers) / seconds),
+		Addr: d.config.Addr, Loops: uint8(loopCount), Behind: uint8(min(100*(stats.Queued-m.last.Queued)/(answers+1), 100)),
+		Messages:   uint32(float64(answers) / seconds),
 		Timestamps: uint32(float64(stats.Timestamps-m.last.Timestamps) / seconds),
 	}
 	for _, l := range d.loops {

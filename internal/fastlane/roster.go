@@ -16,6 +16,8 @@ type Door struct {
 	Flags Flags
 	// Loops is how many cores it can use.
 	Loops uint8
+	// Behind is the percentage of messages that had to wait for a burst of others.
+	Behind uint8
 	// Messages and Timestamps are what it answered, per second.
 	Messages, Timestamps uint32
 	// WorstWaitMicros is the longest that it held a request.
@@ -28,13 +30,13 @@ const (
 	// MaxAddr is the longest address that a door can have.
 	MaxAddr = 255
 
-	doorSize = 15
+	doorSize = 16
 )
 
 // AppendDoors encodes a Check or a Roster.
 func AppendDoors(b []byte, doors ...Door) []byte {
 	for _, d := range doors {
-		b = append(b, byte(len(d.Addr)), byte(d.Flags), d.Loops)
+		b = append(b, byte(len(d.Addr)), byte(d.Flags), d.Loops, d.Behind)
 		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, d.Messages), d.Timestamps), d.WorstWaitMicros)
 		b = append(b, d.Addr...)
 	}
@@ -49,7 +51,10 @@ func ParseDoors(previous []Door, b []byte) ([]Door, bool) {
 		if len(b) < size || len(doors) == MaxDoors {
 			return doors[:0], false
 		}
-		d := Door{Flags: Flags(b[1]), Loops: max(b[2], 1), Messages: le.Uint32(b[3:]), Timestamps: le.Uint32(b[7:]), WorstWaitMicros: le.Uint32(b[11:])}
+		d := Door{
+			Flags: Flags(b[1]), Loops: max(b[2], 1), Behind: b[3],
+			Messages: le.Uint32(b[4:]), Timestamps: le.Uint32(b[8:]), WorstWaitMicros: le.Uint32(b[12:]),
+		}
 		if i := len(doors); i < len(previous) && previous[i].Addr == string(b[doorSize:size]) {
 			d.Addr = previous[i].Addr
 		} else {
