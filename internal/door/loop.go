@@ -109,8 +109,8 @@ func (l *loop) run() {
 		{Fd: int32(l.front.fd), Events: unix.POLLIN},
 		{Fd: int32(l.inbox.bell), Events: unix.POLLIN},
 	}
-	for worked := false; ; {
-		l.wait(waits, worked)
+	for {
+		l.wait(waits)
 		vouches, questions, letters := waits[0].Revents != 0, waits[1].Revents != 0, waits[2].Revents != 0
 		if vouches {
 			l.readVouches()
@@ -134,21 +134,20 @@ func (l *loop) run() {
 		}
 		l.back.flush()
 		l.front.flush()
-		worked = vouches || letters || read > 0
+		if vouches || read > 0 {
+			l.pace.workedAt = l.pace.wokeAt
+		}
 	}
 }
 
-func (l *loop) wait(waits []unix.PollFd, worked bool) {
-	began := elapsed()
-	spin := l.pace.account(began, worked)
-	if spin {
-		glance(waits)
+func (l *loop) wait(waits []unix.PollFd) {
+	if l.pace.maySpin() && l.door.busy.Load() {
+		l.pace.glance(waits)
 	} else {
 		l.lookedAt.Store(0)
 		retryAt, asking := l.queue.RetryAt()
-		sleep(waits, retryAt-l.now, asking)
+		l.pace.sleep(waits, retryAt-l.now, asking)
 	}
-	l.pace.waited(began, elapsed(), spin)
 	l.lookedAt.Store(int64(l.pace.wokeAt))
 }
 

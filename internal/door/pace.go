@@ -17,22 +17,19 @@ const (
 	// timestamps behind the collector, and behind every goroutine that absorbs reports.
 	shortWait = 500 * time.Microsecond
 
-	// Work earns spinPerWork times as long in spinning, so only a loop that is over a third busy ever spins.
-	spinPerWork      = 2
-	maxSpin, maxOwed = 200 * time.Microsecond, time.Millisecond
+	// maxSpin is how long after its last work a loop may go on spinning.
+	maxSpin = time.Millisecond
 	// A loop that offers its core and does not get it back for longYield has a neighbour that takes whole slices.
 	// A sleeper would have interrupted that one, so the loop is one for restPerYield times as long as it lost.
 	longYield, restPerYield, maxRest = 500 * time.Microsecond, 100, time.Second
 )
 
-// pace decides how a loop waits. Waking a core costs more than answering a request, and at times takes a
-// millisecond, so a busy loop does not sleep between datagrams. Any other does.
+// pace decides how a loop waits. Near the peak it spins: waking a core costs more than answering a request, and the
+// kernel would often wake the loop on the core of the busy one that called it.
 type pace struct {
-	// earned is how long the loop may yet spin, and is negative while it mostly waits.
-	earned    time.Duration
-	restUntil time.Duration
-	// wokeAt is when the last wait ended.
-	wokeAt time.Duration
+	// wokeAt is when the last wait ended, and workedAt when the last one ended that had found something.
+	wokeAt, workedAt time.Duration
+	restUntil        time.Duration
 }
 
 var started = time.Now()
@@ -48,40 +45,28 @@ func takeThread() {
 	}
 }
 
-// account books the time since the last wait, and says whether the next may spin.
-func (p *pace) account(now time.Duration, worked bool) (spin bool) {
-	if worked {
-		p.earned = min(p.earned+spinPerWork*(now-p.wokeAt), maxSpin)
-	} else {
-		p.earned -= now - p.wokeAt
-	}
-	return p.earned > 0 && now >= p.restUntil
-}
-
-// waited books a wait.
-func (p *pace) waited(from, to time.Duration, spun bool) {
-	if spun && to-from > longYield {
-		p.restUntil = to + min(restPerYield*(to-from), maxRest)
-	}
-	p.earned, p.wokeAt = max(p.earned-(to-from), -maxOwed), to
-}
+func (p *pace) maySpin() bool { return p.wokeAt-p.workedAt < maxSpin && p.wokeAt >= p.restUntil }
 
 // glance sees what is ready, after offering the core to whoever else wants it.
-func glance(waits []unix.PollFd) {
+func (p *pace) glance(waits []unix.PollFd) {
+	began := elapsed()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	rawPoll(waits, 0)
+	if p.wokeAt = elapsed(); p.wokeAt-began > longYield {
+		p.restUntil = p.wokeAt + min(restPerYield*(p.wokeAt-began), maxRest)
+	}
 }
 
 // sleep returns when something is ready, or at about the timeout if there is one.
-func sleep(waits []unix.PollFd, timeout time.Duration, limited bool) {
-	if !rawPoll(waits, shortWait) {
-		return
+func (p *pace) sleep(waits []unix.PollFd, timeout time.Duration, limited bool) {
+	if rawPoll(waits, shortWait) {
+		var rest *unix.Timespec
+		if limited {
+			rest = new(unix.NsecToTimespec(int64(max(timeout-shortWait, 0))))
+		}
+		_, _ = unix.Ppoll(waits, rest, nil)
 	}
-	var rest *unix.Timespec
-	if limited {
-		rest = new(unix.NsecToTimespec(int64(max(timeout-shortWait, 0))))
-	}
-	_, _ = unix.Ppoll(waits, rest, nil)
+	p.wokeAt = elapsed()
 }
 
 func rawPoll(waits []unix.PollFd, limit time.Duration) (timedOut bool) {

@@ -80,10 +80,12 @@ func (d *Door) Doors() []fastlane.Door {
 	return doors
 }
 
-// Busy says whether the loops of some door have a quarter or more of the messages that they can answer.
-func (d *Door) Busy() bool {
+// Busy says whether this door, or in a member any door, has a quarter or more of the messages that it can answer.
+func (d *Door) Busy() bool { return d.busy.Load() }
+
+func isBusy(door fastlane.Door) bool {
 	const busyLoop = 50_000
-	return slices.ContainsFunc(d.Doors(), func(door fastlane.Door) bool { return door.Messages > busyLoop*uint32(door.Loops) })
+	return door.Messages > busyLoop*uint32(door.Loops)
 }
 
 // Leader is the address of the member that leads, as far as the roster knows, or empty.
@@ -113,6 +115,7 @@ func (d *Door) announce(ctx context.Context) {
 			}
 			d.roster.compile(self, members, now)
 		}
+		d.busy.Store(isBusy(self) || d.config.Member != nil && slices.ContainsFunc(d.Doors(), isBusy))
 		announcement := fastlane.AppendDoors(nil, self)
 		for _, l := range d.loops {
 			l.relink(ctx, members)
