@@ -135,7 +135,7 @@ func (l *loop) run() {
 		l.back.flush()
 		l.front.flush()
 		if vouches || read > 0 {
-			l.pace.workedAt = l.pace.wokeAt
+			l.pace.worked()
 		}
 	}
 }

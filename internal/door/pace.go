@@ -17,19 +17,19 @@ const (
 	// timestamps behind the collector, and behind every goroutine that absorbs reports.
 	shortWait = 500 * time.Microsecond
 
-	// maxSpin is how long after its last work a loop may go on spinning.
-	maxSpin = time.Millisecond
-	// A loop that offers its core and does not get it back for longYield has a neighbour that takes whole slices.
-	// A sleeper would have interrupted that one, so the loop is one for restPerYield times as long as it lost.
-	longYield, restPerYield, maxRest = 500 * time.Microsecond, 100, time.Second
+	// Each piece of work earns a little spinning, so that a stray datagram does not cost a whole maxSpin.
+	spinPerWork, maxSpin = 100 * time.Microsecond, time.Millisecond
+	// A loop that offers its core, and twice within crowded waits a longYield for it, has a neighbour that takes whole
+	// slices. A sleeper would interrupt that one, so for a rest the loop sleeps.
+	longYield, crowded, rest = time.Millisecond, 10 * time.Millisecond, 250 * time.Millisecond
 )
 
 // pace decides how a loop waits. Near the peak it spins: waking a core costs more than answering a request, and the
 // kernel would often wake the loop on the core of the busy one that called it.
 type pace struct {
-	// wokeAt is when the last wait ended, and workedAt when the last one ended that had found something.
-	wokeAt, workedAt time.Duration
-	restUntil        time.Duration
+	// wokeAt is when the last wait ended, and delayedAt when the last long yield did.
+	wokeAt, delayedAt    time.Duration
+	spinUntil, restUntil time.Duration
 }
 
 var started = time.Now()
@@ -45,7 +45,9 @@ func takeThread() {
 	}
 }
 
-func (p *pace) maySpin() bool { return p.wokeAt-p.workedAt < maxSpin && p.wokeAt >= p.restUntil }
+func (p *pace) worked() { p.spinUntil = min(max(p.spinUntil, elapsed())+spinPerWork, p.wokeAt+maxSpin) }
+
+func (p *pace) maySpin() bool { return p.wokeAt < p.spinUntil && p.wokeAt >= p.restUntil }
 
 // glance sees what is ready, after offering the core to whoever else wants it.
 func (p *pace) glance(waits []unix.PollFd) {
@@ -53,18 +55,21 @@ func (p *pace) glance(waits []unix.PollFd) {
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	rawPoll(waits, 0)
 	if p.wokeAt = elapsed(); p.wokeAt-began > longYield {
-		p.restUntil = p.wokeAt + min(restPerYield*(p.wokeAt-began), maxRest)
+		if began-p.delayedAt < crowded {
+			p.restUntil = p.wokeAt + rest
+		}
+		p.delayedAt = p.wokeAt
 	}
 }
 
 // sleep returns when something is ready, or at about the timeout if there is one.
 func (p *pace) sleep(waits []unix.PollFd, timeout time.Duration, limited bool) {
 	if rawPoll(waits, shortWait) {
-		var rest *unix.Timespec
+		var left *unix.Timespec
 		if limited {
-			rest = new(unix.NsecToTimespec(int64(max(timeout-shortWait, 0))))
+			left = new(unix.NsecToTimespec(int64(max(timeout-shortWait, 0))))
 		}
-		_, _ = unix.Ppoll(waits, rest, nil)
+		_, _ = unix.Ppoll(waits, left, nil)
 	}
 	p.wokeAt = elapsed()
 }
