@@ -50,6 +50,22 @@ No seed has shown this protocol giving a wrong answer. Its first 3,000 seeds did
 A run of 100,000 seeds, with 487,081 leaderships and 115 million answers, then passed at c5c5678, after one more fix: a leader
 whose disk lagged turned away a member that its followers had already added.
 
+## A list of one
+
+A group that grew from one member may leave that member with a `--peers` of one. Wiped, it waited 300 ms for a call and
+then founded a rival cluster. A longer wait would slow every first start, and still be a guess. Two things were built instead.
+
+- **A second mark** says that this command line's group has other members. The first could not: it is named for the cluster,
+  which an empty disk does not know. This one is named for the list *and the directory*, or nobody could found a new
+  cluster at an address that an old one had used in this boot.
+- **A group of one yields** when another cluster's member calls it as its own. It marks its log as lost. Exiting would not do,
+  since it would serve again at each restart, and neither would joining the caller: that may be a leftover, and this log the true one.
+  The price is that such a leftover stops a true group of one until `meridian recover`. Larger groups still need a majority of quarrels.
+
+A wipe, a reboot and a partition together still found a rival, for as long as the partition lasts. That start is the same in
+every byte as a first one, so only another command line could close it: a flag for founding, or a restart before `member add`.
+We kept one command line and growth without a stop, and the member's log asks for the longer list.
+
 ## What cannot be detected
 
 A majority rolled back together and rebooted. A machine restored along with its memory. One member wiped while another is

@@ -46,9 +46,10 @@ const (
 
 // Member is safe for concurrent use.
 type Member struct {
-	config Config
-	door   *door.Door
-	disk   *disk
+	config  Config
+	door    *door.Door
+	disk    *disk
+	founder founderMark
 
 	// events run on the member's loop, which alone touches node, outboxes, tickets and ticket.
 	events   chan func(leadership.Time)
@@ -72,6 +73,8 @@ type published struct {
 	state  leadership.State
 	status Status
 	term   *Term
+	// fromTheStart is set for good once this process has been current while the log had no record.
+	fromTheStart bool
 	// next is closed when the leader, the term, the standing or the list of members changes.
 	next chan struct{}
 }
@@ -89,6 +92,7 @@ func Start(config Config) (_ *Member, err error) {
 	defer func() {
 		if err != nil {
 			m.disk.close()
+			m.founder.close()
 		}
 	}()
 	standing, err := m.disk.standing()
@@ -96,6 +100,9 @@ func Start(config Config) (_ *Member, err error) {
 		return nil, err
 	}
 	nodeConfig := leadership.Config{Name: config.Name, Peers: config.Peers, LeaseOnly: config.LeaseOnly, Seed: rand.Uint64()}
+	if m.founder, nodeConfig.Outgrown, err = openFounderMark(config); err != nil {
+		return nil, err
+	}
 	if m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, standing); err != nil {
 		return nil, err
 	}
@@ -129,6 +136,7 @@ func (m *Member) do(event func(leadership.Time)) {
 
 func (m *Member) run(ctx context.Context) {
 	defer close(m.stopped)
+	defer m.founder.close()
 	defer m.publish(new(leadership.Stance), nil)
 	timer, chores := time.NewTimer(0), time.NewTicker(choresEvery)
 	defer chores.Stop()
@@ -197,6 +205,7 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 	m.stance.Store(stance)
 	old := m.published.Load()
 	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
+	v.fromTheStart = old.fromTheStart || v.status.Standing == leadership.Current && len(v.state.Records) == 0
 	if v.term != nil && (!stance.Leads() || stance.Fence() != v.term.fence) {
 		v.term = nil
 	}
@@ -208,6 +217,7 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 		!slices.Equal(v.state.Members, old.state.Members)
 	if changed {
 		v.next = make(chan struct{})
+		m.founder.follow(v.status)
 	}
 	m.published.Store(v)
 	for _, ticket := range applied {
@@ -287,6 +297,9 @@ func (m *Member) Status() Status { return m.published.Load().status }
 
 // ClusterID is zero until the group has formed.
 func (m *Member) ClusterID() uint64 { return m.published.Load().state.Cluster }
+
+// FromTheStart says that this process has been a member since before anything was recorded, so that it has forgotten nothing.
+func (m *Member) FromTheStart() bool { return m.published.Load().fromTheStart }
 
 // State is the log as applied here, which on a follower may lag. It must not be changed by the caller.
 func (m *Member) State() leadership.State { return m.published.Load().state }

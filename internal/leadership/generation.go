@@ -3,6 +3,7 @@ package leadership
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -62,6 +63,19 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	n.clock.Follow(n.Now, s.ClockMillis) // Or a majority of one would believe its own wall clock.
 	n.adopt(Founding(s), max(aboveTerm, foundingTerm)+1)
 	return nil
+}
+
+// yieldIfClaimed ends a group of one whose member another cluster calls as its own: it was most likely founded on a
+// wiped disk while the others were out of reach. The log is kept, and marked as lost, so that a restart serves nothing.
+func (n *Node) yieldIfClaimed(m Message) {
+	if len(n.state.Members) > 1 || m.To != n.id || m.Rebuff {
+		return
+	}
+	if n.standing != Lost {
+		n.leaveGeneration(n.state.Cluster, n.state.Generation)
+	}
+	n.rejoin.claimed = fmt.Sprintf("its directory is of cluster %d, but %s of cluster %d calls it as one of its members: "+
+		"to join that, start with an empty directory; to keep this one, stop that and run `meridian recover`", n.state.Cluster, m.From.Addr, m.Cluster)
 }
 
 // leaveGeneration is a restart with a disk that is known to be old. From now on this member names the later

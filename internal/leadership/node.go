@@ -24,6 +24,8 @@ type Config struct {
 	Peers Members
 	// LeaseOnly serves without witnesses, which is right only while this member's steady clock runs.
 	LeaseOnly bool
+	// Outgrown is the cluster that this member, though Peers lists only itself, is known to share with others, or 0.
+	Outgrown uint64
 	// Seed must differ at every start.
 	Seed uint64
 }

@@ -237,6 +237,7 @@ func (n *Node) acquainted(m Message) bool {
 	case both && m.Cluster != n.state.Cluster:
 		quarrel = fmt.Errorf("data directory belongs to cluster %d, but %s is of cluster %d: check --peers, or start with an empty directory",
 			n.state.Cluster, m.From.Addr, m.Cluster)
+		n.yieldIfClaimed(m)
 	case both && m.Generation > n.state.Generation:
 		n.leaveGeneration(m.Cluster, m.Generation)
 		return false

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/oracle"
@@ -68,7 +69,7 @@ func (n *Node) Status() Status {
 		LeaseOnly: n.state.LeaseOnly, Applied: n.state.Index, Ceiling: n.state.Ceiling,
 	}
 	if n.rejoin != nil {
-		s.Waiting = n.rejoin.waiting
+		s.Waiting = cmp.Or(n.rejoin.claimed, n.rejoin.waiting)
 	}
 	if n.leased() && n.fitToLead() {
 		s.Leader, s.LeaderAddr = n.self.Name, n.self.Addr
