@@ -83,6 +83,10 @@ their p99 rises, and often reserved only 20 to 40. A rack at the default budgets
 **A link stayed down.** After the partition healed, one storage machine (four in the first run) could not dial the member that led next,
 for 40 s. Its nodes were well, and their ranges' leaders knew it, but the planner believes the worse of the two and copied
 some 770 replicas. The default wait would have hidden it. A storage node cannot report through a follower.
+Since then, a node whose ranges' leaders still hear it is waited for ten times as long (`planner/testdata/unreachable`). Only our nodes'
+word counts for that: TiKV names a peer as down only after minutes. The 40 s were not our backoff or keepalive. With all of one node's
+TCP packets dropped in a network namespace for 4, 7, 10, 14, 20, 30 and 45 s, once each, its heartbeats were back 0.3 to 1.4 s after the
+healing. That leaves the tunnels between the VMs as the suspect, unproven.
 
 **The bank was first set too high.** In a rehearsal on 10 VMs, 200 transfers a second had a p99 of 1.5 s before any fault, and never caught up after one,
 with more conflicts than commits. The rate was lowered before the first full run.

@@ -30,7 +30,7 @@ type NodeRecord struct {
 	State  State             `json:"state"`
 	// Maintenance means that the node is expected to go away and come back with its data.
 	Maintenance bool `json:"maintenance,omitempty"`
-	// Lost means that the node's data is gone for good, so that its repair has nothing to wait for.
+	// Lost means that the node's data is taken to be gone, so that its repair has nothing to wait for.
 	Lost bool `json:"lost,omitempty"`
 }
 
@@ -44,6 +44,8 @@ type NodeStats struct {
 	Latency time.Duration `json:"latency_ns"`
 	// Slow is the node's own verdict that its disk or processor is not keeping up.
 	Slow bool `json:"slow,omitempty"`
+	// Watches says that its reports name a replica as down within seconds, so that one which does not is a sign of life.
+	Watches bool `json:"watches,omitempty"`
 	// CopyBytesPerS is how fast the node can copy, each way, or 0 if it did not say.
 	CopyBytesPerS int64 `json:"copy_bytes_per_s"`
 	CopiesIn      int   `json:"copies_in"`

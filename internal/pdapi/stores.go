@@ -144,7 +144,7 @@ func statsOf(s *pdpb.StoreStats, extras pdext.Node) atlas.NodeStats {
 	return atlas.NodeStats{
 		CapacityBytes: signed(s.GetCapacity()), UsedBytes: signed(used), Replicas: int(s.GetRegionCount()),
 		Latency: extras.Latency, Slow: s.GetSlowScore() >= slowScore, CopyBytesPerS: signed(extras.CopyBytesPerS),
-		CopiesIn: int(s.GetReceivingSnapCount()), CopiesOut: int(s.GetSendingSnapCount()),
+		CopiesIn: int(s.GetReceivingSnapCount()), CopiesOut: int(s.GetSendingSnapCount()), Watches: extras.Watches,
 	}
 }
 

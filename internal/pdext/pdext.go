@@ -54,7 +54,7 @@ func KnownFence(h *pdpb.RequestHeader) (f leadership.Fence, ok bool) {
 
 // Join is what a storage node adds to its description in PutStore and Bootstrap.
 type Join struct {
-	// Replaces is the node that had this address until its disk was lost, or 0. That node is gone for good.
+	// Replaces is the node that had this address until its disk was lost, or 0. That node counts as lost, unless it returns.
 	Replaces uint64
 	// IDFloor is the highest ID that the node has made up by itself. The coordinator allocates above it.
 	IDFloor uint64
@@ -97,20 +97,26 @@ type Node struct {
 	CopyBytesPerS uint64
 	// HighestTimestamp and HighestID are the highest that the node has seen. The coordinator should be above both.
 	HighestTimestamp, HighestID uint64
+	// Watches says that its reports name a replica as down within seconds, also those of idle ranges.
+	Watches bool
 }
 
 // SetNode adds a node's extras to its heartbeat.
 func SetNode(stats *pdpb.StoreStats, n Node) {
-	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS, n.HighestTimestamp, n.HighestID)
+	var watches uint64
+	if n.Watches {
+		watches = 1
+	}
+	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS, n.HighestTimestamp, n.HighestID, watches)
 }
 
 // NodeOf returns a heartbeat's extras, which are zero if it has none.
 func NodeOf(stats *pdpb.StoreStats) (n Node) {
-	var latency uint64
+	var latency, watches uint64
 	if stats != nil {
-		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.HighestTimestamp, &n.HighestID)
+		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.HighestTimestamp, &n.HighestID, &watches)
 	}
-	n.Latency = time.Duration(latency)
+	n.Latency, n.Watches = time.Duration(latency), watches != 0
 	return n
 }
 

@@ -25,7 +25,7 @@ func overTheWire[T any, M interface {
 }
 
 func TestExtrasSurviveTheWire(t *testing.T) {
-	fence, node, join := leadership.Fence{Generation: 2, Term: 9}, Node{1, 2, 3, 4}, Join{5, 6}
+	fence, node, join := leadership.Fence{Generation: 2, Term: 9}, Node{1, 2, 3, 4, true}, Join{5, 6}
 	command := &pdpb.RegionHeartbeatResponse{Header: new(pdpb.ResponseHeader)}
 	beat := &pdpb.StoreHeartbeatRequest{Header: new(pdpb.RequestHeader), Stats: new(pdpb.StoreStats)}
 	store := new(metapb.Store)

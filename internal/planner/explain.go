@@ -56,11 +56,11 @@ func (c *counts) add(t *ticket, times int) {
 	count(&c.NoMajority, t.census.spare() < 0)
 	count(&c.Degraded, degraded)
 	count(&c.Exposed, degraded && t.census.spare() == 0)
-	count(&c.Waiting, hold == MayReturn || hold == RackSilent || hold == InMaintenance)
+	count(&c.Waiting, hold.waits() || hold == InMaintenance)
 	count(&c.Blocked, hold == NoTarget)
 	count(&c.Misplaced, cause == WrongLabels || cause == Crowded || cause == Draining || cause == TooManyReplicas || cause == RuleBoundary)
 	count(&c.Moves, t.move != nil)
-	count(&c.pendingCopies, copying && t.move == nil && hold == "" || hold == MayReturn || hold == RackSilent)
+	count(&c.pendingCopies, copying && t.move == nil && hold == "" || hold.waits())
 	if copying {
 		c.BytesLeft += int64(times) * t.bytes
 	}

@@ -11,6 +11,10 @@ import (
 // change wakes it at once.
 const recheckAfter = time.Minute
 
+// unreachableWaits is how many times RepairWait a node keeps its replicas on their leaders' word alone. Meanwhile
+// the ranges that it leads can be neither seen nor moved.
+const unreachableWaits = 10
+
 // A need is the next thing that a range should have done to it. The zero need is none.
 type need struct {
 	// Move is what to do, though a copy may have no target yet.
@@ -105,7 +109,7 @@ func (p *Planner) repairNeed(r *atlas.Range, c census, sinceReport time.Duration
 		if n.gone() || !n.Fresh {
 			away = max(away, p.now-n.Heard)
 		}
-		wait, why := p.patience(n, atRisk)
+		wait, why := p.patience(n, atRisk, !replica.Down() && p.node(r.Leader).Stats.Watches)
 		if draining {
 			wait = 0 // The drain cannot go on before the repair, and an operator is waiting for it.
 		}
@@ -126,12 +130,15 @@ func (p *Planner) repairNeed(r *atlas.Range, c census, sinceReport time.Duration
 	return soonest
 }
 
-// patience is how long a replica may be away from a node, and why.
-func (p *Planner) patience(n *node, atRisk bool) (time.Duration, Cause) {
+// patience is how long a replica may be away from a node, and why. heard says that the range's leader still hears
+// the node, which has then lost only its way to the coordinator.
+func (p *Planner) patience(n *node, atRisk, heard bool) (time.Duration, Cause) {
 	s := &p.policy.Settings
 	switch {
 	case !n.wanted():
 		return 0, MayReturn
+	case heard && !n.Maintenance:
+		return max(s.RackWait, unreachableWaits*s.RepairWait), Unreachable
 	case atRisk:
 		return s.RepairWait / 10, MayReturn
 	case n.Maintenance:

@@ -58,6 +58,7 @@ const (
 	NoMajority   Cause = "no-majority"
 	MayReturn    Cause = "may-return"
 	RackSilent   Cause = "rack-silent"
+	Unreachable  Cause = "unreachable"
 	MostlySilent Cause = "mostly-silent"
 	Paused       Cause = "paused"
 	NoTarget     Cause = "no-target"
@@ -81,6 +82,9 @@ var ladder = []Cause{
 
 // urgent says whether the cause is a lack of replicas.
 func (c Cause) urgent() bool { return c == LastCopies || c == ReplicaLost || c == TooFewReplicas }
+
+// waits says whether the cause puts a repair off for a time.
+func (c Cause) waits() bool { return c == MayReturn || c == RackSilent || c == Unreachable }
 
 // A Reason says why something is done, or is not. The code that decides makes
 // it, and the command line, the dashboard and the tests show it.
@@ -120,6 +124,7 @@ var wording = map[Cause]string{
 	SameDomain:      "the rule keeps it apart from the replica on node {node}",
 	MayReturn:       "its replica on node {node} may return: repair begins in {time}",
 	RackSilent:      "the rack of node {node} is silent, which is often only a switch: repair begins in {time}",
+	Unreachable:     "node {node} is silent, but the range's leader still hears it: repair begins in {time}",
 	BudgetSpent:     "waiting for room in the copy budgets, or its turn on node {node}",
 	Stuck:           "its move was not getting anywhere",
 	Requested:       "an operator asked for it",

@@ -117,11 +117,15 @@ func (s *session) beat(ctx context.Context) error {
 		return nil
 	}
 	if mustList {
-		if nodes, err := s.listNodes(ctx); err == nil {
-			_ = n.post(ctx, func() { n.learnNodes(nodes) })
-		}
+		s.relistNodes(ctx)
 	}
 	return s.noteFence(ctx, answer.Header)
+}
+
+func (s *session) relistNodes(ctx context.Context) {
+	if nodes, err := s.listNodes(ctx); err == nil {
+		_ = s.node.post(ctx, func() { s.node.learnNodes(nodes) })
+	}
 }
 
 func (n *node) anyRegion() *metapb.Region {
@@ -153,6 +157,7 @@ func (n *node) stats() *pdpb.StoreStats {
 	stats.BytesRead, stats.KeysRead, stats.BytesWritten, stats.KeysWritten = total.readBytes, total.readKeys, total.writeBytes, total.writeKeys
 	pdext.SetNode(stats, pdext.Node{
 		Latency: n.meter.latency(), CopyBytesPerS: n.CopyBytesPerS, HighestTimestamp: n.highestTimestamp, HighestID: n.highestID,
+		Watches: true,
 	})
 	return stats
 }

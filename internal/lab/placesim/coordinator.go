@@ -98,7 +98,7 @@ func (w *World) sendHeartbeats() {
 
 func (w *World) statsOf(n *node) atlas.NodeStats {
 	return atlas.NodeStats{
-		CapacityBytes: n.capacityBytes, UsedBytes: n.bytes + n.otherBytes, Replicas: n.replicas, Slow: n.slow,
+		CapacityBytes: n.capacityBytes, UsedBytes: n.bytes + n.otherBytes, Replicas: n.replicas, Slow: n.slow, Watches: true,
 		Latency:       time.Duration(float64(w.latency(n)) * (0.8 + 0.4*w.random.Float64())),
 		CopyBytesPerS: w.shape.linkBytesPerS(), CopiesIn: n.in.copies, CopiesOut: n.out.copies,
 	}

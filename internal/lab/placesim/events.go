@@ -134,6 +134,17 @@ func (c *killCmd) Run(w *World) error {
 	return nil
 }
 
+// cutCmd parts nodes from the coordinator, until they are revived. They go on serving their ranges.
+type cutCmd struct{ someNodes }
+
+func (c *cutCmd) Run(w *World) error {
+	nodes, err := c.pick(w)
+	for _, n := range nodes {
+		n.link.fence = 0
+	}
+	return err
+}
+
 type reviveCmd struct{ someNodes }
 
 func (c *reviveCmd) Run(w *World) error {

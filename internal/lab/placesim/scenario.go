@@ -24,6 +24,7 @@ type language struct {
 	Run     runCmd     `cmd:"" help:"Let time pass."`
 
 	Kill        killCmd        `cmd:"" help:"Kill nodes, or one replica on a node that lives on."`
+	Cut         cutCmd         `cmd:"" help:"Cut nodes off from the coordinator, and not from each other."`
 	Revive      reviveCmd      `cmd:"" help:"Bring nodes back, with their data."`
 	Sicken      sickenCmd      `cmd:"" help:"Make nodes slow, stall the copies to them, or fill their disks."`
 	Add         addCmd         `cmd:"" help:"Add empty nodes."`
