@@ -38,5 +38,5 @@ merely restarts.
   The remedy for the wait that replaced it, `node remove`, was at first refused for good, on the word of a report that no
   leader could renew. It now goes by which nodes are there.
 - A leader that died having told only the removed voter of a removal left two of three voters waiting for three of four
-  votes, for good. The removed voter's node now passes the commit on. One way in is left: a voter that learns of its
-  removal from the coordinator's routes, within the seconds of that election, has no commit to pass on.
+  votes, for good. The removed voter's node now passes the commit on. A voter that learned of its removal from the
+  coordinator's routes had no commit to pass on, and now [stays until it is told](replacing-a-dead-voter.md).

@@ -19,3 +19,13 @@ more. The command is PD's `change_peer_v2`. The range's leader leaves the joint 
 four voters there, and would give up a range that has lost two of them.
 
 `TestRangeOutlivesADeadVoterAndItsReplacement` loses the new voter before its promotion is committed.
+
+## A voter that reads of its removal
+
+A removed voter that was cut off found its removal in the coordinator's routes, and deleted itself. If the leader had died
+having reported the removal and told no follower, two of three voters then waited for three of four votes, for good.
+
+Passing on the route's epoch is not enough: a follower's entry for the same change may be an earlier leader's, on a log that was
+never committed. So the routes now prove nothing, and only say whom to ask. The replica goes on voting until one that has applied
+the removal dismisses it, which names the committed entry. The price is that it stays for as long as its range's nodes are all away.
+`TestRangeElectsALeaderThoughOnlyTheRoutesShowARemoval` stuck before the change.

@@ -335,6 +335,41 @@ func TestRangeElectsALeaderThoughOnlyTheRemovedVoterHeardOfItsRemoval(t *testing
 	c.expect(key, "a")
 }
 
+// The same, but only the coordinator heard. The removed voter must stay until another replica can do without it.
+func TestRangeElectsALeaderThoughOnlyTheRoutesShowARemoval(t *testing.T) {
+	c, key := newCluster(t, 4, 1), testKey(0)
+	removed, leader := c.hosts[3], c.hosts[0]
+	fourth := removed.id()
+	c.lead(key, 1)
+	c.grow(key, fourth)
+	c.write(key, "", "a")
+	r := c.routeTo(key)
+	removed.side.Store(1)
+	leader.inspect(func(n *node) {
+		led := n.replicas[r.Region.Id]
+		n.proposeChange(led, shape.Change{Kind: shape.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(fourth)}, nil)
+		for led.PeerOn(fourth) != nil && n.endTurn() == nil {
+			(<-n.inbox)()
+			n.advance(led)
+		}
+		c.note(pdext.RangeOfReport(n.report(led)))
+		n.outbox = nil
+		n.dropGroup(led)
+		n.unindex(led)
+	})
+	leader.stop()
+	c.await("the removed voter has had time to read the routes", func() (long bool) {
+		removed.inspect(func(n *node) {
+			orphan := n.replicas[r.Region.Id]
+			long = orphan == nil || n.now-orphan.ledAt > 3*orphanTicks
+		})
+		return long
+	})
+	removed.side.Store(0)
+	c.expect(key, "a")
+	c.await("the removed voter is cleaned up", func() bool { return removed.count(func(*replica) bool { return true }) == 0 })
+}
+
 // The incoming voter is lost at the worst moment: when its promotion has been accepted, and is not yet committed.
 func TestRangeOutlivesADeadVoterAndItsReplacement(t *testing.T) {
 	c, key := newCluster(t, 4, 1), testKey(0)

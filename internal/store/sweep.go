@@ -12,7 +12,7 @@ import (
 )
 
 // A replica usually hears of its removal from the others. One that missed the news, and whose former partners
-// have all moved on, finds it in the coordinator's routes: however late those are, each was once committed.
+// have all moved on, turns to the coordinator's routes: however late those are, each was once committed.
 
 const (
 	sweepInterval = time.Second
@@ -37,15 +37,20 @@ func (n *node) pickOrphans() (orphans []orphan) {
 	return orphans
 }
 
-// sweep destroys the orphans that are provably no part of any range.
+// sweep finds out which orphans are provably no part of any range.
 func (s *session) sweep(ctx context.Context) error {
 	n := s.node
 	orphans, err := await(ctx, n, func(finish func([]orphan)) { finish(n.pickOrphans()) })
 	for _, o := range orphans {
-		if s.isGone(ctx, o.shape) {
+		found, failed := ask(ctx, s.pd.GetRegionByID, &pdpb.GetRegionByIDRequest{Header: s.header(), RegionId: o.shape.Region.Id})
+		switch {
+		case failed != nil:
+		case found.Region.GetId() != 0:
+			s.askToBeDismissed(ctx, o.shape, shape.Shape{Region: found.Region})
+		case s.isMergedAway(ctx, o.shape):
 			err = n.call(ctx, func() {
 				if r := o.replica; n.holds(r) && r.Shape == o.shape && !n.awaitedHere(r) {
-					n.destroy(r, "the routes show that it was removed or merged")
+					n.destroy(r, "the routes show that it was merged")
 				}
 			})
 		}
@@ -53,15 +58,23 @@ func (s *session) sweep(ctx context.Context) error {
 	return err
 }
 
-func (s *session) isGone(ctx context.Context, local shape.Shape) bool {
-	found, err := ask(ctx, s.pd.GetRegionByID, &pdpb.GetRegionByIDRequest{Header: s.header(), RegionId: local.Region.Id})
-	if err != nil {
-		return false
+// askToBeDismissed calls on a range's present replicas, if the route has left this one out. It must not just go: they
+// may not know that its removal was committed, and would wait for its vote. Any that does know dismisses it.
+func (s *session) askToBeDismissed(ctx context.Context, local, routed shape.Shape) {
+	n, self := s.node, local.PeerOn(s.node.id)
+	confVer := local.Region.RegionEpoch.ConfVer
+	if routed.Region.RegionEpoch.GetConfVer() <= confVer || routed.Peer(self.Id) != nil {
+		return
 	}
-	if region := found.Region; region.GetId() != 0 {
-		return region.RegionEpoch.GetConfVer() > local.Region.RegionEpoch.ConfVer &&
-			shape.Shape{Region: region}.Peer(local.PeerOn(s.node.id).Id) == nil
+	if !routed.All(func(p *metapb.Peer) bool { return n.mesh.Knows(p.StoreId) }) {
+		s.relistNodes(ctx)
 	}
+	for _, p := range routed.Region.Peers {
+		n.mesh.Send(p.StoreId, message{Kind: kindRouse, Range: local.Region.Id, From: self.Id, To: p.Id, ConfVer: confVer}.encode())
+	}
+}
+
+func (s *session) isMergedAway(ctx context.Context, local shape.Shape) bool {
 	start, end, version := reach(local)
 	routes, err := ask(ctx, s.pd.BatchScanRegions, &pdpb.BatchScanRegionsRequest{
 		Header: s.header(), Ranges: []*pdpb.KeyRange{{StartKey: start, EndKey: end}}, Limit: maxOrphanRoutes,
