@@ -20,6 +20,13 @@ One bank worker on 6 nodes, alternately, on a shared machine with a load average
 | with the sync | 14.1 ms | 14.7 ms |
 | without | 13.1 ms | 14.4 ms |
 
+**A loss that was only a mistake.** An empty directory made its address's node lost for good. Two disks that were not mounted
+at a reboot thus stopped their shared ranges, and the right disks were set aside when they came back. We weighed refusing the
+second empty node, as `node remove` refuses. But that rests on the view being current, still gives up the first disk, and keeps
+out nodes whose disks are really gone. Instead the verdict can now be undone until the node is removed. That needs no new
+argument: the stand-in had another ID and cast none of its votes, so to Raft the node was only away, and its disk is judged as
+at any start. Two drills bring back right disks, and an old one.
+
 **A choice against safety, taken back.** After a reboot, a range first waited for its other nodes to vouch for 60 s at most,
 so that one dead node plus one reboot would not be an outage that only an operator can end. A review turned that into a lost
 write: a rollback, a reboot, and a minute's absence of the one node that remembered. A restart during the wait did the same

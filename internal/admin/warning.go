@@ -58,8 +58,8 @@ var warnings = []struct {
 
 	{"nodes-silent", Degraded, ofNodes(planner.Silent, "nothing heard from %s"),
 		"start it again; otherwise its replicas are replaced after repair_wait, or at once by `meridian node remove ID`"},
-	{"nodes-lost", Degraded, ofNodes(planner.Lost, "the data of %s is gone for good"),
-		"nothing: its replicas are being replaced, and it is then removed"},
+	{"nodes-lost", Degraded, ofNodes(planner.Lost, "the data of %s is gone"),
+		"if it was started on the wrong directory, start it on the right one; otherwise its replicas are replaced, and it is then removed"},
 	{"ranges-short", Degraded, rangesShort,
 		"repair is automatic; `meridian explain` says how far it is, or what it waits for"},
 	{"ranges-blocked", Degraded, ofRanges(func(c *Census) int { return c.Progress.Blocked }, "must move, but no node has both the room and the labels"),

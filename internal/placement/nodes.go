@@ -36,6 +36,9 @@ type nodeRecord struct {
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// Holder names the one certificate that may speak for the node. Once set, it never changes.
 	Holder string `json:"holder,omitempty"`
+	// Displaced says that the node is Lost only because another disk took its address. Its own may just not
+	// have been mounted, so it may return until it is removed.
+	Displaced bool `json:"displaced,omitempty"`
 }
 
 // nodeExtras is what the leader knows of a node that is of no use to the planner.
@@ -204,6 +207,11 @@ func (l *Leader) admit(j Joiner) (changed []nodeRecord, err error) {
 	} else if len(l.nodes) >= maxNodes {
 		return nil, fmt.Errorf("%w: the cluster has had %d storage nodes, which is the limit", ErrRefused, maxNodes)
 	}
+	// Raft needs nothing of a node that returns but that its disk is current, which the node finds out as at any start.
+	reclaims := record.Displaced && record.Addr == j.Addr
+	if record.Displaced {
+		record.Lost, record.Displaced = false, false
+	}
 	if record.gone() {
 		return nil, removed(j.ID)
 	}
@@ -216,14 +224,14 @@ func (l *Leader) admit(j Joiner) (changed []nodeRecord, err error) {
 		if occupant.ID == j.ID || occupant.Addr != j.Addr || occupant.gone() {
 			continue
 		}
-		if uint64(occupant.ID) != j.Replaces {
+		if uint64(occupant.ID) != j.Replaces && !reclaims {
 			return nil, fmt.Errorf("%w: duplicate address: %s belongs to node %d: listen elsewhere, or remove that node first",
 				ErrRefused, j.Addr, occupant.ID)
 		}
 		if err := occupant.claim(j.Caller); err != nil {
 			return nil, err
 		}
-		occupant.Lost = true
+		occupant.Lost, occupant.Displaced = true, true
 		changed = append(changed, occupant)
 	}
 	return append(changed, record), nil

@@ -80,6 +80,29 @@ func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
 	want(t, "the old self joining", b.put(store(6)).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
 }
 
+func TestReplacedNodeReturnsOnItsDiskUnlessItWasGivenUp(t *testing.T) {
+	g := newGroup(t)
+	a, b := g.members[0], g.members[1]
+	a.tell(three()...)
+	standIn := &metapb.Store{Id: 9, Address: store(3).Address}
+	pdext.SetJoin(standIn, pdext.Join{Replaces: 3})
+	want(t, "an empty disk joining", a.put(standIn), nil)
+	b.lead()
+	want(t, "the right disk returning", b.put(store(3)), nil)
+	want(t, "its heartbeat", b.beat(header(), 3, 1e12), nil)
+	want(t, "the stand-in's heartbeat", b.beat(header(), 9, 1e12).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+
+	standIn.Id = 10
+	want(t, "another empty disk joining", b.put(standIn), nil)
+	g.skipped.Add(int64(time.Minute))
+	labtest.Await(t, func() error {
+		b.beat(header(), 1, 1e12)
+		b.beat(header(), 2, 1e12)
+		return b.leader().GiveUp(g.ctx, 3)
+	})
+	want(t, "the right disk returning too late", b.put(store(3)).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+}
+
 func TestSilenceOutlastsAFailover(t *testing.T) {
 	g := newGroup(t)
 	a, b := g.members[0], g.members[1]

@@ -83,7 +83,7 @@ func (l *Leader) Undrain(ctx context.Context, ids ...atlas.NodeID) error {
 // GiveUp declares a silent node's data lost for good. Its replicas are replaced at once, its address is free,
 // and it can never come back as itself. It refuses if a range would be left without a majority.
 func (l *Leader) GiveUp(ctx context.Context, id atlas.NodeID) error {
-	return l.editNodes(ctx, []atlas.NodeID{id}, func(r *nodeRecord) { r.Lost = true }, func(v *atlas.View) error {
+	return l.editNodes(ctx, []atlas.NodeID{id}, func(r *nodeRecord) { r.Lost, r.Displaced = true, false }, func(v *atlas.View) error {
 		if silence := l.now() - v.Node(id).Heard; silence < loggedSilenceStep {
 			return fmt.Errorf("%w: node %d was heard %v ago: drain it, or stop it and wait %v",
 				ErrRefused, id, silence.Round(time.Second), loggedSilenceStep)
