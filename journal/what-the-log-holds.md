@@ -44,8 +44,19 @@ CPU for a flood from 9.2 s to 7.5 s, and each follower's from 4.9 s to 3.5 s (`a
   fences, such as TiKV, are taken at their word, and so get less.
 - Every answer, refusals included, and every round of commands is confirmed by witnesses after the view was read.
 
+## A member that has lost its routes
+
+It used to count toward a new leader's majority while it pulled them again. We had called that a limit. A test showed it to be a
+broken promise: two members have a split, one loses its disk and the other dies, and the third gave out the route from before.
+
+So routes now follow the log's own rule. A member is *whole* if a mark outside the disk names its route file, or once it has
+gathered from a majority of whole members, or from every voter. A new leader needs the same. Holding back a member's vote until
+it had its routes would have been simpler, but puts 48 MB in the way of a timestamp.
+
+Routes can be said again, so the leader does not just wait. After 2 s it gives out those that have been reported in its term,
+and refuses the rest until the missing member is back or removed.
+
 ## Limits
 
-A member that has lost its routes counts toward a majority while it pulls them again, which takes a second or two at full size.
-If the only other holder of a change dies just then, an older route can be given out until the range reports. Gap floors and
-evictions are not mirrored or saved. Either way the storage node refuses the stale route, so this costs a retry and no data.
+In that state, a range's deposed leader that has yet to notice could still report an older route. Gap floors and evictions are
+not mirrored or saved. Either way the storage node refuses the stale route, so this costs a retry and no data.

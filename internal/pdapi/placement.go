@@ -20,7 +20,8 @@ type Placement struct {
 }
 
 // answer runs one call at the leader. Clients look for another leader only after a gRPC error, so that is how
-// losing leadership is told, while a refusal goes in the header.
+// losing leadership is told, while a refusal goes in the header. A route that may be old must not
+// leave beside a refusal either.
 func (p *Placement) answer(ctx context.Context, h *pdpb.RequestHeader, do func(*placement.Leader) error) (*pdpb.ResponseHeader, error) {
 	l, err := p.Service.Leader(ctx)
 	if err != nil {
@@ -29,7 +30,7 @@ func (p *Placement) answer(ctx context.Context, h *pdpb.RequestHeader, do func(*
 	if err := checkClusterID(l.ClusterID(), h); err != nil {
 		return nil, err
 	}
-	if err = do(l); errors.Is(err, placement.ErrNotLeader) || err != nil && ctx.Err() != nil {
+	if err = do(l); errors.Is(err, placement.ErrNotLeader) || errors.Is(err, placement.ErrUnreported) || err != nil && ctx.Err() != nil {
 		return nil, statusOf(err)
 	}
 	return headerOf(l, err), nil

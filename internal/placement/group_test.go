@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -47,8 +48,10 @@ type group struct {
 
 type member struct {
 	*group
-	addr string
-	disk *vfs.MemFS
+	addr         string
+	disk         *vfs.MemFS
+	bootDir      string
+	fromTheStart bool
 	// deaf members hear no other, and no other hears them.
 	deaf    atomic.Bool
 	term    atomic.Pointer[term]
@@ -86,7 +89,7 @@ func newEmptyGroup(t *testing.T) *group {
 		addr, reservation, err := cluster.ReserveAddr()
 		labtest.Must(t, err)
 		t.Cleanup(func() { reservation.Close() })
-		g.members = append(g.members, &member{group: g, addr: addr, disk: vfs.NewCrashableMem(), elected: make(chan *term, 1)})
+		g.members = append(g.members, &member{group: g, addr: addr, disk: vfs.NewCrashableMem(), bootDir: t.TempDir(), elected: make(chan *term, 1)})
 	}
 	for _, m := range g.members {
 		m.start()
@@ -97,10 +100,11 @@ func newEmptyGroup(t *testing.T) *group {
 }
 
 func (m *member) start() {
+	m.fromTheStart = len(m.Records("")) == 0
 	host := machine.Real()
 	now := host.Now
 	host.Now = func() time.Duration { return now() + time.Duration(m.skipped.Load()) }
-	host.FS = m.disk
+	host.FS, host.BootDir = m.disk, m.bootDir
 	host.Hears = func(addr string) bool { return !m.deaf.Load() }
 	dialer := port.Dialer{Machine: host}
 	p, err := port.Listen(m.addr, nil)
@@ -133,11 +137,14 @@ func (m *member) start() {
 	})
 }
 
-// losePower stops a member and drops what it had not synced.
+// losePower stops a member and drops what it had not synced. It keeps its marks as they were then, since a real group
+// without them would elect nobody until every member was back.
 func (m *member) losePower() {
+	marks := m.t.TempDir()
+	labtest.Must(m.t, os.CopyFS(marks, os.DirFS(m.bootDir)))
 	survived := m.disk.CrashClone(vfs.CrashCloneCfg{})
 	m.stop()
-	m.disk = survived
+	m.disk, m.bootDir = survived, marks
 }
 
 // lead elects m. An earlier leader goes on believing that it leads, until it resigns.
@@ -171,7 +178,7 @@ func (m *member) Group() mirror.Group {
 	for _, each := range m.members {
 		votes[each.addr] = true
 	}
-	return mirror.Group{ClusterID: clusterID, Self: m.addr, Votes: votes}
+	return mirror.Group{ClusterID: clusterID, Self: m.addr, Votes: votes, FromTheStart: m.fromTheStart}
 }
 
 func (g *group) Busy() bool { return false }

@@ -42,8 +42,10 @@ type Leader struct {
 	end context.CancelCauseFunc
 	// unreadable says why the log's records make no sense here. Then nothing is answered or planned.
 	unreadable error
-	// gathered is closed once the view has every route that an earlier leader may have given out.
+	// gathered is closed once the view has every route that an earlier leader may have given out, or else
+	// once unsure is set: then only the routes reported in this term are given out, until the rest have been gathered.
 	gathered     chan struct{}
+	unsure       atomic.Bool
 	bootstrapped atomic.Bool
 	// reporting has, once each and in turn, the sessions with reports in their inboxes.
 	reporting          chan *Session
@@ -118,11 +120,7 @@ func (l *Leader) run(ctx context.Context) {
 		tasks.Go(l.absorbReports)
 		tasks.Go(l.keepPlanning)
 		tasks.Go(l.keepNodeRecords)
-		tasks.Go(func() {
-			if l.mirror.Gather(l.ctx) == nil {
-				close(l.gathered)
-			}
-		})
+		tasks.Go(l.gather)
 	}
 	select {
 	case <-l.term.Done():

@@ -39,7 +39,7 @@ type running struct{ *coordinator.Member }
 
 func (m running) Group() mirror.Group {
 	status := m.Status()
-	group := mirror.Group{ClusterID: status.Cluster, Self: status.Addr, Votes: map[string]bool{}}
+	group := mirror.Group{ClusterID: status.Cluster, Self: status.Addr, Votes: map[string]bool{}, FromTheStart: m.FromTheStart()}
 	for _, each := range status.Members {
 		group.Votes[each.Addr] = !each.Learner
 	}

@@ -8,10 +8,11 @@ import (
 
 func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
 	for test, edit := range map[string]mutant.Edit{
-		"TestEpochNeverGoesBack":    {File: "internal/placement/leader.go", Old: "l.mirror.Gather(l.ctx) == nil", New: "true"},
-		"TestRouteIsHeldBack":       {File: "internal/placement/routes.go", Old: "AwaitShared(ctx, routes.newest)", New: "AwaitShared(ctx, 0)"},
-		"TestDeposedLeader":         {File: "internal/placement/leader.go", Old: "l.term.Confirm(ctx)", New: "nil"},
-		"TestNewLeaderCommandsOnly": {File: "internal/pdapi/placement.go", Old: "known == l.Fence()", New: "known.Term > 0"},
+		"TestEpochNeverGoesBack":      {File: "internal/placement/routes.go", Old: "l.mirror.Gather(l.ctx)", New: "error(nil)"},
+		"TestMemberThatLostItsRoutes": {File: "internal/placement/mirror/peer.go", Old: "return head.Whole, nil", New: "return true, nil"},
+		"TestRouteIsHeldBack":         {File: "internal/placement/routes.go", Old: "AwaitShared(ctx, routes.newest)", New: "AwaitShared(ctx, 0)"},
+		"TestDeposedLeader":           {File: "internal/placement/leader.go", Old: "l.term.Confirm(ctx)", New: "nil"},
+		"TestNewLeaderCommandsOnly":   {File: "internal/pdapi/placement.go", Old: "known == l.Fence()", New: "known.Term > 0"},
 	} {
 		t.Run(test, func(t *testing.T) {
 			t.Parallel()

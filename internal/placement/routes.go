@@ -2,9 +2,14 @@ package placement
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/placement/mirror"
 )
 
 // scanSlice ranges are copied under one hold of the view's lock.
@@ -15,6 +20,23 @@ type Routes struct {
 	leader *Leader
 	// newest is the latest change of route among those read.
 	newest atlas.Stamp
+	// unreported is a range among them that has not reported in this term, or 0.
+	unreported atlas.RangeID
+}
+
+func (l *Leader) gather() {
+	open := sync.OnceFunc(func() { close(l.gathered) })
+	for l.ctx.Err() == nil {
+		switch err := l.mirror.Gather(l.ctx); {
+		case err == nil:
+			l.unsure.Store(false)
+			open()
+			return
+		case errors.Is(err, mirror.ErrForgotten) && !l.unsure.Swap(true):
+			slog.Warn("a range has no route until it has reported", "why", err)
+			open()
+		}
+	}
 }
 
 // Route runs read, and returns nil once what it read may be given out: no later leader will answer with
@@ -28,8 +50,12 @@ func (l *Leader) Route(ctx context.Context, read func(*Routes)) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	routes := Routes{leader: l}
+	routes, unsure := Routes{leader: l}, l.unsure.Load()
 	read(&routes)
+	if unsure && routes.unreported != 0 {
+		return fmt.Errorf("range %d %w, and %v: try again, and if this lasts, start or remove that member",
+			routes.unreported, ErrUnreported, mirror.ErrForgotten)
+	}
 	if err := l.mirror.AwaitShared(ctx, routes.newest); err != nil {
 		return err
 	}
@@ -68,6 +94,9 @@ func (r *Routes) one(find func(*atlas.View) (atlas.Range, bool)) (found *atlas.R
 
 func (r *Routes) keep(route atlas.Range) atlas.Range {
 	r.newest = max(r.newest, route.Stamp)
+	if !route.Fresh {
+		r.unreported = route.ID
+	}
 	return route.Clone()
 }
 

@@ -4,6 +4,7 @@ package placement_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/pdext"
 )
@@ -149,6 +151,50 @@ func TestEpochNeverGoesBackInAnswersAfterFailoverToAStaleMember(t *testing.T) {
 	want(t, "version", c.route("h").RegionEpoch.Version, 4)
 }
 
+// Only a and b have the split. Then b loses its disk, and a dies before b has its routes again.
+func TestMemberThatLostItsRoutesDoesNotVouchForAStaleOne(t *testing.T) {
+	for name, lose := range map[string]func(old *vfs.MemFS) *vfs.MemFS{
+		"empty": func(*vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
+		"old":   func(old *vfs.MemFS) *vfs.MemFS { return old },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			a, b, c := g.members[0], g.members[1], g.members[2]
+			c.lead()
+			c.tell(three()...)
+			c.resign()
+			c.deaf.Store(true)
+			a.lead()
+			a.tell(report(100, "", "g", 3, 2))
+			old := b.disk.CrashClone(vfs.CrashCloneCfg{})
+			a.tell(report(200, "g", "k", 4, 1))
+			a.stop()
+			b.stop()
+			b.disk = lose(old)
+			b.start()
+			c.deaf.Store(false)
+			c.lead()
+			lookUp := func(key string) (*metapb.Region, error) {
+				answer, err := c.pd.GetRegion(g.ctx, &pdpb.GetRegionRequest{Header: header(), RegionKey: []byte(key)})
+				if err == nil && answer.Header.Error != nil {
+					err = errors.New(answer.Header.Error.Message)
+				}
+				return answer.GetRegion(), err
+			}
+			if route, err := lookUp("h"); err == nil {
+				t.Fatalf("answered %v", route)
+			}
+
+			// A range that reports needs nobody's memory, and the rest wait for a.
+			c.send(report(300, "p", "", 3, 1))
+			labtest.Await(t, func() error { _, err := lookUp("q"); return err })
+			a.start()
+			labtest.Await(t, func() error { _, err := lookUp("h"); return err })
+			want(t, "version", c.route("h").RegionEpoch.Version, 4)
+		})
+	}
+}
+
 // The other half of that promise: what no follower has could be lost with the leader, so it is not given out.
 func TestRouteIsHeldBackUntilAMajorityHasIt(t *testing.T) {
 	g := newGroup(t)
@@ -197,11 +243,28 @@ func TestFollowerThatFellFarBehindCatchesUp(t *testing.T) {
 	b.stop()
 	c.deaf.Store(false)
 	a.tell(report(100, "", "000001", 5, 2))
+	known := a.view()
 	a.stop()
 	b.disk = vfs.NewCrashableMem()
 	b.start()
 	c.lead()
+	want(t, "the view", c.view(), known)
+	// Only a can show that b has forgotten nothing newer.
+	a.start()
+	labtest.Await(t, func() error {
+		_, err := c.pd.GetRegion(g.ctx, &pdpb.GetRegionRequest{Header: header()})
+		return err
+	})
 	want(t, "routes", c.everything()[1:], last[1:])
+}
+
+// view is the routes that a leader has, whether or not it may give them out.
+func (m *member) view() (routes []string) {
+	m.leader().Sweep(nil, nil, func(r *atlas.Range) bool {
+		routes = append(routes, fmt.Sprint(pdext.RegionOf(*r), r.Leader, r.Term))
+		return true
+	})
+	return routes
 }
 
 func TestRoutesSurviveAPowerCutOfTheWholeGroup(t *testing.T) {

@@ -24,6 +24,7 @@ var (
 	ErrRefused         = planner.ErrRefused
 	ErrNotBootstrapped = errors.New("the cluster has no storage nodes yet: start one with `meridian store`")
 	ErrBootstrapped    = errors.New("the cluster is already bootstrapped")
+	ErrUnreported      = errors.New("has not reported to this leader")
 	ErrRemoved         = errors.New("removed for good")
 )
 

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 const (
@@ -36,6 +37,11 @@ type routeFile struct {
 	fs        vfs.FS
 	dir       string
 	clusterID uint64
+	// mark, which may be nil, holds the sum of a file that makes its member whole, and otherwise 0. A disk that was put
+	// back has no such file.
+	mark *machine.Mark
+	// sum is of the pages so far.
+	sum uint64
 
 	// file is nil until it has been written afresh, and again after an error.
 	file vfs.File
@@ -51,15 +57,42 @@ func (f *routeFile) heading() []byte {
 	return fmt.Appendf(nil, "meridian routes, format 1, cluster %x\n", f.clusterID)
 }
 
-func (f *routeFile) load(learn func(page []byte) error) {
+// load says whether the file begins with all that the mark names.
+func (f *routeFile) load(learn func(page []byte) error) (marked bool) {
+	var want uint64
+	if f.mark != nil {
+		want, _ = f.mark.Read()
+	}
 	file, err := f.fs.Open(f.path())
 	if err == nil {
 		defer file.Close()
-		err = readPages(bufio.NewReader(file), f.heading(), learn)
+		err = readPages(bufio.NewReader(file), f.heading(), func(page []byte) error {
+			err := learn(page)
+			f.add(page)
+			marked = marked || err == nil && f.sum == want
+			return err
+		})
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("some saved routes are unreadable; the other members and the storage nodes will supply them", "file", f.path(), "error", err)
 	}
+	return marked
+}
+
+// add puts a page in the sum, which is then never 0.
+func (f *routeFile) add(page []byte) {
+	f.sum = 1<<32 | uint64(crc32.Update(uint32(f.sum), castagnoli, page))
+}
+
+func (f *routeFile) moveMark(whole bool) {
+	if f.mark == nil {
+		return
+	}
+	var sum uint64
+	if whole && f.file != nil {
+		sum = f.sum
+	}
+	_ = f.mark.Move(sum) // It is memory, and the consensus log's own mark stops the member if that fails.
 }
 
 func readPages(r io.Reader, heading []byte, learn func(page []byte) error) error {
@@ -108,10 +141,13 @@ func (m *Mirror) keepSaving(ctx context.Context, f *routeFile) {
 	defer f.close()
 	var saved atlas.Stamp
 	var failedAt time.Time
-	var bloated bool
+	var wholeAt atlas.Stamp
+	var bloated, whole bool
 	changed := func() bool {
 		bloated = m.view.Stamp()-f.writtenAt > atlas.Stamp(2*m.view.Len()+rewriteSlack)
-		return m.view.Stamp() > saved
+		wasWhole := whole
+		whole, wholeAt = m.whole, m.wholeAt
+		return m.view.Stamp() > saved || whole != wasWhole
 	}
 	for m.await(ctx, changed) == nil {
 		var err error
@@ -129,6 +165,7 @@ func (m *Mirror) keepSaving(ctx context.Context, f *routeFile) {
 			failedAt = time.Now()
 			continue
 		}
+		f.moveMark(whole && saved >= wholeAt)
 		m.update(func() { m.saved = saved })
 	}
 }
@@ -136,6 +173,7 @@ func (m *Mirror) keepSaving(ctx context.Context, f *routeFile) {
 // saveAfresh replaces the file. Until the new one is whole the old one stands.
 func (m *Mirror) saveAfresh(f *routeFile) (saved atlas.Stamp, err error) {
 	f.close()
+	f.sum = 0
 	draft := f.path() + ".new"
 	if f.file, err = f.fs.Create(draft, vfs.WriteCategoryUnspecified); err != nil {
 		return 0, err
@@ -166,6 +204,7 @@ func (m *Mirror) saveSome(f *routeFile, since atlas.Stamp) (saved atlas.Stamp, a
 			all = saved == v.Stamp()
 		})
 		f.pages = appendPage(f.pages, page)
+		f.add(page)
 	}
 	return saved, all, f.write(f.pages)
 }

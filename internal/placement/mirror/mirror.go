@@ -3,11 +3,12 @@
 // Routes need no log: a newer one always wins, so views agree in whatever order they learn. Each member
 // simply pulls the changes of every other. Two waits keep an answer from going back across a failover: a
 // leader tells nobody of a route until a majority has saved it (AwaitShared), and a new leader first
-// catches up with a majority (Gather).
+// catches up with a majority that has lost none (Gather).
 package mirror
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -33,6 +35,8 @@ type Group struct {
 	// Self is this member's address. Votes has every member's, and says whether that member is a voter.
 	Self  string
 	Votes map[string]bool
+	// FromTheStart says that this process has been a member since before the cluster had a range.
+	FromTheStart bool
 }
 
 // Mirror owns a member's view, and the lock on it.
@@ -51,8 +55,12 @@ type Mirror struct {
 	peers map[string]*peer
 	// saved is how far the view is on disk, or would be if the disk worked.
 	saved atlas.Stamp
-	// leading makes peers pull from us at full speed, and gathering makes us pull from them at full speed.
-	leading, gathering bool
+	// whole is explained in gather.go. It has been true since the view was at wholeAt.
+	whole   bool
+	wholeAt atlas.Stamp
+	// leading makes peers pull from us at full speed. We pull from them at full speed while calls are gathering.
+	leading   bool
+	gathering int
 	// news is closed, and forgotten, when the routes or any field above change. It is nil if nobody waits.
 	news chan struct{}
 }
@@ -78,9 +86,18 @@ func (m *Mirror) Run(ctx context.Context) {
 		}
 	}
 	file := routeFile{fs: m.dialer.Machine.FS, dir: m.dir, clusterID: group.ClusterID}
-	file.load(m.learn)
+	// Without a mark the routes are gathered at every start, and nothing else is lost.
+	if mark, err := m.dialer.Machine.OpenMark(fmt.Sprintf("routes-%x-%x", group.ClusterID, leadership.IDOf(group.Self))); err == nil {
+		defer mark.Close()
+		file.mark = mark
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	if marked := file.load(m.learn); marked || group.FromTheStart {
+		m.update(m.becomeWhole)
+	} else {
+		tasks.Go(func() { m.regain(ctx) })
+	}
 	tasks.Go(func() { m.keepSaving(ctx, &file) })
 	for ok := true; ok; ok = machine.Sleep(ctx, retryEvery) {
 		group := m.look()
@@ -132,32 +149,12 @@ func (m *Mirror) AwaitShared(ctx context.Context, stamp atlas.Stamp) error {
 // Lead says whether this member leads, and so has routes that nobody else has.
 func (m *Mirror) Lead(leading bool) { m.update(func() { m.leading = leading }) }
 
-// Gather returns once this view has every route that some majority had when it was called. One call at a time.
-func (m *Mirror) Gather(ctx context.Context) error {
-	m.update(func() { m.gathering = true })
-	defer m.update(func() { m.gathering = false })
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	asked, caughtUp := map[*peer]bool{}, map[*peer]bool{}
-	return m.await(ctx, func() bool {
-		for _, p := range m.peers {
-			if !asked[p] {
-				asked[p] = true
-				asking.Go(func() {
-					if m.catchUp(ctx, p) == nil {
-						m.update(func() { caughtUp[p] = true })
-					}
-				})
-			}
-		}
-		return m.majority(true, func(p *peer) bool { return caughtUp[p] })
-	})
+func (m *Mirror) majority(self bool, has func(*peer) bool) bool {
+	agreed, voters := m.count(self, has)
+	return 2*agreed > voters
 }
 
-func (m *Mirror) majority(self bool, has func(*peer) bool) bool {
-	voters, agreed := 0, 0
+func (m *Mirror) count(self bool, has func(*peer) bool) (agreed, voters int) {
 	for addr, votes := range m.group.Votes {
 		if !votes {
 			continue
@@ -167,7 +164,7 @@ func (m *Mirror) majority(self bool, has func(*peer) bool) bool {
 			agreed++
 		}
 	}
-	return 2*agreed > voters
+	return agreed, voters
 }
 
 func (m *Mirror) learn(page []byte) (err error) {

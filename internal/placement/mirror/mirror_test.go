@@ -16,7 +16,7 @@ import (
 // alone runs the mirror of a group of one.
 func alone(t *testing.T, disk vfs.FS) (m *Mirror, stop func()) {
 	host := machine.Real()
-	host.FS = disk
+	host.FS, host.BootDir = disk, t.TempDir()
 	m = New(port.Dialer{Machine: host}, "/", func() Group { return Group{ClusterID: 7, Self: "a", Votes: map[string]bool{"a": true}} })
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup

@@ -17,7 +17,7 @@ import (
 )
 
 // Path is where a member's HTTP server must put its Mirror. It names the version of the exchange.
-const Path = "/mirror/v1"
+const Path = "/mirror/v2"
 
 const (
 	// maxHold is how long a pull waits for a change, and pullTimeout how long before it is given up for lost.
@@ -58,9 +58,9 @@ type pull struct {
 
 // pageHead opens the answer to a pull. The routes follow it.
 type pageHead struct {
-	Next    cursor
-	Last    atlas.Stamp
-	Leading bool
+	Next           cursor
+	Last           atlas.Stamp
+	Leading, Whole bool
 }
 
 // ServeHTTP answers another member's pull.
@@ -94,7 +94,7 @@ func (m *Mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer pageBuffers.Put(buffer)
 	head, page := pageHead{Next: cursor{Incarnation: m.incarnation}}, buffer[:0]
 	m.With(func(v *atlas.View) {
-		if head.Last, head.Leading = v.Stamp(), m.leading; !ask.Peek {
+		if head.Last, head.Leading, head.Whole = v.Stamp(), m.leading, m.whole; !ask.Peek {
 			page, head.Next.Stamp = v.AppendRoutes(page, since, pageBytes)
 		}
 	})
@@ -143,13 +143,14 @@ func (m *Mirror) follow(ctx context.Context, p *peer) {
 			saved = saving
 		}
 		if !head.Leading && len(page) > 0 {
-			m.awaitFor(ctx, leisure, func() bool { return m.gathering })
+			m.awaitFor(ctx, leisure, func() bool { return m.gathering > 0 })
 		}
 	}
 }
 
-// catchUp returns once this view has everything that the peer's had at some moment after the call.
-func (m *Mirror) catchUp(ctx context.Context, p *peer) error {
+// catchUp returns once this view has everything that the peer's had at some moment after the call, and says
+// whether the peer was whole then.
+func (m *Mirror) catchUp(ctx context.Context, p *peer) (whole bool, err error) {
 	for {
 		head, _, err := m.pull(ctx, p, pull{Peek: true}, new(bytes.Buffer))
 		reached := func() bool {
@@ -157,10 +158,10 @@ func (m *Mirror) catchUp(ctx context.Context, p *peer) error {
 		}
 		// The peer may restart meanwhile, and then needs asking again.
 		if err == nil && m.awaitFor(ctx, pullTimeout, reached) {
-			return nil
+			return head.Whole, nil
 		}
 		if !machine.Sleep(ctx, retryEvery) {
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 	}
 }
