@@ -40,6 +40,16 @@ func awaitWaiting(t *testing.T, c *cluster.Cluster, n *cluster.Node, saying stri
 	})
 }
 
+func awaitLog(t *testing.T, n *cluster.Node, saying string) {
+	t.Helper()
+	labtest.Await(t, func() error {
+		if log := n.LogTail(20); !strings.Contains(log, saying) {
+			return fmt.Errorf("%s has not said %q: %s", n.Name, saying, log)
+		}
+		return nil
+	})
+}
+
 func TestAWipedFounderWaitsForTheGroupThatItHasGrownInto(t *testing.T) {
 	t.Parallel()
 	c, founder := outgrow(t)
@@ -87,6 +97,9 @@ func TestStorageNodesThatWereStartedEmptyByMistakeComeBackOnTheirDisks(t *testin
 func TestAStorageNodeThatWasStartedEmptyDoesNotComeBackOnAnOldDisk(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 3, Ranges: 4})
+	for _, n := range c.Stores { // One that is killed before it has a mark waits for all the others.
+		awaitLog(t, n, "storage node is up")
+	}
 	old := c.Stores[0]
 	labtest.Must(t, old.SaveDisk())
 	labtest.Must(t, old.Start())
@@ -99,12 +112,7 @@ func TestAStorageNodeThatWasStartedEmptyDoesNotComeBackOnAnOldDisk(t *testing.T)
 	labtest.Must(t, old.Reboot())
 	labtest.Must(t, old.PutBackDisk())
 	labtest.Must(t, old.Start())
-	labtest.Await(t, func() error {
-		if log := old.LogTail(20); !strings.Contains(log, "was told of write") {
-			return fmt.Errorf("the disk has not been exposed: %s", log)
-		}
-		return nil
-	})
+	awaitLog(t, old, "was told of write")
 	labtest.Must(t, c.Stores[1].Start())
 	swap(t, c, "key", "confirmed", "written again")
 }
