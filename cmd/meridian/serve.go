@@ -25,7 +25,7 @@ import (
 const retireTime = 2 * time.Second
 
 type serveCmd struct {
-	Name      string `required:"" help:"This member's name in --peers."`
+	Name      string `required:"" placeholder:"NAME" help:"This member's name in --peers."`
 	Data      string `required:"" placeholder:"DIR" help:"Where the member keeps its log."`
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for clients, peers and HTTP, over TCP and UDP."`
 	Peers     string `required:"" placeholder:"NAME=HOST:PORT,..." help:"Every member, this one too, as others reach it."`

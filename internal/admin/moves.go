@@ -56,7 +56,7 @@ func describe(m planner.Move) string {
 	case m.Kind == planner.Merge:
 		return fmt.Sprintf("merge into range %d", m.Into)
 	case m.Kind == planner.Transfer:
-		return fmt.Sprintf("lead from node %d", m.To)
+		return fmt.Sprintf("pass the lead to node %d", m.To)
 	case m.To == 0:
 		return fmt.Sprintf("leave node %d", m.From)
 	case m.From == 0:

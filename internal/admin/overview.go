@@ -212,6 +212,8 @@ func (o *Overview) judge(now time.Time) {
 		o.Summary = "timestamps are served; there are no storage nodes yet"
 	case o.Census.Short > 0:
 		o.Summary = "timestamps and all keys are served, but some ranges are short of replicas"
+	case o.Verdict == Degraded:
+		o.Summary = "timestamps and all keys are served, and every range has all its replicas, but something needs attention"
 	default:
 		o.Summary = "timestamps and all keys are served, and every range has all its replicas"
 	}

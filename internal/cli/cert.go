@@ -44,8 +44,8 @@ func (c certCACmd) Run() error {
 
 type certIssueCmd struct {
 	Role trust.Role `required:"" enum:"member,relay,store,gateway,admin" placeholder:"ROLE" help:"One of ${enum}."`
-	Name string     `required:"" help:"Who holds it. Give each storage node a name of its own."`
-	Host []string   `help:"Names and IP addresses at which a member, relay or storage node is called."`
+	Name string     `required:"" placeholder:"NAME" help:"Who holds it. Give each storage node a name of its own."`
+	Host []string   `placeholder:"HOST" help:"Names and IP addresses at which a member, relay or storage node is called."`
 	Days int        `default:"365" help:"How long it is valid."`
 	Out  string     `placeholder:"DIR" help:"Where to write it (default: NAME, beside the authority)."`
 	authorityFlag

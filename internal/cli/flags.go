@@ -16,7 +16,7 @@ import (
 
 // AddrFlag says where the cluster is.
 type AddrFlag struct {
-	Addr []string `env:"MERIDIAN_ADDR" default:"127.0.0.1:2379" placeholder:"HOST:PORT" help:"One or more members, separated by commas."`
+	Addr []string `env:"MERIDIAN_ADDR" default:"127.0.0.1:2379" placeholder:"HOST:PORT" help:"One or more members, separated by commas; by default ${default}."`
 }
 
 // AfterApply drops the scheme that PD's tools put before an address, and refuses what is no address.

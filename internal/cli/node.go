@@ -25,7 +25,7 @@ func (nodeCmd) Help() string {
 }
 
 type nodeListCmd struct {
-	Rack string `help:"Only this rack."`
+	Rack string `placeholder:"RACK" help:"Only this rack."`
 	All  bool   `help:"Removed nodes too."`
 	operatorFlags
 }
@@ -81,7 +81,7 @@ func (c nodeRemoveCmd) Run(ctx context.Context) error {
 // nodeChoice names nodes by ID or by rack.
 type nodeChoice struct {
 	Nodes []atlas.NodeID `arg:"" optional:"" name:"node" help:"The nodes' IDs."`
-	Rack  string         `help:"All nodes of this rack (ZONE/RACK if they have a zone)."`
+	Rack  string         `placeholder:"RACK" help:"All nodes of this rack (ZONE/RACK if they have a zone)."`
 }
 
 func (c nodeChoice) resolve(ctx context.Context, api *admin.Client) ([]atlas.NodeID, error) {

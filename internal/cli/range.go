@@ -43,7 +43,7 @@ func (f rangeFilter) query() url.Values {
 
 type rangeListCmd struct {
 	Key   admin.Key `placeholder:"KEY" help:"Start with the range of this key: ${key_syntax}."`
-	State string    `help:"Only ranges that are no-majority, short, rack-bound, unreported, copying, behind or draining."`
+	State string    `placeholder:"STATE" help:"Only ranges that are no-majority, short, rack-bound, unreported, copying, behind or draining."`
 	rangeFilter
 	operatorFlags
 }

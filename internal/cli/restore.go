@@ -18,7 +18,7 @@ import (
 
 type restoreCmd struct {
 	File  string `arg:"" help:"A file written by 'meridian backup'."`
-	Name  string `required:"" help:"The member whose directory to write."`
+	Name  string `required:"" placeholder:"NAME" help:"The member whose directory to write."`
 	Data  string `required:"" placeholder:"DIR" help:"That member's data directory, which must be empty."`
 	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the members in the backup)."`
 	generationFlags
