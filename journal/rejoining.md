@@ -55,9 +55,10 @@ whose disk lagged turned away a member that its followers had already added.
 A group that grew from one member may leave that member with a `--peers` of one. Wiped, it waited 300 ms for a call and
 then founded a rival cluster. A longer wait would slow every first start, and still be a guess. Two things were built instead.
 
-- **A second mark** says that this command line's group has other members. The first could not: it is named for the cluster,
-  which an empty disk does not know. This one is named for the list *and the directory*, or nobody could found a new
-  cluster at an address that an old one had used in this boot.
+- **A second mark** says that this member has others. The first could not: it is named for the cluster, which an empty
+  disk does not know. This one is named for the member *and its directory*, or nobody could found a new cluster at an address
+  that an old one had used in this boot. At first it was named for `--peers`, and so missed a member of three that is wiped and
+  then given a list of one by mistake. The independent check showed that.
 - **A group of one yields** when another cluster's member calls it as its own. It marks its log as lost. Exiting would not do,
   since it would serve again at each restart, and neither would joining the caller: that may be a leftover, and this log the true one.
   The price is that such a leftover stops a true group of one until `meridian recover`. Larger groups still need a majority of quarrels.

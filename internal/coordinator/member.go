@@ -49,7 +49,7 @@ type Member struct {
 	config  Config
 	door    *door.Door
 	disk    *disk
-	founder founderMark
+	company *machine.Mark
 
 	// events run on the member's loop, which alone touches node, outboxes, tickets and ticket.
 	events   chan func(leadership.Time)
@@ -92,17 +92,20 @@ func Start(config Config) (_ *Member, err error) {
 	defer func() {
 		if err != nil {
 			m.disk.close()
-			m.founder.close()
+		}
+		if err != nil && m.company != nil {
+			_ = m.company.Close()
 		}
 	}()
 	standing, err := m.disk.standing()
 	if err != nil {
 		return nil, err
 	}
-	nodeConfig := leadership.Config{Name: config.Name, Peers: config.Peers, LeaseOnly: config.LeaseOnly, Seed: rand.Uint64()}
-	if m.founder, nodeConfig.Outgrown, err = openFounderMark(config); err != nil {
+	if m.company, err = openCompany(config); err != nil {
 		return nil, err
 	}
+	nodeConfig := leadership.Config{Name: config.Name, Peers: config.Peers, LeaseOnly: config.LeaseOnly, Seed: rand.Uint64()}
+	nodeConfig.SharedCluster, _ = m.company.Read()
 	if m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, standing); err != nil {
 		return nil, err
 	}
@@ -136,7 +139,7 @@ func (m *Member) do(event func(leadership.Time)) {
 
 func (m *Member) run(ctx context.Context) {
 	defer close(m.stopped)
-	defer m.founder.close()
+	defer m.company.Close()
 	defer m.publish(new(leadership.Stance), nil)
 	timer, chores := time.NewTimer(0), time.NewTicker(choresEvery)
 	defer chores.Stop()
@@ -217,7 +220,7 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 		!slices.Equal(v.state.Members, old.state.Members)
 	if changed {
 		v.next = make(chan struct{})
-		m.founder.follow(v.status)
+		m.markCompany(v.status)
 	}
 	m.published.Store(v)
 	for _, ticket := range applied {

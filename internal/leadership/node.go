@@ -24,8 +24,8 @@ type Config struct {
 	Peers Members
 	// LeaseOnly serves without witnesses, which is right only while this member's steady clock runs.
 	LeaseOnly bool
-	// Outgrown is the cluster that this member, though Peers lists only itself, is known to share with others, or 0.
-	Outgrown uint64
+	// SharedCluster is one that the machine remembers this member sharing with others, or 0. If so, it founds none alone.
+	SharedCluster uint64
 	// Seed must differ at every start.
 	Seed uint64
 }

@@ -145,9 +145,9 @@ func (n *Node) found(best Log) {
 	differs := func(m Member) bool { return compareFoundings(r.evidence[m.ID()].Base, best.Base) != 0 }
 	switch {
 	case n.Now < r.foundAfter || slices.ContainsFunc(n.peers, func(p *peer) bool { return n.up(p) && p.last.Cluster != 0 }):
-	case best.Empty() && n.config.Outgrown != 0:
-		r.waiting = fmt.Sprintf("its directory is empty, but it was in cluster %d with other members: start them, "+
-			"or choose another --data to found a new cluster", n.config.Outgrown)
+	case best.Empty() && len(n.config.Peers) == 1 && n.config.SharedCluster != 0:
+		r.waiting = fmt.Sprintf("its directory is empty, but it was in cluster %d with other members: list them in --peers, "+
+			"or choose another --data to found a new cluster", n.config.SharedCluster)
 	case best.Empty() && n.config.Peers[0] == n.self:
 		n.adopt(Founding(State{
 			Cluster: n.random.Uint64()>>1 | 1, Generation: 1, Members: n.config.Peers, Lists: []string{n.config.Peers.String()},

@@ -59,6 +59,23 @@ func TestAWipedFounderWaitsForTheGroupThatItHasGrownInto(t *testing.T) {
 	awaitVoters(t, c, c.Members...)
 }
 
+func TestAWipedMemberThatIsGivenAListOfOneFoundsNothing(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Faulty: true})
+	n := c.Members[0]
+	awaitVoters(t, c, c.Members...)
+	cluster.Partition(c.Members[:1], c.Members[1:])
+	wipe(t, n)
+	n.Args = append(n.Args, "--peers", n.Name+"="+n.Addr)
+	labtest.Must(t, n.Start())
+	awaitWaiting(t, c, n, "with other members")
+
+	n.Kill()
+	n.Args = append(n.Args, "--data", t.TempDir())
+	labtest.Must(t, n.Start())
+	awaitVoters(t, c, n)
+}
+
 func TestARivalClusterEndsWhenTheTrueOneCallsItsMember(t *testing.T) {
 	t.Parallel()
 	c, founder := outgrow(t)
