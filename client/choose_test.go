@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/batch"
 	"github.com/ledgerline/meridian/internal/fastlane"
 )
 
@@ -100,5 +102,28 @@ func TestAClientWithNoDoorLeftTriesEveryMemberThatItHasHeardOf(t *testing.T) {
 				t.Fatalf("a roster %s: the last member is never tried", name)
 			}
 		}
+	}
+}
+
+type ignored struct{}
+
+func (ignored) Receive(uint64, Timestamp, error) {}
+
+func TestOnlyAnAnswerToARetryDrawsAGatewayAwayFromHome(t *testing.T) {
+	home, spare := &fastlane.Link{Addr: "home:1"}, &fastlane.Link{Addr: "spare:1"}
+	c := &Client{began: time.Now(), queue: batch.New[request](policy), retry: time.NewTimer(time.Hour)}
+	c.doors = doors{links: []*fastlane.Link{home, spare}, current: spare}
+	answer := func(serial uint64) {
+		c.receiveFrame(spare, fastlane.Frame{Kind: fastlane.Answer, Serial: serial, Body: binary.LittleEndian.AppendUint64(nil, 10*serial)})
+	}
+	_ = c.Request(ignored{}, 0)
+	c.hearRoster(home, nil)
+	if answer(1); c.doors.current != home {
+		t.Fatal("a question that was out as the gateway turned home took it away again")
+	}
+	_ = c.Request(ignored{}, 0)
+	c.ask(c.now() + time.Second)
+	if answer(3); c.doors.current != spare {
+		t.Fatal("the gateway stayed with a door that was overtaken")
 	}
 }

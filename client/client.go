@@ -79,7 +79,9 @@ type Client struct {
 	doors   doors
 	queue   *batch.Queue[request]
 	// floors holds, for each open question, the highest timestamp received before it was sent.
-	floors  [batch.Window]Timestamp
+	floors [batch.Window]Timestamp
+	// retried says which of them were asked in place of an earlier one.
+	retried [batch.Window]bool
 	highest Timestamp
 	// retry fires at retryAt, or is stopped if that is zero.
 	retry   *time.Timer

@@ -48,16 +48,19 @@ func (d *doors) open(p *fastlane.Packet, f *fastlane.Frame) *fastlane.Link {
 	return nil
 }
 
-// answered follows the door that was first. A late answer brings the client home, but only once between two checks:
-// a door that had a hiccup gets its gateways back at once, and one that stays slow does not.
-func (d *doors) answered(link *fastlane.Link, first bool) {
+// answered follows a door that overtook the current one, by answering a retry first. No other answer of a spare
+// counts: a busy gateway always has a question out as it turns home, and would never get there.
+//
+// A late answer brings the client home, but only once between two checks: a door that had a hiccup gets its gateways
+// back at once, and one that stays slow does not.
+func (d *doors) answered(link *fastlane.Link, overtook bool) {
 	if link == d.current {
 		return
 	}
-	if first {
+	if overtook {
 		d.strikes++
 	}
-	if first || link == d.links[0] && d.strikes <= 1 {
+	if overtook || link == d.links[0] && d.strikes <= 1 {
 		d.current = link
 	}
 }

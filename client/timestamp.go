@@ -90,7 +90,7 @@ func (c *Client) add(r request) (position uint64, err error) {
 // ask sends the questions that are due, and sets the timer for the next retry.
 func (c *Client) ask(now time.Duration) {
 	for q, ok := c.queue.Next(now); ok; q, ok = c.queue.Next(now) {
-		c.floors[q.Serial%batch.Window] = c.highest
+		c.floors[q.Serial%batch.Window], c.retried[q.Serial%batch.Window] = c.highest, q.Retries > 0
 		f := fastlane.Frame{Kind: fastlane.Ask, Serial: q.Serial, Body: binary.LittleEndian.AppendUint32(c.packet.Body(), q.Count)}
 		if line := c.doors.pick(q.Retries); line != nil && line.Datagrams() {
 			c.socket.send(line.Seal(&c.packet, f), line.To)
@@ -143,7 +143,7 @@ func (c *Client) answerAndUnlock(link *fastlane.Link, f fastlane.Frame) (more bo
 		c.mu.Unlock()
 		return true
 	}
-	c.doors.answered(link, c.queue.Open(f.Serial))
+	c.doors.answered(link, c.queue.Open(f.Serial) && c.retried[f.Serial%batch.Window])
 	done := outcomes.Get().(*[]outcome)
 	now, floor := c.now(), c.floors[f.Serial%batch.Window]
 	wentBack := last < uint64(floor)+uint64(c.queue.Count(f.Serial))
