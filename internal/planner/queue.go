@@ -169,24 +169,30 @@ func (p *Planner) serveQueues() {
 	}
 }
 
-// shareBacklogs hands ranges that wait for repair to leaders with much shorter queues. Only a leader sends a
+// shareBacklogs hands ranges that wait for repair to leaders with shorter queues. Only a leader sends a
 // copy, so a repair would otherwise last as long as the longest queue, with the other replicas' nodes idle.
 func (p *Planner) shareBacklogs() {
 	for _, n := range p.nodes {
 		if first, ok := n.copies.Min(); !ok || !first.need.Reason.Cause.urgent() {
 			continue
 		}
-		for tries := 0; tries < 2*lanes && n.copies.Len() > 2*lanes && n.choresRunning < lanes; tries++ {
+		for tries := 0; tries < 2*lanes && n.copies.Len() > 0 && n.choresRunning < lanes; tries++ {
 			t, _ := n.copies.GetAt(p.random.IntN(n.copies.Len()))
 			r, exists := p.view.Range(t.id)
 			if !exists || r.Leader != n.ID || !t.need.Reason.Cause.urgent() || !p.commandable(&r) {
 				continue
 			}
-			if to := p.successor(&r); to != nil && n.copies.Len() > 2*(to.copies.Len()+lanes) && p.mayLead(&r, to) {
+			if to := p.successor(&r); to != nil && n.outlasts(to) && p.mayLead(&r, to) {
 				p.start(&r, Move{Kind: Transfer, To: to.ID, Reason: Reason{Cause: Backlog, Node: n.ID}})
 			}
 		}
 	}
+}
+
+// outlasts says whether n has so many more copies to send than other that one is worth a transfer.
+func (n *node) outlasts(other *node) bool {
+	own, theirs := n.copies.Len()+n.out.copies-n.choresRunning, other.copies.Len()+other.out.copies
+	return own > theirs+theirs/8+lanes/2
 }
 
 // maySend spares the search for a target when the first copy in a node's queue could not even leave it.
