@@ -46,9 +46,10 @@ const (
 
 // Member is safe for concurrent use.
 type Member struct {
-	config Config
-	door   *door.Door
-	disk   *disk
+	config  Config
+	door    *door.Door
+	disk    *disk
+	company *machine.Mark
 
 	// events run on the member's loop, which alone touches node, outboxes, tickets and ticket.
 	events   chan func(leadership.Time)
@@ -72,6 +73,8 @@ type published struct {
 	state  leadership.State
 	status Status
 	term   *Term
+	// fromTheStart is set for good once this process has been current while the log had no record.
+	fromTheStart bool
 	// next is closed when the leader, the term, the standing or the list of members changes.
 	next chan struct{}
 }
@@ -90,12 +93,19 @@ func Start(config Config) (_ *Member, err error) {
 		if err != nil {
 			m.disk.close()
 		}
+		if err != nil && m.company != nil {
+			_ = m.company.Close()
+		}
 	}()
 	standing, err := m.disk.standing()
 	if err != nil {
 		return nil, err
 	}
+	if m.company, err = openCompany(config); err != nil {
+		return nil, err
+	}
 	nodeConfig := leadership.Config{Name: config.Name, Peers: config.Peers, LeaseOnly: config.LeaseOnly, Seed: rand.Uint64()}
+	nodeConfig.SharedCluster, _ = m.company.Read()
 	if m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, standing); err != nil {
 		return nil, err
 	}
@@ -129,6 +139,7 @@ func (m *Member) do(event func(leadership.Time)) {
 
 func (m *Member) run(ctx context.Context) {
 	defer close(m.stopped)
+	defer m.company.Close()
 	defer m.publish(new(leadership.Stance), nil)
 	timer, chores := time.NewTimer(0), time.NewTicker(choresEvery)
 	defer chores.Stop()
@@ -197,6 +208,7 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 	m.stance.Store(stance)
 	old := m.published.Load()
 	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
+	v.fromTheStart = old.fromTheStart || v.status.Standing == leadership.Current && len(v.state.Records) == 0
 	if v.term != nil && (!stance.Leads() || stance.Fence() != v.term.fence) {
 		v.term = nil
 	}
@@ -208,6 +220,7 @@ func (m *Member) publish(stance *leadership.Stance, applied []uint64) {
 		!slices.Equal(v.state.Members, old.state.Members)
 	if changed {
 		v.next = make(chan struct{})
+		m.markCompany(v.status)
 	}
 	m.published.Store(v)
 	for _, ticket := range applied {
@@ -287,6 +300,9 @@ func (m *Member) Status() Status { return m.published.Load().status }
 
 // ClusterID is zero until the group has formed.
 func (m *Member) ClusterID() uint64 { return m.published.Load().state.Cluster }
+
+// FromTheStart says that this process has been a member since before anything was recorded, so that it has forgotten nothing.
+func (m *Member) FromTheStart() bool { return m.published.Load().fromTheStart }
 
 // State is the log as applied here, which on a follower may lag. It must not be changed by the caller.
 func (m *Member) State() leadership.State { return m.published.Load().state }
