@@ -174,7 +174,7 @@ func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
 	}
 	n.reshape(r, after)
 	if c.Kind == shape.AddLearner && r.serves() && n.alive(c.Peer) {
-		n.beginCopy(r, c.Peer, n.follower(r, c.Peer.Id)) // It is surely missing, and its rate is already reserved.
+		n.beginCopy(r, r.Peer(c.Peer.Id), n.follower(r, c.Peer.Id)) // It is surely missing, and its rate is already reserved.
 	}
 	for _, piece := range shapes[1:] {
 		if n.buried(piece) { // It came and went by copies of its own, while this range's was still on its way.
