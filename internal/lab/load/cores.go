@@ -41,7 +41,7 @@ func Confine(cores []int) error {
 // occupy is Confine, and where it is allowed keeps other programs off those cores. A hundred gateways would not all
 // stop for a time slice on machines of their own.
 func occupy(cores []int) error {
-	const priority = -15
+	const priority = -5
 	return errors.Join(Confine(cores), eachThread(func(id int) { unix.Setpriority(unix.PRIO_PROCESS, id, priority) }))
 }
 
