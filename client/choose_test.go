@@ -63,6 +63,13 @@ func TestGatewaysSpreadByCapacityAndLeaveTheLeader(t *testing.T) {
 	}
 }
 
+func TestGatewaysLeaveADoorThatIsBehindThoughItAnswersNoMore(t *testing.T) {
+	roster := []fastlane.Door{{Addr: "behind:1", Loops: 4, Behind: 100}, {Addr: "other:1", Loops: 4}}
+	if shares := settle(roster, 30); shares[0] > 0.47 {
+		t.Fatalf("the doors have %.2f of the load", shares)
+	}
+}
+
 func TestARelayThatGoesByThisMachinesNameIsPreferred(t *testing.T) {
 	roster := []fastlane.Door{
 		{Addr: "member:1", Flags: fastlane.IsMember | fastlane.IsLeader, Loops: 1}, {Addr: "relay:1", Loops: 1}, {Addr: hostname + ":1", Loops: 1},

@@ -64,8 +64,9 @@ type Door struct {
 	cluster atomic.Uint64
 	// generation is the highest that any member has shown. A majority of an earlier one may still be alive.
 	generation atomic.Uint64
-	busy       atomic.Bool
-	waits      prometheus.Histogram
+	// nearPeak lets the loops spin: this door is busy, or one that polls it.
+	nearPeak atomic.Bool
+	waits    prometheus.Histogram
 
 	stop    context.CancelFunc
 	running sync.WaitGroup

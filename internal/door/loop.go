@@ -141,7 +141,7 @@ func (l *loop) run() {
 }
 
 func (l *loop) wait(waits []unix.PollFd) {
-	if l.pace.maySpin() && l.door.busy.Load() {
+	if l.pace.maySpin() && l.door.nearPeak.Load() {
 		l.pace.glance(waits)
 	} else {
 		l.lookedAt.Store(0)

@@ -80,9 +80,12 @@ func (d *Door) Doors() []fastlane.Door {
 	return doors
 }
 
-// Busy says whether this door, or in a member any door, has a quarter or more of the messages that it can answer.
-func (d *Door) Busy() bool { return d.busy.Load() }
+// Busy says whether some member's door is busy, so that the members have little to spare for other work.
+func (d *Door) Busy() bool {
+	return slices.ContainsFunc(d.Doors(), func(door fastlane.Door) bool { return door.Flags&fastlane.IsMember != 0 && isBusy(door) })
+}
 
+// isBusy says whether a door has a quarter or more of the messages that it can answer.
 func isBusy(door fastlane.Door) bool {
 	const busyLoop = 50_000
 	return door.Messages > busyLoop*uint32(door.Loops)
@@ -115,7 +118,7 @@ func (d *Door) announce(ctx context.Context) {
 			}
 			d.roster.compile(self, members, now)
 		}
-		d.busy.Store(isBusy(self) || d.config.Member != nil && slices.ContainsFunc(d.Doors(), isBusy))
+		d.nearPeak.Store(isBusy(self) || d.config.Member != nil && slices.ContainsFunc(d.Doors(), isBusy))
 		announcement := fastlane.AppendDoors(nil, self)
 		for _, l := range d.loops {
 			l.relink(ctx, members)

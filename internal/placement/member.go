@@ -15,7 +15,7 @@ type Member interface {
 	LeaderAddr() string
 	// Records returns the log's records under a prefix, as applied here.
 	Records(prefix string) map[string][]byte
-	// Busy says whether timestamps are near their peak.
+	// Busy says whether timestamps take much of the members' cores.
 	Busy() bool
 	// Term returns the term in which this member leads, or nil.
 	Term() Term

@@ -105,7 +105,7 @@ func (s *Session) Next() (Message, error) {
 // absorbReports is all the bulk work of a flood, on one goroutine, so that timestamps keep the other cores.
 // While they are busy it also rests, which slows the decoding before it and the followers after it.
 func (l *Leader) absorbReports() {
-	const shift, restPerShift = time.Millisecond, 3
+	const shift, restPerShift = time.Millisecond, 8
 	var worked time.Duration
 	for {
 		if worked >= shift {
