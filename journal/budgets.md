@@ -74,8 +74,8 @@ which in the middle of a repair is too high, so it throttles less until the repa
 96 MB, and runs the bank at 300 transfers a second. It kills a node, then a rack, and times the bank from the end
 of the wait until every range is whole. The nodes' own limit on copies is lifted, so only the budgets hold them back.
 
-**The target of 1.5 times the quiet p99 is met for a node and missed for a rack**, at a third of that rate: see the last
-table. Every run in the first table healed by itself with no violation, but all
+**The target of 1.5 times the quiet p99 is met at a third of that rate**, since copies left the node's loop: see the last
+section. Every run in the first table healed by itself with no violation, but all
 were on a machine with 32 cores and a load average of 60 to 500, where the quiet p99 itself ranged from 30 ms to 12 s.
 The first two were saturated before any fault and were stopped. The rate was then halved, so **the table below is at
 `--rate 150`**. Runs at that rate were saturated too, which points at the machine, and the default is 300 again.
@@ -104,3 +104,43 @@ much for ten cores in any case. With `--rate 100`, at e3587df, one run each:
 |---|---|---|---|---|
 | on | 27.0 ms | 30.3 ms (1.12 times), for 32 s | 55.7 ms (2.07 times), for 77 s | 22.6 ms |
 | off | 24.3 ms | 801 ms (33 times), for 1.5 s | 2,949 ms (121 times), for 4.5 s | 3,609 ms |
+
+## Copies leave the loop
+
+A finished copy went into the turn's batch: 4 MB were written to the log and synced while the node's clients waited, then flushed,
+then compacted, on a disk that all 24 nodes share. Now a copy that replaces nothing is streamed into a table file as it arrives,
+and the loop only links that in (`store/staging.go`). A copy over an existing replica still goes through the batch, where it
+is atomic with that replica's votes. At `--rate 100`, one run each:
+
+| | quiet p99 | repair of a node | repair of a rack | quiet again |
+|---|---|---|---|---|
+| before; a shortened run on a shared machine | 13.8 ms | | 28.7 ms (2.08 times) | |
+| after; the same | 20.4 ms | | 21.9 ms (1.07 times) | |
+| **after, at 55b56fd; the whole run, alone on the machine** | 12.0 ms | 13.7 ms (1.14 times), for 32 s | **15.9 ms (1.32 times)**, for 48 s | 15.9 ms |
+
+**300 transfers a second still fill the ten cores** before any fault. The profile is flat: a quarter is system calls, a fifth Go's
+scheduler waking for single messages, and a ninth applying writes. A transfer is three reads and six replicated writes, and the
+auditor makes 2,500 reads for each snapshot. The default stays, so that the miss stays in sight.
+
+## Between a copy's end and the next one's start
+
+At 20 times the budgets a copy lasts half a second, and its rate stood idle for about as long again: a tick until the leader
+noticed that its learner was missing, one or two until it noticed the end, and up to 100 ms for the planner's next round. Now the copy begins
+as the learner is added, its end is reported at once, and a round that gave commands is followed within 25 ms. A copy also sent a
+frame for every 256 KB that it was charged, 300,000 a second at 80 GB/s, and now sends ten a second besides its real data. Only the
+[full-size run](full-size.md) measures these, and only together.
+
+## Few sources
+
+A laid-out node shares its ranges with 72 pairs of partners, and only a range's leader sends. `cluster --copysets 72 --uneven 0.4 --load 0 --delay 200ms`
+is much like that: its dead node took 208 s, where real ones took 202. A leader hands a waiting range to its partner when its own queue is:
+
+| | repair over the least, seeds 1 to 3 | transfers | `dead-node` | transfers |
+|---|---|---|---|---|
+| twice the partner's, and 8 more (as it was) | 1.52, 1.60, 1.50 | 1,350 to 1,570 | 1.12 | 14 |
+| 8 more | 1.46, 1.52, 1.43 | 1,750 to 1,980 | 1.14 | 205 |
+| 2 more | 1.39, 1.42, 1.36 | 2,110 to 2,340 | 1.13 | 1,034 |
+| **an eighth and 2 more** | **1.38, 1.44, 1.38** | 1,940 to 2,170 | 1.14 | 634 |
+
+Most of what is left belongs to the layout. Pairs overlap, and of the 576 GB of node 65, 41 can come from only six nodes: 170 s at their
+budgets, where the cluster's allows 144.

@@ -24,6 +24,22 @@ meridian bench merge *.ticks --phases-at 71s,73s,106s,...
 From empty disks the cluster was healthy in 6 s. Faults came from outside the VMs, or by `kill` and `date -s`. A throwaway
 script, not kept here, polled each member for a route every 50 ms, the planner every 250 ms, and `/metrics` every 2 to 5 s.
 
+## The next run's schedule
+
+Fixed before the run, in seconds. The bank runs at 200 transfers a second, with 16 workers on 2,000 accounts.
+
+| | |
+|---|---|
+| 60, 63 | the leader loses power and boots again; its successor is frozen for 5 s |
+| 95, 96.5 | a handover, and the new leader is frozen for 5 s with both others up |
+| 125, 145 | a handover; the leader and 625 gateways are cut off for 10 s |
+| 180 | two members, the leader among them, lose power for 10 s |
+| 215 to 237 | one member's clock and a rack's go an hour ahead, another member's an hour back, and each of the two is handed the lead |
+| 250 | a storage node dies |
+| 470, 475, 495, 555 | the budgets are raised; a handover; a rack dies; the leader loses power |
+| 735, 755, 785 | a handover; the leader returns with an empty disk; another member with its disk of 61 s |
+| 810, 820, 900 | a storage node returns empty; another of its rack with its disk of 0 s; the end |
+
 ## By phase
 
 *Routes* is the longest gap between answers. *Scheduling* is the time until the view was whole, so that balancing may go on.
