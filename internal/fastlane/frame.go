@@ -14,7 +14,7 @@ const (
 	// Magic opens a connection to a door's port.
 	Magic = "MRFL"
 	// Version is the first byte of every frame.
-	Version = 1
+	Version = 2
 	// MaxDatagram is more than any frame that may travel as a datagram.
 	MaxDatagram = 160
 

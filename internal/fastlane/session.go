@@ -172,7 +172,9 @@ func (s *Session) flushUnsent() {
 	for len(s.unsent) > 0 {
 		s.unsent, s.spare = s.spare[:0], s.unsent
 		s.mu.Unlock()
-		_, _ = s.conn.Write(s.spare) // A failure shows in Read as well.
+		if _, err := s.conn.Write(s.spare); err != nil {
+			s.conn.Close() // Part of a frame may have gone, so nothing may follow it.
+		}
 		s.mu.Lock()
 	}
 	s.flushing = false
