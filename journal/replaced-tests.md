@@ -22,6 +22,9 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | `placesim`'s promotion also removes the voter that it replaces (b605b8e) | No, but it did not know the new step. | Yes: its judge is unchanged, and counts voters and a healthy majority after the whole swap. But the swap is instant, so no fault falls inside it, and undoing the fix passes the random scenarios tried. Unlike a node, the model does not refuse to replace the leader; a planner that asks for that fails by a panic. |
 | The [full-size run](full-size.md) had the bank at 50 transfers a second, not 200 | Not shown. In a rehearsal on 10 VMs, 200 was slow before any fault and never caught up after one. That may be the accounts' conflicts or a weakness of the system, and 200 was not tried at full size. | **No.** A quarter of the transfers meet each fault, and a lighter bank is easier to protect. Its verdicts on P3, P4 and P6 hold for 50 a second only. |
 | Its disk faults were moved while it ran | In part. The rack's repair was late, which is the system's miss. A storage disk wiped during it could have been a range's second loss, which no promise covers. | **No.** The members' disk faults fell on followers only, and the storage nodes' after the repair. An old disk during a repair, and a leader's lost disk, were not tried at this size. |
+| The independent check's control for an epoch that goes back repeats the first route answer, from the twentieth on, that was later superseded | Yes. It repeated the twentieth whatever it held, and an empty answer is no fault. The record of 735dca0 is gone, so the case was rebuilt by emptying that answer in fresh records: the old control is missed, the new one caught. | Yes. The judge is untouched, the plant is the same wherever the old one held a fault, and two new controls lower an epoch by just one. The verdict printed on 735dca0 remains FAIL. |
+| Its control for a stale route adds a probe to a record that has none | Yes, in the same way, though no full round showed it. | Yes. The plant is the same when there is a probe, and a check with no probes still fails. |
+| It gained a second wave of ten runs, and has real disks by default | No: these are additions. | Yes. No old limit, timing, workload, seed or judging rule changed. The second wave has other cores but starts by 240 s, so it may share the disk with a slow first one. One new scenario, `clients-cut-off`, waits up to 40 s for the check's own gRPC clients before the usual 15 s begin. Stock clients gain that time too, so it does not show that they recover in 15 s. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
@@ -40,3 +43,8 @@ merely restarts.
 - A leader that died having told only the removed voter of a removal left two of three voters waiting for three of four
   votes, for good. The removed voter's node now passes the commit on. A voter that learned of its removal from the
   coordinator's routes had no commit to pass on, and now [stays until it is told](replacing-a-dead-voter.md).
+
+**The scenarios `rival-rebooted-*` fail, and stay.** A member that is wiped, rebooted, cut off and started with only itself in
+`--peers` founds a new cluster. That start is the same as a first one in all that the member can see, so no protocol can
+refuse one and allow the other, and a longer wait only needs a longer cut. But the limit follows from our choice of one command
+line for founding and restarting, and P1 and P7 make no exception for it: it is a miss, not a wrong test. See [rejoining](rejoining.md).
