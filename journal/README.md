@@ -11,6 +11,7 @@ figure that was asked for, met or missed.
 | [rejoining](rejoining.md) | Old and empty disks: a mark and a barrier, instead of incarnation vectors |
 | [failure-detection](failure-detection.md) | Fixed against adaptive timeouts, and where a killed leader's 88 ms went |
 | [fast-lane](fast-lane.md) | Datagrams, loops, one request in flight, and retries that fed an overload |
+| [busy-loops](busy-loops.md) | Why the slowest loop set the p99: steering, helping and spinning |
 | [stock-client](stock-client.md) | Taking PD's timestamp stream around grpc-go |
 | [recovery](recovery.md) | Backup, restore and changing members, with no guessed number |
 

@@ -84,5 +84,5 @@ worst gateway stalled 144 and 144 ms when the leader was cut off, and 150 and 16
 
 ## Left alone
 
-A member's port takes polls and gateways' requests in the same socket, so a flooded follower is a slow witness. Relays avoid
-that. Connected sockets would save the client a route lookup, about 4% of its time, but need three ports for each gateway.
+Connected sockets would save the client a route lookup, about 4% of its time, but need three ports for each gateway.
+The loops were changed again later: see [busy loops](busy-loops.md).

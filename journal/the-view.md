@@ -71,3 +71,4 @@ each second's typical p99:
 | resting | 1.6 to 2.3; 2.3 to 3.3 | 1.4 to 2.9; 1.9 to 4.9 | 6.4 s; 6.8 |
 
 Reading every route back afterwards is not paced: one second of it showed 6 to 8 ms. Away from the peak nothing rests.
+The rest has since grown to 8 ms: see [busy loops](busy-loops.md).
