@@ -32,6 +32,9 @@ type NodeRecord struct {
 	Maintenance bool `json:"maintenance,omitempty"`
 	// Lost means that the node's data is taken to be gone, so that its repair has nothing to wait for.
 	Lost bool `json:"lost,omitempty"`
+	// Displaced says that the node is Lost only because another disk took its address. Its own may just not
+	// have been mounted, so it may return until it is removed.
+	Displaced bool `json:"displaced,omitempty"`
 }
 
 // NodeStats is what a node says of itself in a heartbeat.

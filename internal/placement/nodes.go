@@ -36,9 +36,6 @@ type nodeRecord struct {
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// Holder names the one certificate that may speak for the node. Once set, it never changes.
 	Holder string `json:"holder,omitempty"`
-	// Displaced says that the node is Lost only because another disk took its address. Its own may just not
-	// have been mounted, so it may return until it is removed.
-	Displaced bool `json:"displaced,omitempty"`
 }
 
 // nodeExtras is what the leader knows of a node that is of no use to the planner.

@@ -105,6 +105,9 @@ func (p *Planner) towardsMerge(r *atlas.Range, id atlas.RangeID, cause Cause) ne
 	if p.fullness(to) > roomyDisk {
 		return held(Reason{Cause: DiskFull, Node: to.ID}, recheckAfter)
 	}
+	if p.oneStandInTooMany(r, to) {
+		return held(Reason{Cause: StandIn, Node: to.ID}, recheckAfter)
+	}
 	n.Kind, n.To = AddLearner, to.ID
 	for _, replica := range r.Replicas {
 		from := p.node(replica.Node)

@@ -31,6 +31,8 @@ type node struct {
 	// that is overdue has missed a few, and is given nothing while it may be dying.
 	heard, interval time.Duration
 	overdue         bool
+	// standIn is set while the node that had its address before may return: see standin.go.
+	standIn bool
 
 	throttle throttle
 	out, in  account
@@ -101,6 +103,7 @@ func (p *Planner) survey() {
 	for _, n := range p.nodes {
 		changed = p.judge(n) || changed
 	}
+	changed = p.findStandIns() || changed
 	changed = p.countSilence() || changed
 	if changed {
 		p.surveyRules()

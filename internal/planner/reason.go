@@ -49,6 +49,7 @@ const (
 	Underused     Cause = "underused"
 	HasReplica    Cause = "has-replica"
 	SameDomain    Cause = "same-domain"
+	StandIn       Cause = "stand-in"
 )
 
 // Why nothing is done.
@@ -122,6 +123,7 @@ var wording = map[Cause]string{
 	Outrun:          "the request was dropped, because the range or its nodes changed while it waited",
 	HasReplica:      "node {node} has a replica already",
 	SameDomain:      "the rule keeps it apart from the replica on node {node}",
+	StandIn:         "node {node} stands in for a lost node that may return, and the range must not need such nodes for its majority",
 	MayReturn:       "its replica on node {node} may return: repair begins in {time}",
 	RackSilent:      "the rack of node {node} is silent, which is often only a switch: repair begins in {time}",
 	Unreachable:     "node {node} is silent, but the range's leader still hears it: repair begins in {time}",

@@ -67,6 +67,8 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 		return refuse(HasReplica)
 	case !n.fit() && !(v.urgent && n.sick()):
 		return p.reason(n)
+	case p.oneStandInTooMany(v.Range, n):
+		return refuse(StandIn)
 	case n.overdue:
 		return refuse(Overdue)
 	case p.now < n.shunnedUntil && !v.urgent:
@@ -124,6 +126,7 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 func (p *Planner) leaver(r *atlas.Range, meant atlas.NodeID) atlas.NodeID {
 	rule := p.ruleAt(r.Start)
 	unwanted := func(n *node) bool { return !n.wanted() || !rule.allows(n) }
+	shedStandIn := p.roomForStandIns(r) < 0
 	voters := slices.DeleteFunc(slices.Clone(r.Replicas), func(r atlas.Replica) bool { return r.Learner })
 	return slices.MinFunc(voters, func(a, b atlas.Replica) int {
 		m, n := p.node(a.Node), p.node(b.Node)
@@ -131,6 +134,7 @@ func (p *Planner) leaver(r *atlas.Range, meant atlas.NodeID) atlas.NodeID {
 			return order
 		}
 		return cmp.Or(
+			trueFirst(shedStandIn && m.standIn, shedStandIn && n.standIn),
 			trueFirst(unwanted(m), unwanted(n)),
 			cmp.Compare(rule.misfit(p.liveVoters(r, m.ID, nil)), rule.misfit(p.liveVoters(r, n.ID, nil))),
 			trueFirst(m.Fresh, n.Fresh), // Only a node that has reported is weighed.

@@ -158,6 +158,7 @@ func (w *World) plan() {
 	if w.coordinator.planner == nil {
 		return
 	}
+	w.removeReplaced()
 	term := w.coordinator.term
 	for more := true; more; more = w.coordinator.view.Backlog() > 0 {
 		for _, step := range w.coordinator.planner.Plan(w.now) {

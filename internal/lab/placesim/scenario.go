@@ -26,6 +26,8 @@ type language struct {
 	Kill        killCmd        `cmd:"" help:"Kill nodes, or one replica on a node that lives on."`
 	Cut         cutCmd         `cmd:"" help:"Cut nodes off from the coordinator, and not from each other."`
 	Revive      reviveCmd      `cmd:"" help:"Bring nodes back, with their data."`
+	Wipe        wipeCmd        `cmd:"" help:"Start nodes again on empty directories."`
+	Remount     remountCmd     `cmd:"" help:"Start wiped nodes on their own disks after all."`
 	Sicken      sickenCmd      `cmd:"" help:"Make nodes slow, stall the copies to them, or fill their disks."`
 	Add         addCmd         `cmd:"" help:"Add empty nodes."`
 	Heat        heatCmd        `cmd:"" help:"Set the load of some ranges."`

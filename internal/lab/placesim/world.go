@@ -162,7 +162,7 @@ func (w *World) addNode(rackNumber int, capacityBytes int64) {
 	}
 	n := &node{rack: w.racks[rackNumber-1], capacityBytes: capacityBytes}
 	n.NodeRecord = atlas.NodeRecord{
-		ID: atlas.NodeID(len(w.nodes) + 1), State: atlas.Serving,
+		ID: atlas.NodeID(len(w.nodes) + 1), Addr: fmt.Sprint("n", len(w.nodes)+1), State: atlas.Serving,
 		Labels: map[string]string{"rack": fmt.Sprint("r", rackNumber)},
 	}
 	if w.shape.Zones > 0 {
