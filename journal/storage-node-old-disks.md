@@ -27,6 +27,19 @@ out nodes whose disks are really gone. Instead the verdict can now be undone unt
 argument: the stand-in had another ID and cast none of its votes, so to Raft the node was only away, and its disk is judged as
 at any start. Two drills bring back right disks, and an old one.
 
+That was not enough, and three nodes could not show it. With eight, the independent check saw balance fill both empty stand-ins
+within 4.5 s, from ranges that had nothing on the missing disks. Going back then stopped four ranges. Stand-ins fail together, so
+now they get fewer than half of a range's replicas until their predecessors are removed (`planner/testdata/stand-ins`).
+
+- Keeping only balance off them would not do: repair, heat, merges and operators also pick targets.
+- Allowing a second one as a last resort fails in the likeliest case, a rolling reboot of three nodes. So there is no exception,
+  and the price is ranges that stay short in a cluster which has already lost others: 23 beside 177 in that transcript.
+- One stand-in a range, whatever its size, leaves five replicas on five nodes unrepaired after two wipes.
+
+Two limits remain. A predecessor whose ranges could all be repaired is removed, in a small cluster within seconds, and going back to
+its disk after that is one more wipe. And with three disks of five replaced at once, the repairs can wait for each other until one
+predecessor is removed by hand.
+
 **A choice against safety, taken back.** After a reboot, a range first waited for its other nodes to vouch for 60 s at most,
 so that one dead node plus one reboot would not be an outage that only an operator can end. A review turned that into a lost
 write: a rollback, a reboot, and a minute's absence of the one node that remembered. A restart during the wait did the same
