@@ -25,6 +25,11 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | The independent check's control for an epoch that goes back repeats the first route answer, from the twentieth on, that was later superseded | Yes. It repeated the twentieth whatever it held, and an empty answer is no fault. The record of 735dca0 is gone, so the case was rebuilt by emptying that answer in fresh records: the old control is missed, the new one caught. | Yes. The judge is untouched, the plant is the same wherever the old one held a fault, and two new controls lower an epoch by just one. The verdict printed on 735dca0 remains FAIL. |
 | Its control for a stale route adds a probe to a record that has none | Yes, in the same way, though no full round showed it. | Yes. The plant is the same when there is a probe, and a check with no probes still fails. |
 | It gained a second wave of ten runs, and has real disks by default | No: these are additions. | Yes. No old limit, timing, workload, seed or judging rule changed. The second wave has other cores but starts by 240 s, so it may share the disk with a slow first one. One new scenario, `clients-cut-off`, waits up to 40 s for the check's own gRPC clients before the usual 15 s begin. Stock clients gain that time too, so it does not show that they recover in 15 s. |
+| `TestFollowerThatFellFarBehindCatchesUp` reads the view first, and the answers only once the old leader is back (743dff3) | Yes. It demanded routes with one member dead and another wiped, when none can be known to be the newest. | Yes. The load is the same, and at the same moment the follower must have every route, now with the first. |
+| The power cut of that harness keeps the members' marks (743dff3) | In part. It had two members of three elect a leader after a reboot, which real ones do not. | **Not alone.** Unsynced writes are still dropped, but a real power cut takes the marks too. `TestRoutesSurviveARebootOfTheWholeGroup` now does, and has a mutant. |
+| The mutant that skips gathering routes moved to `routes.go` (743dff3) | No. Its line moved. | Yes. It is the same edit, and the same test catches it. |
+| The drill of an old disk after an empty one waits for its nodes to be up (31e079d) | Yes. A node killed before its first mark must wait for the others, by the documented rule, and the drill keeps one down. | Yes. It adds a wait for an event before the first fault, and no fault, demand or limit changed. |
+| The load's workers do not block on their pipe, and take priority on cores of their own (a91ac53) | In part. It timed its own reporting, which held up a hundred gateways at once. | Yes, for the system: the schedule is the same, a wait still runs from when the request was due, and no server gains priority. But a neighbour's time slice on a gateway's core is now mostly left out, where the user may raise priority, so earlier tails are not comparable. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.

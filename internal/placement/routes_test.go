@@ -282,6 +282,23 @@ func TestRoutesSurviveAPowerCutOfTheWholeGroup(t *testing.T) {
 	want(t, "routes", g.members[2].everything(), before)
 }
 
+// A reboot takes the marks too. Then no member can vouch for its routes, and only all of them together can.
+func TestRoutesSurviveARebootOfTheWholeGroup(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(many(3000, 2)...)
+	before := a.everything()
+	for _, m := range g.members {
+		m.losePower()
+		m.bootDir = t.TempDir()
+	}
+	for _, m := range g.members {
+		m.start()
+	}
+	g.members[2].lead()
+	want(t, "routes", g.members[2].everything(), before)
+}
+
 // TiKV issue 15184 and PD issue 5586. A flood is held back by the transport: none of it is refused, so none
 // comes again.
 func TestFloodIsAbsorbedWithoutRetries(t *testing.T) {
