@@ -63,7 +63,10 @@ then founded a rival cluster. A longer wait would slow every first start, and st
   since it would serve again at each restart, and neither would joining the caller: that may be a leftover, and this log the true one.
   The price is that such a leftover stops a true group of one until `meridian recover`. Larger groups still need a majority of quarrels.
 
-A wipe, a reboot and a partition together still found a rival, for as long as the partition lasts. That start is the same in
+The independent check then got 62 repeated timestamps from a mere 400 ms of delay after a reboot. So the guess was made longer
+after all, 5 s, for a member that other machines can reach. That is slack and no proof.
+
+A wipe, a reboot and a longer partition together still found a rival, for as long as the partition lasts. That start is the same in
 every byte as a first one, so only another command line could close it: a flag for founding, or a restart before `member add`.
 We kept one command line and growth without a stop, and the member's log asks for the longer list.
 

@@ -106,6 +106,7 @@ func Start(config Config) (_ *Member, err error) {
 	}
 	nodeConfig := leadership.Config{Name: config.Name, Peers: config.Peers, LeaseOnly: config.LeaseOnly, Seed: rand.Uint64()}
 	nodeConfig.SharedCluster, _ = m.company.Read()
+	nodeConfig.Networked = !config.Listen.(*net.TCPAddr).IP.IsLoopback()
 	if m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, standing); err != nil {
 		return nil, err
 	}

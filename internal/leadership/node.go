@@ -24,6 +24,8 @@ type Config struct {
 	Peers Members
 	// LeaseOnly serves without witnesses, which is right only while this member's steady clock runs.
 	LeaseOnly bool
+	// Networked says that other machines can reach this member.
+	Networked bool
 	// SharedCluster is one that the machine remembers this member sharing with others, or 0. If so, it founds none alone.
 	SharedCluster uint64
 	// Seed must differ at every start.

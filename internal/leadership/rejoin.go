@@ -60,7 +60,13 @@ func (n *Node) startRejoin(own Log) {
 	}
 	own.Entries = slices.Clone(own.Entries)
 	n.rejoin = &rejoin{evidence: map[ID]Log{n.id: own}, foundAfter: n.Now + upWithin}
+	if len(n.config.Peers) == 1 && n.config.Networked {
+		n.rejoin.foundAfter = n.Now + loneFoundingWait
+	}
 }
+
+// loneFoundingWait outlasts a network that comes up slowly after a reboot. No wait outlasts every partition.
+const loneFoundingWait = 5 * time.Second
 
 func (n *Node) lacksEvidence(p *peer) bool {
 	if n.rejoin == nil || n.rejoin.adopted != nil {

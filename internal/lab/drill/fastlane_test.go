@@ -94,7 +94,7 @@ func TestBadFramesCostOnlyTheirOwnSession(t *testing.T) {
 	conn, err := net.Dial("tcp", addr)
 	labtest.Must(t, err)
 	defer conn.Close()
-	io.WriteString(conn, fastlane.Magic+"\x12\x00\x02")
+	io.WriteString(conn, fastlane.Magic+string([]byte{18, 0, fastlane.Version + 1}))
 	if reply, _ := io.ReadAll(conn); !strings.Contains(string(reply), "upgrade the older side") {
 		t.Errorf("a newer version got %q", reply)
 	}
