@@ -1,111 +1,113 @@
 # The full-size run
 
-Two continuous runs, of 18 and 17 minutes. The table is the second, on `8097b39`. **No check found a violation. Every
-repair missed 1.25 times its bound**, and the p99 rose after the first fault and did not come back. Later commits, among them the joint
-replacement of a voter (`b605b8e`), were not run at this size.
+One continuous run of 15 minutes, on `f369e76`, to a schedule that was committed beforehand (`b6b24ed`) and kept. **No check found a
+violation. Both repairs missed 1.25 times their bound**, and because the rack's was late, the disks that were wiped on schedule
+left **156 ranges without a majority** until the rack came back.
 
 | | |
 |---|---|
-| Machines | **104 VMs**: 3 members of 8 cores, 20 for gateways of 4, 80 for storage of 3, one for the bank and the probes. The network is tunnelled, with a round trip of 2 ms, and the tunnels use the VMs' own cores. Processors differ by up to a factor of two. |
+| Machines | **104 VMs**: 3 members of 8 cores, 20 for gateways of 4, 80 for storage of 3, and one of 8 for the probe and the bank. The network is tunnelled, with a round trip of 2 ms, and the tunnels use the VMs' own cores. Processors differ by up to a factor of two. |
 | Processes | 3 members, 20 relays, **320 storage nodes** in 16 racks, and 20 load generators that hold 2,500 gateways, each with its own client. Plaintext. |
 | Real data | 640,000 ranges, each with three replicas on disk. They are empty, but for the bank's 2,000 accounts. |
 | Simulated bytes | 61 TB declared, 184 TB with replicas. Copies are paced and charged at the declared size, so **no link or disk carried those bytes**. |
-| Load | 1.5M timestamps a second, and 50 transfers a second on skewed accounts, with an audit after every 0.5 s pause. |
-| Settings | `repair_wait=10s` and `rack_wait=20s`. Default budgets until 548 s; then 20 times the rates, and 4 times the bytes in flight of a rack and the cluster, so that a rack fits. |
+| Load | 1.5M timestamps a second, and 200 transfers a second on skewed accounts, with an audit after every 0.5 s pause. |
+| Settings | `repair_wait=10s` and `rack_wait=20s`. Default budgets until 470 s; then 20 times the rates, and 4 times the bytes in flight of a rack and the cluster, so that a rack's repair takes minutes. |
 
 ```
 deploy/machine.sh member   SELF a,b,c DIR
 COPY_BYTES_PER_S=2000000000 deploy/machine.sh stores SELF a,b,c DIR 320/16/640000 0 16 32 48
-deploy/machine.sh gateways SELF a,b,c g1,...,g20 125 75000 START-AT 1020s
-meridian bench bank --rate 50 --workers 16 --accounts 2000 --seed 1 --duration 1025s --json
-meridian bench merge *.ticks --phases-at 71s,73s,106s,...
+deploy/machine.sh gateways SELF a,b,c g1,...,g20 125 75000 START-AT 900s
+meridian bench probe --start-at START-AT --duration 900s --phases-at 59s,62s,... --rate 200 --workers 16 --accounts 2000 --seed 1
+meridian bench merge *.ticks --phases-at 59s,62s,...
 ```
 
-From empty disks the cluster was healthy in 6 s. Faults came from outside the VMs, or by `kill` and `date -s`. A throwaway
-script, not kept here, polled each member for a route every 50 ms, the planner every 250 ms, and `/metrics` every 2 to 5 s.
-
-## The next run's schedule
-
-Fixed before the run, in seconds. The bank runs at 200 transfers a second, with 16 workers on 2,000 accounts.
-
-| | |
-|---|---|
-| 60, 63 | the leader loses power and boots again; its successor is frozen for 5 s |
-| 95, 96.5 | a handover, and the new leader is frozen for 5 s with both others up |
-| 125, 145 | a handover; the leader and 625 gateways are cut off for 10 s |
-| 180 | two members, the leader among them, lose power for 10 s |
-| 215 to 237 | one member's clock and a rack's go an hour ahead, another member's an hour back, and each of the two is handed the lead |
-| 250 | a storage node dies |
-| 470, 475, 495, 555 | the budgets are raised; a handover; a rack dies; the leader loses power |
-| 735, 755, 785 | a handover; the leader returns with an empty disk; another member with its disk of 61 s |
-| 810, 820, 900 | a storage node returns empty; another of its rack with its disk of 0 s; the end |
+The last two print the figures below. Faults came from outside the VMs, or by `kill` and `date -s`.
 
 ## By phase
 
-*Routes* is the longest gap between answers. *Scheduling* is the time until the view was whole, so that balancing may go on.
-The bank's figure is the p99 of a second: the median second, and the worst. Copy rates are in declared GB/s: the most that was
-reserved, and the most that storage nodes gained in 20 s. CPU is in cores, mean and peak, and includes answering the probes.
+Each phase is cut a second before its fault. *Routes* is the longest time in which no member gave one. *Scheduling* is the longest until a
+leader had decided something or had a whole view, and then until the view was whole, so that balancing may go on. The probe cannot see
+gaps under 0.07 and 0.3 s. Copy rates are peaks in declared GB/s: what storage nodes received over 5 s, and what the planner had
+reserved. CPU is in cores, mean and peak, and includes answering the probe.
 
-| from | phase | p99, ms | worst stall, ms | routes, s | scheduling, s | repair (bound), s | copies (budget) | bank, ms | leader's CPU | MB |
+| at, s | phase | p99, ms | worst stall, ms | routes, s | scheduling; whole, s | repair (bound), s | copied, reserved (budget) | bank's p99, ms | leader's CPU | MB |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 0 s | quiet peak | 12.7 | 76 | | | | 0 | 55, 161 | 0.65, 0.9 | 504 |
-| 71 | the leader loses power (2 s) | 132 | 161 | 0.17 | see below | | 0 | with the next | | |
-| 73 | its successor is frozen for 5 s in the flood: no majority | 4,817 | 5,235 | 5.2 | 4.3 after the thaw | | 0 | 43, 6,128 | 0.83, 1.8 | 576 |
-| 106 | a new leader is frozen in the flood, with both others up | 71 | 164 | 0.19 | 6.7 | | 0 | 44, 211 | 0.86, 2.1 | 580 |
-| 146 | partition for 10 s: 1,875 gateways with the majority | 45 | 408 | 0.21 | 6.5 | | 0 | 46, 1,171 | 0.84, 1.8 | 580 |
-| | 625 gateways with the old leader | 9,896 | 10,520 | | | | | | | |
-| 181 | two members lose power for 10 s | 10,027 | 10,602 | 10.4 | see "A link stayed down" | | 3.8, 2.1 (4) | 58, 10,945 | 0.85, 1.7 | 533 |
-| 221 | clocks step by an hour both ways, a handover, and back | 29 | 147 | 0.12 | 4.3 | | 4.0, 2.9 (4) | 60, 260 | 0.84, 1.8 | 551 |
-| 261 | a storage node dies: 6,006 replicas | 24 | 238 | | | **202 (144)** | 4.0, 4.2 (4) | 54, 354 | 0.75, 1.1 | 506 |
-| 562 | a rack dies: 120,337 replicas | 21 | 86 | | | **410 (144)** | 79.6, 23 (80) | 68, 3,572 | 0.84, 1.3 | 554 |
-| 627 | the leader loses power during that repair | 23 | 165 | 0.18 | first copy 0.7, whole 15 | | 63.9, 24 (80) | 77, 1,401 | 0.96, 1.6 | 565 |
-| 650 | the repair goes on | 22 | 221 | | | | 78.5, 39 (80) | 71, 245 | 0.97, 1.5 | 567 |
-| 900 | a follower returns empty, then one with an old disk | 20 | 269 | | | current within 1 | 77.9, 26 (80) | 74, 326 | 0.98, 1.2 | 561 |
-| 970 | a storage node returns empty, and one with an old disk | 21 | 152 | | | **43 (15)** | 79.0, 20 (80) | 66, 3,178 | 0.81, 1.1 | 557 |
+| 0 | quiet peak | 9.5 | 89 | | | | 0.1, 0.2 (4) | 165 | 0.78, 1.3 | 513 |
+| 60 | the leader loses power, and boots again | 115 | 149 | 0.21 | 3.0; 9.5 with the next | | 0 | 999 | 1.19, 2.2 | 527 |
+| 63 | its successor is frozen for 5 s in the flood | 23 | 151 | **4.75** | 5.3 | | 0 | 3,310 | 1.26, 2.1 | 587 |
+| 95 | a handover, and that leader is frozen in the flood | 64 | 166 | 0.19 | 7.8; 7.8 | | 0 | 179 | 1.40, 2.1 | 601 |
+| 125 | a handover | 42 | 165 | 0.16 | 5.3; 5.3 | | 0 | 187 | 0.90, 1.9 | 573 |
+| 145 | partition for 10 s: 1,875 gateways with the majority | 15 | 427 | 0.16 | 4.2; 5.9 | | 0 | 3,424 | 1.33, 2.4 | 578 |
+| | 625 gateways with the old leader | 9,896 | 10,381 | 10.6 | | | | | | |
+| 180 | two members lose power for 10 s | 9,306 | 9,759 | **14.3** | 14.8; 14.8 | | 0, 0.1 (4) | 14,615 | 0.97, 1.9 | 552 |
+| 215 | two members' clocks and a rack's step by an hour; one ahead leads, then one behind | 10.7 | 132 | 0.11 | 0.9; 4.2 | | 0.2, 0.2 (4) | 922 | 1.17, 2.0 | 561 |
+| 250 | a storage node dies: 6,000 replicas | 7.8 | 100 | | | **222 (144)** | 3.96, 3.97 (4) | 135 | 1.13, 1.7 | 561 |
+| 470 | the budgets are raised | 8.7 | 63 | | | | 0 | 132 | 0.95, 1.4 | 518 |
+| 495 | a rack dies: 120,331 replicas | 13 | 94 | 0.20 | | **348 (143)** | 52, 78 (80) | 1,425 | 1.22, 1.8 | 549 |
+| 555 | the leader loses power during that repair | 23 | 144 | 0.17 | 0.8; 20 | | 44, 64 (80) | 758 | 1.11, 2.0 | 570 |
+| 580 | the repair goes on | 15 | 88 | | | | 52, 75 (80) | 187 | 1.05, 1.5 | 574 |
+| 735 | a handover; at 755 that leader returns with an empty disk | 19 | 145 | 0.20 | 0.4; 46 over both | | 47, 80 (80) | 397 | 1.12, 2.0 | 607 |
+| 785 | the next leader returns with its disk of 61 s | 38 | 157 | 0.20 | 0.4; 18 | | 36, 80 (80) | 500 | 1.17, 1.9 | 582 |
+| 810 | a storage node returns empty; at 820 another with its disk of 0 s | 12 | 100 | | | with the rack's | 54, 75 (80) | 145 | 1.13, 1.7 | 576 |
 
-Two planned handovers, at 132 and 549 s, stalled for 130 and 124 ms. A bound is the bytes over the cluster's budget, from the
-wait's end. Gains are counted when a copy ends, and copies of 10 s end in waves, which is how 4.2 can show under a budget of 4;
-the reserved rate never passed it by over 2%, the check's margin. The last repair ended 19 s after the load. The disk phases were moved
-during the run, since the rack was late: the members' onto followers, and the storage nodes' to after the repair, where a wiped disk is not a range's second loss.
+A bound is the bytes over the cluster's budget, from the wait's end. The probe takes the highest budget that it saw, and so printed 7 s for the node, whose
+last three ranges outlasted the raise. The rack's 348 s end with the two wiped nodes' 12,000 replicas, which its bound leaves out. The handover
+planned for 475 s named the member that already led. The bank's median was 25 to 33 ms in every phase but two: the 3 s after the first power loss, and the
+lost majority, whose backlog it worked off at 340 a second.
 
 | promise | what was checked | found |
 |---|---|---|
-| P1 | 1,529,967,170 answers for repeats and order; order also without clocks, by 17,946,359 timestamps passed between machines | 0 violations, 0 errors |
-| P2 | answers to the cut-off gateways, and routes from the cut-off leader; routes with two members down | none |
-| P3, P4 | 51,249 transfers through stock `txnkv`, 1,548 snapshots, and the final balances | 0 violations |
-| P4 | ranges without a majority | none, but for a false count of 16,150 for 2 s by the thawed leader, which held still |
-| P5 | not checked here: nothing outside can see what a move rested on. The simulator checks it | |
-| P6 | the budgets, and the bank's median second during repair against quiet | held; 1.0 times for a node, 1.3 for a rack |
-| P7 | all four disks were taken after a reboot; the old storage disk was exposed by a peer and set aside | the checks above stayed at 0 |
+| P1 | 1,349,981,713 answers for repeats and order; order also without clocks, by 16,877,658 timestamps passed between machines | 0 violations, 0 errors |
+| P2 | answers to the cut-off gateways, and routes to a second probe beside them; routes with two members down | none |
+| P3, P4 | 180,740 transfers through stock `txnkv`, 1,381 snapshots, and the final balances | 0 violations |
+| P4 | ranges without a majority, four times a second | none until 810 s; then 156, by the wipes and not by a move |
+| P5 | 513,752 commands, by the nodes that received them, for a range that had not reported to their sender; 131 looks at a partial view, for balancing | 0 and 0 |
+| P6 | copied and reserved rates; the bank's p99 in the two steady stretches of repair | within the budgets; 135 and 187 ms, against 165 at the start and 132 at its calmest |
+| P7 | all four disks were taken as after a reboot. Both members caught up within 0.3 s; the old storage disk was exposed by a peer and set aside | the checks above stayed at 0 |
 
-## What broke
+The check of P5 is weaker than the simulator's: a report that is still on its way passes for one received, a node that dies takes up to 5 s of counts with it, and
+the view's wholeness is the leader's own count. It does fail a leader without its two gates (`TestALeaderThatTrustsAStaleViewIsCaught`).
 
-The first run, on `d40a33e`, also had no violation (the record of one gateway machine in 20 was lost).
+## What missed
 
-**A relay that went by its host name was not known as a gateway's own.** The client compared addresses only, so gateways
-used relays on other machines. Fixed in `34808e7`: the quiet p99 went from 27 to 12.7 ms, which is half, and not the third that the
-commit says. It is still twice what 33 VMs gave ([fast lane](fast-lane.md)), and stayed at 20 to 24 ms for the rest of the run. The busiest gateway machines' cores
-were full; the cause of the rise was not found.
+**A rack's repair took 2.4 times its bound, and ran into the next faults.** The schedule gave it twice the bound. At 810 s some 16,000 ranges were
+still short, and 156 of them had a second replica on one of the two wiped disks. No promise covers two losses of three, but a repair on time would
+have avoided them. They stayed down to the end of the load, and held none of the bank's keys. The rack was then started again, which was not in the schedule, and within 18 s
+every range served and had all its replicas. The time went three ways:
 
-**A repair had a tail of minutes.** Only a range's leader sends. A dead node's ranges were led from about 67 nodes, five of them with
-far more than their share. After 270 s, 358 ranges were left, going at two a second. The simulator's free placement
-had hidden this. Now a leader with a long queue hands ranges to an idle replica (`bc21ccd`), and the node took 202 s at the default budgets: within
-five minutes, but 1.4 times the bound. Simulated with `--copysets 24`, it went from 763 to 487 s; `dead-node` from 1.12 to 1.15 times its bound.
+- At its best the repair copied 45 to 52 GB/s with 74 reserved. A copy lasts half a second at these budgets, so its rate is still idle for about a third of a second, in spite of
+  [the changes meant to end that](budgets.md#between-a-copys-end-and-the-next-ones-start). Where was not found. At the default budgets 3.9 of 3.9 were used.
+- Four changes of leader fell within it. After each it copied about 20 GB/s until the view was whole, for 20 s and more.
+- For about 50 s the pace held it back, as the nodes' latency rose.
 
-**Not mended: a rack takes 2.8 times its bound** at 20 times the budgets. A copy then lasts half a second, and its commands and
-reports nearly as long: the first run gained at most 56 GB/s with 80 reserved. The second also had the pacing of `5ffd684`, which slows all nodes when
-their p99 rises, and often reserved only 20 to 40. A rack at the default budgets has been shown only in the simulator.
+A rack at the default budgets has been shown only in the simulator.
 
-**A link stayed down.** After the partition healed, one storage machine (four in the first run) could not dial the member that led next,
-for 40 s. Its nodes were well, and their ranges' leaders knew it, but the planner believes the worse of the two and copied
-some 770 replicas. The default wait would have hidden it. A storage node cannot report through a follower.
-Since then, a node whose ranges' leaders still hear it is waited for ten times as long (`planner/testdata/unreachable`). Only our nodes'
-word counts for that: TiKV names a peer as down only after minutes. The 40 s were not our backoff or keepalive. With all of one node's
-TCP packets dropped in a network namespace for 4, 7, 10, 14, 20, 30 and 45 s, once each, its heartbeats were back 0.3 to 1.4 s after the
-healing. That leaves the tunnels between the VMs as the suspect, unproven.
+**A node's repair took 1.5 times its bound**, and longer than the 202 s of the run before. Its [few sources](budgets.md#few-sources) allow no less than 170 s, and all but 15 ranges were done
+after 186. The last three were copying at 2.3 MB/s each, about the least that a throttled node is given, and a copy keeps its rate to the end.
 
-**The bank was first set too high.** In a rehearsal on 10 VMs, 200 transfers a second had a p99 of 1.5 s before any fault, and never caught up after one,
-with more conflicts than commits. The rate was lowered before the first full run.
+**Routes stood still for 4 to 5 s more than timestamps, twice.** Both times the new leader had to count on a member that had just rebooted, whose routes are no evidence until
+it has gathered them again (`mirror/gather.go`): once with the third member frozen, and once after the majority's return, where the run before took 0.4 s without that care. The bank waited too.
+
+## What earlier runs taught
+
+Two earlier runs, on `d40a33e` and `8097b39`, found no violation either. They were weaker: the bank ran at 50 a second, P5 was not checked, and in the second the disk faults
+were [moved while it ran](replaced-tests.md). Its node took 202 s and its rack 410, with one failover.
+
+**A relay that went by its host name was not known as a gateway's own**, so gateways used relays on other machines. `34808e7` took the quiet p99 from 27 to 12.7 ms.
+
+**The p99 then rose to over 20 ms and never came back.** It was blamed on the first fault, but the record showed it climbing before. A rehearsal on 15 VMs counted each relay's
+timestamps: they served from 35,000 to 145,000 a second, of 75,000 each. A gateway that had once been answered by a spare door turned home every second, but it nearly always had a question
+out, whose answer took it away again. The first guess was that gateways leave too readily, and a second try at the local relay was built. It delayed the drift, and one failover brought it back. Now only
+the answer to a retry counts (`client/doors.go`), and with that the second try gained nothing and was dropped. In this run each relay served 74,000 to 79,000 in every minute from 240 s on.
+
+**A repair had a tail of minutes**, since only a range's leader sends and a few nodes led most of the dead one's. The simulator's free placement had hidden it. Leaders now share their queues.
+
+**A link stayed down** for 40 s after a partition, and the planner copied 770 replicas of nodes that were well. Now a node whose ranges' leaders still hear it is waited for ten times as long
+(`planner/testdata/unreachable`). The 40 s were not our backoff: after 4 to 45 s of dropped packets in a network namespace, heartbeats were back within 1.4 s. The tunnels remain the suspect,
+and this run showed no such repair.
+
+**The bank at 200 a second had collapsed in a rehearsal**, and fell behind in the later one too, at about 140. There the whole bank fell on six storage machines of 2 cores, and the one that was watched was
+full. Slow transfers hold their locks longer, and a third as many conflicted as committed. On 80 machines a tenth did, and it kept up.
 
 ## On one machine
 
@@ -118,6 +120,7 @@ there, and twice [have not](sleeping-ranges.md).
 This is reasoning from the figures above. In order:
 
 1. **The members' network, from relays.** Each relay polls all three for every batch, and 80 relays are four times the messages. The roster holds 100 at most.
-2. **The flood.** The view is whole 4 to 7 s after a failover, and 15 s during a rack's repair; 2 million ranges are three times that, and about 1.1 GB.
-3. **Repair.** One goroutine plans it under the view's lock, and each copy's target is a search of all nodes. 580 copies a second was the most seen.
+2. **The flood.** The view is whole 4 to 8 s after a failover, and about 20 s during a rack's repair, which slows to under half meanwhile. 2 million ranges are three times that, and about 1.1 GB.
+   So too for the 4 s that routes wait after a reboot.
+3. **Repair.** One goroutine plans it under the view's lock, and each copy's target is a search of all nodes. About 700 copies a second was the most seen.
 4. **Links between storage nodes.** Repairs choose freely, so a node's 144 partners grow towards all 999, each pinged every second.
