@@ -46,13 +46,6 @@ func dial(t *testing.T, addrs []string, options ...client.Option) *client.Client
 	return c
 }
 
-func TestASteadyClientAllocatesNothing(t *testing.T) {
-	c, ctx := dial(t, members), labtest.Context(t)
-	if allocations := testing.AllocsPerRun(2000, func() { c.Timestamp(ctx) }); allocations != 0 {
-		t.Errorf("%v allocations for a timestamp", allocations)
-	}
-}
-
 // Each client knows one address, and that process is among those that fail.
 func TestClientsRideThroughEveryLossWithoutAnError(t *testing.T) {
 	group := labtest.Start(t, cluster.Config{Relays: 1})

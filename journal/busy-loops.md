@@ -56,6 +56,21 @@ its pipe blocked while it held its only processor. The pipe no longer blocks. Wi
 workers' cores, and a handover seemed to stall for 70 to 100 ms; workers now have a higher priority, and it is 20 to 38.
 Neither change makes a door faster. A worker still lags by 40 to 50 ms in about one run of five, and we do not know why.
 
+## The result
+
+`bench timestamps` for 6 s against a group that had been up for a second, alternately, each build with its own client and generator:
+
+| | p99 | p99.9 |
+|---|---|---|
+| the TCP floor | 1.05, 0.32, 3.2, 3.0 | 1.8, 4.9, 4.6, 3.7 |
+| before, 735dca0 | 0.84, 0.88, 2.2, 1.4 | 5.2, 2.8, 3.7, 10.0 |
+| after, f369e76 | **0.26, 0.35, 0.36, 0.28** | 1.2, 1.0, 3.9, 0.67 |
+
+**The five runs just before those were far worse.** With `bench failover --kinds none`, the floor gave 2.9, 3.1, 2.3, 2.1 and 2.2;
+the old build 5.7, 4.0, 1.4, 3.1 and 3.0; and the new one **0.34, 2.1, 5.6, 4.1 and 4.6**, each at a p50 of about 0.1. Eight more runs, made to catch
+that happening, all gave 0.24 to 0.39. That command connects its gateways the moment that the group has formed, and in three runs of five
+some began on the leader, and the followers were then as uneven as 59 to 41 for seconds. On a slower host that would overload one. It is a guess.
+
 ## What it costs
 
 Spinning fills the cores at peak: 6.1 s of CPU for a million timestamps, from 5.6. It yields to anyone, and stops for 250 ms

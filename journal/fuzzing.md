@@ -1,6 +1,10 @@
 # Fuzzing
 
-All 32 fuzzers ran at bd252a0, for 15 s each with 2 workers, on a shared machine with a load average of 40 to 80:
+All 38 fuzzers ran at f369e76, for 30 s each with 2 workers: 10 million inputs, and none that failed. `make fuzz` reported a failure all
+the same: `FuzzDecodeBackup` ended with "context deadline exceeded" just as its 30 s ran out, and saved no input. Another fuzzer had done so once, and we take it
+for a race in Go's own deadline. Limited by count instead, it passed 400,000 inputs.
+
+Earlier, the 32 that there were ran at bd252a0, for 15 s each with 2 workers, on a shared machine with a load average of 40 to 80:
 4,378,216 inputs, and no failure. That is a short search, and says little about the slower ones.
 
     make fuzz FUZZTIME=15s

@@ -30,6 +30,8 @@ as strict. Each change below was reviewed by someone who did not write the chang
 | The mutant that skips gathering routes moved to `routes.go` (743dff3) | No. Its line moved. | Yes. It is the same edit, and the same test catches it. |
 | The drill of an old disk after an empty one waits for its nodes to be up (31e079d) | Yes. A node killed before its first mark must wait for the others, by the documented rule, and the drill keeps one down. | Yes. It adds a wait for an event before the first fault, and no fault, demand or limit changed. |
 | The load's workers do not block on their pipe, and take priority on cores of their own (a91ac53) | In part. It timed its own reporting, which held up a hundred gateways at once. | Yes, for the system: the schedule is the same, a wait still runs from when the request was due, and no server gains priority. But a neighbour's time slice on a gateway's core is now mostly left out, where the user may raise priority, so earlier tails are not comparable. |
+| The drill of bad frames sends the version after ours, and no longer a literal 2 (f369e76) | Yes, once ours became 2. | Yes. The assertion is the same; the second opinion proposed and tried the change. |
+| The planner's transcripts `silent-rack` and `throttle` were regenerated (194775a) | No. Repair now chooses other sources. | Yes. Only printed output changed, and no input or `expect` line. |
 
 Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
 Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
