@@ -50,5 +50,8 @@ from 14 to 19: too few and too noisy to call a gain, and kept because it is simp
 
 ## Thirty milliseconds apart
 
-On 23 VMs at c4498f2, with a 30 ms round trip between each pair of members and all gateways at one site, two minutes at
-peak caused no election. The wait was 37 ms at the median and 45 at p99: one round trip to a witness, and a little.
+On 23 VMs at f369e76, with a measured 30 ms round trip between each pair of members, and all gateways at the leader's site with a relay
+on each of their twenty machines, **30 minutes at peak caused no election**: the term was 15 before and after, and no member logged a
+thing. The wait was 41 ms at the median, and 57 at p99 (56.6 to 58.1 over the machines); the longest was 162. The typical p99 fell from
+60 to 47 during the run, for a reason that we do not know; two minutes at c4498f2, on other VMs, had given 37 and 45. Of 2.7 billion answers
+none was wrong or missing. Order was checked between machines, but uniqueness only within each, since this run was too long to save and merge.

@@ -82,6 +82,40 @@ gateway machines' p99s. Processors differ between VMs by up to a factor of two. 
 With one loop, as a 4-core relay now has, the last layout gave 4.9 (7.9) in one run. At 0be6028, with ten relays at peak, the
 worst gateway stalled 144 and 144 ms when the leader was cut off, and 150 and 166 ms when it lost power. No answer was wrong.
 
+## On real machines, again
+
+At f369e76: three members of 8 cores, ten relay machines and twenty gateway machines of 4; 2,500 gateways, 1.5M/s, no TLS, 20 s a
+run, alternating with the floor. The network is tunnelled, and the tunnels use the machines' cores. All VMs said "AMD EPYC", but
+their speeds can differ by a factor of two. The floor cannot merge its machines' waits, so the two are compared by the median (and
+the worst) of the twenty machines' p99s, in ms. The last column is the true p99 of all requests, from `bench merge`.
+
+| layout | floor | Meridian | ratio of medians | merged |
+|---|---|---|---|---|
+| no relays, one run | | 76.0 (90.1) | | 76.8 |
+| two relays, one run | | 21.8 (23.2) | | 21.9 |
+| ten relays | 12.3 (14.7), 13.7 (16.8), 12.8 (14.2) | 11.6 (16.1), 11.7 (12.9), 11.1 (13.7) | 0.94, 0.86, 0.87 | 12.6, 11.8, 11.5 |
+| a relay on each gateway machine | 5.8 (7.1), 5.7 (7.2), 5.1 (7.3) | 5.9 (10.1), 5.7 (6.7), 5.5 (9.2) | 1.01, 1.00, 1.08 | 6.8, 5.8, 6.7 |
+
+The floor ran with one loop to a relay and one to a gateway machine, the best of four settings tried (13.0 to 17.5 with ten relays,
+5.6 to 7.6 with one on each machine).
+
+With ten relays at peak, the worst gateway stalled 150, 145 and 148 ms when the leader lost power, and 176, 196 and 186 ms when it
+was cut off; 500 is allowed. The p99 was normal again in the next 200 ms. Five handovers back to the first member, between the
+faults, had longest waits of 35, 26, 53, 28 and 113 ms; with no fault at all, the longest wait of a run with ten relays was 68 to 99.
+Of 397 million answers none was wrong or missing, with timestamps passed between machines and uniqueness checked over all twenty.
+
+**With no relays we got worse.** At 0be6028 it was 23.9, on other VMs. So 735dca0 and f369e76 were run alternately on these, servers
+and gateways both, each time as a new group, for 15 s:
+
+| no relays | merged p99, three runs | typical p99 in the first 3 s | in the last 3 s |
+|---|---|---|---|
+| 735dca0 | 43.0, 37.9, 40.4 | 34, 36, 37 | 40, 31, 29 |
+| f369e76 | 59.4, 64.3, 40.4 | 26, 27, 21 | 54, 58, 49 |
+
+Part of the rise is probably the VMs, since the older code also did worse here, and part is ours: about 1.5 times in two pairs of three.
+The newer code starts better and then climbs, in every run. We have not found why. The p50 was 13 to 16 for both, and no answer was wrong.
+A guess: a door whose link is collapsing answers fewer messages, and so looks the less busy to gateways that balance by them.
+
 ## Left alone
 
 Connected sockets would save the client a route lookup, about 4% of its time, but need three ports for each gateway.

@@ -111,9 +111,21 @@ full. Slow transfers hold their locks longer, and a third as many conflicted as 
 
 ## On one machine
 
-A quarter of the size, once, for 20 s and without faults: `dev --stores 80 --racks 16 --ranges 160000`, 625 gateways at 375,000 a second, and the
-bank. No violation, and a p99 of 191 ms, on 32 cores with a load average of 160 from other work. 320 idle nodes have started
-there, and twice [have not](sleeping-ranges.md).
+The whole size fits, but is short of cores. At f369e76, `dev --stores 320 --racks 16 --ranges 640000` was healthy in 12 s. Its 323 processes had 15 cores of
+the Xeon and under 18 GB; 2,500 gateways at 1.5M/s had another 15, and the probe and the bank two. One run of 170 s, at the default budgets:
+
+| at, s | phase | p99, ms | worst stall, ms | routes, s |
+|---|---|---|---|---|
+| 0 | quiet peak | 35 | 100 | 0.4 |
+| 20 | the leader is killed | 455 | **981** | 1.2 |
+| 40 | the leader is frozen for 5 s | 252 | **650** | 3.4 |
+| 60 | two members are dead for 4 s | 4,653 | 5,053 | 16 |
+| 85 | a storage node dies | 36 | 105 | 0.3 |
+| 129 | its rack dies; at 155 the leader is killed | 88 | 521 | 0.9 |
+
+There was no violation in 255 million timestamps, 22,148 transfers and 18,133 commands. But the stalls are several times those with cores to spare,
+the bank managed only 130 of its 200 a second and fell a minute behind, and repair ran at 0.3 to 0.8 GB/s of 4 and did not finish.
+There were no partitions, clock steps or wiped disks.
 
 ## At 1,000 nodes and 10,000 gateways
 

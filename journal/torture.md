@@ -115,13 +115,14 @@ table of memory and open files, though one on disk would.
 
 ## An hour under the race detector
 
-Seed 401 at c160bf7, with 3 members, a relay and 4 storage nodes: 1,416 faults, 12,245,321 operations, no violation and no race.
+Seed 558627875 at f369e76, with 3 members, a relay and 4 storage nodes on 8 cores: 1,515 faults, 12,370,267 operations, and no violation.
+No node had a race. The torture process itself reported one, the same as seed 400's: both sides are in `client-go`'s cache of stores.
 The peaks of its twelve five-minute parts showed no trend (memory includes the detector's own):
 
 | | memory, MB | disk, MB | open files |
 |---|---|---|---|
-| member | 665 to 816 | 0.1 to 0.3 | 102 to 107 |
-| relay | 482 to 718 | 0 | 61 |
-| storage node | 523 to 712 | 55.6 to 56.1 | 40 to 44 |
+| member | 616 to 761 | 0.1 to 0.2 | 73 to 76 |
+| relay | 363 to 555 | 0 | 31 |
+| storage node | 436 to 633 | 46 to 56 | 40 to 45 |
 
-It predates the joint replacement of a voter. After that, seed 2027 at a7337e1 ran ten minutes: 287 faults, 3,259,653 operations, no violation.
+An earlier hour, seed 401 at c160bf7, had 1,416 faults and no violation or race.
