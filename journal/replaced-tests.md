@@ -51,7 +51,7 @@ merely restarts.
   votes, for good. The removed voter's node now passes the commit on. A voter that learned of its removal from the
   coordinator's routes had no commit to pass on, and now [stays until it is told](replacing-a-dead-voter.md).
 
-**The scenarios `rival-rebooted-*` fail, and stay.** A member that is wiped, rebooted, cut off and started with only itself in
+**The scenarios `rival-rebooted-*` failed, and stay.** They now pass only because the wait before founding outlasts their cut. A member that is wiped, rebooted, cut off and started with only itself in
 `--peers` founds a new cluster. That start is the same as a first one in all that the member can see, so no protocol can
 refuse one and allow the other, and a longer wait only needs a longer cut. But the limit follows from our choice of one command
 line for founding and restarting, and P1 and P7 make no exception for it: it is a miss, not a wrong test. See [rejoining](rejoining.md).

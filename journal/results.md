@@ -110,6 +110,7 @@ Not measured: with 640,000 ranges, the other kinds of fault, skew, TLS and the s
 
 - **With 640,000 ranges, a new leader has them all report again.** On one machine that work has no spare core, so the p99 is raised for 3 s and more, and a
   handover's worst wait is twice what it is without. Pacing trades this against the time until balancing may resume: at peak a flood takes 8 s on the Xeon, and 21 to 24 on the EPYC.
+  The EPYC meets "at most doubled" only because it starts so high: on the Xeon, shortly before the final commit, a flood took the p99 from 0.4 to between 1.5 and 4.1, **a miss**.
 - **A flood of 2 million ranges cost the leader its office** in two runs of four on the EPYC: about 8 s in, both followers found it silent. Three runs on the Xeon
   did not repeat that, and no pause of the collector there was over 7 ms. The cause is not known. It was never seen at 640,000.
 - **The p99.9** is set by single pauses of a few ms, of a server's core or the generator's, so it did not fall as far as the p99. The floor's was 1.8 to 4.9 in the same minutes.
