@@ -1,6 +1,6 @@
 # Every figure that was asked for
 
-**All were measured on f369e76**, the last change to the program. Unless a row says otherwise: 2,500 gateways, 1.5M timestamps a second,
+**All were measured on f369e76**, the last change to how anything behaves. Unless a row says otherwise: 2,500 gateways, 1.5M timestamps a second,
 default settings, servers on 10 cores of a 32-core VM and the load on the rest. Times are in ms. Runs are listed in order, the bad ones too.
 Stalls are worst (the victim's return included) / median. No run had a violation, and our client had no error.
 

@@ -7,8 +7,6 @@ import (
 	"runtime"
 	"strconv"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/load"
 )
@@ -16,22 +14,16 @@ import (
 // SetAside returns the first n of this process's cores, for the servers, and confines the process and its
 // future children to the rest. For n = 0 it takes the same part as 10 are of 32.
 func SetAside(n int) (cores []int, err error) {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	if cores, err = load.Cores(); err != nil {
 		return nil, err
 	}
-	if allowed.Count() == 1 && n == 0 {
+	if len(cores) == 1 && n == 0 {
 		return nil, nil
 	} else if n == 0 {
-		n = max(1, allowed.Count()*10/32)
+		n = max(1, len(cores)*10/32)
 	}
-	if n < 0 || n >= allowed.Count() {
-		return nil, fmt.Errorf("--server-cores must leave the load some of the %d cores", allowed.Count())
-	}
-	for core := 0; len(cores) < allowed.Count(); core++ {
-		if allowed.IsSet(core) {
-			cores = append(cores, core)
-		}
+	if n < 0 || n >= len(cores) {
+		return nil, fmt.Errorf("--server-cores must leave the load some of the %d cores", len(cores))
 	}
 	runtime.GOMAXPROCS(len(cores) - n)
 	return cores[:n], load.Confine(cores[n:])

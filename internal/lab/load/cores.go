@@ -13,20 +13,28 @@ import (
 // does. Over loopback it is the server that pays for waking a sleeping gateway: over a quarter of its time.
 const spinRate = 30_000
 
-// ownCores are those that have been set aside for this process, as by taskset. With none, it may share them all
-// with the servers.
-func ownCores() (cores []int) {
+// Cores lists those that this process may run on.
+func Cores() (cores []int, err error) {
 	var allowed unix.CPUSet
-	all, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*")
-	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() >= len(all) {
-		return nil
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, err
 	}
 	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}
 	}
-	return cores
+	return cores, nil
+}
+
+// ownCores are those that have been set aside for this process, as by taskset. With none, it may share them all
+// with the servers.
+func ownCores() []int {
+	all, _ := filepath.Glob("/sys/devices/system/cpu/cpu[0-9]*")
+	if cores, err := Cores(); err == nil && len(cores) < len(all) {
+		return cores
+	}
+	return nil
 }
 
 // Confine keeps this process, and its future children, to some cores.
