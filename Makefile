@@ -1,22 +1,43 @@
-# Building and testing need only Go. The rules on imports and cores are tests, in internal/house.
+# Building and testing need only Go. The rules on imports and cores are tests, in internal/lint.
+# client/ is a module of its own, which ./... does not reach from here.
 
-.PHONY: build test lint race fuzz browser alerts
+.PHONY: release build test check lint race fuzz browser python alerts spec spec-quick
 
 build:
-	go build -o bin/meridian ./cmd/meridian
+	go build -o bin/ ./cmd/...
 
-# Several packages start clusters of real processes, so only a few run at a time.
+# Static programs for Linux, in dist/: one archive for each architecture, and their checksums.
+# The same commit and the same Go give the same archives, byte for byte.
+VERSION = $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/version/version.go)
+release:
+	rm -rf dist
+	set -e; for arch in amd64 arm64; do \
+		name=meridian-$(VERSION)-linux-$$arch; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -buildvcs=auto -o dist/$$name/ ./cmd/...; \
+		cp -r LICENSE README.md CHANGELOG.md deploy docs dist/$$name; \
+		tar -C dist --sort=name --mtime=@0 --owner=0 --group=0 --numeric-owner \
+			-czf dist/$$name.tar.gz $$name; \
+	done
+	cd dist && sha256sum *.tar.gz > SHA256SUMS
+
+# Several packages start clusters of real processes, so only a few run at a time. The timeout
+# leaves room for the simulators on a machine with two cores. Torture runs alone, because on such a
+# machine its clusters starve beside a simulator.
 test: lint
-	go test -p 4 -timeout 30m ./...
+	go -C client test ./...
+	go test -p 4 -timeout 80m $$(go list ./... | grep -v /lab/checks/torture$$)
+	go test -timeout 80m ./internal/lab/checks/torture
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .); \
 		test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
-	go tool staticcheck ./...
+	go -C client vet ./...
+	go tool staticcheck ./... github.com/ledgerline/meridian/client/...
 
 # The race detector needs a C compiler too.
 race:
+	go -C client test -race -timeout 60m ./...
 	go test -race -p 2 -timeout 60m ./...
 
 # Every fuzzer under IN, for FUZZTIME each, JOBS at a time on two cores each. Read the counts: a low one says little.
@@ -25,7 +46,7 @@ JOBS = 1
 IN = client internal
 fuzz:
 	@grep -ro --include='*_test.go' '^func Fuzz[A-Za-z]*' $(IN) | sed 's|/[^/]*:func | |' | xargs -L 1 -P $(JOBS) sh -c ' \
-		out=$$(go test -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x -parallel 2 "./$$0" 2>&1) \
+		out=$$(go -C "$$0" test -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x -parallel 2 2>&1) \
 			&& echo "ok   $$0 $$1" $$(echo "$$out" | grep -o "execs: [0-9]*" | tail -n 1) \
 			|| { echo "FAIL $$0 $$1"; echo "$$out"; exit 1; }'
 
@@ -33,7 +54,27 @@ fuzz:
 browser:
 	go test -tags browser -run Newcomer ./internal/lab/dev
 
+# The example client in Python, against the test vectors and a real cluster. It needs python3.
+python:
+	go test -tags python -count=1 -run Python ./internal/lab/checks/clienttest
+
 # The alert rules, with Prometheus's promtool.
 alerts:
 	promtool check rules deploy/alerts.yml
 	promtool test rules deploy/alerts_test.yml
+
+# The Spin models in spec/, which need spin and gcc. CI runs the quick sizes.
+spec:
+	spec/check all
+
+spec-quick:
+	spec/check quick
+
+# The independent check, from outside: see check/main.go. It needs root, ip, nft and nsenter.
+# Each scenario plays all of its steps once, and then repeats them until DURATION is over.
+BINARY = bin/meridian
+SEED = 1
+DURATION = 90s
+check: $(if $(filter bin/meridian,$(BINARY)),build)
+	go build -o bin/check ./check
+	bin/check -binary $(BINARY) -seed $(SEED) -duration $(DURATION) $(CHECKFLAGS)

@@ -1,5 +1,3 @@
-// Package client gets timestamps from Meridian, for a gateway. Make one Client and share it: it batches the
-// requests of all goroutines, finds the doors by itself, and rides through failovers. A Router finds keys.
 package client
 
 import (
@@ -12,95 +10,111 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/batch"
-	"github.com/ledgerline/meridian/internal/fastlane"
-	"github.com/ledgerline/meridian/internal/oracle"
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
+	"github.com/ledgerline/meridian/client/timestamp"
 )
 
-// Timestamp is unique, and greater than every one that any client had received when it was asked for.
-type Timestamp uint64
-
-// Time is within a few seconds of when the timestamp was issued.
-func (t Timestamp) Time() time.Time { return time.UnixMilli(oracle.Timestamp(t).Millis()) }
-
-// Counter orders the timestamps of one millisecond.
-func (t Timestamp) Counter() int64 { return oracle.Timestamp(t).Counter() }
+// Timestamp is unique, and greater than every timestamp that any client had received when it was
+// requested. Compare timestamps as plain integers.
+type Timestamp = timestamp.Timestamp
 
 var (
 	// ErrClosed ends every request that was waiting at Close, and every later one.
 	ErrClosed = errors.New("the client is closed")
-	// ErrOverloaded refuses a request while over a hundred thousand others wait.
+	// ErrOverloaded refuses a request while 131,072 others are waiting.
 	ErrOverloaded = errors.New("too many requests are waiting: is the cluster down?")
-	// ErrWentBack replaces a timestamp that is not above one already received. It means that the cluster has
-	// lost its state in a way that it could not detect, and should be stopped and recovered.
+	// ErrBadCount refuses a call of Timestamps for fewer than 1, or more than MaxCount.
+	ErrBadCount = errors.New("that number of timestamps is out of range")
+	// ErrWentBack is returned in place of a timestamp that is not above one that this client had
+	// received before. It means that the cluster has lost its state in a way that it could not
+	// detect. Stop the cluster, and recover it.
 	ErrWentBack = errors.New("time went back: the cluster may have been restored from old disks")
+	// ErrBadProof is given only to an observer, and fails no request. A relay has sent timestamps
+	// that the members did not grant, so its certificate should be revoked.
+	ErrBadProof = errors.New("a relay has lied")
 )
-
-// policy tries another door after a few round trips. A door holds a request through a failover, so there is
-// no need to ask often.
-var policy = batch.Policy{
-	Capacity: 1 << 17, InFlight: 1, Stride: 10 * time.Millisecond,
-	MinRetry: 12 * time.Millisecond, MaxRetry: 250 * time.Millisecond, Backoff: 1, MaxWary: 32 * time.Millisecond,
-}
 
 // Option changes how a Client connects.
 type Option func(*options)
 
 type options struct {
-	tls                 *tls.Config
-	pinned, noDatagrams bool
+	tls         *tls.Config
+	pinned      bool
+	noDatagrams bool
+	observer    func(Observation)
+	// minRetry is the least wait before a retry. Only tests set it.
+	minRetry time.Duration
 }
 
-// WithTLS uses mutual TLS, from which the keys for datagrams are derived as well.
+// WithTLS uses mutual TLS, and encrypts datagrams with keys from the TLS handshake. The client then
+// believes only members, and checks a proof on each answer from a relay. The key for those proofs
+// comes from a member, so config must accept the members' certificates as well as the relays'.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
 
-// WithoutDatagrams uses TCP only. A client falls back on that by itself where datagrams do not get through.
+// WithoutDatagrams uses only TCP. It is seldom needed, because a client falls back on TCP by itself
+// where UDP does not get through.
 func WithoutDatagrams() Option { return func(o *options) { o.noDatagrams = true } }
 
-// Pinned uses only the given addresses, and prefers the first.
+// Pinned uses only the addresses that were given to Dial, and prefers the first.
 func Pinned() Option { return func(o *options) { o.pinned = true } }
 
-// Client is safe for concurrent use.
+// Client gets timestamps. It is safe for concurrent use.
 type Client struct {
 	options
-	seeds  []string
+	// seeds are the addresses that were given to Dial.
+	seeds []string
+	// began is the origin of the monotonic times that the client passes to package gateway.
 	began  time.Time
 	caller fastlane.Caller
+	// socket carries the datagrams of all sessions. It is nil if datagrams are not used.
 	socket *socket
 	// life ends at Close.
 	life context.Context
 	stop context.CancelFunc
-	// connected is closed when the first door has answered.
+	// connected is closed when the first session with a frontend has opened.
 	connected chan struct{}
+	// misconfigured tells Dial that the seeds and the client disagree about TLS.
+	misconfigured chan error
 
-	mu      sync.Mutex
-	closed  bool
-	cluster uint64
-	doors   doors
-	queue   *batch.Queue[request]
-	// floors holds, for each open question, the highest timestamp received before it was sent.
-	floors [batch.Window]Timestamp
-	// retried says which of them were asked in place of an earlier one.
-	retried [batch.Window]bool
-	highest Timestamp
-	// retry fires at retryAt, or is stopped if that is zero.
-	retry   *time.Timer
-	retryAt time.Duration
-	packet  fastlane.Packet
+	// mu guards what follows. It is never held while a Receiver or the observer is called.
+	mu     sync.Mutex
+	closed bool
+	// cluster is the ID that the first frontend reported, or zero before that.
+	cluster    uint64
+	gateway    *gateway.Gateway[request]
+	links      links
+	mismatches mismatches
+	// timer fires at wakeAt, when a retry or a delayed batch is due. It is stopped if wakeAt is 0.
+	timer  *time.Timer
+	wakeAt time.Duration
 }
 
-// Dial connects to any of the members or relays at addrs, each HOST:PORT, and learns the rest from it.
-// It keeps trying until the context ends. The context has no effect on the Client afterwards.
+// Dial connects to any of the members or relays at addrs, each HOST:PORT, and learns the others
+// from it. It keeps trying until the context ends, except that it returns ErrTLSRequired or
+// ErrTLSNotOffered at once. The context has no effect on the Client afterwards.
 func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
-	c := &Client{began: time.Now(), connected: make(chan struct{}), queue: batch.New[request](policy)}
+	seeds, err := parseAddrs(addrs)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{
+		seeds:         seeds,
+		began:         time.Now(),
+		connected:     make(chan struct{}),
+		misconfigured: make(chan error, 1),
+		mismatches:    mismatches{seeds: seeds},
+	}
 	for _, option := range opts {
 		option(&c.options)
 	}
-	var err error
-	if c.seeds, err = parseAddrs(addrs); err != nil {
-		return nil, err
+	c.caller = fastlane.Caller{
+		Dial:         c.dial,
+		MaxBackoff:   500 * time.Millisecond,
+		CheckCluster: c.checkCluster,
+		Receive:      c.receiveFrame,
+		Changed:      c.linkChanged,
 	}
-	c.caller = fastlane.Caller{Dial: c.dial, MaxBackoff: 500 * time.Millisecond, Join: c.join, Receive: c.receiveFrame, Changed: c.linkChanged}
 	if !c.noDatagrams {
 		conn, err := net.ListenUDP("udp", nil)
 		if err == nil {
@@ -110,24 +124,28 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 			return nil, err
 		}
 		c.caller.Ping = c.socket.send
-		go c.readDatagrams()
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.retry = time.AfterFunc(time.Hour, c.retryNow)
-	go c.tendDoors()
+	c.timer = time.AfterFunc(time.Hour, c.timerFired)
+	c.start()
 
 	select {
 	case <-c.connected:
 		return c, nil
+	case err := <-c.misconfigured:
+		c.Close()
+		return nil, err
 	case <-ctx.Done():
 		c.mu.Lock()
-		why := c.doors.lastFailure
+		why := c.links.lastFailure
 		c.mu.Unlock()
 		c.Close()
-		return nil, errors.Join(fmt.Errorf("no answer from %s: %w", strings.Join(c.seeds, ", "), ctx.Err()), why)
+		timedOut := fmt.Errorf("no answer from %s: %w", strings.Join(c.seeds, ", "), ctx.Err())
+		return nil, errors.Join(timedOut, why)
 	}
 }
 
+// parseAddrs checks a list of addresses. It accepts URLs too, as PD's clients do.
 func parseAddrs(addrs []string) (seeds []string, err error) {
 	for _, addr := range addrs {
 		addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://")
@@ -143,35 +161,41 @@ func parseAddrs(addrs []string) (seeds []string, err error) {
 }
 
 func (c *Client) dial(ctx context.Context, addr string) (net.Conn, error) {
-	dialer := &net.Dialer{KeepAlive: -1} // Checks keep the session alive.
+	// TCP keep-alives are off, because the periodic Check frames already detect a dead session.
+	dialer := &net.Dialer{KeepAlive: -1}
 	if c.tls != nil {
-		return (&tls.Dialer{NetDialer: dialer, Config: c.tls}).DialContext(ctx, "tcp", addr)
+		return c.dialTLS(ctx, &tls.Dialer{NetDialer: dialer, Config: c.tls}, addr)
 	}
 	return dialer.DialContext(ctx, "tcp", addr)
 }
 
-func (c *Client) join(cluster uint64) error {
+// checkCluster refuses a frontend of another cluster than the first, because the timestamps of two
+// clusters have no order between them.
+func (c *Client) checkCluster(cluster uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cluster != 0 && c.cluster != cluster {
-		return fmt.Errorf("a door is of cluster %d, and the first was of cluster %d: check the addresses", cluster, c.cluster)
+		return fmt.Errorf("a frontend is of cluster %d, and the first was of cluster %d: "+
+			"check the addresses", cluster, c.cluster)
 	}
 	c.cluster = cluster
 	return nil
 }
 
-// Close ends the requests that wait, and releases the connections.
+// Close fails the waiting requests with ErrClosed, and releases the connections.
 func (c *Client) Close() error {
 	var waiting []request
 	c.mu.Lock()
 	c.closed = true
-	c.queue.Expire(1<<62, func(r *request) { waiting = append(waiting, *r) })
-	c.retry.Stop()
+	c.gateway.RemoveAll(func(r *request) { waiting = append(waiting, *r) })
+	c.timer.Stop()
 	c.mu.Unlock()
 
 	c.stop()
 	if c.socket != nil {
-		go c.socket.Close() // It waits for the reader, which may be our caller.
+		// Closing the socket waits for the goroutine that reads it. That may be this goroutine, if
+		// a Receiver has called Close.
+		go c.socket.Close()
 	}
 	for _, r := range waiting {
 		r.receiver.Receive(r.tag, 0, ErrClosed)

@@ -1,5 +1,8 @@
 package client_test
 
+// The tests in this module need no cluster. Those that do are in the root module, in
+// internal/lab/checks/clienttest.
+
 import (
 	"context"
 	"encoding/binary"
@@ -8,152 +11,123 @@ import (
 	"log"
 	"net"
 	"os"
-	"path/filepath"
-	"sync"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/client"
-	"github.com/ledgerline/meridian/internal/fastlane"
-	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
+// TestMain gives the examples something to dial. Package clienttest runs them against a real
+// cluster, by naming its members in the environment. Otherwise they get a scripted frontend.
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "meridian-client")
-	binary := filepath.Join(dir, "meridian")
-	if err == nil {
-		err = labtest.Build(binary)
+	if addrs := os.Getenv("MERIDIAN_EXAMPLE_MEMBERS"); addrs != "" {
+		members = strings.Split(addrs, ",")
+		m.Run()
+		return
 	}
-	var c *cluster.Cluster
-	if err == nil {
-		c, err = cluster.Start(context.Background(), cluster.Config{Dir: dir, Binary: binary})
-	}
-	if err != nil {
-		log.Fatal(err)
-	}
-	members = c.Addrs()
-	defer os.RemoveAll(dir)
-	defer c.Close()
+	var issued atomic.Uint64
+	frontend := startScriptedFrontend(func(session *fastlane.Session, ask fastlane.Frame) {
+		count := binary.LittleEndian.Uint32(ask.Body)
+		session.Send(answerFrame(ask.Serial, issued.Add(uint64(count))))
+	})
+	defer frontend.Close()
+	members = []string{frontend.Addr().String()}
 	m.Run()
 }
 
-func dial(t *testing.T, addrs []string, options ...client.Option) *client.Client {
-	c, err := client.Dial(labtest.Context(t), addrs, options...)
-	labtest.Must(t, err)
-	t.Cleanup(func() { c.Close() })
-	return c
-}
-
-// Each client knows one address, and that process is among those that fail.
-func TestClientsRideThroughEveryLossWithoutAnError(t *testing.T) {
-	group := labtest.Start(t, cluster.Config{Relays: 1})
-	ctx, stop := context.WithCancel(labtest.Context(t))
-	var highest atomic.Uint64
-	var counts []*atomic.Int64
-	var gateways sync.WaitGroup
-	defer gateways.Wait()
-	defer stop()
-	for _, node := range group.Nodes() {
-		for _, options := range [][]client.Option{nil, {client.WithoutDatagrams()}} {
-			c, count := dial(t, []string{node.Addr}, options...), new(atomic.Int64)
-			counts = append(counts, count)
-			labtest.Await(t, func() error { return client.KnowsDoors(c) })
-			for range 3 {
-				gateways.Go(func() {
-					for ctx.Err() == nil {
-						floor := highest.Load()
-						ts, err := c.Timestamp(ctx)
-						if ctx.Err() == nil && (err != nil || uint64(ts) <= floor) {
-							t.Errorf("got %d after %d: %v", ts, floor, err)
-							stop()
-						}
-						highest.CompareAndSwap(floor, max(floor, uint64(ts)))
-						count.Add(1)
-						time.Sleep(time.Millisecond)
-					}
-				})
-			}
-		}
-	}
-	allServed := func() {
-		for _, count := range counts {
-			goal := count.Load() + 10
-			labtest.Await(t, func() error {
-				if count.Load() < goal && !t.Failed() {
-					return errors.New("a client gets no timestamps")
-				}
-				return nil
-			})
-		}
-	}
-	for _, fault := range []func(*cluster.Node){(*cluster.Node).Kill, (*cluster.Node).Freeze} {
-		for _, pick := range []func() *cluster.Node{func() *cluster.Node { return labtest.Leader(t, group) }, func() *cluster.Node { return group.Relays[0] }} {
-			node := pick()
-			fault(node)
-			allServed()
-			labtest.Must(t, node.Revive())
-			labtest.Must(t, group.Settle(ctx))
-		}
-	}
-}
-
-func TestARequestWaitsForAMajorityUntilItsContextEnds(t *testing.T) {
-	group := labtest.Start(t, cluster.Config{})
-	c := dial(t, group.Addrs())
-	group.Members[0].Kill()
-	group.Members[1].Kill()
-	brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := c.Timestamp(brief); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("without a majority: %v", err)
-	}
-	done := make(transfers, 1)
-	labtest.Must(t, c.Request(done, 1))
-	labtest.Must(t, group.Members[0].Start())
-	if got := <-done; got != "transfer 1 can commit: true" {
-		t.Fatal(got)
-	}
-	c.Close()
-	if _, err := c.Timestamp(t.Context()); !errors.Is(err, client.ErrClosed) {
-		t.Fatalf("after Close: %v", err)
-	}
-}
-
-// A false door answers the nth question with answers[n], and before that repeats its previous answer.
-func TestNeitherAnOldTimestampNorAReplayedAnswerIsTaken(t *testing.T) {
+// startScriptedFrontend accepts sessions, over TCP only, and passes each Ask to a function.
+func startScriptedFrontend(onAsk func(*fastlane.Session, fastlane.Frame)) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	labtest.Must(t, err)
-	defer listener.Close()
-	answers := []uint64{100, 100, 101}
-	go func() {
-		conn, err := listener.Accept()
-		if err != nil {
-			return
-		}
+	if err != nil {
+		log.Fatal(err)
+	}
+	serve := func(conn net.Conn) {
 		defer conn.Close()
 		io.ReadFull(conn, make([]byte, len(fastlane.Magic)))
 		session, _, err := fastlane.Accept(conn)
+		if err != nil {
+			return
+		}
 		session.Welcome(1)
-		var previous fastlane.Frame
-		for f := previous; err == nil; f, err = session.Read() {
+		for f, err := session.Read(); err == nil; f, err = session.Read() {
 			if f.Kind == fastlane.Ask {
-				session.Send(fastlane.Frame{Kind: fastlane.Answer, Serial: previous.Serial, Body: binary.LittleEndian.AppendUint64(nil, 999)})
-				previous = fastlane.Frame{Kind: fastlane.Answer, Serial: f.Serial, Body: binary.LittleEndian.AppendUint64(nil, answers[0])}
-				answers = answers[min(1, len(answers)-1):]
-				session.Send(previous)
+				onAsk(session, f)
 			}
 		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go serve(conn)
+		}
 	}()
-	defer client.NeverRetry()()
-	c := dial(t, []string{listener.Addr().String()}, client.WithoutDatagrams())
+	return listener
+}
+
+func answerFrame(serial, last uint64) fastlane.Frame {
+	body := binary.LittleEndian.AppendUint64(nil, last)
+	return fastlane.Frame{Kind: fastlane.Answer, Serial: serial, Body: body}
+}
+
+// The frontend answers the nth request with answers[n]. Before each answer it sends a high
+// timestamp under the previous request's serial, as an attacker who replays a frame would.
+func TestNeitherAnOldTimestampNorAReplayedAnswerIsTaken(t *testing.T) {
+	answers := []uint64{100, 100, 101}
+	var previousSerial uint64
+	frontend := startScriptedFrontend(func(session *fastlane.Session, ask fastlane.Frame) {
+		session.Send(answerFrame(previousSerial, 999))
+		session.Send(answerFrame(ask.Serial, answers[0]))
+		previousSerial = ask.Serial
+		answers = answers[min(1, len(answers)-1):]
+	})
+	defer frontend.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	addrs := []string{frontend.Addr().String()}
+	c, err := client.Dial(ctx, addrs, client.WithoutDatagrams(), client.NeverRetry())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
 	for _, want := range []struct {
 		ts  client.Timestamp
 		err error
 	}{{100, nil}, {0, client.ErrWentBack}, {101, nil}} {
-		if ts, err := c.Timestamp(labtest.Context(t)); ts != want.ts || !errors.Is(err, want.err) {
+		if ts, err := c.Timestamp(ctx); ts != want.ts || !errors.Is(err, want.err) {
 			t.Fatalf("got %d and %v, want %v", ts, err, want)
+		}
+	}
+}
+
+// The second answer ends above the first, but its ten timestamps would begin at the first's.
+func TestEveryOneOfSeveralTimestampsMustBeNew(t *testing.T) {
+	answers := []uint64{100, 109, 110}
+	frontend := startScriptedFrontend(func(session *fastlane.Session, ask fastlane.Frame) {
+		session.Send(answerFrame(ask.Serial, answers[0]))
+		answers = answers[1:]
+	})
+	defer frontend.Close()
+	addrs := []string{frontend.Addr().String()}
+	c, err := client.Dial(t.Context(), addrs, client.WithoutDatagrams(), client.NeverRetry())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, count := range []int{-1, 0, client.MaxCount + 1} {
+		if _, err := c.Timestamps(t.Context(), count); !errors.Is(err, client.ErrBadCount) {
+			t.Fatalf("for a count of %d: %v", count, err)
+		}
+	}
+	for _, want := range []struct {
+		first client.Timestamp
+		err   error
+	}{{91, nil}, {0, client.ErrWentBack}, {101, nil}} {
+		first, err := c.Timestamps(t.Context(), 10)
+		if first != want.first || !errors.Is(err, want.err) {
+			t.Fatalf("got %d and %v, want %v", first, err, want)
 		}
 	}
 }

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
-// members would be your cluster's. Here they are those of a group that the tests start.
+// members would be your cluster's. TestMain sets them for the examples.
 var members []string
 
 func Example() {
@@ -33,6 +34,30 @@ func Example() {
 	// Output: true
 }
 
+// A gateway that commits a group of transactions together needs only one call for all of them.
+func ExampleClient_Timestamps() {
+	ctx := context.Background()
+	c, err := client.Dial(ctx, members)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	group := []string{"rent", "salary", "refund"}
+	first, err := c.Timestamps(ctx, len(group))
+	if err != nil {
+		log.Fatal(err)
+	}
+	for i, transfer := range group {
+		commit := first + client.Timestamp(i)
+		fmt.Println(transfer, "commits at first +", commit-first)
+	}
+	// Output:
+	// rent commits at first + 0
+	// salary commits at first + 1
+	// refund commits at first + 2
+}
+
 // transfers receives the commit timestamps of transfers, each tagged with its number.
 type transfers chan string
 
@@ -53,4 +78,36 @@ func ExampleClient_Request() {
 	}
 	fmt.Println(<-done)
 	// Output: transfer 42 can commit: true
+}
+
+func ExampleLoadCertificates() {
+	certs, err := client.LoadCertificates("certs/gateway-1")
+	if err != nil {
+		log.Fatal(err)
+	}
+	c, err := client.Dial(context.Background(), members, client.WithTLS(certs.CoordinatorTLS()))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+}
+
+func ExampleRouter_Do() {
+	router, err := client.NewRouter(members)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer router.Close()
+
+	// A transactional key is looked up by its encoding. A raw key would be passed as it is.
+	position := keycodec.Encode([]byte("account/7"))
+	err = router.Do(context.Background(), position, func(route *client.Route) error {
+		// Send the request here, with the key itself and route.Epoch. If the storage node refuses
+		// the route, or cannot be reached, return client.ErrStaleRoute.
+		fmt.Println("range", route.Range, "is led from", route.Replicas[0].Addr)
+		return nil
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
 }

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -17,59 +17,88 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 const (
-	// maxRoutes are cached. Beyond that each new one pushes out another at random.
+	// maxRoutes is the size of the cache. Beyond it, each new route evicts another at random.
 	maxRoutes = 1 << 21
-	// A member has firstPatience to answer, and twice that after each timeout, up to lastPatience.
-	firstPatience, lastPatience = 250 * time.Millisecond, 4 * time.Second
-	firstPause, lastPause       = 2 * time.Millisecond, 250 * time.Millisecond
-	maxRouteBytes               = 1 << 20
+	// maxRouteBytes bounds the answer to one lookup.
+	maxRouteBytes = 1 << 20
+
+	// The first retry is immediate. The pauses before later ones double between these bounds.
+	minPause = 2 * time.Millisecond
+	maxPause = 250 * time.Millisecond
 )
 
 // ErrStaleRoute tells Router.Do that a storage node refused a route, or could not be reached by it.
 var ErrStaleRoute = errors.New("stale route")
 
-// Route says where a range of keys was, when the coordinator was asked. It is shared, and must not be changed.
+// Route says where a range of keys was when the coordinator was asked. It is shared between
+// callers, so it must not be changed.
 type Route struct {
+	// Range is the range's ID. PD calls a range a region.
 	Range uint64 `json:"id"`
 	// Start is inclusive and End exclusive. An empty End is the end of all keys.
 	Start, End []byte
 	// Epoch goes with each request to a storage node, which refuses one that is out of date.
+	// Version rises with each split or merge, and ConfVer with each change of replicas.
 	Epoch struct {
 		Version uint64
 		ConfVer uint64 `json:"conf_ver"`
 	}
-	// Replicas has the leader first, if one is known.
+	// Replicas has the range's leader first, if one is known.
 	Replicas []Replica
+
+	// relayed says that the route came over TLS from a relay, which may have invented it.
+	relayed bool
 }
 
-// Replica is one copy of a range.
+// Replica is one copy of a range, on the storage node at Addr.
+//
+// Routes carry no proof, so a dishonest relay can invent one. A real storage node refuses such a
+// route, but an impostor would not. So with TLS, accept at Addr only a certificate whose
+// organizational unit is "store".
 type Replica struct {
 	ID, Node uint64
 	Addr     string
 }
 
-func (r *Route) endsAfter(key []byte) bool { return len(r.End) == 0 || bytes.Compare(key, r.End) < 0 }
+func (r *Route) endsAfter(key []byte) bool {
+	return len(r.End) == 0 || bytes.Compare(key, r.End) < 0
+}
+
+func (r *Route) isNewerThan(other *Route) bool {
+	if r.Epoch.Version != other.Epoch.Version {
+		return r.Epoch.Version > other.Epoch.Version
+	}
+	return r.Epoch.ConfVer > other.Epoch.ConfVer
+}
 
 // Router finds the range that holds a key, and remembers it. It is safe for concurrent use.
 //
-// Keys are those of range bounds: a raw key as it is, and a transactional key in its memcomparable encoding.
+// Its methods take a key in the form that range bounds have. Pass a raw key as it is. Pass a
+// transactional key through keycodec.Encode first, or the route may be that of another range.
 type Router struct {
 	seeds  []string
 	scheme string
 	http   *http.Client
-	// leader is the member that last answered.
-	leader atomic.Pointer[string]
+	// lookupOrder says which address to ask first.
+	lookupOrder lookupOrder
+	// members holds the members' addresses. watchMembers keeps it current until stop is called.
+	members atomic.Pointer[[]string]
+	stop    context.CancelFunc
+	// everAnswered says that some lookup has succeeded, which proves the TLS settings right.
+	everAnswered atomic.Bool
 
 	mu sync.RWMutex
-	// routes never overlap.
+	// routes is the cache, ordered by Start. Its routes never overlap.
 	routes *btree.BTreeG[*Route]
 }
 
-// NewRouter returns a Router that asks the cluster at addrs. It connects when first used. Of the options,
-// only WithTLS applies.
+// NewRouter returns a Router that asks the cluster at addrs. It follows the cluster's members in
+// the background until it is closed. Of the options, only WithTLS applies.
 func NewRouter(addrs []string, opts ...Option) (*Router, error) {
 	var o options
 	for _, option := range opts {
@@ -79,42 +108,61 @@ func NewRouter(addrs []string, opts ...Option) (*Router, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: o.tls, MaxIdleConnsPerHost: 4, MaxConnsPerHost: 16, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     o.tls,
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: 4,
+		MaxConnsPerHost:     16,
+		IdleConnTimeout:     time.Minute,
+	}
 	byStart := func(a, b *Route) bool { return bytes.Compare(a.Start, b.Start) < 0 }
 	r := &Router{
-		seeds: seeds, scheme: "http", http: &http.Client{Transport: transport},
+		seeds:  seeds,
+		scheme: "http",
+		http:   &http.Client{Transport: transport},
 		routes: btree.NewBTreeGOptions(byStart, btree.Options{NoLocks: true}),
 	}
 	if o.tls != nil {
 		r.scheme = "https"
 	}
-	r.leader.Store(&seeds[0])
+	r.lookupOrder.first = seeds[0]
+	r.members.Store(new([]string))
+	life, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	go r.watchMembers(life)
 	return r, nil
 }
 
 // Close releases the connections.
-func (r *Router) Close() { r.http.CloseIdleConnections() }
+func (r *Router) Close() {
+	r.stop()
+	r.http.CloseIdleConnections()
+}
 
-// Do calls send with the route to key. While send returns an error that wraps ErrStaleRoute, Do forgets that
-// route, finds the current one and calls send again, until the context ends.
+// Do calls send with the route to key. While send returns an error that wraps ErrStaleRoute, Do
+// forgets that route, finds the current one and calls send again, until the context ends.
 func (r *Router) Do(ctx context.Context, key []byte, send func(*Route) error) error {
-	for pause := time.Duration(0); ; pause = min(max(2*pause, firstPause), lastPause) {
+	for pause := time.Duration(0); ; pause = nextPause(pause) {
 		route, err := r.Locate(ctx, key)
 		if err != nil {
 			return err
 		}
-		if err = send(route); !errors.Is(err, ErrStaleRoute) {
+		err = send(route)
+		if !errors.Is(err, ErrStaleRoute) {
 			return err
 		}
 		r.Forget(route)
-		// The coordinator hears of a change a moment after the storage node that refused us.
+		// A storage node knows of a split or a move before the coordinator does, so asking again at
+		// once may bring the same stale route.
 		if !sleep(ctx, pause) {
 			return errors.Join(ctx.Err(), err)
 		}
 	}
 }
 
-// Locate returns the route to key, from the cache if it is there. Otherwise it asks until the context ends.
+// Locate returns the route to key, from the cache if it is there. Otherwise it asks until the
+// context ends.
 func (r *Router) Locate(ctx context.Context, key []byte) (*Route, error) {
 	r.mu.RLock()
 	route := r.cached(key)
@@ -131,6 +179,9 @@ func (r *Router) Locate(ctx context.Context, key []byte) (*Route, error) {
 
 // Forget drops a route that has proved stale. A newer one that has since taken its place stays.
 func (r *Router) Forget(route *Route) {
+	if route.relayed {
+		r.lookupOrder.distrustRelays()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.cached(route.Start) == route {
@@ -138,6 +189,7 @@ func (r *Router) Forget(route *Route) {
 	}
 }
 
+// cached returns the route that holds key, or nil. The lock must be held.
 func (r *Router) cached(key []byte) (found *Route) {
 	r.routes.Descend(&Route{Start: key}, func(route *Route) bool {
 		if route.endsAfter(key) {
@@ -148,8 +200,8 @@ func (r *Router) cached(key []byte) (found *Route) {
 	return found
 }
 
-// remember caches a route in place of those that it overlaps, unless one of them is newer: answers can
-// overtake each other.
+// remember caches a route in place of those that it overlaps. Answers can overtake each other, so
+// it does nothing if one of those has a newer epoch.
 func (r *Router) remember(route *Route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -161,7 +213,7 @@ func (r *Router) remember(route *Route) {
 		return route.endsAfter(old.Start)
 	})
 	for _, old := range overlapped {
-		if cmp.Or(cmp.Compare(old.Epoch.Version, route.Epoch.Version), cmp.Compare(old.Epoch.ConfVer, route.Epoch.ConfVer)) > 0 {
+		if old.isNewerThan(route) {
 			return
 		}
 	}
@@ -174,54 +226,48 @@ func (r *Router) remember(route *Route) {
 	r.routes.Set(route)
 }
 
-// fetch tries the last leader, then whom that names, and else each seed in turn.
-func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
-	addr, patience, pause := *r.leader.Load(), firstPatience, time.Duration(0)
-	for try := 0; ; try++ {
-		route, leader, err := r.ask(ctx, addr, key, patience)
-		if err == nil {
-			r.leader.Store(&addr)
-			return route, nil
-		}
-		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, errForbidden) {
-			return nil, err
-		}
-		if errors.Is(err, context.DeadlineExceeded) {
-			patience = min(2*patience, lastPatience)
-		}
-		if !sleep(ctx, pause) {
-			return nil, fmt.Errorf("no route: %w (last: %v)", ctx.Err(), err)
-		}
-		addr, pause = cmp.Or(leader, r.seeds[try%len(r.seeds)]), min(max(2*pause, firstPause), lastPause)
-	}
-}
-
+// errForbidden is a member's refusal of our certificate's role, which no retry will change.
 var errForbidden = errors.New("forbidden")
 
-// ask returns a route, or an error and perhaps the leader's address.
-func (r *Router) ask(ctx context.Context, addr string, key []byte, patience time.Duration) (route *Route, leader string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// ask makes one lookup at one address. If the process there is not the leader, ask also returns the
+// leader's address, with or without an error.
+func (r *Router) ask(
+	ctx context.Context, addr string, key []byte,
+) (route *Route, leader string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s://%s/route/v1?key=%x", r.scheme, addr, key), nil)
+	target := fmt.Sprintf("%s://%s/route/v1?key=%x", r.scheme, addr, key)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return nil, "", err
 	}
 	answer, err := r.http.Do(request)
+	if errors.Is(err, http.ErrSchemeMismatch) {
+		return nil, "", ErrTLSNotOffered
+	}
 	if err != nil {
 		return nil, "", err
 	}
 	defer answer.Body.Close()
+	leader = answer.Header.Get("Meridian-Leader")
 	body, err := io.ReadAll(io.LimitReader(answer.Body, maxRouteBytes))
+	relayed := fastlane.MustProve(answer.TLS)
 	switch why := strings.TrimSpace(string(body)); {
 	case err != nil:
 		return nil, "", err
-	case answer.StatusCode == http.StatusForbidden:
+	case answer.StatusCode == http.StatusForbidden && !relayed:
 		return nil, "", fmt.Errorf("%w: %s", errForbidden, why)
+	case answer.StatusCode == http.StatusBadRequest && answer.TLS == nil &&
+		fastlane.DemandsTLS(body):
+		return nil, "", ErrTLSRequired
 	case answer.StatusCode != http.StatusOK:
-		return nil, answer.Header.Get("Meridian-Leader"), fmt.Errorf("%s: %s", addr, why)
+		return nil, leader, fmt.Errorf("%s: %s", addr, why)
 	}
 	route, err = parseRoute(body, key)
-	return route, "", err
+	if err == nil {
+		route.relayed = relayed
+	}
+	return route, leader, err
 }
 
 func parseRoute(body, key []byte) (*Route, error) {
@@ -235,12 +281,17 @@ func parseRoute(body, key []byte) (*Route, error) {
 	return route, nil
 }
 
-// sleep waits for half of pause to all of it, so that gateways do not come back together. It returns false
-// if the context has ended.
+// nextPause is exponential backoff.
+func nextPause(pause time.Duration) time.Duration { return min(max(2*pause, minPause), maxPause) }
+
+// sleep waits for a random time between half of pause and all of it, so that gateways do not retry
+// in step. It returns false if the context has ended.
 func sleep(ctx context.Context, pause time.Duration) bool {
 	select {
-	case <-time.After(pause/2 + rand.N(pause/2+1)):
+	case <-time.After(jitter(pause)):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
 }
+
+func jitter(pause time.Duration) time.Duration { return pause/2 + rand.N(pause/2+1) }

@@ -1,14 +1,13 @@
 package client
 
 import (
-	"context"
 	"fmt"
-	"log"
 	"testing"
 )
 
 func TestCacheKeepsTheNewestRoutesAndNeverOverlaps(t *testing.T) {
-	r, _ := NewRouter([]string{"unused:1"})
+	r, _ := NewRouter([]string{"127.0.0.1:1"})
+	defer r.Close()
 	remember := func(start, end string, version uint64) *Route {
 		route := &Route{Start: []byte(start), End: []byte(end)}
 		route.Epoch.Version = version
@@ -43,29 +42,17 @@ func TestCacheKeepsTheNewestRoutesAndNeverOverlaps(t *testing.T) {
 }
 
 func FuzzParseRoute(f *testing.F) {
-	f.Add([]byte(`{"id":1,"start":"YQ==","epoch":{"version":1},"replicas":[{"id":2,"node":3,"addr":"a:1"}]}`), []byte("k"))
+	const answer = `{"id":1,"start":"YQ==","epoch":{"version":1},` +
+		`"replicas":[{"id":2,"node":3,"addr":"a:1"}]}`
+	f.Add([]byte(answer), []byte("k"))
 	f.Fuzz(func(t *testing.T, body, key []byte) {
-		r, _ := NewRouter([]string{"unused:1"})
+		r, _ := NewRouter([]string{"127.0.0.1:1"})
+		defer r.Close()
 		if route, err := parseRoute(body, key); err == nil {
-			if r.remember(route); r.cached(key) != route {
+			r.remember(route)
+			if r.cached(key) != route {
 				t.Fatalf("%+v is not the route to %q", route, key)
 			}
 		}
 	})
-}
-
-func ExampleRouter_Do() {
-	router, err := NewRouter([]string{"127.0.0.1:2379"})
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer router.Close()
-	err = router.Do(context.Background(), []byte("account/7"), func(route *Route) error {
-		// Send the request here. If the storage node refuses the route, return ErrStaleRoute.
-		fmt.Println("range", route.Range, "is led from", route.Replicas[0].Addr)
-		return nil
-	})
-	if err != nil {
-		log.Fatal(err)
-	}
 }

@@ -8,12 +8,15 @@ import (
 	"net/netip"
 )
 
+// socket is the portable form of the one in socket_linux.go.
 type socket struct{ *net.UDPConn }
 
 func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn}, nil }
 
 // send may lose the datagram, as the network may.
-func (s *socket) send(datagram []byte, to netip.AddrPort) { _, _ = s.WriteToUDPAddrPort(datagram, to) }
+func (s *socket) send(datagram []byte, to netip.AddrPort) {
+	_, _ = s.WriteToUDPAddrPort(datagram, to)
+}
 
 // receive reads into buffer until the socket is closed.
 func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {

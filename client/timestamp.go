@@ -2,17 +2,17 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
+	"fmt"
 	"sync"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/batch"
-	"github.com/ledgerline/meridian/internal/fastlane"
-	"github.com/ledgerline/meridian/internal/oracle"
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
+	"github.com/ledgerline/meridian/client/timestamp"
 )
 
-// Receiver takes the answers to Request. It is called on the client's own goroutines, so it must not block,
-// but it may make further requests.
+// Receiver takes the answers to Request. It is called on the client's own goroutines, so it must
+// not block. It may make further requests.
 type Receiver interface {
 	Receive(tag uint64, ts Timestamp, err error)
 }
@@ -22,21 +22,49 @@ type request struct {
 	tag      uint64
 }
 
-// Request asks for a timestamp without waiting. Unless it returns an error, the receiver is called exactly once,
-// with the tag, however long a failover or an outage lasts.
+// Request asks for a timestamp without waiting. Unless it returns an error, the receiver is called
+// exactly once with the tag, however long a failover or an outage lasts.
 func (c *Client) Request(receiver Receiver, tag uint64) error {
-	_, err := c.add(request{receiver, tag})
+	_, err := c.add(request{receiver, tag}, 1)
 	return err
 }
 
 // Timestamp waits for a timestamp, through any failover, until the context ends.
-func (c *Client) Timestamp(ctx context.Context) (Timestamp, error) {
+func (c *Client) Timestamp(ctx context.Context) (Timestamp, error) { return c.await(ctx, 1) }
+
+// MaxCount is the most timestamps that one call of Timestamps can get: 262,143.
+const MaxCount = timestamp.MaxCount
+
+// Timestamps waits for count consecutive timestamps, and returns the first. The others are first+1
+// to first+count-1. It costs one round trip, like Timestamp.
+//
+// Each of them is unique, and is greater than every timestamp that any client had received when
+// this call was made. That says nothing about later moments, so use them for work that is waiting
+// now, such as a group commit. A transaction that begins later must not be given one that was left
+// over, or it may miss a write that was acknowledged before it began.
+//
+// Frontends ration batches of over 64 timestamps, to about 64 million timestamps a second for the
+// whole cluster. A client that exceeds its certificate's share of that is made to wait, and its
+// other requests wait with it.
+func (c *Client) Timestamps(ctx context.Context, count int) (first Timestamp, err error) {
+	if count < 1 || count > MaxCount {
+		return 0, fmt.Errorf("%w: ask for 1 to %d, not %d", ErrBadCount, MaxCount, count)
+	}
+	last, err := c.await(ctx, uint32(count))
+	if err != nil {
+		return 0, err
+	}
+	return last - Timestamp(count-1), nil
+}
+
+// await waits for count consecutive timestamps, and returns the last.
+func (c *Client) await(ctx context.Context, count uint32) (Timestamp, error) {
 	if err := ctx.Err(); err != nil {
 		return 0, err
 	}
 	w := waiters.Get().(waiter)
 	defer waiters.Put(w)
-	position, err := c.add(request{receiver: w})
+	position, err := c.add(request{receiver: w}, count)
 	if err != nil {
 		return 0, err
 	}
@@ -46,17 +74,21 @@ func (c *Client) Timestamp(ctx context.Context) (Timestamp, error) {
 	case <-ctx.Done():
 	}
 	c.mu.Lock()
-	withdrawn := c.queue.Remove(position)
+	withdrawn := c.gateway.Remove(position)
 	c.mu.Unlock()
 	if withdrawn {
 		return 0, ctx.Err()
 	}
-	o := <-w // It is on its way, and must not be left for the waiter's next user.
+	// The answer is already being delivered. It must be taken, or the next request that gets this
+	// waiter from the pool would find a timestamp from before it was made.
+	o := <-w
 	return o.ts, o.err
 }
 
+// waiter is the Receiver of a call that blocks. It has room for the one outcome.
 type waiter chan outcome
 
+// outcome is the result of a request, on its way to the request's receiver.
 type outcome struct {
 	request
 	ts  Timestamp
@@ -65,6 +97,7 @@ type outcome struct {
 
 func (w waiter) Receive(_ uint64, ts Timestamp, err error) { w <- outcome{ts: ts, err: err} }
 
+// These pools keep a steady client from allocating.
 var (
 	waiters  = sync.Pool{New: func() any { return make(waiter, 1) }}
 	outcomes = sync.Pool{New: func() any { return new([]outcome) }}
@@ -72,48 +105,44 @@ var (
 
 func (c *Client) now() time.Duration { return time.Since(c.began) }
 
-func (c *Client) add(r request) (position uint64, err error) {
+// add queues a request, and returns the position by which it can be withdrawn.
+func (c *Client) add(r request, count uint32) (position uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return 0, ErrClosed
 	}
 	now := c.now()
-	position, ok := c.queue.Add(now, 1, r)
+	position, ok := c.gateway.AddMany(now, count, r)
 	if !ok {
 		return 0, ErrOverloaded
 	}
-	c.ask(now)
+	c.sendDue(now)
 	return position, nil
 }
 
-// ask sends the questions that are due, and sets the timer for the next retry.
-func (c *Client) ask(now time.Duration) {
-	for q, ok := c.queue.Next(now); ok; q, ok = c.queue.Next(now) {
-		c.floors[q.Serial%batch.Window], c.retried[q.Serial%batch.Window] = c.highest, q.Retries > 0
-		f := fastlane.Frame{Kind: fastlane.Ask, Serial: q.Serial, Body: binary.LittleEndian.AppendUint32(c.packet.Body(), q.Count)}
-		if line := c.doors.pick(q.Retries); line != nil && line.Datagrams() {
-			c.socket.send(line.Seal(&c.packet, f), line.To)
-		} else if line != nil {
-			line.Send(f)
-		}
-	}
-	if at, waiting := c.queue.RetryAt(); !waiting {
-		c.retryAt = 0
-		c.retry.Stop()
-	} else if at != c.retryAt {
-		c.retryAt = at
-		c.retry.Reset(at - now)
+// sendDue sends the batches and retries that are due, and sets the timer for the next. The lock
+// must be held.
+func (c *Client) sendDue(now time.Duration) {
+	c.links.now = now
+	at, waiting := c.gateway.Tick(now)
+	if !waiting {
+		c.wakeAt = 0
+		c.timer.Stop()
+	} else if at != c.wakeAt {
+		c.wakeAt = at
+		c.timer.Reset(at - now)
 	}
 }
 
-func (c *Client) retryNow() {
+func (c *Client) timerFired() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.retryAt = 0
-	c.ask(c.now())
+	c.wakeAt = 0
+	c.sendDue(c.now())
 }
 
+// readDatagrams runs until the socket is closed.
 func (c *Client) readDatagrams() {
 	packet := new(fastlane.Packet)
 	c.socket.receive(packet.Bytes[:], func(n int) bool {
@@ -122,48 +151,73 @@ func (c *Client) readDatagrams() {
 			return true
 		}
 		c.mu.Lock()
-		link := c.doors.open(packet, &f)
-		return c.answerAndUnlock(link, f)
+		return c.answerAndUnlock(c.links.open(c.gateway.Current(), packet, &f), f)
 	})
 }
 
+// receiveFrame takes a frame that came over a session's TCP connection.
 func (c *Client) receiveFrame(link *fastlane.Link, f fastlane.Frame) {
 	c.mu.Lock()
-	if f.Kind == fastlane.Roster {
-		c.hearRoster(link, f.Body)
+	from := c.links.frontendOf(link)
+	if from != nil && f.Kind == fastlane.Roster {
+		c.gateway.TakeRoster(c.now(), c.links.parseRoster(link, f.Body))
 	}
-	c.answerAndUnlock(link, f)
+	c.answerAndUnlock(from, f)
 }
 
-// answerAndUnlock takes a frame that may be an Answer, and calls the receivers without the lock.
-// It reports whether the answer to an earlier question may still be waiting to be read.
-func (c *Client) answerAndUnlock(link *fastlane.Link, f fastlane.Frame) (more bool) {
-	last, ok := f.Number()
-	if link == nil || f.Kind != fastlane.Answer || !ok {
+// answerAndUnlock takes any frame, and acts on it if it is an Answer from a known frontend. It is
+// entered with the lock held, and releases it before it calls the receivers, which may make new
+// requests. It reports whether another answer may be waiting in the socket.
+func (c *Client) answerAndUnlock(from *gateway.Frontend, f fastlane.Frame) (more bool) {
+	reply, ok := f.Reply()
+	if from == nil || f.Kind != fastlane.Answer || !ok {
 		c.mu.Unlock()
 		return true
 	}
-	c.doors.answered(link, c.queue.Open(f.Serial) && c.retried[f.Serial%batch.Window])
+	// The session may have ended since the frame was read. It cannot have been replaced by another,
+	// because a link reports the end to linkChanged before it dials again, and that takes the lock.
+	session := sessionOf(from)
+	if session == nil {
+		c.mu.Unlock()
+		return true
+	}
+	if err := c.verify(session, f.Serial, reply); err != nil {
+		c.refuseAndUnlock(from, session, err)
+		return true
+	}
 	done := outcomes.Get().(*[]outcome)
-	now, floor := c.now(), c.floors[f.Serial%batch.Window]
-	wentBack := last < uint64(floor)+uint64(c.queue.Count(f.Serial))
-	c.queue.Answer(now, f.Serial, oracle.Timestamp(last), func(r *request, ts oracle.Timestamp) {
-		if wentBack {
-			*done = append(*done, outcome{*r, 0, ErrWentBack})
-		} else {
-			*done = append(*done, outcome{*r, Timestamp(ts), nil})
-			c.highest = max(c.highest, Timestamp(ts))
-		}
+	now := c.now()
+	answer := gateway.Answer{
+		Serial:   f.Serial,
+		Last:     Timestamp(reply.Last),
+		Interval: reply.Interval,
+		Held:     reply.Held,
+	}
+	result := c.gateway.Answer(now, from, answer, func(r *request, ts Timestamp) {
+		*done = append(*done, outcome{*r, ts, nil})
 	})
-	_, more = c.queue.RetryAt()
-	c.ask(now)
+	c.obeyPacing(now, from, reply, result.RoundTrip)
+	c.sendDue(now)
 	c.mu.Unlock()
 
 	for _, o := range *done {
-		o.receiver.Receive(o.tag, o.ts, o.err)
+		if result.WentBack {
+			o.receiver.Receive(o.tag, 0, ErrWentBack)
+		} else {
+			o.receiver.Receive(o.tag, o.ts, nil)
+		}
+	}
+	if c.observer != nil && len(*done) > 0 {
+		c.observer(Observation{
+			Frontend:  from.Addr,
+			Requests:  len(*done),
+			Wait:      result.Wait,
+			RoundTrip: result.RoundTrip,
+			Retries:   result.Retries,
+		})
 	}
 	clear(*done)
 	*done = (*done)[:0]
 	outcomes.Put(done)
-	return more
+	return result.More
 }

@@ -2,17 +2,19 @@
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
+COPY client/go.mod client/go.sum client/
 RUN go mod download
 COPY . .
-RUN CGO_ENABLED=0 go build -trimpath -o /out/meridian ./cmd/meridian && mkdir /out/data
+RUN CGO_ENABLED=0 go build -trimpath -o /out/ ./cmd/meridian ./cmd/meridian-store && mkdir /out/data
 
 FROM scratch
-COPY --from=build /out/meridian /meridian
+COPY --from=build /out/meridian /out/meridian-store /
 COPY --from=build --chown=65532:65532 /out/data /data
 USER 65532:65532
 # To let a replaced container rejoin at once, mount a directory of the host's tmpfs here (-v /run/meridian:/dev/shm/meridian).
-# Never put it on a disk: a mark that can be restored with the data cannot expose a restored disk.
+# Never put it on a disk: a rollback marker that can be restored with the data cannot expose a restored disk.
 ENV MERIDIAN_BOOT_DIR=/dev/shm/meridian
 VOLUME /data
 EXPOSE 2379/tcp 2379/udp
+# For a storage node, give --entrypoint /meridian-store.
 ENTRYPOINT ["/meridian"]

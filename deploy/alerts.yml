@@ -1,5 +1,8 @@
-# Scrape members as the job meridian-member, relays as meridian-relay, and storage nodes as meridian-store.
-# Each alert has a runbook under its own name in docs/runbooks.md.
+# Prometheus alert rules for Meridian. Each has a runbook under its own name in docs/runbooks.md.
+#
+# Scrape members as the job meridian-member, relays as meridian-relay, and storage nodes as
+# meridian-store. Only the leader exports the metrics of ranges, storage nodes and links. The rules
+# aggregate those over instances, so that a change of leader does not restart an alert.
 groups:
   - name: meridian
     rules:
@@ -8,36 +11,59 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "No member leads, so timestamps and routes are refused."
+          summary: "No member that Prometheus scrapes is the leader, so timestamps and routes are probably refused."
           runbook: docs/runbooks.md#meridiannoleader
+      - alert: MeridianMemberAwaited
+        expr: max by (peer) (meridian_member_waits_for) == 1 and on () absent(meridian_member_leads == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Restarted members wait for member {{ $labels.peer }}, and serve nothing until it returns or an operator acts."
+          runbook: docs/runbooks.md#meridianmemberawaited
       - alert: MeridianMemberOut
-        expr: up{job="meridian-member"} == 0 or meridian_member_current == 0 or meridian_member_sick == 1
+        expr: up{job="meridian-member"} == 0 or meridian_member_disk_verified == 0 or meridian_member_disk_failing == 1 or meridian_member_learner == 1
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "Member {{ $labels.instance }} is down, catching up, or has a sick disk."
+          summary: "Member {{ $labels.instance }} does not answer, has no vote, or has a disk that hangs or is full."
           runbook: docs/runbooks.md#meridianmemberout
       - alert: MeridianFrequentElections
         expr: max(changes(meridian_member_term[15m])) > 5
         for: 0s
         labels: {severity: ticket}
         annotations:
-          summary: "The term changed {{ $value }} times in 15 minutes."
+          summary: "The Raft term changed {{ $value }} times in 15 minutes."
           runbook: docs/runbooks.md#meridianfrequentelections
       - alert: MeridianSlowTimestamps
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(meridian_door_wait_seconds_bucket[2m]))) > 0.025
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(meridian_frontend_wait_seconds_bucket[2m]))) > 0.025
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The door at {{ $labels.instance }} holds requests for {{ $value | humanizeDuration }} at p99."
+          summary: "The frontend at {{ $labels.instance }} holds requests for {{ $value | humanizeDuration }} at p99."
           runbook: docs/runbooks.md#meridianslowtimestamps
       - alert: MeridianRequestsRefused
-        expr: rate(meridian_door_refused_total[2m]) > 0.01 * rate(meridian_door_answers_total[2m])
+        expr: rate(meridian_frontend_refused_total[2m]) > 0.01 * rate(meridian_frontend_answers_total[2m])
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The door at {{ $labels.instance }} refuses more than 1% of requests."
+          summary: "The frontend at {{ $labels.instance }} refuses more than 1% of requests."
           runbook: docs/runbooks.md#meridianrequestsrefused
+      - alert: MeridianRelayLost
+        expr: max by (frontend) (meridian_frontend_reporting{role="relay"}) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The leader gets no more reports from relay {{ $labels.frontend }}."
+          runbook: docs/runbooks.md#meridianrelaylost
+      - alert: MeridianLinkDegraded
+        # It fires if the part was degraded in more than half of the last 5 minutes' scrapes. Unlike
+        # a test of the latest value, that spans a change of leader, and catches a link that flaps.
+        expr: sum by (kind, member, frontend) (sum_over_time(meridian_degraded[5m])) > 0.5 * scalar(max(count_over_time(meridian_member_term[5m])))
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Quorum checks show a slow, lossy or silent {{ $labels.kind }}{{ with $labels.frontend }}, frontend {{ . }}{{ end }}{{ with $labels.member }}, member {{ . }}{{ end }}."
+          runbook: docs/runbooks.md#meridianlinkdegraded
       - alert: MeridianClockSkew
         expr: abs(meridian_peer_clock_skew_seconds) > 1
         for: 10m
@@ -46,14 +72,29 @@ groups:
           summary: "The clocks of {{ $labels.instance }} and {{ $labels.peer }} are {{ $value | humanizeDuration }} apart."
           runbook: docs/runbooks.md#meridianclockskew
       - alert: MeridianRangesWithoutMajority
-        expr: max(meridian_ranges_troubled{trouble="no_majority"}) > 0
+        expr: max(meridian_ranges_by_availability{state="unavailable"}) > 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} ranges cannot be read or written."
           runbook: docs/runbooks.md#meridianrangeswithoutmajority
+      - alert: MeridianRangesUnknown
+        expr: max(meridian_ranges_by_availability{state="unknown"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "There is no evidence of whether {{ $value }} ranges are served."
+          runbook: docs/runbooks.md#meridianrangesunknown
+      - alert: MeridianStorageNodeAwaited
+        expr: max by (node) (meridian_node_awaited_by) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} restarted storage nodes wait for node {{ $labels.node }} to verify their disks."
+          runbook: docs/runbooks.md#meridianstoragenodeawaited
       - alert: MeridianRepairStalled
         expr: max(meridian_ranges_troubled{trouble="degraded"}) > 0 and max(meridian_copies) == 0
+        # This is longer than the planner waits, by default, for a dead node or rack to return.
         for: 45m
         labels: {severity: page}
         annotations:

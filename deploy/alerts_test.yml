@@ -13,7 +13,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: No member leads, so timestamps and routes are refused.
+              summary: No member that Prometheus scrapes is the leader, so timestamps and routes are probably refused.
               runbook: docs/runbooks.md#meridiannoleader
   - name: a repair is stalled only while nothing is copied
     interval: 1m
@@ -29,3 +29,88 @@ tests:
             exp_annotations:
               summary: 7 ranges are short of a replica, and nothing is being copied.
               runbook: docs/runbooks.md#meridianrepairstalled
+  - name: a member is awaited only while nobody leads
+    interval: 15s
+    input_series:
+      - {series: 'meridian_member_leads{instance="a"}', values: 1x12 0x12}
+      - {series: 'meridian_member_waits_for{instance="b",peer="a"}', values: 0x24}
+      - {series: 'meridian_member_waits_for{instance="b",peer="c"}', values: 1x24}
+    alert_rule_test:
+      - {alertname: MeridianMemberAwaited, eval_time: 3m}
+      - alertname: MeridianMemberAwaited
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page, peer: c}
+            exp_annotations:
+              summary: Restarted members wait for member c, and serve nothing until it returns or an operator acts.
+              runbook: docs/runbooks.md#meridianmemberawaited
+  - name: a short wait after a reboot is no alert, but a wait for a node that stays away is
+    interval: 15s
+    input_series:
+      - {series: 'meridian_node_awaited_by{node="1"}', values: 5x12}
+      - {series: 'meridian_node_awaited_by{node="2"}', values: 5 5 0x10}
+    alert_rule_test:
+      - {alertname: MeridianStorageNodeAwaited, eval_time: 45s}
+      - alertname: MeridianStorageNodeAwaited
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, node: "1"}
+            exp_annotations:
+              summary: 5 restarted storage nodes wait for node 1 to verify their disks.
+              runbook: docs/runbooks.md#meridianstoragenodeawaited
+  - name: ranges that are out of touch are not said to be unavailable until there is evidence
+    interval: 15s
+    input_series:
+      - {series: 'meridian_ranges_troubled{trouble="no_majority"}', values: 9x20}
+      - {series: 'meridian_ranges_by_availability{state="unknown"}', values: 9x10 0x10}
+      - {series: 'meridian_ranges_by_availability{state="unavailable"}', values: 0x10 9x10}
+    alert_rule_test:
+      - {alertname: MeridianRangesWithoutMajority, eval_time: 2m}
+      - alertname: MeridianRangesUnknown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: There is no evidence of whether 9 ranges are served.
+              runbook: docs/runbooks.md#meridianrangesunknown
+      - {alertname: MeridianRangesUnknown, eval_time: 4m}
+      - alertname: MeridianRangesWithoutMajority
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 9 ranges cannot be read or written.
+              runbook: docs/runbooks.md#meridianrangeswithoutmajority
+  - name: a relay that stops reporting is lost, and one that said goodbye is not
+    interval: 15s
+    input_series:
+      - {series: 'meridian_frontend_reporting{frontend="r1:1", role="relay"}', values: 1x4 0x20}
+      - {series: 'meridian_frontend_reporting{frontend="r2:1", role="relay"}', values: 1x4 stale}
+      - {series: 'meridian_frontend_reporting{frontend="b", role="member"}', values: 0x24}
+    alert_rule_test:
+      - {alertname: MeridianRelayLost, eval_time: 2m}
+      - alertname: MeridianRelayLost
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: ticket, frontend: "r1:1"}
+            exp_annotations:
+              summary: The leader gets no more reports from relay r1:1.
+              runbook: docs/runbooks.md#meridianrelaylost
+  - name: a degraded link is reported through a change of leader, and a hiccup is not
+    interval: 15s
+    input_series:
+      - {series: 'meridian_member_term{instance="a"}', values: 2x60}
+      - series: 'meridian_degraded{instance="a", kind="link", frontend="r1:1", member="c"}'
+        values: _x20 1x10 stale
+      - series: 'meridian_degraded{instance="b", kind="link", frontend="r1:1", member="c"}'
+        values: _x33 1x27
+      - {series: 'meridian_degraded{instance="b", kind="member", member="a"}', values: _x40 1x4 stale}
+    alert_rule_test:
+      - {alertname: MeridianLinkDegraded, eval_time: 8m}
+      - alertname: MeridianLinkDegraded
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: ticket, kind: link, frontend: "r1:1", member: c}
+            exp_annotations:
+              summary: Quorum checks show a slow, lossy or silent link, frontend r1:1, member c.
+              runbook: docs/runbooks.md#meridianlinkdegraded

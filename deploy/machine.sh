@@ -1,15 +1,24 @@
 #!/usr/bin/env bash
-# Starts one machine's part of a cluster under load, in the background. It is for trials on a closed network, and
-# uses no TLS. Logs, process IDs and results go to the current directory. The same line serves for a restart.
+# Starts one machine's part of a trial cluster, in the background. Logs, process IDs and results go
+# to the current directory. The same line serves for a restart.
 #
 #   machine.sh member   SELF MEMBERS DIR
+#   machine.sh init     SELF MEMBERS
+#   machine.sh relay    SELF MEMBERS
 #   machine.sh stores   SELF MEMBERS DIR NODES/RACKS/RANGES INDEX...
-#   machine.sh gateways SELF MEMBERS GATEWAY-MACHINES GATEWAYS RATE START-AT DURATION
+#   machine.sh load     SELF MEMBERS LOAD-MACHINES GATEWAYS RATE START-AT DURATION [FLAG...]
+#   machine.sh gateways SELF MEMBERS LOAD-MACHINES GATEWAYS RATE START-AT DURATION [FLAG...]
 #
-# SELF is this machine's host name. MEMBERS and GATEWAY-MACHINES are host names, separated by commas.
+# SELF is this machine's host name. MEMBERS and LOAD-MACHINES are host names, separated by commas.
 # Storage node INDEX stands in rack INDEX mod RACKS, so give a machine indexes that are RACKS apart.
+# `load` runs gateways, which pass their timestamps to LOAD-MACHINES so that order can be checked.
+# `gateways` does the same, and also starts a relay beside them.
+#
+# With MERIDIAN_CERTS set to this machine's certificate directory, everything uses mutual TLS.
+# Without it, anyone on the network can change the cluster.
 set -euo pipefail
 
+# The other two programs are expected beside this one.
 readonly meridian=${MERIDIAN:-meridian}
 readonly member_port=2379 relay_port=2390 pass_port=7700 first_store_port=10000
 
@@ -21,17 +30,34 @@ usage() {
 # each HOSTS FORM rewrites every host in a list, with & standing for the host.
 each() { sed "s/[^,]\+/$2/g" <<<"$1"; }
 
+# start NAME COMMAND... runs a command in the background, with its files named after NAME.
 start() {
 	local name=$1
 	shift
-	"$meridian" "$@" >>"$name.out" 2>>"$name.log" &
+	"$@" >>"$name.out" 2>>"$name.log" &
 	echo $! >"$name.pid"
+}
+
+start_server() {
+	if [[ -n ${MERIDIAN_CERTS:-} ]]; then
+		start "$@"
+	else
+		start "$@" --insecure
+	fi
 }
 
 member() {
 	(($# == 1)) || usage
-	start member serve --name "$self" --data "$1/member" --listen "0.0.0.0:$member_port" --insecure \
-		--peers "$(each "$members" "&=&:$member_port")"
+	start_server member "$meridian" serve --name "$self" --data "$1/member" \
+		--listen "0.0.0.0:$member_port" --peers "$(each "$members" "&=&:$member_port")"
+}
+
+# init founds the cluster. Run it once, on any one machine, for members that have never run before.
+init() { "$meridian" init; }
+
+relay() {
+	start_server relay "$meridian" relay \
+		--listen "0.0.0.0:$relay_port" --advertise "$self:$relay_port"
 }
 
 stores() {
@@ -39,16 +65,22 @@ stores() {
 	local dir=$1 layout=$2 index port
 	for index in "${@:3}"; do
 		port=$((first_store_port + index))
-		start "store$index" store --data "$dir/store$index" --listen "0.0.0.0:$port" --advertise "$self:$port" --insecure \
-			--layout "$index/$layout" --labels "host=$self" --copy-bytes-per-s "${COPY_BYTES_PER_S:-100000000}"
+		start_server "store$index" "$meridian-store" --data "$dir/store$index" \
+			--listen "0.0.0.0:$port" --advertise "$self:$port" --labels "host=$self" \
+			--layout "$index/$layout" --copy-bytes-per-s "${COPY_BYTES_PER_S:-100000000}"
 	done
 }
 
+load() {
+	(($# >= 5)) || usage
+	start gateways "$meridian-lab" bench timestamps \
+		--gateways "$2" --rate "$3" --start-at "$4" --duration "$5" --save "$self.ticks" \
+		--pass-on "0.0.0.0:$pass_port" --pass-to "$(each "$1" "&:$pass_port")" "${@:6}"
+}
+
 gateways() {
-	(($# == 5)) || usage
-	start relay relay --listen "0.0.0.0:$relay_port" --advertise "$self:$relay_port" --insecure
-	start gateways bench timestamps --gateways "$2" --rate "$3" --start-at "$4" --duration "$5" \
-		--pass-on "0.0.0.0:$pass_port" --pass-to "$(each "$1" "&:$pass_port")" --save "$self.ticks"
+	relay
+	load "$@"
 }
 
 (($# >= 3)) || usage
@@ -56,6 +88,6 @@ readonly role=$1 self=$2 members=$3
 MERIDIAN_ADDR=$(each "$members" "&:$member_port")
 export MERIDIAN_ADDR
 case $role in
-member | stores | gateways) "$role" "${@:4}" ;;
+member | init | relay | stores | load | gateways) "$role" "${@:4}" ;;
 *) usage ;;
 esac

@@ -1,42 +1,181 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, what failed, and what we guessed wrongly.
-The baseline that later work is measured against is commit **3eba114**. Start with [results.md](results.md), which has every
-figure that was asked for, met or missed.
+The journal says why Meridian is built as it is. It keeps every decision, with its numbers and our
+wrong guesses.
 
-| time | |
-|---|---|
-| [ceiling](ceiling.md) | Why a failover jumps time by at most 3 s, and why the median of wall clocks is not enough |
-| [lease-and-witnesses](lease-and-witnesses.md) | The door counts the witnesses, which makes them nearly free |
-| [rejoining](rejoining.md) | Old and empty disks: a mark and a barrier, instead of incarnation vectors |
-| [failure-detection](failure-detection.md) | Fixed against adaptive timeouts, and where a killed leader's 88 ms went |
-| [fast-lane](fast-lane.md) | Datagrams, loops, one request in flight, and retries that fed an overload |
-| [busy-loops](busy-loops.md) | Why the slowest loop set the p99: steering, helping and spinning |
-| [stock-client](stock-client.md) | Taking PD's timestamp stream around grpc-go |
-| [recovery](recovery.md) | Backup, restore and changing members, with no guessed number |
+- **[Results](results.md)** has every figure that was asked for, met or missed. Start there.
+- **Decisions** are the other files in this directory. Each opens with a summary of three sentences:
+  the problem, the choice and the result. Where a decision has been replaced, a note at its top
+  links to its successor.
+- **[Runs](#runs-and-checks)**, in `runs/`, are the logs of benchmarks and checks.
 
-| place | |
-|---|---|
-| [what-the-log-holds](what-the-log-holds.md) | Why routes are mirrored, and not in the log |
-| [the-view](the-view.md) | 640,000 ranges without pointers, and the flood |
-| [epochs-and-fencing](epochs-and-fencing.md) | The storage node as the last line of defence |
-| [sleeping-ranges](sleeping-ranges.md) | Idle ranges that cost no messages |
-| [storage-node-old-disks](storage-node-old-disks.md) | A node with an old disk becomes a new node |
-| [replacing-a-dead-voter](replacing-a-dead-voter.md) | Three safe steps that were not safe together |
-| [keys-and-versions](keys-and-versions.md) | Raw and transactional keys in one range |
-| [freshness-gate](freshness-gate.md) | What a new leader may act on |
-| [budgets](budgets.md) · [balancing](balancing.md) · [copysets](copysets.md) | Repair that leaves room, balance that settles, and the chance of loss |
+The journal is history, and [the documents](../docs/architecture.md) describe the system as it is
+now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
-| for people | |
-|---|---|
-| [status](status.md) · [dashboard](dashboard.md) | Answering "is my data safe?" without slowing a timestamp |
-| [settings](settings.md) | Which settings there are and why, and why the tree did not shrink |
-| [one-port-and-roles](one-port-and-roles.md) | Who may do what |
+## Timestamps, and the path to the gateway
 
-| evidence | |
+| entry | what it decides |
 |---|---|
-| [measurements](measurements.md) · [load](load.md) | The peak and the stalls on one machine, and why the generator can be believed |
-| [full-size](full-size.md) | Everything at once, on real machines |
-| [torture](torture.md) · [fuzzing](fuzzing.md) | Real processes under faults, and decoders under noise |
-| [independent-check](independent-check.md) · [of the baseline](independent-check-baseline.md) | From the documents alone |
-| [replaced-tests](replaced-tests.md) | Every fault test that was changed, and a second opinion on each |
+| [ceiling](ceiling.md) | Why a failover moves time ahead by at most 3 s, and why the group keeps its own clock. |
+| [quorum-check](quorum-check.md) | Why a majority confirms every batch of timestamps, and how that became nearly free. |
+| [fast-lane](fast-lane.md) | Why our client uses datagrams and one batch in flight, and how retries fed an overload. |
+| [busy-loops](busy-loops.md) | Why a frontend's event loops spin, steal work and steer packets. |
+| [pacing](pacing.md) | How a busy frontend tells gateways how often to ask, so that it has no queue. |
+| [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |
+| [tuning-numbers](tuning-numbers.md) | Which tuning numbers lie between a gateway and its answer, and why deriving them lost. |
+
+## PD's stock client
+
+| entry | what it decides |
+|---|---|
+| [stock-client](stock-client.md) | Why its timestamp stream bypasses grpc-go. |
+| [stock-steering](stock-steering.md) | How it is sent to followers and relays, and moved without errors. |
+| [stock-shortcut](stock-shortcut.md) | How its request is served without a goroutine of its own. |
+| [pd-tools](pd-tools.md) | Which of `pd-ctl`'s writes are served, and why some are refused. |
+
+## Failed and sick leaders
+
+| entry | what it decides |
+|---|---|
+| [failure-detection](failure-detection.md) | Why unanswered polls, and not heartbeats, show that the leader is gone. |
+| [takeover](takeover.md) | How a new leader learns of 640,000 ranges without having them all report. |
+| [after-the-election](after-the-election.md) | How three bursts of work, which cost more than the election itself, were avoided. |
+| [sick-links](sick-links.md) | How a frontend goes round a bad link, and when leadership moves. |
+| [lagging-leaders](lagging-leaders.md) | How a leader behind a full link is replaced, and what noisy members, blocked UDP and zones needed. |
+| [forwarding](forwarding.md) | How routes, IDs and heartbeats reach the leader through any member or relay. |
+
+## Old disks, clones and recovery
+
+| entry | what it decides |
+|---|---|
+| [rejoining](rejoining.md) | Why each process of a member has its own Raft ID, so that an old disk cannot vote. |
+| [upgrades](upgrades.md) | How releases run side by side, and why data from before 0.1.0 is refused. |
+| [recovery](recovery.md) | How `recover` and `restore` work without a guessed number. Partly replaced. |
+| [storage-node-old-disks](storage-node-old-disks.md) | Why a storage node with an old disk becomes a new node. Partly replaced. |
+| [storage-node-incarnations](storage-node-incarnations.md) | How a storage node's clones are fenced out, and an old disk is proved old. |
+| [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
+| [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
+
+## Routes and the range map
+
+| entry | what it decides |
+|---|---|
+| [range-map](range-map.md) | How the leader holds 640,000 ranges without pointers, and absorbs their reports. |
+| [what-the-log-holds](what-the-log-holds.md) | Why routes are not in the Raft log. Partly replaced. |
+| [route-sync](route-sync.md) | How a watermark in the log keeps routes from going back. |
+| [deadlines](deadlines.md) | Why no clock can cut short a backup's hold or a node's maintenance. |
+
+## Repair and balancing
+
+| entry | what it decides |
+|---|---|
+| [freshness-gate](freshness-gate.md) | Which ranges a new leader may act on. |
+| [budgets](budgets.md) | Why each copy reserves its rate. Partly replaced. |
+| [throttle](throttle.md) | Why copies are slowed only on evidence, and how repair compares with PD's. |
+| [repair-that-finishes](repair-that-finishes.md) | How repair copes with busy ranges, and with nodes that are cut off or slow. |
+| [replacing-a-dead-voter](replacing-a-dead-voter.md) | Why a dead voter is replaced by joint consensus. |
+| [balancing](balancing.md) | How balancing comes to rest, and does not undo the moves for load. |
+| [growth](growth.md) | How bulk loads, appends and new nodes are handled. |
+| [copysets](copysets.md) | Why replicas are placed freely, and not on a few sets of nodes. |
+
+## The reference storage node
+
+| entry | what it decides |
+|---|---|
+| [epochs-and-fencing](epochs-and-fencing.md) | How the node refuses late, repeated and deposed commands, and how ranges merge. |
+| [quiescing-ranges](quiescing-ranges.md) | How idle ranges cost no messages. |
+| [keys-and-versions](keys-and-versions.md) | How raw and transactional keys share one range. |
+| [request-fields](request-fields.md) | Why no field of a request can be ignored in silence. |
+
+## Security
+
+| entry | what it decides |
+|---|---|
+| [one-port-and-roles](one-port-and-roles.md) | How one port serves four protocols, and which role may make which call. |
+| [revocation](revocation.md) | Why a certificate's revocation can never be undone. |
+| [sharing-by-identity](sharing-by-identity.md) | Why one certificate cannot take all the timestamps, connections or memory. |
+| [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
+| [corroboration](corroboration.md) | Why no route changes on one certificate's word. |
+| [request-limits](request-limits.md) | What one request may cost a storage node. |
+| [invented-timestamps](invented-timestamps.md) | Why a storage node refuses a timestamp that the oracle has not reached. |
+
+## For operators
+
+| entry | what it decides |
+|---|---|
+| [status](status.md) | How `status` knows whether data is served and safe. |
+| [dashboard](dashboard.md) | How the dashboard works without slowing a timestamp. |
+| [settings](settings.md) | Which settings there are, and why. |
+
+## How we test
+
+| entry | what it decides |
+|---|---|
+| [load](load.md) | Why the load generator can be believed. |
+| [impaired-networks](impaired-networks.md) | How the lab makes slow, lossy and one-way links on one machine. |
+| [torture](torture.md) | How real processes are broken at random, and what is checked. |
+| [group-simulator](group-simulator.md) | How the members' simulator reaches the hard states, and its 46 mutants. |
+| [storage-simulator](storage-simulator.md) | How whole storage nodes run repeatably from a seed. |
+| [model-check](model-check.md) | How Spin checks the members' rules, and the seven holes that modelling found. |
+| [flaky-tests](flaky-tests.md) | How rare test failures were brought out, and the defects behind them. |
+| [replaced-tests](replaced-tests.md) | Every fault test that was changed, with a second opinion on each. |
+
+## Runs and checks
+
+| this version | what it records |
+|---|---|
+| [issues-12-to-16](runs/issues-12-to-16.md) | The single runs on one machine that are behind the results. |
+| [after-the-rewrite](runs/after-the-rewrite.md) | The peak, the stalls and repair, timed before and after issue 17's rewrite. |
+| [real-machines](runs/real-machines.md) | The peak load, sick machines and a lost leader on 67 machines, against a3ea655. |
+| [against-pd](runs/against-pd.md) | The peak load and a lost leader on nine machines, against PD. |
+| [thousand-machines](runs/thousand-machines.md) | The run at full size on 1,000 machines, beginning with its plan. |
+| [release-checks](runs/release-checks.md) | Long searches, fuzzing and torture before the release, with the failures that are open. |
+| [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
+| [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
+| [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |
+| [torture](runs/torture.md) | Every long run of torture, of both its versions. |
+| [takeover](runs/takeover.md), [sick-links](runs/sick-links.md), [choosing-a-frontend](runs/choosing-a-frontend.md) | The first runs of those three designs. |
+
+| earlier versions | what it records |
+|---|---|
+| [a3ea655](runs/a3ea655.md) | Every figure that was asked of the previous version. |
+| [full-size](runs/full-size.md) | Its run at full size, on 104 machines. |
+| [impaired-networks](runs/impaired-networks.md) | What sick machines and links did to it. |
+| [independent-check-a3ea655](runs/independent-check-a3ea655.md), [fuzzing](runs/fuzzing.md) | Its check from outside, and its fuzzers. |
+| [measurements](runs/measurements.md), [fast-lane](runs/fast-lane.md), [budgets](runs/budgets.md), [placement-simulator](runs/placement-simulator.md) | Runs of the commits that led to it. |
+| [independent-check-baseline](runs/independent-check-baseline.md) | The check from outside of the baseline. |
+
+## Reading older entries
+
+**Two commits recur.** a3ea655 is the previous version, against which this one is measured. 3eba114
+is the baseline, the first working version, against which a3ea655 was measured. In an entry, "now"
+means when that entry was written.
+
+**Commands are recorded as they were run.** Older commits have one program. Their `meridian dev`,
+`bench`, `torture` and `sim` are today's `meridian-lab dev`, `bench`, `torture` and `sim`, and their
+`meridian store` is `meridian-store`.
+
+**P1 to P9** are [the promises](../docs/promises.md). A case such as 11.6 is the sixth numbered case
+of issue 11. These words recur too:
+
+| word | meaning |
+|---|---|
+| the peak load | 2,500 gateways that ask for 1.5 million timestamps a second |
+| stall | the longest time that any request waited, retries included |
+| floor | a bare counter with no consensus, over TCP or UDP, under the same load |
+| the bank | a workload of transfers between accounts, whose balances must add up |
+| roster | the list of frontends and their loads, which gateways receive |
+| flood | all ranges reporting to the leader at once |
+| mutant | a build with one safeguard edited out, which a test must catch |
+| storm, drill | a run of random faults in a simulator; a scripted test on real processes |
+
+**Older commits use other words** than the code and the journal now do:
+
+| then | now |
+|---|---|
+| door | frontend |
+| witnesses; vouch | quorum check; poll reply |
+| view, atlas; mirror; shape | range map; route sync; range descriptor |
+| mark; a peer vouches for a disk | rollback marker; a peer verifies a disk |
+| a range sleeps | a range quiesces |
+| question; patience; heat | batch; timeout; load |

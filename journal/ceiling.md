@@ -1,47 +1,68 @@
-# The ceiling, its jump at a failover, and the clock
+# The timestamp ceiling, and the group's clock
 
-**Problem.** A new leader must start above the old ceiling, which is ahead of the clock by design. If each leader set
-its ceiling a window above where it started, 100 failovers would put time 300 s ahead. And if the ceiling followed the
-leader's wall clock, one member in 2099 would poison it for good (PD 940, 6768).
+**Summary.** A new leader must start above its predecessor's ceiling, which is ahead of the clock by
+design, so repeated failovers or one wrong wall clock could push timestamps far into the future. We
+set the ceiling from a clock that the group keeps for itself, and that only a majority of wall
+clocks can steer. After 100 failovers, timestamps are at most 3.0 s ahead, and no failover waits for
+a clock.
 
-## The jump
+> **Changed since.** The margin of 10 ms is now 2 ms for a term's first ceiling
+> ([why](failure-detection.md#wrong-guesses)). The group's clock now also survives
+> [a jump of the steady clock](rejoining.md#a-jump-of-the-steady-clock).
 
-| option | ahead after 100 failovers | |
+The ceiling is a time that a majority of the members has stored, and the leader hands out timestamps
+only below it. If each leader set its ceiling a fixed window above where it started, 100 failovers
+would put time 300 s ahead. And if the ceiling followed the leader's wall clock, one member whose
+clock said 2099 would poison it for good. That happened to PD, in its issues 940 and 6768.
+
+## The jump at a failover
+
+| option | how far time is ahead after 100 failovers | verdict |
 |---|---|---|
-| ceiling = start + window | 100 × 3 s | by arithmetic; not built |
-| wait until the clock passes the old ceiling | 0, but each failover stalls up to 3 s | not built: the stall is the number that we are judged by |
-| a short window, 100 ms, and wait | 0 | not built: one slow fsync on two followers then stalls everything |
-| **ceiling = max(clock + 3 s, start + 10 ms)** | 3.0 s at most, in the independent check on real processes | chosen |
+| ceiling = start + window | 100 × 3 s, by arithmetic | Not built. |
+| Wait until the clock passes the old ceiling. | 0 | Not built. Each failover would stall for up to 3 s, and the stall is the number that we are judged by. |
+| Use a short window of 100 ms, and wait. | 0 | Not built. One slow `fsync` on two followers would stall everything. |
+| **ceiling = max(clock + 3 s, start + 10 ms)** | 3.0 s at most, in the independent check on real processes | Chosen. |
 
-A millisecond holds 262,144 timestamps, so the peak uses 6 ms of them a second. After a failover the physical part
-simply stands still, up to 3 s ahead, while the counter works and the clock catches up. The 10 ms margin is all that one
-failover can add. The cost: physical time jumps by up to 3 s, so a lock's time to live can run out early. That rolls a
-transaction back and loses nothing.
+A timestamp is a physical time in milliseconds and a logical counter. One millisecond holds 262,144
+timestamps, so the peak load uses up only 6 ms of physical time each second. After a failover, the
+physical part therefore simply stands still, up to 3 s ahead, while the counter runs and the clock
+catches up. One failover can add only the margin of 10 ms.
 
-The ceiling is proposed every 250 ms whatever the load: four log writes a second. If it is late, the physical part stops
-50 ms below it, which leaves 13 million timestamps. So with both followers' disks hung the leader serves on.
+The cost is that physical time jumps by up to 3 s, so a lock's time to live can run out early. That
+rolls a transaction back, and loses nothing.
+
+The leader proposes a new ceiling every 250 ms whatever the load, which is four writes to the log
+each second. If a new ceiling is late, the physical part stops 50 ms below the old one, which leaves
+room for 13 million timestamps. So the leader goes on serving when both followers' disks hang.
 
 ## The clock
 
-The first idea was the median of the members' wall clocks. It fails exactly when it is needed: during a failover only
-two members are left, and the median of two is a coin toss. So the group has its own clock (`oracle.Clock`), which runs
-on steady time and passes from leader to followers in every message. Wall clocks only steer it:
+The first idea was to take the median of the members' wall clocks. That fails exactly when it is
+needed: during a failover only two members are left, and the median of two may be the wrong one.
 
-- forward to a time that a majority has reached, and slower if a majority is behind; two that disagree do nothing;
-- by more than 10 s only after a majority has insisted for five minutes, so stepping every clock of a test machine by an
-  hour and back leaves no trace;
-- never by more than a year.
+So the group has its own clock (`oracle.Clock`). It advances with the steady (monotonic) clock, and
+the leader passes it to the followers in every message. Wall clocks only steer it:
 
-Only after a restart of the whole group are the wall clocks believed at once, since downtime and a step look alike.
-If a majority is an hour ahead at that moment, timestamps are an hour ahead, in order, and run 10% slow once the clocks
-are mended.
+- It moves forward to a time that a majority of wall clocks has reached, and runs slower if a
+  majority is behind. Two wall clocks that disagree do nothing.
+- It moves by more than 10 s only after a majority has insisted for five minutes. So stepping every
+  clock of a test machine by an hour, and back again, leaves no trace.
+- It never moves by more than a year.
+
+The wall clocks are believed at once only after a restart of the whole group, because the members
+then cannot tell downtime from a step of the clocks. If a majority is an hour ahead at that moment,
+timestamps are an hour ahead too. They stay in order, and run 10% slow once the clocks are mended.
 
 ## What the simulator found
 
-- One seed in the first 2,900 gave a timestamp an hour ahead, after a restart of the whole group, with never more than
-  one clock wrong at a time. Messages there may be two seconds late, and could carry a clock that had since been put right.
-  A reading now counts only if it answers a message of ours from the last 500 ms.
-- That was not enough: four seeds in 37,000 did it again, with readings that were fresh but from different moments. A leader
-  that nobody has told the time now reads each clock twice and takes the earlier. Then 100,000 seeds passed (c5c5678).
-- With both followers' disks hung, service stopped after 6 s, though the ceiling had room. Their bound on replies that
-  wait for the disk also dropped heartbeats. Heartbeats are now exempt.
+- One seed in the first 2,900 gave a timestamp an hour ahead after a restart of the whole group,
+  although no more than one clock was ever wrong at a time. Simulated messages may be two seconds
+  late, so one could carry the reading of a clock that had since been put right. A reading now
+  counts only if it answers a message that we sent in the last 500 ms.
+- That was not enough. Four seeds in 37,000 did it again, with readings that were fresh but were
+  taken at different moments. A leader that has not inherited the group's time now reads each clock
+  twice, and takes the earlier reading. Then 100,000 seeds passed (c5c5678).
+- With both followers' disks hung, service stopped after 6 s, although the ceiling still had room. A
+  follower bounds the number of replies that wait for its disk, and at that bound it dropped
+  heartbeats too. Heartbeats are now exempt.

@@ -1,122 +1,103 @@
-# The fast lane: datagrams, loops, and how eagerly to ask
+# The fast lane: datagrams, event loops, and how eagerly to ask
 
-**Problem.** At peak nearly every timestamp is its own message, and the kernel's cost for a message is the whole budget.
-In the profile of a door at peak, 68 of the 71 points that it used were inside system calls.
+**Summary.** At the peak load nearly every timestamp is a message of its own, so the kernel's cost
+for a message decides the wait. Our client therefore has its own protocol, the fast lane, which uses
+UDP datagrams, keeps one batch in flight for each gateway, backs off its retries, and is served by
+event loops on threads of their own. With ten relays on real machines, the p99 wait was [0.86 to
+0.94 times](runs/fast-lane.md) that of a bare counter over TCP.
 
-All figures are p99 in ms at 2,500 gateways and 1.5M/s, with the servers on 10 cores, unless they say otherwise. Three
-places were used, and they disagree, which was the most useful thing that we learned:
+> **Partly replaced.** Retries are now [hedges on a budget](choosing-a-frontend.md), and the number
+> of batches in flight follows [the frontend's pacing](pacing.md). The loops were changed again in
+> [busy loops](busy-loops.md). [The protocol](../docs/fast-lane.md) has today's rules.
 
-- **EPYC**: a quiet 32-core VM so slow that the TCP floor itself saturates (p99 6 to 7, at 0.9M messages a second).
-- **Xeon**: a 32-core VM on which the floor has p99 2.0 when alone. Here it was shared, and the floor gave 3.3 to 3.5.
-- **33 VMs** with a tunnelled network and a 1 ms round trip.
+In the profile of a frontend at the peak, 68 of the 71 percentage points that it used were inside
+system calls.
 
-The rival designs are in 5bde27a, chosen by `TRIAL_*` variables; ba81198 has the first defaults.
+All figures are the p99 wait at 2,500 gateways and 1.5 million timestamps a second, with the servers
+on 10 cores, unless they say otherwise. The *floor* is a bare counter with no consensus. We measured
+in three places, and the most useful thing that we learned is that they disagree:
 
-## One request in flight, or several
+- **EPYC** is a quiet 32-core VM, which is so slow that the TCP floor itself saturates. The floor's
+  p99 there is 6 to 7 ms, at 0.9 million messages a second.
+- **Xeon** is a 32-core VM on which the floor has a p99 of 2.0 ms when it runs alone. For these runs
+  the VM was shared, and the floor gave 3.3 to 3.5 ms.
+- **33 VMs** had a tunnelled network with a round trip of 1 ms.
 
-We guessed two: a request then never waits a whole round trip behind another. That is right on an idle network and wrong
-everywhere that matters, because a gateway that waits is a gateway that batches.
+The rival designs are in commit 5bde27a, where `TRIAL_*` environment variables choose among them.
+Commit ba81198 has the first defaults.
 
-| gateway's questions in flight | EPYC, three runs | 33 VMs, ten relays |
+## One batch in flight, or several
+
+We guessed that two would be best, because a request then never waits a whole round trip behind
+another. That is right on an idle network, and wrong everywhere that matters. A gateway that has to
+wait puts more requests in its next batch, and so sends fewer messages.
+
+| batches in flight for each gateway | p99 on the EPYC in three runs, ms | p99 on 33 VMs with ten relays, ms |
 |---|---|---|
 | two | 93, 87, 66 | 27 |
 | **one** | 21, 18, 22 | 16 |
 
-A long link still earns more, one for each 10 ms of its *least* round trip. An estimate that rose with the queues was
-the first form, and fed them. For a door's polls, one, two and four could not be told apart (15, 16 and 14 on the VMs, the
-last from an earlier run); it is two, so that one lost datagram stops nothing.
+A gateway on a long link is still allowed more: one for each 10 ms of its *minimum* round trip. The
+first version used an estimate that rose with the queues, and so it added to them.
+
+For a frontend's polls of the members, we could not tell one, two and four in flight apart. They
+gave 15, 16 and 14 ms on the VMs, the last from an earlier run. We chose two, so that one lost
+datagram stops nothing.
 
 ## Retries made the overload that they were meant to survive
 
-The first run on 33 VMs had a p99 of 12 ms for one second, and then 23 to 106 for good. With a relay on each gateway
-machine it was 180, against the floor's 5. Gateways retried at their spare doors, which were the followers; the followers'
-links filled; every relay needs them as witnesses; so every gateway retried.
+The first run on 33 VMs had a p99 of 12 ms for one second, and then 23 to 106 ms for good. With a
+relay on each gateway machine it was 180 ms, against the floor's 5 ms. This was a retry storm.
+Gateways retried at their spare frontends, which were the followers, so the followers' links filled.
+Every relay needs the followers for its quorum check, so every relay became slow, and then every
+gateway retried.
 
-| change | EPYC | VMs: no relays | ten relays | a relay on each machine |
+| when a gateway retries | p99 on the EPYC, ms | VMs, no relay, ms | VMs, ten relays, ms | VMs, a relay on each machine, ms |
 |---|---|---|---|---|
-| retry after 4 ms | 18 to 22 | | | |
+| after 4 ms | 18 to 22 | | | |
 | after 12 ms | 11 to 16 | 206 | 45 | 180 |
-| patience doubles with each retry and fades; members are no spares once there are four relays | | 24 | 16 | 6.4 |
+| The timeout doubles with each retry and then decays, and members are not spares once there are four relays. | | 24 | 16 | 6.4 |
 
-(The middle row's VM figures are from 3 of the 20 gateway machines.) The price is that a frozen door costs its gateways 12 to
-32 ms more than it need. A closed connection still moves them at once.
+The middle row's figures for the VMs are from 3 of the 20 gateway machines. The price of backing off
+is that a frozen frontend costs its gateways 12 to 32 ms more than it has to. A closed connection
+still moves them at once.
 
 ## TCP or datagrams
 
-Over TCP each connection has a goroutine at both ends; datagrams go through the loops. On the VMs: 23 over TCP, and 14 to 15
-with datagrams in the runs that did not collapse. On the EPYC, with two in flight, TCP was no worse (41 to 69, against 34 to
-133), because both were collapsing. Datagrams won, and **TCP stayed**: a session needs a connection anyway, for its keys
-and for news of a death, and a port that is open only for TCP then costs speed rather than service.
+Over TCP, each connection has a goroutine at both ends, whereas datagrams go through a few event
+loops. On the VMs, the p99 was 23 ms over TCP, and 14 to 15 ms with datagrams in the runs that did
+not collapse. On the EPYC with two batches in flight, both were collapsing, and TCP was no worse: 41
+to 69 ms, against 34 to 133 ms.
+
+Datagrams won, and **TCP stayed as well**. A session needs a connection anyway, for its keys and to
+learn at once that the other side has died. And where a port is open only for TCP, gateways are then
+slower, but are still served.
 
 ## Goroutines or event loops
 
-| a loop waits | EPYC at 0.5M/s, two runs | Xeon, p50 / p99 |
-|---|---|---|
-| parked in Go's poller, like any goroutine | 27, 23 | 1.66 / 7.9 |
-| in `ppoll`, giving its processor back | 10, 24 | 1.23 / 8.0 |
-| in `ppoll`, keeping its processor for 500 µs | 16, 16 | 0.38 / 5.5 |
-| **the same, on its own thread with a short slice** | 12, 13 | 0.70 / 5.7 |
-
-The noise is nearly as large as the differences. The poller was last everywhere, and the chosen row was never bad. Four
-loops for each follower on 10 cores did as well as five, and leave the leader a core to answer polls on.
-
-## The generator was part of the answer
-
-A quarter of the server's time went on waking sleeping gateways, which over loopback the sender pays for. The floor's load
-never sleeps, so ours now polls too when it has cores of its own: p50 fell from 2.0 to 0.4 ms on the Xeon. It also enters
-requests between answers, and one raw system call for each datagram in the client took its own lag from 4 ms to 1.3; with
-both, and pinning, it is 0.1. None of this changes a door, and on separate machines none of it applies.
-
-## On real machines
-
-Three members of 8 cores, ten relays and twenty gateway machines of 4. Each figure is the median, and the worst, of the
-gateway machines' p99s. Processors differ between VMs by up to a factor of two. The code was 0be6028's, but with two loops to a relay.
-
-| layout | floor | Meridian |
-|---|---|---|
-| no relays | | 23.9 (25.7) |
-| two relays | | 17.9 (19.8) |
-| ten relays, three runs | 16.2 (209), 14.9 (15.8), 13.4 (14.7) | 18.8 (20.2), 10.9 (12.2), 10.3 (11.5) |
-| a relay on each gateway machine, three runs | 5.2 (7.0), 5.5 (7.1), 5.7 (22.9) | 6.5 (10.6), 6.6 (8.1), 6.4 (16.0) |
-
-With one loop, as a 4-core relay now has, the last layout gave 4.9 (7.9) in one run. At 0be6028, with ten relays at peak, the
-worst gateway stalled 144 and 144 ms when the leader was cut off, and 150 and 166 ms when it lost power. No answer was wrong.
-
-## On real machines, again
-
-At f369e76: three members of 8 cores, ten relay machines and twenty gateway machines of 4; 2,500 gateways, 1.5M/s, no TLS, 20 s a
-run, alternating with the floor. The network is tunnelled, and the tunnels use the machines' cores. All VMs said "AMD EPYC", but
-their speeds can differ by a factor of two. The floor cannot merge its machines' waits, so the two are compared by the median (and
-the worst) of the twenty machines' p99s, in ms. The last column is the true p99 of all requests, from `bench merge`.
-
-| layout | floor | Meridian | ratio of medians | merged |
-|---|---|---|---|---|
-| no relays, one run | | 76.0 (90.1) | | 76.8 |
-| two relays, one run | | 21.8 (23.2) | | 21.9 |
-| ten relays | 12.3 (14.7), 13.7 (16.8), 12.8 (14.2) | 11.6 (16.1), 11.7 (12.9), 11.1 (13.7) | 0.94, 0.86, 0.87 | 12.6, 11.8, 11.5 |
-| a relay on each gateway machine | 5.8 (7.1), 5.7 (7.2), 5.1 (7.3) | 5.9 (10.1), 5.7 (6.7), 5.5 (9.2) | 1.01, 1.00, 1.08 | 6.8, 5.8, 6.7 |
-
-The floor ran with one loop to a relay and one to a gateway machine, the best of four settings tried (13.0 to 17.5 with ten relays,
-5.6 to 7.6 with one on each machine).
-
-With ten relays at peak, the worst gateway stalled 150, 145 and 148 ms when the leader lost power, and 176, 196 and 186 ms when it
-was cut off; 500 is allowed. The p99 was normal again in the next 200 ms. Five handovers back to the first member, between the
-faults, had longest waits of 35, 26, 53, 28 and 113 ms; with no fault at all, the longest wait of a run with ten relays was 68 to 99.
-Of 397 million answers none was wrong or missing, with timestamps passed between machines and uniqueness checked over all twenty.
-
-**With no relays we got worse.** At 0be6028 it was 23.9, on other VMs. So 735dca0 and f369e76 were run alternately on these, servers
-and gateways both, each time as a new group, for 15 s:
-
-| no relays | merged p99, three runs | typical p99 in the first 3 s | in the last 3 s |
+| how a loop waits for packets | p99 on the EPYC at 0.5 million a second, in two runs, ms | median on the Xeon, ms | p99 on the Xeon, ms |
 |---|---|---|---|
-| 735dca0 | 43.0, 37.9, 40.4 | 34, 36, 37 | 40, 31, 29 |
-| f369e76 | 59.4, 64.3, 40.4 | 26, 27, 21 | 54, 58, 49 |
+| parked in Go's network poller, like any goroutine | 27, 23 | 1.66 | 7.9 |
+| in `ppoll`, giving its Go processor back | 10, 24 | 1.23 | 8.0 |
+| in `ppoll`, keeping its Go processor for 500 µs | 16, 16 | 0.38 | 5.5 |
+| **the same, on its own thread with a short time slice** | 12, 13 | 0.70 | 5.7 |
 
-Part of the rise is probably the VMs, since the older code also did worse here, and part is ours: about 1.5 times in two pairs of three.
-The newer code starts better and then climbs, in every run. We have not found why. The p50 was 13 to 16 for both, and no answer was wrong.
-A guess: a door whose link is collapsing answers fewer messages, and so looks the less busy to gateways that balance by them.
+The noise is nearly as large as the differences. Go's poller came last everywhere, and the chosen
+design was never bad. On 10 cores, four loops for each follower did as well as five, and they leave
+the leader a core on which to answer polls.
+
+## The load generator was part of the result
+
+A quarter of the server's time went on waking gateways that slept, because over loopback the sender
+pays for the receiver's wake-up. The floor's load generator never sleeps, so ours now busy-polls too
+when it has cores of its own. The median wait on the Xeon fell from 2.0 to 0.4 ms.
+
+Two more changes reduced the generator's own lag, which is how late it submits a request that is
+due. It now submits requests between answers, and the client makes one raw system call for each
+datagram, which took that lag from 4 ms to 1.3 ms. With both changes, and with workers pinned to
+cores, it is 0.1 ms. None of this changes a frontend, and none of it applies on separate machines.
 
 ## Left alone
 
-Connected sockets would save the client a route lookup, about 4% of its time, but need three ports for each gateway.
-The loops were changed again later: see [busy loops](busy-loops.md).
+Connected UDP sockets would save the client a routing lookup in the kernel, about 4% of its time.
+But each gateway would need three ports.

@@ -1,62 +1,99 @@
 # One port, and who may do what
 
-## The problem
-A member serves gRPC, HTTP, Raft and the fast lane on one port, with mutual TLS on all of them, and none of that may
-cost the timestamp path anything. A certificate must limit its holder, not only admit it.
+**Summary.** A member serves gRPC, HTTP, Raft and the fast lane on one port with mutual TLS, none of
+which may slow a timestamp, and a certificate must limit its holder as well as admit it. The port
+picks the protocol from a connection's first four bytes, and two tables say which role may make
+which call. A test tries every call with every role that must be refused, and TLS cost no CPU that
+we could measure.
+
+> **Extended since.** [Revocation](revocation.md), [sharing by identity](sharing-by-identity.md),
+> [corroboration of reports](corroboration.md) and [forwarding](forwarding.md) came later.
 
 ## Choices
-**Switch on the first four bytes, after TLS.** The options were reasoned about, not raced:
-- *Switch on ALPN.* It does not exist in plaintext, so there would be two mechanisms.
-- *gRPC through `net/http`* (`ServeHTTP`). It gives up gRPC's own transport on the path that matters most.
-- *A multiplexing library.* It keeps a buffering wrapper on the connection for life, and the fast lane wants the bare one.
 
-ALPN still had to be settled, since a browser would choose HTTP/2 and land in gRPC. The server prefers `http/1.1`.
-Browsers and curl offer both and get it; gRPC offers only `h2`. A gRPC client that offers both negotiates `http/1.1`,
-speaks HTTP/2 anyway, and is routed by its bytes. A test holds all three.
+**The first four bytes after the TLS handshake choose the protocol.** These options were rejected by
+argument, and were not measured:
 
-**Idle time comes from the kernel.** A read deadline is a timer update for every message. A sweep every few minutes
-reads `TCP_INFO` instead, so one rule covers every protocol and costs the data path nothing.
+- *Choose by ALPN,* the protocol name in the TLS handshake. Plaintext has none, so we would need two
+  mechanisms.
+- *Serve gRPC through `net/http`* (`ServeHTTP`). That gives up gRPC's own transport on the path that
+  matters most.
+- *Use a multiplexing library.* It keeps a buffering wrapper around the connection for its whole
+  life, and the fast lane needs the bare connection.
 
-**At the bound on connections, the oldest that has not said what it is goes first.** Otherwise 50,000 silent
-connections would keep a restarted peer out.
+ALPN still had to be settled, because a browser would choose HTTP/2, and so be taken for a gRPC
+client. The server prefers `http/1.1`. Browsers and curl offer both and get that, while gRPC offers
+only `h2`. A gRPC client that offers both negotiates `http/1.1`, speaks HTTP/2 anyway, and is routed
+correctly by its first bytes. A test covers all three cases.
 
-**Certificates are read again at each handshake,** not watched: no goroutine, and it works with a Kubernetes secret's
-swapped symlink. One handshake at a time reads, so a hung disk holds up that one only.
+**The kernel says how long a connection has been idle.** A read deadline would cost a timer update
+for every message. Instead a sweep reads `TCP_INFO` every few minutes. So one rule covers every
+protocol, and costs the data path nothing.
 
-**Rights are two tables,** of gRPC methods and of HTTP routes; an unlisted method is for admins. A follower passes an
-HTTP request on with its caller's name in a header that only a member's certificate makes believable, and the leader
-checks the rights again. Redirecting was the other way, but the operator's machine may reach only one member.
+**At the limit on connections, we close the oldest one that has not yet shown its protocol.**
+Otherwise 50,000 silent connections would keep a restarted member out.
 
-**A storage node belongs to the certificate name that first registered it.** Matching the node's address against the
-certificate's hosts needs no state, but fails as soon as two nodes share a machine, which is how we run them. The node's ID
-cannot be in the certificate, since it is given later and changes with an empty disk.
+**Certificate files are read again at each handshake,** and are not watched. That needs no
+goroutine, and it works when Kubernetes renews a secret by swapping a symbolic link. Only one
+handshake at a time reads the files, so a hung disk holds up only that one.
+
+**Rights are two tables,** one of gRPC methods and one of HTTP routes. Only admins may call a method
+that is not listed. A follower passes an HTTP request on to the leader with its caller's name in a
+header. The leader believes that header only from a member's certificate, and checks the rights
+again. The alternative was a redirect, but the operator's machine may be able to reach only one
+member.
+
+**A storage node belongs to the certificate name that first registered it.** Matching the node's
+address against the certificate's hosts would need no state. But that fails as soon as two nodes
+share a machine, which is how we run them. The node's ID cannot be in the certificate, because it is
+assigned later, and changes when the node starts with an empty disk.
 
 ## Wrong guesses
-- I first gave members every right, on the theory that followers forward calls. Only etcd's `Put` is forwarded.
-- I planned the storage node rule as one gRPC interceptor. That would have missed the larger hole: between storage nodes,
-  any `store` certificate could claim any node's ID and vote for it. Nodes now learn each other's names from the
+
+- I first gave members every right, on the theory that followers forward calls. At the time, only
+  etcd's `Put` was forwarded.
+- I planned to enforce the rule for storage nodes in one gRPC interceptor on the coordinator. That
+  would have missed the larger hole. Between storage nodes, any `store` certificate could claim any
+  node's ID, and vote in its name. Nodes now learn each other's certificate names from the
   coordinator, and check them at both ends of a link.
-- Denying unlisted methods also denies the unimplemented ones, and PD's newer client falls back from `GetGCState` only on
-  `Unimplemented`. Those that clients probe are listed for readers.
-- Checking `Origin` is not enough without TLS: a site can point its own name at 127.0.0.1, and is then the same origin.
+- Denying unlisted methods also denies the unimplemented ones. But PD's newer client falls back from
+  `GetGCState` to an older call only if the error is `Unimplemented`. So the methods that clients
+  probe are listed as open to readers.
+- Without TLS, checking the `Origin` header is not enough. A web site can point its own name at
+  127.0.0.1, and then counts as the same origin. That attack is DNS rebinding, so the host name is
+  checked too.
 
 ## Left out
-A storage node can still lie about a range that it claims to lead. Refusing a reporter that the view does not list as a
-replica would stop that, and would also lock out the true leader for good whenever the view is stale. There is no revocation.
+
+At the time, a storage node could still lie about a range that it claimed to lead. We could have
+refused a report from a node that the range map does not list as a replica. But whenever the map was
+stale, that would also have locked the true leader out for good. [Corroboration](corroboration.md)
+later closed this.
 
 ## Evidence
-`internal/admin/roles_test.go` takes the methods from the protocols' descriptors and the routes from the table, and tries
-each with every role that must not call it, at a leader, a follower, a relay and a storage node. Six edits were made by
-hand, one at a time, and each failed a test: no holder check at the coordinator; none on links; the forwarding header
-believed from anyone; no check of the host name; `pause` open to readers; reports open to gateways.
 
-The cost of TLS was tried once on a shared machine, at a load average of 330 to 480 on 32 cores, so at a tenth of the peak:
-`bench failover --kinds none --faults 4 --rate 150000`, 2,500 gateways, alternately, at 1300b09.
+`internal/api/adminserver/roles_test.go` takes the gRPC methods from the protocols' descriptors, and
+the HTTP routes from their table. It tries each with every role that must not call it, at a leader,
+a follower, a relay and a storage node. We also made six edits by hand, one at a time, and each
+failed a test:
 
-| | p99, ms | server CPU, s per million |
+- The coordinator does not check which certificate a node belongs to.
+- Links between storage nodes do not check that.
+- The forwarding header is believed from anyone.
+- The host name is not checked.
+- Readers may call `pause`.
+- Gateways may send reports.
+
+We tried the cost of TLS once, at 1300b09. The machine was shared, with a load average of 330 to 480
+on 32 cores, so we used a tenth of the peak load:
+`bench failover --kinds none --faults 4 --rate 150000`, with 2,500 gateways. The runs alternated.
+
+| | p99 wait in three runs, ms | servers' CPU time for a million timestamps, s |
 |---|---|---|
 | plaintext | 51, 31, 67 | 10.9, 12.8, 11.5 |
 | TLS | 58, 55, 106 | 11.7, 11.5, 10.2 |
 
-The CPU shows no difference. The p99 was worse with TLS in all three pairs, by 1.1, 1.7 and 1.6 times, but plaintext runs
-differ among themselves by 2.1 times: this settles nothing about the bound of 1.5 at the peak, which needs a quiet machine.
+The CPU time shows no difference. The p99 was worse with TLS in all three pairs, by 1.1, 1.7 and 1.6
+times, but the plaintext runs differ among themselves by 2.1 times. So these runs do not show
+whether TLS keeps within its target of 1.5 times at the peak load. [Later runs](runs/a3ea655.md) on
+a quiet machine do.

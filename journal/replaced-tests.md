@@ -1,57 +1,328 @@
 # Fault tests that were changed
 
-A fault test that fails is a reason to fix the system. It may be changed only if it was itself wrong, and only for one
-as strict. Each change below was reviewed by someone who did not write the change.
+A fault test that fails is a reason to fix the system. It may be changed only if it was itself
+wrong, and only for one as strict. Each change below was reviewed by someone who did not write the
+change, unless its section says otherwise.
+
+The sections are in the order of time, and name tests and files as they then were. These words
+recur:
+
+- A *mutant* is a build with one safeguard edited out, which some test must catch.
+- A *control* is a violation that is planted on purpose, to show that a check can fail. A *judge* is
+  the code that checks a run's record.
+- A *storm* is a run of random faults in a simulator, and a *drill* is a scripted test on real
+  processes.
+- A *transcript* is a scenario for the planner, kept with its expected output.
+- The *outside check* is the [independent check](runs/independent-check.md) in `check/`.
+
+## Changes up to a3ea655
 
 | change | was the old test wrong? | is the new one as strict? |
 |---|---|---|
-| Torture stops forging steps before it judges storage nodes, and has 8 times the budgets (436d65f) | Yes. It wanted every range at rest in one pass while it forged seven changes a second, and in 60 s where the budgets allow 77. | Yes, and stricter in the rounds where forging stops at once. |
+| Torture stops forging placement commands before it judges the storage nodes, and has 8 times the copy budgets (436d65f) | Yes. It wanted every range at rest in one pass while it forged seven changes a second, and it allowed 60 s where the budgets can need 77 s. | Yes. It is stricter in the rounds where forging stops as soon as the faults end, because a forged command can free a stuck range. |
 | The same commit cut `repair_wait` from 5 min to 2 s | No: neither failure called for it. | **No.** The planner replaced a stuck replica that used to have to recover by itself. Now the first half of each run has the default wait, and the second the short one. |
-| The failover test of routes lets the stale member lead first (ce9b95c) | Too weak: a second wait could hide the missing one. | Stricter, with the same assertions. Its mutant was caught 5 times of 5. |
+| The failover test of routes lets the stale member lead first (ce9b95c) | It was too weak. Two waits keep routes from going back, and the second could hide that the first was missing. | Stricter, with the same assertions. Its mutant was caught 5 times of 5. |
 | The command test drains before it kills a node (7a27a1d) | **No.** It had found a drain that stood still for 30 s. | **No.** See below. |
-| The drill for PD's 2576 sets clocks an hour behind, not ahead | Yes. Its own clocks broke the check that timestamps are near the true time. | Yes. The restore is still an hour behind the last write, and the drill fails when the storage nodes' timestamps are left out of the floor. |
-| The storm of membership changes took back only members that had stopped | In part. A member that was rightly told to stop may do so just after it is added again: 4 seeds of 400. | **No.** Every other check had lost the case too. It takes back running members again, and excuses only that exit, of that process. 400 seeds pass. |
+| The drill for PD's issue 2576 sets clocks an hour behind, not ahead | Yes. Its own clocks broke the check that timestamps are near the true time. | Yes. The restore is still an hour behind the last write, and the drill fails when the storage nodes' timestamps are left out of the floor. |
+| The storm of changes of membership added a removed member again only once its process had stopped | In part. A member that was rightly told to stop may do so just after it is added again, which happened in 4 seeds of 400. | **No.** No other check met a running member that is added again either. The storm now adds those again, and excuses only that one exit of that process. 400 seeds pass. |
 | `failover-flood` exempts ranges without a majority (fb8990c) | Yes. No planner may touch them. | Yes. The exemption is read from the simulated truth, unsafe steps are judged apart, and the ranges must heal once a node is back. |
-| The simulator's lease and witness mutants are caught by set scenes, not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenes still demand P1, but nothing showed that the storms catch them. Now both must. |
-| `bench repair` ran the bank at 150 transfers a second, not 300 (5ffd684) | Not shown. It was saturated before any fault, but on a swamped machine, where 150 was saturated too. | **No.** Half the load is easier to protect. The default is 300 again, and [budgets.md](budgets.md) says which rows were at 150. |
-| The independent check keeps its disks in memory | In part. The shared disk stalled for 10 s under every node at once, a fault that no scenario had planned and no time limit allows for. | **No.** The limits are the same, but a sync takes no time, so few kills land in one. So its [last round](independent-check.md) ran on real disks again, like its first. |
-| It lets a new cluster's first range have fewer than three voters | Yes. That range is documented to start with one replica. | Yes. Only the very first epoch is exempt: after any split or change, the check applies. |
-| It counts balancing on a partial view as a false document, not under P5 | Yes, in its label: P5 is about ranges and targets that have not reported. | Yes. Those still fail under P5, the balancing still fails the check, and it watches for 30 s instead of 9. |
-| Panics no longer end the storms' search (88e6ee8) | Yes. It stopped at five failures, and on 2 cores those of the mutant that votes with an old disk were all Raft's panics, so the verdict depended on the number of cores. | Yes. The seeds and demands are the same, any panic still fails the storms, and no fewer seeds run. That mutant is caught on 2 cores by a broken promise. |
-| The planner's transcripts were regenerated for the joint replacement (b605b8e) | Yes. They recorded the order, promote and then drop, that could stop a range. | Yes. No input or `expect` line changed. Each pair that drops a dead voter became one step on the same nodes, and the rest moved by a second at most, but for who leads in `silent-rack` (still 1 to 3 a node) and one snapshot in `throttle` (461 degraded, not 462; 65 MB/s of 2,955, not 61 of 3,289). Undoing the fix fails them. |
+| The simulator's mutants of the lease and the quorum check are caught by scripted scenarios, and not by storms (11e0bde) | Yes. Whether P1 or P2 was reported first depended on which seed finished first. | Nearly. The scenarios still demand a violation of P1, but nothing showed any longer that the storms catch those mutants. Now both must. |
+| `bench repair` ran the bank at 150 transfers a second, not 300 (5ffd684) | Not shown. It was saturated before any fault, but on a swamped machine, where 150 was saturated too. | **No.** Half the load is easier to protect. The default is 300 again, and [runs/budgets.md](runs/budgets.md) says which rows were at 150. |
+| The independent check keeps its disks in memory | In part. The shared disk stalled for 10 s under every node at once, a fault that no scenario had planned and no time limit allows for. | **No.** The limits are the same, but a sync takes no time, so few kills land in one. So its [last round](runs/independent-check-a3ea655.md) ran on real disks again, like its first. |
+| The independent check lets a new cluster's first range have fewer than three voters | Yes. That range is documented to start with one replica. | Yes. Only the very first epoch is exempt: after any split or change, the check applies. |
+| It reports balancing with an incomplete range map as a false statement in the documents, and not as a breach of P5 | Yes, in its label: P5 is about ranges and targets that have not reported. | Yes. Those still fail under P5, the balancing still fails the check, and it watches for 30 s instead of 9 s. |
+| Panics no longer end the storms' search (88e6ee8) | Yes. The search stopped at five failures. For the mutant that votes with an old disk, on 2 cores, those five were all panics in Raft and not broken promises, so the verdict depended on the number of cores. | Yes. The seeds and demands are the same, any panic still fails the storms, and no fewer seeds run. That mutant is caught on 2 cores by a broken promise. |
+| The planner's transcripts were regenerated for the joint replacement (b605b8e) | Yes. They recorded the order, promote and then drop, that could stop a range. | Yes. No input or `expect` line changed. Each pair that drops a dead voter became one step on the same nodes, and the other steps moved by a second at most. There were two exceptions. In `silent-rack` other nodes lead, though each still leads 1 to 3 ranges. One printout in `throttle` has 461 degraded ranges instead of 462, and uses 65 of 2,955 MB/s instead of 61 of 3,289. Undoing the fix fails them. |
 | `placesim`'s promotion also removes the voter that it replaces (b605b8e) | No, but it did not know the new step. | Yes: its judge is unchanged, and counts voters and a healthy majority after the whole swap. But the swap is instant, so no fault falls inside it, and undoing the fix passes the random scenarios tried. Unlike a node, the model does not refuse to replace the leader; a planner that asks for that fails by a panic. |
-| The [full-size run](full-size.md) had the bank at 50 transfers a second, not 200 | Not shown. In a rehearsal on 10 VMs, 200 was slow before any fault and never caught up after one. That may be the accounts' conflicts or a weakness of the system, and 200 was not tried at full size. | **No.** A quarter of the transfers meet each fault, and a lighter bank is easier to protect. Its verdicts on P3, P4 and P6 hold for 50 a second only. |
-| Its disk faults were moved while it ran | In part. The rack's repair was late, which is the system's miss. A storage disk wiped during it could have been a range's second loss, which no promise covers. | **No.** The members' disk faults fell on followers only, and the storage nodes' after the repair. An old disk during a repair, and a leader's lost disk, were not tried at this size. |
-| The independent check's control for an epoch that goes back repeats the first route answer, from the twentieth on, that was later superseded | Yes. It repeated the twentieth whatever it held, and an empty answer is no fault. The record of 735dca0 is gone, so the case was rebuilt by emptying that answer in fresh records: the old control is missed, the new one caught. | Yes. The judge is untouched, the plant is the same wherever the old one held a fault, and two new controls lower an epoch by just one. The verdict printed on 735dca0 remains FAIL. |
-| Its control for a stale route adds a probe to a record that has none | Yes, in the same way, though no full round showed it. | Yes. The plant is the same when there is a probe, and a check with no probes still fails. |
-| It gained a second wave of ten runs, and has real disks by default | No: these are additions. | Yes. No old limit, timing, workload, seed or judging rule changed. The second wave has other cores but starts by 240 s, so it may share the disk with a slow first one. One new scenario, `clients-cut-off`, waits up to 40 s for the check's own gRPC clients before the usual 15 s begin. Stock clients gain that time too, so it does not show that they recover in 15 s. |
-| `TestFollowerThatFellFarBehindCatchesUp` reads the view first, and the answers only once the old leader is back (743dff3) | Yes. It demanded routes with one member dead and another wiped, when none can be known to be the newest. | Yes. The load is the same, and at the same moment the follower must have every route, now with the first. |
-| The power cut of that harness keeps the members' marks (743dff3) | In part. It had two members of three elect a leader after a reboot, which real ones do not. | **Not alone.** Unsynced writes are still dropped, but a real power cut takes the marks too. `TestRoutesSurviveARebootOfTheWholeGroup` now does, and has a mutant. |
+| The [full-size run](runs/full-size.md) had the bank at 50 transfers a second, not 200 | Not shown. In a rehearsal on 10 VMs, 200 was slow before any fault and never caught up after one. That may be the accounts' conflicts or a weakness of the system, and 200 was not tried at full size. | **No.** A quarter of the transfers meet each fault, and a lighter bank is easier to protect. Its verdicts on P3, P4 and P6 hold for 50 a second only. |
+| That run's disk faults were rescheduled while it ran | In part. The rack's repair was late, which is the system's miss. A storage disk wiped during it could have been a range's second loss, which no promise covers. | **No.** The members' disk faults fell on followers only, and the storage nodes' after the repair. An old disk during a repair, and a leader's lost disk, were not tried at this size. |
+| The independent check plants an epoch that goes back by repeating an old answer about routes. It now picks the first answer, from the twentieth on, that was later superseded | Yes. It repeated the twentieth whatever it held, and an empty answer is no fault. The record of 735dca0 is gone, so the case was rebuilt by emptying that answer in fresh records: the old control is missed, the new one caught. | Yes. The judge is untouched, the planted violation is the same wherever the old one held a fault, and two new controls lower an epoch by just one. The verdict printed on 735dca0 remains FAIL. |
+| Its control for a stale route adds a probe to a record that has none | Yes, in the same way, though no full round showed it. | Yes. The planted violation is the same when there is a probe, and a check with no probes still fails. |
+| It gained a second wave of ten runs, and has real disks by default | No: these are additions. | Yes. No old limit, timing, workload, seed or judging rule changed. The second wave has other cores but starts by 240 s, so it may share the disk with a slow first one. One new scenario, `clients-cut-off`, waits up to 40 s for the check's own gRPC clients before the usual 15 s of grace begin. Stock clients gain that time too, so it does not show that they recover in 15 s. |
+| `TestFollowerThatFellFarBehindCatchesUp` reads the follower's range map first, and the answers only once the old leader is back (743dff3) | Yes. It demanded routes with one member dead and another wiped, when none can be known to be the newest. | Yes. The load is the same, and at the same moment the follower must have every route, now with the first. |
+| The power cut of that harness keeps the members' rollback markers (743dff3) | In part. It had two members of three elect a leader after a reboot, which real ones do not. | **Not alone.** Unsynced writes are still dropped, but a real power cut clears the markers too. `TestRoutesSurviveARebootOfTheWholeGroup` now does, and has a mutant. |
 | The mutant that skips gathering routes moved to `routes.go` (743dff3) | No. Its line moved. | Yes. It is the same edit, and the same test catches it. |
-| The drill of an old disk after an empty one waits for its nodes to be up (31e079d) | Yes. A node killed before its first mark must wait for the others, by the documented rule, and the drill keeps one down. | Yes. It adds a wait for an event before the first fault, and no fault, demand or limit changed. |
+| The drill of an old disk after an empty one waits for its nodes to be up (31e079d) | Yes. A node killed before it has written its first rollback marker must wait for the others, by the documented rule, and the drill keeps one down. | Yes. It adds a wait for an event before the first fault, and no fault, demand or limit changed. |
 | The load's workers do not block on their pipe, and take priority on cores of their own (a91ac53) | In part. It timed its own reporting, which held up a hundred gateways at once. | Yes, for the system: the schedule is the same, a wait still runs from when the request was due, and no server gains priority. But a neighbour's time slice on a gateway's core is now mostly left out, where the user may raise priority, so earlier tails are not comparable. |
 | The drill of bad frames sends the version after ours, and no longer a literal 2 (f369e76) | Yes, once ours became 2. | Yes. The assertion is the same; the second opinion proposed and tried the change. |
 | The planner's transcripts `silent-rack` and `throttle` were regenerated (194775a) | No. Repair now chooses other sources. | Yes. Only printed output changed, and no input or `expect` line. |
 
-Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or workload of the old ones.
-Torture's seeds 24 and 25, which led to the first change, kept only their last complaint, so a second cause cannot be ruled out.
+Later commits to torture, up to this review, add faults and mutants, and change no limit, timing or
+workload of the old ones. Torture's seeds 24 and 25, which led to the first change, recorded only
+why their last try had failed, so a second cause cannot be ruled out.
 
-**The drain.** The guess was a transfer aimed at the dead node. The simulator showed otherwise: a range with one replica
-dead and another draining waited a tenth of `repair_wait` for the dead one, and its drain waited behind that. Such a range
-is now repaired at once. In the transcript `planner/testdata/drain` the last replica leaves after 6 s instead of 33, and
-the original order runs on real processes again. The price is a copy of each range that a draining node shares with one that
-merely restarts.
+**The drain that stood still.** Our guess was that a transfer of leadership was aimed at the dead
+node. The simulator showed otherwise: a range with one replica dead and another draining waited a
+tenth of `repair_wait` for the dead one, and its drain waited behind that. Such a range is now
+repaired at once. In the transcript `planner/testdata/drain` the last replica leaves after 6 s
+instead of 33 s, and the test on real processes again kills the node before it drains. The price is
+a copy of each range that a draining node shares with one that merely restarts.
 
 **What the same review found in the storage node**, each with a test that failed first:
 
-- A rolled-back disk was trusted after a minute, and so lost an acknowledged write: see [old disks](storage-node-old-disks.md).
-  The remedy for the wait that replaced it, `node remove`, was at first refused for good, on the word of a report that no
-  leader could renew. It now goes by which nodes are there.
-- A leader that died having told only the removed voter of a removal left two of three voters waiting for three of four
-  votes, for good. The removed voter's node now passes the commit on. A voter that learned of its removal from the
-  coordinator's routes had no commit to pass on, and now [stays until it is told](replacing-a-dead-voter.md).
+- A rolled-back disk was trusted after a minute, and so lost an acknowledged write: see [old
+  disks](storage-node-old-disks.md). The node now waits without a limit, and `node remove` ends that
+  wait. But that command was at first refused for good, because of a report that no range leader was
+  left to renew. It now goes by which nodes are running.
+- A leader that died having told only the removed voter of a removal left two of three voters
+  waiting for three of four votes, for good. The removed voter's node now passes the commit on. A
+  voter that learned of its removal from the coordinator's routes had no commit to pass on, and now
+  [stays until it is told](replacing-a-dead-voter.md).
 
-**The scenarios `rival-rebooted-*` failed, and stay.** They now pass only because the wait before founding outlasts their cut. A member that is wiped, rebooted, cut off and started with only itself in
-`--peers` founds a new cluster. That start is the same as a first one in all that the member can see, so no protocol can
-refuse one and allow the other, and a longer wait only needs a longer cut. But the limit follows from our choice of one command
-line for founding and restarting, and P1 and P7 make no exception for it: it is a miss, not a wrong test. See [rejoining](rejoining.md).
+**The scenarios `rival-rebooted-*` failed, and were kept.** This was a known bug in a3ea655, where
+they passed only because the wait before founding outlasts their partition. `meridian init` has
+since closed it. A member that is wiped, rebooted, cut off and started with only itself in `--peers`
+founds a new cluster. That start is the same as a first one in all that the member can see, so no
+protocol can refuse one and allow the other, and a longer wait only needs a longer cut. But the
+limit follows from our choice of one command line for founding and restarting, and P1 and P7 make no
+exception for it: it is a miss, not a wrong test. See [rejoining](rejoining.md).
+
+## Changes since a3ea655
+
+A second reader, who wrote none of these changes, compared each with its commit. That reader also
+went through the changes to the older tests and to torture, to look for any without an entry.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| `TestHiccupsAndDistanceCauseNoElection` became the tests in `groupsim/detector_test.go` | Issue 13 replaced its rule. | **Not at first.** The worst wait could grow from 51 to 62 ms, and a request that expired was not counted. Now the worst wait is within 5% of waiting the hiccup out, and every request counts. A detector with no backoff fails it, with 81 elections and a wait of 406 ms. That mutant passes the cases with members 20 ms apart, so those cases have not been seen to fail. |
+| A table of test cases for the links between storage nodes was changed, so that a genuine [stamp](storage-node-incarnations.md#the-choices) did not prove a disk old if it was higher than any that this peer had been sent | In part. A liar with two nodes could replay such a stamp. | **No.** A process restored with its memory lost one link, and went on voting. Stamps are now signed for each peer, and the table again demands that it is exposed. |
+| `TestOnlyALaterRunWithFewerWritesIsOld` became `TestOnlyTheNodesOwnSignatureProvesAnything` | Yes. It demanded that an unsigned count of writes be believed. | Yes. It has the four cases, and forgeries too. |
+| A displaced stand-in's heartbeat need only be refused | Yes. It demanded that a live process be told that it was removed. | **No.** Any error passed, that one too. It now demands the exact refusal. |
+| The group simulator allows 15 s of drift, not 5 s, after a recovery | Yes. The real plan puts time 10 s ahead. | **No.** The allowance lasted for good, though the lead is gone in 10 s. It now shrinks to 5 s within 20 s. |
+| Its judge skips the state that a regrouping starts from, and a clone of a member that does not lead | Yes. Neither is committed in the group that serves. | Yes. Any member that leads is compared, and so is every later state. |
+| It excuses a member that exits with "peer lists disagree" | It is a new fault. | Yes. Only the hard storms set the excuse, for a process whose list is out of date or that was removed. |
+| `TestHarsh` has an operator act if a disk lists too few voters and nothing is served for 10 s | Yes. Issue 11 requires that wait. | Yes for safety. For liveness it is weaker in just the states where the documents promise less. |
+| `TestEvidenceNeverExpires` puts a third disk back only if the first has been repaired | Yes. Three damaged members of five are beyond every promise. | Yes. Code that pieces a log together still meets the whole sequence. |
+| Four tests of founding by `serve` became `TestAWipedMemberThatListsOnlyItselfFoundsNothing` | Yes. One of them required a rival cluster. | Stricter. It adds a reboot, and its cut outlasts the old timer. |
+| The mutants for the rejoining barrier, and for a name that is given to a second member, edit other lines | Their rules are gone. | Yes. The same tests must catch them. The second now needs five edits, so it shows less of any one. |
+| The greedy gateway's test measures its share | Yes. It passed with no limiter. | Stricter, and it has a mutant. |
+| The short torture names its 24 faults | No. The default draw grew. | Yes. The set of faults, the seeds and limits are the same, and recovery must also bring back every vote. |
+| Torture's operator follows the printed `--peers`, and removes the node whose address it takes | Yes. Both refusals are documented. | Yes. No limit or check changed. |
+| Torture's control for a starved gateway, and the key with which it probes a range to check `status`, were replaced | Yes. One passed on a3ea655, and the other wrote outside its range. | Yes, by their descriptions. They were not run. |
+| Two tests of old disks have the stand-in coordinator forget its stamps | No. It learned to remember. | Yes. That is the coordinator that they had. |
+| The mutants of route sync edit the new guards | Their lines are gone. | Yes. The fault tests are unchanged. |
+| The route file may have 20,000 bytes after 300 rounds, not 4,000 after 1,000 | It is no fault test. | Weaker, but 300 pages with heads of 200 bytes would still exceed it. |
+| `FuzzPullAndItsAnswer` has another last assertion | Its cursor is gone. | **No.** Nothing that it calls can set that field, so it only looks for panics. No answer's safety rests on the field. |
+| The mutant that trusts a stale range map, `placesim` and the transcript `pd-4769` were adapted to bulk confirmation | No. | Yes. The old flood still runs with every seed. |
+| The client's five tests of choosing a frontend moved to `client/gateway` | One was. It demanded a move after one overtaken request, which hedging makes common. | Yes, by their descriptions and names. |
+| The outside check counts a `flapping` or `slow` node as alive if it was heard within 2 s | Yes. No document says when that label is cleared. | Yes. It still needs a write on every range. |
+| Its direct client gives a lookup 2 s, not 200 ms | Yes. It blamed the cluster for its own old route. | Yes for writes. It no longer notices lookups between those two times. |
+| Its repair waits for three ranges to declare 1 MB, and has twice the budget | Yes. Sizes are estimates. | **Not as proposed.** The check's allowance of 5 s is worth 2 MB at that budget, and as little as 1 MB could be counted, so a breach could pass. Its author then made it wait for 4 MB. |
+| It excuses "keys unavailable" without a gap of 1 s, if a write failed after a recent fault | Yes. It refuted two true verdicts. | Nearly. Any failed write after any fault excuses the verdict, even on a range that stayed served. With no recent fault it is as before. |
+| The hiccup tests give the relay the same delays in both runs (`World.Paired`) | Yes. They compared the maxima of different random draws. | Yes. The delays have the same range, and the bounds are unchanged. |
+| The test of retries under overload marks its frontends as never pacing | No. It failed, and the gateway was mended for frontends that pace. | For frontends that do not pace, yes: the limits, load and seed are the same. It does not cover the path that was mended. |
+| `TestEveryPatternOfBrokenLinks` allows one change of leader in its second second | Yes, before it first landed. A handover is the remedy for some patterns. | By its description: it adds 5 s with no change of leader. |
+| The tests of `--lease-only` go with that mode | Their subject is gone. | Yes. The lease that remains has a test of a hung disk. Its mutant was not run by the second reader. |
+| The models `group` and `founding` were corrected after failed assertions | Yes, by [the journal's account](model-check.md): each trace had a step that no process can take. The earlier models were never committed. | Each rule still has a configuration that must fail without it. |
+| The model of `recover` assumes that silent members are no majority until the generation begins | Yes. No rule can fence a member that is not reached. | It assumes more than before, and less than the documents, which want those members stopped. |
+| The model excuses two old disks while a group of five has three voters | No. The hole is real, and waiting for an operator would close it. | **No.** It is kept as `two-old-while-growing`, which must fail, and [the promises](../docs/promises.md) state the assumption. |
+
+No other fault test was found weakened. Torture kept eight sicknesses out of its default draw
+while they failed. All are drawn now.
+
+The changes below came later, or were that reader's own. A second reader for them, who wrote none,
+read each test as it now stands, and did not run them.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| `TestStorageNodeMovedAndMovedBack` waits for a node to be up before the 3 s in which it must verify its peer's disk | Yes. That node took 2.8 s to start, so the scene was never set, and the moved node rightly waited. | Yes. The wait comes before the write and the faults that are judged, and no limit or check changed. The 3 s are still a sleep, which can fail the test but cannot pass it falsely. |
+| The outside check gives each scenario its own session, and retries a client's start | Yes. The shell's hangup killed paused members, which was no planned fault. | Yes for the judges. A client whose first start fails, but whose later one succeeds, is no longer noticed. |
+| It takes "was removed for good" as the end of a repeated `drain` | Yes. The interrupted drain may have finished. | Yes. Any other refusal still fails. The node is then killed, and the cluster must settle as before. |
+| The transcript `unreachable` loses the line "it has not reported to this leader yet" | Yes. That line described the defect of issue 16.3. | Yes. No input or `expect` line changed. |
+| `TestWrittenRangeIsMovedWithEachByteCopiedOnce` demands more than one lane and the write rate, not 40 MB/s | Yes, by its author's account: the throttle allowed 27.5 MB/s. It had not yet landed. | **No,** the rate is lower. But the move must still end within a minute, and copy the range at most 1.25 times. |
+| `TestLateRackKeepsItsReplicasDuringADrain` demands no step for an absent replica, not that the rack loses none | In part. Copies that were under way take 3 to 15 of its replicas, which copies nothing more. It had not yet landed. | **No.** It only logs the loss, which is what issue 16.5 counts, and it looks for a phrase in the trace. A step with another reason or wording would pass. It should also bound the loss by the copies under way. It now fails above 20 lost replicas. |
+| Two tests of a node that is cut off from the coordinator have its heartbeats refused | Yes. Their cut did not affect gRPC, so there was none. | Stricter. The cut is real now, though it is a refusal of heartbeats and not a silence. |
+
+`TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne` failed in its setup before it first
+landed, because the lab looks for a leader among a majority of the original members. It now starts
+the other two after the recovery. That is this reader's own change, and has had no second opinion.
+
+## The control for torture's check of a greedy gateway
+
+It failed once: on the build without the limiter, a stock client starved first, and the honest
+gateway was timed only after a minute's wait for that client. Torture now times the gateway first,
+and then waits for the other clients with the same limits. In the next run the control needed five
+rounds and 83 s of its 120 s, because pacing shields our own client from most variations of the
+attack. It was passing by chance, so the starvation is now planted in the client as well. The
+control shows that the check can fail. That the limiter is needed is shown by
+`TestOneGatewayStarvesAllOthers`, which fails on a3ea655.
+
+## A second opinion on the last changes
+
+A second reader, who wrote none of these changes, read each against its commit. Only the test in
+`pdapi` was run.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| Torture times the honest gateway before it waits for the other clients | In part. It reported the starved client, but then timed the gateway in a run that was ending. | For the gateway, yes. For the other clients, **not quite.** Their minute now starts after the gateway's dial and 2 to 5 s of timing, while an answer still counts from the old moment. That time should come off their limit. |
+| The control for a greedy gateway plants a sleep of 300 ms in the client | Yes. It depended on which variation of the attack was drawn. | **No.** The sleep needs neither the attack nor the missing limiter, so the control would pass if the attack were harmless. It shows only that a slow gateway is reported. `TestOneGatewayStarvesAllOthers` covers the limiter, but nothing now shows that torture's own attack can starve anyone. |
+| `TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne` starts the other two members after the recovery | Yes, by its author's account. The first version was never committed. | Yes. The restart comes before the faults that are judged, and members cannot verify a storage node's disk. Both reboots must still keep the last write and take a new one. A coordinator with one running member is not covered. |
+| `TestNewClientsGetTheBestKindOfFrontend` expects the leader to take the first clients | Its rule changed. It is no fault test. | **No, in one case.** "or slow" still has a leader with room, which now wins whether or not the follower is slow. A mutant that ignores a member's slowness fails the old table and passes the new one. That case should use the full leader. The others are as strict. |
+| The hard storms end with `rebootAfterDemotion` in a quarter of the seeds that have three members | Yes. They counted a state that only a defect had produced. | Yes. The phase follows the storm and its verdict, so each seed's earlier faults and checks are unchanged. The rare state may now be reached in this calm phase alone, with no loss or partition. |
+
+Two of those three were then mended as the second reader proposed: the case of a slow follower in
+`steerrules_test.go`, and the time that torture allows the other clients. The third was mended
+later: the control has no planted sleep, and torture's own attack starves its client
+([flaky-tests.md](flaky-tests.md)).
+
+## Changes since e1802fd
+
+A second reader, who wrote none of these changes, compared each with its commit, and went through
+every changed test file to look for changes without an entry. Unless a row says so, the tests were
+read and not run.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| `TestBudgetsHoldJustAfterAFailover` exempted ranges without a majority, after seed 10 failed | **No.** One rack's loss had stopped a range, because a move within that rack had left two voters of four there. | **No, so the change was undone.** The outside check reproduced the fault on real processes. The planner now swaps such replicas in one change (6ce6377), and the test demands every range again. |
+| The mutant "inherited copies" must be caught by that test, and no longer by `dead-rack` | Not shown. It survived `dead-rack` under the new budgets, and nobody found out why. | Yes. The same edit must still breach a budget, now in 24 seeds with repeated failovers. |
+| `TestThePreferredMemberLeadsWhileItIsUp` repeats its kill if the change is not shown as an election | Yes. A member with a stalled disk rightly hands over just before the kill. | **No.** A label that is wrong only sometimes now passes. The label's rule has a deterministic test, `TestAnElectionIsNotPassedOffAsAHandover`. |
+| Two drills of needless copying skip their last check if a node called itself slow | No failure showed it, but a slow survivor is meant to shorten the wait. | **No.** One slow node excuses every copy, also of ranges that it does not hold. The skip is printed, and `placesim/needless_test.go` has both cases with no skip. |
+| The first of them drains at 8 MB/s, not 1 MB/s (617fa1a, which had no entry) | No reason was given. | Nearly. Its 30 replicas of 10 MB still take over 30 s, so the drain is under way when the rack dies. |
+| `wantSpread` bounds each frontend's share of messages, and has no upper limit on its share of requests | Yes. A frontend's cost is messages, and the gateways balance those. It failed at 37% against 35%, on a seed that CI does not use. | For messages, yes, with the same numbers. For requests, **no:** the lower limits now imply only 60% for one of five. |
+| `TestHardStorms` excuses the exit of an empty member when an empty majority has an old `--peers` | Yes. The member cannot tell which list is right, and the exit is the stated rule. | Yes. Only that message in that state is excused, and no judge of safety changed. |
+| The hiccup tests also pair the delay of the relay's messages after a freeze | Yes. Two runs without an election differed by 7% through their random draws alone. | Yes. The limits and seeds are the same, and the change exposed a split vote, which was mended. |
+| The group simulator uses the shipped `leadership.Watch`, one more poll in flight for each 2 ms of round trip, and a new poll at a new leader (no entry for the last two) | No. The shipped frontend changed. | Yes, and it has one copy fewer. The prefetching mutant is the same edit, aimed at one loop. |
+| Tests repeat a call after "not leader" or "no leader" (`labtest/leaders.go`), and wait for `status`, a heartbeat or a handover | Yes. Such a call may fail at any election. | Nearly. Each refusal is still demanded, and any other error fails at once. But the helper does not check that the term changed, so a rare false "not leader" would pass. |
+| `TestPowerCutWithTwoNodesGone` awaits its reads, and `TestUnreadAnswersDoNotFillAStorageNode` its honest read | Yes. Each asserted a speed. | **Not in time:** they now have 2 minutes. The memory limit and the data are judged as before. |
+| The stale clone's test writes at any replica, and kills a peer first | Yes. The original may lose the lead while it is frozen. | Yes. The last write now needs the original's vote. |
+| The test of harmful changes of members has five members with two dead, and awaits its removals | Yes. A dead member of three is demoted after 10 s, and the removal is then harmless. | Yes, at the same boundary. A harmful removal that succeeds fails at once. The refusal is no longer tried with three real members. |
+| The refusals to revoke the admin or the leader moved to a group of one | Yes. An election made the revocation legal. | Yes. The other test still revokes a follower. |
+| The liar's test has node 2 contradict the lie, and stay connected | Yes. The honest node backed the lie. | **Not at first.** The lie no longer met a silent node. The second reader put that line back (3a9da16), and it passed 40 runs. |
+| Placement's test clock counts at most 50 ms of a stall | Yes. A stall of the machine fired timers that the test had not reached. | Yes. The skips and checks are the same. |
+| `forgetFailures` waits for each caller, and `mustOutwait` repeats the stock client's own timeout | Yes. One kept an error from before the fault, and the other asserted a speed. | Yes. No error after the judged fault is forgiven, and the tests with `mustOutwait` have no fault. |
+| Two tests of steering under TLS start with `--trust-relays` | Their behaviour now needs that flag. | Yes. `trustrelays_test.go` covers the default. |
+| The test of `range recover` waits for its refusals and for `status` | Yes. No member led when it asked. | Yes. A command that succeeds fails it at once. |
+| The test that given-up nodes stay given up after a `restore` no longer believes a lone certificate | Yes. It demanded the hole. | Stricter. |
+| Torture's control for a greedy gateway has one loop, and no planted sleep | Yes. | Stricter. The attack itself must now starve the client. |
+| Torture always plays one round | Yes. It had passed with no fault. | Stricter. |
+| `make test` runs torture after the other packages | In part. Beside them on two cores, it missed limits for liveness. | **No.** Its own limits are unchanged, but it meets less contention. Why two starved runs kept finding the storage nodes silent [is not known](flaky-tests.md). |
+| The planner's transcripts were regenerated twice, and `stand-ins` names ranges 12 and 13 | No. The budgets and the swap changed. | Yes. No fault or `expect` line changed, and both refusals remain. |
+| `placesim` has a new model of latency, and its target refuses a deposed leader's copy (no entry) | No. | Yes. The real node has that rule, and `TestCopyThatADeposedCoordinatorGrantedIsRefused` tests it. |
+| The benchmarks give the lab's network and the simulated storage nodes other cores (no entry) | They are not fault tests. | The load and faults are the same, but figures from before ea25413 and 2fd1d68 are not comparable. |
+
+The reader's own changes were read by someone else: the line in the liar's test, and the outside
+check's choice of a victim for its repair (bab7628), which changes only the set-up. The check's
+controls now follow the latest entry of a record, and not its last. That changes no judge, and was
+read by someone else too.
+
+The other changes to test files only merge duplicates, wrap lines, add cases, or turn a skip into a
+failure in CI.
+
+## The storage node's ban check, and its mutants
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| `TestFrozenSourceIsSweptOnlyWhenItsTargetHasLeft` also asks `pickOrphans` in the turn in which it quiesces the source (abf6fe5) | Yes. Its mutant survived whenever a tick woke the replica between that turn and the sweep, since an awake replica is swept in any case. | Stricter. One assertion is added, and none is removed. The source is frozen, long without a leader and one of two replicas, so only the safeguard decides whether it is picked. |
+
+[A second reader](#a-second-opinion-on-the-changes-since-abf6fe5) has reviewed the changes below.
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| `TestHungNodeAndItsCloneAreNotBothMajorities` no longer wants an answer from two nodes that reach neither the third nor the coordinator | It became so. That is just what a suspended pair sees, and [the ban check](range-recover.md) now forbids the answer. | Stricter in safety: the same faults last the same 8 s, and any answer in that time fails it. It then lets one of the two reach the coordinator, and demands that side's write. That wait has the usual two minutes, where the old test allowed 8 s. With the wait for attestations edited out, it fails. |
+| Torture's mutant `reads skip the quorum check` removes the ban check for reads as well | It became so. Its fault cuts the leader off from everyone, so the ban check refused the stale read, and the mutant was no longer wrong there. | The fault and the judge are unchanged. But torture no longer shows the quorum check to be needed by itself. `TestDeposedLeaderServesNoRead` and the simulator's mutant `a read needs no majority` still do. |
+| The outside check's `rebuild-live-pair` no longer demands that a write was lost | It became so. The cut-off pair now acknowledges nothing, so that control failed with no promise broken. | Stricter. It used to excuse reads and writes up to the rebuild, and now only up to the cut. `rebuild` and `rebuild-churn` keep the control. |
+| `TestDeposedLeaderServesNoRead` makes the cut-off replica believe again that it leads, in the turn of the read | Not wrong, but its mutant would survive if the replica had been woken and stepped down. | Stricter. The read can now be refused only for want of a majority. |
+| `TestFiveReplicasOutliveALostLeaderAndARolledBackFollower`, `TestOldDiskAfterARebootWaitsForThePeerThatExposesIt`, `TestStepMustLeaveAHealthyMajority` and `TestDatabaseOpensAfterAPowerCutAtAnyMomentOfAStart` each gain a direct check of their safeguard | Not wrong, but their mutants were caught only if an election or a wake came in time, or a random crash hit. None was seen to survive. | Stricter. Nothing is removed. |
+| `TestANodeThatHoldsUpARebuildIsNamed` no longer gives its liars an uptime | The field went with the lease. | Yes. Two of its three liars can no longer hold the command up at all. |
+
+## The telemetry example's retry
+
+`checkMetrics` in `examples/telemetry` froze the only member, made one request, and waited for a retry.
+At a load average of about 70 it once saw none. We infer that the member answered before SIGSTOP had
+stopped all of its threads. The test now keeps asking, and demands the same retry within the same time.
+
+## The first long search of the storage node's simulator
+
+A second reader has reviewed 097879f and a014b43, in the next section.
+[The simulator's entry](storage-simulator.md#the-first-long-search) has the histories.
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| The fake coordinator in `internal/store` no longer replaces a stamp with one from an earlier incarnation. Its own text is unchanged: the rule moved from `placement/stamps.go` into `Stamp.Updated`, which both call. | Yes. The real coordinator already had that rule at 7d11437, and the fake did not. Seed 1093 failed there because the fake gave up write 34 of incarnation 1.2 for write 18 of incarnation 1.1, which the real one cannot do. | Yes. The judge, the faults, the random draws and every check of a disk are unchanged. The fake still takes an earlier incarnation's stamp whenever the real one would, and in a third of the seeds it still keeps no stamps at all. |
+| The seeded runtime no longer takes its own loop over due timers for a goroutine that spins | Yes. Seed 200470 of 097879f crashed inside the Go runtime, which the edit had told to sleep on its system stack. | Yes. Only runs that crashed there are affected, and they now go on to be judged. |
+
+
+## A second opinion on the changes since abf6fe5
+
+The reader wrote none of these changes, and read the diffs that are named below. It did not run the
+mutants. **Two tests lost something, and the others are as strict as before, or stricter.**
+
+| change | as strict? | why |
+|---|---|---|
+| Torture's mutant `reads skip the quorum check` (b5ff33d) | **No.** | It now removes two safeguards, so that fault would not expose the loss of the quorum check alone. The ban check does not replace the quorum check: a deposed leader that still reaches the coordinator passes it. A fault that cuts the leader off from its peers only would keep the old mutant. The outside check's new scenario `deposed-store` has that fault. |
+| `TestHungNodeAndItsCloneAreNotBothMajorities` (be7d98b) | **Not quite.** | The old expectation contradicts the new P4, and forbidding every answer for 8 s is stricter. But the old test also failed if two swaps both found the old value, and the new one counts no winners on the original's side. Its wait for service has grown from 8 s to two minutes. |
+| `rebuild-live-pair` of the outside check (7d11437) | Yes, stricter. | A write that the pair acknowledges after the cut is now a lost write. The new scenario `rebuild-suspended` also forbids every answer, whether right or wrong. |
+| `checkNothingWasReplaced` (76db1fb) | Yes, stricter. | A skip has become a verdict. The edit is on the only line that marks a real node as slow, and both callers use it. These two tests now run an edited coordinator, and not the shipped one. |
+| The ban check's changes to old tests (f84686a) | Yes. | Only the uptime went, with its field. The assertion about liars is the same. Five mutants are new. |
+| The expired primary lock (1593b17) | Yes. | Old tests are only rewrapped. Two tests and a mutant are new, and one of the tests protects a live lock. |
+| Five mutants that needed luck (a846c26), and the sleeping merge source (abf6fe5) | Yes, stricter. | Assertions are added, and none is removed. `TestDeposedLeaderServesNoRead` loses a way to pass for the wrong reason. |
+| The client's own module (82ff6c9) | Yes. | The moved tests keep their faults, counts and assertions. `Stats.Sessions` counts what the old hook counted. The examples still run against a real cluster. |
+| The telemetry example's retry (acaac6e) | Yes. | It makes more requests, but the member is frozen as before, and the same retry is demanded. |
+| The fake coordinator's stamps (097879f) | Yes. | The real coordinator had the same condition, so the fake had been less faithful. No judge changed. The case that remains in the real system is tested, and is not excused. |
+| The seeded runtime's spin detector (a014b43) | Yes. | It exempts only goroutine 0, on which the sleep crashed the process. No judge or fault changed. |
+| `TestTheCostOfAMessageIgnoresPassesThatLostTheirCore` is deleted (827ee9a) | It does not apply. | It came with a trial (165bd5e), and went when the trial was taken back. |
+
+The other commits up to 20db1c3 were compared by script, and not read line by line. Each of the
+33 tests and fuzzers whose name went has a renamed successor. No commit but those above takes a
+limit, a duration or an assertion out of the tests, apart from one `t.Fatal` in the linter's own
+helpers (a785670) and two example addresses. That comparison counts calls, and numbers other than 0 and 1, so it would
+miss a changed condition.
+
+## Two tests get back what they lost
+
+These changes answer the second opinion above, and
+[have been reviewed](#a-second-opinion-on-the-changes-since-81267a4) in turn.
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| Torture's mutant `reads skip the quorum check` is one edit again, and meets the new fault `range-leader-apart` | Yes, since b5ff33d: it did not show that the quorum check is needed by itself. | As strict as before b5ff33d. The new fault is `deposed-range-leader`, except that the deposed leader still reaches the coordinator, and so passes its ban check. The judge, the seed and the limits are the same. The old fault stays in torture, though no mutant now uses it. |
+| `TestHungNodeAndItsCloneAreNotBothMajorities` counts winners again, and the original's side has 8 s to serve, not two minutes | Yes, since be7d98b: two swaps could both find the old value. | Yes. A swap can now take effect while its answer is withheld, so no answer need find the old value. Each swap therefore writes a value of its own, and all answers over the whole 8 s must name the same winner. That also exposes a second winner that was never acknowledged. |
+
+With two edits, that mutant's subtest failed once, after 128 s. Its output was lost, and the cause is
+not known. The fault now notes what the deposed leader answered, so another miss will say why.
+
+## Drills that skipped when a node was slow
+
+[The second reader](#a-second-opinion-on-the-changes-since-abf6fe5) has reviewed this change.
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| `TestARackThatIsLateDuringADrainKeepsItsReplicas` and `TestARestartBesideAFlappingNodeCopiesNothing` no longer skip after a slow node. An overlay, `ignoreSlowNodes`, makes their coordinator ignore reports of slowness (76db1fb) | Yes. They forbid an early replacement, which a slow survivor rightly causes. A busy machine can make any node slow, so they skipped, and nobody notices a skip in CI. | Stricter: they always reach a verdict. The faults, waits, settings and assertion are the same, and wherever the old tests reached a verdict they had seen no slow node. But they run an edited coordinator, and not the shipped one. |
+
+## The end of a plain storm
+
+[A second reader](#a-second-opinion-on-the-changes-since-81267a4) has reviewed this change.
+
+| change | was the test wrong? | is it as strict? |
+|---|---|---|
+| `groupsim.TestStorms` no longer demands that a group comes back by itself while it waits for a stopped machine that is not a member (`awaitedOutsiders` in `storm.go`) | Yes, in [seeds 5041, 9012, 10249 and 10302](group-simulator.md#groups-that-did-not-come-back). The storm never updated `--peers` after a removal, and never started a member whose addition was uncommitted. P8 promises nothing without a verified majority, and the mutants `peers-not-asked` and `learners-not-asked` guard the wait. `docs/recovery.md` described it for a removal; the sentence on an addition came with this change. | The faults, seeds and first 10 s are unchanged. A group that then fails is given one step by an operator, and 10 s more, only if all of this holds: every member runs, the verified voters are no majority, the sizes of the lists call for the wait, and the statuses name only stopped machines that are not members. The step takes a removed machine out of `--peers`, or starts the one being added. It never runs `recover`. Two new scenarios demand both waits, and their ends. |
+
+## A second opinion on the changes since 81267a4
+
+The reader wrote none of these changes, and read every diff of a test up to a3ec1ae. **One test now
+excuses a wait that it used to forbid, and rightly so. The others are as strict, or stricter.**
+
+| change | as strict? | why |
+|---|---|---|
+| The end of a plain storm (a7e5254) | **Not in one case**, in which the old test was wrong. | The group cannot tell that case from old disks, so it must wait. The excuse does not hide the bugs that were found with it: with c22380f taken out, seeds 2340, 2977, 9154 and 9627 still fail. Two weaknesses remain. The operator's step restarts members, which would also clear an unrelated stuck state. And the number of excused seeds is logged, but has no limit. |
+| Torture's mutant `reads skip the quorum check` (0d9a228) | Yes. | It is one edit again, and was caught in the reader's one run. The old fault cuts the same links as before. No mutant shows any more that `deposed-range-leader` can fail, and the longer list of faults changes what a seed draws in a mixed run. |
+| `TestHungNodeAndItsCloneAreNotBothMajorities` (0d9a228) | Yes, stricter. | Two swaps that find the old value name two winners, and no answer within 8 s names none. The winner must also be what is read after the heal. It passed in the reader's one run. |
+| `checkNothingWasReplaced` (76db1fb) | Yes, stricter. | A skip has become a verdict. These two tests no longer run the shipped coordinator, so they would miss one that takes a healthy node for slow, but the old ones skipped then. |
+| The telemetry example's retry (acaac6e) | Yes. | The same counter must rise within the same time. A client that never retries still fails. |
+| `--yes` in the outside check's `rolling-restart` (1738e02) | Yes. | Without it the command could never succeed. It must still succeed, and what gateways saw is judged as before. |
+| The tests of 8bb397e, c488bb3, 7e2a520, befdb15 and 4d1033d | Yes. | Tests, seeds and mutants are only added. The simulated disk of c488bb3 calls `Log.Resumed` at every write and the real one only at its start, so `member/disk_test.go` has to cover the real call, and does. |
+| The renames of 40caaf0 | Yes. | No value changed. |
+
+The reader's own fix (2ac79f5) adds a test, an assertion and a mutant, and changes no old one.
+
+## The stock client's return to a restarted relay
+
+`TestAStockClientReturnsToARestartedRelayAndThenMissesTheLeadersLoss` failed once on 34ffe0e: a request
+was cancelled when the leader was frozen. We first blamed the test, and made it wait for the end of the
+client's move. The second opinion was that this hid a fault of the system, and **that change is
+reverted**. The log shows a move 1.2 s after the relay's restart, where the documents say 4 s. A member
+made an exception for a relay that was within 1 s of its own age, and took it never to have restarted.
+So the client was probably sent to an address that it would not yet dial, while its stream stayed at the
+leader. The exception is gone. The unit test that demanded it now demands the wait, as
+`TestAYoungMemberAlsoWaitsForARelayToSettle`. The price is that clients which reach a new cluster before
+its relays do stay at the members for up to 4 s.

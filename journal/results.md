@@ -1,124 +1,282 @@
-# Every figure that was asked for
+# Results: every figure that was asked for
 
-**All were measured on f369e76**, the last change to how anything behaves. Unless a row says otherwise: 2,500 gateways, 1.5M timestamps a second,
-default settings, servers on 10 cores of a 32-core VM and the load on the rest. Times are in ms. Runs are listed in order, the bad ones too.
-Stalls are worst (the victim's return included) / median. No run had a violation, and our client had no error.
+This page has each figure that issues 11 to 17 asked for, whether it was met or missed. It compares
+this version with the previous one, commit a3ea655.
 
-Two VMs were used. The **Xeon** is like the one on which the targets were set, but its host is shared and its speed varies. The **EPYC** is quiet, and so
-slow that the TCP floor fills its ten cores. The generator ran as root, and so [had priority on its own cores](replaced-tests.md).
-`F` is `meridian bench failover`, and `Q` is `F --kinds none`. The floor was run just before, as in [measurements](measurements.md).
+No run of this version gave a wrong timestamp. On one machine, a frozen or cut-off leader stalls
+gateways for a third as long as on a3ea655, or less. A killed leader stalled them for less than half
+as long in two runs, and for as long in the third. This version also keeps serving through sick
+machines. **It still misses most of issue 13's targets for stalls.** On a quiet VM its p99 wait at
+the peak load is about half of a3ea655's. On a noisy one it missed each of issue 15's one-machine
+targets at least once, and **was worse with 10,000 gateways**. On real machines without relays, its
+p99 wait is 0.3 to 0.8 times a3ea655's, with our client or with PD's stock client.
 
-| figure | required (aim) | measured | | how |
-|---|---|---|---|---|
-| **Xeon** | | | | |
-| p99, our client | twice the floor's (1) | 0.26, 0.35, 0.36, 0.28; floor 1.05, 0.32, 3.2, 3.0 | aim met | `bench timestamps --duration 6s` |
-| the same, connecting as the group forms | | 0.34, 2.1, **5.6**, 4.1, **4.6**; floor 2.9, 3.1, 2.3, 2.1, 2.2. Eight later runs of either kind, with no floor: 0.24 to 0.39 | **missed in two of five** ([why?](busy-loops.md#the-result)) | `Q` |
-| p99, skewed | the same | 0.29, 0.22, 0.37; floor 2.1, 2.0, 2.1 | aim met | `Q --skew 1` |
-| p99.9 | 4 times p99 (5) | even **1.2**, 1.0, **3.9**, 0.67; skewed 0.58, **0.91**, 0.60 | aim met; **over 4 times in three of seven** | the first and third rows |
-| p99 with TLS | 1.5 times that without | 0.36, 0.42, 0.46; one run's p99.9 was 17 | about 1.3 times | `Q --tls` |
-| p99, stock client | 15 times the floor's (6) | 23, 19, 21: 7.3, 6.4, 8.8 times. It would miss against this floor's best minutes | met | `Q --client pd` |
-| p99 with 640,000 ranges | twice the floor's | 0.91, 0.92, 1.03; floor 2.9, 0.82, 2.5 | met | `Q --ranges 640000` |
-| leader killed, 20 times | 150 (50) | 39 / 16; normal after 720 at most | aim met | `F` |
-| leader frozen, 20 times | 300 (150) | 136 / 131; normal after 614 | aim met | `F` |
-| planned handover, 20 times | 25, no error (5) | 18 / 10; normal after 854, but once after **1,171** | met | `F` |
-| **EPYC. The peak** | | | | |
-| TCP floor's p99 | | 7.0, 6.4, 7.5 (in the baseline's runs 7.4, 7.5, 7.7); p50 3.1 to 3.6 | | floor; steal 26, 4, 14 s in runs of 53 s |
-| p99, our client | twice the floor's (aim 1 ms) | 6.6, 5.4, 7.5: 0.8 to 1.0 times; p50 2.7, 2.4, 2.9 | met; aim missed | `Q` |
-| p99, skewed | the same | 3.0, 0.74, 1.25 | met | `Q --skew 1` |
-| p99.9 | 4 times p99 (aim 5 ms) | even 9.4, 7.7, 19.6; skewed 7.4, 1.3, 3.6: at most 2.9 times | met; aim missed | as above |
-| p99, stock client | 15 times the floor's (aim 6) | 41, 29, 34: 5.9, 4.5, 4.6 times | aim met | `Q --client pd` |
-| p99, stock client, baseline 3eba114 | | 72, 74, 86, alternating with the row above | | its members under `taskset`, `bench timestamps --client pd --duration 6s` |
-| p99 with TLS | 1.5 times that without | 8.8, 6.3, 8.0: 1.34, 1.17, 1.07 times | met | `Q --tls` |
-| what witnesses cost | report | p99 on the lease alone 6.5, 10.6, 6.0, against 6.6, 5.4, 7.5; CPU 6.0 to 6.2 s: nothing that shows | | `Q --lease-only` |
-| CPU for a million | report; PD 5.1 s | 6.1, 6.3, 6.1 s; stock client 5.9 to 6.2; floor 6.7 | no gain on PD | `Q` |
-| p99 with the dashboard open, 640,000 ranges, 1,000 nodes | not slowed | closed 6.2, 5.3, 5.7; open 5.0, 4.8, 6.0 (p99.9 9.9, 7.1, 8.3 and 7.5, 8.3, 15.7); its slowest request 0.34 to 0.50 s | met | `bench reports --stores 1000 --stay`, `bench timestamps --duration 6s`, and curl of the leader's /api/scene, overview and history each second; no browser |
-| **EPYC. Stalls, 20 faults of each kind (`F --kinds KIND`)** | | | | |
-| leader killed | 150 (50) | 44 / 31; 20 terms; normal after 438 | aim met | `leader-killed` |
-| leader frozen | 300 (150) | 148 / 134; 20 terms; normal after 451 | aim met | `leader-frozen` |
-| leader cut off | 300 (150) | 232 / 142 (next worst 180, 152); 20 terms; normal after 608 | met | `leader-cut-off` |
-| leader's disk hangs | 1,000 (none) | 400 / 142 (nine of 380 to 400); 20 terms; normal 3.8 s after the disk hung, which is not felt at once | met | `leader-disk-hung` |
-| planned handover | 25, no error (5) | 25 / 19 (next worst 21); no error; 20 terms; normal after 287 | **at the limit**: read to the whole ms, so 24.5 to 25.5 | `leader-stopped` |
-| follower killed | 100 (20) | 94 / 39; no term; normal after 507. The worst within a fault's own window was 63; the 94 fell outside those | met | `follower-killed` |
-| follower frozen | 100 (20) | 48 / 38; no term; normal after 97 | met | `follower-frozen` |
-| relay killed | 100 (20) | 80 (on its return; 45 at its death) / 28; no term; normal after 119 | met | `relay-killed --relays 2` |
-| relay frozen | 100 (20) | 55 / 29; no term; normal after 302 | met | `relay-frozen --relays 2` |
-| p99 normal again | 1 s | 0.61 s at most, but for the hung disk, whose clock starts before any stall | met; not shown for the hung disk | the rows above |
-| on the lease alone: killed; frozen, 3 times | report | 258, 252, 251; 376, 369, 366 | would miss 150 and 300 | `--lease-only --faults 3` |
-| stock client, leader killed, 3 times | under 1 s | **1,189**, 733, 680; 45,013 errors | **missed** once | `--client pd --faults 3` |
-| stock client, leader frozen, 3 times | under 1 s | **5,689, 4,798, 4,391**; 13.5M errors; the generator's own lag reached 1.3 s at p99 | **missed** | the same |
-| stock client, leader stopped, 3 times | under 1 s | 327, 226, 163; 37 errors | met | the same |
-| stock client through relays: killed; frozen; stopped, 3 times | under 1 s | 107 / 83; 230 / 176; 106 / 97; no error | met | `--client pd --relays 2 --faults 3` |
-| **EPYC. With 640,000 ranges** | | | | |
-| the peak's p99 | twice the floor's | 5.8, 5.3, 5.8 (floor 7.0, 7.4, 6.4); p99.9 9.8, 7.3, 7.9 | met | `Q --ranges 640000` |
-| leader killed, 20 times | 150 | 110 / 79; 20 terms | met | `F --ranges 640000` |
-| leader frozen, 20 times | 300 | 151 / 140; 20 terms | met | the same |
-| planned handover, 20 times | 25, no error | **55 / 39**; no error; 20 terms | **missed** | the same |
-| p99 normal again | 1 s | at worst: killed **2.9 s**, handover **2.7 s** (each over 1 s at least six times); frozen 0.23 s | **missed** | the same |
-| absorbing all reports, packed | 3 s, 600 MB | 2.38, 2.38, 2.43 s; 507, 504, 502 MB | met | `bench reports`, fresh members on 8 cores; the leader's peak resident size |
-| the same, as TiKV sends them | the same | 2.61, 2.57, 2.59 s; 560, 561, 554 MB | met | `bench reports --plain` |
-| growth to 2 million | linear | **two runs of four failed: the leader lost its office during the flood, with no fault**. The other two: 12.2, 11.2 s (4.7 to 5.1 times the time for 3.1 times the ranges); 1,134, 1,124 MB | **missed**; memory met | `bench reports --stores 1000 --ranges 2000000`, 8 cores |
-| p99 during a flood | at most doubled | before, during: 5.4, 8.8; 5.9, 9.0; 7.7, 9.5; plain 6.0, 9.3: 1.2 to 1.6 times. The paced flood then takes 21 to 24 s. Just before it, while the 320 nodes register and connect, the p99 was 12.6, **25**, 9.9, 8.2 | met for the flood; over twice in two runs while the nodes connect | gateways on 10-27, `bench reports` on 28-31; `bench timestamps --save`, `bench merge --phases-at` |
-| **EPYC. From idle to four times the peak: p50, p99, p99.9; CPU s for a million. One run each** | | | | |
-| three idle members | no spinning | 0.29 of a core between them | no spinning, but high | |
-| 25 gateways, 15,000/s | about a round trip a hop | 0.24, 0.58, 1.6; 83 | p50 is about 4 of the floor's round trips, for 3 hops | the floor's p50, p99: 0.06, 0.13 |
-| 2,500, 15,000/s | the same | 0.29, 0.58, 0.91; 118 | about 5 round trips | the floor's p50, p99: 0.06, 0.12 |
-| 2,500, 150,000/s | report | 0.30, 1.7, 2.7; 37 | | the floor's p50, p99: 0.06, 0.15 |
-| 5,000, 1.5M/s | report | 4.3, 15, 21; 6.3 | | |
-| 10,000, 1.5M/s | report | 10, 26, 29; 6.4 | | |
-| 2,500, 3M/s | report | 3.2, 11, 15; 3.1 | | |
-| 2,500, 6M/s | report | 3.1, 7.0, 9.9; 1.6 | | |
-| 5,000, 3M/s | report | 6.5, 12, 13; 3.1 | | the floor's p50, p99: 8.4, 14 |
-| 10,000, 6M/s | report | 16, 28, 32; 1.6; the generator's own lag 0.08 at p99 | | the floor's p50, p99: 18, 29 |
-| **EPYC. Repair** | | | | |
-| the bank's p99 during repair | 1.5 times quiet | quiet 18.9; a node 19.1 (1.01 times, 32 s); a rack 21.7 (1.14 times, 47 s); no violation | met, one run, at 100 transfers a second and not the default 300 | `bench repair --rate 100 --budgets on` |
-| **Simulators and storage nodes (8 cores of a shared 32-core Xeon VM)** | | | | |
-| group simulator | 100,000 seeds | seeds 5,000,000 to 5,099,999: no violation in 114,722,462 answers from 487,027 leaderships | met | `go test ./internal/lab/groupsim -run 'TestStorms$' -first 5000000 -seeds 100000` |
-| `dead-node`, 20 seeds | 1.25 times the bound; 5 min | 1.115 to 1.149; 157 to 162 s | met | `sim dead-node --seed 1..20` |
-| `dead-rack`, 20 seeds | the same; an hour | 1.084 to 1.085; 51 min | met | `sim dead-rack` |
-| `failover-flood`, 20 seeds | no stale command | none; repair resumes in 2.1 to 7.1 s | met | `sim failover-flood` |
-| `add-nodes`, 20 seeds | 1.15 times the least bytes, within 5%, then still | 1.021; within 3%; no later step | met | `sim add-nodes` |
-| `hot-spot`, 20 seeds | 1.2 times the mean, no move undone | 1.120 to 1.153; none undone | met | `sim hot-spot` |
-| unsafe steps; budget breaches | 0; 0 | none in those 100 runs, each of which took 43 s at most | met | the same |
-| 1,000 nodes, 2 million ranges, 2 seeds | the scenarios run | all five meet their figures: 1.13 to 1.16; 1.08; none stale; 1.02; 1.13 to 1.14. The slowest took 125 s | met | `sim S --nodes 1000 --ranges 2000000` |
-| planning while idle | 2% of a core | 0.043 to 0.048%; 0.15 to 0.17% at 2 million | met | `go test ./internal/lab/placesim -run - -bench Idle -count 3` |
-| an idle node of 6,000 replicas | 200 MB, 5% of a core | 67 to 69 MB, 0.8 to 1.0% (six nodes, twice, over 20 s) | met | `dev --no-load --ranges 12000` |
-| new leaders for a node's 2,000 ranges | within seconds | 0.96 s when killed, 3.6 s when frozen, once each | met | the same, until `node list` shows that it leads none |
-| time after 100 failovers | within 5 s | 2.9 s ahead at most, over 100 leaders killed in 13 s | met | three `serve`, kill -9 and restart, `timestamp` after each |
-| **EPYC. Hiccups** | | | | |
-| needless elections, 50 ms hiccups | none in 30 min | none in 30.2 min, and no error or violation in 2.7 billion timestamps. CPU: 806 hiccups in 774 + 131 s, worst stall 84 and 90. Disk: 807 in 772 + 132 s, worst stall 34 and 24 | met, as four runs on fresh groups, and one sort of hiccup at a time | `F --kinds cpu-hiccup --faults 690`, then 116; `disk-hiccup`, 690, then 117 |
-| **33 VMs** ([fast lane](fast-lane.md#on-real-machines-again)) | | | | |
-| p99 | 1.5 times the floor's | ten relays 0.94, 0.86, 0.87 times; one on each gateway machine 1.01, 1.00, 1.08 | met | median of 20 machines |
-| p99 as relays are added | falls | none 77, two 22, ten 12, one on each machine 5.8 to 6.8 | met; with none we are [slower than we were](fast-lane.md#on-real-machines-again) | `bench merge` |
-| the leader loses power; is cut off | 500 | 150, 145, 148; 176, 196, 186 | met | ten relays |
-| needless elections, 30 ms between members | none | none in 30 min at peak; p50 41, p99 57 | met | 23 VMs |
-| **104 VMs at full size** ([by phase](full-size.md)) | | | | |
-| violations of P1 to P7 | 0 | 0 in 1.35 billion timestamps, 180,740 transfers and 513,752 commands | met | `bench probe`, `bench merge` |
-| p99; stall when the leader fails | record | 9.5; 130 to 166, and 427 in a partition | | |
-| a node's repair | 5 min; 1.25 times the bound | 222 s: **1.5 times** | time met; **bound missed** | |
-| a rack's repair, at 20 times the budgets | 1.25 times the bound | 348 s: **2.4 times**, through four failovers. Two disks wiped meanwhile left 156 ranges without a majority | **missed** | |
-| the bank's p99 during repair | 1.5 times quiet | node 135, rack 187; quiet 132 to 165 | met | 200 transfers a second |
-| **Correctness** ([promises](../docs/promises.md)) | | | | |
-| the independent check | no violation | none under 1,447 faults, and 21 of 21 controls caught. [Two findings stay open](independent-check.md), and one of them breaks P1 | met, **with those** | |
-| torture, an hour under the race detector | no violation; levels off | none under 1,515 faults; [no trend](torture.md). One race, inside `client-go` | met | seed 558627875 |
-| fuzzers | every decoder | 38, with 10 million inputs; [none failed](fuzzing.md) | met | `make fuzz FUZZTIME=30s` |
-| the tests | CI 15 min; pass on 2 cores | 4 min from empty caches on 12 cores; 7.5 min on 2 | met | `.ci/run`, `make test` |
-| small enough to read in a day | | 31,000 lines ship; [the reading order](../docs/architecture.md) covers 11,000 | **missed** | |
+The peak load is 2,500 gateways that ask for 1.5 million timestamps a second. A stall is the longest
+that any request waited. Each figure is **the worst of three runs**, and the two versions ran
+alternately, in pairs, unless a row or its linked runs say otherwise. The rows in bold give the
+conditions for the rows below them.
 
-Not measured: with 640,000 ranges, the other kinds of fault, skew, TLS and the stock client; the baseline's stalls; the bank's p99 with budgets off (33 and 121 times quiet at a7337e1), and anything with real TiKV nodes, PD or `pd-ctl`.
+| issue | what is measured, and under which conditions | target | a3ea655 | now | met or missed | where the runs are |
+|---|---|---|---|---|---|---|
+| **11** | **No wrong answer and no lost write, on real processes under faults. The independent check ran once on 294ebf8, with 37 scenarios and 1,517 faults.** | | | | | |
+| 11 | Repeated or decreasing timestamps, in the independent check | 0 | some found | 0 | met | [runs](runs/independent-check.md#the-run-after-the-last-fixes) |
+| 11 | Repeated IDs, in the same check | 0 | some found | 0 | met | [runs](runs/independent-check.md#the-run-after-the-last-fixes) |
+| 11 | Lost acknowledged writes, in the same check | 0 | some found | 0 | met | [runs](runs/independent-check.md#the-run-after-the-last-fixes) |
+| 11 | Safeguards of the consensus core that are known to be removable with no test failing | 0 | 8 | 0 | met, except that the stop for two leaders under one fence has no mutant | [runs](group-simulator.md) |
+| 11 | Rare states that the group simulator counts and never reaches | 0 | not measured | 0 | met | [runs](group-simulator.md) |
+| 11 | Highest Raft term to which the Spin model is searched exhaustively, with three members | enough to reproduce the old bugs | no model | 5 | met | [runs](model-check.md) |
+| 11 | The same, with five members | enough to reproduce the old bugs | no model | 4 | met | [runs](model-check.md) |
+| **12** | **One bad client, and reboots. These ran on a machine that was busy with other work.** | | | | | |
+| 12 | An honest gateway's median wait, beside a greedy one with 1,000 streams at each member | not starved | 837 ms | 0.42 ms | met | [runs](sharing-by-identity.md) |
+| 12 | Growth of the leader's memory, from one connection with 150 unfinished requests | bounded | 2,357 MB | 67 MB | met | [runs](sharing-by-identity.md) |
+| 12 | Time until timestamps flow, when one member is down and another reboots (four reboots) | 2 s | no recovery by itself | 0.84 s | met | [runs](rejoining.md#a-reboot-while-one-member-is-down) |
+| 12 | Time until a write is acknowledged, when one storage node is dead and another reboots cleanly (nine starts) | 2 s | no recovery by itself | 416 ms | met | [runs](storage-node-incarnations.md#measured) |
+| 12 | The same, in the independent check on e0f8b74, on an overloaded machine | 2 s | no recovery by itself | 5.2 s | **missed** in one run of three | [runs](runs/independent-check.md) |
+| **12** | **What the defences cost, on one machine at the peak load** | | | | | |
+| 12 | p99 wait, median of five runs, on b373e9c | no slower | 11.3 ms | 8.3 ms | met | [runs](sharing-by-identity.md) |
+| 12 | The same, with the stock client | no slower | 34.3 ms | 50.9 ms | **slower**, though within the range of a3ea655's runs | [runs](sharing-by-identity.md) |
+| 12 | p99 wait with TLS and four relays, median of six runs. The target is the figure without proofs of the relays' answers. | 9.4 ms | not measured | 12.7 ms | **slower**: the price of safety | [runs](runs/issues-12-to-16.md#issue-12-what-it-costs-to-distrust-relays) |
+| 12 | The same without TLS, one run | 7.8 ms | not measured | 7.6 ms | met | [runs](runs/issues-12-to-16.md#issue-12-what-it-costs-to-distrust-relays) |
+| **13** | **A change of leader, on one machine at the peak load with 640,000 ranges. The build is 6ce6377, and each kind of fault ran 21 times.** | | | | | |
+| 13 | Stall when the leader is killed | 30 ms | 96 ms | 94 ms | **missed** in every run | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when the leader is frozen | 40 ms | 183 ms | 54 ms | **missed** in two runs, when the frozen member came back | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when the leader is cut off | 40 ms | 270 ms | 68 ms | **missed** in two runs | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when the leader loses power | 40 ms | not measured | not measured | **never measured** on one machine |  |
+| 13 | Stall when the leader's disk hangs | 40 ms | 82 ms | 33 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall in a planned handover, with no error | 15 ms | 148 ms | 35 ms | **missed** in every run | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when a follower is killed | 30 ms | not measured | 23 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when a follower is frozen | 30 ms | not measured | 44 ms | **missed** in every run | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when a relay is killed | 30 ms | not measured | 18 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when a relay is frozen | 30 ms | not measured | 30.4 ms | **missed** in one run, when the frozen relay came back | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Time until the p99 wait is normal again, after the leader is killed | 300 ms | 1,983 ms | 6,751 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after the leader is frozen | 300 ms | 3,312 ms | 670 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after the leader is cut off | 300 ms | 763 ms | 1,340 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after the leader's disk hangs | 300 ms | 1,683 ms | 1,407 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after a planned handover | 300 ms | 1,269 ms | 2,829 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after a follower is killed | 300 ms | not measured | 2,203 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after a follower is frozen | 300 ms | not measured | 2,025 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after a relay is killed or frozen | 300 ms | not measured | 95 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Longest wait for a route when the leader is killed (a3ea655: [3 faults](runs/takeover.md)) | 100 ms | 1,601 ms | 305 ms | **missed** in two runs | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, when the leader is frozen | 100 ms | not measured | 60 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, when the leader is cut off | 100 ms | not measured | 100 ms | **at the limit**: it was read to the whole ms | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, when the leader's disk hangs | 100 ms | not measured | 95 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, in a planned handover | 100 ms | not measured | 239 ms | **missed** in one run | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, when a follower is killed or frozen | 100 ms | not measured | 80 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, when a relay is killed or frozen | 100 ms | not measured | 80 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Time until the new leader's range map is complete, after the leader is killed (a3ea655: [3 faults](runs/takeover.md)) | 1,000 ms | 20,630 ms | 531 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after the leader is frozen | 1,000 ms | not measured | 337 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after the leader is cut off | 1,000 ms | not measured | 384 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, counted from when the leader's disk hung | 1,000 ms | not measured | 1,165 ms | **missed** in one run | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, after a planned handover | 1,000 ms | not measured | 411 ms | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| **13** | **With 2 million ranges, on one machine at the peak load. A stall may be twice as long as above.** | | | | | |
+| 13 | Leader killed, and leader frozen, one run each, before [a fix](after-the-election.md#two-million-ranges-at-the-peak-load) | 2 times the stalls above | not measured | no result | **failed**: 30 s after the first fault, the range map was not complete | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when the leader is killed, after that fix (aee1d62), 4 faults | 60 ms | not measured | 84 ms | **missed** in two faults | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when the leader is frozen, 4 faults | 80 ms | not measured | 97 ms | **missed** in two faults, when the frozen member came back | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall in the other kinds of fault | 2 times the targets above | not measured | not measured | **never measured** |  |
+| 13 | Elections caused by the first reports of 2 million ranges, one run each | 0 | 1 | 0 | met, but **the cause is not proved** | [runs](takeover.md#the-first-flood-of-2-million-ranges) |
+| **13** | **On real machines, with relays and 6,000 ranges. The target is half of a3ea655's stall.** | | | | | |
+| 13 | Stall when the leader loses power, run 1 | 97 ms | 195 ms | 161 ms | **missed** | [runs](runs/real-machines.md#a-leader-that-is-lost) |
+| 13 | The same, run 2 | 106 ms | 212 ms | 92 ms | met | [runs](runs/real-machines.md#a-leader-that-is-lost) |
+| 13 | The same, run 3 | half of a3ea655's | void run | 182 ms | **missed** against either of a3ea655's other runs | [runs](runs/real-machines.md#a-leader-that-is-lost) |
+| 13 | Time to repair a rack while the leader is killed every 30 s (706f541), one run. With no failover it took 103.5 s. | under 5% slower | not measured | 101.3 s | met | [runs](throttle.md#budgets-across-a-failover) |
+| **13** | **The harm that elections do, at the peak load. A hiccup is a pause of 50 ms. The runs with hiccups and noise had no ranges.** | | | | | |
+| 13 | Elections in 30 minutes with no fault, on one machine (b915573), in three runs | 1 at most | 0 | 0 | met | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | The same, with members 30 ms apart (7fe2381) | 1 at most | 0 | 0 | met | [runs](runs/real-machines.md#members-30-ms-apart) |
+| 13 | p99.9 wait under hiccups of the CPU | below a3ea655's | 71 ms | 25 ms | met in all three pairs | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall under hiccups of the CPU | below a3ea655's | 119 ms | 35 ms | met in all three pairs | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | p99.9 wait under hiccups of the disk | below a3ea655's | 72 ms | 4.1 ms | met in all three pairs | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall under hiccups of the disk | below a3ea655's | 133 ms | 13 ms | met in all three pairs | [runs](runs/issues-12-to-16.md#issue-13-a-change-of-leader) |
+| 13 | Stall when all members are noisy at once (d8fc2e2) | no worse than a3ea655's | 44 ms | 42 ms | met by the worst runs, but **missed** in one pair | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 13 | Elections in those three faults | leadership does not bounce | 0 | 0 | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 13 | Stall with 10% packet loss between members (6298aab). The figure for a3ea655 is the issue's. | no stall from one lost packet | 1,300 ms | 23 ms | met | [runs](failure-detection.md#on-real-machines) |
+| 13 | Error of the timestamps' time after 1,000 handovers, simulated | 5 s | not measured | within 5 s | met, in the simulator only | [runs](failure-detection.md#wrong-guesses) |
+| 13 | Largest growth of a member's heap over 1,000 handovers | no growth | not measured | 5 MB | met: another member's shrank by 4 MB | [runs](runs/takeover.md) |
+| **14** | **Sick machines, on one machine at the peak load with four relays. The build is d8fc2e2. The p99 is counted from 1 s into the fault, and its target follows from that run's p99 before the fault.** | | | | | |
+| 14 | The leader is cut off from relays and gateways: stall | 150 ms | 3,332 ms | 27 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader is cut off from relays and gateways: longest wait for a route | 150 ms | 3,437 ms | 36 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader is cut off from relays and gateways: p99 wait | 11.9 ms | 3,228 ms | 9.5 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The relays are cut off from the members: stall | 150 ms | 3,351 ms | 27 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The relays are cut off from the members: longest wait for a route | 150 ms | 12 ms | 32 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The relays are cut off from the members: p99 wait | 11.1 ms | 3,260 ms | 6.4 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader is cut off from the gateways: stall | 150 ms | 40 ms | 23 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader is cut off from the gateways: longest wait for a route | 150 ms | 3,531 ms | 31 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader is cut off from the gateways: p99 wait | 11.9 ms | 10.8 ms | 9.3 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's link gains 20 ms: stall | 150 ms | 95 ms | 40 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's link gains 20 ms: longest wait for a route | 150 ms | 74 ms | 68 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's link gains 20 ms: p99 wait | 12.2 ms | 86.0 ms | 9.5 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader pauses for 90 ms in every 400 ms: stall | 150 ms | 123 ms | 47 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader pauses for 90 ms in every 400 ms: longest wait for a route | 150 ms | 96 ms | 64 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader pauses for 90 ms in every 400 ms: p99 wait | 11.4 ms | 100.9 ms | 9.7 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | One relay gains 8 ms: stall | 150 ms | 58 ms | 36 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | One relay gains 8 ms: longest wait for a route | 150 ms | 30 ms | 32 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | One relay gains 8 ms: p99 wait | 12.0 ms | 45.6 ms | 8.7 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's link is capped at 5 Mbit/s: stall | 150 ms | 56 ms | 100 ms | met, but **worse** than a3ea655 | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's link is capped at 5 Mbit/s: longest wait for a route | 150 ms | 45 ms | 161 ms | **missed** in one run | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's link is capped at 5 Mbit/s: p99 wait | 12.0 ms | 39.7 ms | 10.5 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | 1% of all packets are lost: stall | 150 ms | 136 ms | 31 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | 1% of all packets are lost: longest wait for a route | 150 ms | 33 ms | 41 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | 1% of all packets are lost: p99 wait | 14.3 ms | 33.3 ms | 12.5 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | UDP is blocked: stall | 150 ms | 3,386 ms | 124 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | UDP is blocked: longest wait for a route | 150 ms | 727 ms | 33 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | UDP is blocked: p99 wait | 11.1 ms | 3,162 ms | 45.8 ms | **missed**. A cluster that never had UDP [had 53 ms](lagging-leaders.md#blocked-udp), in another run. | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | Extra messages from retries, hedges and races, in these faults except blocked UDP | 10% | not measured | 5.5% | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The same, with UDP blocked | 10% | not measured | 13% | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The same, with a tenth of all packets reordered (another run) | 10% | not measured | 12% | **missed** | [runs](lagging-leaders.md#what-is-left) |
+| 14 | The same, with a tenth of all packets lost (another run) | 10% | not measured | 23% | **missed** | [runs](lagging-leaders.md#what-is-left) |
+| 14 | Faults after which the load did not spread out again | 0 | not measured | 0 | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| **14** | **Other faults of one member, relay or link, on one machine** | | | | | |
+| 14 | Faults that missed a bound, of five more at the peak load, one run each | 0 | not measured | 0 | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | Faults that missed a bound, of 51, with 120 gateways and four relays, on early builds | 0 | not measured | 5 | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The same, of 27, without relays | 0 | not measured | 2 | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The same, of those seven, run again on a777bae | 0 | not measured | 2 | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | Rise of the p99 wait under a relay that lies, simulated, seeds 1 to 7 | 3 ms | not measured | within 3 ms | met, in the simulator only | [runs](choosing-a-frontend.md) |
+| 14 | Stall with five members under duplicated and reordered packets | reproduce the stall of 108 s, or rule it out | 809 ms | 892 ms | not reproduced; **its cause is unknown** | [runs](runs/impaired-networks.md#the-stall-of-108-s) |
+| **14** | **Three zones 10 ms apart, on one machine, one run each. At the peak load the lab cannot delay packets on time, so fewer gateways were tried too.** | | | | | |
+| 14 | The zones come apart, at the peak load: stall | 150 ms | 78 ms | 369 ms | **missed**, and worse than a3ea655 | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The zones come apart, at the peak load: longest wait for a route | 150 ms | 44 ms | 445 ms | **missed**, and worse than a3ea655 | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The zones come apart, at the peak load: p99 wait | 21.9 ms | 63.7 ms | 55.3 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's zone is lost, at the peak load: stall | 150 ms and an election | 286 ms | 148 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's zone is lost, at the peak load: longest wait for a route | 150 ms and an election | 267 ms | 174 ms | met, if an election may take three round trips | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The leader's zone is lost, at the peak load: p99 wait | 39.6 ms | 54.3 ms | 31.6 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | p99 wait in zones that have lasted, with 500 gateways | 15.0 ms | not measured | 14.6 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The same, with 1,000 gateways | 17.9 ms | not measured | 17.2 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | p99 wait from 1 to 3 s after the zones came apart, with 500 gateways | 15.0 ms | not measured | 18.6 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | The same, with 1,000 gateways | 17.9 ms | not measured | 23.7 ms | **missed** | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | Stall when the leader's zone is lost, the worse of those two loads | 150 ms and an election | not measured | 117 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| 14 | Longest wait for a route in the same fault | 150 ms and an election | not measured | 125 ms | met | [runs](runs/issues-12-to-16.md#issue-14-sick-machines) |
+| **14** | **Sick machines, on real machines at the peak load with ten relays. The build is 7fe2381.** | | | | | |
+| 14 | The leader is cut off from relays and gateways: stall | 150 ms | 5,433 ms | 105 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader is cut off from relays and gateways: longest wait for a route | 150 ms | 5,260 ms | 70 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader is cut off from relays and gateways: p99 wait | 1.25 times the p99 before | no answer | 34 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The relays are cut off from the members: stall | 150 ms | 5,457 ms | 192 ms | **missed** in one run | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The relays are cut off from the members: longest wait for a route | 150 ms | 12 ms | 31 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The relays are cut off from the members: p99 wait | 1.25 times the p99 before | no answer | 52 ms | **missed** in two runs | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader is cut off from the gateways: stall | 150 ms | 101 ms | 76 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader is cut off from the gateways: longest wait for a route | 150 ms | 5,426 ms | 59 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader is cut off from the gateways: p99 wait | 1.25 times the p99 before | 40 ms | 38 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader's link gains 20 ms: stall | 150 ms | 133 ms | 130 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader's link gains 20 ms: longest wait for a route | 150 ms | 68 ms | 109 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader's link gains 20 ms: p99 wait | 1.25 times the p99 before | 84 ms | 35 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader pauses for 90 ms in every 400 ms: stall | 150 ms | 168 ms | 139 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader pauses for 90 ms in every 400 ms: longest wait for a route | 150 ms | 99 ms | 165 ms | **missed** in two runs | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader pauses for 90 ms in every 400 ms: p99 wait | 1.25 times the p99 before | 44 ms | 36 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | One relay gains 8 ms: stall | 150 ms | 118 ms | 137 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | One relay gains 8 ms: longest wait for a route | 150 ms | 19 ms | 22 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | One relay gains 8 ms: p99 wait | 1.25 times the p99 before | 54 ms | 37 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader's link is capped at 5 Mbit/s: stall | 150 ms | 114 ms | 204 ms | **missed** in two runs | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader's link is capped at 5 Mbit/s: longest wait for a route | 150 ms | 37 ms | 262 ms | **missed** in every run | [runs](runs/real-machines.md#sick-machines) |
+| 14 | The leader's link is capped at 5 Mbit/s: p99 wait | 1.25 times the p99 before | 45 ms | 35 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | 1% of all packets are lost: stall | 150 ms | 422 ms | 159 ms | **missed** in one run | [runs](runs/real-machines.md#sick-machines) |
+| 14 | 1% of all packets are lost: longest wait for a route | 150 ms | 239 ms | 52 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | 1% of all packets are lost: p99 wait | 1.5 times the p99 before | 69 ms | 46 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | UDP is blocked: stall | 150 ms | 4,234 ms | 632 ms | **missed** in every run | [runs](runs/real-machines.md#sick-machines) |
+| 14 | UDP is blocked: longest wait for a route | 150 ms | 585 ms | 32 ms | met | [runs](runs/real-machines.md#sick-machines) |
+| 14 | UDP is blocked: p99 wait | 1.25 times the p99 before | 61 ms | 58 ms | **missed** in every run | [runs](runs/real-machines.md#sick-machines) |
+| 14 | Three zones 10 ms apart: p99 wait | 58 ms | 67 ms | 59 ms | **just missed** | [runs](runs/real-machines.md#with-no-fault) |
+| **15** | **Small machines: one machine on a quiet host. The build is 8b897d2.** | | | | | |
+| 15 | p99 wait, members on 4 cores | 2 times the UDP floor | 27.1 ms | 11.8 ms | **not judged**: the floor was not measured in these runs | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait, members on 10 cores | no worse in any run | 13.5 ms | 2.9 ms | met | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | The same, on 6ce6377 and another VM, whose host was busy in two of six runs | no worse in any run | 41 ms | 3.5 ms | met in all three pairs | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | Cores used at 150,000 timestamps a second | 2.5 cores | 5.5 cores | 3.3 cores | **missed** | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | The same, on an earlier build, with a load generator that spins as the floor's does, one run | 2.5 cores | 3.8 cores | 2.2 cores | met | [runs](pacing.md#the-result) |
+| 15 | p99 wait with 10,000 gateways | 0.6 times a3ea655's | 24.3 ms | 15.3 ms | **just missed** in two pairs | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | Stall with 10,000 gateways and no fault | none set | 37 ms | 126 ms | **worse** in two pairs | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait with uneven traffic (`--skew 1`) | only to be reported | 0.71 ms | 0.63 ms | no difference | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| **15** | **Small machines: one machine on a quiet host, after the rewrite. The build is 294ebf8.** | | | | | |
+| 15 | p99 wait, members on 4 cores. The target is twice that run's UDP floor. | 21.8 ms | not measured | 13.6 ms | met in all three runs; **missed** in all three on a busy host (7e2a520) | [runs](runs/after-the-rewrite.md) |
+| 15 | Cores used at 150,000 timestamps a second | 2.5 cores | not measured | 3.6 cores | **missed** | [runs](runs/after-the-rewrite.md) |
+| **15** | **Small machines: one machine whose host was busy in all six runs. The build is 90446a8.** | | | | | |
+| 15 | p99 wait, members on 4 cores. The target is twice that run's UDP floor. | 34 ms | 52 ms | 45 ms | **missed** in one run of three | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait, members on 10 cores | no worse in any run | 27 ms | 22 ms | **missed** in two pairs of three | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | The same, in the first second after the load generator's warm-up | no worse in any run | 43 ms | 143 ms | **missed** in one pair of three | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | Cores used at 150,000 timestamps a second | 2.5 cores | 6.6 cores | 5.8 cores | **missed** in every run | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | Cores used by three idle members | 0.1 cores | 0.47 cores | 0.30 cores | **missed** in every run | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait with 10,000 gateways | 0.6 times a3ea655's | 61 ms | 90 ms | **missed, and worse** in all three pairs | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait with uneven traffic (`--skew 1`) | only to be reported | 12.7 ms | 26 ms | **worse** in two pairs of three | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait with bursty traffic (`--burst 3`), which a3ea655's benchmark lacks | only to be reported | not measured | 84 ms | reported | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| 15 | p99 wait of stock clients, with a load generator that was up to 1,286 ms late | none set | 281 ms | 1,130 ms | better in two pairs, and **worse** in one | [runs](runs/issues-12-to-16.md#issue-15-small-machines-and-stock-clients) |
+| **15** | **On real machines at the peak load. The build is 7fe2381.** | | | | | |
+| 15 | p99 wait, no relay | 0.6 times a3ea655's | 103 ms | 43 ms | **missed** in two pairs of three | [runs](runs/real-machines.md#with-no-fault) |
+| 15 | p99 wait of stock clients, no relay | 0.6 times a3ea655's | 201 ms | 78 ms | **just missed** in one pair of three | [runs](runs/real-machines.md#with-no-fault) |
+| 15 | p99 wait of stock clients that know only the members, with ten relays | 1.5 times our client's | 213 ms | 67 ms | **missed** in every run | [runs](runs/real-machines.md#with-no-fault) |
+| 15 | p99 wait with 10,000 gateways, two runs | 0.6 times a3ea655's | 356 ms | 138 ms | met | [runs](runs/real-machines.md#with-no-fault) |
+| 15 | p99 wait with uneven traffic, one run | only to be reported | 52 ms | 40 ms | reported | [runs](runs/real-machines.md#with-no-fault) |
+| 15 | p99 wait with uneven and bursty traffic, one run | only to be reported | not measured | 41 ms | reported | [runs](runs/real-machines.md#with-no-fault) |
+| 15 | p99 wait when every connection is reset at once, one run | only to be reported | 119 ms | 185 ms | **worse** | [runs](runs/real-machines.md#with-no-fault) |
+| **15** | **Stock clients, on one machine. The build is afd36fe, and the load is the peak, unless a row says otherwise.** | | | | | |
+| 15 | p99 wait, members on 8 shared cores | none set | 57 ms | 48 ms | better in all three pairs | [runs](stock-shortcut.md#the-result) |
+| 15 | The same, on 4 shared cores | none set | 127 ms | 110 ms | better in two pairs, and equal in one | [runs](stock-shortcut.md#the-result) |
+| 15 | The same, each member on 2 cores of its own | none set | 201 ms | 75 ms | better in all three pairs | [runs](stock-shortcut.md#the-result) |
+| 15 | Stall with relays, when the leader is killed or frozen | 100 ms | not measured | 103 ms | **missed** in one fault of ten | [runs](stock-steering.md#the-loss-of-the-leader-with-two-relays) |
+| 15 | The same, after the relays have restarted (cf4db6c) | 100 ms | not measured | 146 ms | **missed** in five faults of six | [runs](stock-steering.md#the-loss-of-the-leader-with-two-relays) |
+| 15 | The same, with 500 gateways at 300,000 timestamps a second | 100 ms | not measured | 42 ms | met | [runs](stock-steering.md#the-loss-of-the-leader-with-two-relays) |
+| 15 | Errors in those 22 faults | 0 | not measured | 0 | met | [runs](stock-steering.md#the-loss-of-the-leader-with-two-relays) |
+| 15 | Wait of the newest PD client at its start | no wait | 5.1 s | 0.1 s | met; run by hand, and not in CI | [runs](request-fields.md) |
+| 15 | Median wait of a single caller, with no other load (5169aaa) | less than a3ea655's | 0.56 ms | 0.34 ms | met | [runs](stock-shortcut.md#the-result) |
+| **15** | **Simplicity** | | | | | |
+| 15 | Relays that a cluster allows | over 100 | 100 | about 1,000 | allowed, but **never run** on machines of their own; 120 on one machine collapsed | [runs](pacing.md#what-bounds-the-number-of-relays) |
+| 15 | Tuning numbers between a gateway and its answer | fewer, and derived from measurement | about 38, by the issue's count | 158, of which 51 are fitted to our machines | **missed**: four derived rules were tried, and none measured as well | [runs](tuning-numbers.md) |
+| **16** | **Repair, on one 8-core VM, one run. The build is 65227fd. Under a tenth of each range's bytes are real.** | | | | | |
+| 16 | Time to repair a dead node, over the least that the budgets allow | 1.3 times | not measured | 1.14 times | met | [runs](throttle.md#against-pd) |
+| 16 | The same, for a dead rack | 1.3 times | not measured | 1.05 times | met | [runs](throttle.md#against-pd) |
+| 16 | Time to repair a dead node. The target is a tuned PD's time. | 22.1 s | not measured | 19.4 s | met, with a lower p99 | [runs](throttle.md#against-pd) |
+| 16 | The same, for a dead rack | 44.3 s | not measured | 48.1 s | **missed**, though with a lower p99 | [runs](throttle.md#against-pd) |
+| 16 | The bank's p99 while a node is repaired, over its p99 with no fault | 1.5 times | not measured | 1.21 times | met | [runs](throttle.md#against-pd) |
+| 16 | The same, while a rack is repaired | 1.5 times | not measured | 1.17 times | met | [runs](throttle.md#against-pd) |
+| 16 | Time to repair a range that is written at 40 MB/s, half of a node's copy budget (706f541) | repaired, moved and split | never repaired at 2 MB/s, in most runs | 15.5 s | met | [runs](runs/issues-12-to-16.md#issue-16-repair-on-real-nodes) |
+| 16 | The simulator's error in the time of a repair | 30% | not measured | 6% | met | [runs](runs/issues-12-to-16.md#issue-16-repair-on-real-nodes) |
+| **16** | **A shorter repair, with 240 ranges on one machine, two runs. The build is 294ebf8, which has the ban check.** | | | | | |
+| 16 | Time to repair a dead node, over the least that the budgets allow, which is 6.6 s | 1.3 times | not measured | 1.35 times | **missed** in both runs, as on abf6fe5 (1.49) | [runs](runs/after-the-rewrite.md) |
+| 16 | The same, for a dead rack | 1.3 times | not measured | 1.14 times | met | [runs](runs/after-the-rewrite.md) |
+| 16 | The bank's p99 while a node is repaired, over its p99 with no fault | 1.5 times | not measured | 1.17 times | met | [runs](runs/after-the-rewrite.md) |
+| 16 | The same, while a rack is repaired | 1.5 times | not measured | 1.14 times | met | [runs](runs/after-the-rewrite.md) |
+| 16 | The bank's median with no fault. On abf6fe5 it was 9.5 ms. | none set | not measured | 12.0 ms | **slower** in both pairs | [runs](runs/after-the-rewrite.md) |
+| **16** | **Repair, on twelve one-core VMs, four runs. The build is 65227fd, unless a row names another.** | | | | | |
+| 16 | Time to repair a dead node, over the least that the budgets allow | 1.3 times | not measured | 1.44 times | **missed** in one run of four | [runs](throttle.md#against-pd) |
+| 16 | The same, for a dead rack | 1.3 times | not measured | 1.70 times | **missed** in two runs of four | [runs](throttle.md#against-pd) |
+| 16 | The same, for a dead node beside a noisy neighbour (c0ade60), two runs. On e1802fd, with the old throttle, it was 4.61. | 1.3 times | not measured | 1.26 times | met | [runs](throttle.md) |
+| 16 | The same, beside a node that copies at 1 MB/s (706f541) | none set | not measured | 1.42 times | the least time counts the slow node in full | [runs](runs/issues-12-to-16.md#issue-16-repair-on-real-nodes) |
+| 16 | Median time to repair a dead node. The target is a tuned PD's median. | 21.4 s | not measured | 20.1 s | met, with a lower p99 | [runs](throttle.md#against-pd) |
+| 16 | The same, for a dead rack | 45.6 s | not measured | 55.0 s | **missed**, though with a lower p99 | [runs](throttle.md#against-pd) |
+| 16 | The bank's p99 while a node is repaired, over its p99 with no fault. Under PD it was up to 8.1 times. | 1.5 times | not measured | 3.2 times | **missed** in every run | [runs](throttle.md#against-pd) |
+| 16 | The same, while a rack is repaired. Under PD it was up to 13 times. | 1.5 times | not measured | 7.3 times | **missed** in every run | [runs](throttle.md#against-pd) |
+| 16 | The same, on links that carry three quarters of the budget. With no throttle it was 524 times. | 1.5 times | not measured | 6.5 times | **missed** | [runs](throttle.md) |
+| 16 | A range that is written at half of a node's copy budget (706f541) | repaired, moved and split | not measured | moved and split | **not shown**: the writer did not reach its rate | [runs](runs/issues-12-to-16.md#issue-16-repair-on-real-nodes) |
+| 16 | The simulator's error in the time of a repair | 30% | not measured | 15% | met, but it does **not** predict the range that is written | [runs](throttle.md#the-simulators-predictions) |
+| 16 | Time to repair a dead rack at full size, on 320 storage nodes, over the least | 1.3 times | 2.4 times | not measured | **never measured** on this version | [runs](runs/full-size.md) |
+| **16** | **The issue's other cases, on one machine, one run each. In the simulator, a3ea655 means its planner or its budgets.** | | | | | |
+| 16 | Replicas left after an hour on a node that reaches no member, simulated | 0 | 20 | 0 | met | [runs](repair-that-finishes.md) |
+| 16 | Time to repair a node beside one that copies at 1 MB/s and does not say so, simulated | the slow node is given up | over 3,600 s | 91 s | met | [runs](repair-that-finishes.md) |
+| 16 | Replicas that a rack loses by being 45 s late during a drain, simulated | no needless copy | 116 | 15 | met: those copies were already under way | [runs](repair-that-finishes.md) |
+| 16 | Data copied in a rolling restart beside five flapping nodes, simulated | no needless copy | 627 GB | 0 GB | met | [runs](repair-that-finishes.md) |
+| 16 | Data on the fullest node over the mean, as a bulk load of random keys ends | it spreads during the load | 2.0 times | 1.3 times | met | [runs](growth.md) |
+| 16 | The same, for appended keys | it spreads during the load | 2.6 times | 1.9 times | **partly met**: it stays two ranges behind | [runs](growth.md) |
+| 16 | Splits for load, in 70 s, of a range that is only appended to | not again and again | 8 | 3 at most | met | [runs](growth.md) |
+| 16 | Time to fill 32 new nodes in one rack, simulated | not 12 hours | 12 h 7 min | 2 h 39 min | met, by a higher budget | [runs](growth.md) |
+| 16 | Time to fill 4 nodes added to 20, simulated. The target is a tuned PD's time. | under 5 min | 11 min 19 s | 5 min 34 s | **missed** | [runs](growth.md) |
+| **17** | **The rewrite, on one machine with a quiet host. The build is 294ebf8, and each target is abf6fe5's figure.** | | | | | |
+| 17 | p99 wait at the peak, members on 10 cores | 3.6 ms | not measured | 3.5 ms | met; **worse** in all three pairs on a busy host (7e2a520) | [runs](runs/after-the-rewrite.md) |
+| 17 | The same, on 4 cores | 14.7 ms | not measured | 13.6 ms | met; **worse** in all three pairs on a busy host (7e2a520) | [runs](runs/after-the-rewrite.md) |
+| 17 | Stall when the leader is killed, in nine faults | 39 ms | not measured | 39 ms | met | [runs](runs/after-the-rewrite.md) |
+| 17 | Stall when the leader is frozen, in nine faults | 56 ms | not measured | 61 ms | **worse** in one fault; the median is 1.5 ms higher | [runs](runs/after-the-rewrite.md) |
+| 17 | Stall in a planned handover, in nine faults | 33 ms | not measured | 41 ms | **worse** in two faults; the median is 2 ms lower | [runs](runs/after-the-rewrite.md) |
+| 17 | Cores used at 150,000 timestamps a second | 3.4 cores | not measured | 3.6 cores | **worse** in one pair, and better in two | [runs](runs/after-the-rewrite.md) |
+| 17 | p99 wait at 150,000 a second, members on 4 cores | 2.5 ms | not measured | 17.3 ms | **worse** in two pairs, and again in a later series; the suspected change was then taken back, in bd09fdc | [runs](runs/after-the-rewrite.md) |
 
-## Why the misses
+## The conditions
 
-- **With 640,000 ranges, a new leader has them all report again.** On one machine that work has no spare core, so the p99 is raised for 3 s and more, and a
-  handover's worst wait is twice what it is without. Pacing trades this against the time until balancing may resume: at peak a flood takes 8 s on the Xeon, and 21 to 24 on the EPYC.
-  The EPYC meets "at most doubled" only because it starts so high: on the Xeon, shortly before the final commit, a flood took the p99 from 0.4 to between 1.5 and 4.1, **a miss**.
-- **A flood of 2 million ranges cost the leader its office** in two runs of four on the EPYC: about 8 s in, both followers found it silent. Three runs on the Xeon
-  did not repeat that, and no pause of the collector there was over 7 ms. The cause is not known. It was never seen at 640,000.
-- **The p99.9** is set by single pauses of a few ms, of a server's core or the generator's, so it did not fall as far as the p99. The floor's was 1.8 to 4.9 in the same minutes.
-- **The stock client** waits for its own timers, which no server can shorten. A relay hides them.
-- **CPU** is no lower than PD's, since the kernel's cost for a message is nearly all of it, and loops spin near the peak.
-- **Real repairs** are slower than simulated ones: see [full size](full-size.md#what-missed).
+- **One machine** is a 32-core EPYC VM, with default settings, the servers on 10 cores, and the load
+  on the others. Each group of rows had a fresh VM, and some of their hosts were busy.
+  [The runs](runs/issues-12-to-16.md#how-this-version-was-measured) say how busy.
+- **Real machines** are [67 virtual machines](runs/real-machines.md) that were short of CPU. Trust
+  their ratios, and not their absolute figures.
+- **Each group of rows names its build.** Changes made after that build are not measured.
+- **A stall includes the return** of the process that failed, and the end of a sickness.
+- **The p99 wait is normal** when it is within twice the same run's p99 with no fault. This version
+  has the lower p99 with no fault, so it is held to a lower line than a3ea655.
+- **The UDP floor** is a bare counter with no consensus, under the same load on the same cores.
+- **The bank** is a workload of transfers between accounts. It stands for the foreground traffic.
 
-Four floods and six dashboard runs on the EPYC were void, and made again: after the first failure at 2 million, the script had left that group running.
-One of those floods failed on its stale routes; the others gave 1.0 to 1.25 times from a p99 of 11 to 13.
+The issues also set aims beyond these targets. This page judges only the targets.
 
-Earlier commits' figures are in [measurements](measurements.md), [fast lane](fast-lane.md), [the view](the-view.md) and [budgets](budgets.md).
+The figures that were asked of a3ea655 in its own time are in [runs/a3ea655.md](runs/a3ea655.md).

@@ -8,10 +8,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/placement"
-	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 type backupCmd struct {
@@ -21,7 +22,9 @@ type backupCmd struct {
 }
 
 func (backupCmd) Help() string {
-	return `A backup holds the members, storage nodes, rules and settings, and the floors for time and IDs. It holds no ranges and no data: those stay on the storage nodes.
+	return `A backup holds the list of members and storage nodes, the rules and settings, and how far
+timestamps and IDs had got. It holds no ranges and no data: those stay on the storage nodes.
+'meridian restore' reads it.
 
     meridian backup /backups/meridian-$(date +%F)`
 }
@@ -43,17 +46,28 @@ func (c backupCmd) Run(ctx context.Context) error {
 	if err := c.api.Post(ctx, "/api/backup", nil, &state); err != nil {
 		return err
 	}
-	if err := writeWhole(c.File, recovery.EncodeBackup(state)); err != nil {
+	// The file is written from what this program has decoded, so it must have understood it all.
+	if err := state.CheckFormat(version.MaxFormatLevel); err != nil {
+		return Refused(fmt.Errorf("the cluster %w", err))
+	}
+	if err := writeAtomically(c.File, recovery.EncodeBackup(state)); err != nil {
 		return fmt.Errorf("cannot write %s (%w): choose another place", c.File, err)
 	}
-	summary := backupSummary{c.File, state.Cluster, time.UnixMilli(state.ClockMillis).UTC(), len(placement.NodeAddrs(state.Records))}
+	summary := backupSummary{
+		c.File,
+		state.Cluster,
+		time.UnixMilli(state.ClockMillis).UTC(),
+		len(placement.NodeAddrs(state.Records)),
+	}
 	return present(c.operatorFlags, summary, func(s backupSummary) {
-		fmt.Printf("Wrote %s: cluster %d, with %s, as of %s.\n", s.File, s.Cluster, admin.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339))
+		fmt.Printf("Wrote %s: cluster %d, with %s, as of %s.\n",
+			s.File, s.Cluster, words.Count(s.Nodes, "storage node"), s.Time.Format(time.RFC3339))
 	})
 }
 
-// writeWhole leaves either the old file or the new one, whenever the power fails.
-func writeWhole(path string, content []byte) error {
+// writeAtomically writes a temporary file, syncs it, and renames it over path. So a power failure
+// leaves either the old file or the new one, and never a part of a backup.
+func writeAtomically(path string, content []byte) error {
 	draft, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
 		return err

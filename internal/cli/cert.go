@@ -15,6 +15,9 @@ type certCmd struct {
 	CA    certCACmd    `cmd:"" name:"ca" help:"Make the cluster's certificate authority."`
 	Issue certIssueCmd `cmd:"" help:"Make or renew a certificate directory for one process or person."`
 	Show  certShowCmd  `cmd:"" help:"Check a certificate directory, and say whose it is."`
+
+	Revoke  certRevokeCmd  `cmd:"" help:"Make the cluster refuse a certificate, and disconnect it."`
+	Revoked certRevokedCmd `cmd:"" help:"List the revoked certificates."`
 }
 
 func (certCmd) Help() string {
@@ -38,14 +41,15 @@ func (c certCACmd) Run() error {
 	if _, err := trust.NewAuthority(c.CA); err != nil {
 		return BadInput(err)
 	}
-	fmt.Printf("Made a certificate authority in %s. Whoever has %s can make any role: keep it off the cluster.\n", c.CA, trust.CAKeyFile)
+	fmt.Printf("Made a certificate authority in %s. Whoever has %s can issue a certificate for "+
+		"any role, so keep it off the cluster's machines.\n", c.CA, trust.CAKeyFile)
 	return nil
 }
 
 type certIssueCmd struct {
 	Role trust.Role `required:"" enum:"member,relay,store,gateway,admin" placeholder:"ROLE" help:"One of ${enum}."`
 	Name string     `required:"" placeholder:"NAME" help:"Who holds it. Give each storage node a name of its own."`
-	Host []string   `placeholder:"HOST" help:"Names and IP addresses at which a member, relay or storage node is called."`
+	Host []string   `placeholder:"HOST" help:"Names and IP addresses at which others reach this member, relay or storage node."`
 	Days int        `default:"365" help:"How long it is valid."`
 	Out  string     `placeholder:"DIR" help:"Where to write it (default: NAME, beside the authority)."`
 	authorityFlag
@@ -60,11 +64,13 @@ func (c certIssueCmd) Run() error {
 	if err != nil {
 		return BadInput(err)
 	}
-	out, holder := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name)), trust.Caller{Role: c.Role, Name: c.Name}
+	out := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name))
+	holder := trust.Caller{Role: c.Role, Name: c.Name}
 	if err := authority.Issue(out, holder, c.Host, time.Duration(c.Days)*24*time.Hour); err != nil {
 		return BadInput(err)
 	}
-	fmt.Printf("Made a certificate for %s, valid for %d days. Use it with --certs %s\n", holder, c.Days, out)
+	fmt.Printf("Made a certificate for %s, valid for %d days. Use it with --certs %s\n",
+		holder, c.Days, out)
 	return nil
 }
 
@@ -84,11 +90,16 @@ func (c certShowCmd) Run() error {
 		hosts = append(hosts, ip.String())
 	}
 	if c.JSON {
-		return PrintJSON(map[string]any{"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts, "expires": cert.NotAfter})
+		return PrintJSON(map[string]any{
+			"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts,
+			"expires": cert.NotAfter, "serial": trust.SerialOf(cert),
+		})
 	}
-	fmt.Printf("%s, signed by %s, valid until %s\n", id.Self(), cert.Issuer.CommonName, cert.NotAfter.Format(time.DateOnly))
+	fmt.Printf("%s, signed by %s, valid until %s\n",
+		id.Self(), cert.Issuer.CommonName, cert.NotAfter.Format(time.DateOnly))
+	fmt.Println("serial number", trust.SerialOf(cert))
 	if len(hosts) > 0 {
-		fmt.Println("called at", strings.Join(hosts, ", "))
+		fmt.Println("valid for the hosts", strings.Join(hosts, ", "))
 	}
 	return nil
 }

@@ -22,21 +22,29 @@ func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 	s.shows("cert issue --role gateway --name gw", "")
 	s.shows("cert show certs/gw", "^gateway gw")
 
-	names, addrs, peers := []string{"a", "b", "c"}, []string{}, []string{}
+	names := []string{"a", "b", "c"}
+	addrs := []string{}
+	peers := []string{}
 	for _, name := range names {
 		addr, reservation, err := cluster.ReserveAddr()
 		labtest.Must(t, err)
 		defer reservation.Close()
-		addrs, peers = append(addrs, addr), append(peers, name+"="+addr)
+		addrs = append(addrs, addr)
+		peers = append(peers, name+"="+addr)
 		s.shows("cert issue --role member --host 127.0.0.1 --days 2 --name "+name, "")
 	}
 	for i, name := range names {
-		member := s.command(fmt.Sprintf("serve --name %s --data data/%[1]s --certs certs/%[1]s --listen %s --peers %s", name, addrs[i], strings.Join(peers, ",")))
+		member := s.command(fmt.Sprintf(
+			"serve --name %s --data data/%[1]s --certs certs/%[1]s --listen %s --peers %s",
+			name, addrs[i], strings.Join(peers, ",")))
 		labtest.Must(t, member.Start())
 		defer member.Wait()
 		defer member.Process.Kill()
 	}
 	s.env = append(s.env, "MERIDIAN_ADDR="+strings.Join(addrs, ","))
+	s.fails(exitRefused, "init --certs certs/gw", "role admin")
+	s.shows("init --certs certs/ann", "^Founded cluster")
+	s.shows("init --certs certs/ann", "exists already")
 	s.shows("status --certs certs/ann", "certificate of members a, b and c expires")
 	for _, name := range names {
 		s.shows("cert issue --role member --host 127.0.0.1 --name "+name, "")
@@ -48,7 +56,9 @@ func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 	s.fails(exitBadInput, "status", "uses mutual TLS: add --certs")
 	s.fails(exitBadInput, "status --certs other/eve", "another authority")
 	s.fails(exitRefused, "pause --certs certs/gw", "gateway gw may not do this: .* role admin")
-	s.fails(exitBadInput, "serve --name a --data x --listen 127.0.0.1:0 --peers a=127.0.0.1:1 --certs certs/gw", "--role member")
+	s.fails(exitBadInput,
+		"serve --name a --data x --listen 127.0.0.1:0 --peers a=127.0.0.1:1 --certs certs/gw",
+		"--role member")
 }
 
 func TestBadInputGetsOneLineWithItsRemedy(t *testing.T) {
@@ -77,7 +87,6 @@ func TestBadInputGetsOneLineWithItsRemedy(t *testing.T) {
 
 		"serve --name a --data d --listen 0.0.0.0:0 --peers a=127.0.0.1:1": "--insecure",
 		"relay --listen :0": "--insecure",
-		"store --data d --listen [::]:1 --advertise 10.0.0.1:1": "--insecure",
 	} {
 		s.fails(exitBadInput, line, want)
 	}
@@ -98,7 +107,8 @@ func TestCompletion(t *testing.T) {
 		"meridian status --json --stri": "--strict",
 	} {
 		s := shell{T: t, env: []string{"COMP_LINE=" + line}}
-		if got := strings.TrimSpace(s.until(0, "completion bash --suggest -- meridian --x y", "")); got != want {
+		got := strings.TrimSpace(s.until(0, "completion bash --suggest -- meridian --x y", ""))
+		if got != want {
 			t.Errorf("%q is completed by %q, want %q", line, got, want)
 		}
 	}

@@ -11,7 +11,9 @@ import (
 
 type completionCmd struct {
 	Shell string `arg:"" enum:"bash,zsh,fish" help:"One of ${enum}."`
-	// The scripts call back with the line being typed in COMP_LINE, which is how bash does it.
+	// The completion scripts run this command again with --suggest. They pass the line being typed
+	// in the variable COMP_LINE, as bash does. Bash also appends some arguments, which go in
+	// Ignored.
 	Suggest bool     `hidden:""`
 	Ignored []string `arg:"" optional:"" hidden:"" name:"word"`
 }
@@ -43,12 +45,14 @@ func (c completionCmd) Run(parsed *kong.Context) error {
 	return nil
 }
 
-// suggest lists what could end the last word of a command line.
+// suggest lists the completions of the last word of a command line.
 func suggest(command *kong.Node, line string) []string {
 	words := strings.Split(line, " ")
-	partial, previous := words[len(words)-1], ""
+	partial := words[len(words)-1]
+	previous := ""
 	for _, word := range words[:len(words)-1] {
-		if i := slices.IndexFunc(command.Children, func(c *kong.Node) bool { return c.Name == word }); i >= 0 {
+		i := slices.IndexFunc(command.Children, func(c *kong.Node) bool { return c.Name == word })
+		if i >= 0 {
 			command = command.Children[i]
 		}
 		previous = word
@@ -58,6 +62,8 @@ func suggest(command *kong.Node, line string) []string {
 	})
 }
 
+// candidates lists every word that could follow previous. It includes flags only once the user has
+// typed a dash.
 func candidates(command *kong.Node, previous, partial string) (words []string) {
 	for _, flag := range slices.Concat(command.AllFlags(true)...) {
 		if "--"+flag.Name == previous && !flag.IsBool() {

@@ -7,22 +7,25 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 type drainCmd struct {
 	nodeChoice
 	DryRun bool `xor:"mode" help:"Only say whether it fits, how many bytes would move, and how long it would take."`
-	Cancel bool `xor:"mode" help:"Call a drain off. What has moved may be balanced back."`
+	Cancel bool `xor:"mode" help:"Cancel a drain. Balancing may then move replicas back."`
 	yesFlag
 	waitFlag
 	operatorFlags
 }
 
 func (drainCmd) Help() string {
-	return `A drain that the other nodes cannot hold is refused. An emptied node is removed for good, and exits. For a reboot, use 'meridian maintenance' instead.
+	return `The nodes' replicas are moved to other nodes. The drain is refused if those cannot hold
+them. An emptied node is removed for good, and its process exits. For a reboot, use
+'meridian maintenance' instead.
 
     meridian drain 4 --dry-run
     meridian drain --rack r2
@@ -31,18 +34,20 @@ func (drainCmd) Help() string {
 
 // drainPlan is what --json prints.
 type drainPlan struct {
-	Nodes []atlas.NodeID `json:"nodes"`
-	Fits  bool           `json:"fits"`
+	Nodes []rangemap.NodeID `json:"nodes"`
+	Fits  bool              `json:"fits"`
 	planner.Drain
 }
 
 func (p drainPlan) String() string {
-	text := fmt.Sprintf("Draining %s fits: it moves %s in %s", admin.Naming("node", p.Nodes), admin.Size(p.Bytes), admin.Count(p.Replicas, "replica"))
+	text := fmt.Sprintf("Draining %s fits: it moves %s in %s",
+		words.List("node", p.Nodes), words.Size(p.Bytes), words.Count(p.Replicas, "replica"))
 	if p.Time > 0 {
-		text += fmt.Sprintf(", and takes at least %v within the budgets", p.Time)
+		text += fmt.Sprintf(", and takes at least %v within the copy budgets", p.Time)
 	}
 	if p.Crowds {
-		text += ".\nRanges would be left in fewer zones, racks or hosts, so one failure could take more of their replicas"
+		text += ".\nRanges would be left in fewer zones, racks or hosts, " +
+			"so one failure could take more of their replicas"
 	}
 	return text + "."
 }
@@ -52,11 +57,14 @@ func (c drainCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	action, names := admin.NodeAction{Nodes: ids}, admin.Naming("node", ids)
+	action := admin.NodeAction{Nodes: ids}
+	names := words.List("node", ids)
 	if c.Cancel {
-		return act(ctx, c.operatorFlags, "/api/undrain", action, say("No longer draining %s.", names))
+		return act(ctx, c.operatorFlags, "/api/undrain", action,
+			say("No longer draining %s.", names))
 	}
-	plan, query := drainPlan{Nodes: ids, Fits: true}, url.Values{}
+	plan := drainPlan{Nodes: ids, Fits: true}
+	query := url.Values{}
 	for _, id := range ids {
 		query.Add("node", fmt.Sprint(id))
 	}
@@ -79,30 +87,37 @@ func (c drainCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.NoWait {
-		return present[any](c.operatorFlags, plan, say("Draining %s: `meridian node list` shows what is left.", names))
+		return present[any](c.operatorFlags, plan,
+			say("Draining %s: `meridian node list` shows what is left.", names))
 	}
-	return present[any](c.operatorFlags, plan, say("Emptied and removed %s. A removed node exits by itself.", names))
+	return present[any](c.operatorFlags, plan,
+		say("Emptied and removed %s. A removed node exits by itself.", names))
 }
 
+// progress describes what is left to move. It returns "" once every node has been removed.
 func (c drainCmd) progress(ctx context.Context, plan drainPlan) (string, error) {
 	var nodes []admin.Node
 	if err := c.api.Get(ctx, "/api/nodes", &nodes); err != nil {
 		return "", err
 	}
-	nodes = slices.DeleteFunc(nodes, func(n admin.Node) bool { return !slices.Contains(plan.Nodes, n.ID) || n.Intent == atlas.Removed })
+	nodes = slices.DeleteFunc(nodes, func(n admin.Node) bool {
+		return !slices.Contains(plan.Nodes, n.ID) || n.Intent == rangemap.Removed
+	})
 	if len(nodes) == 0 {
 		return "", nil
 	}
-	var left atlas.Totals
+	var left rangemap.Totals
 	for _, n := range nodes {
-		if n.Intent != atlas.Draining {
-			return "", errors.New("someone has called the drain off")
+		if n.Intent != rangemap.Draining {
+			return "", errors.New("someone has cancelled the drain")
 		}
-		left.Replicas, left.Bytes = left.Replicas+n.Totals.Replicas, left.Bytes+n.Totals.Bytes
+		left.Replicas += n.Totals.Replicas
+		left.Bytes += n.Totals.Bytes
 	}
 	var why admin.Explanation
 	err := c.api.Get(ctx, fmt.Sprint("/api/nodes/", nodes[0].ID), &why)
-	text := fmt.Sprintf("%d of %d replicas left, %s", left.Replicas, plan.Replicas, admin.Size(left.Bytes))
+	text := fmt.Sprintf("%d of %d replicas left, %s",
+		left.Replicas, plan.Replicas, words.Size(left.Bytes))
 	if len(why.Moves) == 0 && left.Replicas > 0 {
 		text += "; " + sentences(why.Reasons)
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
 )
 
 // The exit codes, which scripts rely on.
@@ -32,7 +32,7 @@ func BadInput(err error) error {
 	return exitError{err, exitBadInput}
 }
 
-// Unavailable marks an error that trying again may mend.
+// Unavailable marks an error that may go away if the command is tried again.
 func Unavailable(err error) error { return exitError{err, exitUnavailable} }
 
 // Refused marks an error after which nothing was changed.
@@ -43,7 +43,7 @@ func ExitCode(err error) int {
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
-	switch admin.StatusOf(err) {
+	switch httpjson.StatusOf(err) {
 	case http.StatusBadRequest, http.StatusNotFound:
 		return exitBadInput
 	case http.StatusForbidden, http.StatusConflict:

@@ -8,8 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 type explainCmd struct {
@@ -19,7 +22,7 @@ type explainCmd struct {
 }
 
 func (explainCmd) Help() string {
-	return `The reasons are the planner's own.
+	return `The planner records a reason for each decision that it makes, and these commands print it.
 
     meridian explain
     meridian explain range --key account/1042
@@ -35,7 +38,8 @@ func (c explainClusterCmd) Run(ctx context.Context) error {
 			if reason.Ranges == 0 {
 				fmt.Printf("  %s\n", reason.Text)
 			} else {
-				fmt.Printf("  %s, such as %d: %s\n", admin.Count(reason.Ranges, "range"), reason.Example, reason.Text)
+				fmt.Printf("  %s, such as %d: %s\n",
+					words.Count(reason.Ranges, "range"), reason.Example, reason.Text)
 			}
 		}
 	})
@@ -52,31 +56,56 @@ func (c explainRangeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return show(ctx, c.operatorFlags, fmt.Sprint("/api/ranges/", id), func(r admin.ExplainedRange) {
-		fmt.Printf("Range %d holds %s: %s, under rule %q, at epoch %v.\n", r.ID, admin.Span(r.Start, r.End), admin.Size(r.Bytes), r.Rule, r.Epoch)
-		fmt.Printf("Each second it reads %s and writes %s.\n\n", admin.Count(int(r.Load.ReadKeys), "key"), admin.Count(int(r.Load.WriteKeys), "key"))
+		fmt.Printf("Range %d holds %s: %s, under rule %q, at epoch %v.\n",
+			r.ID, keytext.Span(r.Start, r.End), words.Size(r.Bytes), r.Rule, r.Epoch)
+		fmt.Println(availabilitySentences[r.Availability])
+		fmt.Printf("At its last report it read %s and wrote %s a second.\n\n",
+			words.Count(int(r.Load.ReadKeys), "key"), words.Count(int(r.Load.WriteKeys), "key"))
 		t := newTable("NODE", "ADDRESS", "LABELS", "NODE STATE", "REPLICA")
 		for _, replica := range r.Replicas {
-			state, home := replicaState(replica), r.Homes[replica.Node]
+			state := replicaState(replica)
+			home := r.Homes[replica.Node]
 			if replica.Node == r.Leader {
 				state = "leads"
+			}
+			if r.Availability != availability.Served {
+				state += ", at its last report"
 			}
 			t.row(replica.Node, home.Addr, labelList(home.Labels), home.State, state)
 		}
 		t.Flush()
 		printExplanation(r.Explanation)
+		if r.Rejection != "" {
+			fmt.Printf("\nA recent report of this range was rejected: %s\n", r.Rejection)
+		}
 	})
 }
 
+var availabilitySentences = map[availability.Availability]string{
+	availability.Served: "It is served: a majority of its replicas has recently followed " +
+		"its leader.",
+	availability.Unavailable: "It cannot be read or written: no replica can gather a majority.",
+	availability.Unknown:     "It is not known whether it is served.",
+}
+
 type explainNodeCmd struct {
-	ID atlas.NodeID `arg:"" name:"node" help:"The node's ID."`
+	ID rangemap.NodeID `arg:"" name:"node" help:"The node's ID."`
 	operatorFlags
 }
 
 func (c explainNodeCmd) Run(ctx context.Context) error {
 	return show(ctx, c.operatorFlags, fmt.Sprint("/api/nodes/", c.ID), func(n admin.ExplainedNode) {
 		printNodes([]admin.Node{n.Node})
+		if len(n.WaitsFor) > 0 {
+			fmt.Printf("\nIt waits for %s to verify its disk: see `meridian status`.\n",
+				words.List("node", n.WaitsFor))
+		}
+		if len(n.Unheard) > 0 {
+			fmt.Printf("\nIt does not hear %s.\n", words.List("node", n.Unheard))
+		}
 		if !n.MaintenanceUntil.IsZero() {
-			fmt.Println("\nIts maintenance ends at", n.MaintenanceUntil.Local().Format(time.DateTime))
+			fmt.Println("\nIts maintenance ends at",
+				n.MaintenanceUntil.Local().Format(time.DateTime))
 		}
 		printExplanation(n.Explanation)
 	})
@@ -106,7 +135,8 @@ func sentences(reasons []admin.Reason) string {
 	return strings.Join(texts, "; ")
 }
 
-// shownMoves of each kind are listed for people. JSON has them all.
+// shownMoves is how many moves in flight, and how many recent ones, are listed for people. The JSON
+// output has all of them.
 const shownMoves = 15
 
 type movesCmd struct{ operatorFlags }

@@ -19,13 +19,15 @@ type AddrFlag struct {
 	Addr []string `env:"MERIDIAN_ADDR" default:"127.0.0.1:2379" placeholder:"HOST:PORT" help:"One or more members, separated by commas; by default ${default}."`
 }
 
-// AfterApply drops the scheme that PD's tools put before an address, and refuses what is no address.
+// AfterApply is a kong hook that checks the addresses. It accepts and drops the "http://" or
+// "https://" that users of PD's tools are used to writing.
 func (f *AddrFlag) AfterApply() error {
 	if len(f.Addr) == 0 {
 		return fmt.Errorf("--addr is empty: give a member's HOST:PORT")
 	}
 	for i, addr := range f.Addr {
-		addr = strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(addr), "http://"), "https://")
+		addr = strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(addr), "http://"),
+			"https://")
 		f.Addr[i] = strings.TrimSuffix(addr, "/")
 		if err := CheckAddr("--addr", f.Addr[i]); err != nil {
 			return err
@@ -41,7 +43,8 @@ func CheckAddr(flag, addr string) error {
 		_, err = strconv.ParseUint(number, 10, 16)
 	}
 	if err != nil {
-		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379", flag, addr)
+		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379",
+			flag, addr)
 	}
 	return nil
 }
@@ -55,7 +58,8 @@ func idMapper(noun string) kong.MapperFunc {
 		}
 		id, err := strconv.ParseUint(text, 10, 63)
 		if err != nil || id == 0 {
-			return fmt.Errorf("%q is not a %s's ID: give a number from `meridian %[2]s list`", text, noun)
+			return fmt.Errorf("%q is not a %s's ID: give a number from `meridian %[2]s list`",
+				text, noun)
 		}
 		target.SetUint(id)
 		return nil
@@ -75,12 +79,12 @@ func PrintJSON(value any) error {
 	return out.Encode(value)
 }
 
-// CertsFlag is taken by every command that calls or listens.
+// CertsFlag is taken by every command that makes or accepts connections.
 type CertsFlag struct {
 	Certs string `env:"MERIDIAN_CERTS" placeholder:"DIR" help:"Use mutual TLS, with a directory made by 'meridian cert'."`
 }
 
-// Identity is nil without --certs.
+// Identity loads the certificates. It returns nil without --certs.
 func (f CertsFlag) Identity() (*trust.Identity, error) {
 	if f.Certs == "" {
 		return nil, nil

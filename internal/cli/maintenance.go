@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/words"
 )
 
 type maintenanceCmd struct {
@@ -14,7 +15,9 @@ type maintenanceCmd struct {
 }
 
 func (maintenanceCmd) Help() string {
-	return `It is refused if a range would have no majority without the nodes. A range that then loses another replica is repaired all the same.
+	return `Use it before a planned reboot, so that the nodes' replicas are not copied elsewhere while
+they are away. It is refused if a range would have no majority without the nodes. A range that
+loses another replica during maintenance is still repaired.
 
     meridian maintenance start 4 --for 30m
     meridian maintenance start --rack r2
@@ -23,7 +26,7 @@ func (maintenanceCmd) Help() string {
 
 type maintenanceStartCmd struct {
 	nodeChoice
-	For time.Duration `default:"1h" help:"When it ends by itself, so that it cannot be forgotten."`
+	For time.Duration `default:"1h" help:"How long until it ends by itself, so that it cannot be forgotten."`
 	waitFlag
 	operatorFlags
 }
@@ -47,7 +50,8 @@ func (c maintenanceStartCmd) Run(ctx context.Context) error {
 				return "", err
 			}
 			if n.Totals.Leaders > 0 && !n.MaintenanceUntil.IsZero() {
-				return fmt.Sprintf("node %d still leads %s; %s", id, admin.Count(n.Totals.Leaders, "range"), sentences(n.Reasons)), nil
+				return fmt.Sprintf("node %d still leads %s; %s",
+					id, words.Count(n.Totals.Leaders, "range"), sentences(n.Reasons)), nil
 			}
 		}
 		return "", nil
@@ -55,7 +59,8 @@ func (c maintenanceStartCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return present[any](c.operatorFlags, action, say("Maintenance of %s has begun, and lasts %v.", admin.Naming("node", ids), c.For))
+	return present[any](c.operatorFlags, action,
+		say("Maintenance of %s has begun, and lasts %v.", words.List("node", ids), c.For))
 }
 
 type maintenanceEndCmd struct {
@@ -68,5 +73,6 @@ func (c maintenanceEndCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return act(ctx, c.operatorFlags, "/api/maintenance", admin.NodeAction{Nodes: ids}, say("Maintenance of %s has ended.", admin.Naming("node", ids)))
+	return act(ctx, c.operatorFlags, "/api/maintenance", admin.NodeAction{Nodes: ids},
+		say("Maintenance of %s has ended.", words.List("node", ids)))
 }

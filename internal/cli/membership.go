@@ -8,8 +8,11 @@ import (
 	"os"
 	"slices"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -41,14 +44,18 @@ func (c memberRemoveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	left := len(slices.DeleteFunc(group.Peers().Voters(), func(m leadership.Member) bool { return m.Name == c.Name }))
+	left := len(slices.DeleteFunc(group.Peers().Voters(), func(m leadership.Member) bool {
+		return m.Name == c.Name
+	}))
 	if left == 0 {
 		return Refused(fmt.Errorf("%s is the only voter: add another member first", c.Name))
 	}
-	if err := c.confirm(ctx, "Remove member %s? That leaves %s, of which %d may fail.", c.Name, admin.Count(left, "voter"), (left-1)/2); err != nil {
+	if err := c.confirm(ctx, "Remove member %s? That leaves %s, of which %d may fail.",
+		c.Name, words.Count(left, "voter"), (left-1)/2); err != nil {
 		return err
 	}
-	if group, err = removeMember(ctx, c.operatorFlags, c.Name); err != nil {
+	group, err = removeMember(ctx, c.operatorFlags, c.Name)
+	if err != nil {
 		return err
 	}
 	return present(c.operatorFlags, group, printRemoved(c.Name))
@@ -62,7 +69,11 @@ type memberReplaceCmd struct {
 }
 
 func (memberReplaceCmd) Help() string {
-	return `A member that is up leaves only once the new one votes, so the command waits while you start that. One that is down leaves at once. If it is interrupted, run it again.`
+	return `If the old member is up, it is removed only once the new one has caught up and can vote.
+So the command prints how to start the new member, and waits while you do that. If the old member
+is down, it is removed at once. If the command is interrupted, run it again.
+
+    meridian member replace b e=10.0.0.5:2379`
 }
 
 func (c memberReplaceCmd) Run(ctx context.Context) error {
@@ -71,23 +82,33 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if member.Name == c.Old {
-		return BadInput(errors.New("give the new member a name of its own; or, at the same address, just start it with an empty directory"))
+		return BadInput(errors.New("give the new member a name of its own; to reuse the old name " +
+			"and address, no command is needed: just start it with an empty directory"))
 	}
-	group, err := groupWith(ctx, c.operatorFlags, c.Old)
+	var group health.Status
+	err = c.api.Get(ctx, "/api/group", &group)
 	if err != nil {
 		return err
+	}
+	old, listed := group.Member(c.Old)
+	if !listed && !slices.Contains(group.FormerMembers, c.Old) {
+		return errNotAMember(c.Old, group)
 	}
 	if err := c.confirm(ctx, "Replace member %s with %s?", c.Old, c.New); err != nil {
 		return err
 	}
-	// A dead voter would only raise the majority. The address of a live one must be given up before it is taken.
-	old, _ := group.Member(c.Old)
+	// Normally we add first and remove second. Three cases go the other way round. If the old
+	// member is down, adding a voter beside it would only make the majority larger. If the new
+	// member takes its address, that must be free first. And if it is no longer listed, an earlier
+	// run of this command has removed it.
 	if !old.Up || old.Addr == member.Addr {
 		if _, err := removeMember(ctx, c.operatorFlags, c.Old); err != nil {
 			return err
 		}
 		if err := (memberAddCmd{c.New, c.operatorFlags}).Run(ctx); err != nil {
-			return fmt.Errorf("%s is removed, but its successor is not added (%w): use `meridian member add`", c.Old, err)
+			return fmt.Errorf(
+				"%s is removed, but its successor is not added (%w): run this command again",
+				c.Old, err)
 		}
 		return nil
 	}
@@ -106,7 +127,8 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		return "", err
 	})
 	if ctx.Err() != nil {
-		return fmt.Errorf("stopped waiting, and %s is still a member: run this command again to finish", c.Old)
+		return fmt.Errorf(
+			"stopped waiting, and %s is still a member: run this command again to finish", c.Old)
 	}
 	if err == nil {
 		group, err = removeMember(ctx, c.operatorFlags, c.Old)
@@ -123,18 +145,23 @@ func parseMember(text string) (leadership.Member, error) {
 		return leadership.Member{}, BadInput(err)
 	}
 	if len(members) > 1 {
-		return leadership.Member{}, BadInput(errors.New("members change one at a time: give one NAME=HOST:PORT"))
+		return leadership.Member{}, BadInput(
+			errors.New("members change one at a time: give one NAME=HOST:PORT"))
 	}
 	return members[0], nil
 }
 
-// groupWith is the leader's status, and fails unless that lists a member.
-func groupWith(ctx context.Context, f operatorFlags, name string) (group admin.Status, err error) {
+// groupWith returns the leader's status. It fails unless the group has a member of this name.
+func groupWith(ctx context.Context, f operatorFlags, name string) (group health.Status, err error) {
 	err = f.api.Get(ctx, "/api/group", &group)
 	if _, listed := group.Member(name); err == nil && !listed {
-		err = BadInput(fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
+		err = errNotAMember(name, group)
 	}
 	return group, err
+}
+
+func errNotAMember(name string, group health.Status) error {
+	return BadInput(fmt.Errorf("%s is not a member: the group is %s", name, group.Peers()))
 }
 
 type addedMember struct {
@@ -144,45 +171,73 @@ type addedMember struct {
 }
 
 func (a addedMember) String() string {
-	return fmt.Sprintf("Member %s is added, and gets its vote once it has caught up. Start it with an empty directory:\n\n    %s\n\n"+
-		"The others keep running. Give them the same --peers for their next start.\n", a.Name, a.Command)
+	return fmt.Sprintf("Member %s is added, and gets its vote once it has caught up. "+
+		"Start it with an empty directory:\n\n    %s\n\n"+
+		"The others keep running. Give them the same --peers for their next start.\n",
+		a.Name, a.Command)
 }
 
-// addMember succeeds if the member is there already, so that a command whose outcome was unknown can be repeated.
-func addMember(ctx context.Context, f operatorFlags, member leadership.Member) (addedMember, error) {
-	var group admin.Status
-	err := f.api.Get(ctx, "/api/group", &group)
-	if known, _ := group.Member(member.Name); err == nil && known.Addr != member.Addr {
-		err = f.api.Post(ctx, "/api/members", member, &group)
-	}
+// addMember adds a member as a learner. It succeeds if the member is there already, so that a
+// command whose outcome was unknown can be repeated.
+func addMember(
+	ctx context.Context, f operatorFlags, member leadership.Member,
+) (addedMember, error) {
+	var group health.Status
+	err := adminclient.ThroughLeaderChanges(ctx, func() error {
+		err := f.api.Get(ctx, "/api/group", &group)
+		if known, _ := group.Member(member.Name); err != nil || known.Addr == member.Addr {
+			return err
+		}
+		return f.api.Post(ctx, "/api/members", member, &group)
+	})
 	peers := group.Peers()
-	return addedMember{member, peers.String(), serveCommand(member, defaultData(member), peers, f.Certs != "")}, err
+	return addedMember{
+		member, peers.String(), serveCommand(member, defaultData(member), peers, f.Certs != ""),
+	}, err
 }
 
-// removeMember keeps a live member until stock clients have heard of those that stay. A client that is left knowing
-// none of them, after a further change or a death, is cut off for good.
-func removeMember(ctx context.Context, f operatorFlags, name string) (group admin.Status, err error) {
+func removeMember(
+	ctx context.Context, f operatorFlags, name string,
+) (group health.Status, err error) {
+	err = adminclient.ThroughLeaderChanges(ctx, func() (err error) {
+		group, err = tryToRemoveMember(ctx, f, name)
+		return err
+	})
+	return group, err
+}
+
+// tryToRemoveMember removes a member, and succeeds if it has gone already.
+//
+// It first keeps a live member until stock PD clients have heard of all those that stay. Such a
+// client refreshes its list of members only every 30 s, and is cut off for good if every member on
+// that list goes away.
+func tryToRemoveMember(
+	ctx context.Context, f operatorFlags, name string,
+) (group health.Status, err error) {
 	err = waitFlag{}.watch(ctx, func() (string, error) {
-		group, err = groupWith(ctx, f, name)
-		leaving, _ := group.Member(name)
-		if leaving.Up && slices.ContainsFunc(group.Members, func(m leadership.MemberStatus) bool { return !m.Familiar && m.Name != name }) {
+		group = health.Status{}
+		err := f.api.Get(ctx, "/api/group", &group)
+		if group.RemovalStrandsClients(name) {
 			return "waiting up to 35 s for clients to hear of the new members", err
 		}
 		return "", err
 	})
-	if err = errors.Join(err, ctx.Err()); err == nil && group.Leader == name {
+	err = errors.Join(err, ctx.Err())
+	if err == nil && group.Leader == name {
 		err = f.api.Post(ctx, "/api/handover", admin.Handover{}, &group)
 	}
-	if err != nil {
+	if _, listed := group.Member(name); err != nil || !listed {
 		return group, err
 	}
 	err = f.api.Post(ctx, "/api/members/"+url.PathEscape(name)+"/remove", nil, &group)
 	return group, err
 }
 
-func printRemoved(name string) func(admin.Status) {
-	return func(group admin.Status) {
-		fmt.Printf("Member %s is removed, and stops by itself: take it out of service. The group is %s.\n", name, group.Peers())
+func printRemoved(name string) func(health.Status) {
+	return func(group health.Status) {
+		fmt.Printf(
+			"Member %s is removed, and stops by itself: do not start it again. The group is %s.\n",
+			name, group.Peers())
 	}
 }
 
@@ -190,7 +245,8 @@ func defaultData(m leadership.Member) string { return "meridian-" + m.Name }
 
 // serveCommand is the command line that starts a member.
 func serveCommand(m leadership.Member, dir string, peers leadership.Members, secured bool) string {
-	command := fmt.Sprintf("meridian serve --name %s --data %s --listen %s --peers %s", m.Name, dir, m.Addr, peers)
+	command := fmt.Sprintf("meridian serve --name %s --data %s --listen %s --peers %s",
+		m.Name, dir, m.Addr, peers)
 	switch {
 	case secured:
 		command += " --certs certs/" + m.Name

@@ -6,22 +6,26 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 type nodeCmd struct {
 	List   nodeListCmd    `cmd:"" default:"withargs" help:"List the storage nodes."`
 	Show   explainNodeCmd `cmd:"" help:"Show one node, and what moves there."`
-	Remove nodeRemoveCmd  `cmd:"" help:"Give up a dead node for good, and repair its ranges at once."`
+	Remove nodeRemoveCmd  `cmd:"" help:"Give up dead nodes for good: stop waiting for them, and repair their ranges at once."`
 }
 
 func (nodeCmd) Help() string {
-	return `A node joins by being started with 'meridian store'. A live one leaves by 'meridian drain'.
+	return `A node joins the cluster when it is started with the program 'meridian-store'. To remove a
+live node, use 'meridian drain'. To remove a dead one, use 'meridian node remove'.
 
     meridian node list --rack r2
     meridian node show 4
-    meridian node remove 4`
+    meridian node remove 4 7`
 }
 
 type nodeListCmd struct {
@@ -36,18 +40,28 @@ func (c nodeListCmd) Run(ctx context.Context) error {
 		return err
 	}
 	nodes = slices.DeleteFunc(nodes, func(n admin.Node) bool {
-		return n.Intent == atlas.Removed && !c.All || c.Rack != "" && n.Rack() != c.Rack
+		return (n.Intent == rangemap.Removed && !c.All) || (c.Rack != "" && n.Rack() != c.Rack)
 	})
 	return present(c.operatorFlags, nodes, printNodes)
 }
 
 func printNodes(nodes []admin.Node) {
-	t := newTable("NODE", "ADDRESS", "LABELS", "STATE", "REPLICAS", "LEADS", "USED", "KEYS/S", "HEARD")
+	t := newTable("NODE", "ADDRESS", "LABELS", "STATE", "REPLICAS", "LEADS", "USED", "KEYS/S",
+		"HEARD")
 	defer t.Flush()
 	for _, n := range nodes {
-		used := fmt.Sprintf("%s (%.0f%%)", admin.Size(n.Stats.UsedBytes), 100*float64(n.Stats.UsedBytes)/float64(max(n.Stats.CapacityBytes, 1)))
+		used := fmt.Sprintf("%s (%.0f%%)", words.Size(n.Stats.UsedBytes),
+			100*float64(n.Stats.UsedBytes)/float64(max(n.Stats.CapacityBytes, 1)))
 		load := n.Totals.LeaderLoad
-		t.row(n.ID, n.Addr, labelList(n.Labels), n.State, n.Totals.Replicas, n.Totals.Leaders, used, load.ReadKeys+load.WriteKeys, ago(n.Silence))
+		leads := fmt.Sprint(n.Totals.Leaders)
+		keys := fmt.Sprint(load.ReadKeys + load.WriteKeys)
+		// These come from the ranges' last reports, which are old if the node is out of touch.
+		if n.Totals.Leaders > 0 && (n.State == planner.Silent || n.State == planner.Lost) {
+			leads = "?"
+			keys = "?"
+		}
+		t.row(n.ID, n.Addr, labelList(n.Labels), n.State, n.Totals.Replicas, leads, used, keys,
+			ago(n.Silence))
 	}
 }
 
@@ -59,32 +73,53 @@ func ago(d time.Duration) string {
 }
 
 type nodeRemoveCmd struct {
-	ID atlas.NodeID `arg:"" help:"A node that is down, and will not come back."`
+	IDs []rangemap.NodeID `arg:"" name:"id" help:"Nodes that are down, and will not come back."`
 	yesFlag
 	operatorFlags
 }
 
 func (c nodeRemoveCmd) Run(ctx context.Context) error {
-	var n admin.Node
-	if err := c.api.Get(ctx, fmt.Sprint("/api/nodes/", c.ID), &n); err != nil {
-		return err
+	var facts string
+	for _, id := range c.IDs {
+		var n admin.Node
+		if err := c.api.Get(ctx, fmt.Sprint("/api/nodes/", id), &n); err != nil {
+			return err
+		}
+		facts += fmt.Sprintf("Node %d at %s holds %s, and was heard %s.\n",
+			n.ID, n.Addr, words.Count(n.Totals.Replicas, "replica"), ago(n.Silence))
 	}
-	err := c.confirm(ctx, "Node %d at %s holds %s, and was heard %s. It can never return with that data. Give it up?",
-		n.ID, n.Addr, admin.Count(n.Totals.Replicas, "replica"), ago(n.Silence))
+	err := c.confirm(ctx,
+		"%sThat data will count as lost. Nodes that are waiting to have their disks verified "+
+			"against it\nwill stop waiting, and trust their own disks. Give it up?", facts)
 	if err != nil {
 		return err
 	}
-	return act(ctx, c.operatorFlags, fmt.Sprintf("/api/nodes/%d/remove", c.ID), nil,
-		say("Node %d is given up, and its replicas are being replaced: `meridian moves` shows how far.", c.ID))
+	action := admin.NodeAction{Nodes: c.IDs}
+	return act(ctx, c.operatorFlags, "/api/nodes/remove", action, printGivenUp)
+}
+
+func printGivenUp(outcome admin.GivenUp) {
+	for _, id := range outcome.Nodes {
+		fmt.Printf("Node %d is given up, and its replicas are being replaced: "+
+			"`meridian moves` shows the progress.\n", id)
+	}
+	if len(outcome.MayReturn) > 0 {
+		fmt.Printf("Some ranges have no majority without %s, and stay stopped. "+
+			"Keep those disks: a node that is started on one is taken back.\n"+
+			"If they are destroyed, see `meridian range recover --dry-run`.\n",
+			words.List("node", outcome.MayReturn))
+	}
 }
 
 // nodeChoice names nodes by ID or by rack.
 type nodeChoice struct {
-	Nodes []atlas.NodeID `arg:"" optional:"" name:"node" help:"The nodes' IDs."`
-	Rack  string         `placeholder:"RACK" help:"All nodes of this rack (ZONE/RACK if they have a zone)."`
+	Nodes []rangemap.NodeID `arg:"" optional:"" name:"node" help:"The nodes' IDs."`
+	Rack  string            `placeholder:"RACK" help:"All nodes of this rack (ZONE/RACK if they have a zone)."`
 }
 
-func (c nodeChoice) resolve(ctx context.Context, api *admin.Client) ([]atlas.NodeID, error) {
+func (c nodeChoice) resolve(
+	ctx context.Context, api *adminclient.Client,
+) ([]rangemap.NodeID, error) {
 	if (len(c.Nodes) == 0) == (c.Rack == "") {
 		return nil, BadInput(fmt.Errorf("give either node IDs or --rack: see `meridian node list`"))
 	} else if c.Rack == "" {
@@ -94,14 +129,15 @@ func (c nodeChoice) resolve(ctx context.Context, api *admin.Client) ([]atlas.Nod
 	if err := api.Get(ctx, "/api/nodes", &nodes); err != nil {
 		return nil, err
 	}
-	var ids []atlas.NodeID
+	var ids []rangemap.NodeID
 	for _, n := range nodes {
-		if n.Rack() == c.Rack && n.Intent != atlas.Removed {
+		if n.Rack() == c.Rack && n.Intent != rangemap.Removed {
 			ids = append(ids, n.ID)
 		}
 	}
 	if len(ids) == 0 {
-		return nil, BadInput(fmt.Errorf("no node is in rack %q: see `meridian node list`, and write ZONE/RACK if they have a zone", c.Rack))
+		return nil, BadInput(fmt.Errorf("no node is in rack %q: see `meridian node list`, "+
+			"and write ZONE/RACK if they have a zone", c.Rack))
 	}
 	return ids, nil
 }

@@ -10,7 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -21,16 +22,16 @@ type operatorFlags struct {
 	CertsFlag
 	JSONFlag
 
-	api *admin.Client
+	api *adminclient.Client
 }
 
-// AfterApply makes the client.
+// AfterApply is a kong hook that makes the API client once the flags are parsed.
 func (f *operatorFlags) AfterApply(m *machine.Machine) error {
 	if err := f.AddrFlag.AfterApply(); err != nil {
 		return err
 	}
 	id, err := f.Identity()
-	f.api = admin.NewClient(f.Addr, port.Dialer{Machine: m, Identity: id})
+	f.api = adminclient.New(f.Addr, port.Dialer{Machine: m, Identity: id})
 	return err
 }
 
@@ -44,7 +45,9 @@ func show[T any](ctx context.Context, f operatorFlags, path string, forPeople fu
 }
 
 // act posts a request, and prints the answer as JSON or for people.
-func act[T any](ctx context.Context, f operatorFlags, path string, request any, forPeople func(T)) error {
+func act[T any](
+	ctx context.Context, f operatorFlags, path string, request any, forPeople func(T),
+) error {
 	var answer T
 	if err := f.api.Post(ctx, path, request, &answer); err != nil {
 		return err
@@ -52,6 +55,7 @@ func act[T any](ctx context.Context, f operatorFlags, path string, request any, 
 	return present(f, answer, forPeople)
 }
 
+// present prints a value as JSON with --json, and otherwise for people.
 func present[T any](f operatorFlags, value T, forPeople func(T)) error {
 	if f.JSON {
 		return PrintJSON(value)
@@ -60,7 +64,7 @@ func present[T any](f operatorFlags, value T, forPeople func(T)) error {
 	return nil
 }
 
-// say is for an answer that is always put in the same words.
+// say returns a printer that ignores the answer, and prints a fixed line.
 func say(format string, args ...any) func(any) {
 	return func(any) { fmt.Printf(format+"\n", args...) }
 }
@@ -69,7 +73,7 @@ type yesFlag struct {
 	Yes bool `short:"y" help:"Do not ask first."`
 }
 
-// confirm asks before something dangerous. No answer, as in a script, is a no.
+// confirm asks before something dangerous. Getting no answer, as in a script, counts as no.
 func (f yesFlag) confirm(ctx context.Context, format string, args ...any) error {
 	if f.Yes {
 		return nil
@@ -88,25 +92,28 @@ func (f yesFlag) confirm(ctx context.Context, format string, args ...any) error 
 	if answer == "" || !isTerminal(os.Stdin) {
 		fmt.Fprintln(os.Stderr)
 	}
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer == "y" || answer == "yes" {
+	answer = strings.ToLower(strings.TrimSpace(answer))
+	if answer == "y" || answer == "yes" {
 		return nil
 	}
 	return Refused(errors.New("nothing was changed: answer y, or add --yes"))
 }
 
 type waitFlag struct {
-	NoWait bool `help:"Return once the work is accepted."`
+	NoWait bool `help:"Return once the work is accepted, without waiting for it to finish."`
 }
 
 const (
 	watchEvery = 200 * time.Millisecond
-	// logProgressEvery applies when progress goes to a file, where each line stays.
+	// logProgressEvery is the time between lines of progress when stderr is not a terminal, and so
+	// each line stays.
 	logProgressEvery = 5 * time.Second
-	// watchPatience is how long the cluster may be without a leader while work is watched.
-	watchPatience = 30 * time.Second
+	// watchLeaderTimeout is how long watch keeps trying while the cluster has no leader.
+	watchLeaderTimeout = 30 * time.Second
 )
 
-// watch shows on stderr what look returns, until that is "" or an error. It rides through a failover.
+// watch polls look and shows its progress on stderr, until it returns "" or an error. It keeps
+// going through a change of leader.
 func (f waitFlag) watch(ctx context.Context, look func() (progress string, err error)) error {
 	if f.NoWait {
 		return nil
@@ -120,7 +127,8 @@ func (f waitFlag) watch(ctx context.Context, look func() (progress string, err e
 		switch {
 		case ctx.Err() != nil:
 			return errors.New("stopped watching; the work goes on, and `meridian moves` shows it")
-		case admin.StatusOf(err) >= http.StatusBadGateway && time.Since(answered) < watchPatience:
+		case httpjson.StatusOf(err) >= http.StatusBadGateway &&
+			time.Since(answered) < watchLeaderTimeout:
 			progress = "waiting for a leader"
 		case err != nil || progress == "":
 			return err
@@ -128,7 +136,9 @@ func (f waitFlag) watch(ctx context.Context, look func() (progress string, err e
 			answered = time.Now()
 		}
 		if live {
-			fmt.Fprintf(os.Stderr, "\r\x1b[K\x1b[?7l%s\x1b[?7h", progress) // Without wrapping, or \r could not erase it.
+			// Erase the line, and write it again with line wrapping switched off. \r could not go
+			// back over a line that had wrapped.
+			fmt.Fprintf(os.Stderr, "\r\x1b[K\x1b[?7l%s\x1b[?7h", progress)
 		} else if time.Since(logged) >= logProgressEvery {
 			fmt.Fprintln(os.Stderr, progress)
 			logged = time.Now()

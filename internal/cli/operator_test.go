@@ -6,18 +6,24 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// startSix starts six storage nodes in three racks, whose ranges are small enough to be copied at once.
+// startSix starts six storage nodes in three racks, whose ranges are small enough to be copied at
+// once.
 func startSix(t *testing.T) (*cluster.Cluster, shell) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 6, Ranges: 12, Flags: map[cluster.Role][]string{cluster.Store: {"--range-bytes=1000000"}}})
+	c := labtest.Start(t, cluster.Config{
+		TLS:    true,
+		Stores: 6,
+		Ranges: 12,
+		Flags:  map[cluster.Role][]string{cluster.Store: {"--range-bytes=1000000"}},
+	})
 	s := shellFor(t, c)
 	s.shows("settings set merge_bytes=0", "merge_bytes +0 ")
 	s.shows("status --strict", `^HEALTHY(.|\n)*Storage +6 nodes in 3 racks`)
@@ -37,22 +43,33 @@ func TestLookingAndMovingByHand(t *testing.T) {
 	s.shows("range split --key k00000003/m", `k00000003/m\).*\n\d+ +\[k00000003/m, `)
 	s.shows("range list --key k00000003/z --limit 1", `^\d+ +\[k00000003/m, `)
 	r := asJSON[admin.ExplainedRange](s, "range show --key k00000003/m")
-	s.shows(fmt.Sprint("explain range ", r.ID), `under rule "default"(.|\n)*leads(.|\n)*nothing needs to move`)
+	s.shows(fmt.Sprint("explain range ", r.ID),
+		`under rule "default"(.|\n)*leads(.|\n)*nothing needs to move`)
 	s.fails(exitBadInput, fmt.Sprintf("range split %d --key a", r.ID), "cannot be split at a")
 
-	follower := r.Replicas[slices.IndexFunc(r.Replicas, func(replica atlas.Replica) bool { return replica.Node != r.Leader })].Node
-	rackMate, stranger := (follower+2)%6+1, (r.Leader+2)%6+1
-	s.shows(fmt.Sprintf("range transfer %d --to %d", r.ID, follower), fmt.Sprintf(`B +%d +\d,\d,\d `, follower))
-	s.until(exitRefused, fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, stranger), "cannot move to node")
-	s.shows(fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, rackMate), fmt.Sprintf(`\d,\d,%d `, rackMate))
-	s.shows("moves", fmt.Sprintf("move from node %d to %d .* an operator asked", follower, rackMate))
+	follower := r.Replicas[slices.IndexFunc(r.Replicas, func(replica rangemap.Replica) bool {
+		return replica.Node != r.Leader
+	})].Node
+	// Nodes n and n+3 share a rack. So the follower's replica may move to rackMate, but not to
+	// leadersRackMate, which would put two replicas in one rack.
+	rackMate := (follower+2)%6 + 1
+	leadersRackMate := (r.Leader+2)%6 + 1
+	s.shows(fmt.Sprintf("range transfer %d --to %d", r.ID, follower),
+		fmt.Sprintf(`B +%d +\d,\d,\d `, follower))
+	s.until(exitRefused,
+		fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, leadersRackMate),
+		"cannot move to node")
+	s.shows(fmt.Sprintf("range move %d --from %d --to %d", r.ID, follower, rackMate),
+		fmt.Sprintf(`\d,\d,%d `, rackMate))
+	s.shows("moves",
+		fmt.Sprintf("move from node %d to %d .* an operator asked", follower, rackMate))
 
-	s.shows("settings set target.bytes_per_s=1kB", "1kB +40MB")
+	s.shows("settings set target.bytes_per_s=1kB", "1kB +80MB")
 	s.shows(fmt.Sprintf("range move %d --from %d --no-wait", r.ID, rackMate), "Accepted")
 	s.shows("range list --state copying", fmt.Sprintf(`^%d .*%d\(copying\)`, r.ID, follower))
-	s.shows(fmt.Sprint("range cancel ", r.ID), "called off")
+	s.shows(fmt.Sprint("range cancel ", r.ID), "is cancelled")
 	s.shows("range list --state copying", "No range matches")
-	s.shows("settings set target.bytes_per_s=default", "40MB +40MB")
+	s.shows("settings set target.bytes_per_s=default", "80MB +80MB")
 
 	s.shows("range merge --key k00000003", `\[k00000003, k00000004\)`)
 
@@ -66,7 +83,8 @@ func TestLookingAndMovingByHand(t *testing.T) {
 			}
 		}
 		hot := asJSON[[]admin.Range](s, "range hot --limit 1")
-		if len(hot) == 0 || hot[0].ID != asJSON[admin.Range](s, "range show --key k00000007/hot").ID {
+		if len(hot) == 0 ||
+			hot[0].ID != asJSON[admin.Range](s, "range show --key k00000007/hot").ID {
 			return fmt.Errorf("the hottest is %v", hot)
 		}
 		return nil
@@ -78,14 +96,17 @@ func TestLookingAndMovingByHand(t *testing.T) {
 func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
 	c, s := startSix(t)
 	s.until(exitRefused, "rule set default --replicas 4 --spread rack", "needs 4 racks")
-	s.fails(exitBadInput, "rule set wide --replicas 3 --start b --end a", "the start must be before the end")
+	s.fails(exitBadInput, "rule set wide --replicas 3 --start b --end a",
+		"the start must be before the end")
 	s.fails(exitBadInput, "settings set repair_wait=2m source.bytes_per_s=-1", "give a size")
 	s.fails(exitBadInput, "settings set repair_wiat=2m", "no setting")
 	s.shows("settings", "repair_wait +5m0s")
 
-	s.shows("rule set wide --replicas 5 --start k00000004/a --end k00000004/b --leader rack=r2", `wide +\[k00000004/a, k00000004/b\) +5`)
+	s.shows("rule set wide --replicas 5 --start k00000004/a --end k00000004/b --leader rack=r2",
+		`wide +\[k00000004/a, k00000004/b\) +5`)
 	s.shows("settings set repair_wait=2m cluster.bytes_per_s=1GiB", "1073741824")
-	s.shows("range list --key k00000004/a --limit 1", `\[k00000004/a, k00000004/b\) .*B +[25] +\d(,\d){4} `)
+	s.shows("range list --key k00000004/a --limit 1",
+		`\[k00000004/a, k00000004/b\) .*B +[25] +\d(,\d){4} `)
 
 	next := cluster.Except(c.Members, labtest.Leader(t, c))[0]
 	s.shows("member handover "+next.Name, "Member "+next.Name+" leads")
@@ -93,7 +114,8 @@ func TestRulesAndSettingsChangeLiveAndOutlastTheLeader(t *testing.T) {
 	s.until(exitRefused, "member handover nobody", "nobody is not a follower")
 	s.shows("settings", "repair_wait +2m0s")
 
-	s.typing("n\n").until(exitRefused, "rule remove wide", "from 5 replicas to 3(.|\n)*nothing was changed")
+	s.typing("n\n").until(exitRefused, "rule remove wide",
+		"from 5 replicas to 3(.|\n)*nothing was changed")
 	s.shows("rule list", "^wide")
 	s.typing("y\n").shows("rule remove wide", `^default.*\n(Some|\z)`)
 	s.shows("range list --key k00000004/a --limit 1", `B +\d +\d,\d,\d `)
@@ -109,7 +131,8 @@ func TestMaintenanceDrainAndRemoval(t *testing.T) {
 	s.until(exitRefused, "node remove 6 --yes", "drain it")
 	s.until(exitRefused, "drain 1 2 3 4 --dry-run --json", `"fits": false`)
 	s.shows("drain --rack r1 --dry-run", "fewer zones, racks or hosts")
-	if plan := asJSON[drainPlan](s, "drain 4 --dry-run"); !plan.Fits || plan.Replicas == 0 || plan.Bytes == 0 {
+	plan := asJSON[drainPlan](s, "drain 4 --dry-run")
+	if !plan.Fits || plan.Replicas == 0 || plan.Bytes == 0 {
 		t.Errorf("the dry run says %+v", plan)
 	}
 	s.until(exitRefused, "drain 4", "add --yes")
@@ -122,7 +145,9 @@ func TestMaintenanceDrainAndRemoval(t *testing.T) {
 	s.shows("drain 4 --yes", "Emptied and removed node 4")
 
 	c.Stores[5].Kill()
-	s.shows("status", "^DEGRADED(.|\n)*cannot afford to lose: a storage node; a rack(.|\n)*nothing heard from node 6")
+	s.shows("status",
+		"^DEGRADED(.|\n)*cannot afford to lose: a storage node; a rack"+
+			"(.|\n)*nothing heard from node 6")
 	s.shows("explain", "may return: repair begins in")
 	s.shows("range list --state short --node 6", `^\d+ `)
 	s.typing("yes\n").shows("node remove 6", "given up")
@@ -135,19 +160,23 @@ func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 5})
 	s := shellFor(t, c)
 	s.shows("status", "^HEALTHY.*\nIt can still lose: any 1 member; any 1 storage node; any 1 rack")
-	if o := asJSON[map[string]any](s, "status"); c.Node(fmt.Sprint(o["leader"])) == nil || o["term"].(float64) < 1 || o["stores"] != 3.0 || o["ranges"] != 5.0 {
+	o := asJSON[map[string]any](s, "status")
+	if c.Node(fmt.Sprint(o["leader"])) == nil || o["term"].(float64) < 1 || o["stores"] != 3.0 ||
+		o["ranges"] != 5.0 {
 		t.Errorf("the JSON is %v", o)
 	}
 
 	c.Members[0].Freeze()
-	s.shows("status", "^DEGRADED(.|\n)*cannot afford to lose: a member(.|\n)*no answer from member a")
+	s.shows("status",
+		"^DEGRADED(.|\n)*cannot afford to lose: a member(.|\n)*no answer from member a")
 	c.Stores[0].Kill()
 	c.Stores[1].Kill()
 	s.shows("status", "^IMPAIRED(.|\n)*5 ranges cannot be read or written")
 	s.shows("range list --state no-majority", `^4 `)
 
 	c.Members[1].Kill()
-	s.until(exitUnavailable, "status", "^UNAVAILABLE(.|\n)*it takes 2 members, and 1 can vote(.|\n)*members a and b")
+	s.until(exitUnavailable, "status",
+		"^UNAVAILABLE(.|\n)*it takes 2 members, and 1 can vote(.|\n)*members a and b")
 	s.until(exitUnavailable, "status --json", `"leader": "",`)
 	s.fails(exitUnavailable, "pause", "no member leads")
 	c.Members[0].Kill()
@@ -155,7 +184,8 @@ func TestStatusSaysWhatIsMissingAsThingsFail(t *testing.T) {
 	s.fails(exitUnavailable, "status", "nothing listens on .*check --addr")
 }
 
-// The planner's transcript of a drain holds this order to a time.
+// This checks only that the drain finishes. A transcript in package planner checks how long it
+// takes.
 func TestDrainBegunJustAfterAnotherNodeDied(t *testing.T) {
 	c, s := startSix(t)
 	c.Stores[5].Kill()
@@ -163,7 +193,7 @@ func TestDrainBegunJustAfterAnotherNodeDied(t *testing.T) {
 	s.shows("status", "^DEGRADED(.|\n)*nothing heard from node 6")
 }
 
-func TestRemovingADeadNodeFreesRangesThatWaitForItToVouch(t *testing.T) {
+func TestRemovingADeadNodeFreesRangesThatWaitForItToVerifyTheirDisks(t *testing.T) {
 	c, s := startSix(t)
 	c.Stores[0].Kill()
 	s.shows("status", "nothing heard from node 1")

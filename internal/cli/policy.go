@@ -6,14 +6,18 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
 type pauseCmd struct{ operatorFlags }
 
 func (c pauseCmd) Run(ctx context.Context) error {
-	return act(ctx, c.operatorFlags, "/api/pause", nil, say("Paused. Moves in flight are finished, but nothing is repaired until `meridian resume`."))
+	return act(ctx, c.operatorFlags, "/api/pause", nil,
+		say("Paused. Moves in flight are finished, "+
+			"but nothing is repaired until `meridian resume`."))
 }
 
 type resumeCmd struct{ operatorFlags }
@@ -29,7 +33,8 @@ type ruleCmd struct {
 }
 
 func (ruleCmd) Help() string {
-	return `The rule named default covers all keys that no other does. A rule that the nodes cannot meet is refused.
+	return `A rule says how many replicas a span of keys gets, and on which nodes. The rule named
+default covers all keys that no other rule does. A rule that the nodes cannot meet is refused.
 
     meridian rule set default --replicas 3 --spread rack
     meridian rule set ledger --start ledger/ --end ledger0 --replicas 5 --leader zone=east
@@ -45,7 +50,8 @@ func (c ruleListCmd) Run(ctx context.Context) error {
 func printRules(rules []admin.Rule) {
 	t := newTable("RULE", "KEYS", "REPLICAS", "SPREAD", "REQUIRE", "LEADER")
 	for _, r := range rules {
-		t.row(r.Name, admin.Span(r.Start, r.End), r.Replicas, r.Spread, labelList(r.Require), labelList(r.Leader))
+		t.row(r.Name, keytext.Span(r.Start, r.End), r.Replicas, r.Spread, labelList(r.Require),
+			labelList(r.Leader))
 	}
 	t.Flush()
 }
@@ -53,9 +59,9 @@ func printRules(rules []admin.Rule) {
 type ruleSetCmd struct {
 	Name     string            `arg:"" help:"The rule's name."`
 	Replicas int               `required:"" placeholder:"N" help:"How many replicas each range gets."`
-	Start    admin.Key         `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
-	End      admin.Key         `placeholder:"KEY" help:"The first key after it (default: none)."`
-	Spread   string            `placeholder:"LABEL" help:"Never put two replicas in one zone, rack or host, even if that holds up a repair."`
+	Start    keytext.Key       `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
+	End      keytext.Key       `placeholder:"KEY" help:"The first key after it (default: none)."`
+	Spread   string            `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
 	Require  map[string]string `mapsep:"," placeholder:"K=V,..." help:"Labels that a replica's node must have."`
 	Leader   map[string]string `mapsep:"," placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
 	yesFlag
@@ -64,10 +70,19 @@ type ruleSetCmd struct {
 
 func (c ruleSetCmd) Run(ctx context.Context) error {
 	rule := admin.Rule{
-		Rule:  planner.Rule{Name: c.Name, Replicas: c.Replicas, Spread: c.Spread, Require: c.Require, Leader: c.Leader},
-		Start: c.Start, End: c.End,
+		Rule: planner.Rule{
+			Name:     c.Name,
+			Replicas: c.Replicas,
+			Spread:   c.Spread,
+			Require:  c.Require,
+			Leader:   c.Leader,
+		},
+		Start: c.Start,
+		End:   c.End,
 	}
-	err := c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules { return rules.With(rule.Planned()) })
+	err := c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules {
+		return rules.With(rule.Planned())
+	})
 	if err != nil {
 		return err
 	}
@@ -81,14 +96,20 @@ type ruleRemoveCmd struct {
 }
 
 func (c ruleRemoveCmd) Run(ctx context.Context) error {
-	if err := c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules { return rules.Without(c.Name) }); err != nil {
+	err := c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules {
+		return rules.Without(c.Name)
+	})
+	if err != nil {
 		return err
 	}
-	return act(ctx, c.operatorFlags, "/api/rules/remove", map[string]string{"name": c.Name}, printRules)
+	return act(ctx, c.operatorFlags,
+		"/api/rules/remove", map[string]string{"name": c.Name}, printRules)
 }
 
 // confirmRules asks first if an edit would leave any key with fewer replicas.
-func (f yesFlag) confirmRules(ctx context.Context, api *admin.Client, edit func(planner.Rules) planner.Rules) error {
+func (f yesFlag) confirmRules(
+	ctx context.Context, api *adminclient.Client, edit func(planner.Rules) planner.Rules,
+) error {
 	var listed []admin.Rule
 	if err := api.Get(ctx, "/api/rules", &listed); err != nil {
 		return err
@@ -101,11 +122,16 @@ func (f yesFlag) confirmRules(ctx context.Context, api *admin.Client, edit func(
 	if after.Validate() != nil {
 		return nil // The leader refuses it, and says why.
 	}
-	// The count changes only at bounds, so to look at those is to look at all keys.
+	// The number of replicas changes only at the bounds of rules, so checking those checks all
+	// keys.
 	for _, r := range slices.Concat(before, after) {
 		for _, key := range [][]byte{r.Start, r.End} {
-			if was, is := before.At(key).Replicas, after.At(key).Replicas; is < was {
-				return f.confirm(ctx, "Some keys would go from %d replicas to %d, and survive fewer failures. Go on?", was, is)
+			was := before.At(key).Replicas
+			is := after.At(key).Replicas
+			if is < was {
+				return f.confirm(ctx,
+					"Some keys would go from %d replicas to %d, and survive fewer failures. Go on?",
+					was, is)
 			}
 		}
 	}
@@ -118,7 +144,7 @@ type settingsCmd struct {
 }
 
 func (settingsCmd) Help() string {
-	return `Settings are kept in the log, and apply at once.
+	return `Settings are stored in the members' replicated log, and apply at once to the whole cluster.
 
     meridian settings set repair_wait=10m target.bytes_per_s=80MB
     meridian settings set repair_wait=default`
@@ -148,11 +174,14 @@ func (c settingsSetCmd) Run(ctx context.Context) error {
 	for _, pair := range c.Pairs {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok {
-			return BadInput(fmt.Errorf("%q has no value: write NAME=VALUE, such as repair_wait=10m", pair))
+			return BadInput(fmt.Errorf("%q has no value: write NAME=VALUE, such as repair_wait=10m",
+				pair))
 		}
 		values[name] = value
 	}
 	return act(ctx, c.operatorFlags, "/api/settings", values, func(all []admin.Setting) {
-		printSettings(slices.DeleteFunc(all, func(s admin.Setting) bool { return values[s.Name] == "" }))
+		printSettings(slices.DeleteFunc(all, func(s admin.Setting) bool {
+			return values[s.Name] == ""
+		}))
 	})
 }

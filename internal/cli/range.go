@@ -8,8 +8,11 @@ import (
 	"os"
 	"strings"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 type rangeCmd struct {
@@ -19,12 +22,17 @@ type rangeCmd struct {
 	Split    rangeSplitCmd    `cmd:"" help:"Split a range, at a key or in half."`
 	Merge    rangeMergeCmd    `cmd:"" help:"Merge a range into a neighbour."`
 	Move     rangeMoveCmd     `cmd:"" help:"Move a replica to another node."`
-	Transfer rangeTransferCmd `cmd:"" help:"Have another replica lead."`
-	Cancel   rangeCancelCmd   `cmd:"" help:"Call a range's move off."`
+	Transfer rangeTransferCmd `cmd:"" help:"Transfer a range's leadership to another of its replicas."`
+	Cancel   rangeCancelCmd   `cmd:"" help:"Cancel a range's move."`
+	Purge    rangePurgeCmd    `cmd:"" help:"Forget a false route, so that the true ranges' reports are accepted again."`
+	Recover  rangeRecoverCmd  `cmd:"" help:"Rebuild ranges that have lost a majority of their disks."`
 }
 
 func (rangeCmd) Help() string {
-	return `A KEY is ` + admin.KeySyntax + `. Moves by hand pass the same safety checks and budgets as the planner's own, and work during a pause.
+	return `A KEY is ` + keytext.Syntax + `.
+
+A move that you ask for passes the same safety checks and copy budgets as the planner's own moves.
+It also works while planning is paused.
 
     meridian range list --node 4 --state short
     meridian range show --key account/1042
@@ -33,8 +41,8 @@ func (rangeCmd) Help() string {
 }
 
 type rangeFilter struct {
-	Node  atlas.NodeID `placeholder:"ID" help:"Only ranges with a replica on this node."`
-	Limit int          `default:"20" help:"How many to list."`
+	Node  rangemap.NodeID `placeholder:"ID" help:"Only ranges with a replica on this node."`
+	Limit int             `default:"20" help:"How many to list."`
 }
 
 func (f rangeFilter) query() url.Values {
@@ -42,8 +50,8 @@ func (f rangeFilter) query() url.Values {
 }
 
 type rangeListCmd struct {
-	Key   admin.Key `placeholder:"KEY" help:"Start with the range of this key: ${key_syntax}."`
-	State string    `placeholder:"STATE" help:"Only ranges that are no-majority, short, rack-bound, unreported, copying, behind or draining."`
+	Key   keytext.Key `placeholder:"KEY" help:"Start with the range of this key: ${key_syntax}."`
+	State string      `placeholder:"STATE" help:"Only ranges that are served, unavailable (or no-majority), unknown, short (of a healthy replica), rack-bound (one rack's loss could stop them), unreported (to this leader), copying, behind or draining."`
 	rangeFilter
 	operatorFlags
 }
@@ -55,7 +63,8 @@ func (c rangeListCmd) Run(ctx context.Context) error {
 	return show(ctx, c.operatorFlags, "/api/ranges?"+query.Encode(), func(ranges []admin.Range) {
 		printRanges(ranges)
 		if len(ranges) == c.Limit && len(ranges[c.Limit-1].End) > 0 {
-			fmt.Fprintf(os.Stderr, "For more, raise --limit or go on with --key '%s'\n", ranges[c.Limit-1].End)
+			fmt.Fprintf(os.Stderr, "For more, raise --limit or go on with --key '%s'\n",
+				ranges[c.Limit-1].End)
 		}
 	})
 }
@@ -79,15 +88,17 @@ func printRanges(ranges []admin.Range) {
 	for _, r := range ranges {
 		var nodes []string
 		for _, replica := range r.Replicas {
-			if nodes = append(nodes, fmt.Sprint(replica.Node)); replicaState(replica) != "ok" {
+			nodes = append(nodes, fmt.Sprint(replica.Node))
+			if replicaState(replica) != "ok" {
 				nodes[len(nodes)-1] += "(" + replicaState(replica) + ")"
 			}
 		}
-		t.row(r.ID, admin.Span(r.Start, r.End), admin.Size(r.Bytes), r.Leader, strings.Join(nodes, ","), r.Load.ReadKeys, r.Load.WriteKeys)
+		t.row(r.ID, keytext.Span(r.Start, r.End), words.Size(r.Bytes), r.Leader,
+			strings.Join(nodes, ","), r.Load.ReadKeys, r.Load.WriteKeys)
 	}
 }
 
-func replicaState(r atlas.Replica) string {
+func replicaState(r rangemap.Replica) string {
 	switch {
 	case r.Down():
 		return "down"
@@ -101,15 +112,18 @@ func replicaState(r atlas.Replica) string {
 
 // rangeChoice names a range by its ID, or by a key in it.
 type rangeChoice struct {
-	ID  atlas.RangeID `arg:"" optional:"" name:"range" help:"The range's ID."`
-	Key *admin.Key    `placeholder:"KEY" help:"Or a key in the range: ${key_syntax}."`
+	ID  rangemap.RangeID `arg:"" optional:"" name:"range" help:"The range's ID."`
+	Key *keytext.Key     `placeholder:"KEY" help:"Or a key in the range: ${key_syntax}."`
 }
 
-func (c rangeChoice) resolve(ctx context.Context, api *admin.Client) (atlas.RangeID, error) {
+func (c rangeChoice) resolve(
+	ctx context.Context, api *adminclient.Client,
+) (rangemap.RangeID, error) {
 	if c.ID != 0 && c.Key == nil {
 		return c.ID, nil
 	} else if c.ID != 0 || c.Key == nil {
-		return 0, BadInput(errors.New("give either a range's ID or --key: see `meridian range list`"))
+		return 0, BadInput(
+			errors.New("give either a range's ID or --key: see `meridian range list`"))
 	}
 	var ranges []admin.Range
 	query := url.Values{"key": {c.Key.String()}, "end": {append(*c.Key, 0).String()}}
@@ -117,7 +131,8 @@ func (c rangeChoice) resolve(ctx context.Context, api *admin.Client) (atlas.Rang
 		return 0, err
 	}
 	if len(ranges) == 0 {
-		return 0, Unavailable(fmt.Errorf("no range is known for the key %q: see `meridian status`", c.Key))
+		return 0, Unavailable(fmt.Errorf("no range is known for the key %q: see `meridian status`",
+			c.Key))
 	}
 	return ranges[0].ID, nil
 }

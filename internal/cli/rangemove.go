@@ -9,23 +9,33 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// reportLag is how long after the planner has let go of a move its result may take to be reported.
+// reportLag is how long the result of a move may take to be reported, after the planner has stopped
+// listing the move.
 const reportLag = 3 * time.Second
 
-// moveFlags are taken by every move that is asked for by hand.
+// moveFlags are taken by every command that asks for a move.
 type moveFlags struct {
 	waitFlag
 	operatorFlags
 }
 
-// request asks for a move, waits until done says so or the range is merged away, and prints what has become of its keys.
-func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveRequest, done func(before, now admin.Range) bool) (err error) {
-	if m.Range, err = which.resolve(ctx, f.api); err != nil {
+// request asks for a move, and waits until done returns true or the range has been merged away. It
+// then prints the ranges that now hold the range's keys.
+func (f moveFlags) request(
+	ctx context.Context,
+	which rangeChoice,
+	m admin.MoveRequest,
+	done func(before, now admin.Range) bool,
+) (err error) {
+	m.Range, err = which.resolve(ctx, f.api)
+	if err != nil {
 		return err
 	}
 	var before admin.Range
@@ -33,16 +43,20 @@ func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveR
 		return err
 	}
 	if f.NoWait {
-		return present[any](f.operatorFlags, m, say("Accepted: `meridian explain range %d` shows how far it is.", m.Range))
+		return present[any](f.operatorFlags, m,
+			say("Accepted: `meridian explain range %d` shows its progress.", m.Range))
 	}
 	var after []admin.Range
-	span, lastUnderWay := url.Values{"key": {before.Start.String()}, "end": {before.End.String()}}, time.Now()
+	span := url.Values{"key": {before.Start.String()}, "end": {before.End.String()}}
+	lastUnderWay := time.Now()
 	err = f.watch(ctx, func() (string, error) {
 		var now admin.ExplainedRange
 		switch err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now); {
-		case admin.StatusOf(err) == http.StatusNotFound, err == nil && done(before, now.Range):
+		case httpjson.StatusOf(err) == http.StatusNotFound, err == nil && done(before, now.Range):
 			after = nil
-			if err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after); err != nil || covers(after, before) {
+			// The two halves of a split report separately, so wait until the keys are covered.
+			err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after)
+			if err != nil || covers(after, before) {
 				return "", err
 			}
 			return "waiting for the new ranges to report", nil
@@ -51,10 +65,12 @@ func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveR
 		case slices.ContainsFunc(now.Reasons, isUnderWay):
 			lastUnderWay = time.Now()
 		case time.Since(lastUnderWay) > reportLag:
-			return "", fmt.Errorf("range %d is no longer being moved, as after a failover or a cancel: see `meridian moves`, and ask again", m.Range)
+			return "", fmt.Errorf("range %d is no longer being moved, "+
+				"as after a failover or a cancel: see `meridian moves`, and ask again", m.Range)
 		}
 		if len(now.Moves) > 0 {
-			return fmt.Sprintf("range %d: %s, for %v", m.Range, now.Moves[0].What, now.Moves[0].Age.Truncate(time.Second)), nil
+			return fmt.Sprintf("range %d: %s, for %v",
+				m.Range, now.Moves[0].What, now.Moves[0].Age.Truncate(time.Second)), nil
 		}
 		return fmt.Sprintf("range %d: %s", m.Range, sentences(now.Reasons)), nil
 	})
@@ -64,75 +80,84 @@ func (f moveFlags) request(ctx context.Context, which rangeChoice, m admin.MoveR
 	return present(f.operatorFlags, after, printRanges)
 }
 
-// covers says whether ranges, which are in order, reach both ends of another.
+// covers says whether ranges, which are in key order, reach both ends of r.
 func covers(ranges []admin.Range, r admin.Range) bool {
 	if len(ranges) == 0 || bytes.Compare(ranges[0].Start, r.Start) > 0 {
 		return false
 	}
 	end := ranges[len(ranges)-1].End
-	return len(end) == 0 || len(r.End) > 0 && bytes.Compare(end, r.End) >= 0
+	return len(end) == 0 || (len(r.End) > 0 && bytes.Compare(end, r.End) >= 0)
 }
 
+// isUnderWay says whether a reason shows that a requested move may still be going on. After a
+// failover, the range is first unreported, and then the new planner adopts the move.
 func isUnderWay(r admin.Reason) bool {
-	return r.Cause == planner.Requested || r.Cause == planner.Adopted || r.Cause == planner.Unreported
+	return r.Cause == planner.Requested || r.Cause == planner.Adopted ||
+		r.Cause == planner.Unreported
 }
 
-func reshaped(before, now admin.Range) bool { return now.Epoch.Version > before.Epoch.Version }
+func boundsChanged(before, now admin.Range) bool { return now.Epoch.Version > before.Epoch.Version }
 
 type rangeSplitCmd struct {
-	ID  atlas.RangeID `arg:"" optional:"" name:"range" help:"The range's ID. Without --key, it is split in half."`
-	Key *admin.Key    `placeholder:"KEY" help:"The first key of the new range: ${key_syntax}."`
+	ID  rangemap.RangeID `arg:"" optional:"" name:"range" help:"The range's ID. Without --key, it is split in half."`
+	Key *keytext.Key     `placeholder:"KEY" help:"The first key of the new range: ${key_syntax}."`
 	moveFlags
 }
 
 func (c rangeSplitCmd) Run(ctx context.Context) error {
-	which, m := rangeChoice{ID: c.ID}, admin.MoveRequest{Kind: planner.Split}
+	which := rangeChoice{ID: c.ID}
+	m := admin.MoveRequest{Kind: planner.Split}
 	if c.Key != nil {
-		if m.Key = *c.Key; len(m.Key) == 0 {
+		m.Key = *c.Key
+		if len(m.Key) == 0 {
 			return BadInput(fmt.Errorf("--key is empty: give the first key of the new range"))
 		}
 	}
 	if c.ID == 0 {
 		which.Key = c.Key
 	}
-	return c.request(ctx, which, m, reshaped)
+	return c.request(ctx, which, m, boundsChanged)
 }
 
 type rangeMergeCmd struct {
 	rangeChoice
-	Into atlas.RangeID `placeholder:"ID" help:"The neighbour (default: the range after it)."`
+	Into rangemap.RangeID `placeholder:"ID" help:"The neighbour (default: the range after it)."`
 	moveFlags
 }
 
 func (c rangeMergeCmd) Run(ctx context.Context) error {
 	// A merge is done when the range is gone, and not before.
-	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Merge, Into: c.Into}, func(_, _ admin.Range) bool { return false })
+	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Merge, Into: c.Into},
+		func(_, _ admin.Range) bool { return false })
 }
 
 type rangeMoveCmd struct {
 	rangeChoice
-	From atlas.NodeID `required:"" placeholder:"ID" help:"The node that loses the replica."`
-	To   atlas.NodeID `placeholder:"ID" help:"The node that gets it (default: the planner's choice)."`
+	From rangemap.NodeID `required:"" placeholder:"ID" help:"The node that loses the replica."`
+	To   rangemap.NodeID `placeholder:"ID" help:"The node that gets it (default: the planner's choice)."`
 	moveFlags
 }
 
 func (c rangeMoveCmd) Run(ctx context.Context) error {
-	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.AddLearner, From: c.From, To: c.To}, func(_, now admin.Range) bool {
-		_, stays := now.On(c.From)
-		return !stays
-	})
+	return c.request(ctx, c.rangeChoice,
+		admin.MoveRequest{Kind: planner.AddLearner, From: c.From, To: c.To},
+		func(_, now admin.Range) bool {
+			_, stays := now.On(c.From)
+			return !stays
+		})
 }
 
 type rangeTransferCmd struct {
 	rangeChoice
-	To atlas.NodeID `required:"" placeholder:"ID" help:"A node that has a replica."`
+	To rangemap.NodeID `required:"" placeholder:"ID" help:"A node that has a replica."`
 	moveFlags
 }
 
 func (c rangeTransferCmd) Run(ctx context.Context) error {
-	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Transfer, To: c.To}, func(_, now admin.Range) bool {
-		return now.Leader == c.To
-	})
+	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Transfer, To: c.To},
+		func(_, now admin.Range) bool {
+			return now.Leader == c.To
+		})
 }
 
 type rangeCancelCmd struct {
@@ -145,5 +170,6 @@ func (c rangeCancelCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return act(ctx, c.operatorFlags, fmt.Sprintf("/api/ranges/%d/cancel", id), nil, say("The move of range %d is called off.", id))
+	return act(ctx, c.operatorFlags, fmt.Sprintf("/api/ranges/%d/cancel", id), nil,
+		say("The move of range %d is cancelled.", id))
 }

@@ -7,28 +7,37 @@ import (
 	"os"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// generationFlags are taken by the commands that start a new generation.
+// generationFlags are taken by recover and restore. Both start a new generation: a new Raft group
+// for the same cluster, whose fence is above that of every leader of the old group.
 type generationFlags struct {
-	Stores []string `placeholder:"HOST:PORT" help:"Storage nodes to ask too, if none that is on record is left."`
+	Stores []string `placeholder:"HOST:PORT" help:"More storage nodes to ask. Needed only if all those in the log or the backup are gone."`
 	DryRun bool     `help:"Print the plan, and change nothing."`
+
+	IgnoreStore []string `placeholder:"NAME" help:"Ignore the answers of the storage nodes with this certificate name or address, such as a stolen certificate."`
+
+	GivenUp []rangemap.NodeID `placeholder:"ID" help:"Confirm that an earlier 'meridian range recover' gave up these storage nodes. Needed only if the command asks for it."`
 	yesFlag
 }
 
-// agree shows a plan to whoever must confirm it, and asks.
+// agree shows the plan, and asks the operator to confirm it.
 func (f generationFlags) agree(ctx context.Context, plan recovery.Plan) error {
 	if !f.Yes {
 		printPlan(os.Stderr, plan)
 	}
-	return f.confirm(ctx, "This ends the old group for good. Go on?")
+	return f.confirm(ctx, "This ends the old group for good, and starts a new one. Go on?")
 }
 
 func printPlan(out io.Writer, p recovery.Plan) {
-	fmt.Fprintf(out, "Cluster %d, generation %d, from %s as of %s.\n", p.Cluster, p.Generation, p.Source, p.SourceTime.Format(time.RFC3339))
-	fmt.Fprintf(out, "Heard from %s and %s.\n", admin.Count(p.Members, "member"), admin.Count(p.Nodes, "storage node"))
+	fmt.Fprintf(out, "Cluster %d, generation %d, from %s as of %s.\n",
+		p.Cluster, p.Generation, p.Source, p.SourceTime.Format(time.RFC3339))
+	fmt.Fprintf(out, "Heard from %s and %s.\n",
+		words.Count(p.Members, "member"), words.Count(p.Nodes, "storage node"))
 	fmt.Fprintf(out, "Timestamps start above %d (%s), and IDs above %d.\n\nNot guaranteed:\n",
 		p.Timestamp, time.UnixMilli(p.Timestamp.Millis()).UTC().Format(time.RFC3339), p.ID)
 	for _, caveat := range p.Caveats {
@@ -43,7 +52,13 @@ type recoverCmd struct {
 }
 
 func (recoverCmd) Help() string {
-	return `First start every member and storage node that is left, as before. The new generation takes the best log among them, and works out its own floors for time and IDs. It is refused while the group has a leader.
+	return `Use it only if a majority of the members is lost for good. If they can come back with their
+disks, wait for them instead: that loses nothing. It is refused while the group has a leader.
+
+First make sure that the lost members are stopped. Then start every member and storage node that is
+left, with its usual command line. The command starts a new group (a new "generation") from the most
+complete log among the survivors. It works out by itself where timestamps and IDs must resume, so
+that none is repeated. It prints its plan, with what it cannot guarantee, and asks before it acts.
 
     meridian recover --addr 10.0.0.1:2379 --dry-run
     meridian recover --addr 10.0.0.1:2379`
@@ -51,23 +66,30 @@ func (recoverCmd) Help() string {
 
 func (c recoverCmd) Run(ctx context.Context) error {
 	request := admin.Recover{DryRun: c.DryRun, Members: c.Addr, Nodes: c.Stores}
+	request.Ignored = c.IgnoreStore
+	request.GivenUp = c.GivenUp
 	if !c.DryRun && !c.Yes {
 		var plan recovery.Plan
-		if err := c.api.Post(ctx, "/api/recover", admin.Recover{DryRun: true, Members: c.Addr, Nodes: c.Stores}, &plan); err != nil {
+		trial := request
+		trial.DryRun = true
+		if err := c.api.Post(ctx, "/api/recover", trial, &plan); err != nil {
 			return err
 		}
 		if err := c.agree(ctx, plan); err != nil {
 			return err
 		}
 	}
-	// The member surveys afresh, however long the question was left open.
+	// The member collects the survivors' state again, so it does not matter how long the operator
+	// took to answer.
 	return act(ctx, c.operatorFlags, "/api/recover", request, func(plan recovery.Plan) {
 		if c.DryRun || c.Yes {
 			printPlan(os.Stdout, plan)
 		}
 		if !c.DryRun {
-			fmt.Println("The group serves again. Each lost member gets its vote back once it is started as before, even with an empty directory; " +
-				"or use `meridian member replace`. Do that soon, and take a backup.")
+			fmt.Println("The group serves again, but survives no failure until it has three " +
+				"voters.\nStart each lost member with its usual command line, even on an empty " +
+				"directory, and it gets its\nvote back. If its machine is gone, " +
+				"use `meridian member replace`. Then take a `meridian backup`.")
 		}
 	})
 }

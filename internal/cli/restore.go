@@ -7,12 +7,13 @@ import (
 	"os"
 	"slices"
 
-	"github.com/ledgerline/meridian/internal/coordinator"
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
-	"github.com/ledgerline/meridian/internal/recovery"
+	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -27,7 +28,13 @@ type restoreCmd struct {
 }
 
 func (restoreCmd) Help() string {
-	return `Run it on one member's machine, with no member running and the storage nodes left running: it asks them for the floors for time and IDs. Then start that member, and the others with empty directories. If any member survives, use 'meridian recover' instead.
+	return `Use it only if every member has lost its disk. If any member survives, use
+'meridian recover' instead.
+
+Stop all members, and leave the storage nodes running: the command asks them for the highest
+timestamp and ID that they have seen, so that none is repeated. Run it on one member's machine. It
+writes that member's data directory. Then start that member, and the others with empty directories.
+Do not run 'meridian init'.
 
     meridian restore /backups/meridian-2027-01-04 --name a --data /var/lib/meridian`
 }
@@ -42,11 +49,20 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return err
 	}
 	if self := id.Self(); !self.Is(trust.Admin, trust.Member) {
-		return BadInput(fmt.Errorf("%s may not ask the storage nodes: use a certificate with the role admin or member", self))
+		return BadInput(fmt.Errorf(
+			"%s may not ask the storage nodes: use a certificate with the role admin or member",
+			self))
+	}
+	if id != nil {
+		id.Revoke(revocation.Among(backup.Records)...)
 	}
 	survey := func() (recovery.Plan, error) {
-		members, nodes := slices.Concat(backup.Members, peers).Addrs(), append(placement.NodeAddrs(backup.Records), c.Stores...)
-		plan, err := recovery.Ask(ctx, port.Dialer{Machine: m, Identity: id}, members, nodes).Restoration(backup, peers, m.Wall().UnixMilli())
+		members := slices.Concat(backup.Members, peers).Addrs()
+		nodes := append(placement.NodeAddrs(backup.Records), c.Stores...)
+		dialer := port.Dialer{Machine: m, Identity: id}
+		answers := recovery.Ask(ctx, dialer, members, nodes, c.IgnoreStore)
+		answers.GivenUp = c.GivenUp
+		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
 		if err != nil {
 			return plan, Refused(err)
 		}
@@ -54,12 +70,13 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	plan, err := survey()
 	if err == nil && !c.DryRun && !c.Yes {
-		if err = c.agree(ctx, plan); err == nil {
-			plan, err = survey() // The question may have been open for long.
+		err = c.agree(ctx, plan)
+		if err == nil {
+			plan, err = survey() // The operator may have taken long to answer, so ask again.
 		}
 	}
 	if err == nil && !c.DryRun {
-		err = coordinator.Restore(m, c.Data, c.Name, plan.State)
+		err = member.Restore(m, c.Data, c.Name, plan.State)
 	}
 	if err != nil {
 		return err
@@ -67,8 +84,11 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	return c.report(plan)
 }
 
-// check finds everything that is wrong with the input before anyone is asked, or anything written.
-func (c restoreCmd) check(m *machine.Machine) (backup leadership.State, peers leadership.Members, err error) {
+// check validates the backup, the flags and the directory, before any process is asked or anything
+// is written. It returns the backup and the new group.
+func (c restoreCmd) check(
+	m *machine.Machine,
+) (backup leadership.State, peers leadership.Members, err error) {
 	file, err := os.Open(c.File)
 	var content []byte
 	if err == nil {
@@ -78,18 +98,22 @@ func (c restoreCmd) check(m *machine.Machine) (backup leadership.State, peers le
 	if err != nil {
 		return backup, nil, fmt.Errorf("cannot read the backup: %w", err)
 	}
-	if backup, err = recovery.DecodeBackup(content); err != nil {
+	backup, err = recovery.DecodeBackup(content)
+	if err != nil {
 		return backup, nil, fmt.Errorf("%s %w", c.File, err)
 	}
-	if peers = backup.Members.Voters(); c.Peers != "" {
-		if peers, err = leadership.ParseMembers(c.Peers); err != nil {
+	peers = backup.Members.Intended()
+	if c.Peers != "" {
+		peers, err = leadership.ParseMembers(c.Peers)
+		if err != nil {
 			return backup, nil, fmt.Errorf("--peers: %w", err)
 		}
 	}
 	if _, listed := peers.Find(leadership.IDOf(c.Name)); !listed {
-		return backup, nil, fmt.Errorf("--name %s is not in the group %s: name one of those, or give --peers", c.Name, peers)
+		return backup, nil, fmt.Errorf(
+			"--name %s is not in the group %s: name one of those, or give --peers", c.Name, peers)
 	}
-	return backup, peers, coordinator.CheckEmpty(m, c.Data)
+	return backup, peers, member.CheckEmpty(m, c.Data)
 }
 
 func (c restoreCmd) report(plan recovery.Plan) error {
@@ -102,7 +126,8 @@ func (c restoreCmd) report(plan recovery.Plan) error {
 	if c.DryRun {
 		return nil
 	}
-	fmt.Printf("Wrote %s. The group serves once all of these run, %s first and the others with empty directories:\n\n", c.Data, c.Name)
+	fmt.Printf("Wrote %s. The group serves once all of these run, "+
+		"%s first and the others with empty directories:\n\n", c.Data, c.Name)
 	for _, member := range plan.State.Members {
 		dir := defaultData(member)
 		if member.Name == c.Name {

@@ -23,7 +23,10 @@ type shell struct {
 }
 
 func shellFor(t *testing.T, c *cluster.Cluster) shell {
-	return shell{T: t, env: []string{"MERIDIAN_ADDR=" + c.AddrFlag(), "MERIDIAN_CERTS=" + c.Certs(trust.Admin)}}
+	return shell{
+		T:   t,
+		env: []string{"MERIDIAN_ADDR=" + c.AddrFlag(), "MERIDIAN_CERTS=" + c.Certs(trust.Admin)},
+	}
 }
 
 func (s shell) typing(text string) shell {
@@ -32,8 +35,11 @@ func (s shell) typing(text string) shell {
 }
 
 func (s shell) command(line string) *exec.Cmd {
-	cmd := exec.CommandContext(labtest.Context(s), labtest.Binary(s), strings.Fields(line)...)
-	cmd.Dir, cmd.Env, cmd.Stdin = s.dir, append(os.Environ(), s.env...), strings.NewReader(s.typed)
+	cmd := exec.CommandContext(labtest.Context(s), labtest.Program(s, "meridian"),
+		strings.Fields(line)...)
+	cmd.Dir = s.dir
+	cmd.Env = append(os.Environ(), s.env...)
+	cmd.Stdin = strings.NewReader(s.typed)
 	return cmd
 }
 
@@ -41,11 +47,14 @@ func (s shell) command(line string) *exec.Cmd {
 func (s shell) try(line string, code int, pattern string) (stdout string, err error) {
 	var out, errs strings.Builder
 	cmd := s.command(line)
-	cmd.Stdout, cmd.Stderr = &out, &errs
+	cmd.Stdout = &out
+	cmd.Stderr = &errs
 	cmd.Run()
 	all := out.String() + errs.String()
-	if got := cmd.ProcessState.ExitCode(); got != code || !regexp.MustCompile("(?m)"+pattern).MatchString(all) {
-		return "", fmt.Errorf("meridian %s: exit %d, and\n%s\nwant exit %d, and %s", line, got, all, code, pattern)
+	got := cmd.ProcessState.ExitCode()
+	if got != code || !regexp.MustCompile("(?m)"+pattern).MatchString(all) {
+		return "", fmt.Errorf("meridian %s: exit %d, and\n%s\nwant exit %d, and %s",
+			line, got, all, code, pattern)
 	}
 	if code == exitBadInput && strings.Count(errs.String(), "\n") != 1 {
 		return "", fmt.Errorf("meridian %s: bad input gets one line, not\n%s", line, errs.String())
@@ -53,7 +62,7 @@ func (s shell) try(line string, code int, pattern string) (stdout string, err er
 	return out.String(), nil
 }
 
-// fails runs a command once.
+// fails runs a command once, and checks its exit code and its output.
 func (s shell) fails(code int, line, pattern string) {
 	s.Helper()
 	if _, err := s.try(line, code, pattern); err != nil {
@@ -61,8 +70,8 @@ func (s shell) fails(code int, line, pattern string) {
 	}
 }
 
-// until repeats a command until it gives what is wanted. A busy machine may cause an election at any time,
-// and a new leader needs a moment before it moves anything.
+// until repeats a command until it gives what is wanted. A busy machine may cause an election at
+// any time, and a new leader needs a moment before it moves anything.
 func (s shell) until(code int, line, pattern string) (stdout string) {
 	s.Helper()
 	labtest.Await(s, func() (err error) {
@@ -72,7 +81,11 @@ func (s shell) until(code int, line, pattern string) (stdout string) {
 	return stdout
 }
 
-func (s shell) shows(line, pattern string) { s.Helper(); s.until(0, line, pattern) }
+// shows repeats a command until it succeeds with output that matches pattern.
+func (s shell) shows(line, pattern string) {
+	s.Helper()
+	s.until(0, line, pattern)
+}
 
 func asJSON[T any](s shell, line string) (value T) {
 	s.Helper()

@@ -5,9 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/dustin/go-humanize"
+
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
 type statusCmd struct {
@@ -16,32 +21,52 @@ type statusCmd struct {
 }
 
 func (statusCmd) Help() string {
-	return `Any one member can answer, also without a majority. The exit code is 3 if none leads.
+	return `Any one member can answer, even without a majority. The exit code is 3 if no leader answers.
+
+The first word is the verdict:
+
+    HEALTHY      everything is served, and there is no warning
+    DEGRADED     everything is served, but a warning needs attention
+    UNKNOWN      there is no evidence of whether something is served
+    IMPAIRED     timestamps are served, but some keys are not
+    UNAVAILABLE  no member leads, so timestamps and routes are refused
+
+Each range is counted as served, unavailable or unknown. The first two need evidence from the
+storage nodes, and the output says how old that evidence may be.
 
     meridian status --addr 10.0.0.1:2379,10.0.0.2:2379
     meridian status --json | jq -r .leader`
 }
 
-var verdictColours = map[admin.Verdict]colour{admin.Healthy: green, admin.Degraded: yellow, admin.Impaired: red, admin.Unavailable: red}
+var verdictColours = map[health.Verdict]colour{
+	health.Healthy:     green,
+	health.Degraded:    yellow,
+	health.Unknown:     red,
+	health.Impaired:    red,
+	health.Unavailable: red,
+}
 
 func (c statusCmd) Run(ctx context.Context) error {
-	var o admin.Overview
+	var o health.Overview
 	if err := c.api.Get(ctx, "/api/overview", &o); err != nil {
 		return err
 	}
 	switch err := present(c.operatorFlags, o, printOverview); {
 	case err != nil:
 		return err
-	case o.Verdict == admin.Unavailable:
+	case o.Verdict == health.Unavailable:
 		return Unavailable(errors.New("no member leads"))
+	case o.Leader == "":
+		return Unavailable(errors.New("no leader answers"))
 	case c.Strict && len(o.Warnings) > 0:
-		return exitError{errors.New(admin.Count(len(o.Warnings), "warning")), exitWarnings}
+		return exitError{errors.New(words.Count(len(o.Warnings), "warning")), exitWarnings}
 	}
 	return nil
 }
 
-func printOverview(o admin.Overview) {
-	fmt.Printf("%s: %s.\n", verdictColours[o.Verdict].paint(strings.ToUpper(string(o.Verdict))), o.Summary)
+func printOverview(o health.Overview) {
+	fmt.Printf("%s: %s.\n",
+		verdictColours[o.Verdict].paint(strings.ToUpper(string(o.Verdict))), o.Summary)
 	if o.Leader != "" {
 		fmt.Println(survival(o))
 	}
@@ -51,20 +76,35 @@ func printOverview(o admin.Overview) {
 	for _, w := range o.Warnings {
 		fmt.Printf("%s %s\n    to do: %s\n", verdictColours[w.Verdict].paint("!"), w.Text, w.Remedy)
 	}
+	for _, note := range o.Notes {
+		fmt.Printf("\nNote: %s\n", note)
+	}
 	fmt.Println()
 	printMembers(o.Members)
+	if o.FormatLevel != 0 {
+		fmt.Printf("The members use format level %d.\n", o.FormatLevel)
+	}
+	printLeadership(o)
+	if len(o.Network.Frontends) > 0 {
+		fmt.Println()
+		printFrontends(o)
+	}
 	if c := o.Census; c != nil && c.Stores > 0 {
 		fmt.Println()
 		t := newTable()
 		t.row("Storage", fmt.Sprintf("%s in %s, %s used of %s",
-			admin.Count(c.Stores, "node"), admin.Count(c.Racks, "rack"), admin.Size(c.UsedBytes), admin.Size(c.CapacityBytes)))
-		t.row("Data", fmt.Sprintf("%s in %s", admin.Size(c.Bytes), admin.Count(c.Ranges, "range")))
+			words.Count(c.Stores, "node"), words.Count(c.Racks, "rack"), words.Size(c.UsedBytes),
+			words.Size(c.CapacityBytes)))
+		t.row("Data", fmt.Sprintf("%s in %s", words.Size(c.Bytes), words.Count(c.Ranges, "range")))
+		t.row("Ranges", describeAvailability(c))
 		t.row("Moving", activity(c.Progress))
 		t.Flush()
 	}
 }
 
-func survival(o admin.Overview) string {
+// survival says which further failures the cluster can survive, which it cannot, and which are not
+// known.
+func survival(o health.Overview) string {
 	var can, cannot []string
 	add := func(survives bool, yes, no string) {
 		if survives {
@@ -73,10 +113,15 @@ func survival(o admin.Overview) string {
 			cannot = append(cannot, no)
 		}
 	}
-	add(o.Survives.Members > 0, "any "+admin.Count(o.Survives.Members, "member"), "a member")
-	if o.Ranges > 0 {
-		add(o.Survives.Stores > 0, "any "+admin.Count(o.Survives.Stores, "storage node"), "a storage node")
-		add(o.Survives.Rack, "any 1 rack of storage nodes", "a rack")
+	add(o.Survives.Members > 0, "any "+words.Count(o.Survives.Members, "member"), "a member")
+	if o.Survives.StoresKnown {
+		add(o.Survives.Stores > 0,
+			"any "+words.Count(o.Survives.Stores, "storage node"), "a storage node")
+		// Which racks the members are in is not recorded.
+		rack := "any 1 rack that holds at most " + words.Count(o.Survives.Members, "member")
+		add(o.Survives.Rack, rack, "a rack")
+	} else if o.Keys == availability.Unavailable {
+		cannot = append(cannot, "a storage node", "a rack")
 	}
 	var sentences []string
 	if len(can) > 0 {
@@ -85,19 +130,37 @@ func survival(o admin.Overview) string {
 	if len(cannot) > 0 {
 		sentences = append(sentences, "It cannot afford to lose: "+strings.Join(cannot, "; ")+".")
 	}
+	hasStorage := o.Census == nil || o.Stores > 0
+	if hasStorage && !o.Survives.StoresKnown && o.Keys != availability.Unavailable {
+		sentences = append(sentences,
+			"It is not known whether it can lose a storage node or a rack.")
+	}
 	return strings.Join(sentences, "\n")
 }
 
+func describeAvailability(c *health.Census) string {
+	age := time.Duration(c.EvidenceAgeMillis) * time.Millisecond
+	return fmt.Sprintf("%s served, %s unavailable, %s unknown, on evidence up to about %v old",
+		humanize.Comma(int64(c.Served)), humanize.Comma(int64(c.Unavailable)),
+		humanize.Comma(int64(c.Unknown)), age.Round(time.Second))
+}
+
+// activity describes what the planner is moving, and how long that should take.
 func activity(p planner.Progress) string {
 	text := "nothing"
 	if p.Moves > 0 {
-		text = admin.Count(p.Moves, "range")
+		text = words.Count(p.Moves, "range")
 	}
 	if p.BytesPerS > 0 {
-		text += fmt.Sprintf(", copying at up to %s/s", admin.Size(p.BytesPerS))
+		text += fmt.Sprintf(", copying at up to %s/s", words.Size(p.BytesPerS))
 	}
-	if p.TimeLeft > 0 {
-		text += fmt.Sprintf("; %s and about %v to go", admin.Size(p.BytesLeft), p.TimeLeft)
+	switch {
+	case p.TimeLeft > 0:
+		text += fmt.Sprintf("; %s to go, which takes %v at the recent rate of %s/s",
+			words.Size(p.BytesLeft), p.TimeLeft, words.Size(p.FinishedBytesPerS))
+	case p.BytesLeft > 0 && p.Moves > 0 && p.FinishedBytesPerS == 0:
+		text += fmt.Sprintf("; %s to go, and no estimate until a copy has finished",
+			words.Size(p.BytesLeft))
 	}
 	return text
 }

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/ledgerline/meridian/internal/store"
+	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
 // table prints columns for people. Nothing shows until Flush.
@@ -27,7 +27,8 @@ func newTable(headings ...any) table {
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		if texts[i] = fmt.Sprint(cell); texts[i] == "" {
+		texts[i] = fmt.Sprint(cell)
+		if texts[i] == "" {
 			texts[i] = "-"
 		}
 	}
@@ -54,7 +55,8 @@ func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
 func labelList(labels map[string]string) string {
 	var pairs []string
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		if key != store.LayoutLabel { // It is long, the same on every node, and set by no person.
+		// Leave out the layout label, which is long, automatic, and the same on every node.
+		if key != pdext.LayoutLabel {
 			pairs = append(pairs, key+"="+labels[key])
 		}
 	}

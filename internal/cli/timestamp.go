@@ -28,15 +28,24 @@ func (c *timestampCmd) Run(ctx context.Context) (err error) {
 	var ts client.Timestamp
 	if c.Explain != nil {
 		ts = client.Timestamp(*c.Explain)
-	} else if ts, err = c.ask(ctx); err != nil {
-		return err
+	} else {
+		ts, err = c.ask(ctx)
+		if err != nil {
+			return err
+		}
 	}
 	at := ts.Time().UTC().Format("2006-01-02T15:04:05.000Z")
 	switch {
 	case c.JSON:
-		return PrintJSON(map[string]any{"timestamp": ts, "time": at, "physical": ts.Time().UnixMilli(), "logical": ts.Counter()})
+		return PrintJSON(map[string]any{
+			"timestamp": ts,
+			"time":      at,
+			"physical":  ts.Time().UnixMilli(),
+			"logical":   ts.Counter(),
+		})
 	case c.Explain != nil:
-		fmt.Printf("timestamp  %d\ntime       %s\nphysical   %d ms since 1970\nlogical    %d\n", ts, at, ts.Time().UnixMilli(), ts.Counter())
+		fmt.Printf("timestamp  %d\ntime       %s\nphysical   %d ms since 1970\nlogical    %d\n",
+			ts, at, ts.Time().UnixMilli(), ts.Counter())
 	default:
 		fmt.Println(ts)
 	}
@@ -50,14 +59,16 @@ func (c *timestampCmd) ask(ctx context.Context) (client.Timestamp, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	gateway, err := client.Dial(ctx, c.Addr, client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
+	gateway, err := client.Dial(ctx, c.Addr,
+		client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
 	if err != nil {
 		return 0, Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
 	}
 	defer gateway.Close()
 	ts, err := gateway.Timestamp(ctx)
 	if err != nil {
-		return 0, Unavailable(fmt.Errorf("no timestamp within %v (%w): see `meridian status`", c.Timeout, err))
+		return 0, Unavailable(fmt.Errorf("no timestamp within %v (%w): see `meridian status`",
+			c.Timeout, err))
 	}
 	return ts, nil
 }

@@ -6,17 +6,44 @@ import (
 	"runtime/metrics"
 )
 
-// minGarbageBytes keeps a small heap from being collected every moment.
+// minGarbageBytes is the least garbage that is allowed between two collections, so that a small
+// heap is not collected all the time.
 const minGarbageBytes = 160 << 20
 
-// PaceCollector lets this process gather, between collections, as much garbage as a collection has to scan,
-// and minGarbageBytes at least. Go's default is as much as is live, which would double the memory of a view
-// that costs nothing to collect, since it has no pointers.
+// ballast makes the live heap look minGarbageBytes larger. Nothing writes to it, so it takes
+// address space but no memory. It is in pieces, because the runtime zeroes, and so touches, the
+// whole of an allocation that overlaps a page which has been used before.
+//
+// Without it, a small heap would need a GOGC of 4,000%. That setting is corrected only some time
+// after each collection, and late when the processors are busy. A heap that had just grown to 500
+// MB would meanwhile be allowed 20 GB of garbage. With the ballast, GOGC is never much above 100%.
+var ballast [minGarbageBytes >> 20]*[1 << 20]byte
+
+// PaceCollector lets this process gather, between two collections, as much garbage as a collection
+// has to scan, and at least minGarbageBytes. Go's default is as much garbage as the whole live
+// heap. That would double the memory of the range map for no gain: it has no pointers, so
+// collections need not scan it.
 func PaceCollector() {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	debug.SetGCPercent(-1)
+	for i := range ballast {
+		ballast[i] = new([1 << 20]byte)
+	}
+	runtime.GC() // The ballast counts as live only once a collection has seen it.
+	paceNextCollection()
+}
+
+// paceNextCollection sets GOGC, and arranges to be called again after the next collection.
+func paceNextCollection() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/scan/total:bytes"},
+		{Name: "/gc/scan/stack:bytes"},
+	}
 	metrics.Read(samples)
-	live, scanned, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	// The runtime takes the percentage of the live heap and the stacks, or of 4 MB if that is more.
-	debug.SetGCPercent(max(int(100*max(scanned, minGarbageBytes)/max(live+stacks, 4<<20)), 1))
-	runtime.AddCleanup(new([64]byte), func(struct{}) { PaceCollector() }, struct{}{})
+	live := samples[0].Value.Uint64()
+	scanned := samples[1].Value.Uint64()
+	stacks := samples[2].Value.Uint64()
+	// The runtime takes the percentage of the live heap and the stacks.
+	debug.SetGCPercent(max(int(100*max(scanned, minGarbageBytes)/(live+stacks)), 1))
+	runtime.AddCleanup(new([64]byte), func(struct{}) { paceNextCollection() }, struct{}{})
 }

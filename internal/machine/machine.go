@@ -1,6 +1,7 @@
-// Package machine is what a process takes from its host: two clocks, a disk, a network, and a little
-// memory that lasts until the next boot. Members, relays and storage nodes reach these only through a
-// Machine, so that the lab can hand them one that lies, while a process started normally has no hook at all.
+// Package machine is what a process takes from its host: two clocks, a disk, a network, and a
+// little memory that lasts until the next boot. Members, relays and storage nodes reach these only
+// through a Machine. The lab can therefore hand them one that has faults, while a process that is
+// started normally has no hook for injecting any.
 package machine
 
 import (
@@ -9,6 +10,7 @@ import (
 	"net"
 	"os"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -16,17 +18,20 @@ import (
 
 // Machine is a host. Its functions are safe for concurrent use.
 type Machine struct {
-	// Now is the time since boot, suspend included. It never goes back, but a frozen VM can stop it.
+	// Now is the monotonic clock: the time since boot, including any suspend (CLOCK_BOOTTIME). It
+	// never goes back, but it can stand still while a virtual machine is frozen.
 	Now func() time.Duration
-	// Wall is the calendar time, which may step by any amount in either direction.
+	// Wall is the wall clock, which may step by any amount in either direction.
 	Wall func() time.Time
 	// FS holds the data directory.
 	FS vfs.FS
 	// Dial opens a TCP connection to another process.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
-	// Hears says whether a message from the process that listens on addr reaches this one.
+	// Hears says whether a message from the process that listens on addr reaches this one. It is
+	// always true on a real host. The lab uses it to cut links in one direction.
 	Hears func(addr string) bool
-	// BootDir is memory that outlives the process but not the boot, and is never restored with a disk.
+	// BootDir is a directory in memory, for rollback markers. It outlives the process but not the
+	// boot, and is never put back with a disk.
 	BootDir string
 }
 
@@ -58,7 +63,7 @@ func (m *Machine) SyncDir(path string) error {
 	return dir.Sync()
 }
 
-// Sleep waits for d or the end of ctx, and says whether ctx lives on.
+// Sleep waits for d or until ctx ends, and returns false if ctx has ended.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-ctx.Done():
@@ -67,10 +72,15 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// sinceBoot makes a raw system call, which is safe since the call cannot block. A frontend's loop
+// reads the clock in each pass. In an ordinary system call the Go scheduler could give the loop's
+// processor to another goroutine.
 func sinceBoot() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("this kernel has no CLOCK_BOOTTIME: %v", err))
+	_, _, errno := unix.RawSyscall(
+		unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
+	if errno != 0 {
+		panic(fmt.Sprintf("this kernel has no CLOCK_BOOTTIME: %v", errno))
 	}
 	return time.Duration(now.Nano())
 }

@@ -6,39 +6,46 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/meridian/internal/api/pdapi"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdapi"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
-	"github.com/ledgerline/meridian/internal/placement/mirror"
+	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
 const clusterID = 7
 
-// group is three members with real ports, views and disks, and in place of consensus a log that the test
-// rules: it says who leads, and who has not yet noticed that it no longer does.
+// group is three members with real ports, range maps and disks. In place of consensus it has a log
+// that the test controls: the test says who leads, and who has not yet noticed that it no longer
+// does.
 type group struct {
 	t       *testing.T
 	ctx     context.Context
 	members []*member
+	clock   *stallFreeClock
 	// skipped is added to every member's clock.
 	skipped atomic.Int64
+	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
+	listeners sync.Map
 
 	mu      sync.Mutex
 	records map[string][]byte
@@ -48,14 +55,15 @@ type group struct {
 
 type member struct {
 	*group
-	addr         string
-	disk         *vfs.MemFS
-	bootDir      string
-	fromTheStart bool
+	addr    string
+	disk    *vfs.MemFS
+	bootDir string
 	// deaf members hear no other, and no other hears them.
-	deaf    atomic.Bool
-	term    atomic.Pointer[term]
-	elected chan *term
+	deaf atomic.Bool
+	// full disks fail every write.
+	full, failedToWrite atomic.Bool
+	term                atomic.Pointer[term]
+	elected             chan *term
 
 	service *placement.Service
 	conn    *grpc.ClientConn
@@ -75,21 +83,64 @@ func newGroup(t *testing.T) *group {
 	pd := g.members[0].pd
 	first := report(100, "", "", 1, 1).Region
 	first.Peers = first.Peers[:1]
-	g.accepted(pd.Bootstrap(g.ctx, &pdpb.BootstrapRequest{Header: header(), Store: store(1), Region: first}))
+	g.accepted(pd.Bootstrap(g.ctx, &pdpb.BootstrapRequest{
+		Header: header(),
+		Store:  store(1),
+		Region: first,
+	}))
 	for id := range uint64(6) {
-		g.accepted(pd.PutStore(g.ctx, &pdpb.PutStoreRequest{Header: header(), Store: store(id + 1)}))
+		g.accepted(pd.PutStore(g.ctx, &pdpb.PutStoreRequest{
+			Header: header(),
+			Store:  store(id + 1),
+		}))
 	}
 	return g
+}
+
+// stallFreeClock leaves out the times when this process does not run. Tests skip to within a second
+// of a timer and expect it not to have fired, which a stall on a busy machine would make untrue.
+type stallFreeClock struct {
+	mu      sync.Mutex
+	readAt  time.Time
+	elapsed time.Duration
+}
+
+const longestClockStep = 50 * time.Millisecond
+
+func startStallFreeClock(ctx context.Context) *stallFreeClock {
+	c := &stallFreeClock{readAt: time.Now(), elapsed: machine.Real().Now()}
+	go func() {
+		for machine.Sleep(ctx, longestClockStep/5) {
+			c.now()
+		}
+	}()
+	return c
+}
+
+func (c *stallFreeClock) now() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	readAt := time.Now()
+	c.elapsed += min(readAt.Sub(c.readAt), longestClockStep)
+	c.readAt = readAt
+	return c.elapsed
 }
 
 func newEmptyGroup(t *testing.T) *group {
 	t.Parallel()
 	g := &group{t: t, ctx: labtest.Context(t), records: map[string][]byte{}}
+	g.clock = startStallFreeClock(t.Context())
 	for range 3 {
 		addr, reservation, err := cluster.ReserveAddr()
 		labtest.Must(t, err)
 		t.Cleanup(func() { reservation.Close() })
-		g.members = append(g.members, &member{group: g, addr: addr, disk: vfs.NewCrashableMem(), bootDir: t.TempDir(), elected: make(chan *term, 1)})
+		g.members = append(g.members, &member{
+			group:   g,
+			addr:    addr,
+			disk:    vfs.NewCrashableMem(),
+			bootDir: t.TempDir(),
+			elected: make(chan *term, 1),
+		})
 	}
 	for _, m := range g.members {
 		m.start()
@@ -100,24 +151,39 @@ func newEmptyGroup(t *testing.T) *group {
 }
 
 func (m *member) start() {
-	m.fromTheStart = len(m.Records("")) == 0
 	host := machine.Real()
-	now := host.Now
-	host.Now = func() time.Duration { return now() + time.Duration(m.skipped.Load()) }
-	host.FS, host.BootDir = m.disk, m.bootDir
+	host.Now = func() time.Duration { return m.clock.now() + time.Duration(m.skipped.Load()) }
+	host.BootDir = m.bootDir
+	host.FS = errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if m.full.Load() && op.Kind == errorfs.OpFileWrite {
+			m.failedToWrite.Store(true)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
 	host.Hears = func(addr string) bool { return !m.deaf.Load() }
+	host.Dial = m.dialOrProbe(host.Dial)
 	dialer := port.Dialer{Machine: host}
 	p, err := port.Listen(m.addr, nil)
 	labtest.Must(m.t, err)
 	m.service = placement.New(m, dialer, "/")
-	rpc, mux, etcd := port.NewGRPCServer(nil), http.NewServeMux(), &pdapi.Etcd{Service: m.service, Dialer: dialer}
+	forwarder := pdapi.NewForwarder(dialer, pdapi.Group{
+		Members: func() []string { return slices.Collect(maps.Keys(m.Group().Votes)) },
+		Leader:  m.LeaderAddr,
+		Cluster: func() uint64 { return clusterID },
+		Leads:   func() bool { return m.Term() != nil },
+	})
+	rpc := port.NewGRPCServer(nil, forwarder.Options()...)
+	mux := http.NewServeMux()
+	etcd := &pdapi.Etcd{Service: m.service}
 	pdpb.RegisterPDServer(rpc, &pdapi.Placement{Service: m.service})
 	etcdpb.RegisterKVServer(rpc, etcd)
 	m.service.Handle(mux)
 	web := port.NewHTTPServer(mux)
 	ctx, cancel := context.WithCancel(m.ctx)
 	var tasks sync.WaitGroup
-	rpcListener, webListener := p.GRPC(), p.HTTP()
+	rpcListener := p.GRPC()
+	webListener := p.HTTP()
 	tasks.Go(func() { rpc.Serve(rpcListener) })
 	tasks.Go(func() { web.Serve(webListener) })
 	tasks.Go(func() { p.Serve() })
@@ -129,7 +195,7 @@ func (m *member) start() {
 		m.resign()
 		cancel()
 		m.conn.Close()
-		etcd.Close()
+		forwarder.Close()
 		rpc.Stop()
 		web.Close()
 		p.Close()
@@ -137,14 +203,15 @@ func (m *member) start() {
 	})
 }
 
-// losePower stops a member and drops what it had not synced. It keeps its marks as they were then, since a real group
-// without them would elect nobody until every member was back.
+// losePower stops a member and drops what it had not synced. It keeps its rollback markers as they
+// were then, since a real group without them would elect nobody until every member was back.
 func (m *member) losePower() {
 	marks := m.t.TempDir()
 	labtest.Must(m.t, os.CopyFS(marks, os.DirFS(m.bootDir)))
 	survived := m.disk.CrashClone(vfs.CrashCloneCfg{})
 	m.stop()
-	m.disk, m.bootDir = survived, marks
+	m.disk = survived
+	m.bootDir = marks
 }
 
 // lead elects m. An earlier leader goes on believing that it leads, until it resigns.
@@ -173,12 +240,22 @@ func (m *member) leader() *placement.Leader {
 	return l
 }
 
-func (m *member) Group() mirror.Group {
+func (m *member) Group() routesyncer.Group {
 	votes := map[string]bool{}
 	for _, each := range m.members {
 		votes[each.addr] = true
 	}
-	return mirror.Group{ClusterID: clusterID, Self: m.addr, Votes: votes, FromTheStart: m.fromTheStart}
+	return routesyncer.Group{ClusterID: clusterID, Self: m.addr, Votes: votes}
+}
+
+func (m *member) HandOverTo(_ context.Context, addr string) error {
+	for _, other := range m.members {
+		if other.addr == addr {
+			m.resign()
+			other.lead()
+		}
+	}
+	return nil
 }
 
 func (g *group) Busy() bool { return false }
@@ -193,7 +270,9 @@ func (g *group) Records(prefix string) map[string][]byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	records := maps.Clone(g.records)
-	maps.DeleteFunc(records, func(key string, value []byte) bool { return value == nil || !strings.HasPrefix(key, prefix) })
+	maps.DeleteFunc(records, func(key string, value []byte) bool {
+		return value == nil || !strings.HasPrefix(key, prefix)
+	})
 	return records
 }
 
@@ -213,7 +292,9 @@ func (m *member) AwaitTerm(ctx context.Context) (placement.Term, error) {
 	}
 }
 
-func (t *term) Fence() leadership.Fence       { return leadership.Fence{Generation: 1, Term: t.number} }
+func (t *term) Fence() leadership.Fence {
+	return leadership.Fence{Generation: 1, Term: t.number}
+}
 func (t *term) Done() <-chan struct{}         { return t.done }
 func (t *term) Confirm(context.Context) error { return t.ifCurrent(func() {}) }
 
@@ -222,7 +303,10 @@ func (t *term) Commit(_ context.Context, records map[string][]byte) error {
 }
 
 func (t *term) AllocIDs(_ context.Context, n uint64) (first uint64, err error) {
-	err = t.ifCurrent(func() { first, t.lastID = t.lastID+1, t.lastID+n })
+	err = t.ifCurrent(func() {
+		first = t.lastID + 1
+		t.lastID += n
+	})
 	return first, err
 }
 
@@ -234,7 +318,7 @@ func (t *term) ifCurrent(do func()) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.current != t {
-		return errors.New("a witness has seen a higher term")
+		return errors.New("a voter has seen a higher term")
 	}
 	do()
 	return nil
@@ -260,7 +344,11 @@ func store(id uint64) *metapb.Store {
 
 // report is of a range on nodes 1, 2 and 3, led from node 1.
 func report(id uint64, start, end string, version, confVer uint64) *pdpb.RegionHeartbeatRequest {
-	peers := []*metapb.Peer{{Id: id + 1, StoreId: 1}, {Id: id + 2, StoreId: 2}, {Id: id + 3, StoreId: 3}}
+	peers := []*metapb.Peer{
+		{Id: id + 1, StoreId: 1},
+		{Id: id + 2, StoreId: 2},
+		{Id: id + 3, StoreId: 3},
+	}
 	return &pdpb.RegionHeartbeatRequest{
 		Header: header(), Leader: peers[0], Term: 5, ApproximateSize: 96e6,
 		Region: &metapb.Region{
@@ -289,7 +377,10 @@ func (m *member) send(reports ...*pdpb.RegionHeartbeatRequest) pdpb.PD_RegionHea
 // route returns the first answer for a key.
 func (m *member) route(key string) *metapb.Region {
 	m.t.Helper()
-	answer, err := m.pd.GetRegion(m.ctx, &pdpb.GetRegionRequest{Header: header(), RegionKey: []byte(key)})
+	answer, err := m.pd.GetRegion(m.ctx, &pdpb.GetRegionRequest{
+		Header:    header(),
+		RegionKey: []byte(key),
+	})
 	m.accepted(answer, err)
 	return answer.Region
 }
@@ -297,7 +388,8 @@ func (m *member) route(key string) *metapb.Region {
 // tell sends reports, and returns once the last has been given out as a route.
 func (m *member) tell(reports ...*pdpb.RegionHeartbeatRequest) pdpb.PD_RegionHeartbeatClient {
 	m.t.Helper()
-	stream, last := m.send(reports...), reports[len(reports)-1].Region
+	stream := m.send(reports...)
+	last := reports[len(reports)-1].Region
 	labtest.Await(m.t, func() error {
 		if got := m.route(string(last.StartKey)); got.String() != last.String() {
 			return errors.New("the route is still " + got.String())

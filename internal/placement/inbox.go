@@ -7,38 +7,42 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// inboxSize reports of one stream wait at most, and take a fraction of a millisecond to absorb. Beyond that
-// the stream is not read, so the transport holds the node back and nothing is sent twice.
+// inboxSize is how many reports of one stream can wait. That many take a fraction of a millisecond
+// to apply. While the inbox is full the stream is not read, so gRPC's flow control holds the node
+// back (backpressure). Dropping reports instead would cause retries, and so feed the overload.
 const inboxSize = 128
 
-// trays are lent to inboxes while they have reports. The memory of each report is used again for the next
-// in its place, so a flood leaves no garbage.
-var trays = sync.Pool{New: func() any { return new(tray) }}
+// An inbox has a buffer only while it has reports. Each slot of a buffer reuses the memory of its
+// last report's keys and replicas, so a flood of reports makes no garbage.
+var reportBuffers = sync.Pool{New: func() any { return new(reportBuffer) }}
 
-type tray struct {
-	reports [inboxSize]atlas.Range
+type reportBuffer struct {
+	reports [inboxSize]rangemap.Range
 	len     int
 }
 
-// inbox holds a stream's reports, at most one of each range, until they are absorbed.
+// inbox holds a stream's reports until they are applied to the range map. It has at most one of
+// each range: a later report replaces an earlier one.
 type inbox struct {
-	// emptied holds one signal at most.
+	// emptied wakes an add that is waiting for room. It holds one signal at most.
 	emptied chan struct{}
 
 	mu sync.Mutex
-	// waiting is nil if no report is.
-	waiting *tray
+	// waiting is nil if the inbox is empty.
+	waiting *reportBuffer
 }
 
-// add copies a report in, waiting for room if it must. It says whether the inbox was empty.
-func (in *inbox) add(ctx context.Context, r atlas.Range) (first bool, err error) {
+// add copies a report in, waiting for room if it must. It reports whether the inbox was empty, in
+// which case the caller must queue the session.
+func (in *inbox) add(ctx context.Context, r rangemap.Range) (first bool, err error) {
 	for {
 		in.mu.Lock()
-		if first = in.waiting == nil; first {
-			in.waiting = trays.Get().(*tray)
+		first = in.waiting == nil
+		if first {
+			in.waiting = reportBuffers.Get().(*reportBuffer)
 		}
 		added, err := in.waiting.add(r)
 		in.mu.Unlock()
@@ -53,47 +57,56 @@ func (in *inbox) add(ctx context.Context, r atlas.Range) (first bool, err error)
 	}
 }
 
-func (t *tray) add(r atlas.Range) (added bool, err error) {
+// add returns false, and no error, if the report must wait until the buffer has been emptied.
+func (b *reportBuffer) add(r rangemap.Range) (added bool, err error) {
 	place := 0
-	for place < t.len && t.reports[place].ID != r.ID {
+	for place < b.len && b.reports[place].ID != r.ID {
 		place++
 	}
 	if place == inboxSize {
 		return false, nil
 	}
-	old := &t.reports[place]
+	old := &b.reports[place]
 	switch {
-	case place == t.len:
-		t.len++
-	case !sameShape(&r, old):
-		// It might be rejected where the waiting one would not, so it must not replace that.
+	case place == b.len:
+		b.len++
+	case !sameKeysAndNodes(&r, old):
+		// The new report might be rejected where the waiting one would be accepted, so it must not
+		// replace that.
 		return false, nil
-	case r.Epoch.Version < old.Epoch.Version || r.Epoch.ConfVer < old.Epoch.ConfVer || r.Term < old.Term:
-		return false, fmt.Errorf("%w: range %d has already reported epoch %v in Raft term %d", atlas.ErrStale, r.ID, old.Epoch, old.Term)
+	case r.Epoch.Version < old.Epoch.Version || r.Epoch.ConfVer < old.Epoch.ConfVer ||
+		r.Term < old.Term:
+		return false, fmt.Errorf("%w: range %d has already reported epoch %v in Raft term %d",
+			rangemap.ErrStale, r.ID, old.Epoch, old.Term)
 	}
-	r.Start, r.End = append(old.Start[:0], r.Start...), append(old.End[:0], r.End...)
+	r.Start = append(old.Start[:0], r.Start...)
+	r.End = append(old.End[:0], r.End...)
 	r.Replicas = append(old.Replicas[:0], r.Replicas...)
 	*old = r
 	return true, nil
 }
 
-// sameShape says whether r has the keys and nodes of old, and is at least as fresh.
-func sameShape(r, old *atlas.Range) bool {
-	return bytes.Equal(r.Start, old.Start) && bytes.Equal(r.End, old.End) && (r.Fresh || !old.Fresh) &&
-		slices.EqualFunc(r.Replicas, old.Replicas, func(a, b atlas.Replica) bool { return a.Node == b.Node })
+// sameKeysAndNodes says whether r has the keys and nodes of old, and is at least as fresh.
+func sameKeysAndNodes(r, old *rangemap.Range) bool {
+	return bytes.Equal(r.Start, old.Start) && bytes.Equal(r.End, old.End) &&
+		(r.Fresh || !old.Fresh) &&
+		slices.EqualFunc(r.Replicas, old.Replicas, func(a, b rangemap.Replica) bool {
+			return a.Node == b.Node
+		})
 }
 
-// empty lends the waiting reports to absorb. There must be some.
-func (in *inbox) empty(absorb func([]atlas.Range)) {
+// empty calls absorb with the waiting reports, which are valid only during that call. The inbox
+// must have some.
+func (in *inbox) empty(absorb func([]rangemap.Range)) {
 	in.mu.Lock()
-	t := in.waiting
+	b := in.waiting
 	in.waiting = nil
 	in.mu.Unlock()
 	select {
 	case in.emptied <- struct{}{}:
-	default:
+	default: // A signal is pending already.
 	}
-	absorb(t.reports[:t.len])
-	t.len = 0
-	trays.Put(t)
+	absorb(b.reports[:b.len])
+	b.len = 0
+	reportBuffers.Put(b)
 }

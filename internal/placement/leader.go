@@ -8,13 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/placement/mirror"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/routesyncer"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
-// The keys of placement's records in the log. Values are JSON.
+// These are the keys of placement's records in the consensus log. The values are JSON.
 const (
 	recordPrefix  = "placement/"
 	firstRangeKey = recordPrefix + "first-range"
@@ -22,105 +23,143 @@ const (
 	silencesKey   = recordPrefix + "silences"
 	policyKey     = recordPrefix + "policy"
 	safePointsKey = recordPrefix + "safe-points"
+	watermarkKey  = recordPrefix + "route-watermark"
+	purgeKey      = recordPrefix + "route-purge"
+	uptimeKey     = recordPrefix + "uptime"
 	etcdPrefix    = "etcd/"
 )
 
-// maxLearnedID keeps an absurd ID in a report from using up all the rest.
-const maxLearnedID = 1 << 62
-
-// Leader is placement during one term.
+// Leader is the placement service during one term in which this member leads.
 type Leader struct {
 	member    Member
 	term      Term
 	fence     leadership.Fence
 	clusterID uint64
-	mirror    *mirror.Mirror
+	ranges    *lockedMap
+	syncer    *routesyncer.Syncer
 	now       func() time.Duration
 	wall      func() time.Time
-	// ctx ends with the term, for the cause ErrNotLeader.
+	// storeDialer probes storage nodes.
+	storeDialer port.Dialer
+	uptime      *uptime
+	// ctx is cancelled when the term ends, with the cause ErrNotLeader.
 	ctx context.Context
 	end context.CancelCauseFunc
-	// unreadable says why the log's records make no sense here. Then nothing is answered or planned.
+	// unreadable is set if the log's records cannot be decoded, as after a downgrade. Nothing is
+	// then answered or planned in this term.
 	unreadable error
-	// gathered is closed once the view has every route that an earlier leader may have given out, or else
-	// once unsure is set: then only the routes reported in this term are given out, until the rest have been gathered.
-	gathered     chan struct{}
-	unsure       atomic.Bool
+	// routes says which routes may be given out. It is nil if the records are unreadable.
+	routes       *routesyncer.Term
 	bootstrapped atomic.Bool
-	// reporting has, once each and in turn, the sessions with reports in their inboxes.
+	// reporting is the queue of sessions that have reports in their inboxes. Each is in it once.
 	reporting          chan *Session
 	reported, rejected atomic.Uint64
+	rejections         rejections
 
-	// writing is held from the check of a change of records until it is committed and in the view. It is
-	// taken before the view's lock.
-	writing sync.Mutex
+	// recordsMu allows one change of the log's records at a time. It is held from when the change
+	// is checked until it has been committed and applied to the range map. It is taken before the
+	// map lock, and guards the next three fields.
+	recordsMu sync.Mutex
 	// silences is what the log holds under silencesKey.
-	silences map[atlas.NodeID]time.Duration
+	silences     map[rangemap.NodeID]time.Duration
+	loggedStamps loggedStamps
+	// loggedUptime is what the log holds under uptimeKey.
+	loggedUptime time.Duration
 
-	// The view's lock guards the rest.
-	nodes    map[atlas.NodeID]*nodeExtras
-	sessions map[atlas.NodeID]*Session
-	// missed has the sessions that could not be told that a report named an unknown node, and that node.
-	missed map[*Session]atlas.NodeID
-	// highestID is the highest that any report has used, and raisedID the highest that the log is known to be above.
-	highestID, raisedID uint64
-	planner             *planner.Planner
+	// The map lock guards the rest.
+	nodes nodeTable
+	// sessions has the streams on which each node has reported, and so takes commands.
+	sessions streams
+	// stamps has the last incarnation stamp that was heard from each node.
+	stamps stampTable
+	// awaitingNode has the sessions that lost a message because it named a node which had not
+	// registered, each with that node.
+	awaitingNode  map[*Session]rangemap.NodeID
+	ids           idTracker
+	planner       *planner.Planner
+	corroboration corroboration
 }
 
+// newLeader begins a term. It makes all ranges stale, and loads the log's records. The caller must
+// run the result.
 func newLeader(s *Service, term Term) *Leader {
 	l := &Leader{
-		member: s.member, term: term, clusterID: s.member.Group().ClusterID, mirror: s.mirror, now: s.machine.Now, wall: s.machine.Wall,
-		gathered: make(chan struct{}), reporting: make(chan *Session, maxNodes),
-		nodes: map[atlas.NodeID]*nodeExtras{}, sessions: map[atlas.NodeID]*Session{}, missed: map[*Session]atlas.NodeID{},
+		member:       s.member,
+		term:         term,
+		fence:        term.Fence(),
+		clusterID:    s.member.Group().ClusterID,
+		ranges:       s.ranges,
+		syncer:       s.syncer,
+		now:          s.machine.Now,
+		wall:         s.machine.Wall,
+		storeDialer:  s.storeDialer,
+		reporting:    make(chan *Session, MaxNodes),
+		nodes:        nodeTable{},
+		sessions:     streams{},
+		awaitingNode: map[*Session]rangemap.NodeID{},
 	}
-	l.fence = term.Fence()
+	l.corroboration = newCorroboration(l.nodes, &l.ids, l.sessions, l.now)
 	l.ctx, l.end = context.WithCancelCause(context.Background())
 	records := s.member.Records(recordPrefix)
-	l.mirror.With(func(v *atlas.View) {
-		v.BeginTerm(l.now())
-		l.unreadable = l.load(v, records)
+	l.ranges.with(func(m *rangemap.Map) {
+		m.BeginTerm(l.now())
+		l.unreadable = l.load(m, records)
+		if l.unreadable == nil {
+			l.inherit(s.handoff.Load())
+		}
 	})
+	if l.unreadable == nil {
+		l.unreadable = l.loadRoutes(records)
+	}
 	return l
 }
 
-func (l *Leader) load(v *atlas.View, records map[string][]byte) error {
-	if err := l.loadNodes(v, records); err != nil {
+func (l *Leader) load(m *rangemap.Map, records map[string][]byte) error {
+	if err := l.loadUptime(records); err != nil {
 		return err
 	}
-	var first atlas.Range
+	if err := l.loadNodes(m, records); err != nil {
+		return err
+	}
+	var first rangemap.Range
 	if err := decodeRecord(records, firstRangeKey, &first); err != nil {
 		return err
 	}
 	l.bootstrapped.Store(first.ID != 0)
-	// Any route at all descends from the first range. After a restore those may have been lost, and it is long out of date.
-	if v.Len() == 0 && l.fence.Generation == 1 {
-		v.Learn(first)
+	// The log has the first range as it was at bootstrap. It is used only if the map is empty,
+	// since every other route is newer. It is not used after a recovery or a restore either: the
+	// routes may have been lost then, and the first range is long out of date.
+	if m.Len() == 0 && l.fence.Generation == 1 {
+		m.Learn(first)
 	}
-	return l.loadPlanner(v, records)
+	return l.loadPlanner(m, records)
 }
 
-// decodeRecord leaves value as it is if there is no such record.
+// decodeRecord decodes one of the log's records into value. It leaves value as it is if there is no
+// such record.
 func decodeRecord(records map[string][]byte, key string, value any) error {
 	encoded, ok := records[key]
 	if !ok {
 		return nil
 	}
 	if err := json.Unmarshal(encoded, value); err != nil {
-		return fmt.Errorf("cannot read the record %s (%w): run the version of meridian that wrote it", key, err)
+		return fmt.Errorf(
+			"cannot read the record %s (%w): run the version of meridian that wrote it", key, err)
 	}
 	return nil
 }
 
 // run does the term's background work, and returns when the term is over and that work has stopped.
-func (l *Leader) run(ctx context.Context) {
-	l.mirror.Lead(true)
-	defer l.mirror.Lead(false)
+// The Handoff that it returns is nil if there was no planner.
+func (l *Leader) run(ctx context.Context) (last *receivedHandoff) {
 	var tasks sync.WaitGroup
 	if l.unreadable == nil {
 		tasks.Go(l.absorbReports)
-		tasks.Go(l.keepPlanning)
-		tasks.Go(l.keepNodeRecords)
-		tasks.Go(l.gather)
+		tasks.Go(l.planLoop)
+		tasks.Go(l.nodeRecordLoop)
+		tasks.Go(l.watermarkLoop)
+		tasks.Go(l.claimLoop)
+		tasks.Go(l.handOverIfCold)
 	}
 	select {
 	case <-l.term.Done():
@@ -128,15 +167,24 @@ func (l *Leader) run(ctx context.Context) {
 	}
 	l.end(ErrNotLeader)
 	tasks.Wait()
-	l.mirror.With(func(v *atlas.View) { v.BeginTerm(l.now()) })
+	l.ranges.with(func(m *rangemap.Map) {
+		if l.unreadable == nil {
+			last = &receivedHandoff{l.planner.Handoff(), l.now()}
+		}
+		m.BeginTerm(l.now())
+	})
+	return last
 }
 
-// withView lends out the view, unless the term is over: a call that outlives it must not touch the next one's.
-func (l *Leader) withView(use func(*atlas.View) error) (err error) {
-	l.mirror.With(func(v *atlas.View) {
-		if err = ErrNotLeader; l.ctx.Err() == nil {
-			err = use(v)
+// withMap calls use with the map locked, or returns ErrNotLeader if the term is over. A call that
+// outlives its term must not touch the map, which by then may belong to the next term.
+func (l *Leader) withMap(use func(*rangemap.Map) error) (err error) {
+	l.ranges.with(func(m *rangemap.Map) {
+		if l.ctx.Err() != nil {
+			err = ErrNotLeader
+			return
 		}
+		err = use(m)
 	})
 	return err
 }
@@ -150,19 +198,25 @@ func (l *Leader) Fence() leadership.Fence { return l.fence }
 // Bootstrapped says whether the cluster has its first range.
 func (l *Leader) Bootstrapped() bool { return l.bootstrapped.Load() }
 
-// Confirm proves that this member still led at some moment after the call began. Whatever was read before
-// the call may be answered after it, a refusal included.
-func (l *Leader) Confirm(ctx context.Context) error { return l.ofTerm(ctx, l.term.Confirm(ctx)) }
+// Confirm proves, with a quorum, that this member still led at some moment after the call began.
+// Whatever was read before the call may be given as an answer after it, and that includes a
+// refusal.
+func (l *Leader) Confirm(ctx context.Context) error {
+	return l.asNotLeader(ctx, l.term.Confirm(ctx))
+}
 
-// ofTerm makes a failure of the term look the same to callers, whatever its reason: they look for the leader.
-func (l *Leader) ofTerm(ctx context.Context, err error) error {
-	if err == nil || ctx.Err() != nil && ctx != l.ctx {
+// asNotLeader wraps an error from the term in ErrNotLeader. Whatever went wrong, the client's
+// remedy is the same: look for the leader. The exception is when the caller's own context has
+// ended.
+func (l *Leader) asNotLeader(ctx context.Context, err error) error {
+	callerGaveUp := ctx.Err() != nil && ctx != l.ctx
+	if err == nil || callerGaveUp {
 		return err
 	}
 	return fmt.Errorf("%w (%v)", ErrNotLeader, err)
 }
 
-// Confirmed returns outcome once it is confirmed.
+// Confirmed calls Confirm, and returns outcome if that succeeds.
 func (l *Leader) Confirmed(ctx context.Context, outcome error) error {
 	if err := l.Confirm(ctx); err != nil {
 		return err
@@ -170,23 +224,28 @@ func (l *Leader) Confirmed(ctx context.Context, outcome error) error {
 	return outcome
 }
 
-// change runs one change of records at a time, and returns its outcome once that is confirmed.
+// change runs a change of the log's records under recordsMu, and returns its outcome once
+// leadership is confirmed.
 func (l *Leader) change(ctx context.Context, do func() error) error {
-	l.writing.Lock()
+	l.recordsMu.Lock()
 	err := ctx.Err()
 	if err == nil {
 		err = do()
 	}
-	l.writing.Unlock()
+	l.recordsMu.Unlock()
 	return l.Confirmed(ctx, err)
 }
 
-// commit waits for the term and not for a caller, who could leave with the outcome unknown, and so leave
-// the view at odds with the log. It deletes a record whose value is nil.
+// commit writes records to the consensus log. A nil value deletes its record.
+//
+// It takes no context from its caller, and waits for as long as the term lasts. If it gave up
+// earlier, the entry might still be committed without being applied to the range map, and the two
+// would disagree for the rest of the term.
 func (l *Leader) commit(values map[string]any) error {
 	records := make(map[string][]byte, len(values))
 	for key, value := range values {
-		if records[key] = nil; value == nil {
+		if value == nil {
+			records[key] = nil
 			continue
 		}
 		encoded, err := json.Marshal(value)
@@ -195,28 +254,5 @@ func (l *Leader) commit(values map[string]any) error {
 		}
 		records[key] = encoded
 	}
-	return l.ofTerm(l.ctx, l.term.Commit(l.ctx, records))
-}
-
-// AllocIDs returns the first of n new IDs. They are above every ID in the view, also those that a storage
-// node made up, or that came from an allocator since lost.
-func (l *Leader) AllocIDs(ctx context.Context, n uint64) (first uint64, err error) {
-	var floor, raised uint64
-	l.mirror.With(func(*atlas.View) { floor, raised = l.highestID, l.raisedID })
-	if floor > raised {
-		if err := l.term.RaiseIDs(ctx, floor); err != nil {
-			return 0, l.ofTerm(ctx, err)
-		}
-	}
-	if first, err = l.term.AllocIDs(ctx, n); err != nil {
-		return 0, l.ofTerm(ctx, err)
-	}
-	l.mirror.With(func(*atlas.View) { l.raisedID = max(l.raisedID, first+n-1) })
-	return first, nil
-}
-
-func (l *Leader) noteID(id uint64) {
-	if id < maxLearnedID {
-		l.highestID = max(l.highestID, id)
-	}
+	return l.asNotLeader(l.ctx, l.term.Commit(l.ctx, records))
 }

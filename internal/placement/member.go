@@ -3,26 +3,30 @@ package placement
 import (
 	"context"
 
-	"github.com/ledgerline/meridian/internal/coordinator"
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/placement/mirror"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 )
 
-// Member is what placement needs of the consensus group. Tests put a group that they rule in its place.
+// Member is what placement needs from the consensus group. Tests replace it with a group that they
+// control.
 type Member interface {
-	Group() mirror.Group
+	Group() routesyncer.Group
 	// LeaderAddr is "" if no leader is known.
 	LeaderAddr() string
 	// Records returns the log's records under a prefix, as applied here.
 	Records(prefix string) map[string][]byte
-	// Busy says whether timestamps take much of the members' cores.
+	// Busy says whether timestamp requests are using much of the members' CPU, so that background
+	// work should slow down.
 	Busy() bool
 	// Term returns the term in which this member leads, or nil.
 	Term() Term
 	AwaitTerm(context.Context) (Term, error)
+	// HandOverTo gives leadership to the member at an address.
+	HandOverTo(ctx context.Context, addr string) error
 }
 
-// Term is one spell of leadership. Its methods are those of coordinator.Term.
+// Term is one term in which this member leads. Its methods are those of member.Term.
 type Term interface {
 	Fence() leadership.Fence
 	Done() <-chan struct{}
@@ -32,21 +36,34 @@ type Term interface {
 	RaiseIDs(ctx context.Context, floor uint64) error
 }
 
-// In is the Member for placement in a running coordinator.
-func In(m *coordinator.Member) Member { return running{m} }
+// MemberOf returns the Member for a running coordinator.
+func MemberOf(m *member.Member) Member { return running{m} }
 
-type running struct{ *coordinator.Member }
+type running struct{ *member.Member }
 
-func (m running) Group() mirror.Group {
+func (m running) Group() routesyncer.Group {
 	status := m.Status()
-	group := mirror.Group{ClusterID: status.Cluster, Self: status.Addr, Votes: map[string]bool{}, FromTheStart: m.FromTheStart()}
+	group := routesyncer.Group{
+		ClusterID: status.Cluster,
+		Self:      status.Addr,
+		Votes:     map[string]bool{},
+	}
 	for _, each := range status.Members {
 		group.Votes[each.Addr] = !each.Learner
 	}
 	return group
 }
 
-func (m running) Busy() bool { return m.Door().Busy() }
+func (m running) HandOverTo(ctx context.Context, addr string) error {
+	for _, each := range m.Status().Members {
+		if each.Addr == addr {
+			return m.Handover(ctx, each.Name)
+		}
+	}
+	return ErrNotFound
+}
+
+func (m running) Busy() bool { return m.Frontend().Busy() }
 
 func (m running) LeaderAddr() string { return m.Status().LeaderAddr }
 

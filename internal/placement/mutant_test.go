@@ -8,12 +8,48 @@ import (
 
 func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
 	for test, edit := range map[string]mutant.Edit{
-		"TestEpochNeverGoesBack":      {File: "internal/placement/routes.go", Old: "l.mirror.Gather(l.ctx)", New: "error(nil)"},
-		"TestMemberThatLostItsRoutes": {File: "internal/placement/mirror/peer.go", Old: "return head.Whole, nil", New: "return true, nil"},
-		"TestRoutesSurviveAReboot":    {File: "internal/placement/mirror/gather.go", Old: "agreed == voters ||", New: "agreed > voters ||"},
-		"TestRouteIsHeldBack":         {File: "internal/placement/routes.go", Old: "AwaitShared(ctx, routes.newest)", New: "AwaitShared(ctx, 0)"},
-		"TestDeposedLeader":           {File: "internal/placement/leader.go", Old: "l.term.Confirm(ctx)", New: "nil"},
-		"TestNewLeaderCommandsOnly":   {File: "internal/pdapi/placement.go", Old: "known == l.Fence()", New: "known.Term > 0"},
+		"TestEpochNeverGoesBack": {
+			File: "internal/placement/routes.go",
+			Old:  "l.routes.Open(ctx)",
+			New:  "true, error(nil)",
+		},
+		"TestMemberThatLostItsRoutes": {
+			File: "internal/placement/routes.go",
+			Old:  "!upToDate &&",
+			New:  "!upToDate && false &&",
+		},
+		"TestRoutesSurviveAReboot": {
+			File: "internal/placement/routesyncer/file.go",
+			Old:  "f.header(), learn)",
+			New:  "nil, learn)",
+		},
+		"TestRouteIsHeldBack": {
+			File: "internal/placement/routes.go",
+			Old:  "AwaitAllowed(ctx, routes.newest)",
+			New:  "AwaitAllowed(ctx, 0)",
+		},
+		"TestACertificateCannot": {
+			File: "internal/placement/corroborate.go",
+			Old:  "t[a].record.Holder != t[b].record.Holder", New: "a != b",
+		},
+		"TestARangeThatStillReports": {
+			File: "internal/placement/claims.go", Old: "d.reportedAt = co.now()", New: "",
+		},
+		"TestALiarThatReportsFirst": {
+			File: "internal/placement/corroborate.go",
+			Old:  "!contested ||",
+			New:  "!contested || true ||",
+		},
+		"TestDeposedLeader": {
+			File: "internal/placement/leader.go",
+			Old:  "l.term.Confirm(ctx)",
+			New:  "nil",
+		},
+		"TestNewLeaderCommandsOnly": {
+			File: "internal/api/pdapi/placement.go",
+			Old:  "known == l.Fence()",
+			New:  "known.Term > 0",
+		},
 	} {
 		t.Run(test, func(t *testing.T) {
 			t.Parallel()

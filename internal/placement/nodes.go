@@ -7,81 +7,114 @@ import (
 	"log/slog"
 	"maps"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
-	// maxNodes counts removed ones too, since their records stay so that they cannot come back.
-	maxNodes     = 20_000
+	// MaxNodes is how many storage nodes a cluster can ever have had. It counts removed ones too,
+	// because their records are kept so that they cannot come back.
+	MaxNodes     = 20_000
 	maxLabels    = 16
 	maxNameBytes = 256
+	// maxNodesOfHolder keeps one certificate from using up MaxNodes. It is twice the size that
+	// Meridian is designed for, since all storage nodes may share a certificate.
+	maxNodesOfHolder = 2000
 
-	// A silence is logged from loggedSilenceStep on, in steps of it, up to maxLoggedSilence, by when every
-	// wait before repair has run out.
+	// A node's silence is written to the consensus log in multiples of loggedSilenceStep, so that
+	// it does not cause a write every second. It stops growing at maxLoggedSilence, which is longer
+	// than any default wait before repair.
 	loggedSilenceStep = 10 * time.Second
 	maxLoggedSilence  = 2 * time.Hour
 )
 
-// nodeRecord is what the log holds of a node.
+// nodeRecord is what the consensus log holds of a storage node.
 type nodeRecord struct {
-	atlas.NodeRecord
-	Version          string    `json:"version,omitempty"`
-	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
+	rangemap.NodeRecord
+	Version string `json:"version,omitempty"`
+	// MaintenanceDeadline is a value of the cluster's uptime. See uptime.go.
+	MaintenanceDeadline time.Duration `json:"maintenance_deadline_ns,omitempty"`
+	// Corroborates says that the node answers questions about other nodes' reports.
+	Corroborates bool `json:"corroborates,omitempty"`
 	// Holder names the one certificate that may speak for the node. Once set, it never changes.
-	Holder string `json:"holder,omitempty"`
+	Holder       string             `json:"holder,omitempty"`
+	Incarnations incarnation.Record `json:"incarnations,omitzero"`
+	// FormerAddr is where the node was before, if it has moved and has not yet taken part in any
+	// range at its new address. See displace.
+	FormerAddr string `json:"former_addr,omitempty"`
+	// PastAddrs is the last few addresses that the node has left, and may go back to.
+	PastAddrs []string `json:"past_addrs,omitempty"`
 }
 
-// nodeExtras is what the leader knows of a node that is of no use to the planner.
-type nodeExtras struct {
-	record nodeRecord
-	seen   Highest
+// nodeState is what the leader knows of a storage node, beyond what the planner needs.
+type nodeState struct {
+	record  nodeRecord
+	seen    Highest
+	serving heardServing
+	// grantedAt is when this leader last granted the node an incarnation.
+	grantedAt time.Duration
+	// refusal is why another process was last denied the node's ID or address, at refusedAt.
+	refusal   string
+	refusedAt time.Duration
 }
+
+// nodeTable has every storage node that has a record in the log. The map lock guards it.
+type nodeTable map[rangemap.NodeID]*nodeState
 
 // Highest is the highest timestamp and ID that a storage node has seen.
 type Highest struct{ Timestamp, ID uint64 }
 
 // Node is a copy of what is known of a storage node.
 type Node struct {
-	atlas.NodeRecord
+	rangemap.NodeRecord
 	Version          string
 	Holder           string
 	MaintenanceUntil time.Time
-	Stats            atlas.NodeStats
+	Stats            rangemap.NodeStats
 	Silence          time.Duration
 	Seen             Highest
+	Holding          pdext.Holding
+	// Refused says why another process was lately denied the node's ID or address, or is empty.
+	Refused string
 }
 
 // Joiner is a storage node that registers.
 type Joiner struct {
-	ID      atlas.NodeID
+	ID      rangemap.NodeID
 	Addr    string
 	Labels  map[string]string
 	Version string
 	Caller  trust.Caller
+	Claim   pdext.Claim
+	// Corroborates is as in the node's record.
+	Corroborates bool
 	pdext.Join
 }
 
-func nodeKey(id atlas.NodeID) string { return nodePrefix + strconv.FormatUint(uint64(id), 10) }
+func nodeKey(id rangemap.NodeID) string { return nodePrefix + strconv.FormatUint(uint64(id), 10) }
 
-// NodeAddrs reads from a log's records where the storage nodes listen, but for those that are gone.
+// NodeAddrs reads the storage nodes' addresses from a log's records. It leaves out nodes that are
+// lost or removed.
 func NodeAddrs(records map[string][]byte) (addrs []string) {
 	for key := range records {
 		var record nodeRecord
-		if strings.HasPrefix(key, nodePrefix) && decodeRecord(records, key, &record) == nil && !record.gone() {
+		if strings.HasPrefix(key, nodePrefix) && decodeRecord(records, key, &record) == nil &&
+			!record.gone() {
 			addrs = append(addrs, record.Addr)
 		}
 	}
 	return addrs
 }
 
-func (l *Leader) loadNodes(v *atlas.View, records map[string][]byte) error {
+func (l *Leader) loadNodes(m *rangemap.Map, records map[string][]byte) error {
 	for key := range records {
 		if !strings.HasPrefix(key, nodePrefix) {
 			continue
@@ -90,33 +123,38 @@ func (l *Leader) loadNodes(v *atlas.View, records map[string][]byte) error {
 		if err := decodeRecord(records, key, &record); err != nil {
 			return err
 		}
-		l.putNode(v, record)
+		l.putNode(m, record)
 	}
-	v.KeepNodes(func(id atlas.NodeID) bool { return l.nodes[id] != nil })
-	err := decodeRecord(records, silencesKey, &l.silences)
+	m.KeepNodes(func(id rangemap.NodeID) bool { return l.nodes[id] != nil })
+	err := errors.Join(decodeRecord(records, silencesKey, &l.silences), l.loadStamps(records))
 	for id, silence := range l.silences {
-		v.Backdate(id, silence)
+		m.Backdate(id, silence)
 	}
 	return err
 }
 
-func (l *Leader) putNode(v *atlas.View, record nodeRecord) {
+func (l *Leader) putNode(m *rangemap.Map, record nodeRecord) {
 	if l.nodes[record.ID] == nil {
-		l.nodes[record.ID] = &nodeExtras{}
+		l.nodes[record.ID] = &nodeState{}
 	}
 	l.nodes[record.ID].record = record
-	l.noteID(uint64(record.ID))
-	v.PutNode(record.NodeRecord, l.now())
+	l.ids.noteID(uint64(record.ID))
+	if record.Corroborates {
+		l.corroboration.noteCorroborator(record.ID)
+	}
+	m.PutNode(record.NodeRecord, l.now())
 }
 
-// commitNodes commits the records that decide returns, together with others, and then puts them in the view.
-// The caller holds l.writing.
-func (l *Leader) commitNodes(others map[string]any, decide func(*atlas.View) ([]nodeRecord, error)) error {
+// commitNodes calls decide under the map lock, commits those of the records it returns that have
+// changed, together with others, and then puts them in the range map. The caller holds recordsMu.
+func (l *Leader) commitNodes(
+	others map[string]any, decide func(*rangemap.Map) ([]nodeRecord, error),
+) error {
 	var records []nodeRecord
 	values := map[string]any{}
 	maps.Copy(values, others)
-	err := l.withView(func(v *atlas.View) (err error) {
-		records, err = decide(v)
+	err := l.withMap(func(m *rangemap.Map) (err error) {
+		records, err = decide(m)
 		for _, record := range records {
 			if old := l.nodes[record.ID]; old == nil || !reflect.DeepEqual(old.record, record) {
 				values[nodeKey(record.ID)] = record
@@ -130,16 +168,16 @@ func (l *Leader) commitNodes(others map[string]any, decide func(*atlas.View) ([]
 	if err := l.commit(values); err != nil {
 		return err
 	}
-	return l.withView(func(v *atlas.View) error {
+	return l.withMap(func(m *rangemap.Map) error {
 		for _, record := range records {
-			l.putNode(v, record)
+			l.putNode(m, record)
 		}
 		return nil
 	})
 }
 
 // Bootstrap registers the first node with the first range, once.
-func (l *Leader) Bootstrap(ctx context.Context, j Joiner, first atlas.Range) error {
+func (l *Leader) Bootstrap(ctx context.Context, j Joiner, first rangemap.Range) error {
 	return l.change(ctx, func() error {
 		if l.Bootstrapped() {
 			return ErrBootstrapped
@@ -148,108 +186,208 @@ func (l *Leader) Bootstrap(ctx context.Context, j Joiner, first atlas.Range) err
 			return err
 		}
 		if _, ok := first.On(j.ID); !ok {
-			return fmt.Errorf("%w: the first range has no replica on node %d, which brings it", ErrInvalid, j.ID)
+			return fmt.Errorf("%w: the first range has no replica on node %d, which brings it",
+				ErrInvalid, j.ID)
 		}
-		if err := l.register(j, map[string]any{firstRangeKey: first}); err != nil {
+		if _, err := l.register(j, probes{}, map[string]any{firstRangeKey: first}); err != nil {
 			return err
 		}
 		l.bootstrapped.Store(true)
-		return l.withView(func(v *atlas.View) error {
-			l.noteIDs(&first)
-			v.Learn(first)
+		return l.withMap(func(m *rangemap.Map) error {
+			l.ids.noteIDs(&first)
+			m.Learn(first)
 			return nil
 		})
 	})
 }
 
-// Register adds a node, or changes the address, labels or version of one.
-func (l *Leader) Register(ctx context.Context, j Joiner) error {
-	return l.change(ctx, func() error { return l.register(j, nil) })
+// Register adds a node, or changes the address, labels or version of one. It also grants the
+// incarnation that j's claim asks for, or records the clean shutdown that it announces.
+func (l *Leader) Register(ctx context.Context, j Joiner) (grant incarnation.Grant, err error) {
+	if j.Claim.End != 0 {
+		return grant, l.change(ctx, func() error { return l.recordShutdown(j) })
+	}
+	found := l.probe(ctx, j)
+	err = l.change(ctx, func() (err error) {
+		grant, err = l.register(j, found, nil)
+		return err
+	})
+	return grant, err
 }
 
-func (l *Leader) register(j Joiner, others map[string]any) error {
+func (l *Leader) register(
+	j Joiner, found probes, others map[string]any,
+) (grant incarnation.Grant, err error) {
 	if err := j.check(); err != nil {
-		return err
+		return grant, err
 	}
-	err := l.commitNodes(others, func(*atlas.View) ([]nodeRecord, error) { return l.admit(j) })
+	if err := l.checkAllocated(j.ID); err != nil {
+		return grant, err
+	}
+	err = l.commitNodes(others, func(m *rangemap.Map) ([]nodeRecord, error) {
+		return l.admit(m, j, found)
+	})
 	if err != nil {
-		return err
+		return grant, err
 	}
-	return l.ofTerm(l.ctx, l.term.RaiseIDs(l.ctx, max(j.IDFloor, uint64(j.ID))))
+	err = l.withMap(func(*rangemap.Map) error {
+		node := l.nodes[j.ID]
+		grant = node.record.Incarnations.Grant
+		node.grantedAt = l.now()
+		return nil
+	})
+	if err != nil {
+		return grant, err
+	}
+	return grant, l.asNotLeader(l.ctx, l.term.RaiseIDs(l.ctx, max(j.IDFloor, uint64(j.ID))))
+}
+
+// checkAllocated refuses an ID at or above maxLearnedID unless the allocator has really got that
+// far. It cannot simply refuse all such IDs. A node can raise the allocator to just below
+// maxLearnedID, and every later node would then be unable to join.
+func (l *Leader) checkAllocated(id rangemap.NodeID) error {
+	if id < maxLearnedID {
+		return nil
+	}
+	next, err := l.AllocIDs(l.ctx, 1)
+	if err == nil && uint64(id) >= next {
+		err = fmt.Errorf("%w: node %d uses an absurd ID: take IDs from AllocID", ErrInvalid, id)
+	}
+	return err
+}
+
+// nodesHeldBy counts the nodes that a certificate has ever registered. Without TLS it is zero.
+func (t nodeTable) nodesHeldBy(caller trust.Caller) (count int) {
+	for _, node := range t {
+		if caller.Name != "" && node.record.Holder == caller.Name {
+			count++
+		}
+	}
+	return count
 }
 
 func (j Joiner) check() error {
 	longest := max(len(j.Addr), len(j.Version))
 	for key, value := range j.Labels {
-		if longest = max(longest, len(key), len(value)); key == "" || value == "" {
-			return fmt.Errorf("%w: node %d has a label with no name or no value: write it as rack=r1", ErrInvalid, j.ID)
+		longest = max(longest, len(key), len(value))
+		if key == "" || value == "" {
+			return fmt.Errorf(
+				"%w: node %d has a label with no name or no value: write it as rack=r1",
+				ErrInvalid, j.ID)
 		}
 	}
 	switch {
 	case j.ID == 0 || j.Addr == "":
 		return fmt.Errorf("%w: a storage node needs an ID and an address", ErrInvalid)
-	case max(j.IDFloor, uint64(j.ID)) >= maxLearnedID:
+	case j.IDFloor >= maxLearnedID:
 		return fmt.Errorf("%w: node %d uses an absurd ID: take IDs from AllocID", ErrInvalid, j.ID)
+	case max(j.Claim.Above, j.Claim.Incarnation.Number) >= incarnation.MaxNumber:
+		return fmt.Errorf("%w: node %d asks for an absurd incarnation", ErrInvalid, j.ID)
 	case longest > maxNameBytes || len(j.Labels) > maxLabels:
-		return fmt.Errorf("%w: node %d may have %d labels, and %d bytes in each and in its address", ErrInvalid, j.ID, maxLabels, maxNameBytes)
+		return fmt.Errorf("%w: node %d may have %d labels, and %d bytes in each and in its address",
+			ErrInvalid, j.ID, maxLabels, maxNameBytes)
 	}
 	return nil
 }
 
-// admit returns the records that change when j registers.
-func (l *Leader) admit(j Joiner) (changed []nodeRecord, err error) {
-	record := nodeRecord{NodeRecord: atlas.NodeRecord{ID: j.ID, State: atlas.Serving}}
+// admit returns the records that change when j registers: its own, and that of any node whose
+// address it takes. It returns an error if j must not register.
+func (l *Leader) admit(m *rangemap.Map, j Joiner, found probes) (changed []nodeRecord, err error) {
+	record := nodeRecord{NodeRecord: rangemap.NodeRecord{ID: j.ID, State: rangemap.Serving}}
 	if known := l.nodes[j.ID]; known != nil {
 		record = known.record
-	} else if len(l.nodes) >= maxNodes {
-		return nil, fmt.Errorf("%w: the cluster has had %d storage nodes, which is the limit", ErrRefused, maxNodes)
+	} else if len(l.nodes) >= MaxNodes {
+		return nil, fmt.Errorf("%w: the cluster has had %d storage nodes, which is the limit",
+			ErrRefused, MaxNodes)
+	} else if l.nodes.nodesHeldBy(j.Caller) >= maxNodesOfHolder {
+		return nil, fmt.Errorf("%w: %s has registered %d storage nodes, which is the limit: "+
+			"give this one a certificate with its own name", ErrRefused, j.Caller, maxNodesOfHolder)
+	} else if err := l.checkReserved(j); err != nil {
+		return nil, err
 	}
-	// Raft needs nothing of a node that returns but that its disk is current, which the node finds out as at any start.
+	// A displaced node may return with its own disk. That is safe as long as the disk is current,
+	// which the node checks at every start anyway.
 	reclaims := record.Displaced && record.Addr == j.Addr
 	if record.Displaced {
-		record.Lost, record.Displaced = false, false
+		record.Lost = false
+		record.Displaced = false
 	}
 	if record.gone() {
 		return nil, removed(j.ID)
 	}
-	if err := record.claim(j.Caller); err != nil {
+	if err := record.bindTo(j.Caller); err != nil {
 		return nil, err
 	}
-	record.Addr, record.Labels, record.Version = j.Addr, j.Labels, j.Version
+	if err := l.applyIncarnationClaim(m, &record, j, found); err != nil {
+		return nil, err
+	}
+	returns := slices.Contains(record.PastAddrs, j.Addr)
+	record.noteMove(j.Addr)
+	record.Addr = j.Addr
+	record.Labels = j.Labels
+	record.Version = j.Version
+	record.Corroborates = j.Corroborates
 	for _, other := range l.nodes {
 		occupant := other.record
 		if occupant.ID == j.ID || occupant.Addr != j.Addr || occupant.gone() {
 			continue
 		}
-		if uint64(occupant.ID) != j.Replaces && !reclaims {
-			return nil, fmt.Errorf("%w: duplicate address: %s belongs to node %d: listen elsewhere, or remove that node first",
+		// A node that returns to one of its past addresses may find a newer node there, which
+		// started on an empty disk meanwhile.
+		cameLater := returns && occupant.ID > j.ID
+		if uint64(occupant.ID) != j.Replaces && !reclaims && !cameLater {
+			return nil, fmt.Errorf("%w: duplicate address: %s belongs to node %d: "+
+				"listen elsewhere, or remove that node first",
 				ErrRefused, j.Addr, occupant.ID)
 		}
-		if err := occupant.claim(j.Caller); err != nil {
+		if err := occupant.bindTo(j.Caller); err != nil {
 			return nil, err
 		}
-		occupant.Lost, occupant.Displaced = true, true
+		occupant, err = l.displace(m, occupant, j, found)
+		if err != nil {
+			return nil, err
+		}
 		changed = append(changed, occupant)
 	}
 	return append(changed, record), nil
 }
 
-func (r nodeRecord) gone() bool { return r.Lost || r.State == atlas.Removed }
-
-func removed(id atlas.NodeID) error {
-	return fmt.Errorf("node %d was %w: start it with an empty directory to join as a new node", id, ErrRemoved)
+// setMaintenance begins maintenance, or ends it if the deadline is 0.
+func (r *nodeRecord) setMaintenance(deadline time.Duration) {
+	r.Maintenance = deadline != 0
+	r.MaintenanceDeadline = deadline
 }
 
-func noSuchNode(id atlas.NodeID) error {
+// gone says whether the node is lost or removed. It may still return if it is Displaced.
+func (r nodeRecord) gone() bool { return r.Lost || r.State == rangemap.Removed }
+
+// goneForGood says whether the node can never return under its ID.
+func (r nodeRecord) goneForGood() bool {
+	return r.State == rangemap.Removed || (r.Lost && !r.Displaced)
+}
+
+func removed(id rangemap.NodeID) error {
+	return fmt.Errorf("node %d was %w: start it with an empty directory to join as a new node",
+		id, ErrRemoved)
+}
+
+func noSuchNode(id rangemap.NodeID) error {
 	return fmt.Errorf("node %d %w: see `meridian node list`", id, ErrNotFound)
 }
 
-// Hear takes a node's heartbeat, and returns the node's state. The heartbeat is fresh if the node knew our fence.
-func (l *Leader) Hear(ctx context.Context, id atlas.NodeID, stats atlas.NodeStats, seen Highest, fresh bool) (state atlas.State, err error) {
-	err = l.withView(func(v *atlas.View) error {
+// Heartbeat takes a node's heartbeat, and returns the node's state. The heartbeat is fresh if the
+// node knew this leader's fence when it sent it.
+func (l *Leader) Heartbeat(
+	ctx context.Context, id rangemap.NodeID, stats rangemap.NodeStats, seen Highest, fresh bool,
+) (state rangemap.State, err error) {
+	err = l.withMap(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
 			return noSuchNode(id)
+		}
+		if node.record.Displaced && node.record.State != rangemap.Removed {
+			return fmt.Errorf("%w: node %d was taken for lost, and must register again",
+				ErrRefused, id)
 		}
 		if node.record.gone() {
 			return removed(id)
@@ -257,23 +395,24 @@ func (l *Leader) Hear(ctx context.Context, id atlas.NodeID, stats atlas.NodeStat
 		if err := node.record.checkHolder(trust.CallerFrom(ctx)); err != nil {
 			return err
 		}
-		if err := v.Hear(id, stats, fresh, l.now()); err != nil {
+		if err := m.Heartbeat(id, stats, fresh, l.now()); err != nil {
 			return err
 		}
-		state, node.seen = node.record.State, seen
-		l.noteID(seen.ID)
+		state = node.record.State
+		node.seen = seen
+		l.ids.noteID(seen.ID)
 		return nil
 	})
 	return state, l.Confirmed(ctx, err)
 }
 
 // Node returns one storage node.
-func (l *Leader) Node(ctx context.Context, id atlas.NodeID) (node Node, err error) {
-	err = l.withView(func(v *atlas.View) error {
+func (l *Leader) Node(ctx context.Context, id rangemap.NodeID) (node Node, err error) {
+	err = l.withMap(func(m *rangemap.Map) error {
 		if l.nodes[id] == nil {
 			return noSuchNode(id)
 		}
-		node = l.describe(v.Node(id))
+		node = l.describe(m, m.Node(id))
 		return nil
 	})
 	return node, l.Confirmed(ctx, err)
@@ -281,46 +420,75 @@ func (l *Leader) Node(ctx context.Context, id atlas.NodeID) (node Node, err erro
 
 // Nodes returns every storage node, removed ones too, in order of ID.
 func (l *Leader) Nodes(ctx context.Context) (nodes []Node, err error) {
-	err = l.withView(func(v *atlas.View) error {
-		for _, n := range v.Nodes() {
-			nodes = append(nodes, l.describe(n))
+	err = l.withMap(func(m *rangemap.Map) error {
+		for _, n := range m.Nodes() {
+			nodes = append(nodes, l.describe(m, n))
 		}
 		return nil
 	})
 	return nodes, l.Confirmed(ctx, err)
 }
 
-func (l *Leader) describe(n *atlas.Node) Node {
-	extras := l.nodes[n.ID]
+// NodeVersions returns the version that each storage node registered with, leaving out removed
+// nodes. It makes no quorum check, and returns nothing once the term has ended.
+func (l *Leader) NodeVersions() (versions []string) {
+	_ = l.withMap(func(m *rangemap.Map) error {
+		for _, n := range m.Nodes() {
+			if n.State != rangemap.Removed {
+				versions = append(versions, l.nodes[n.ID].record.Version)
+			}
+		}
+		return nil
+	})
+	return versions
+}
+
+func (l *Leader) describe(m *rangemap.Map, n *rangemap.Node) Node {
+	state := l.nodes[n.ID]
+	var until time.Time // This is only displayed, so a wrong wall clock does no harm.
+	if n.Maintenance {
+		until = l.wall().Add(state.record.MaintenanceDeadline - l.uptime.now()).UTC()
+	}
 	return Node{
-		NodeRecord: n.NodeRecord, Version: extras.record.Version, Holder: extras.record.Holder, MaintenanceUntil: extras.record.MaintenanceUntil,
-		Stats: n.Stats, Silence: l.now() - n.Heard, Seen: extras.seen,
+		NodeRecord:       n.NodeRecord,
+		Version:          state.record.Version,
+		Holder:           state.record.Holder,
+		MaintenanceUntil: until,
+		Stats:            n.Stats,
+		Silence:          l.now() - n.HeardAt,
+		Seen:             state.seen,
+		Holding:          l.stamps.holding(state.record),
+		Refused:          state.recentRefusal(l.now()),
 	}
 }
 
-// keepNodeRecords commits what time alone does to nodes.
-func (l *Leader) keepNodeRecords() {
+// nodeRecordLoop commits, once a second, the changes of records that the passing of time causes.
+func (l *Leader) nodeRecordLoop() {
 	for machine.Sleep(l.ctx, time.Second) {
-		l.writing.Lock()
-		err := errors.Join(l.commitNodes(nil, l.lapsedRecords), l.logSilences())
-		l.writing.Unlock()
+		l.uptime.tick()
+		l.recordsMu.Lock()
+		err := errors.Join(
+			l.logUptime(), l.commitNodes(nil, l.expiredRecords), l.logSilences(), l.logStamps())
+		l.recordsMu.Unlock()
 		if err != nil {
 			slog.Debug("cannot update node records", "error", err)
 		}
 	}
 }
 
-// lapsedRecords ends maintenance that has run out, and removes nodes that were leaving and are now empty.
-func (l *Leader) lapsedRecords(v *atlas.View) (changed []nodeRecord, _ error) {
-	l.recallMissed(v)
-	for _, n := range v.Nodes() {
+// expiredRecords returns the changed records of nodes whose maintenance has run out, and of nodes
+// that were leaving and are now empty, which are removed.
+func (l *Leader) expiredRecords(m *rangemap.Map) (changed []nodeRecord, _ error) {
+	l.retryAwaitingSessions(m)
+	for _, n := range m.Nodes() {
 		record := l.nodes[n.ID].record
+		leaving := n.State != rangemap.Removed && (n.State == rangemap.Draining || n.Lost)
 		switch {
-		case n.State != atlas.Removed && (n.State == atlas.Draining || n.Lost) && l.isEmpty(v, n):
+		case leaving && l.isEmpty(m, n):
 			slog.Info("removing a storage node that holds nothing any more", "node", n.ID)
-			record.State = atlas.Removed
-		case n.Maintenance && l.wall().After(record.MaintenanceUntil):
-			record.Maintenance, record.MaintenanceUntil = false, time.Time{}
+			record.State = rangemap.Removed
+		case n.Maintenance && l.uptime.now() > record.MaintenanceDeadline:
+			record.setMaintenance(0)
 		default:
 			continue
 		}
@@ -329,18 +497,21 @@ func (l *Leader) lapsedRecords(v *atlas.View) (changed []nodeRecord, _ error) {
 	return changed, nil
 }
 
-// isEmpty needs the whole picture: a range that has not reported may have moved to the node meanwhile.
-func (l *Leader) isEmpty(v *atlas.View, n *atlas.Node) bool {
-	return n.Totals.Replicas == 0 && v.Whole()
+// isEmpty says whether a node is known to hold no replica. All ranges must be fresh for that,
+// because a stale one may have moved to the node since its last report.
+func (l *Leader) isEmpty(m *rangemap.Map, n *rangemap.Node) bool {
+	return n.Totals.Replicas == 0 && m.AllFresh()
 }
 
-// logSilences tells later leaders how long each node has been silent at least. It logs durations and not
-// moments, so no two clocks need agree.
+// logSilences tells later leaders for how long each node has been silent at least, so that a
+// failover does not restart the wait before repair. It logs durations and not points in time, so no
+// two clocks need to agree.
 func (l *Leader) logSilences() error {
-	silences := map[atlas.NodeID]time.Duration{}
-	err := l.withView(func(v *atlas.View) error {
-		for _, n := range v.Nodes() {
-			if silence := l.now() - n.Heard; silence >= loggedSilenceStep && n.State != atlas.Removed {
+	silences := map[rangemap.NodeID]time.Duration{}
+	err := l.withMap(func(m *rangemap.Map) error {
+		for _, n := range m.Nodes() {
+			silence := l.now() - n.HeardAt
+			if silence >= loggedSilenceStep && n.State != rangemap.Removed {
 				silences[n.ID] = min(silence.Truncate(loggedSilenceStep), maxLoggedSilence)
 			}
 		}
@@ -349,7 +520,8 @@ func (l *Leader) logSilences() error {
 	if err != nil || maps.Equal(silences, l.silences) {
 		return err
 	}
-	if err = l.commit(map[string]any{silencesKey: silences}); err == nil {
+	err = l.commit(map[string]any{silencesKey: silences})
+	if err == nil {
 		l.silences = silences
 	}
 	return err

@@ -10,8 +10,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -28,18 +28,27 @@ func (m *member) put(s *metapb.Store) *pdpb.Error {
 
 func (m *member) beat(h *pdpb.RequestHeader, node, capacity uint64) *pdpb.Error {
 	stats := &pdpb.StoreStats{StoreId: node, Capacity: capacity, UsedSize: 1e9}
-	return m.refusal(m.pd.StoreHeartbeat(m.ctx, &pdpb.StoreHeartbeatRequest{Header: h, Stats: stats}))
+	return m.refusal(m.pd.StoreHeartbeat(m.ctx, &pdpb.StoreHeartbeatRequest{
+		Header: h,
+		Stats:  stats,
+	}))
 }
 
 func TestBootstrapHappensOnce(t *testing.T) {
 	g := newEmptyGroup(t)
-	a, b := g.members[0], g.members[1]
+	a := g.members[0]
+	b := g.members[1]
 	want(t, "before bootstrap", a.put(store(1)).GetType(), pdpb.ErrorType_NOT_BOOTSTRAPPED)
-	request := &pdpb.BootstrapRequest{Header: header(), Store: store(1), Region: report(100, "", "", 1, 1).Region}
+	request := &pdpb.BootstrapRequest{
+		Header: header(),
+		Store:  store(1),
+		Region: report(100, "", "", 1, 1).Region,
+	}
 	g.accepted(a.pd.Bootstrap(g.ctx, request))
 	a.stop()
 	b.lead()
-	want(t, "again", g.refusal(b.pd.Bootstrap(g.ctx, request)).GetType(), pdpb.ErrorType_ALREADY_BOOTSTRAPPED)
+	want(t, "again", g.refusal(b.pd.Bootstrap(g.ctx, request)).GetType(),
+		pdpb.ErrorType_ALREADY_BOOTSTRAPPED)
 	want(t, "the first range", b.route("k").Id, 100)
 }
 
@@ -47,11 +56,14 @@ func TestBadNodesAreRefusedWithAReason(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]
 	for reason, refusal := range map[string]*pdpb.Error{
-		"duplicate address":             a.put(&metapb.Store{Id: 9, Address: store(2).Address}),
-		"needs an ID":                   a.put(nil),
-		"node 9 not found":              a.beat(header(), 9, 1e12),
-		"absurd size":                   a.beat(header(), 1, 1<<63),
-		"invalid store ID 9, not found": g.refusal(a.pd.GetStore(g.ctx, &pdpb.GetStoreRequest{Header: header(), StoreId: 9})),
+		"duplicate address": a.put(&metapb.Store{Id: 9, Address: store(2).Address}),
+		"needs an ID":       a.put(nil),
+		"node 9 not found":  a.beat(header(), 9, 1e12),
+		"absurd size":       a.beat(header(), 1, 1<<63),
+		"store 9 has not registered yet": g.refusal(a.pd.GetStore(g.ctx, &pdpb.GetStoreRequest{
+			Header:  header(),
+			StoreId: 9,
+		})),
 	} {
 		if !strings.Contains(refusal.GetMessage(), reason) {
 			t.Errorf("got %v, want %q", refusal, reason)
@@ -64,11 +76,12 @@ func TestBadNodesAreRefusedWithAReason(t *testing.T) {
 
 func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
 	g := newGroup(t)
-	a, b := g.members[0], g.members[1]
+	a := g.members[0]
+	b := g.members[1]
 	a.tell(three()...)
 	reborn := &metapb.Store{Id: 9, Address: store(6).Address}
 	pdext.SetJoin(reborn, pdext.Join{Replaces: 6})
-	want(t, "joining", a.put(reborn), nil)
+	want(t, "joining", a.startAtItsAddress(reborn), nil)
 	labtest.Await(t, func() error {
 		if node, err := a.leader().Node(g.ctx, 6); node.State != "removed" {
 			return fmt.Errorf("the old self is %s: %v", node.State, err)
@@ -76,36 +89,45 @@ func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
 		return nil
 	})
 	b.lead()
-	want(t, "the old self's heartbeat", b.beat(header(), 6, 1e12).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+	want(t, "the old self's heartbeat", b.beat(header(), 6, 1e12).GetType(),
+		pdpb.ErrorType_STORE_TOMBSTONE)
 	want(t, "the old self joining", b.put(store(6)).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
 }
 
 func TestReplacedNodeReturnsOnItsDiskUnlessItWasGivenUp(t *testing.T) {
 	g := newGroup(t)
-	a, b := g.members[0], g.members[1]
+	a := g.members[0]
+	b := g.members[1]
 	a.tell(three()...)
 	standIn := &metapb.Store{Id: 9, Address: store(3).Address}
 	pdext.SetJoin(standIn, pdext.Join{Replaces: 3})
-	want(t, "an empty disk joining", a.put(standIn), nil)
+	want(t, "an empty disk joining", a.startAtItsAddress(standIn), nil)
 	b.lead()
-	want(t, "the right disk returning", b.put(store(3)), nil)
+	want(t, "the right disk returning", b.startAtItsAddress(store(3)), nil)
 	want(t, "its heartbeat", b.beat(header(), 3, 1e12), nil)
-	want(t, "the stand-in's heartbeat", b.beat(header(), 9, 1e12).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+	refusal := b.beat(header(), 9, 1e12)
+	if !strings.Contains(refusal.GetMessage(), "must register again") ||
+		refusal.GetType() == pdpb.ErrorType_STORE_TOMBSTONE {
+		t.Errorf("the stand-in's heartbeat got %v", refusal)
+	}
 
 	standIn.Id = 10
-	want(t, "another empty disk joining", b.put(standIn), nil)
+	want(t, "another empty disk joining", b.startAtItsAddress(standIn), nil)
 	g.skipped.Add(int64(time.Minute))
 	labtest.Await(t, func() error {
 		b.beat(header(), 1, 1e12)
 		b.beat(header(), 2, 1e12)
-		return b.leader().GiveUp(g.ctx, 3)
+		_, err := b.leader().GiveUp(g.ctx, 3)
+		return err
 	})
-	want(t, "the right disk returning too late", b.put(store(3)).GetType(), pdpb.ErrorType_STORE_TOMBSTONE)
+	want(t, "the right disk returning too late", b.put(store(3)).GetType(),
+		pdpb.ErrorType_STORE_TOMBSTONE)
 }
 
 func TestSilenceOutlastsAFailover(t *testing.T) {
 	g := newGroup(t)
-	a, b := g.members[0], g.members[1]
+	a := g.members[0]
+	b := g.members[1]
 	g.skipped.Add(int64(4 * time.Minute))
 	labtest.Await(t, func() error {
 		if len(g.Records("placement/silences")) == 0 {
@@ -118,7 +140,9 @@ func TestSilenceOutlastsAFailover(t *testing.T) {
 	want(t, "heartbeat", b.beat(knowing(2), 1, 1e12), nil)
 	nodes, err := b.leader().Nodes(g.ctx)
 	labtest.Must(t, err)
-	want(t, "silent for 4 minutes", []bool{nodes[0].Silence >= 4*time.Minute, nodes[1].Silence >= 4*time.Minute}, []bool{false, true})
+	want(t, "silent for 4 minutes",
+		[]bool{nodes[0].Silence >= 4*time.Minute, nodes[1].Silence >= 4*time.Minute},
+		[]bool{false, true})
 }
 
 func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
@@ -140,34 +164,46 @@ func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
 	want(t, "why the session ended", session.Err(), placement.ErrReportAgain)
 }
 
-func TestSafePointOnlyRisesAndRespectsHolds(t *testing.T) {
+func TestSafePointOnlyRisesAndRespectsServiceSafePoints(t *testing.T) {
 	g := newGroup(t)
-	a, b := g.members[0], g.members[1]
+	a := g.members[0]
+	b := g.members[1]
 	raise := func(m *member, to uint64) uint64 {
-		answer, err := m.pd.UpdateGCSafePoint(g.ctx, &pdpb.UpdateGCSafePointRequest{Header: header(), SafePoint: to})
+		answer, err := m.pd.UpdateGCSafePoint(g.ctx, &pdpb.UpdateGCSafePointRequest{
+			Header:    header(),
+			SafePoint: to,
+		})
 		g.accepted(answer, err)
 		return answer.NewSafePoint
 	}
-	hold := func(m *member, at uint64, seconds int64) uint64 {
-		request := &pdpb.UpdateServiceGCSafePointRequest{Header: header(), ServiceId: []byte("backup"), SafePoint: at, TTL: seconds}
+	setServicePoint := func(m *member, at uint64, seconds int64) uint64 {
+		request := &pdpb.UpdateServiceGCSafePointRequest{
+			Header:    header(),
+			ServiceId: []byte("backup"),
+			SafePoint: at,
+			TTL:       seconds,
+		}
 		answer, err := m.pd.UpdateServiceGCSafePoint(g.ctx, request)
 		g.accepted(answer, err)
 		return answer.MinSafePoint
 	}
 	want(t, "raised", raise(a, 10), 10)
-	want(t, "a hold that comes too late", hold(a, 5, 1000), 10)
-	want(t, "a hold", hold(a, 20, 1000), 20)
+	want(t, "a service safe point that comes too late", setServicePoint(a, 5, 1000), 10)
+	want(t, "a service safe point", setServicePoint(a, 20, 1000), 20)
 	b.lead()
 	want(t, "lowered", raise(b, 5), 10)
 	want(t, "held", raise(b, 30), 20)
-	hold(b, 0, 0)
+	setServicePoint(b, 0, 0)
 	want(t, "released", raise(b, 30), 30)
 }
 
 func TestEtcdKeysAreServedByEveryMember(t *testing.T) {
 	g := newGroup(t)
 	key := []byte("/tidb/store/gcworker/saved_safe_point")
-	_, err := etcdpb.NewKVClient(g.members[1].conn).Put(g.ctx, &etcdpb.PutRequest{Key: key, Value: []byte("42")})
+	_, err := etcdpb.NewKVClient(g.members[1].conn).Put(g.ctx, &etcdpb.PutRequest{
+		Key:   key,
+		Value: []byte("42"),
+	})
 	labtest.Must(t, err)
 	for _, m := range g.members {
 		kv := etcdpb.NewKVClient(m.conn)

@@ -7,28 +7,59 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// Inspect lends out the view and the planner, to read them or to call Request and Cancel, and returns look's
-// error once that is confirmed. Routes and reports wait meanwhile, so a long scan must be made in pages.
-func (l *Leader) Inspect(ctx context.Context, look func(v *atlas.View, p *planner.Planner, now time.Duration) error) error {
-	return l.Confirmed(ctx, l.withView(func(v *atlas.View) error { return look(v, l.planner, l.now()) }))
+// This file has what operators can ask of the leader.
+
+// Inspect calls look with the range map and the planner, under the map lock. look may read them,
+// and may call the planner's Request and Cancel. Its error is returned once leadership is
+// confirmed. Lookups and reports wait meanwhile, so use Sweep to go through many ranges.
+func (l *Leader) Inspect(
+	ctx context.Context, look func(m *rangemap.Map, p *planner.Planner, now time.Duration) error,
+) error {
+	return l.Confirmed(ctx, l.withMap(func(m *rangemap.Map) error {
+		return look(m, l.planner, l.now())
+	}))
 }
 
-// Sweep shows visit the ranges that overlap [start, end), in order, until it returns false. It lets go of the
-// view between pages, so ranges may change meanwhile. What was seen may be answered after Confirm.
-func (l *Leader) Sweep(start, end []byte, visit func(*atlas.Range) bool) {
-	const page = 1024
-	for more := true; more; runtime.Gosched() {
+// sweepPacer makes a sweep sleep for every other millisecond while timestamp requests are keeping
+// the CPU busy.
+type sweepPacer struct {
+	busy       func() bool
+	burstBegan time.Time
+}
+
+func (p *sweepPacer) yield() {
+	const burst = time.Millisecond
+	runtime.Gosched()
+	if time.Since(p.burstBegan) < burst {
+		return
+	}
+	if p.busy() {
+		time.Sleep(burst)
+	}
+	p.burstBegan = time.Now()
+}
+
+// Sweep calls visit for each range that overlaps [start, end), in order, until it returns false. It
+// releases the map lock between pages, so ranges may change meanwhile. The caller must call Confirm
+// before it answers with what it saw.
+func (l *Leader) Sweep(start, end []byte, visit func(*rangemap.Range) bool) {
+	const page = 256
+	pacer := sweepPacer{busy: l.member.Busy, burstBegan: time.Now()}
+	for more := true; more; pacer.yield() {
 		more = false
-		l.withView(func(v *atlas.View) error {
-			var r atlas.Range // One for all, since visit makes it escape.
+		l.withMap(func(m *rangemap.Map) error {
+			// r escapes to the heap through visit, so it is declared once and not for each range.
+			var r rangemap.Range
 			seen := 0
-			for r = range v.Scan(start, end) {
-				if seen++; seen > page {
-					start, more = slices.Clone(r.Start), true
+			for r = range m.Scan(start, end) {
+				seen++
+				if seen > page {
+					start = slices.Clone(r.Start)
+					more = true
 					break
 				}
 				if !visit(&r) {
@@ -40,11 +71,12 @@ func (l *Leader) Sweep(start, end []byte, visit func(*atlas.Range) bool) {
 	}
 }
 
-// ChangePolicy edits the rules, the settings or the pause. If the planner refuses the result, nothing changes.
+// ChangePolicy edits the rules, the settings or the pause. If the planner refuses the result,
+// nothing changes.
 func (l *Leader) ChangePolicy(ctx context.Context, edit func(*planner.Policy) error) error {
 	return l.change(ctx, func() error {
 		var next planner.Policy
-		err := l.withView(func(*atlas.View) error {
+		err := l.withMap(func(*rangemap.Map) error {
 			next = l.planner.Policy()
 			next.Rules = slices.Clone(next.Rules)
 			if err := edit(&next); err != nil {
@@ -58,71 +90,149 @@ func (l *Leader) ChangePolicy(ctx context.Context, edit func(*planner.Policy) er
 		if err != nil {
 			return err
 		}
-		return l.withView(func(*atlas.View) error {
+		return l.withMap(func(*rangemap.Map) error {
 			l.planner.SetPolicy(next)
 			return nil
 		})
 	})
 }
 
-// Drain empties nodes, which are then removed. It refuses if the others cannot hold their replicas. For a dry
-// run, call the planner's CheckDrain in Inspect.
-func (l *Leader) Drain(ctx context.Context, ids ...atlas.NodeID) (estimate planner.Drain, err error) {
-	err = l.editNodes(ctx, ids, func(r *nodeRecord) { r.State = atlas.Draining }, func(*atlas.View) (err error) {
+// Drain empties nodes, which are then removed. It refuses if the others cannot hold their replicas.
+// For a dry run, call the planner's CheckDrain in Inspect.
+func (l *Leader) Drain(
+	ctx context.Context, ids ...rangemap.NodeID,
+) (estimate planner.Drain, err error) {
+	drain := func(r *nodeRecord) { r.State = rangemap.Draining }
+	err = l.editNodes(ctx, ids, drain, func(*rangemap.Map) (err error) {
 		estimate, err = l.planner.CheckDrain(ids...)
 		return err
 	})
 	return estimate, err
 }
 
-// Undrain calls a drain off.
-func (l *Leader) Undrain(ctx context.Context, ids ...atlas.NodeID) error {
-	return l.editNodes(ctx, ids, func(r *nodeRecord) { r.State = atlas.Serving }, nil)
+// Undrain cancels a drain.
+func (l *Leader) Undrain(ctx context.Context, ids ...rangemap.NodeID) error {
+	return l.editNodes(ctx, ids, func(r *nodeRecord) { r.State = rangemap.Serving }, nil)
 }
 
-// GiveUp declares a silent node's data lost for good. Its replicas are replaced at once, its address is free,
-// and it can never come back as itself. It refuses if a range would be left without a majority.
-func (l *Leader) GiveUp(ctx context.Context, id atlas.NodeID) error {
-	return l.editNodes(ctx, []atlas.NodeID{id}, func(r *nodeRecord) { r.Lost, r.Displaced = true, false }, func(v *atlas.View) error {
-		if silence := l.now() - v.Node(id).Heard; silence < loggedSilenceStep {
-			return fmt.Errorf("%w: node %d was heard %v ago: drain it, or stop it and wait %v",
-				ErrRefused, id, silence.Round(time.Second), loggedSilenceStep)
+// GiveUp declares the data of silent nodes lost. Their replicas are replaced at once, their
+// addresses become free, and no other node waits any longer for them to verify its disk. They can
+// never come back under their IDs.
+//
+// If that would leave some range without a majority, GiveUp refuses, with one exception. When
+// another node is waiting for one of them to verify its disk, GiveUp ends that wait. It then
+// returns the nodes that are still allowed to come back, because their disks are the only way to
+// save such a range.
+func (l *Leader) GiveUp(
+	ctx context.Context, ids ...rangemap.NodeID,
+) (mayReturn []rangemap.NodeID, err error) {
+	edit := func(r *nodeRecord) {
+		r.Lost = true
+		r.Displaced = slices.Contains(mayReturn, r.ID)
+	}
+	err = l.editNodes(ctx, ids, edit, func(m *rangemap.Map) error {
+		var refusal error
+		for _, id := range ids {
+			if silence := l.now() - m.Node(id).HeardAt; silence < loggedSilenceStep {
+				return fmt.Errorf("%w: node %d was heard %v ago: drain it, or stop it and wait %v",
+					ErrRefused, id, silence.Round(time.Second), loggedSilenceStep)
+			}
+			if err := l.planner.CheckLoss(id, ids...); err != nil {
+				refusal = err
+				mayReturn = append(mayReturn, id)
+			}
 		}
-		return l.planner.CheckLoss(id)
+		if slices.ContainsFunc(ids, l.nodes.isAwaited) {
+			return nil
+		}
+		return refusal
 	})
+	return mayReturn, err
 }
 
-// Maintain puts nodes into maintenance for a time, or ends it if the time is zero. It refuses if a range
-// would have no majority while they were away.
-func (l *Leader) Maintain(ctx context.Context, lasting time.Duration, ids ...atlas.NodeID) error {
+// GiveUpForGood declares silent nodes lost even if some ranges have no majority without them, so
+// that they can never come back under their IDs. It is the first step of rebuilding those ranges.
+func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error {
+	giveUp := func(m *rangemap.Map) (records []nodeRecord, _ error) {
+		for _, id := range ids {
+			if l.nodes[id] == nil {
+				return nil, noSuchNode(id)
+			}
+			record := l.nodes[id].record
+			if !record.gone() && l.heardLately(m, id) {
+				return nil, fmt.Errorf("%w: node %d has come back", ErrRefused, id)
+			}
+			record.Lost = true
+			record.Displaced = false
+			records = append(records, record)
+		}
+		return records, nil
+	}
+	return l.change(ctx, func() error { return l.commitNodes(nil, giveUp) })
+}
+
+// WantedReplicas is how many replicas the rules give to a key.
+func (l *Leader) WantedReplicas(key []byte) (replicas int) {
+	l.ranges.with(func(*rangemap.Map) { replicas = l.planner.WantedReplicas(key) })
+	return replicas
+}
+
+// isAwaited says whether any node's last heartbeat said that it is waiting for this one to verify
+// its disk.
+func (t nodeTable) isAwaited(id rangemap.NodeID) bool {
+	for _, node := range t {
+		lists := node.serving.Serving
+		if lists != nil && slices.Contains(lists.WaitsFor, uint64(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Maintain puts nodes into maintenance for a time, or ends it if the time is zero. It refuses if a
+// range would have no majority while they were away.
+func (l *Leader) Maintain(
+	ctx context.Context, lasting time.Duration, ids ...rangemap.NodeID,
+) error {
 	if lasting < 0 {
-		return fmt.Errorf("%w: maintenance cannot last %v: give a time such as 30m", ErrInvalid, lasting)
+		return fmt.Errorf("%w: maintenance cannot last %v: give a time such as 30m",
+			ErrInvalid, lasting)
 	}
 	if lasting == 0 {
-		return l.editNodes(ctx, ids, func(r *nodeRecord) { r.Maintenance, r.MaintenanceUntil = false, time.Time{} }, nil)
+		return l.editNodes(ctx, ids, func(r *nodeRecord) { r.setMaintenance(0) }, nil)
 	}
-	until := l.wall().Add(lasting).UTC()
-	return l.editNodes(ctx, ids, func(r *nodeRecord) { r.Maintenance, r.MaintenanceUntil = true, until },
-		func(*atlas.View) error { return l.planner.CheckMaintenance(ids...) })
+	deadline := l.uptime.after(lasting)
+	return l.editNodes(ctx, ids, func(r *nodeRecord) { r.setMaintenance(deadline) },
+		func(*rangemap.Map) error { return l.planner.CheckMaintenance(ids...) })
 }
 
-// editNodes edits the records of all the nodes or of none. check may be nil.
-func (l *Leader) editNodes(ctx context.Context, ids []atlas.NodeID, edit func(*nodeRecord), check func(*atlas.View) error) error {
+// editNodes edits the records of all the nodes or of none. check runs first, and may be nil.
+func (l *Leader) editNodes(
+	ctx context.Context,
+	ids []rangemap.NodeID,
+	edit func(*nodeRecord),
+	check func(*rangemap.Map) error,
+) error {
 	return l.change(ctx, func() error {
-		return l.commitNodes(nil, func(v *atlas.View) (records []nodeRecord, err error) {
+		// A deadline is committed together with the uptime from which it was set. Otherwise a
+		// successor could start from a much earlier uptime, and the deadline would come late.
+		uptime := map[string]any{uptimeKey: l.uptime.now()}
+		return l.commitNodes(uptime, func(m *rangemap.Map) (records []nodeRecord, err error) {
 			for _, id := range ids {
 				node := l.nodes[id]
 				if node == nil {
 					return nil, noSuchNode(id)
 				}
-				if node.record.State == atlas.Removed {
+				if node.record.State == rangemap.Removed {
 					return nil, fmt.Errorf("%w: %w", ErrRefused, removed(id))
 				}
 				records = append(records, node.record)
-				edit(&records[len(records)-1])
 			}
 			if check != nil {
-				err = check(v)
+				err = check(m)
+			}
+			for i := range records {
+				edit(&records[i])
 			}
 			return records, err
 		})

@@ -6,19 +6,28 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/atlas"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 const (
+	// planEvery is the usual pause between two rounds of the planner.
 	planEvery = 100 * time.Millisecond
-	// planAgain follows a round that left changes unread.
+	// planAgain is the pause after a round that left some reports unreviewed.
 	planAgain = 10 * time.Millisecond
-	// A copy's rate is idle from its end until the next round. So a round that gave commands is soon followed by
-	// another, unless that would take over a fifth of the view's time.
-	planSoon, restPerRound = 25 * time.Millisecond, 4
-	// While floodStreams or more have reports waiting, routes go first.
+	// When a copy ends, its share of the budgets is unused until the next round. So a round that
+	// gave commands is followed by another after only planSoon. The pause is at least restPerRound
+	// times as long as the round took, so that planning holds the map lock for about a fifth of the
+	// time at most.
+	planSoon     = 25 * time.Millisecond
+	restPerRound = 4
+	// The pause is as short for takeoverTime after a term begins, while the storage nodes connect.
+	takeoverTime = 500 * time.Millisecond
+	// A flood is when floodStreams or more streams have reports waiting, and some range is not
+	// fresh yet. Applying the reports then goes first, and the planner pauses for planInFlood. That
+	// must end once all ranges are fresh: at that rate the planner reviews 20,000 reports a second,
+	// and 2 million ranges send 33,000 a second as a matter of routine.
 	floodStreams = 16
 	planInFlood  = 400 * time.Millisecond
 )
@@ -26,78 +35,86 @@ const (
 // Command is a planner's step, with all that a storage node needs to carry it out.
 type Command struct {
 	planner.Step
-	// LeaderReplica is told, and Replica is the one to add, promote, hand over to or remove.
-	LeaderReplica, Replica atlas.Replica
+	// LeaderReplica is the one that receives the command. Replica is the one to add, to promote, to
+	// transfer leadership to, or to remove.
+	LeaderReplica, Replica rangemap.Replica
 	// Replaced is the voter that a promoted replica takes over from.
-	Replaced atlas.Replica
+	Replaced rangemap.Replica
 	// Target is the range that a merge goes into.
-	Target atlas.Range
+	Target rangemap.Range
 
-	to *Session
+	// to has the open sessions of the node that leads the range.
+	to []*Session
 }
 
-func (l *Leader) loadPlanner(v *atlas.View, records map[string][]byte) error {
+func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 	policy := planner.DefaultPolicy()
 	if _, ok := records[policyKey]; ok {
-		policy.Rules = nil // Or the stored rules would be read on top of the default ones.
+		// Otherwise the stored rules would be decoded on top of the default rule's fields.
+		policy.Rules = nil
 	}
 	if err := decodeRecord(records, policyKey, &policy); err != nil {
 		return err
 	}
 	if err := policy.Rules.Validate(); err != nil {
-		return fmt.Errorf("cannot use the record %s (%v): run the version of meridian that wrote it", policyKey, err)
+		return fmt.Errorf(
+			"cannot use the record %s (%v): run the version of meridian that wrote it",
+			policyKey, err)
 	}
-	l.planner = planner.New(v, policy, rand.Uint64())
+	l.planner = planner.New(m, policy, rand.Uint64())
 	return nil
 }
 
-func (l *Leader) keepPlanning() {
-	for pause := planEvery; machine.Sleep(l.ctx, pause); {
+// planLoop runs the planner's rounds and delivers their steps, until the term ends.
+func (l *Leader) planLoop() {
+	for pause := planSoon; machine.Sleep(l.ctx, pause); {
 		var commands []*Command
-		l.mirror.With(func(v *atlas.View) {
+		l.ranges.with(func(m *rangemap.Map) {
 			began := l.now()
 			for _, step := range l.planner.Plan(began) {
-				if c := l.commandFor(v, step); c != nil {
+				if c := l.commandFor(m, step); c != nil {
 					commands = append(commands, c)
 				}
 			}
 			switch {
-			case len(l.reporting) >= floodStreams:
+			case len(l.reporting) >= floodStreams && !m.AllFresh():
 				pause = planInFlood
-			case v.Backlog() > 0:
+			case m.Backlog() > 0:
 				pause = planAgain
-			case len(commands) > 0:
+			case len(commands) > 0, began-m.TermStart() < takeoverTime:
 				pause = min(max(planSoon, restPerRound*(l.now()-began)), planEvery)
 			default:
 				pause = planEvery
 			}
 		})
-		// The planner repeats a step that has no effect, so nothing here is tried twice.
+		// The planner repeats a step that has no effect, so there is no need to retry here.
 		if err := l.deliver(commands); err != nil {
 			slog.Debug("dropped a round of commands", "error", err)
 		}
 	}
 }
 
-// commandFor returns nil if the range's leader has no stream to us just now.
-func (l *Leader) commandFor(v *atlas.View, step planner.Step) *Command {
-	r, _ := v.Range(step.Range)
-	c := &Command{Step: step, to: l.sessions[step.Leader]}
+// commandFor returns nil if the range's leader has no open session at the moment.
+func (l *Leader) commandFor(m *rangemap.Map, step planner.Step) *Command {
+	r, _ := m.Range(step.Range)
+	c := &Command{Step: step, to: l.sessions.open(step.Leader)}
 	c.LeaderReplica, _ = r.On(step.Leader)
 	c.Replaced, _ = r.On(step.Replaces)
 	var exists bool
-	if c.Replica, exists = r.On(step.Node); !exists {
-		c.Replica = atlas.Replica{Node: step.Node, Learner: true}
+	c.Replica, exists = r.On(step.Node)
+	if !exists {
+		c.Replica = rangemap.Replica{Node: step.Node, Learner: true}
 	}
-	into, _ := v.Range(step.Into)
+	into, _ := m.Range(step.Into)
 	c.Target = into.Clone()
-	if c.to == nil || c.to.Err() != nil {
+	if len(c.to) == 0 {
 		return nil
 	}
 	return c
 }
 
-// deliver gives new learners their IDs, and sends the commands once a majority has confirmed that we lead.
+// deliver allocates IDs for new learners, and sends the commands once a quorum has confirmed that
+// this member still leads.
 func (l *Leader) deliver(commands []*Command) error {
 	if len(commands) == 0 {
 		return nil
@@ -122,7 +139,9 @@ func (l *Leader) deliver(commands []*Command) error {
 	}
 	for _, c := range commands {
 		slog.Debug("command", "step", c.Step)
-		c.to.send(Message{Command: c})
+		for _, session := range c.to {
+			session.send(Message{Command: c})
+		}
 	}
 	return nil
 }

@@ -5,49 +5,51 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// RoutePattern is what client.Router calls, which would otherwise need gRPC and all of PD's protocol to find a key.
+// RoutePattern is the HTTP route lookup that client.Router calls. Without it, the client would need
+// gRPC and all of PD's protocol to find a key.
 const RoutePattern = "GET /route/v1"
 
-// routeAnswer is read into a client.Route.
+// membersPattern is the long poll by which client.Router follows the members.
+const membersPattern = "GET /route/v1/members"
+
+// membersPollWait is how long that poll waits for a change.
+const membersPollWait = 20 * time.Second
+
+// routeAnswer is what the client decodes into a client.Route.
 type routeAnswer struct {
-	ID       atlas.RangeID  `json:"id"`
-	Start    []byte         `json:"start"`
-	End      []byte         `json:"end"`
-	Epoch    atlas.Epoch    `json:"epoch"`
-	Replicas []routeReplica `json:"replicas"`
+	ID       rangemap.RangeID `json:"id"`
+	Start    []byte           `json:"start"`
+	End      []byte           `json:"end"`
+	Epoch    rangemap.Epoch   `json:"epoch"`
+	Replicas []routeReplica   `json:"replicas"`
 }
 
 type routeReplica struct {
-	atlas.Replica
+	rangemap.Replica
 	Addr string `json:"addr"`
 }
 
-// ReferToLeader is the answer to RoutePattern of all but the leader. Its address may be unknown, and then empty.
-func ReferToLeader(w http.ResponseWriter, addr string) {
-	w.Header().Set("Meridian-Leader", addr)
-	http.Error(w, ErrNotLeader.Error(), http.StatusServiceUnavailable)
-}
-
-func (s *Service) serveRoute(w http.ResponseWriter, r *http.Request) {
-	if !trust.CallerFrom(r.Context()).Is(trust.Gateway, trust.Store, trust.Admin, trust.Member) {
-		http.Error(w, "looking up a key needs a certificate with the role gateway", http.StatusForbidden)
-		return
-	}
+// ServeRoute answers RoutePattern. It writes nothing, and returns false, if this member does not
+// lead. Every role may read routes.
+func (s *Service) ServeRoute(w http.ResponseWriter, r *http.Request) (answered bool) {
 	key, err := hex.DecodeString(r.FormValue("key"))
 	if err != nil {
 		http.Error(w, "the key must be in hexadecimal", http.StatusBadRequest)
-		return
+		return true
 	}
 	switch answer, err := s.routeTo(r.Context(), key); {
 	case errors.Is(err, ErrNotLeader):
-		ReferToLeader(w, s.LeaderAddr())
+		return false
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case answer == nil:
@@ -56,6 +58,27 @@ func (s *Service) serveRoute(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(answer)
 	}
+	return true
+}
+
+// serveMembers lists the members' addresses. If they are those that the caller already knows, it
+// first waits for a change, for up to membersPollWait.
+func (s *Service) serveMembers(w http.ResponseWriter, r *http.Request) {
+	if !trust.CallerFrom(r.Context()).Is(trust.Gateway, trust.Store, trust.Admin, trust.Member) {
+		http.Error(w, "listing members needs a certificate with the role gateway",
+			http.StatusForbidden)
+		return
+	}
+	addrs, changed := s.syncer.Members()
+	if strings.Join(addrs, ",") == r.FormValue("known") {
+		select {
+		case <-changed:
+		case <-time.After(membersPollWait):
+		case <-r.Context().Done():
+		}
+		addrs, _ = s.syncer.Members()
+	}
+	io.WriteString(w, strings.Join(addrs, ","))
 }
 
 func (s *Service) routeTo(ctx context.Context, key []byte) (answer *routeAnswer, err error) {
@@ -65,18 +88,19 @@ func (s *Service) routeTo(ctx context.Context, key []byte) (answer *routeAnswer,
 	}
 	err = l.Route(ctx, func(routes *Routes) {
 		if r := routes.At(key); r != nil {
-			l.mirror.With(func(v *atlas.View) { answer = answerFor(v, r) })
+			l.ranges.with(func(m *rangemap.Map) { answer = answerFor(m, r) })
 		}
 	})
 	return answer, err
 }
 
-// answerFor puts the leader first.
-func answerFor(v *atlas.View, r *atlas.Range) *routeAnswer {
+// answerFor adds the nodes' addresses to a route, and puts the leader first.
+func answerFor(m *rangemap.Map, r *rangemap.Range) *routeAnswer {
 	answer := &routeAnswer{ID: r.ID, Start: r.Start, End: r.End, Epoch: r.Epoch}
 	for _, replica := range r.Replicas {
-		switch n := v.Node(replica.Node); {
+		switch n := m.Node(replica.Node); {
 		case n == nil:
+			// The node's record has not reached this member, so it has no address to give.
 		case n.ID == r.Leader:
 			answer.Replicas = slices.Insert(answer.Replicas, 0, routeReplica{replica, n.Addr})
 		default:

@@ -2,61 +2,64 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"sync"
 
-	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/placement/mirror"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/routesync"
 )
 
-// scanSlice ranges are copied under one hold of the view's lock.
-const scanSlice = 512
+// scanPage is how many ranges a scan copies each time that it takes the map lock.
+const scanPage = 512
 
-// Routes reads the view for one answer. What it returns is the caller's to keep.
+// Routes reads the range map for one answer, and notes what must be true before that answer may be
+// given out. The ranges that it returns are the caller's to keep.
 type Routes struct {
 	leader *Leader
 	// newest is the latest change of route among those read.
-	newest atlas.Stamp
-	// unreported is a range among them that has not reported in this term, or 0.
-	unreported atlas.RangeID
+	newest rangemap.Stamp
+	// unreported is one of the ranges read that is not fresh, or 0 if all are.
+	unreported rangemap.RangeID
 }
 
-func (l *Leader) gather() {
-	open := sync.OnceFunc(func() { close(l.gathered) })
-	for l.ctx.Err() == nil {
-		switch err := l.mirror.Gather(l.ctx); {
-		case err == nil:
-			l.unsure.Store(false)
-			open()
-			return
-		case errors.Is(err, mirror.ErrForgotten) && !l.unsure.Swap(true):
-			slog.Warn("a range has no route until it has reported", "why", err)
-			open()
-		}
+func (l *Leader) loadRoutes(records map[string][]byte) error {
+	var watermark routesync.Watermark
+	if err := decodeRecord(records, watermarkKey, &watermark); err != nil {
+		return err
 	}
+	var purge routesync.Purge
+	if err := decodeRecord(records, purgeKey, &purge); err != nil {
+		return err
+	}
+	l.routes = l.syncer.Lead(l.fence, watermark, purge)
+	return nil
 }
 
-// Route runs read, and returns nil once what it read may be given out: no later leader will answer with
-// anything older, and this one still led after reading it.
+func (l *Leader) watermarkLoop() {
+	l.routes.Run(l.ctx, func(w routesync.Watermark) error {
+		return l.commit(map[string]any{watermarkKey: w})
+	})
+}
+
+// Route runs read, and returns nil once what was read may be given to a client. By then no later
+// leader can answer with anything older (see package routesync), and this member has been shown to
+// lead still.
 func (l *Leader) Route(ctx context.Context, read func(*Routes)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(l.ctx, func() { cancel(ErrNotLeader) })()
-	select {
-	case <-l.gathered:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	upToDate, err := l.routes.Open(ctx)
+	if err != nil {
+		return err
 	}
-	routes, unsure := Routes{leader: l}, l.unsure.Load()
+	routes := Routes{leader: l}
 	read(&routes)
-	if unsure && routes.unreported != 0 {
-		return fmt.Errorf("range %d %w, and %v: try again, and if this lasts, start or remove that member",
-			routes.unreported, ErrUnreported, mirror.ErrForgotten)
+	if !upToDate && routes.unreported != 0 {
+		return fmt.Errorf("range %d %w, "+
+			"whose route to it may be older than one already given out: "+
+			"try again, and if this lasts, see `meridian status`", routes.unreported, ErrUnreported)
 	}
-	if err := l.mirror.AwaitShared(ctx, routes.newest); err != nil {
+	if err := l.routes.AwaitAllowed(ctx, routes.newest); err != nil {
 		return err
 	}
 	if err := l.Confirm(ctx); err != nil {
@@ -69,50 +72,63 @@ func (l *Leader) Route(ctx context.Context, read func(*Routes)) error {
 }
 
 // At returns the range that holds key, or nil if none is known.
-func (r *Routes) At(key []byte) *atlas.Range {
-	return r.one(func(v *atlas.View) (atlas.Range, bool) { return v.At(key) })
+func (r *Routes) At(key []byte) *rangemap.Range {
+	return r.one(func(m *rangemap.Map) (rangemap.Range, bool) { return m.At(key) })
 }
 
 // Before returns the left neighbour of the range that holds key, or nil.
-func (r *Routes) Before(key []byte) *atlas.Range {
-	return r.one(func(v *atlas.View) (atlas.Range, bool) { return v.Before(key) })
+func (r *Routes) Before(key []byte) *rangemap.Range {
+	return r.one(func(m *rangemap.Map) (rangemap.Range, bool) { return m.Before(key) })
 }
 
 // ByID returns a range, or nil.
-func (r *Routes) ByID(id atlas.RangeID) *atlas.Range {
-	return r.one(func(v *atlas.View) (atlas.Range, bool) { return v.Range(id) })
+func (r *Routes) ByID(id rangemap.RangeID) *rangemap.Range {
+	return r.one(func(m *rangemap.Map) (rangemap.Range, bool) { return m.Range(id) })
 }
 
-func (r *Routes) one(find func(*atlas.View) (atlas.Range, bool)) (found *atlas.Range) {
-	r.leader.mirror.With(func(v *atlas.View) {
-		if route, ok := find(v); ok {
+func (r *Routes) one(find func(*rangemap.Map) (rangemap.Range, bool)) (found *rangemap.Range) {
+	r.leader.ranges.with(func(m *rangemap.Map) {
+		if route, ok := find(m); ok {
 			found = new(r.keep(route))
 		}
 	})
 	return found
 }
 
-func (r *Routes) keep(route atlas.Range) atlas.Range {
+// keep returns a copy of a route for the answer.
+func (r *Routes) keep(route rangemap.Range) rangemap.Range {
 	r.newest = max(r.newest, route.Stamp)
+	route = route.Clone()
 	if !route.Fresh {
 		r.unreported = route.ID
+		// Clients avoid the replicas that a route calls down or pending. For a stale range that may
+		// no longer be true, and old news of it is worse than none.
+		for i := range route.Replicas {
+			route.Replicas[i].DownSeconds = 0
+			route.Replicas[i].Pending = false
+		}
 	}
-	return route.Clone()
+	return route
 }
 
-// Scan appends to found, in order, the ranges that overlap [start, end), until found has limit of them.
-// The view may change between slices, so a range replaces any before it in found that it overlaps.
-func (r *Routes) Scan(found []atlas.Range, start, end []byte, limit int) []atlas.Range {
+// Scan appends to found, in order, the ranges that overlap [start, end), until found has limit of
+// them. The map may change between two pages, for example by a merge. So a range replaces any at
+// the end of found that it overlaps.
+func (r *Routes) Scan(found []rangemap.Range, start, end []byte, limit int) []rangemap.Range {
 	for more := true; more; {
-		more, found = false, slices.Grow(found, min(max(limit-len(found), 0), len(found), scanSlice))
-		r.leader.mirror.With(func(v *atlas.View) {
+		more = false
+		// Make room before taking the lock, so that a long scan seldom allocates under it.
+		found = slices.Grow(found, min(max(limit-len(found), 0), len(found), scanPage))
+		r.leader.ranges.with(func(m *rangemap.Map) {
 			taken := 0
-			for route := range v.Scan(start, end) {
+			for route := range m.Scan(start, end) {
 				if len(found) >= limit {
 					return
 				}
-				if taken++; taken > scanSlice {
-					more, start = true, found[len(found)-1].End
+				taken++
+				if taken > scanPage {
+					more = true
+					start = found[len(found)-1].End
 					return
 				}
 				for len(found) > 0 && found[len(found)-1].EndsAfter(route.Start) {

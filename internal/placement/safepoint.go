@@ -7,38 +7,59 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
-const (
-	maxHolds = 256
-	// The log is no general store: etcd's API is here for the few small keys that TiKV's clients keep.
-	maxEtcdKeys  = 256
-	maxEtcdBytes = 4 << 10
-)
+// The storage layer keeps old versions of data (MVCC), and collects those that are older than the
+// GC safe point. A service that still reads at an old timestamp, such as a backup, registers a
+// service safe point, which the GC safe point may not pass. These are PD's words, and its
+// semantics.
 
-// safePoints says which old versions of data may be collected.
+const maxServiceSafePoints = 256
+
+// safePoints is the consensus log's record of all safe points.
 type safePoints struct {
-	// Collected only rises. No snapshot below it can be read.
+	// Collected is the GC safe point, which only rises. No snapshot below it can be read.
 	Collected uint64 `json:"collected"`
-	// Holds are by the name of a service, such as a backup, that still reads at a timestamp.
-	Holds map[string]Hold `json:"holds,omitempty"`
+	// Services has the service safe points, by the name of the service.
+	Services map[string]ServiceSafePoint `json:"holds,omitempty"`
 }
 
-// Hold keeps the safe point from passing a timestamp.
-type Hold struct {
+// ServiceSafePoint keeps the GC safe point from passing a timestamp, until a deadline.
+type ServiceSafePoint struct {
 	Service   string `json:"service"`
 	Timestamp uint64 `json:"timestamp"`
-	// Expires is in Unix seconds.
-	Expires int64 `json:"expires"`
+	// Deadline is a value of the cluster's uptime. See uptime.go.
+	Deadline time.Duration `json:"deadline_ns"`
 }
 
+// SecondsLeft is how long a service safe point still lasts at least, or math.MaxInt64 if it lasts
+// for ever.
+func (l *Leader) SecondsLeft(h ServiceSafePoint) int64 {
+	if h.Deadline == math.MaxInt64 {
+		return math.MaxInt64
+	}
+	return int64((h.Deadline - l.uptime.now()).Round(time.Second) / time.Second)
+}
+
+// safePoints reads the log's record, without the service safe points that have expired.
 func (l *Leader) safePoints() (safePoints, error) {
 	var points safePoints
 	err := decodeRecord(l.member.Records(safePointsKey), safePointsKey, &points)
-	if points.Holds == nil {
-		points.Holds = map[string]Hold{}
+	if points.Services == nil {
+		points.Services = map[string]ServiceSafePoint{}
 	}
-	maps.DeleteFunc(points.Holds, func(_ string, h Hold) bool { return h.Expires < l.wall().Unix() })
+	for service, point := range points.Services {
+		if point.Deadline == 0 {
+			// An earlier version of Meridian wrote this one, with a deadline on the wall clock. It
+			// lasts until its service renews or drops it.
+			point.Deadline = math.MaxInt64
+			points.Services[service] = point
+		}
+	}
+	maps.DeleteFunc(points.Services, func(_ string, h ServiceSafePoint) bool {
+		return h.Deadline < l.uptime.now()
+	})
 	return points, err
 }
 
@@ -48,71 +69,62 @@ func (l *Leader) SafePoint(ctx context.Context) (uint64, error) {
 	return points.Collected, l.Confirmed(ctx, err)
 }
 
-// RaiseSafePoint raises the safe point toward to, as far as the holds allow, and returns where it now is.
+// RaiseSafePoint raises the GC safe point towards to, as far as the service safe points allow, and
+// returns where it now is.
 func (l *Leader) RaiseSafePoint(ctx context.Context, to uint64) (now uint64, err error) {
 	err = l.change(ctx, func() error {
 		points, err := l.safePoints()
-		for _, hold := range points.Holds {
-			to = min(to, hold.Timestamp)
+		for _, point := range points.Services {
+			to = min(to, point.Timestamp)
 		}
-		if now = points.Collected; err != nil || to <= now {
+		now = points.Collected
+		if err != nil || to <= now {
 			return err
 		}
-		now, points.Collected = to, to
+		now = to
+		points.Collected = to
 		return l.commit(map[string]any{safePointsKey: points})
 	})
 	return now, err
 }
 
-// HoldSafePoint sets a service's hold for some seconds, or drops it if they are not positive. It returns the
-// lowest hold, which is above timestamp if that was already past and so was not held.
-func (l *Leader) HoldSafePoint(ctx context.Context, service string, timestamp uint64, seconds int64) (lowest Hold, err error) {
+// SetServiceSafePoint sets a service's safe point for some seconds, or drops it if seconds is not
+// positive. It returns the lowest service safe point. If the GC safe point has already passed
+// timestamp, nothing is set, and the caller can tell because the result is above timestamp.
+func (l *Leader) SetServiceSafePoint(
+	ctx context.Context, service string, timestamp uint64, seconds int64,
+) (lowest ServiceSafePoint, err error) {
 	err = l.change(ctx, func() error {
 		points, err := l.safePoints()
 		if err != nil {
 			return err
 		}
-		lowest = Hold{Service: "gc_worker", Timestamp: points.Collected, Expires: math.MaxInt64}
+		lowest = ServiceSafePoint{
+			Service:   "gc_worker",
+			Timestamp: points.Collected,
+			Deadline:  math.MaxInt64,
+		}
 		if seconds > 0 && timestamp < points.Collected {
 			return nil
 		}
-		delete(points.Holds, service)
+		delete(points.Services, service)
 		if seconds > 0 {
-			now := l.wall().Unix()
-			points.Holds[service] = Hold{service, timestamp, now + min(seconds, math.MaxInt64-max(now, 0))}
+			lasting := time.Duration(math.MaxInt64)
+			if seconds < int64(lasting/time.Second) {
+				lasting = time.Duration(seconds) * time.Second
+			}
+			points.Services[service] = ServiceSafePoint{service, timestamp, l.uptime.after(lasting)}
 		}
-		if service == "" || len(service) > maxNameBytes || len(points.Holds) > maxHolds {
-			return fmt.Errorf("%w: at most %d services may hold the safe point, each with a name of 1 to %d bytes", ErrInvalid, maxHolds, maxNameBytes)
+		if service == "" || len(service) > maxNameBytes ||
+			len(points.Services) > maxServiceSafePoints {
+			return fmt.Errorf("%w: at most %d services may hold the safe point, "+
+				"each with a name of 1 to %d bytes", ErrInvalid, maxServiceSafePoints, maxNameBytes)
 		}
-		if len(points.Holds) > 0 {
-			lowest = slices.MinFunc(slices.Collect(maps.Values(points.Holds)), func(a, b Hold) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+		if len(points.Services) > 0 {
+			lowest = slices.MinFunc(slices.Collect(maps.Values(points.Services)),
+				func(a, b ServiceSafePoint) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		}
-		return l.commit(map[string]any{safePointsKey: points})
+		return l.commit(map[string]any{safePointsKey: points, uptimeKey: l.uptime.now()})
 	})
 	return lowest, err
-}
-
-// EtcdKeys returns all the keys that clients have put through etcd's API, with their values.
-func (l *Leader) EtcdKeys(ctx context.Context) (map[string][]byte, error) {
-	records, values := l.member.Records(etcdPrefix), map[string][]byte{}
-	for key := range records {
-		var value []byte
-		if err := decodeRecord(records, key, &value); err != nil {
-			return nil, err
-		}
-		values[key[len(etcdPrefix):]] = value
-	}
-	return values, l.Confirm(ctx)
-}
-
-// PutEtcdKey sets one such key.
-func (l *Leader) PutEtcdKey(ctx context.Context, key string, value []byte) error {
-	return l.change(ctx, func() error {
-		records := l.member.Records(etcdPrefix)
-		records[etcdPrefix+key] = value
-		if key == "" || len(key)+len(value) > maxEtcdBytes || len(records) > maxEtcdKeys {
-			return fmt.Errorf("%w: this is not etcd, and keeps only %d keys of 1 to %d bytes", ErrInvalid, maxEtcdKeys, maxEtcdBytes)
-		}
-		return l.commit(map[string]any{etcdPrefix + key: value})
-	})
 }

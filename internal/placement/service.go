@@ -1,6 +1,3 @@
-// Package placement is the shell around the view and the planner in one member. It keeps node records, rules
-// and settings in the consensus log, takes reports, answers for routes, and delivers the planner's steps.
-// Everything that rests on leadership lives in a Leader, which dies with its term.
 package placement
 
 import (
@@ -9,57 +6,80 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/placement/mirror"
-	"github.com/ledgerline/meridian/internal/planner"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// Errors wrap one of these, or one of the atlas's, and go on to say what to do.
+// This package's errors wrap one of these, or one of package rangemap's, and go on to say what to
+// do.
 var (
 	ErrNotLeader       = errors.New("not leader")
 	ErrNotFound        = planner.ErrNotFound
 	ErrInvalid         = planner.ErrInvalid
 	ErrRefused         = planner.ErrRefused
-	ErrNotBootstrapped = errors.New("the cluster has no storage nodes yet: start one with `meridian store`")
-	ErrBootstrapped    = errors.New("the cluster is already bootstrapped")
-	ErrUnreported      = errors.New("has not reported to this leader")
-	ErrRemoved         = errors.New("removed for good")
+	ErrNotBootstrapped = errors.New(
+		"the cluster has no storage nodes yet: start one with `meridian-store`")
+	ErrBootstrapped = errors.New("the cluster is already bootstrapped")
+	ErrUnreported   = errors.New("has not reported to this leader")
+	ErrRemoved      = errors.New("removed for good")
 )
 
-// Service is placement in one member, leading or not.
+// Service is the placement service of one member, whether that leads or not.
 type Service struct {
 	member  Member
 	machine *machine.Machine
-	mirror  *mirror.Mirror
+	ranges  *lockedMap
+	syncer  *routesyncer.Syncer
+	// storeDialer probes storage nodes.
+	storeDialer port.Dialer
+	// peers calls other members.
+	peers *http.Client
+	// handoff is the latest Handoff from the leader, or from this member's own last term.
+	handoff atomic.Pointer[receivedHandoff]
 
 	mu sync.Mutex
 	// leader is that of the last term that this member led, which may be over.
 	leader *Leader
-	// succeeded is closed, and replaced, when leader changes.
-	succeeded chan struct{}
+	// leaderChanged is closed, and replaced, when leader changes.
+	leaderChanged chan struct{}
 }
 
 // New returns a member's placement, which keeps its routes in dir.
 func New(member Member, dialer port.Dialer, dir string) *Service {
+	storeDialer := dialer
+	storeDialer.Expect = []trust.Role{trust.Store}
+	ranges, syncer := newSyncedMap(member, dialer, dir)
 	return &Service{
-		member: member, machine: dialer.Machine, mirror: mirror.New(dialer, dir, member.Group),
-		succeeded: make(chan struct{}),
+		member:        member,
+		machine:       dialer.Machine,
+		ranges:        ranges,
+		syncer:        syncer,
+		storeDialer:   storeDialer,
+		peers:         &http.Client{Transport: dialer.HTTP()},
+		leaderChanged: make(chan struct{}),
 	}
 }
 
 // Handle adds to a member's HTTP server the paths that other members and our client call.
 func (s *Service) Handle(mux *http.ServeMux) {
-	mux.Handle("POST "+mirror.Path, s.mirror)
-	mux.HandleFunc(RoutePattern, s.serveRoute)
+	mux.Handle("POST "+routesyncer.Path, s.syncer)
+	mux.HandleFunc("POST "+routesyncer.CoversPath, s.syncer.ServeCovers)
+	mux.HandleFunc("GET "+handoffPath, s.serveHandoff)
+	mux.HandleFunc(membersPattern, s.serveMembers)
 }
 
-// Run keeps the view warm, and leads whenever the member does, until ctx ends.
+// Run keeps the range map current, and runs a Leader for each term in which the member leads, until
+// ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	var mirroring sync.WaitGroup
-	defer mirroring.Wait()
-	mirroring.Go(func() { s.mirror.Run(ctx) })
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { s.syncer.Run(ctx) })
+	background.Go(func() { s.handoffLoop(ctx, s.peers) })
 	for ctx.Err() == nil {
 		term, err := s.member.AwaitTerm(ctx)
 		if err != nil {
@@ -71,22 +91,21 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.mu.Lock()
 		s.leader = leader
-		close(s.succeeded)
-		s.succeeded = make(chan struct{})
+		close(s.leaderChanged)
+		s.leaderChanged = make(chan struct{})
 		s.mu.Unlock()
-		leader.run(ctx)
+		s.handoff.Store(leader.run(ctx))
 	}
 }
 
-// LeaderAddr is where the leader listens, or "" if none is known.
-func (s *Service) LeaderAddr() string { return s.member.LeaderAddr() }
-
-// Leader returns the placement of the current term, or ErrNotLeader. Having it proves nothing: each of its
-// answers is confirmed by a majority.
+// Leader returns the Leader of the current term, or ErrNotLeader. If the member has just been
+// elected, it waits until that Leader has been set up. The member may be deposed at any moment, so
+// each of the Leader's answers is confirmed by a quorum.
 func (s *Service) Leader(ctx context.Context) (*Leader, error) {
 	for {
 		s.mu.Lock()
-		leader, succeeded := s.leader, s.succeeded
+		leader := s.leader
+		leaderChanged := s.leaderChanged
 		s.mu.Unlock()
 		term := s.member.Term()
 		if term == nil {
@@ -96,7 +115,7 @@ func (s *Service) Leader(ctx context.Context) (*Leader, error) {
 			return leader, leader.unreadable
 		}
 		select {
-		case <-succeeded:
+		case <-leaderChanged:
 		case <-term.Done():
 			return nil, ErrNotLeader
 		case <-ctx.Done():

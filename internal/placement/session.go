@@ -8,22 +8,29 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/atlas"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// outboxSize messages wait for a node at most. Beyond that they are dropped: the planner repeats its steps,
-// and a node that does not read its rejections does not want them.
+// outboxSize is how many messages can wait to be sent to a node. Further ones are dropped, so that
+// a node which does not read cannot block the leader. The planner repeats any step that is lost.
 const outboxSize = 256
 
-// ErrReportAgain ends a session that lost reports through no fault of its node. A new one reports everything.
-var ErrReportAgain = errors.New("some reports named a storage node before it had registered: report again")
+// ErrReportAgain ends a session whose reports were lost through no fault of its node. The node then
+// opens a new one, on which it reports everything.
+var ErrReportAgain = errors.New("some reports could not be kept: report again")
 
-// Message goes to a storage node: a command, the rejection of a report, or nothing but our fence.
+// Message goes to a storage node. It is one of: a command, the rejection of a range's report,
+// questions about claims, the answer to a digest, or a demand for quorum checks. An empty one only
+// tells the node the leader's fence.
 type Message struct {
-	Command  *Command
-	Range    atlas.RangeID
-	Rejected error
+	Command               *Command
+	Range                 rangemap.RangeID
+	Rejected              error
+	CorroborationRequests []pdext.CorroborationRequest
+	Differing             *rangemap.BucketSet
+	DemandsChecks         bool
 }
 
 // Session is one storage node's stream of reports, and the way back for commands.
@@ -32,14 +39,21 @@ type Session struct {
 	caller trust.Caller
 	inbox  inbox
 	outbox chan Message
-	// ctx ends with the term, at Close, or for the cause ErrReportAgain.
+	// leaderIsUpToDate and demandedChecks belong to the goroutine that calls TakesUnchecked.
+	leaderIsUpToDate, demandedChecks bool
+	// ctx is cancelled when the term ends, by Close, or with the cause ErrReportAgain.
 	ctx context.Context
 	end context.CancelCauseFunc
 }
 
 // OpenSession begins a stream. The caller must Close it.
 func (l *Leader) OpenSession(caller trust.Caller) *Session {
-	s := &Session{leader: l, caller: caller, inbox: inbox{emptied: make(chan struct{}, 1)}, outbox: make(chan Message, outboxSize)}
+	s := &Session{
+		leader: l,
+		caller: caller,
+		inbox:  inbox{emptied: make(chan struct{}, 1)},
+		outbox: make(chan Message, outboxSize),
+	}
 	s.ctx, s.end = context.WithCancelCause(l.ctx)
 	return s
 }
@@ -53,14 +67,17 @@ func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
 // Err says why the session is over.
 func (s *Session) Err() error { return context.Cause(s.ctx) }
 
-// TellFence sends the node an empty message, from which it learns our fence without waiting for a heartbeat.
+// TellFence sends the node an empty message, from which it learns our fence without waiting for a
+// heartbeat.
 func (s *Session) TellFence() { s.send(Message{}) }
 
-// Report queues a report, whose Fresh the caller has set. If it is rejected, now or later, Next says so.
-func (s *Session) Report(r atlas.Range) {
+// Report queues a report, whose Fresh the caller has set. If it is rejected, now or later, Next
+// says so.
+func (s *Session) Report(r rangemap.Range) {
 	err := r.Check()
 	if err == nil && r.Leader == 0 {
-		err = fmt.Errorf("%w: range %d has no leader, and only its leader may report it", atlas.ErrMalformed, r.ID)
+		err = fmt.Errorf("%w: range %d has no leader, and only its leader may report it",
+			rangemap.ErrMalformed, r.ID)
 	}
 	first := false
 	if err == nil {
@@ -77,9 +94,10 @@ func (s *Session) Report(r atlas.Range) {
 	}
 }
 
-// Reject tells the node why a report was not taken. It returns false if the outbox was full.
-func (s *Session) Reject(id atlas.RangeID, why error) bool {
+// Reject tells the node why a report was not accepted. It returns false if the outbox was full.
+func (s *Session) Reject(id rangemap.RangeID, why error) bool {
 	s.leader.rejected.Add(1)
+	s.leader.rejections.note(id, why, s.leader.now())
 	return s.send(Message{Range: id, Rejected: why})
 }
 
@@ -102,24 +120,40 @@ func (s *Session) Next() (Message, error) {
 	}
 }
 
-// absorbReports is all the bulk work of a flood, on one goroutine, so that timestamps keep the other cores.
-// While they are busy it also rests, which slows the decoding before it and the followers after it.
+// absorbReports applies the reports of all sessions to the range map, until the term ends.
+//
+// It does so on one goroutine, so that a flood of reports leaves the other cores to the timestamps.
+// While those are busy it also sleeps after each burst of work. Through the full inboxes that slows
+// the decoding of reports too, and it slows the followers that pull the changes. It sleeps less
+// once every range is fresh. A flood comes to an end however slowly it is handled, but periodic
+// reports that fell behind would stay behind, and would delay the news of a lost replica.
 func (l *Leader) absorbReports() {
-	const shift, restPerShift = time.Millisecond, 8
+	const (
+		burst       = time.Millisecond
+		restInFlood = 8 * time.Millisecond
+		usualRest   = time.Millisecond
+	)
 	var worked time.Duration
+	rest := restInFlood
 	for {
-		if worked >= shift {
-			if worked = 0; l.member.Busy() {
-				time.Sleep(restPerShift * shift)
+		if worked >= burst {
+			worked = 0
+			if l.member.Busy() {
+				time.Sleep(rest)
 			}
 		}
 		select {
 		case s := <-l.reporting:
 			began := time.Now()
-			s.inbox.empty(func(reports []atlas.Range) {
-				l.mirror.With(func(v *atlas.View) {
+			s.inbox.empty(func(reports []rangemap.Range) {
+				l.ranges.with(func(m *rangemap.Map) {
 					for i := range reports {
-						l.absorb(v, &reports[i], s)
+						l.absorb(m, &reports[i], s)
+					}
+					l.corroboration.claims.sendQuestions()
+					rest = restInFlood
+					if m.AllFresh() {
+						rest = usualRest
 					}
 				})
 				l.reported.Add(uint64(len(reports)))
@@ -128,90 +162,122 @@ func (l *Leader) absorbReports() {
 		case <-l.ctx.Done():
 			return
 		}
-		// Whatever was queued behind this goroutine on its processor has waited long enough.
+		// Let the goroutines that are queued on this processor run before the next batch.
 		runtime.Gosched()
 	}
 }
 
-func (l *Leader) absorb(v *atlas.View, r *atlas.Range, from *Session) {
-	err := l.checkLeader(from.caller, r)
+// absorb applies one report, or rejects it. If a report named an unknown node and the rejection
+// could not be sent, the session is asked to report again once that node has registered.
+func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
+	err := l.nodes.checkLeader(from.caller, r)
 	if err == nil {
-		err = v.Report(*r)
+		err = l.corroboration.screen(m, r, from)
 	}
 	if err == nil {
-		l.noteIDs(r)
-		// Reports from a stream that has closed may be absorbed after those from its successor.
-		if l.sessions[r.Leader] != from && from.Err() == nil {
-			l.sessions[r.Leader] = from
-		}
 		return
 	}
-	if from.Reject(r.ID, err) || !errors.Is(err, atlas.ErrUnknownNode) {
+	if from.Reject(r.ID, err) || !errors.Is(err, rangemap.ErrUnknownNode) {
 		return
 	}
 	for _, replica := range r.Replicas {
-		if v.Node(replica.Node) == nil {
-			l.missed[from] = replica.Node
+		if m.Node(replica.Node) == nil {
+			l.awaitingNode[from] = replica.Node
 		}
 	}
 }
 
-// recallMissed has nodes report again once the node that they named too early has registered.
-func (l *Leader) recallMissed(v *atlas.View) {
-	for session, node := range l.missed {
-		if v.Node(node) != nil || session.ctx.Err() != nil {
+// retryAwaitingSessions has each session in awaitingNode report again, once its node has
+// registered.
+func (l *Leader) retryAwaitingSessions(m *rangemap.Map) {
+	for session, node := range l.awaitingNode {
+		if m.Node(node) != nil || session.ctx.Err() != nil {
 			session.end(ErrReportAgain)
-			delete(l.missed, session)
+			delete(l.awaitingNode, session)
 		}
 	}
 }
 
-func (l *Leader) noteIDs(r *atlas.Range) {
-	l.noteID(uint64(r.ID))
-	for _, replica := range r.Replicas {
-		l.noteID(replica.ID)
-	}
+// Reports counts, for this term, the reports that were taken from the inboxes, and those that were
+// rejected.
+func (l *Leader) Reports() (reported, rejected uint64) {
+	return l.reported.Load(), l.rejected.Load()
 }
 
-// Reports counts, for this term, the reports that reached the view and those that were rejected.
-func (l *Leader) Reports() (reported, rejected uint64) { return l.reported.Load(), l.rejected.Load() }
-
-// MaySplit refuses a split of a range that the view knows to have changed since.
-func (l *Leader) MaySplit(caller trust.Caller, r atlas.Range) error {
-	return l.withView(func(v *atlas.View) error {
-		if err := l.checkReplica(caller, &r); err != nil {
+// MaySplit refuses a node's request to split a range, if the range map has a later epoch for it.
+func (l *Leader) MaySplit(caller trust.Caller, r rangemap.Range) error {
+	return l.withMap(func(m *rangemap.Map) error {
+		if err := l.nodes.checkReplica(caller, &r); err != nil {
 			return err
 		}
-		if known, ok := v.Range(r.ID); ok && r.Epoch.Before(known.Epoch) {
-			return fmt.Errorf("%w: range %d is at epoch %v, not %v", atlas.ErrStale, r.ID, known.Epoch, r.Epoch)
+		if known, ok := m.Range(r.ID); ok && r.Epoch.Before(known.Epoch) {
+			return fmt.Errorf("%w: range %d is at epoch %v, not %v",
+				rangemap.ErrStale, r.ID, known.Epoch, r.Epoch)
 		}
-		l.noteIDs(&r)
+		l.ids.noteIDs(&r)
 		return r.Check()
 	})
 }
 
-// LearnSplit takes the ranges that a split has just made, so that their keys have a route before each has
-// elected a leader and reported.
-func (l *Leader) LearnSplit(ctx context.Context, parts []atlas.Range) error {
-	return l.Confirmed(ctx, l.withView(func(v *atlas.View) error {
-		var parent atlas.Range
+// LearnSplit takes the ranges that a split has just made, so that their keys have a route before
+// each has elected a leader and reported.
+func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
+	return l.Confirmed(ctx, l.withMap(func(m *rangemap.Map) error {
+		var parent rangemap.Range
 		for i := range parts {
-			if err := cmp.Or(v.Check(&parts[i]), l.checkReplica(trust.CallerFrom(ctx), &parts[i])); err != nil {
+			err := cmp.Or(m.Check(&parts[i]),
+				l.nodes.checkReplica(trust.CallerFrom(ctx), &parts[i]))
+			if err != nil {
 				return err
 			}
-			if known, ok := v.Range(parts[i].ID); ok && known.Epoch.Before(parts[i].Epoch) {
+			if known, ok := m.Range(parts[i].ID); ok && known.Epoch.Before(parts[i].Epoch) {
 				parent = known
 			}
 		}
 		for _, part := range parts {
-			// These are guesses until the part reports: the parent's leader is the first to stand in each.
+			// The size and the leader are guesses until the part reports. The parent's leader is
+			// the first to campaign in each part, so it usually wins.
 			part.Bytes = parent.Bytes / int64(len(parts))
 			if _, ok := part.On(parent.Leader); ok {
 				part.Leader = parent.Leader
 			}
-			l.noteIDs(&part)
-			v.Learn(part)
+			// A part that would need corroboration gets its route once it has reported.
+			c := l.corroboration.newClaim(&part, l.nodes.speakerOf(trust.CallerFrom(ctx), &part))
+			if opposing, err := l.corroboration.opposing(m, &c); err == nil && len(opposing) == 0 {
+				l.ids.noteIDs(&part)
+				l.corroboration.noteVacated(m, &c)
+				m.Learn(part)
+			}
 		}
 		return nil
 	}))
+}
+
+// speakerOf returns the node, among those of a range, for which a caller speaks. Without TLS, that
+// is taken to be the range's leader.
+func (t nodeTable) speakerOf(caller trust.Caller, r *rangemap.Range) rangemap.NodeID {
+	for _, replica := range r.Replicas {
+		node := t[replica.Node]
+		if caller.Name != "" && node != nil && node.record.Holder == caller.Name {
+			return replica.Node
+		}
+	}
+	return r.Leader
+}
+
+// asNode calls use under the map lock, if the session's certificate may speak for the node.
+func (s *Session) asNode(node rangemap.NodeID, use func(*rangemap.Map) error) error {
+	l := s.leader
+	return l.withMap(func(m *rangemap.Map) error {
+		if l.nodes[node] == nil {
+			// A restore can lose a node's record. The node registers again, and must then repeat
+			// this message on a new stream.
+			l.awaitingNode[s] = node
+			return nil
+		}
+		if err := l.nodes[node].record.checkHolder(s.caller); err != nil {
+			return err
+		}
+		return use(m)
+	})
 }

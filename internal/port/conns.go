@@ -7,83 +7,215 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
-	// maxConns has room for 10,000 gateways with a few connections each. At the bound, the connection
-	// that has been slowest to say what it is makes room; if all have said so, the new one is closed.
+	// maxConns has room for 10,000 gateways with a few connections each.
 	maxConns = 50_000
+	// One sixteenth of the limit is kept for connections that have not yet shown a certificate.
+	// Otherwise a full port could not even find out that a member is calling.
+	unidentifiedShare = 16
+	// plainConnBytes is about the most that a connection costs before its identity is charged.
+	// Connections may take half of the machine's memory at this price.
+	plainConnBytes = 192 << 10
 	// maxIdle is how long a connection may carry no data either way before it is closed.
 	maxIdle = 15 * time.Minute
 )
 
-// conns is the open connections of a port.
-type conns struct {
-	limit int
+// connTable is the open connections of a port, by identity.
+//
+// While there is room, one identity may have every connection, since a whole fleet may share one
+// certificate. When the port is full, the identity with the most connections gives one up (max-min
+// fairness). Members are exempt, so that they can always reach each other: a member never loses a
+// connection, and its new ones are always accepted.
+type connTable struct {
+	limit  int
+	memory [memoryKinds]memoryLimit
+	id     *trust.Identity
 
 	mu sync.Mutex
-	// open is nil once the port has closed. A connection maps to its place in strangers, if it has one.
-	open map[*counted]*list.Element
-	// strangers have not finished their greeting. The oldest is at the front.
-	strangers list.List
+	// open is nil once the port has closed.
+	open map[*accountedConn]struct{}
+	// unidentified connections have not finished their handshake, and are known only by their
+	// hosts.
+	unidentified, identified accounts
 }
 
-// counted is a TCP connection that gives its place back when closed.
-type counted struct {
+// accounts groups connections by identity.
+type accounts struct {
+	byOwner map[trust.Owner]*account
+	total   int
+}
+
+// account is what one identity has of a port.
+type account struct {
+	owner trust.Owner
+	// conns has the oldest at the front. The port's lock guards it.
+	conns list.List
+	// heldBytes is what its connections hold beyond freeBytes each.
+	heldBytes [memoryKinds]atomic.Int64
+	// semaphores has a semaphore for each of the costly methods.
+	semaphores sync.Map
+}
+
+// accountedConn is a TCP connection that gives its place and its memory back when closed.
+type accountedConn struct {
 	*net.TCPConn
-	among *conns
+	table   *connTable
+	revoked atomic.Bool
+	outbox  *Outbox // Nil if writes block as usual.
+
+	// The port's lock guards these. The account does not change after the connection is set up.
+	group   *accounts
+	account *account
+	place   *list.Element
+
+	chargeMu sync.Mutex
+	// heldBytes and released are changed under chargeMu. Once released is set, nothing more is
+	// charged.
+	heldBytes [memoryKinds]atomic.Int64
+	released  bool
 }
 
-func newConns() *conns {
-	limit := uint64(maxConns)
+func newConnTable(id *trust.Identity) *connTable {
+	limit := min(maxConns, machineBytes()/2/plainConnBytes)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		limit = min(limit, files.Cur-files.Cur/8) // The disk and the peers need descriptors too.
 	}
-	return &conns{limit: int(limit), open: map[*counted]*list.Element{}}
+	return &connTable{
+		limit:        int(limit),
+		memory:       memoryLimitsOf(id.Self().Role),
+		id:           id,
+		open:         map[*accountedConn]struct{}{},
+		unidentified: accounts{byOwner: map[trust.Owner]*account{}},
+		identified:   accounts{byOwner: map[trust.Owner]*account{}},
+	}
 }
 
-func (s *conns) admit(tcp *net.TCPConn) (*counted, error) {
+func (g *accounts) add(conn *accountedConn, owner trust.Owner) {
+	if g.byOwner[owner] == nil {
+		g.byOwner[owner] = &account{owner: owner}
+	}
+	conn.group = g
+	conn.account = g.byOwner[owner]
+	conn.place = conn.account.conns.PushBack(conn)
+	g.total++
+}
+
+func (g *accounts) remove(conn *accountedConn) {
+	conn.account.conns.Remove(conn.place)
+	if conn.account.conns.Len() == 0 {
+		delete(g.byOwner, conn.account.owner)
+	}
+	g.total--
+}
+
+// largest returns the account with the most connections, but never a member's. It may be nil.
+func (g *accounts) largest() (most *account) {
+	for _, a := range g.byOwner {
+		if a.owner.Role != trust.Member && (most == nil || a.conns.Len() > most.conns.Len()) {
+			most = a
+		}
+	}
+	return most
+}
+
+// admit takes a new connection. At the limit, the host with the most unidentified connections loses
+// its oldest one.
+func (s *connTable) admit(tcp *net.TCPConn) (*accountedConn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil {
 		return nil, net.ErrClosed
 	}
 	if len(s.open) >= s.limit {
-		if s.strangers.Len() == 0 {
-			return nil, fmt.Errorf("%d connections are open: put relays before this process, or raise its limit on open files", s.limit)
+		most := s.unidentified.largest()
+		if most == nil {
+			return nil, s.errFull()
 		}
-		oldest := s.strangers.Remove(s.strangers.Front()).(*counted)
-		delete(s.open, oldest)
-		oldest.TCPConn.Close()
+		s.evict(most.conns.Front())
 	}
-	conn := &counted{tcp, s}
-	s.open[conn] = s.strangers.PushBack(conn)
+	conn := &accountedConn{TCPConn: tcp, table: s}
+	s.open[conn] = struct{}{}
+	s.unidentified.add(conn, trust.OwnerOf(trust.Caller{}, tcp.RemoteAddr()))
 	return conn, nil
 }
 
-func (s *conns) greeted(conn *counted) {
+func (s *connTable) errFull() error {
+	return fmt.Errorf("%d connections are open: start relays to take some of its gateways, "+
+		"or raise its limit on open files", s.limit)
+}
+
+// identify moves a connection that has finished its handshake to its owner's account.
+func (s *connTable) identify(conn *accountedConn, owner trust.Owner) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if place := s.open[conn]; place != nil {
-		s.strangers.Remove(place)
-		s.open[conn] = nil
+	if _, open := s.open[conn]; !open {
+		return net.ErrClosed
+	}
+	if s.identified.total >= s.limit-s.limit/unidentifiedShare {
+		has := 0
+		if own := s.identified.byOwner[owner]; own != nil && owner.Role != trust.Member {
+			has = own.conns.Len()
+		}
+		most := s.identified.largest()
+		if most == nil || (most.conns.Len() <= has+1 && owner.Role != trust.Member) {
+			return fmt.Errorf("%s has its share: %w", owner, s.errFull())
+		}
+		// The newest connection is evicted. If an attacker shares a certificate with honest
+		// gateways, their connections are likely to be from before its flood.
+		s.evict(most.conns.Back())
+	}
+	s.unidentified.remove(conn)
+	s.identified.add(conn, owner)
+	return nil
+}
+
+// evict frees a place at once. The connection's server sees an error, and calls Close for the rest.
+func (s *connTable) evict(place *list.Element) {
+	conn := place.Value.(*accountedConn)
+	s.forget(conn)
+	conn.TCPConn.Close()
+}
+
+// forget gives back a connection's place and its memory. The caller holds s.mu.
+func (s *connTable) forget(conn *accountedConn) {
+	conn.releaseAll()
+	if _, open := s.open[conn]; open {
+		delete(s.open, conn)
+		conn.group.remove(conn)
 	}
 }
 
-func (c *counted) Close() error {
-	c.among.greeted(c)
-	c.among.mu.Lock()
-	delete(c.among.open, c)
-	c.among.mu.Unlock()
+// MarkRevoked is called by package trust.
+func (c *accountedConn) MarkRevoked() { c.revoked.Store(true) }
+
+// Revoked returns a flag that is set once the certificate of an accepted connection is revoked.
+// It is for a server that takes datagrams, which closing the connection stops only a little later.
+func Revoked(conn net.Conn) *atomic.Bool {
+	if c := accountedConnOf(conn); c != nil {
+		return &c.revoked
+	}
+	return new(atomic.Bool)
+}
+
+func (c *accountedConn) Close() error {
+	c.table.mu.Lock()
+	c.table.forget(c)
+	c.table.mu.Unlock()
+	c.table.id.Untrack(c)
 	return c.TCPConn.Close()
 }
 
-func (s *conns) closeAll() {
+func (s *connTable) closeAll() {
 	s.mu.Lock()
 	open := s.open
 	s.open = nil
@@ -93,7 +225,7 @@ func (s *conns) closeAll() {
 	}
 }
 
-func (s *conns) closeIdle(stop <-chan struct{}) {
+func (s *connTable) closeIdle(stop <-chan struct{}) {
 	for {
 		select {
 		case <-stop:
@@ -104,7 +236,7 @@ func (s *conns) closeIdle(stop <-chan struct{}) {
 	}
 }
 
-func (s *conns) closeIdleFor(limit time.Duration) {
+func (s *connTable) closeIdleFor(limit time.Duration) {
 	s.mu.Lock()
 	open := slices.Collect(maps.Keys(s.open))
 	s.mu.Unlock()
@@ -115,12 +247,15 @@ func (s *conns) closeIdleFor(limit time.Duration) {
 	}
 }
 
-// idle asks the kernel, which keeps the time anyway: a deadline would cost something on every read.
-func (c *counted) idle() (idle time.Duration) {
+// idle returns how long the connection has carried no data. It asks the kernel (TCP_INFO), because
+// a read deadline would have to be renewed on every read.
+func (c *accountedConn) idle() (idle time.Duration) {
 	if raw, err := c.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				idle = time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err == nil {
+				idle = time.Duration(min(info.Last_data_recv, info.Last_data_sent)) *
+					time.Millisecond
 			}
 		})
 	}

@@ -29,7 +29,7 @@ type Dialer struct {
 
 // Dial connects and, with an identity, finishes the handshake. The caller writes the first bytes.
 func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	conn, err := d.Machine.Dial(ctx, addr)
 	if err != nil || d.Identity == nil {
@@ -37,50 +37,101 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	config := d.Identity.ClientTLS(d.Expect...)
 	config.ServerName, _, _ = net.SplitHostPort(addr)
+	conn = &tracked{conn, d.Identity}
 	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, withRemedy(addr, err)
 	}
+	if err := d.Identity.Track(conn, trust.CertificateOf(secured)); err != nil {
+		conn.Close()
+		return nil, err
+	}
 	return secured, nil
 }
 
-// ErrMismatch is in the chain of a handshake that failed for a reason that trying again will not mend.
+// tracked is a dialled connection, which ends if the server's certificate is revoked.
+type tracked struct {
+	net.Conn
+	by *trust.Identity
+}
+
+func (t *tracked) Close() error {
+	t.by.Untrack(t)
+	return t.Conn.Close()
+}
+
+// NetConn lets a caller reach the socket.
+func (t *tracked) NetConn() net.Conn { return t.Conn }
+
+// ErrMismatch is in the chain of a handshake that failed for a reason that trying again will not
+// mend.
 var ErrMismatch = errors.New("TLS mismatch")
 
 func withRemedy(addr string, err error) error {
 	if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
-		return fmt.Errorf("%w: %s does not use TLS: leave out --certs, or start it with --certs", ErrMismatch, addr)
+		return fmt.Errorf("%w: %s does not use TLS: leave out --certs, or start it with --certs",
+			ErrMismatch, addr)
 	}
 	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
-		return fmt.Errorf("%w: %s has a certificate from another authority: issue both with the same `meridian cert ca`", ErrMismatch, addr)
+		return fmt.Errorf("%w: %s has a certificate from another authority: "+
+			"issue both with the same `meridian cert ca`", ErrMismatch, addr)
 	}
 	if wrong, ok := errors.AsType[x509.HostnameError](err); ok {
-		return fmt.Errorf("%w: the certificate of %s is not for that host: issue it again with --host %s", ErrMismatch, addr, wrong.Host)
+		return fmt.Errorf(
+			"%w: the certificate of %s is not for that host: issue it again with --host %s",
+			ErrMismatch, addr, wrong.Host)
 	}
 	return fmt.Errorf("TLS with %s: %w", addr, err)
 }
+
+// UserAgent begins the user agent of every gRPC call that Meridian itself makes.
+const UserAgent = "meridian"
 
 // GRPC returns a client that connects when first used, and again soon after any failure.
 func (d Dialer) GRPC(addr string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
 		grpc.WithContextDialer(d.Dial),
+		grpc.WithUserAgent(UserAgent),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // Dial has done the TLS.
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(4 * maxMessageBytes)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{
+			Time:    10 * time.Second,
+			Timeout: 3 * time.Second,
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			Backoff: backoff.Config{
+				BaseDelay:  50 * time.Millisecond,
+				Multiplier: 1.6,
+				Jitter:     0.2,
+				MaxDelay:   time.Second,
+			},
 			MinConnectTimeout: 3 * time.Second,
 		}),
 	}, options...)...)
 }
 
+// PromptRedial is an option of GRPC for a peer that may be needed soon after it has restarted.
+func PromptRedial() grpc.DialOption {
+	return grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff: backoff.Config{
+			BaseDelay:  100 * time.Millisecond,
+			Multiplier: 2,
+			Jitter:     0.2,
+			MaxDelay:   400 * time.Millisecond,
+		},
+		MinConnectTimeout: 3 * time.Second,
+	})
+}
+
 // HTTP returns a transport for http:// URLs, which it secures like any other connection.
 func (d Dialer) HTTP() *http.Transport {
 	return &http.Transport{
-		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return d.Dial(ctx, addr) },
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return d.Dial(ctx, addr)
+		},
 		IdleConnTimeout: time.Minute,
 	}
 }

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// Accept serves each connection of a listener on a goroutine of its own, until the listener is closed.
+// Accept serves each connection of a listener on a goroutine of its own, until the listener is
+// closed.
 func Accept(l net.Listener, serve func(net.Conn)) {
 	for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 		go serve(conn)
@@ -66,6 +67,16 @@ func (r *replayed) Read(b []byte) (int, error) {
 	n := copy(b, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
+}
+
+// Write charges a long HTTP answer to its caller for as long as the caller leaves it unread.
+func (r *replayed) Write(b []byte) (int, error) {
+	if len(b) > freeBytes {
+		conn := accountedConnOf(r.Conn)
+		conn.charge(answers, int64(len(b)))
+		defer conn.charge(answers, -int64(len(b)))
+	}
+	return r.Conn.Write(b)
 }
 
 // NetConn lets trust.TLSOf see through the wrapper.

@@ -1,6 +1,3 @@
-// Package port serves every protocol of a process on one TCP port, and dials such ports. A connection
-// does TLS first, if the process has an identity, and its first four bytes then choose a listener. From
-// there on the port is out of its way: no goroutine, no buffer and no copy.
 package port
 
 import (
@@ -22,10 +19,11 @@ import (
 
 const (
 	prefixBytes = 4
-	// greetingTimeout covers the handshake, the first bytes, and the wait for Accept.
-	greetingTimeout = 10 * time.Second
-	acceptPause     = 50 * time.Millisecond // After Accept fails, usually for want of file descriptors.
-	freePortTries   = 64
+	// setupTimeout covers the handshake, the first bytes, and the wait for Accept.
+	setupTimeout = 10 * time.Second
+	// acceptPause follows a failed Accept, which usually means that no file descriptor is free.
+	acceptPause   = 50 * time.Millisecond
+	freePortTries = 64
 )
 
 var httpPrefixes = []string{"GET ", "HEAD", "POST", "PUT ", "DELE", "PATC", "OPTI"}
@@ -34,11 +32,11 @@ var httpPrefixes = []string{"GET ", "HEAD", "POST", "PUT ", "DELE", "PATC", "OPT
 type Port struct {
 	tcp   *net.TCPListener
 	tls   *tls.Config // Nil in plaintext.
-	conns *conns
+	conns *connTable
 	// routes maps a connection's first bytes to its listener. It does not change after Serve.
 	routes map[string]*listener
-	// complaints keeps a scanner or a misconfigured fleet from filling the log.
-	complaints rate.Sometimes
+	// rejectionLogs keeps a scanner or a misconfigured fleet from filling the log.
+	rejectionLogs rate.Sometimes
 
 	closeOnce sync.Once
 	closed    chan struct{}
@@ -48,17 +46,19 @@ type Port struct {
 func Listen(addr string, id *trust.Identity) (*Port, error) {
 	tcp, err := listenTCP(addr)
 	if errors.Is(err, syscall.EADDRINUSE) {
-		return nil, fmt.Errorf("another process listens on %s: stop it, or choose another port", addr)
+		return nil, fmt.Errorf("another process listens on %s: stop it, or choose another port",
+			addr)
 	} else if err != nil {
-		return nil, fmt.Errorf("cannot listen on %s (%w): give a free port at an address of this machine", addr, err)
+		return nil, fmt.Errorf(
+			"cannot listen on %s (%w): give a free port at an address of this machine", addr, err)
 	}
 	return &Port{
-		tcp:        tcp,
-		tls:        id.ServerTLS(),
-		conns:      newConns(),
-		routes:     map[string]*listener{},
-		complaints: rate.Sometimes{First: 10, Interval: time.Second},
-		closed:     make(chan struct{}),
+		tcp:           tcp,
+		tls:           id.ServerTLS(),
+		conns:         newConnTable(id),
+		routes:        map[string]*listener{},
+		rejectionLogs: rate.Sometimes{First: 10, Interval: time.Second},
+		closed:        make(chan struct{}),
 	}, nil
 }
 
@@ -95,8 +95,8 @@ func (p *Port) GRPC() net.Listener { return p.route(true, "PRI ") }
 // HTTP returns the listener for a server made by NewHTTPServer. Call it before Serve.
 func (p *Port) HTTP() net.Listener { return p.route(true, httpPrefixes...) }
 
-// Magic returns the listener for connections that open with these four bytes, which are consumed. Each
-// is a *tls.Conn, or in plaintext has the methods of a *net.TCPConn. Checking its role, with
+// Magic returns the listener for connections that open with these four bytes, which are consumed.
+// Each is a *tls.Conn, or in plaintext has the methods of a *net.TCPConn. Checking its role, with
 // trust.CallerOf, is up to the caller. Call it before Serve.
 func (p *Port) Magic(prefix string) net.Listener {
 	if len(prefix) != prefixBytes {
@@ -109,7 +109,12 @@ func (p *Port) route(replay bool, prefixes ...string) net.Listener {
 	if l := p.routes[prefixes[0]]; l != nil {
 		return l
 	}
-	l := &listener{port: p, replay: replay, arrivals: make(chan net.Conn), closed: make(chan struct{})}
+	l := &listener{
+		port:     p,
+		replay:   replay,
+		arrivals: make(chan net.Conn),
+		closed:   make(chan struct{}),
+	}
 	for _, prefix := range prefixes {
 		p.routes[prefix] = l
 	}
@@ -124,28 +129,28 @@ func (p *Port) Serve() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			p.complain(p.Addr(), err)
+			p.logRejection(p.Addr(), err)
 			time.Sleep(acceptPause)
 			continue
 		}
 		conn, err := p.conns.admit(tcp)
 		if err != nil {
-			p.complain(tcp.RemoteAddr(), err)
+			p.logRejection(tcp.RemoteAddr(), err)
 			tcp.Close()
 			continue
 		}
 		go func() {
-			if err := p.greet(conn); err != nil {
-				p.complain(conn.RemoteAddr(), err)
+			if err := p.setUp(conn); err != nil {
+				p.logRejection(conn.RemoteAddr(), err)
 				conn.Close()
 			}
 		}()
 	}
 }
 
-// greet secures a connection and hands it to its listener.
-func (p *Port) greet(tcp *counted) error {
-	deadline := time.Now().Add(greetingTimeout)
+// setUp secures a connection and hands it to its listener.
+func (p *Port) setUp(tcp *accountedConn) error {
+	deadline := time.Now().Add(setupTimeout)
 	tcp.SetDeadline(deadline)
 	var conn net.Conn = tcp
 	if p.tls != nil {
@@ -154,29 +159,42 @@ func (p *Port) greet(tcp *counted) error {
 	prefix := make([]byte, prefixBytes)
 	if _, err := io.ReadFull(conn, prefix); err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-			return explain(plain.Conn, WantsTLS)
+			return reject(plain.Conn, WantsTLS)
 		}
 		return err
 	}
 	l := p.routes[string(prefix)]
 	if l == nil {
-		return explain(conn, fmt.Sprintf("nothing here speaks a protocol that opens with %q: "+
-			"check the address, that both ends use TLS or neither, and that the caller is not a newer version", prefix))
+		return reject(conn, fmt.Sprintf("nothing here speaks a protocol that opens with %q: "+
+			"check the address, that both ends use TLS or neither, "+
+			"and that the caller is not a newer version", prefix))
 	}
 	if l.replay {
 		conn = &replayed{conn, prefix}
 	}
 	tcp.SetDeadline(time.Time{})
-	p.conns.greeted(tcp)
+	if err := p.conns.id.Track(tcp, trust.CertificateOf(conn)); err != nil {
+		return err
+	}
+	owner := trust.OwnerOf(trust.CallerOf(conn), conn.RemoteAddr())
+	if err := p.conns.identify(tcp, owner); err != nil {
+		return err
+	}
 	return l.deliver(conn, deadline)
 }
 
-// WantsTLS is what a port with an identity answers to plaintext.
-const WantsTLS = "this cluster uses mutual TLS: add --certs DIR, or use https with a client certificate"
+// WantsTLS is what a port with an identity answers to plaintext. Clients recognise it by the words
+// before the colon, so those must not change.
+const WantsTLS = "this cluster uses mutual TLS: add --certs DIR, " +
+	"or use https with a client certificate"
 
-// explain tells a caller why it is turned away, in HTTP, the one protocol that a stranger is likely to show.
-func explain(conn net.Conn, why string) error {
-	const lingerBytes, linger = 64 << 10, time.Second
+// reject tells a caller why it is turned away. It answers in HTTP, because a person who has made
+// such a mistake is most likely to be using curl or a browser.
+func reject(conn net.Conn, why string) error {
+	const (
+		lingerBytes = 64 << 10
+		linger      = time.Second
+	)
 	fmt.Fprintf(conn, "HTTP/1.0 400 Bad Request\r\nContent-Length: %d\r\n\r\n%s\n", len(why)+1, why)
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		half.CloseWrite()
@@ -187,11 +205,14 @@ func explain(conn net.Conn, why string) error {
 	return errors.New(strings.SplitN(why, ": ", 2)[0])
 }
 
-func (p *Port) complain(from net.Addr, err error) {
-	if errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) {
+func (p *Port) logRejection(from net.Addr, err error) {
+	if errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) ||
+		errors.Is(err, syscall.ECONNRESET) {
 		return // A probe of the port, or a caller that gave up.
 	}
-	p.complaints.Do(func() { slog.Warn("turned a connection away", "from", from.String(), "err", err) })
+	p.rejectionLogs.Do(func() {
+		slog.Warn("turned a connection away", "from", from.String(), "err", err)
+	})
 }
 
 // Close ends the port, its listeners, and every connection that it accepted.

@@ -21,7 +21,8 @@ import (
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
 )
 
-// serve opens a port that tells each caller who it is, over HTTP and after "WHO?", and has gRPC health.
+// serve opens a port that tells each caller who it is, over HTTP and after "WHO?", and has gRPC
+// health.
 func serve(t testing.TB, id *trust.Identity, adjust ...func(*Port)) (*Port, string) {
 	p, err := Listen("127.0.0.1:0", id)
 	if err != nil {
@@ -110,7 +111,8 @@ func TestStockClientsNegotiateTheirOwnProtocol(t *testing.T) {
 	if who, err := get(browser, "https://"+addr); who != "admin ann" {
 		t.Errorf("a client that offers HTTP/2 got %q, %v", who, err)
 	}
-	for _, offered := range [][]string{nil, {"h2", "http/1.1"}} { // TiDB offers the second, even for gRPC.
+	// TiDB offers the second, even for gRPC.
+	for _, offered := range [][]string{nil, {"h2", "http/1.1"}} {
 		config := admin.ClientTLS()
 		config.NextProtos = offered
 		conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(credentials.NewTLS(config)))
@@ -121,7 +123,8 @@ func TestStockClientsNegotiateTheirOwnProtocol(t *testing.T) {
 }
 
 func TestMismatchesAreExplained(t *testing.T) {
-	ca, other := trusttest.New(t), trusttest.New(t)
+	ca := trusttest.New(t)
+	other := trusttest.New(t)
 	gateway := ca.Identity(trust.Gateway, "g")
 	_, plain := serve(t, nil)
 	_, secure := serve(t, ca.Identity(trust.Store, "s"))
@@ -131,11 +134,20 @@ func TestMismatchesAreExplained(t *testing.T) {
 	}{
 		{Dialer{Identity: gateway}, plain, "does not use TLS"},
 		{Dialer{Identity: other.Identity(trust.Admin, "x")}, secure, "another authority"},
-		{Dialer{Identity: gateway}, strings.Replace(secure, "127.0.0.1", "localhost", 1), "--host localhost"},
-		{Dialer{Identity: gateway, Expect: []trust.Role{trust.Member}}, secure, "belongs to store s"},
+		{
+			Dialer{Identity: gateway},
+			strings.Replace(secure, "127.0.0.1", "localhost", 1),
+			"--host localhost",
+		},
+		{
+			Dialer{Identity: gateway, Expect: []trust.Role{trust.Member}},
+			secure,
+			"belongs to store s",
+		},
 	} {
 		c.dialer.Machine = machine.Real()
-		if _, err := c.dialer.Dial(t.Context(), c.addr); err == nil || !strings.Contains(err.Error(), c.want) {
+		_, err := c.dialer.Dial(t.Context(), c.addr)
+		if err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
 		}
 	}
@@ -147,9 +159,12 @@ func TestMismatchesAreExplained(t *testing.T) {
 func TestStrangersAreTurnedAway(t *testing.T) {
 	ca := trusttest.New(t)
 	_, addr := serve(t, ca.Identity(trust.Member, "a"))
-	for name, certificate := range map[string]func(*tls.CertificateRequestInfo) (*tls.Certificate, error){
-		"no certificate":    nil,
-		"another authority": trusttest.New(t).Identity(trust.Admin, "x").ClientTLS().GetClientCertificate,
+	for name, certificate := range map[string]func(
+		*tls.CertificateRequestInfo,
+	) (*tls.Certificate, error){
+		"no certificate": nil,
+		"another authority": trusttest.New(t).Identity(trust.Admin, "x").ClientTLS().
+			GetClientCertificate,
 	} {
 		config := ca.Identity(trust.Admin, "ann").ClientTLS()
 		config.GetClientCertificate = certificate
@@ -168,7 +183,8 @@ func TestAtTheBoundASilentConnectionMakesRoom(t *testing.T) {
 	defer silent.Close()
 	var first net.Conn
 	for range 2 {
-		if first, _, err = askWho(t, nil, addr); err != nil {
+		first, _, err = askWho(t, nil, addr)
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -195,7 +211,8 @@ func TestIdleConnectionsAreClosed(t *testing.T) {
 		defer p.conns.mu.Unlock()
 		return len(p.conns.open)
 	}
-	if p.conns.closeIdleFor(maxIdle); open() != 1 {
+	p.conns.closeIdleFor(maxIdle)
+	if open() != 1 {
 		t.Fatal("a connection in use was closed")
 	}
 	for open() > 0 {
@@ -207,7 +224,9 @@ func TestIdleConnectionsAreClosed(t *testing.T) {
 }
 
 func FuzzGarbageCostsOnlyItsConnection(f *testing.F) {
-	for _, seed := range []string{"", "\x00", "garbage", "PRI * HTTP/9", "GET \x00\r\n\r\n", "\x16\x03\x01\xff\xff"} {
+	for _, seed := range []string{
+		"", "\x00", "garbage", "PRI * HTTP/9", "GET \x00\r\n\r\n", "\x16\x03\x01\xff\xff",
+	} {
 		f.Add([]byte(seed))
 	}
 	ca := trusttest.New(f)

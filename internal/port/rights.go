@@ -13,15 +13,21 @@ import (
 
 var (
 	everyone = trust.Roles
-	readers  = []trust.Role{trust.Gateway, trust.Store, trust.Admin, trust.Member, trust.Relay} // A relay passes lookups on.
+	// A relay passes lookups on.
+	readers  = []trust.Role{trust.Gateway, trust.Store, trust.Admin, trust.Member, trust.Relay}
 	gateways = []trust.Role{trust.Gateway, trust.Admin}
 	stores   = []trust.Role{trust.Store}
 	admins   = []trust.Role{trust.Admin}
 )
 
-// rights says who may call a gRPC method or, failing that, a service. What it does not list is for admins.
+// rights says who may call a gRPC method or, failing that, a service. What it does not list is for
+// admins.
 var rights = map[string][]trust.Role{
 	"/grpc.health.v1.Health": everyone,
+
+	// Reflection shows only the protocols' definitions, which are public.
+	"/grpc.reflection.v1.ServerReflection":      readers,
+	"/grpc.reflection.v1alpha.ServerReflection": readers,
 
 	"/pdpb.PD/GetMembers":     everyone,
 	"/pdpb.PD/GetClusterInfo": everyone,
@@ -43,9 +49,12 @@ var rights = map[string][]trust.Role{
 	"/pdpb.PD/GetMinTS":             readers,
 	"/pdpb.PD/IsSnapshotRecovering": readers,
 
+	"/meta_storagepb.MetaStorage/Get": readers,
+
 	"/etcdserverpb.KV/Range":           readers,
 	"/etcdserverpb.Cluster/MemberList": readers,
-	"/etcdserverpb.KV/Put":             {trust.Admin, trust.Member}, // A follower passes an admin's call on.
+	// Older followers pass it on in their own name.
+	"/etcdserverpb.KV/Put": {trust.Admin, trust.Member},
 
 	"/pdpb.PD/Bootstrap":           stores,
 	"/pdpb.PD/AllocID":             {trust.Store, trust.Admin},
@@ -73,23 +82,44 @@ func mayCall(method string) []trust.Role {
 }
 
 func authorize(ctx context.Context, method string) error {
-	caller, roles := trust.CallerFrom(ctx), mayCall(method)
+	caller := trust.CallerFrom(ctx)
+	roles := mayCall(method)
 	if !caller.Is(roles...) {
-		return status.Errorf(codes.PermissionDenied, "%s may not call %s: use a certificate with the role %s", caller, method, roles[0])
+		return status.Errorf(codes.PermissionDenied,
+			"%s may not call %s: use a certificate with the role %s", caller, method, roles[0])
 	}
 	return nil
 }
 
-func authorizeUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+func authorizeUnary(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (any, error) {
+	ctx = withOriginalCaller(ctx)
 	if err := authorize(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
-	return handle(ctx, request)
+	call := beginCall(ctx)
+	defer call.end()
+	done, err := acquireMethodSlot(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	answer, err := handle(ctx, request)
+	if err == nil {
+		call.answer(answer)
+	}
+	return answer, err
 }
 
-func authorizeStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if err := authorize(stream.Context(), info.FullMethod); err != nil {
+func authorizeStream(
+	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	ctx := withOriginalCaller(stream.Context())
+	if err := authorize(ctx, info.FullMethod); err != nil {
 		return err
 	}
-	return handle(server, stream)
+	call := beginCall(stream.Context())
+	defer call.end()
+	return handle(server, &meteredServerStream{stream, call, ctx})
 }

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 // outcome is what became of a proposal.
@@ -26,16 +26,18 @@ type waiter struct {
 	finish func(outcome)
 }
 
-var errOutcomeUnknown = errors.New("the replica lost touch with its range, and cannot say whether the write was applied")
+var errOutcomeUnknown = errors.New(
+	"the replica lost touch with its range, and cannot say whether the write was applied")
 
-var confChanges = map[shape.Kind]raftpb.ConfChangeType{
-	shape.AddLearner: raftpb.ConfChangeAddLearnerNode,
-	shape.Promote:    raftpb.ConfChangeAddNode,
-	shape.Remove:     raftpb.ConfChangeRemoveNode,
+var confChanges = map[rangedesc.Kind]raftpb.ConfChangeType{
+	rangedesc.AddLearner: raftpb.ConfChangeAddLearnerNode,
+	rangedesc.Promote:    raftpb.ConfChangeAddNode,
+	rangedesc.Remove:     raftpb.ConfChangeRemoveNode,
 }
 
-// confChangeOf is what a change to a range of this shape means to Raft, or nil.
-func confChangeOf(s shape.Shape, c *shape.Change) *raftpb.ConfChangeV2 {
+// confChangeOf translates a change of a range's replicas into Raft's terms. It returns nil for any
+// other kind of change.
+func confChangeOf(s rangedesc.Descriptor, c *rangedesc.Change) *raftpb.ConfChangeV2 {
 	if c == nil {
 		return nil
 	}
@@ -48,14 +50,18 @@ func confChangeOf(s shape.Shape, c *shape.Change) *raftpb.ConfChangeV2 {
 		return conf // An empty change leaves the joint consensus.
 	}
 	conf.Changes = []*raftpb.ConfChangeSingle{{Type: &what, NodeId: new(c.Peer.GetId())}}
-	if c.Kind == shape.Promote && c.Replaces != nil {
+	if c.Kind == rangedesc.Promote && c.Replaces != nil {
 		conf.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		conf.Changes = append(conf.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(c.Replaces.GetId())})
+		conf.Changes = append(conf.Changes, &raftpb.ConfChangeSingle{
+			Type:   raftpb.ConfChangeRemoveNode.Enum(),
+			NodeId: new(c.Replaces.GetId()),
+		})
 	}
 	return conf
 }
 
-// propose appends to the log of a range that this node leads. finish, if not nil, is called once.
+// propose appends to the log of a range that this node leads. finish, if not nil, is called exactly
+// once.
 func (n *node) propose(r *replica, p proposal, finish func(outcome)) {
 	g := n.wake(r)
 	if g == nil {
@@ -63,13 +69,14 @@ func (n *node) propose(r *replica, p proposal, finish func(outcome)) {
 	}
 	p.ID = n.nextID()
 	var err error
-	if conf := confChangeOf(r.Shape, p.Change); conf != nil {
+	if conf := confChangeOf(r.Descriptor, p.Change); conf != nil {
 		conf.Context = p.encode()
 		err = g.raft.ProposeConfChange(conf)
 	} else {
 		err = g.raft.Propose(p.encode())
 	}
-	g.busyUntil, n.stirred[r] = n.now+idleTicks, true
+	g.busyUntil = n.now + idleTicks
+	n.groups.ready[r] = true
 	if finish != nil && err != nil {
 		finish(outcome{err: n.notLeader(r)})
 	} else if finish != nil {
@@ -77,6 +84,8 @@ func (n *node) propose(r *replica, p proposal, finish func(outcome)) {
 	}
 }
 
+// failWaiters is for a replica that will not see how its proposals end. Another leader may still
+// commit them.
 func (n *node) failWaiters(r *replica) {
 	for _, w := range r.group.waiters {
 		w.finish(outcome{err: errOutcomeUnknown})
@@ -84,16 +93,37 @@ func (n *node) failWaiters(r *replica) {
 	clear(r.group.waiters)
 }
 
-// apply carries out a committed entry. Its effect depends only on the log, so it is the same on every replica.
+// apply carries out a committed entry. Its effect depends only on the log, so it is the same on
+// every replica.
 func (n *node) apply(r *replica, entry *raftpb.Entry) {
-	g, data := r.group, entry.Data
+	before := r.Applied
+	err := n.catchPanic(func() error { return n.applyEntry(r, entry) })
+	if err == nil {
+		return
+	}
+	r.Applied = before
+	err = fmt.Errorf("range %d, entry %d: %w", r.id(), entry.GetIndex(), err)
+	if errors.Is(err, errIDInUse) {
+		// A range that came by a copy may honestly have that ID, while this replica is far behind.
+		n.halt(r, err)
+	} else {
+		n.failReplica(r, err)
+	}
+}
+
+// applyEntry applies one entry, and answers whoever waits for it. If it fails, it has changed
+// nothing but r.Applied.
+func (n *node) applyEntry(r *replica, entry *raftpb.Entry) error {
+	g := r.group
+	data := entry.Data
 	r.Applied = entry.GetIndex()
 	if r.leads() {
-		// The commit rests on what followers said of their disks. That is stored before anyone relies on it,
-		// so that a follower which later forgets the entry is exposed, even if this node has crashed since.
+		// The commit rests on the followers' acknowledgements, each of which carried a stamp. A
+		// sync stores those stamps before any client relies on the commit. So a follower that later
+		// comes back without the entry is exposed, even if this node has crashed in between.
 		n.disk.mustSync = true
 		if r.Applied == r.servesFrom {
-			n.toReport[r] = true
+			n.reports.add(r)
 		}
 	}
 	if len(data) == 0 { // Every term begins with an empty entry.
@@ -103,86 +133,119 @@ func (n *node) apply(r *replica, entry *raftpb.Entry) {
 				delete(g.waiters, id)
 			}
 		}
-		return
+		return nil
 	}
-	if entry.GetType() == raftpb.EntryConfChangeV2 {
-		var conf raftpb.ConfChangeV2
-		n.disk.fail(proto.Unmarshal(data, &conf))
-		data = conf.Context
-	}
-	p, err := decodeProposal(data)
+	p, err := proposalIn(entry)
 	if err != nil {
-		n.disk.fail(fmt.Errorf("range %d, entry %d: %w", r.id(), r.Applied, err))
-		return
+		return err
 	}
 	w, awaited := g.waiters[p.ID]
 	delete(g.waiters, p.ID)
 	var result outcome
 	if p.Change != nil {
-		result = n.applyChange(r, *p.Change)
+		result, err = n.applyChange(r, *p.Change)
 	} else {
-		result = n.applyWrite(r, p)
+		result, err = n.applyWrite(r, p)
+	}
+	if err != nil {
+		result = outcome{err: errOutcomeUnknown}
 	}
 	if awaited {
 		w.finish(result)
 	}
+	return err
 }
 
-func (n *node) applyWrite(r *replica, p proposal) outcome {
+// proposalIn decodes an entry that is not empty.
+func proposalIn(entry *raftpb.Entry) (proposal, error) {
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return decodeProposal(entry.Data)
+	}
+	var conf raftpb.ConfChangeV2
+	if err := proto.Unmarshal(entry.Data, &conf); err != nil {
+		return proposal{}, err
+	}
+	return decodeProposal(conf.Context)
+}
+
+// applyWrite checks the epoch again, since a split or merge may have been committed after the write
+// was proposed.
+func (n *node) applyWrite(r *replica, p proposal) (outcome, error) {
 	if err := n.checkVersion(r, p.Version); err != nil {
-		return outcome{err: err}
+		return outcome{err: err}, nil
 	}
 	data := r.data()
+	before := churnOf(n.disk.batch)
 	written, err := mvcc.Apply(n.disk.batch, &data, p.Write)
-	n.disk.fail(err)
-	r.Marks, n.highestTimestamp = data.Marks, max(n.highestTimestamp, data.Newest)
-	return outcome{written: written}
+	r.measured.churnBytes += churnOf(n.disk.batch) - before
+	if err != nil {
+		return outcome{}, err
+	}
+	r.Watermarks = data.Watermarks
+	n.highestTimestamp = max(n.highestTimestamp, data.Newest)
+	return outcome{written: written}, nil
 }
 
-func (n *node) applyChange(r *replica, c shape.Change) (result outcome) {
-	shapes, err := r.After(c, r.Applied)
+// applyChange changes r's descriptor. A change that has become stale does nothing, on every replica
+// alike.
+func (n *node) applyChange(r *replica, c rangedesc.Change) (result outcome, _ error) {
+	descriptors, err := r.After(c, r.Applied)
 	if err != nil {
-		return outcome{err: n.staleRoute(r)}
+		return outcome{err: n.staleRoute(r)}, nil
 	}
-	for _, s := range shapes {
+	if err := n.checkPieces(descriptors[1:]); err != nil {
+		return result, err
+	}
+	for _, s := range descriptors {
 		result.regions = append(result.regions, s.Region)
 	}
-	after := shapes[0]
+	after := descriptors[0]
 	if after.PeerOn(n.id) == nil {
-		n.leave(r, n.lastApplied(r), "it applied its own removal")
-		return result
+		n.destroyRemoved(r, n.lastApplied(r), "it applied its own removal")
+		return result, nil
 	}
-	if conf := confChangeOf(r.Shape, &c); conf != nil {
+	if conf := confChangeOf(r.Descriptor, &c); conf != nil {
 		r.group.raft.ApplyConfChange(conf)
 	}
 	switch c.Kind {
-	case shape.AddLearner:
+	case rangedesc.AddLearner:
 		if r.leads() {
-			r.behind = append(r.behind, c.Peer.Id) // From its first report, or the planner would promote it at once.
+			// The learner counts as behind from the very first report, or the planner would promote
+			// it at once.
+			r.behind = append(r.behind, c.Peer.Id)
 			n.setCopyRate(r, c.Peer.Id, c.CopyBytesPerS)
 		}
-	case shape.Remove:
+	case rangedesc.Remove:
 		if f := r.group.followers[c.Peer.Id]; f != nil {
 			f.cancelCopy()
 			delete(r.group.followers, c.Peer.Id)
 		}
 		if r.leads() {
-			n.dismiss(r, c.Peer)
+			n.notifyRemoved(r, c.Peer)
 		}
-	case shape.Absorb:
-		n.absorb(r, &after)
+	case rangedesc.Split:
+		n.meter.forget(r.id())
+	case rangedesc.Absorb:
+		if err := n.absorb(r, &after); err != nil {
+			return result, err
+		}
 	}
-	n.reshape(r, after)
-	if c.Kind == shape.AddLearner && r.serves() && n.alive(c.Peer) {
-		n.beginCopy(r, r.Peer(c.Peer.Id), n.follower(r, c.Peer.Id)) // It is surely missing, and its rate is already reserved.
+	n.setDescriptor(r, after)
+	if c.Kind == rangedesc.AddLearner && r.serves() && n.alive(c.Peer) {
+		// The new learner has no data yet, and the planner has already reserved the rate for its
+		// copy.
+		n.beginCopy(r, r.Peer(c.Peer.Id), n.follower(r, c.Peer.Id))
 	}
-	for _, piece := range shapes[1:] {
-		if n.buried(piece) { // It came and went by copies of its own, while this range's was still on its way.
+	for _, piece := range descriptors[1:] {
+		// This node has already received the new range by a copy and been removed from it again,
+		// while it was still behind in the range that split.
+		if n.hasTombstone(piece) {
 			n.disk.deleteData(piece)
 			continue
 		}
-		born := n.create(piece, newborn(piece.PeerOn(c.Peer.GetStoreId()).GetId(), r.Marks))
-		n.toReport[born] = true
+		created := n.create(piece,
+			initialProgress(piece.PeerOn(c.Peer.GetStoreId()).GetId(), r.Watermarks))
+		n.reports.add(created)
 	}
-	return result
+	return result, nil
 }

@@ -20,17 +20,17 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/layout"
-	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// cluster is storage nodes in this process, on disks in memory, under a puppet.
+// cluster is storage nodes in this process, on disks in memory, under a fake coordinator.
 type cluster struct {
-	*puppet
+	*fakeCoordinator
 	t     *testing.T
 	hosts []*host
 }
@@ -43,14 +43,17 @@ type host struct {
 	bootDir string
 	kv      tikvpb.TikvClient
 	// side is its side of a partition, which parts it from other storage nodes only.
-	side    atomic.Int32
+	side atomic.Int32
+	// deafTo has a bit for each host that this one does not hear, though that host may hear it.
+	deafTo  atomic.Int32
 	running atomic.Pointer[server]
 	stop    func()
 }
 
 var nextAddr atomic.Uint32
 
-// loopback returns an address that no other test uses, so that a restarted node finds its port free.
+// loopback returns an address that no other test uses, so that a restarted node finds its port
+// free.
 func loopback() string {
 	nextAddr.CompareAndSwap(0, rand.Uint32N(1<<22)+1<<16)
 	n := nextAddr.Add(1)
@@ -64,25 +67,29 @@ func newCluster(t *testing.T, nodes, ranges int) *cluster {
 
 func newClusterUnder(t *testing.T, fence leadership.Fence, nodes, ranges int) *cluster {
 	t.Parallel()
-	c := &cluster{t: t, puppet: &puppet{
-		addr: loopback(), fence: fence,
-		nodes: map[uint64]*metapb.Store{}, stats: map[uint64]*pdpb.StoreStats{}, known: map[uint64]leadership.Fence{},
-		ranges: map[uint64]route{}, streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
-	}}
+	c := &cluster{t: t, fakeCoordinator: newFakeCoordinator(loopback(), fence)}
 	listener, err := net.Listen("tcp", c.addr)
 	c.must(err)
 	server := grpc.NewServer()
-	pdpb.RegisterPDServer(server, c.puppet)
+	pdpb.RegisterPDServer(server, c.fakeCoordinator)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	for i := range nodes {
 		h := &host{cluster: c, addr: loopback(), disk: vfs.NewCrashableMem(), bootDir: t.TempDir()}
 		if ranges > 0 && i < 3 {
-			h.layout = &layout.Layout{Index: i, Nodes: 3, Racks: 3, Ranges: ranges, RangeBytes: 1 << 20, FillerBytes: 5000}
+			h.layout = &layout.Layout{
+				Index:       i,
+				Nodes:       3,
+				Racks:       3,
+				Ranges:      ranges,
+				RangeBytes:  1 << 20,
+				FillerBytes: 5000,
+			}
 		}
 		conn, err := port.Dialer{Machine: machine.Real()}.GRPC(h.addr)
 		c.must(err)
-		h.kv, c.hosts = tikvpb.NewTikvClient(conn), append(c.hosts, h)
+		h.kv = tikvpb.NewTikvClient(conn)
+		c.hosts = append(c.hosts, h)
 		t.Cleanup(func() { h.stop(); _ = conn.Close() })
 	}
 	for _, h := range c.hosts {
@@ -90,7 +97,8 @@ func newClusterUnder(t *testing.T, fence leadership.Fence, nodes, ranges int) *c
 	}
 	c.await("the ranges report", func() bool {
 		routes := c.routes()
-		return len(routes) == max(ranges, 1) && !slices.ContainsFunc(routes, func(r route) bool { return r.leader == 0 })
+		return len(routes) == max(ranges, 1) &&
+			!slices.ContainsFunc(routes, func(r route) bool { return r.leader == 0 })
 	})
 	return c
 }
@@ -115,7 +123,9 @@ func (c *cluster) describe() (text string) {
 	for _, h := range c.hosts {
 		h.inspect(func(n *node) {
 			n.byStart.Scan(func(r *replica) bool {
-				text += fmt.Sprintf("node %d: %s %+v awake=%t rested=%t behind=%v\n", n.id, encodeJSON(r.Shape), r.progress, r.group != nil, r.rested, r.behind)
+				text += fmt.Sprintf("node %d: %s %+v awake=%t rested=%t behind=%v\n", n.id,
+					encodeJSON(r.Descriptor), r.progress, r.group != nil,
+					r.mayStayQuiesced, r.behind)
 				return true
 			})
 		})
@@ -126,16 +136,24 @@ func (c *cluster) describe() (text string) {
 // launch runs the node, which may or may not come up.
 func (h *host) launch() {
 	m := machine.Real()
-	m.FS, m.BootDir = h.disk, h.bootDir
+	m.FS = h.disk
+	m.BootDir = h.bootDir
 	m.Hears = func(addr string) bool {
 		i := slices.IndexFunc(h.hosts, func(other *host) bool { return other.addr == addr })
-		return i < 0 || h.hosts[i].side.Load() == h.side.Load()
+		return i < 0 || (h.hosts[i].side.Load() == h.side.Load() && h.deafTo.Load()>>i&1 == 0)
 	}
 	listening, err := port.Listen(h.addr, nil)
 	h.must(err)
 	s := newServer(Config{
-		Machine: m, Port: listening, Addr: h.addr, Dir: "data", Coordinators: []string{h.puppet.addr},
-		Layout: h.layout, CapacityBytes: 1 << 40, CopyBytesPerS: 1 << 30, Counts: new(Counts),
+		Machine:       m,
+		Port:          listening,
+		Addr:          h.addr,
+		Dir:           "data",
+		Coordinators:  []string{h.fakeCoordinator.addr},
+		Layout:        h.layout,
+		CapacityBytes: 1 << 40,
+		CopyBytesPerS: 1 << 30,
+		Counts:        new(Counts),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
@@ -156,9 +174,13 @@ func (h *host) start() {
 
 // cutPower loses whatever the node had not synced when its loop ended.
 func (h *host) cutPower() {
+	h.unplug(h.addr, true)
+	defer h.unplug(h.addr, false)
 	s := h.running.Load()
-	s.ranges.mu.RLock() // The database stays open, and so unflushed, for as long as a call is under way.
-	n, stopped := s.ranges.node, make(chan struct{})
+	// The database stays open, and so unflushed, for as long as a call is under way.
+	s.ranges.mu.RLock()
+	n := s.ranges.node
+	stopped := make(chan struct{})
 	go func() { h.stop(); close(stopped) }()
 	if n != nil {
 		<-n.stopped
@@ -174,7 +196,9 @@ func (h *host) reboot() { h.bootDir = h.t.TempDir() }
 
 // inspect runs in the node's loop, if there is one.
 func (h *host) inspect(look func(*node)) {
-	_ = h.running.Load().ranges.with(func(n *node) error { return n.call(context.Background(), func() { look(n) }) })
+	_ = h.running.Load().ranges.with(func(n *node) error {
+		return n.call(context.Background(), func() { look(n) })
+	})
 }
 
 func (h *host) id() (id uint64) {
@@ -193,44 +217,56 @@ func (h *host) count(match func(*replica) bool) (count int) {
 	return count
 }
 
-func (c *cluster) awaitSleep() {
+func (c *cluster) awaitQuiescence() {
 	c.t.Helper()
-	c.await("every replica sleeps", func() bool {
+	c.await("every replica quiesces", func() bool {
 		return !slices.ContainsFunc(c.hosts, func(h *host) bool {
-			return h.count(func(r *replica) bool { return r.group != nil || !r.rested || r.Merge != nil }) > 0
+			return h.count(func(r *replica) bool {
+				return r.group != nil || !r.mayStayQuiesced || r.Merge != nil
+			}) > 0
 		})
 	})
 }
 
 func (c *cluster) hostOf(node uint64) *host {
 	defer c.locked()()
-	return c.hosts[max(0, slices.IndexFunc(c.hosts, func(h *host) bool { return h.addr == c.nodes[node].GetAddress() }))]
+	return c.hosts[max(0, slices.IndexFunc(c.hosts, func(h *host) bool {
+		return h.addr == c.nodes[node].GetAddress()
+	}))]
 }
 
 // testKey is a raw key inside the i-th range of a layout.
-func testKey(i int) []byte { return mvcc.Position(append(layout.Key(i), "/x"...)) }
+func testKey(i int) []byte { return keycodec.Encode(append(layout.Key(i), "/x"...)) }
 
 func (c *cluster) routeTo(key []byte) route {
 	for {
 		for _, r := range c.routes() {
-			if r.Holds(key) && r.leader != 0 {
+			if r.Contains(key) && r.leader != 0 {
 				return r
 			}
 		}
-		if time.Sleep(10 * time.Millisecond); c.t.Context().Err() != nil {
-			return route{Shape: shape.Shape{Region: new(metapb.Region)}}
+		time.Sleep(10 * time.Millisecond)
+		if c.t.Context().Err() != nil {
+			return route{Descriptor: rangedesc.Descriptor{Region: new(metapb.Region)}}
 		}
 	}
 }
 
 func (r route) via(node uint64) *kvrpcpb.Context {
-	return &kvrpcpb.Context{RegionId: r.Region.Id, RegionEpoch: r.Region.RegionEpoch, Peer: r.PeerOn(node)}
+	return &kvrpcpb.Context{
+		RegionId:    r.Region.Id,
+		RegionEpoch: r.Region.RegionEpoch,
+		Peer:        r.PeerOn(node),
+	}
 }
 
 func (c *cluster) readAt(r route, node uint64, key []byte) (string, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
-	answer, err := c.hostOf(node).kv.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: r.via(node), Key: key})
+	answer, err := c.hostOf(node).kv.RawGet(ctx, &kvrpcpb.RawGetRequest{
+		Context: r.via(node),
+		Key:     key,
+	})
 	if err == nil && answer.RegionError != nil {
 		err = errors.New(answer.RegionError.String())
 	}
@@ -242,7 +278,11 @@ func (c *cluster) swap(r route, key []byte, from, to string) (string, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
 	answer, err := c.hostOf(r.leader).kv.RawCompareAndSwap(ctx, &kvrpcpb.RawCASRequest{
-		Context: r.via(r.leader), Key: key, PreviousNotExist: from == "", PreviousValue: []byte(from), Value: []byte(to),
+		Context:          r.via(r.leader),
+		Key:              key,
+		PreviousNotExist: from == "",
+		PreviousValue:    []byte(from),
+		Value:            []byte(to),
 	})
 	if err == nil && answer.RegionError != nil {
 		err = errors.New(answer.RegionError.String())
@@ -317,16 +357,24 @@ func (c *cluster) insist(key []byte, order func(route) command, done func(route)
 
 func (c *cluster) lead(key []byte, node uint64) {
 	c.t.Helper()
-	c.insist(key, func(r route) command { return transfer(r, node) }, func(r route) bool { return r.leader == node })
+	c.insist(key, func(r route) command { return transfer(r, node) }, func(r route) bool {
+		return r.leader == node
+	})
 }
 
 func (c *cluster) grow(key []byte, node uint64) {
 	c.t.Helper()
-	c.insist(key, func(route) command { return c.addLearner(node) }, func(r route) bool { return r.PeerOn(node) != nil })
-	c.insist(key, func(r route) command { return promote(r, node) }, func(r route) bool { return shape.Votes(r.PeerOn(node)) })
+	c.insist(key, func(route) command { return c.addLearner(node) }, func(r route) bool {
+		return r.PeerOn(node) != nil
+	})
+	c.insist(key, func(r route) command { return promote(r, node) }, func(r route) bool {
+		return rangedesc.Votes(r.PeerOn(node))
+	})
 }
 
 func (c *cluster) shrink(key []byte, node uint64) {
 	c.t.Helper()
-	c.insist(key, func(r route) command { return remove(r, node) }, func(r route) bool { return r.PeerOn(node) == nil })
+	c.insist(key, func(r route) command { return remove(r, node) }, func(r route) bool {
+		return r.PeerOn(node) == nil
+	})
 }

@@ -15,21 +15,29 @@ import (
 	"github.com/tikv/client-go/v2/util/codec"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// maxSplitsPlanned bounds the splits that are looking for a key or waiting for IDs. Beyond it commands wait.
+// maxSplitsPlanned bounds the splits that are looking for a key or waiting for IDs. At the bound,
+// the stream of commands is not read.
 const maxSplitsPlanned = 16
 
-var changeKinds = map[eraftpb.ConfChangeType]shape.Kind{
-	eraftpb.ConfChangeType_AddLearnerNode: shape.AddLearner,
-	eraftpb.ConfChangeType_AddNode:        shape.Promote, // Never a new voter, which would count before it held anything.
-	eraftpb.ConfChangeType_RemoveNode:     shape.Remove,
+// maxUndividedBytes is the most real data that a range may hold and still be split at an arbitrary
+// key, when no key divides that data.
+const maxUndividedBytes = 8 << 20
+
+var changeKinds = map[eraftpb.ConfChangeType]rangedesc.Kind{
+	eraftpb.ConfChangeType_AddLearnerNode: rangedesc.AddLearner,
+	// This only promotes. A new voter would count towards majorities before it had any data.
+	eraftpb.ConfChangeType_AddNode:    rangedesc.Promote,
+	eraftpb.ConfChangeType_RemoveNode: rangedesc.Remove,
 }
 
-// takeCommands acknowledges none. What was done shows in reports, and the coordinator repeats the rest.
+// takeCommands reads the coordinator's stream until it fails. No command is acknowledged: the
+// coordinator sees in reports what was done, and repeats the rest.
 func (s *session) takeCommands(ctx context.Context) error {
 	var splits errgroup.Group
 	splits.SetLimit(maxSplitsPlanned)
@@ -40,11 +48,23 @@ func (s *session) takeCommands(ctx context.Context) error {
 		if err == nil {
 			err = s.noteFence(ctx, command.Header)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
+		}
+		differing, answersDigest := pdext.DifferingOf(command)
+		switch questions := pdext.CorroborationRequestsOf(command); {
+		case answersDigest:
+			fence, _ := pdext.FenceOf(command.Header)
+			_ = n.post(ctx, func() { n.reportDiffering(fence, differing) })
+		case pdext.DemandsChecks(command):
+			fence, _ := pdext.FenceOf(command.Header)
+			_ = n.post(ctx, func() { n.beginRechecks(fence) })
+		case len(questions) > 0:
+			_ = n.post(ctx, func() { n.answerCorroborationRequests(questions) })
 		case command.Header.GetError() != nil:
-			_ = n.post(ctx, func() { n.reportRejected(command.RegionId, command.Header.Error.Message) })
+			_ = n.post(ctx, func() {
+				n.reportRejected(command.RegionId, command.Header.Error.Message)
+			})
 		case command.SplitRegion != nil:
 			splits.Go(func() error {
 				if err := s.split(ctx, command); err != nil {
@@ -61,23 +81,28 @@ func (s *session) takeCommands(ctx context.Context) error {
 func (n *node) reportRejected(id uint64, why string) {
 	slog.Debug("report rejected", "node", n.id, "range", id, "why", why)
 	if r := n.replicas[id]; r != nil {
-		n.reportLater[r] = true
+		n.reports.addLater(r)
 	}
 }
 
-// stepOf is nil for a command that this node does not know.
+// stepOf translates a command of PD's protocol. It returns nil for one that this node does not
+// know.
 func stepOf(command *pdpb.RegionHeartbeatResponse) *step {
-	s := &step{change: shape.Change{Epoch: command.RegionEpoch}}
+	s := &step{change: rangedesc.Change{Epoch: command.RegionEpoch}}
 	member := command.ChangePeer
 	if several := command.ChangePeerV2.GetChanges(); member == nil && len(several) == 1 {
 		member = several[0]
 	} else if member == nil && len(several) == 2 &&
-		several[0].GetChangeType() == eraftpb.ConfChangeType_AddNode && several[1].GetChangeType() == eraftpb.ConfChangeType_RemoveNode {
-		member, s.change.Replaces = several[0], several[1].Peer
+		several[0].GetChangeType() == eraftpb.ConfChangeType_AddNode &&
+		several[1].GetChangeType() == eraftpb.ConfChangeType_RemoveNode {
+		member = several[0]
+		s.change.Replaces = several[1].Peer
 	}
 	switch {
 	case member.GetPeer() != nil:
-		s.change.Kind, s.change.Peer, s.change.CopyBytesPerS = changeKinds[member.ChangeType], member.Peer, pdext.CopyRateOf(command)
+		s.change.Kind = changeKinds[member.ChangeType]
+		s.change.Peer = member.Peer
+		s.change.CopyBytesPerS = pdext.CopyRateOf(command)
 	case command.TransferLeader.GetPeer() != nil:
 		s.transferTo = command.TransferLeader.Peer
 	case command.Merge.GetTarget() != nil:
@@ -91,7 +116,8 @@ func stepOf(command *pdpb.RegionHeartbeatResponse) *step {
 // obey begins the step that a command asks for, if this node leads its range.
 func (n *node) obey(command *pdpb.RegionHeartbeatResponse, s *step) {
 	r := n.replicas[command.RegionId]
-	if s == nil || r == nil || !r.leads() || n.held(r) || command.Header.GetClusterId() != n.Cluster {
+	if s == nil || r == nil || !r.leads() || n.mustAbstain(r) ||
+		command.Header.GetClusterId() != n.Cluster {
 		return
 	}
 	s.fence, _ = pdext.FenceOf(command.Header)
@@ -99,14 +125,17 @@ func (n *node) obey(command *pdpb.RegionHeartbeatResponse, s *step) {
 		slog.Debug("command refused", "node", n.id, "range", r.id(), "why", errDeposedCoordinator)
 		return // Before it can wake the range, or displace a step of the present coordinator's.
 	}
-	if n.Counts.Commands.Add(1); r.reportedTo.Before(s.fence) && command.TargetPeer.GetId() == r.self.Id {
+	n.Counts.Commands.Add(1)
+	if r.reportedTo.Before(s.fence) && command.TargetPeer.GetId() == r.self.Id {
 		n.Counts.Unprompted.Add(1)
 	}
 	if pdext.Outgrown(command, r.Declared) {
-		n.toReport[r] = true
+		n.reports.add(r)
 		return
 	}
-	if learner := s.change.Peer; s.change.Kind == shape.AddLearner && r.At(s.change.Epoch) && r.Peer(learner.Id) != nil {
+	learner := s.change.Peer
+	if s.change.Kind == rangedesc.AddLearner && r.IsAt(s.change.Epoch) &&
+		r.Peer(learner.Id) != nil {
 		n.setCopyRate(r, learner.Id, s.change.CopyBytesPerS)
 		return
 	}
@@ -115,7 +144,11 @@ func (n *node) obey(command *pdpb.RegionHeartbeatResponse, s *step) {
 
 func (s *session) split(ctx context.Context, command *pdpb.RegionHeartbeatResponse) error {
 	n := s.node
-	region, err := n.regionOf(ctx, &kvrpcpb.Context{RegionId: command.RegionId, RegionEpoch: command.RegionEpoch, Peer: &metapb.Peer{StoreId: n.id}})
+	region, err := n.regionOf(ctx, &kvrpcpb.Context{
+		RegionId:    command.RegionId,
+		RegionEpoch: command.RegionEpoch,
+		Peer:        &metapb.Peer{StoreId: n.id},
+	})
 	if err != nil {
 		return err
 	}
@@ -135,24 +168,35 @@ func (s *session) split(ctx context.Context, command *pdpb.RegionHeartbeatRespon
 	return n.post(ctx, func() { n.obey(command, &step{change: change}) })
 }
 
-// splitKey halves a range's load if a scan is asked for and it has any, and else its bytes.
+// splitKey chooses where to split a range. If the policy is SCAN and the range has had enough
+// requests, it halves those. Otherwise it halves the bytes.
 func (n *node) splitKey(region *metapb.Region, policy pdpb.CheckPolicy) (middle []byte, err error) {
-	s := shape.Shape{Region: region}
-	if load := n.meter.of(region.Id); policy == pdpb.CheckPolicy_SCAN && load.requests >= maxSamples {
-		middle = load.busiestMiddle(s.Holds)
-	} else if middle, err = mvcc.Middle(n.disk.db, region.StartKey, region.EndKey); middle == nil {
-		middle = between(region.StartKey, region.EndKey) // What a range merely declares can be cut anywhere.
+	s := rangedesc.Descriptor{Region: region}
+	load := n.meter.of(region.Id)
+	if policy == pdpb.CheckPolicy_SCAN && load.requests >= maxSamples {
+		middle = load.busiestMiddle(s.Contains)
+	} else {
+		middle, err = mvcc.Middle(n.disk.db, region.StartKey, region.EndKey)
+		// What a range merely declares can be cut anywhere. A cut that misses real data would only
+		// make an empty range, and the planner would ask for another.
+		stored := storedBytes(n.disk.db, region.StartKey, region.EndKey)
+		if middle == nil && stored <= maxUndividedBytes {
+			middle = between(region.StartKey, region.EndKey)
+		}
 	}
-	if err == nil && (middle == nil || !s.Holds(middle) || bytes.Equal(middle, region.StartKey)) {
-		err = fmt.Errorf("no key divides range %d: it is too narrow, or all its load is on one key", region.Id)
+	if err == nil &&
+		(middle == nil || !s.Contains(middle) || bytes.Equal(middle, region.StartKey)) {
+		err = fmt.Errorf("no key divides range %d: it is too narrow, all its load is on one key, "+
+			"or its raw keys share their first 8 bytes", region.Id)
 	}
 	return middle, err
 }
 
-// between is the transactional position halfway between two bounds.
+// between returns the position of the transactional key halfway between two bounds, reading keys as
+// big-endian numbers.
 func between(start, end []byte) []byte {
-	_, low, _ := codec.DecodeBytes(mvcc.Bound(start), nil)
-	_, high, _ := codec.DecodeBytes(mvcc.Bound(end), nil)
+	_, low, _ := codec.DecodeBytes(keycodec.Bound(start), nil)
+	_, high, _ := codec.DecodeBytes(keycodec.Bound(end), nil)
 	width := max(len(low), len(high)) + 1
 	if len(end) == 0 {
 		high = bytes.Repeat([]byte{0xff}, width)
@@ -161,5 +205,5 @@ func between(start, end []byte) []byte {
 	for _, key := range [][]byte{low, high} {
 		sum.Add(sum, new(big.Int).SetBytes(slices.Concat(key, make([]byte, width-len(key)))))
 	}
-	return mvcc.Position(bytes.TrimRight(sum.Rsh(sum, 1).FillBytes(make([]byte, width)), "\x00"))
+	return keycodec.Encode(bytes.TrimRight(sum.Rsh(sum, 1).FillBytes(make([]byte, width)), "\x00"))
 }

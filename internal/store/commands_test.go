@@ -9,14 +9,15 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 func TestFirstNodeBootstrapsAndItsRangeMoves(t *testing.T) {
-	c, key := newCluster(t, 3, 0), testKey(0)
+	c := newCluster(t, 3, 0)
+	key := testKey(0)
 	c.write(key, "", "a")
 	first := c.routeTo(key).leader
 	for _, h := range c.hosts {
@@ -31,7 +32,8 @@ func TestFirstNodeBootstrapsAndItsRangeMoves(t *testing.T) {
 }
 
 func TestNodesNeedNothingBeyondPDsProtocol(t *testing.T) {
-	c, key := newClusterUnder(t, leadership.Fence{}, 4, 20), testKey(3)
+	c := newClusterUnder(t, leadership.Fence{}, 4, 20)
+	key := testKey(3)
 	fourth := c.hosts[3].id()
 	if fourth <= c.hosts[0].layout.HighestID() {
 		t.Fatalf("ID %d was handed out, though the layout uses it", fourth)
@@ -43,11 +45,15 @@ func TestNodesNeedNothingBeyondPDsProtocol(t *testing.T) {
 }
 
 func TestSplitAndMergeKeepDataAndRefuseOldRoutes(t *testing.T) {
-	c, key := newCluster(t, 3, 2), testKey(1)
+	c := newCluster(t, 3, 2)
+	key := testKey(1)
 	c.write(key, "", "a")
 	whole := c.routeTo(key)
-	c.insist(key, func(route) command { return split(key) }, func(r route) bool { return bytes.Equal(r.Region.StartKey, key) })
-	if _, err := c.readAt(whole, whole.leader, key); err == nil || !strings.Contains(err.Error(), "epoch_not_match") {
+	c.insist(key, func(route) command { return split(key) }, func(r route) bool {
+		return bytes.Equal(r.Region.StartKey, key)
+	})
+	_, err := c.readAt(whole, whole.leader, key)
+	if err == nil || !strings.Contains(err.Error(), "epoch_not_match") {
 		t.Fatalf("a read by the route from before the split got %v", err)
 	}
 	c.write(key, "a", "b")
@@ -63,7 +69,8 @@ func TestSplitAndMergeKeepDataAndRefuseOldRoutes(t *testing.T) {
 
 // try hands a command to a range's leader, and returns what became of it.
 func (c *cluster) try(r route, order *command) error {
-	s, done := stepOf(order), make(chan error, 1)
+	s := stepOf(order)
+	done := make(chan error, 1)
 	s.fence, _ = pdext.FenceOf(order.Header)
 	s.finish = func(result outcome) { done <- result.err }
 	c.hostOf(r.leader).inspect(func(n *node) { n.beginStep(n.replicas[r.Region.Id], s) })
@@ -71,7 +78,8 @@ func (c *cluster) try(r route, order *command) error {
 }
 
 func TestCommandAtAnOldEpochIsRefused(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	old := c.routeTo(key)
 	c.grow(key, c.hosts[3].id())
 	if err := c.try(c.routeTo(key), c.stamp(old, c.addLearner(999))); err == nil {
@@ -80,13 +88,27 @@ func TestCommandAtAnOldEpochIsRefused(t *testing.T) {
 }
 
 func TestWriteOvertakenByASplitIsNotApplied(t *testing.T) {
-	c, key := newCluster(t, 3, 1), testKey(0)
-	r, done := c.routeTo(key), make(chan error, 1)
-	cut := shape.Piece{Start: key, ID: c.newID(), PeerIDs: []uint64{c.newID(), c.newID(), c.newID()}}
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	r := c.routeTo(key)
+	done := make(chan error, 1)
+	cut := rangedesc.Piece{
+		Start:   key,
+		ID:      c.newID(),
+		PeerIDs: []uint64{c.newID(), c.newID(), c.newID()},
+	}
 	c.hostOf(r.leader).inspect(func(n *node) {
-		leader, epoch := n.replicas[r.Region.Id], r.Region.RegionEpoch
-		n.proposeChange(leader, shape.Change{Kind: shape.Split, Epoch: epoch, Peer: leader.self, Pieces: []shape.Piece{cut}}, nil)
-		n.propose(leader, proposal{Version: epoch.Version, Write: rawPut(key)}, func(result outcome) { done <- result.err })
+		leader := n.replicas[r.Region.Id]
+		epoch := r.Region.RegionEpoch
+		n.proposeChange(leader,
+			rangedesc.Change{
+				Kind:   rangedesc.Split,
+				Epoch:  epoch,
+				Peer:   leader.self,
+				Pieces: []rangedesc.Piece{cut},
+			}, nil)
+		n.propose(leader, proposal{Version: epoch.Version, Write: rawPut(key)},
+			func(result outcome) { done <- result.err })
 	})
 	if err := <-done; err == nil {
 		t.Fatal("the write passed the check at apply")
@@ -94,7 +116,8 @@ func TestWriteOvertakenByASplitIsNotApplied(t *testing.T) {
 }
 
 func TestFenceOutlastsARestart(t *testing.T) {
-	c, key := newCluster(t, 3, 1), testKey(0)
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
 	r := c.routeTo(key)
 	deposed := c.stamp(r, c.addLearner(999))
 	setTerm := func(term uint64) {
@@ -112,25 +135,37 @@ func TestFenceOutlastsARestart(t *testing.T) {
 		h.start()
 	}
 	c.write(key, "", "a")
-	c.awaitSleep()
+	c.awaitQuiescence()
 	if err := c.try(c.routeTo(key), deposed); err != errDeposedCoordinator {
 		t.Fatalf("a deposed coordinator's command got %v", err)
 	}
 }
 
 func TestStepMustLeaveAHealthyMajority(t *testing.T) {
-	c, key := newCluster(t, 3, 1), testKey(0)
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
 	c.hostOf(3).stop()
 	r := c.routeTo(key)
+	// A leader that is slow to wake refuses any step, so the rule is first checked by itself.
+	removal := stepOf(c.stamp(r, remove(r, 2)))
+	removal.agreed = []uint64{r.PeerOn(1).Id, r.PeerOn(2).Id}
+	after, err := r.After(removal.change, 0)
+	c.must(err)
+	if removal.leavesHealthy(after[0], nil) {
+		t.Error("one healthy replica of two counts as a majority")
+	}
 	if err := c.try(r, c.stamp(r, remove(r, 2))); err != errUnhealthy {
 		t.Fatalf("removing one of the two live replicas got %v", err)
 	}
-	c.await("the dead replica is reported", func() bool { return slices.Contains(c.routeTo(key).down, 3) })
+	c.await("the dead replica is reported", func() bool {
+		return slices.Contains(c.routeTo(key).down, 3)
+	})
 	c.shrink(key, 3)
 }
 
 func TestLearnerIsNotPromotedBeforeItsCopyEnds(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	for i := range 3 {
 		c.write(append(testKey(0), byte(i)), "", strings.Repeat("x", chunkBytes*2/3))
 	}
@@ -153,13 +188,16 @@ func TestLearnerIsNotPromotedBeforeItsCopyEnds(t *testing.T) {
 }
 
 func TestLargeCopyReplacesLeftoversAndOutlastsAPowerCut(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	large := strings.Repeat("x", chunkBytes*2/3)
 	for i := range 3 {
 		c.write(append(testKey(0), byte(i)), "", large)
 	}
-	// A crash between a table and its replica leaves keys that the next copy has too, and others that it has not.
-	h, deleted := c.hosts[3], append(testKey(0), "deleted"...)
+	// A crash between a table and its replica leaves keys that the next copy has too, and others
+	// that it has not.
+	h := c.hosts[3]
+	deleted := append(testKey(0), "deleted"...)
 	c.write(deleted, "", "long ago")
 	leftovers := map[string][]byte{}
 	c.hostOf(c.routeTo(key).leader).inspect(func(n *node) {
@@ -176,7 +214,10 @@ func TestLargeCopyReplacesLeftoversAndOutlastsAPowerCut(t *testing.T) {
 	})
 	c.await("a key is deleted", func() bool {
 		r := c.routeTo(key)
-		answer, err := c.hostOf(r.leader).kv.RawDelete(t.Context(), &kvrpcpb.RawDeleteRequest{Context: r.via(r.leader), Key: deleted})
+		answer, err := c.hostOf(r.leader).kv.RawDelete(t.Context(), &kvrpcpb.RawDeleteRequest{
+			Context: r.via(r.leader),
+			Key:     deleted,
+		})
 		return err == nil && answer.RegionError == nil
 	})
 	c.grow(key, h.id())
@@ -191,7 +232,8 @@ func TestLargeCopyReplacesLeftoversAndOutlastsAPowerCut(t *testing.T) {
 
 func TestRangeRefusesACopyThatItHasOutgrown(t *testing.T) {
 	c := newCluster(t, 4, 1)
-	r, add := c.routeTo(testKey(0)), c.addLearner(c.hosts[3].id())
+	r := c.routeTo(testKey(0))
+	add := c.addLearner(c.hosts[3].id())
 	c.write(testKey(0), "", "wakes the leader")
 	c.hostOf(r.leader).inspect(func(n *node) {
 		leader := n.replicas[r.Region.Id]
@@ -199,8 +241,10 @@ func TestRangeRefusesACopyThatItHasOutgrown(t *testing.T) {
 			order := c.stamp(r, add)
 			pdext.LimitCopyBytes(order, reserved)
 			n.obey(order, stepOf(order))
-			if begun := leader.group != nil && leader.group.step != nil; begun != (reserved == leader.Declared) {
-				t.Errorf("with %d of %d bytes reserved, the step was begun: %v", reserved, leader.Declared, begun)
+			begun := leader.group != nil && leader.group.step != nil
+			if begun != (reserved == leader.Declared) {
+				t.Errorf("with %d of %d bytes reserved, the step was begun: %v",
+					reserved, leader.Declared, begun)
 			}
 		}
 	})
@@ -212,10 +256,11 @@ func TestCopyIsChargedAtDeclaredSize(t *testing.T) {
 		r := n.replicaAt(nil)
 		for _, stored := range []uint64{0, 100 * chunkBytes} {
 			var charged uint64
-			err := cutChunks(r.Shape, stored, n.disk.db, func(declared uint64, _ []byte) error {
-				charged += declared
-				return nil
-			})
+			err := cutChunks(r.Descriptor, stored, n.disk.db,
+				func(declared uint64, _ []byte) error {
+					charged += declared
+					return nil
+				})
 			if err != nil || charged != r.Declared {
 				t.Errorf("charged %d of %d declared bytes: %v", charged, r.Declared, err)
 			}
@@ -224,24 +269,30 @@ func TestCopyIsChargedAtDeclaredSize(t *testing.T) {
 }
 
 func TestMergeThatCannotFinishIsUndone(t *testing.T) {
-	c, key := newCluster(t, 3, 2), testKey(0)
+	c := newCluster(t, 3, 2)
+	key := testKey(0)
 	c.write(key, "", "a")
-	source, target := c.routeTo(key), c.routeTo(testKey(1))
+	source := c.routeTo(key)
+	target := c.routeTo(testKey(1))
 	c.hostOf(3).stop()
 	c.hostOf(target.leader).inspect(func(n *node) {
-		n.proposeChange(n.replicas[target.Region.Id], offer{Source: source.Region, TargetEpoch: target.Region.RegionEpoch}.change(), nil)
+		n.proposeChange(n.replicas[target.Region.Id],
+			offer{Source: source.Region, TargetEpoch: target.Region.RegionEpoch}.change(), nil)
 	})
-	c.await("the source thaws", func() bool { return c.routeTo(key).Past(source.Region.RegionEpoch) })
+	c.await("the source thaws", func() bool {
+		return c.routeTo(key).IsPast(source.Region.RegionEpoch)
+	})
 	c.write(key, "a", "b")
 	c.hostOf(3).start()
-	c.awaitSleep()
+	c.awaitQuiescence()
 	if len(c.routes()) != 2 || !c.replicasMatchRoutes() {
 		t.Fatalf("the ranges did not stay apart:\n%s", c.describe())
 	}
 }
 
 func TestReplicaForgottenByAllItsPartnersIsCleanedUp(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	fourth := c.hosts[3].id()
 	c.hostOf(3).stop()
 	c.shrink(key, 3)
@@ -255,40 +306,62 @@ func TestReplicaForgottenByAllItsPartnersIsCleanedUp(t *testing.T) {
 
 // tikv/pd 10778: a dead replica on a live node went unrepaired for 14 hours.
 func TestDeadReplicaOnALiveNodeIsReported(t *testing.T) {
-	c, key := newCluster(t, 3, 1), testKey(0)
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
 	r := c.routeTo(key)
 	c.hostOf(3).inspect(func(n *node) { n.destroy(n.replicas[r.Region.Id], "a test") })
 	c.write(key, "", "a")
-	c.await("it is reported as down", func() bool { return slices.Contains(c.routeTo(key).down, 3) })
+	c.await("it is reported as down", func() bool {
+		return slices.Contains(c.routeTo(key).down, 3)
+	})
 	if c.hostOf(3).count(func(*replica) bool { return true }) > 0 {
 		t.Fatal("a replica that has forgotten its votes was made again")
 	}
 }
 
-func TestSplitDoesNotBringBackABuriedReplica(t *testing.T) {
+func TestSplitDoesNotBringBackARemovedReplica(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	r := c.routes()[0]
-	cut := shape.Piece{Start: testKey(0), ID: c.newID(), PeerIDs: []uint64{c.newID(), c.newID(), c.newID()}}
-	change := shape.Change{Kind: shape.Split, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(r.leader), Pieces: []shape.Piece{cut}}
-	shapes, err := r.After(change, 0)
+	cut := rangedesc.Piece{
+		Start:   testKey(0),
+		ID:      c.newID(),
+		PeerIDs: []uint64{c.newID(), c.newID(), c.newID()},
+	}
+	change := rangedesc.Change{
+		Kind:   rangedesc.Split,
+		Epoch:  r.Region.RegionEpoch,
+		Peer:   r.PeerOn(r.leader),
+		Pieces: []rangedesc.Piece{cut},
+	}
+	descriptors, err := r.After(change, 0)
 	c.must(err)
 	late := c.hostOf(3)
 	late.inspect(func(n *node) {
-		n.disk.setNumbers(key(keyTombstone, cut.ID), &shapes[1].PeerOn(3).Id, &r.Region.RegionEpoch.ConfVer)
+		n.disk.setNumbers(key(keyTombstone, cut.ID), &descriptors[1].PeerOn(3).Id,
+			&r.Region.RegionEpoch.ConfVer)
 	})
-	c.hostOf(r.leader).inspect(func(n *node) { n.proposeChange(n.replicas[r.Region.Id], change, nil) })
-	c.await("it applies the split", func() bool { return late.count(func(r *replica) bool { return r.Past(change.Epoch) }) > 0 })
+	c.hostOf(r.leader).inspect(func(n *node) {
+		n.proposeChange(n.replicas[r.Region.Id], change, nil)
+	})
+	c.await("it applies the split", func() bool {
+		return late.count(func(r *replica) bool { return r.IsPast(change.Epoch) }) > 0
+	})
 	if late.count(func(r *replica) bool { return r.id() == cut.ID }) > 0 {
 		t.Fatal("the replica was made again")
 	}
 }
 
-// Found by torture: one lost disk left a range with a majority of its nodes, but no leader ever again.
+// Found by torture: one lost disk left a range with a majority of its nodes, but no leader ever
+// again.
 func TestRangeElectsALeaderThoughAVoterSkippedItsSplit(t *testing.T) {
-	c, left, right := newCluster(t, 3, 1), []byte("a"), testKey(0)
+	c := newCluster(t, 3, 1)
+	left := []byte("a")
+	right := testKey(0)
 	c.write(right, "", "a")
 	c.hostOf(3).stop()
-	c.insist(right, func(route) command { return split(right) }, func(r route) bool { return len(r.Region.StartKey) > 0 })
+	c.insist(right, func(route) command { return split(right) }, func(r route) bool {
+		return len(r.Region.StartKey) > 0
+	})
 	c.write(right, "a", "b")
 	c.shrink(left, 3)
 	c.hostOf(c.routeTo(right).leader).stop()
@@ -296,9 +369,11 @@ func TestRangeElectsALeaderThoughAVoterSkippedItsSplit(t *testing.T) {
 	c.expect(right, "b")
 }
 
-// Found by torture: the new leader waited to commit before it would copy, and needed that copy to commit.
+// Found by torture: the new leader waited to commit before it would copy, and needed that copy to
+// commit.
 func TestLeaderMadeFromACopySuppliesTheVoterThatItNeeds(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	c.lead(key, 1)
 	c.hostOf(3).stop()
 	c.write(key, "", "a")
@@ -310,18 +385,26 @@ func TestLeaderMadeFromACopySuppliesTheVoterThatItNeeds(t *testing.T) {
 	c.expect(key, "b")
 }
 
-// Two of the three voters that remain are a majority, though they believe that they are two of four.
+// Two of the three voters that remain are a majority, though they believe that they are two of
+// four.
 func TestRangeElectsALeaderThoughOnlyTheRemovedVoterHeardOfItsRemoval(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	fourth := c.hosts[3].id()
 	c.lead(key, 1)
 	c.grow(key, fourth)
 	c.write(key, "", "a")
-	r, leader := c.routeTo(key), c.hostOf(1)
+	r := c.routeTo(key)
+	leader := c.hostOf(1)
 	leader.inspect(func(n *node) {
 		// The leader sends the removal to all, and the news of its commit only to the fourth.
 		led := n.replicas[r.Region.Id]
-		n.proposeChange(led, shape.Change{Kind: shape.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(fourth)}, nil)
+		n.proposeChange(led,
+			rangedesc.Change{
+				Kind:  rangedesc.Remove,
+				Epoch: r.Region.RegionEpoch,
+				Peer:  r.PeerOn(fourth),
+			}, nil)
 		for led.PeerOn(fourth) != nil && n.endTurn() == nil {
 			(<-n.inbox)()
 			n.advance(led)
@@ -330,15 +413,20 @@ func TestRangeElectsALeaderThoughOnlyTheRemovedVoterHeardOfItsRemoval(t *testing
 		n.dropGroup(led)
 		n.unindex(led)
 	})
-	c.await("the fourth replica is gone", func() bool { return c.hosts[3].count(func(*replica) bool { return true }) == 0 })
+	c.await("the fourth replica is gone", func() bool {
+		return c.hosts[3].count(func(*replica) bool { return true }) == 0
+	})
 	leader.stop()
 	c.expect(key, "a")
 }
 
-// The same, but only the coordinator heard. The removed voter must stay until another replica can do without it.
+// The same, but only the coordinator heard. The removed voter must stay until another replica can
+// do without it.
 func TestRangeElectsALeaderThoughOnlyTheRoutesShowARemoval(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
-	removed, leader := c.hosts[3], c.hosts[0]
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	removed := c.hosts[3]
+	leader := c.hosts[0]
 	fourth := removed.id()
 	c.lead(key, 1)
 	c.grow(key, fourth)
@@ -347,7 +435,12 @@ func TestRangeElectsALeaderThoughOnlyTheRoutesShowARemoval(t *testing.T) {
 	removed.side.Store(1)
 	leader.inspect(func(n *node) {
 		led := n.replicas[r.Region.Id]
-		n.proposeChange(led, shape.Change{Kind: shape.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(fourth)}, nil)
+		n.proposeChange(led,
+			rangedesc.Change{
+				Kind:  rangedesc.Remove,
+				Epoch: r.Region.RegionEpoch,
+				Peer:  r.PeerOn(fourth),
+			}, nil)
 		for led.PeerOn(fourth) != nil && n.endTurn() == nil {
 			(<-n.inbox)()
 			n.advance(led)
@@ -367,24 +460,39 @@ func TestRangeElectsALeaderThoughOnlyTheRoutesShowARemoval(t *testing.T) {
 	})
 	removed.side.Store(0)
 	c.expect(key, "a")
-	c.await("the removed voter is cleaned up", func() bool { return removed.count(func(*replica) bool { return true }) == 0 })
+	c.await("the removed voter is cleaned up", func() bool {
+		return removed.count(func(*replica) bool { return true }) == 0
+	})
 }
 
-// The incoming voter is lost at the worst moment: when its promotion has been accepted, and is not yet committed.
+// The incoming voter is lost at the worst moment: when its promotion has been accepted, and is not
+// yet committed.
 func TestRangeOutlivesADeadVoterAndItsReplacement(t *testing.T) {
-	c, key := newCluster(t, 4, 1), testKey(0)
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
 	c.write(key, "", "kept")
 	spare := c.hosts[3].id()
-	c.insist(key, func(route) command { return c.addLearner(spare) }, func(r route) bool { return r.PeerOn(spare) != nil && len(r.pending) == 0 })
+	c.insist(key, func(route) command { return c.addLearner(spare) }, func(r route) bool {
+		return r.PeerOn(spare) != nil && len(r.pending) == 0
+	})
 	r := c.routeTo(key)
-	dead := r.Region.Peers[slices.IndexFunc(r.Region.Peers, func(p *metapb.Peer) bool { return p.StoreId != r.leader && p.StoreId != spare })]
+	dead := r.Region.Peers[slices.IndexFunc(r.Region.Peers, func(p *metapb.Peer) bool {
+		return p.StoreId != r.leader && p.StoreId != spare
+	})]
 	c.hostOf(dead.StoreId).cutPower()
 	c.hostOf(spare).cutPower()
 	c.write(key, "kept", "woken")
 	c.hostOf(r.leader).inspect(func(n *node) {
-		change := shape.Change{Kind: shape.Promote, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(spare), Replaces: dead}
+		change := rangedesc.Change{
+			Kind:     rangedesc.Promote,
+			Epoch:    r.Region.RegionEpoch,
+			Peer:     r.PeerOn(spare),
+			Replaces: dead,
+		}
 		n.proposeChange(n.replicas[r.Region.Id], change, nil)
 	})
-	c.await("the dead voter is gone", func() bool { return c.routeTo(key).PeerOn(dead.StoreId) == nil })
+	c.await("the dead voter is gone", func() bool {
+		return c.routeTo(key).PeerOn(dead.StoreId) == nil
+	})
 	c.write(key, "woken", "written by the other two")
 }

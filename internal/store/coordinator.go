@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,26 +15,31 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
 
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
 	callTimeout = 2 * time.Second
-	// registerTimeout is longer, because nodes register one at a time, and hundreds may start together.
+	// registerTimeout is longer, because nodes register one at a time, and hundreds may start
+	// together.
 	registerTimeout = 10 * time.Second
 	// The pause before looking for a leader again doubles between these.
-	minRetryPause, maxRetryPause = 50 * time.Millisecond, time.Second
+	minRetryPause = 50 * time.Millisecond
+	maxRetryPause = time.Second
 	// quietFailures is how many tries in a row may fail before it is worth a warning.
 	quietFailures = 7
 )
 
 var (
-	errRemoved         = errors.New("this node was removed from the cluster: to join again, start with an empty directory")
+	errRemoved = errors.New("this node was removed from the cluster: " +
+		"to join as a new node, start on another, empty directory")
 	errRefused         = errors.New("the coordinator refused")
 	errNotBootstrapped = errors.New("the cluster has no range yet")
 	errBootstrapped    = errors.New("the cluster already has its first range")
@@ -46,35 +50,54 @@ type fatal struct{ error }
 
 func (f fatal) Unwrap() error { return f.error }
 
-// coordinator finds the leader among the members, which may be Meridian's or PD's. It is safe for concurrent use.
+func isFinal(err error) bool { return errors.As(err, new(fatal)) || errors.Is(err, errRemoved) }
+
+// coordinator is the node's client for the coordinator group, which may be Meridian or PD. It finds
+// the leader among the members, and is safe for concurrent use.
 type coordinator struct {
 	dialer port.Dialer
 	seeds  []string
 	// holders maps node IDs to certificate names, which never change once they are bound.
 	holders sync.Map
-	// joined is the cluster, once the node has joined it. A member of another is then passed over: one that was
-	// started on an empty disk, where it should have been restored, must not stop every storage node.
+	// joined is the cluster's ID, once the node has joined it. A member of another cluster is then
+	// ignored. Otherwise one member that was started on an empty disk, where it should have been
+	// restored, would stop every storage node.
 	joined atomic.Uint64
+	// issued knows how far the oracle's time has come.
+	issued *kvapi.Issued
 
 	mu sync.Mutex
-	// members is as last heard, and conns is to the seeds and to them.
+	// members is the members' addresses as last heard, and conns has connections to them and to the
+	// seeds.
 	members []string
 	conns   map[string]*grpc.ClientConn
-	latest  *contact
+	latest  *leaderConn
 	// listed is the storage nodes as last listed.
 	listed []*metapb.Store
 }
 
-// contact is a member that was named as the leader.
-type contact struct {
+// leaderConn is a way to call a member that was named as the leader.
+type leaderConn struct {
 	*coordinator
 	addr    string
 	cluster uint64
 	pd      pdpb.PDClient
+	// fence is the one under which that member was named, and is zero for PD.
+	fence leadership.Fence
+	// group is the members' addresses at that time.
+	group []string
+	// via is the member that pd calls. It is addr, unless the node cannot reach the leader.
+	via string
 }
 
 func newCoordinator(config Config) *coordinator {
-	return &coordinator{dialer: config.dialer(trust.Member), seeds: config.Coordinators, conns: map[string]*grpc.ClientConn{}}
+	c := &coordinator{
+		dialer: config.dialer(trust.Member),
+		seeds:  config.Coordinators,
+		conns:  map[string]*grpc.ClientConn{},
+	}
+	c.issued = kvapi.NewIssued(config.Machine.Now, c.timestamp)
+	return c
 }
 
 func (c *coordinator) close() {
@@ -93,7 +116,7 @@ func (c *coordinator) client(addr string) (pdpb.PDClient, error) {
 		return nil, errStopped
 	}
 	if c.conns[addr] == nil {
-		conn, err := c.dialer.GRPC(addr)
+		conn, err := c.dialer.GRPC(addr, port.PromptRedial())
 		if err != nil {
 			return nil, err
 		}
@@ -110,44 +133,9 @@ func addrOf(member *pdpb.Member) string {
 	return ""
 }
 
-// findLeader asks all members at once, so that a frozen one costs nothing.
-func (c *coordinator) findLeader(ctx context.Context) (*contact, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c.mu.Lock()
-	addrs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.seeds, c.members))))
-	c.mu.Unlock()
-	answers, failures := make(chan *pdpb.GetMembersResponse, len(addrs)), make(chan error, len(addrs))
-	for _, addr := range addrs {
-		go func() {
-			var answer *pdpb.GetMembersResponse
-			pd, err := c.client(addr)
-			if err == nil {
-				answer, err = ask(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
-			}
-			if own, theirs := c.joined.Load(), answer.GetHeader().GetClusterId(); err == nil && own != 0 && theirs != own {
-				err = fmt.Errorf("it is of cluster %d, and this node of cluster %d: stop it, and see `meridian restore --help`", theirs, own)
-			}
-			if err == nil && addrOf(answer.Leader) != "" && answer.Header.GetClusterId() != 0 {
-				answers <- answer
-			} else {
-				failures <- errors.Join(fmt.Errorf("%s knows no leader", addr), err)
-			}
-		}()
-	}
-	var err error
-	for range addrs {
-		select {
-		case answer := <-answers:
-			return c.adopt(answer)
-		case err = <-failures:
-		}
-	}
-	return nil, err
-}
-
-func (c *coordinator) adopt(answer *pdpb.GetMembersResponse) (*contact, error) {
-	pd, err := c.client(addrOf(answer.Leader))
+// adopt notes the members in an answer, and returns the connection to its leader through via.
+func (c *coordinator) adopt(answer *pdpb.GetMembersResponse, via string) (*leaderConn, error) {
+	pd, err := c.client(via)
 	if err != nil {
 		return nil, err
 	}
@@ -157,12 +145,22 @@ func (c *coordinator) adopt(answer *pdpb.GetMembersResponse) (*contact, error) {
 	for _, member := range answer.Members {
 		c.members = append(c.members, addrOf(member))
 	}
-	c.latest = &contact{c, addrOf(answer.Leader), answer.Header.ClusterId, pd}
-	return c.latest, nil
+	fence, _ := pdext.FenceOf(answer.Header)
+	leader := addrOf(answer.Leader)
+	return &leaderConn{c, leader, answer.Header.ClusterId, pd, fence, c.members, via}, nil
 }
 
-// leader is the last one found. There is one from the moment that the node has joined.
-func (c *coordinator) leader() *contact {
+// use makes all calls go through leader. Only work that would notice the failure of that path, and
+// find another, may choose it. A mere search for the leader may end at a member that is about to
+// stop.
+func (c *coordinator) use(leader *leaderConn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.latest = leader
+}
+
+// leader is the connection in use. There is one from the moment that the node has joined.
+func (c *coordinator) leader() *leaderConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.latest
@@ -174,26 +172,33 @@ func (c *coordinator) nodes() []*metapb.Store {
 	return c.listed
 }
 
-// persist runs work against one leader after another, until it succeeds or cannot. A cluster of 0 accepts any.
-func (c *coordinator) persist(ctx context.Context, cluster uint64, work func(*contact) error) error {
+// retry runs work against one leader after another, with exponential backoff, until it succeeds or
+// fails for good. If cluster is 0, a leader of any cluster will do.
+func (c *coordinator) retry(
+	ctx context.Context, cluster uint64, work func(*leaderConn) error,
+) error {
 	for failures := 0; ; failures++ {
 		began := c.dialer.Machine.Now()
 		leader, err := c.findLeader(ctx)
 		if err == nil && cluster != 0 && leader.cluster != cluster {
-			return fmt.Errorf("the data directory belongs to cluster %d, but the coordinator is cluster %d: "+
+			return fmt.Errorf("the data directory belongs to cluster %d, "+
+				"but the coordinator is cluster %d: "+
 				"check --addr, or start with an empty directory", cluster, leader.cluster)
 		}
 		if err == nil {
-			cluster, err = leader.cluster, work(leader)
+			c.use(leader)
+			cluster = leader.cluster
+			err = work(leader)
 			if c.dialer.Machine.Now()-began > 2*callTimeout {
 				failures = 0
 			}
 		}
-		if err == nil || errors.As(err, new(fatal)) || errors.Is(err, errRemoved) {
+		if err == nil || isFinal(err) {
 			return err
 		}
 		if failures%60 == quietFailures {
-			slog.Warn("waiting for the coordinator", "why", strings.ReplaceAll(err.Error(), "\n", ": "))
+			slog.Warn("waiting for the coordinator",
+				"why", strings.ReplaceAll(err.Error(), "\n", ": "))
 		}
 		pause := min(minRetryPause<<min(failures, quietFailures), maxRetryPause)
 		if !machine.Sleep(ctx, pause/2+rand.N(pause/2)) {
@@ -202,9 +207,11 @@ func (c *coordinator) persist(ctx context.Context, cluster uint64, work func(*co
 	}
 }
 
-// ask makes one call, and turns an error in the answer's header into an error.
-func ask[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
-	ctx context.Context, call func(context.Context, Request, ...grpc.CallOption) (Answer, error), request Request,
+// callPD makes one call, and turns an error in the answer's header into an error.
+func callPD[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
+	ctx context.Context,
+	call func(context.Context, Request, ...grpc.CallOption) (Answer, error),
+	request Request,
 ) (Answer, error) {
 	timeout := callTimeout
 	if _, registers := any(request).(*pdpb.PutStoreRequest); registers {
@@ -230,17 +237,19 @@ func ask[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
 	}
 }
 
-func (c *contact) header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterId: c.cluster} }
+func (c *leaderConn) header() *pdpb.RequestHeader {
+	return &pdpb.RequestHeader{ClusterId: c.cluster}
+}
 
-func (c *contact) fencedHeader(known leadership.Fence) *pdpb.RequestHeader {
+func (c *leaderConn) fencedHeader(known leadership.Fence) *pdpb.RequestHeader {
 	header := c.header()
 	pdext.SetKnownFence(header, known)
 	return header
 }
 
 // listNodes includes those that were removed, and is empty before the bootstrap.
-func (c *contact) listNodes(ctx context.Context) ([]*metapb.Store, error) {
-	answer, err := ask(ctx, c.pd.GetAllStores, &pdpb.GetAllStoresRequest{Header: c.header()})
+func (c *leaderConn) listNodes(ctx context.Context) ([]*metapb.Store, error) {
+	answer, err := callPD(ctx, c.pd.GetAllStores, &pdpb.GetAllStoresRequest{Header: c.header()})
 	if err != nil && !errors.Is(err, errNotBootstrapped) {
 		return nil, err
 	}
@@ -253,9 +262,9 @@ func (c *contact) listNodes(ctx context.Context) ([]*metapb.Store, error) {
 	return answer.Stores, nil
 }
 
-func (c *contact) allocIDs(ctx context.Context, count int) (ids []uint64, err error) {
+func (c *leaderConn) allocIDs(ctx context.Context, count int) (ids []uint64, err error) {
 	for range count {
-		answer, err := ask(ctx, c.pd.AllocID, &pdpb.AllocIDRequest{Header: c.header()})
+		answer, err := callPD(ctx, c.pd.AllocID, &pdpb.AllocIDRequest{Header: c.header()})
 		if err != nil {
 			return nil, err
 		}
@@ -265,40 +274,82 @@ func (c *contact) allocIDs(ctx context.Context, count int) (ids []uint64, err er
 }
 
 // bootstrap succeeds whether this node or another was first.
-func (c *contact) bootstrap(ctx context.Context, node *metapb.Store, first *metapb.Region) error {
-	_, err := ask(ctx, c.pd.Bootstrap, &pdpb.BootstrapRequest{Header: c.header(), Store: node, Region: first})
+func (c *leaderConn) bootstrap(
+	ctx context.Context, node *metapb.Store, first *metapb.Region,
+) error {
+	_, err := callPD(ctx, c.pd.Bootstrap, &pdpb.BootstrapRequest{
+		Header: c.header(),
+		Store:  node,
+		Region: first,
+	})
 	if errors.Is(err, errBootstrapped) {
 		return nil
 	}
 	return err
 }
 
-func (c *contact) register(ctx context.Context, node *metapb.Store) error {
-	answer, err := ask(ctx, c.pd.PutStore, &pdpb.PutStoreRequest{Header: c.header(), Store: node})
-	if _, fenced := pdext.FenceOf(answer.GetHeader()); err != nil || fenced {
-		return err
+// register returns the grant that the claim asks for, which is zero under PD.
+func (c *leaderConn) register(
+	ctx context.Context, node *metapb.Store, claim pdext.Claim,
+) (grant incarnation.Grant, err error) {
+	request := &pdpb.PutStoreRequest{Header: c.header(), Store: node}
+	pdext.SetClaim(request, claim)
+	answer, err := callPD(ctx, c.pd.PutStore, request)
+	if err != nil {
+		return grant, err
+	}
+	if _, fenced := pdext.FenceOf(answer.Header); fenced {
+		grant, _ = pdext.GrantOf(answer)
+		return grant, nil
 	}
 	// PD knows no way to reserve a layout's IDs but to hand them all out.
 	for floor := pdext.JoinOf(node).IDFloor; floor > 0; {
 		if ids, err := c.allocIDs(ctx, 1); err != nil || ids[0] > floor {
-			return err
+			return grant, err
 		}
 	}
-	return nil
+	return grant, nil
+}
+
+// holding returns what the coordinator remembers of a registered node's incarnations.
+func (c *leaderConn) holding(ctx context.Context, node uint64) (pdext.Holding, error) {
+	answer, err := callPD(ctx, c.pd.GetStore, &pdpb.GetStoreRequest{
+		Header:  c.header(),
+		StoreId: node,
+	})
+	if err != nil {
+		return pdext.Holding{}, err
+	}
+	return pdext.HoldingIn(answer.XXX_unrecognized), nil
 }
 
 // planSplit gets the IDs for a split at these bounds.
-func (c *contact) planSplit(ctx context.Context, region *metapb.Region, node uint64, bounds [][]byte) (shape.Change, error) {
-	change := shape.Change{Kind: shape.Split, Epoch: region.RegionEpoch, Peer: shape.Shape{Region: region}.PeerOn(node)}
-	answer, err := ask(ctx, c.pd.AskBatchSplit, &pdpb.AskBatchSplitRequest{Header: c.header(), Region: region, SplitCount: uint32(len(bounds))})
+func (c *leaderConn) planSplit(
+	ctx context.Context, region *metapb.Region, node uint64, bounds [][]byte,
+) (rangedesc.Change, error) {
+	change := rangedesc.Change{
+		Kind:  rangedesc.Split,
+		Epoch: region.RegionEpoch,
+		Peer:  rangedesc.Descriptor{Region: region}.PeerOn(node),
+	}
+	answer, err := callPD(ctx, c.pd.AskBatchSplit, &pdpb.AskBatchSplitRequest{
+		Header:     c.header(),
+		Region:     region,
+		SplitCount: uint32(len(bounds)),
+	})
 	if err != nil {
 		return change, err
 	}
 	if len(answer.Ids) != len(bounds) {
-		return change, fmt.Errorf("asked for the IDs of %d ranges, and got %d", len(bounds), len(answer.Ids))
+		return change, fmt.Errorf("asked for the IDs of %d ranges, and got %d",
+			len(bounds), len(answer.Ids))
 	}
 	for i, ids := range answer.Ids {
-		change.Pieces = append(change.Pieces, shape.Piece{Start: bounds[i], ID: ids.NewRegionId, PeerIDs: ids.NewPeerIds})
+		change.Pieces = append(change.Pieces, rangedesc.Piece{
+			Start:   bounds[i],
+			ID:      ids.NewRegionId,
+			PeerIDs: ids.NewPeerIds,
+		})
 	}
 	return change, nil
 }

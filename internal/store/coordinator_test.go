@@ -10,16 +10,22 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/atlas"
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 const testCluster = 7
 
-// puppet is a coordinator with no planner and no judgement: it sends whatever commands a test gives it.
-type puppet struct {
+// fakeCoordinator is a coordinator with no planner and no judgement: it sends whatever commands a
+// test gives it.
+type fakeCoordinator struct {
+	// cutOff has the IDs of the nodes whose heartbeats do not arrive.
+	cutOff sync.Map
+	// unanswered has the IDs of the nodes about which GetStore gives no answer.
+	unanswered sync.Map
 	pdpb.UnimplementedPDServer
 	addr string
 
@@ -31,16 +37,42 @@ type puppet struct {
 	known   map[uint64]leadership.Fence
 	ranges  map[uint64]route
 	streams map[chan *pdpb.RegionHeartbeatResponse]bool
+
+	// It grants an incarnation to whoever asks, even while the holder is alive.
+	grants map[uint64]incarnation.Record
+	stamps map[uint64]incarnation.Stamp
+	// forgetful keeps no stamps and no clean shutdowns, which leaves old disks to rollback markers
+	// and peers.
+	forgetful bool
+	// unplugged is the addresses of nodes that are losing power, and so cannot shut down cleanly.
+	unplugged map[string]bool
+}
+
+func newFakeCoordinator(addr string, fence leadership.Fence) *fakeCoordinator {
+	return &fakeCoordinator{
+		addr:    addr,
+		fence:   fence,
+		nodes:   map[uint64]*metapb.Store{},
+		stats:   map[uint64]*pdpb.StoreStats{},
+		known:   map[uint64]leadership.Fence{},
+		ranges:  map[uint64]route{},
+		streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
+
+		grants:    map[uint64]incarnation.Record{},
+		stamps:    map[uint64]incarnation.Stamp{},
+		unplugged: map[string]bool{},
+	}
 }
 
 // route is a range as last reported.
 type route struct {
-	shape.Shape
+	rangedesc.Descriptor
 	leader, term  uint64
 	pending, down []uint64
+	report        rangemap.Range
 }
 
-func (p *puppet) header() *pdpb.ResponseHeader {
+func (p *fakeCoordinator) header() *pdpb.ResponseHeader {
 	header := &pdpb.ResponseHeader{ClusterId: testCluster}
 	if p.fence != (leadership.Fence{}) {
 		pdext.SetFence(header, p.fence)
@@ -48,38 +80,48 @@ func (p *puppet) header() *pdpb.ResponseHeader {
 	return header
 }
 
-func (p *puppet) refusal(why pdpb.ErrorType) *pdpb.ResponseHeader {
+func (p *fakeCoordinator) refusal(why pdpb.ErrorType) *pdpb.ResponseHeader {
 	return &pdpb.ResponseHeader{ClusterId: testCluster, Error: &pdpb.Error{Type: why}}
 }
 
-func (p *puppet) locked() (unlock func()) {
+func (p *fakeCoordinator) locked() (unlock func()) {
 	p.mu.Lock()
 	return p.mu.Unlock
 }
 
 // isPD says that it has no fence, and is blind to everything else that PD's protocol lacks.
-func (p *puppet) isPD() bool {
+func (p *fakeCoordinator) isPD() bool {
 	defer p.locked()()
 	return p.fence == leadership.Fence{}
 }
 
-func (p *puppet) newID() uint64 {
+func (p *fakeCoordinator) newID() uint64 {
 	defer p.locked()()
 	p.lastID++
 	return p.lastID
 }
 
-func (p *puppet) GetMembers(context.Context, *pdpb.GetMembersRequest) (*pdpb.GetMembersResponse, error) {
+func (p *fakeCoordinator) GetMembers(
+	context.Context, *pdpb.GetMembersRequest,
+) (*pdpb.GetMembersResponse, error) {
 	defer p.locked()()
 	self := &pdpb.Member{ClientUrls: []string{"http://" + p.addr}}
-	return &pdpb.GetMembersResponse{Header: p.header(), Leader: self, Members: []*pdpb.Member{self}}, nil
+	return &pdpb.GetMembersResponse{
+		Header:  p.header(),
+		Leader:  self,
+		Members: []*pdpb.Member{self},
+	}, nil
 }
 
-func (p *puppet) AllocID(context.Context, *pdpb.AllocIDRequest) (*pdpb.AllocIDResponse, error) {
+func (p *fakeCoordinator) AllocID(
+	context.Context, *pdpb.AllocIDRequest,
+) (*pdpb.AllocIDResponse, error) {
 	return &pdpb.AllocIDResponse{Id: p.newID()}, nil
 }
 
-func (p *puppet) AskBatchSplit(_ context.Context, r *pdpb.AskBatchSplitRequest) (*pdpb.AskBatchSplitResponse, error) {
+func (p *fakeCoordinator) AskBatchSplit(
+	_ context.Context, r *pdpb.AskBatchSplitRequest,
+) (*pdpb.AskBatchSplitResponse, error) {
 	answer := new(pdpb.AskBatchSplitResponse)
 	for range r.SplitCount {
 		ids := &pdpb.SplitID{NewRegionId: p.newID()}
@@ -91,52 +133,145 @@ func (p *puppet) AskBatchSplit(_ context.Context, r *pdpb.AskBatchSplitRequest) 
 	return answer, nil
 }
 
-func (p *puppet) GetAllStores(context.Context, *pdpb.GetAllStoresRequest) (*pdpb.GetAllStoresResponse, error) {
+func (p *fakeCoordinator) GetAllStores(
+	context.Context, *pdpb.GetAllStoresRequest,
+) (*pdpb.GetAllStoresResponse, error) {
 	defer p.locked()()
 	return &pdpb.GetAllStoresResponse{Stores: slices.Collect(maps.Values(p.nodes))}, nil
 }
 
-func (p *puppet) Bootstrap(_ context.Context, r *pdpb.BootstrapRequest) (*pdpb.BootstrapResponse, error) {
+func (p *fakeCoordinator) Bootstrap(
+	_ context.Context, r *pdpb.BootstrapRequest,
+) (*pdpb.BootstrapResponse, error) {
 	defer p.locked()()
 	if len(p.nodes) > 0 {
 		return &pdpb.BootstrapResponse{Header: p.refusal(pdpb.ErrorType_ALREADY_BOOTSTRAPPED)}, nil
 	}
-	p.nodes[r.Store.Id], p.ranges[r.Region.Id] = r.Store, route{Shape: shape.Shape{Region: r.Region}}
+	p.nodes[r.Store.Id] = r.Store
+	p.ranges[r.Region.Id] = route{Descriptor: rangedesc.Descriptor{Region: r.Region}}
 	return &pdpb.BootstrapResponse{}, nil
 }
 
-func (p *puppet) PutStore(_ context.Context, r *pdpb.PutStoreRequest) (*pdpb.PutStoreResponse, error) {
+func (p *fakeCoordinator) PutStore(
+	_ context.Context, r *pdpb.PutStoreRequest,
+) (*pdpb.PutStoreResponse, error) {
 	defer p.locked()()
 	if p.nodes[r.Store.Id].GetPhysicallyDestroyed() {
 		return &pdpb.PutStoreResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
 	var join pdext.Join
+	var claim pdext.Claim
 	if p.fence != (leadership.Fence{}) {
 		join = pdext.JoinOf(r.Store)
+		claim = pdext.ClaimOf(r)
 	}
-	if old := p.nodes[join.Replaces]; old != nil {
-		p.nodes[old.Id] = &metapb.Store{Id: old.Id, Address: old.Address, Labels: old.Labels, PhysicallyDestroyed: true}
+	id := r.Store.Id
+	answer := &pdpb.PutStoreResponse{Header: p.header()}
+	if claim.End != 0 {
+		if !p.forgetful && !p.unplugged[r.Store.Address] {
+			p.noteStamp(id, claim.Stamp)
+			p.grants[id] = p.grants[id].Released(claim.Incarnation, claim.End)
+		}
+		return answer, nil
 	}
-	p.nodes[r.Store.Id], p.lastID = r.Store, max(p.lastID, join.IDFloor)
-	return &pdpb.PutStoreResponse{Header: p.header()}, nil
+	if claim.AsksForGrant() {
+		p.grants[id] = p.grants[id].Granted(p.fence.Generation, claim.Incarnation.Run, claim.Above)
+		pdext.SetGrant(answer, p.grants[id].Grant)
+	}
+	if old := p.nodes[join.Replaces]; old != nil && old.Address == r.Store.Address {
+		p.nodes[old.Id] = &metapb.Store{
+			Id:                  old.Id,
+			Address:             old.Address,
+			Labels:              old.Labels,
+			PhysicallyDestroyed: true,
+		}
+	}
+	p.nodes[r.Store.Id] = r.Store
+	p.lastID = max(p.lastID, join.IDFloor)
+	return answer, nil
 }
 
-func (p *puppet) StoreHeartbeat(_ context.Context, r *pdpb.StoreHeartbeatRequest) (*pdpb.StoreHeartbeatResponse, error) {
+func (p *fakeCoordinator) noteStamp(node uint64, stamp incarnation.Stamp) {
+	if !p.forgetful && !p.grants[node].Incarnation.Supersedes(stamp.Incarnation) {
+		p.stamps[node] = p.stamps[node].Updated(stamp)
+	}
+}
+
+// holding is what the fake coordinator adds to an answer about a node.
+func (p *fakeCoordinator) holding(node uint64) []byte {
+	if p.fence == (leadership.Fence{}) {
+		return nil
+	}
+	holding := pdext.Holding{Incarnation: p.grants[node].Incarnation, Stamp: p.stamps[node]}
+	return pdext.AppendHolding(nil, holding)
+}
+
+func (p *fakeCoordinator) forget() {
+	defer p.locked()()
+	p.forgetful = true
+	clear(p.stamps)
+}
+
+func (p *fakeCoordinator) unplug(addr string, unplugged bool) {
+	defer p.locked()()
+	p.unplugged[addr] = unplugged
+}
+
+func (p *fakeCoordinator) GetStore(
+	_ context.Context, r *pdpb.GetStoreRequest,
+) (*pdpb.GetStoreResponse, error) {
+	if _, cut := p.unanswered.Load(r.StoreId); cut {
+		return nil, context.DeadlineExceeded
+	}
+	defer p.locked()()
+	answer := &pdpb.GetStoreResponse{Header: p.header(), Store: p.nodes[r.StoreId]}
+	answer.XXX_unrecognized = p.holding(r.StoreId)
+	return answer, nil
+}
+
+func (p *fakeCoordinator) StoreHeartbeat(
+	_ context.Context, r *pdpb.StoreHeartbeatRequest,
+) (*pdpb.StoreHeartbeatResponse, error) {
+	if _, cut := p.cutOff.Load(r.Stats.StoreId); cut {
+		return nil, context.DeadlineExceeded
+	}
 	defer p.locked()()
 	p.stats[r.Stats.StoreId] = r.Stats
 	p.known[r.Stats.StoreId], _ = pdext.KnownFence(r.Header)
-	return &pdpb.StoreHeartbeatResponse{Header: p.header()}, nil
+	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
+	answer.XXX_unrecognized = p.holding(r.Stats.StoreId)
+	p.noteStamp(r.Stats.StoreId, pdext.StampOf(r))
+	return answer, nil
 }
 
-func (p *puppet) GetRegionByID(_ context.Context, r *pdpb.GetRegionByIDRequest) (*pdpb.GetRegionResponse, error) {
+func (p *fakeCoordinator) GetRegion(
+	_ context.Context, r *pdpb.GetRegionRequest,
+) (*pdpb.GetRegionResponse, error) {
+	answer := new(pdpb.GetRegionResponse)
+	for _, found := range p.routes() {
+		if found.Contains(r.RegionKey) {
+			answer.Region = found.Region
+		}
+	}
+	return answer, nil
+}
+
+func (p *fakeCoordinator) GetRegionByID(
+	_ context.Context, r *pdpb.GetRegionByIDRequest,
+) (*pdpb.GetRegionResponse, error) {
 	defer p.locked()()
 	return &pdpb.GetRegionResponse{Region: p.ranges[r.RegionId].Region}, nil
 }
 
-func (p *puppet) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsRequest) (*pdpb.BatchScanRegionsResponse, error) {
+func (p *fakeCoordinator) BatchScanRegions(
+	_ context.Context, r *pdpb.BatchScanRegionsRequest,
+) (*pdpb.BatchScanRegionsResponse, error) {
 	answer := new(pdpb.BatchScanRegionsResponse)
 	for _, found := range p.routes() {
-		if overlap(found.Region, &metapb.Region{StartKey: r.Ranges[0].StartKey, EndKey: r.Ranges[0].EndKey}) {
+		if overlap(found.Region, &metapb.Region{
+			StartKey: r.Ranges[0].StartKey,
+			EndKey:   r.Ranges[0].EndKey,
+		}) {
 			answer.Regions = append(answer.Regions, &pdpb.Region{Region: found.Region})
 		}
 	}
@@ -144,15 +279,17 @@ func (p *puppet) BatchScanRegions(_ context.Context, r *pdpb.BatchScanRegionsReq
 }
 
 func overlap(a, b *metapb.Region) bool {
-	return shape.Below(a.StartKey, b.EndKey) && shape.Below(b.StartKey, a.EndKey)
+	return rangemap.BeforeEnd(a.StartKey, b.EndKey) && rangemap.BeforeEnd(b.StartKey, a.EndKey)
 }
 
-func (p *puppet) routes() []route {
+func (p *fakeCoordinator) routes() []route {
 	defer p.locked()()
-	return slices.SortedFunc(maps.Values(p.ranges), func(a, b route) int { return bytes.Compare(a.Region.StartKey, b.Region.StartKey) })
+	return slices.SortedFunc(maps.Values(p.ranges), func(a, b route) int {
+		return bytes.Compare(a.Region.StartKey, b.Region.StartKey)
+	})
 }
 
-func (p *puppet) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
+func (p *fakeCoordinator) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
 	commands := make(chan *pdpb.RegionHeartbeatResponse, 256)
 	p.mu.Lock()
 	p.streams[commands] = true
@@ -173,6 +310,7 @@ func (p *puppet) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
 			reports.XXX_unrecognized = nil
 		}
 		if err == nil {
+			p.confirm(reports, commands)
 			err = pdext.Unpack(reports, p.note)
 		}
 		if err != nil {
@@ -181,9 +319,43 @@ func (p *puppet) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
 	}
 }
 
-func (p *puppet) note(r atlas.Range) {
+// confirm answers a digest from a view of all that the fake coordinator has been told.
+func (p *fakeCoordinator) confirm(
+	message *pdpb.RegionHeartbeatRequest, answers chan<- *pdpb.RegionHeartbeatResponse,
+) {
+	node, digest, _ := pdext.DigestOf(message)
+	if digest == nil {
+		return
+	}
 	defer p.locked()()
-	next := route{Shape: shape.Shape{Region: pdext.RegionOf(r.Clone()), Declared: uint64(r.Bytes)}, leader: uint64(r.Leader), term: r.Term}
+	view := rangemap.New()
+	view.PutNode(rangemap.NodeRecord{ID: node}, 0)
+	for id := range p.nodes {
+		view.PutNode(rangemap.NodeRecord{ID: rangemap.NodeID(id)}, 0)
+	}
+	for _, known := range p.ranges {
+		view.Learn(known.report)
+	}
+	differing, _ := view.ConfirmDigest(node, digest, 0)
+	answer := &pdpb.RegionHeartbeatResponse{Header: p.header()}
+	pdext.SetDiffering(answer, differing)
+	select {
+	case answers <- answer:
+	default:
+	}
+}
+
+func (p *fakeCoordinator) note(r rangemap.Range) {
+	defer p.locked()()
+	next := route{
+		Descriptor: rangedesc.Descriptor{
+			Region:   pdext.RegionOf(r.Clone()),
+			Declared: uint64(r.Bytes),
+		},
+		leader: uint64(r.Leader),
+		term:   r.Term,
+	}
+	next.report = r.Clone()
 	for _, replica := range r.Replicas {
 		if replica.Pending {
 			next.pending = append(next.pending, uint64(replica.Node))
@@ -194,23 +366,30 @@ func (p *puppet) note(r atlas.Range) {
 	}
 	epoch := next.Region.RegionEpoch
 	for id, old := range p.ranges {
-		if id == next.Region.Id && (old.Past(epoch) || old.term > next.term) || overlap(old.Region, next.Region) && versionOf(old.Region) > epoch.Version {
+		if (id == next.Region.Id && (old.IsPast(epoch) || old.term > next.term)) ||
+			(overlap(old.Region, next.Region) && versionOf(old.Region) > epoch.Version) {
 			return
 		}
 	}
-	maps.DeleteFunc(p.ranges, func(_ uint64, old route) bool { return overlap(old.Region, next.Region) })
+	maps.DeleteFunc(p.ranges, func(_ uint64, old route) bool {
+		return overlap(old.Region, next.Region)
+	})
 	p.ranges[next.Region.Id] = next
 }
 
 // stamp addresses a command to a range as it was reported, from the present coordinator.
-func (p *puppet) stamp(to route, command pdpb.RegionHeartbeatResponse) *pdpb.RegionHeartbeatResponse {
+func (p *fakeCoordinator) stamp(
+	to route, command pdpb.RegionHeartbeatResponse,
+) *pdpb.RegionHeartbeatResponse {
 	defer p.locked()()
-	command.Header, command.RegionId, command.RegionEpoch = p.header(), to.Region.Id, to.Region.RegionEpoch
+	command.Header = p.header()
+	command.RegionId = to.Region.Id
+	command.RegionEpoch = to.Region.RegionEpoch
 	return &command
 }
 
 // send gives a command to every node, so that it finds the leader and any deposed one.
-func (p *puppet) send(command *pdpb.RegionHeartbeatResponse) {
+func (p *fakeCoordinator) send(command *pdpb.RegionHeartbeatResponse) {
 	defer p.locked()()
 	for commands := range p.streams {
 		select {

@@ -6,63 +6,122 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// A copy has a stream of its own: a manifest, a verdict, chunks, an empty frame, and a last verdict. A chunk is
-// the bytes that it is charged, then any keys and values. Both ends wait as if those bytes had been sent.
+// A copy is what Raft calls a snapshot: a range's data at one index of its log. This file sends
+// copies, and install.go receives them. Each copy has a connection of its own, which carries in
+// turn the sender's manifest, the recipient's verdict, the chunks, an empty frame, and a final
+// verdict.
+//
+// A chunk begins with the number of bytes that it is charged, and goes on with any keys and values.
+// The charge includes a share of the range's declared size, which is not real data. Both ends wait
+// as if all the charged bytes had been sent, so that a small test cluster repairs at the pace of a
+// large one.
 
 const (
-	// maxCopies bounds a node's copies in each direction, whatever the coordinator asks. Others wait their turn.
+	// maxCopies bounds a node's copies in each direction, whatever the coordinator asks. Others
+	// wait their turn.
 	maxCopies = 8
-	// chunkBytes is about the most that a frame holds, and maxCharge the most that it is charged.
-	chunkBytes, maxCharge = 256 << 10, 16 << 20
-	instalmentsPerS       = 10
-	copyRetryTicks        = ticksPerSecond / 2
-	// grantTicks is how long a learner's copy waits to be given a rate, before it goes on at the last one.
+	// frameBytes is about the most that a frame holds, and maxCharge the most that it is charged.
+	// Clients' messages queue behind a frame, and one of 256 KiB holds a 40 Mbit/s link for 52 ms.
+	frameBytes = 32 << 10
+	maxCharge  = 16 << 20
+	// chunkBytes is how much of a copy is written to the disk at once, and a limiter's least burst.
+	chunkBytes = 256 << 10
+	// instalmentsPerS is about how many frames a second carry a charge that is too large for one.
+	instalmentsPerS = 10
+	copyRetryTicks  = ticksPerSecond / 2
+	// grantTicks is how long a new leader waits for the coordinator to give a learner's copy a
+	// rate, before it goes on at the rate in the descriptor.
 	grantTicks = 30 * ticksPerSecond
-	// catchUpShare divides the node's rate for a copy that no command has set one for.
+	// A copy to a voter has no rate from the coordinator. It gets the node's rate divided by
+	// catchUpShare.
 	catchUpShare = 4
 )
 
-// manifest is a range as it was at one committed index of its log.
+// manifest describes a copy: the range as it was at one committed index of its log.
 type manifest struct {
-	Shape       shape.Shape
-	Marks       mvcc.Marks
+	Descriptor  rangedesc.Descriptor `json:"Shape"`
+	Watermarks  mvcc.Watermarks      `json:"Marks"`
 	Index, Term uint64
 	SenderTerm  uint64
 	RecipientID uint64
+	// GrantedUnder is the coordinator whose budgets a learner's copy is charged to, if any.
+	GrantedUnder leadership.Fence `json:",omitzero"`
+	// sender is the node that the copy came from, as the link knows it.
+	sender uint64
+	// sealings is the recipient's node.sealings when the copy began.
+	sealings int
 }
 
-// A verdict is one of these, or else the reason for a refusal.
+// A verdict is the recipient's answer. It is one of these two, or else the reason for a refusal.
 const (
 	verdictSend = "send"
-	// verdictHeld says that the recipient's disk holds the range up to the manifest's index.
-	verdictHeld = "held"
+	// verdictInstalled says that the recipient's disk holds the range up to the manifest's index.
+	verdictInstalled = "held"
 )
 
+// copyBudget is the node's own limits on copies. They hold whatever the coordinator asks for.
+type copyBudget struct {
+	// inLimiter and outLimiter are token buckets for all copies together, in declared bytes. They
+	// are safe to use outside the loop.
+	inLimiter, outLimiter *rate.Limiter
+	// receiving has the IDs of the ranges that are on their way in, and sending counts those on
+	// their way out. Neither exceeds maxCopies.
+	receiving map[uint64]bool
+	sending   int
+}
+
+func newCopyBudget(bytesPerS uint64) copyBudget {
+	return copyBudget{
+		inLimiter:  newLimiter(bytesPerS),
+		outLimiter: newLimiter(bytesPerS),
+		receiving:  map[uint64]bool{},
+	}
+}
+
+func (b *copyBudget) maySend() bool { return b.sending < maxCopies }
+
+// mayReceive allows one copy of a range at a time, since its table file is named after the range.
+func (b *copyBudget) mayReceive(id uint64) bool {
+	return !b.receiving[id] && len(b.receiving) < maxCopies
+}
+
 type outgoingCopy struct {
-	pace    *rate.Limiter
+	limiter *rate.Limiter
 	cancel  context.CancelFunc
 	beganAt tick
 }
 
-func newPace(bytesPerS uint64) *rate.Limiter {
+func newLimiter(bytesPerS uint64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerS), max(chunkBytes, int(bytesPerS/50)))
 }
 
-// pay waits for any number of bytes, where a limiter takes no more than its burst.
-func pay(ctx context.Context, pace *rate.Limiter, bytes uint64) (err error) {
-	for owed := int(bytes); owed > 0 && err == nil; owed -= pace.Burst() {
-		err = pace.WaitN(ctx, min(owed, pace.Burst()))
+// newCopyLimiter returns the token bucket of one copy, which starts empty. The planner hands a rate
+// on from copy to copy, so a full bucket for each would exceed its budget by one burst for each
+// range.
+func newCopyLimiter(bytesPerS uint64) *rate.Limiter {
+	limiter := newLimiter(bytesPerS)
+	limiter.AllowN(time.Now(), limiter.Burst())
+	return limiter
+}
+
+// waitForTokens waits for any number of bytes, where rate.Limiter accepts no more than its burst at
+// a time.
+func waitForTokens(ctx context.Context, limiter *rate.Limiter, bytes uint64) (err error) {
+	for owed := int(bytes); owed > 0 && err == nil; owed -= limiter.Burst() {
+		err = limiter.WaitN(ctx, min(owed, limiter.Burst()))
 	}
 	return err
 }
@@ -79,14 +138,27 @@ func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
 		return
 	}
 	f := n.follower(r, learner)
-	if f.copyBytesPerS = bytesPerS; f.copying != nil {
-		f.copying.pace.SetLimit(rate.Limit(bytesPerS))
+	f.grantedUnder = n.fence
+	f.setCopyRate(bytesPerS)
+}
+
+func (f *follower) setCopyRate(bytesPerS uint64) {
+	f.copyBytesPerS = bytesPerS
+	if f.copying != nil {
+		f.copying.limiter.SetLimit(rate.Limit(bytesPerS))
 	}
+}
+
+// isStaleGrant says whether a copy's rate came from a coordinator that has been replaced. Such a
+// copy must not begin: this node has told the successor how many copies it has, and the successor
+// may have given the rest of the budget away.
+func (n *node) isStaleGrant(grantedUnder leadership.Fence) bool {
+	return grantedUnder != (leadership.Fence{}) && grantedUnder.Before(n.fence)
 }
 
 func (n *node) copyRate(r *replica, to *metapb.Peer, f *follower) uint64 {
 	switch {
-	case shape.Votes(to):
+	case rangedesc.Votes(to):
 		return max(n.CopyBytesPerS/catchUpShare, 1)
 	case f.copyBytesPerS > 0:
 		return f.copyBytesPerS
@@ -96,59 +168,88 @@ func (n *node) copyRate(r *replica, to *metapb.Peer, f *follower) uint64 {
 	return n.CopyBytesPerS
 }
 
-// supplyVoters is for a replica that has long had no leader. A voter that skipped the split which made this range
-// has no replica to vote with, and its vote may be the one that is needed. Any replica can copy what is committed.
-func (n *node) supplyVoters(r *replica) {
+// copyToMissingVoters is for a replica that has long had no leader. A node that skipped the split
+// which made this range has no replica to vote with, and its vote may be the one that is needed. So
+// a follower sends it a copy, which is safe because a copy holds only committed entries.
+func (n *node) copyToMissingVoters(r *replica) {
 	for id, f := range r.group.followers {
-		if peer := r.Peer(id); f.missing && peer != nil && shape.Votes(peer) {
+		if peer := r.Peer(id); f.missing && peer != nil && rangedesc.Votes(peer) {
 			n.beginCopy(r, peer, f)
 		}
 	}
 }
 
-// beginCopy starts a copy to a follower that the log cannot bring up to date, unless it is too soon.
+// beginCopy starts a copy to a follower that the log cannot bring up to date, unless it is too
+// soon.
 func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
-	if f.copying != nil || n.now < f.copyAt || n.copiesOut >= maxCopies {
+	if f.copying != nil || n.now < f.copyAt || !n.copies.maySend() {
 		return
 	}
-	// A rate was granted to one sender. The copy of a new leader, or of a range just split off, needs its own.
-	if !shape.Votes(to) && r.CopyBytesPerS > 0 && f.copyBytesPerS == 0 && n.now-f.since < grantTicks {
+	// The coordinator reserved the rate at one sending node. So a new leader, or a range that has
+	// just been split off, waits for a rate of its own.
+	if !rangedesc.Votes(to) && r.CopyBytesPerS > 0 && f.copyBytesPerS == 0 &&
+		n.now-f.since < grantTicks {
 		return
 	}
-	ctx, cancel := context.WithCancel(n.errandCtx)
-	job := &outgoingCopy{newPace(n.copyRate(r, to, f)), cancel, n.now}
+	if rangedesc.Votes(to) {
+		f.grantedUnder = leadership.Fence{} // A voter catches up whoever coordinates.
+	}
+	if n.isStaleGrant(f.grantedUnder) {
+		return
+	}
+	ctx, cancel := context.WithCancel(n.backgroundCtx)
+	job := &outgoingCopy{newCopyLimiter(n.copyRate(r, to, f)), cancel, n.now}
 	f.copying = job
-	n.copiesOut++
+	f.needsAfter = r.Applied
+	n.copies.sending++
 	n.afterCommit(func() {
-		m := manifest{Shape: r.Shape, Marks: r.Marks, Index: r.Applied, SenderTerm: r.Term, RecipientID: to.Id}
+		m := manifest{
+			Descriptor:  r.Descriptor,
+			Watermarks:  r.Watermarks,
+			Index:       r.Applied,
+			SenderTerm:  r.Term,
+			RecipientID: to.Id,
+		}
+		m.GrantedUnder = f.grantedUnder
 		if r.group == nil {
 			cancel()
 		} else {
 			m.Term, _ = r.group.log.Term(r.Applied)
 		}
 		snapshot := n.disk.db.NewSnapshot()
-		n.errands.Go(func() {
+		n.background.Go(func() {
 			defer cancel()
-			err := errors.Join(n.sendCopy(ctx, to.StoreId, m, snapshot, job.pace), snapshot.Close())
-			_ = n.post(n.errandCtx, func() { n.endCopy(r, f, m, err) })
+			err := errors.Join(n.sendCopy(ctx, to.StoreId, m, snapshot, job.limiter),
+				snapshot.Close())
+			_ = n.post(n.backgroundCtx, func() { n.endCopy(r, f, m, err) })
 		})
 	})
 }
 
 func (n *node) endCopy(r *replica, f *follower, m manifest, err error) {
-	n.copiesOut--
-	f.copying, f.missing, f.copyAt = nil, false, n.now+copyRetryTicks
+	n.copies.sending--
+	f.copying = nil
+	f.missing = false
+	f.copyAt = n.now + copyRetryTicks
 	if err != nil {
+		f.needsAfter = 0
 		slog.Debug("copy failed", "node", n.id, "range", r.id(), "to", m.RecipientID, "why", err)
 	} else if r.group != nil && r.leads() && r.Term == m.SenderTerm {
-		n.tell(r, m.RecipientID, raftpb.MsgAppResp, &raftpb.Message{Index: &m.Index})
-		if m.Index == r.Applied { // Its rate stays reserved until it is reported, so this does not wait for the tick.
-			r.behind, n.toReport[r] = slices.DeleteFunc(r.behind, func(id uint64) bool { return id == m.RecipientID }), true
+		n.stepLocally(r, m.RecipientID, raftpb.MsgAppResp, &raftpb.Message{Index: &m.Index})
+		// The copy's rate stays reserved until the follower is reported as caught up, so that is
+		// done now and not at the next tick.
+		if m.Index == r.Applied {
+			r.behind = slices.DeleteFunc(r.behind, func(id uint64) bool {
+				return id == m.RecipientID
+			})
+			n.reports.add(r)
 		}
 	}
 }
 
-func (n *node) sendCopy(ctx context.Context, to uint64, m manifest, data pebble.Reader, pace *rate.Limiter) error {
+func (n *node) sendCopy(
+	ctx context.Context, to uint64, m manifest, data pebble.Reader, limiter *rate.Limiter,
+) error {
 	s, err := n.mesh.Open(ctx, to)
 	if err != nil {
 		return err
@@ -156,29 +257,36 @@ func (n *node) sendCopy(ctx context.Context, to uint64, m manifest, data pebble.
 	context.AfterFunc(ctx, s.Close)
 	verdict, err := exchange(s, encodeJSON(m))
 	if err == nil && verdict == verdictSend {
-		stored := storedBytes(n.disk.db, m.Shape.Region.StartKey, m.Shape.Region.EndKey)
-		err = cutChunks(m.Shape, stored, data, func(declared uint64, pairs []byte) error {
-			return n.sendChunk(ctx, s, pace, declared, pairs)
+		stored := storedBytes(n.disk.db, m.Descriptor.Region.StartKey, m.Descriptor.Region.EndKey)
+		err = cutChunks(m.Descriptor, stored, data, func(declared uint64, pairs []byte) error {
+			return n.sendChunk(ctx, s, limiter, declared, pairs)
 		})
 		if err == nil {
 			verdict, err = exchange(s, nil)
 		}
 	}
-	if err == nil && verdict != verdictHeld {
+	if err == nil && verdict != verdictInstalled {
 		err = fmt.Errorf("refused: %s", verdict)
 	}
 	return err
 }
 
-// sendChunk pays for a chunk in instalments, which keep the stream alive and let a new rate take effect soon.
-func (n *node) sendChunk(ctx context.Context, s *link.Stream, pace *rate.Limiter, declared uint64, pairs []byte) error {
+// sendChunk spreads a chunk's charge over several frames, of which only the last has the data. That
+// keeps the connection from timing out, and lets a new rate take effect soon.
+func (n *node) sendChunk(
+	ctx context.Context, s *link.Stream, limiter *rate.Limiter, declared uint64, pairs []byte,
+) error {
 	for owed := declared + uint64(len(pairs)); owed > 0; {
-		charge := min(owed, maxCharge, uint64(min(pace.Limit(), n.copyOut.Limit()))/instalmentsPerS+1)
+		charge := min(owed, maxCharge,
+			uint64(min(limiter.Limit(), n.copies.outLimiter.Limit()))/instalmentsPerS+1)
 		frame := appendNumbers(nil, &charge)
-		if owed -= charge; owed == 0 {
+		owed -= charge
+		if owed == 0 {
 			frame = append(frame, pairs...)
 		}
-		if err := errors.Join(pay(ctx, pace, charge), pay(ctx, n.copyOut, charge)); err != nil {
+		err := errors.Join(waitForTokens(ctx, limiter, charge),
+			waitForTokens(ctx, n.copies.outLimiter, charge))
+		if err != nil {
 			return err
 		}
 		if err := s.Send(frame); err != nil {
@@ -196,18 +304,28 @@ func exchange(s *link.Stream, frame []byte) (verdict string, err error) {
 	return string(answer), err
 }
 
-// cutChunks spreads a range's declared bytes evenly over its real ones, of which there are about stored.
-func cutChunks(s shape.Shape, stored uint64, data pebble.Reader, send func(declared uint64, pairs []byte) error) error {
+// cutChunks cuts a range's data into chunks, and spreads its declared bytes evenly over them.
+// stored is an estimate of the real bytes.
+func cutChunks(
+	s rangedesc.Descriptor,
+	stored uint64,
+	data pebble.Reader,
+	send func(declared uint64, pairs []byte) error,
+) error {
 	var pairs []byte
 	owed := s.Declared
 	lower, upper := mvcc.Span(s.Region.StartKey, s.Region.EndKey)
 	if err := scan(data, lower, upper, func(key, value []byte) error {
-		keySize, valueSize := uint64(len(key)), uint64(len(value))
-		if pairs = append(append(appendNumbers(pairs, &keySize, &valueSize), key...), value...); len(pairs) < chunkBytes {
+		keySize := uint64(len(key))
+		valueSize := uint64(len(value))
+		pairs = append(append(appendNumbers(pairs, &keySize, &valueSize), key...), value...)
+		if len(pairs) < frameBytes {
 			return nil
 		}
-		due, full := min(owed, s.Declared/(stored/chunkBytes+1)), pairs
-		owed, pairs = owed-due, pairs[:0]
+		due := min(owed, s.Declared/(stored/frameBytes+1))
+		full := pairs
+		owed = owed - due
+		pairs = pairs[:0]
 		return send(due, full)
 	}); err != nil {
 		return err

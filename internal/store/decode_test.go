@@ -12,14 +12,17 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-var sampleShape = shape.Shape{Region: &metapb.Region{
-	Id: 1, RegionEpoch: &metapb.RegionEpoch{}, Peers: []*metapb.Peer{{Id: 2, StoreId: 1}, {Id: 3, StoreId: 2}},
+var sampleShape = rangedesc.Descriptor{Region: &metapb.Region{
+	Id:          1,
+	RegionEpoch: &metapb.RegionEpoch{},
+	Peers:       []*metapb.Peer{{Id: 2, StoreId: 1}, {Id: 3, StoreId: 2}},
 }}
 
 func rawPut(key []byte) []byte {
@@ -28,13 +31,20 @@ func rawPut(key []byte) []byte {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add(message{Kind: kindRaft, Range: 1, From: 2, To: 3, Body: []byte{8, 3, 16, 3, 24, 2, 32, 1}}.encode())
+	f.Add(message{
+		Kind:  kindRaft,
+		Range: 1,
+		From:  2,
+		To:    3,
+		Body:  []byte{8, 3, 16, 3, 24, 2, 32, 1},
+	}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, err := decodeMessage(data)
 		if err != nil {
 			return
 		}
-		if again, err := decodeMessage(m.encode()); err != nil || !bytes.Equal(again.encode(), m.encode()) {
+		if again, err := decodeMessage(m.encode()); err != nil ||
+			!bytes.Equal(again.encode(), m.encode()) {
 			t.Fatalf("%+v came back as %+v, %v", m, again, err)
 		}
 		_, _ = decodeRaft(m)
@@ -43,8 +53,18 @@ func FuzzMessage(f *testing.F) {
 
 func FuzzProposal(f *testing.F) {
 	f.Add(proposal{ID: 1, Write: rawPut([]byte("k"))}.encode())
-	f.Add(proposal{Change: &shape.Change{Kind: shape.Split, Pieces: []shape.Piece{{Start: []byte("m"), ID: 4, PeerIDs: []uint64{5, 6}}}}}.encode())
-	f.Add(proposal{Change: &shape.Change{Kind: shape.Freeze, Merge: &shape.Merge{Source: sampleShape.Region, Target: 9}}}.encode())
+	f.Add(proposal{
+		Change: &rangedesc.Change{
+			Kind:   rangedesc.Split,
+			Pieces: []rangedesc.Piece{{Start: []byte("m"), ID: 4, PeerIDs: []uint64{5, 6}}},
+		},
+	}.encode())
+	f.Add(proposal{
+		Change: &rangedesc.Change{
+			Kind:  rangedesc.Freeze,
+			Merge: &rangedesc.Merge{Source: sampleShape.Region, Target: 9},
+		},
+	}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := decodeProposal(data); err == nil && p.Change != nil {
 			checkChange(t, *p.Change)
@@ -52,14 +72,20 @@ func FuzzProposal(f *testing.F) {
 	})
 }
 
-func FuzzShapeAndManifest(f *testing.F) {
+func FuzzDescriptorAndManifest(f *testing.F) {
 	f.Add(encodeJSON(sampleShape))
-	f.Add(encodeJSON(manifest{Shape: sampleShape, Index: 1, Term: 1, SenderTerm: 1, RecipientID: 2}))
+	f.Add(encodeJSON(manifest{
+		Descriptor:  sampleShape,
+		Index:       1,
+		Term:        1,
+		SenderTerm:  1,
+		RecipientID: 2,
+	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if s, err := decodeShape(data); err == nil {
-			reach(s)
+		if s, err := decodeDescriptor(data); err == nil {
+			widestSpan(s)
 		}
-		if m, err := decodeManifest(data, 1); err == nil && m.Shape.PeerOn(1) == nil {
+		if m, err := decodeManifest(data, 1); err == nil && m.Descriptor.PeerOn(1) == nil {
 			t.Fatalf("%s is for another node", data)
 		}
 	})
@@ -85,22 +111,35 @@ func FuzzBetween(f *testing.F) {
 		if bytes.Compare(low, bytes.TrimRight(high, "\x00")) >= 0 {
 			return
 		}
-		start, end := mvcc.Position(low), mvcc.Position(high)
-		if middle := between(start, end); bytes.Compare(start, middle) >= 0 || bytes.Compare(middle, end) >= 0 {
+		start := keycodec.Encode(low)
+		end := keycodec.Encode(high)
+		middle := between(start, end)
+		if bytes.Compare(start, middle) >= 0 || bytes.Compare(middle, end) >= 0 {
 			t.Fatalf("%q is not between %q and %q", middle, start, end)
 		}
 	})
 }
 
-// Whatever the coordinator commands or a neighbour offers, a range either refuses or takes a shape that can be loaded.
+// Whatever the coordinator commands or a neighbour offers, a range either refuses or takes a
+// descriptor that can be loaded.
 func FuzzCommandAndOffer(f *testing.F) {
-	learner := &pdpb.ChangePeer{Peer: &metapb.Peer{Id: 4, StoreId: 3}, ChangeType: eraftpb.ConfChangeType_AddLearnerNode}
-	command := &pdpb.RegionHeartbeatResponse{Header: new(pdpb.ResponseHeader), RegionEpoch: sampleShape.Region.RegionEpoch, ChangePeer: learner}
+	learner := &pdpb.ChangePeer{
+		Peer:       &metapb.Peer{Id: 4, StoreId: 3},
+		ChangeType: eraftpb.ConfChangeType_AddLearnerNode,
+	}
+	command := &pdpb.RegionHeartbeatResponse{
+		Header:      new(pdpb.ResponseHeader),
+		RegionEpoch: sampleShape.Region.RegionEpoch,
+		ChangePeer:  learner,
+	}
 	pdext.SetFence(command.Header, leadership.Fence{Generation: 1, Term: 2})
 	pdext.SetCopyRate(command, 1000)
 	encoded, _ := command.Marshal()
 	f.Add(encoded)
-	f.Add(encodeJSON(offer{Source: sampleShape.Region, TargetEpoch: sampleShape.Region.RegionEpoch}))
+	f.Add(encodeJSON(offer{
+		Source:      sampleShape.Region,
+		TargetEpoch: sampleShape.Region.RegionEpoch,
+	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var command pdpb.RegionHeartbeatResponse
 		var o offer
@@ -115,21 +154,30 @@ func FuzzCommandAndOffer(f *testing.F) {
 	})
 }
 
-func checkChange(t *testing.T, change shape.Change) {
-	shapes, _ := sampleShape.After(change, 7)
-	for _, s := range shapes {
-		if _, err := decodeShape(encodeJSON(s)); err != nil {
-			t.Fatalf("%+v led to a shape that cannot be loaded: %v", change, err)
+func checkChange(t *testing.T, change rangedesc.Change) {
+	descriptors, _ := sampleShape.After(change, 7)
+	for _, s := range descriptors {
+		if _, err := decodeDescriptor(encodeJSON(s)); err != nil {
+			t.Fatalf("%+v led to a descriptor that cannot be loaded: %v", change, err)
 		}
 	}
 }
 
 // Whatever one of its records holds, the disk is read or said to be damaged.
 func FuzzDisk(f *testing.F) {
-	r := &replica{Shape: sampleShape, progress: newborn(2, mvcc.Marks{})}
+	r := &replica{Descriptor: sampleShape, progress: initialProgress(2, mvcc.Watermarks{})}
 	r.Last++
-	keys := [][]byte{key(keyIdentity), key(keyFence), key(keyShape, 1), key(keyProgress, 1), key(keyLog, 1, r.Last)}
-	sound := [][]byte{encodeJSON(identity{Cluster: 7, Node: 1}), {1, 2}, encodeJSON(sampleShape), appendNumbers(nil, r.numbers()...), {16, 1, 24, 2}}
+	keys := [][]byte{
+		key(keyIdentity), key(keyFence), key(keyDescriptor, 1), key(keyProgress, 1),
+		key(keyLog, 1, r.Last),
+	}
+	sound := [][]byte{
+		encodeJSON(identity{Cluster: 7, Node: 1}),
+		{1, 2},
+		encodeJSON(sampleShape),
+		appendNumbers(nil, r.numbers()...),
+		{16, 1, 24, 2},
+	}
 	for i, value := range sound {
 		f.Add(uint8(i), value)
 	}
@@ -148,8 +196,9 @@ func FuzzDisk(f *testing.F) {
 		if err := d.commit(); err != nil {
 			t.Fatal(err)
 		}
-		_, err := (&memory{db: d.db}).read()
-		if d.loadLog(r); bytes.Equal(value, sound[i]) && (err != nil || d.err != nil) {
+		_, err := (&recoveryReader{db: d.db}).read()
+		d.loadLog(r)
+		if bytes.Equal(value, sound[i]) && (err != nil || d.err != nil) {
 			t.Fatalf("a sound disk is refused: %v, %v", err, d.err)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -15,21 +16,37 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// A Pebble key is one of these, then IDs and indexes in big-endian order. Package mvcc has 'd'.
+// A Pebble key is one of these bytes, followed by IDs and indexes in big-endian order. Package mvcc
+// has the keys that begin with 'd'. Format 1 also used 'm' and 'u'.
 const (
-	keyCommitted = 'c' // range: the index and term of an entry that was committed when its replica here was removed
-	keyFence     = 'f'
-	keyIdentity  = 'i'
-	keyLog       = 'l' // range, index
-	keyMemory    = 'm' // node
-	keyProgress  = 'p' // range
-	keyShape     = 's' // range
-	keyTombstone = 't' // range: the ID and conf_ver of its last replica here
-	keyDoubt     = 'u' // the link.Spell, while the disk is doubted
-	keyWrites    = 'w'
+	// These keys stand alone.
+	keyIdentity    = 'i' // the identity, as JSON
+	keyIncarnation = 'n' // the latest incarnation that has used this disk
+	keyWrites      = 'w' // the count of synced batches
+	keyIDFloor     = 'b' // diskState.idFloor
+	keyFence       = 'f' // the highest fence that a coordinator has shown
+	keyBallot      = 'q' // the highest ballot that a rebuild has shown
+
+	// This is followed by the Run of an earlier incarnation.
+	keyRunEnd = 'e' // the count of synced batches when that run ended
+
+	// These are followed by another node's ID.
+	keyPeer     = 'o' // an incarnation.PeerRecord
+	keyAttested = 'v' // present if it has attested the disk since the last unverified start
+	keyAdvance  = 'a' // the generation for which it has attested to this run in advance
+	keyBanned   = 'x' // present if a rebuild has given it up
+
+	// These are followed by a range's ID.
+	keyDescriptor = 's' // the descriptor, as JSON
+	keyProgress   = 'p' // the progress
+	keyLog        = 'l' // followed also by an index: that entry of the log
+	keyRecovery   = 'r' // a logRecovery that is complete
+	keySealed     = 'z' // present if a rebuild has sealed the replica
+	keyTombstone  = 't' // the ID and conf_ver of the last replica that was removed here
+	keyCommitted  = 'c' // the index and term of an entry that was committed by that removal
 )
 
 func key(prefix byte, numbers ...uint64) []byte {
@@ -40,7 +57,8 @@ func key(prefix byte, numbers ...uint64) []byte {
 	return k
 }
 
-// disk is a node's database, and the one batch in which a turn's changes to all ranges are made together.
+// disk is a node's database, and the one batch in which a turn's changes to all ranges are made
+// together.
 type disk struct {
 	db      *pebble.DB
 	options *pebble.Options
@@ -48,7 +66,8 @@ type disk struct {
 	incoming string
 	// batch is indexed, so that it reads as the database will once it is committed.
 	batch *pebble.Batch
-	// mustSync says that the batch holds a promise, and so must be on the disk before anyone hears of it.
+	// mustSync says that the batch holds a promise, such as a vote or an entry to be acknowledged.
+	// It must then be synced before anyone hears of it.
 	mustSync bool
 	// writes counts the synced batches, and is stored in each.
 	writes uint64
@@ -58,19 +77,52 @@ type disk struct {
 
 func openDisk(fs vfs.FS, dir string) (*disk, error) {
 	options := &pebble.Options{
-		FS: fs, Logger: pebbleLogger{}, FormatMajorVersion: pebble.FormatNewest,
-		CacheSize: 32 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100,
+		FS:     orderedFS{fs},
+		Logger: pebbleLogger{},
+		// With FormatNewest, a release with a newer Pebble would convert the directory as soon as
+		// it started, and could not be rolled back.
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   32 << 20,
+		MemTableSize:                8 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// A copy then goes straight to the lowest level, and no compaction has to write it again.
+	options.Experimental.IngestSplit = func() bool { return true }
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
-		return nil, fmt.Errorf("cannot open %s (%w): stop any other node that uses it, or if it is damaged start with an empty directory", dir, err)
+		return nil, fmt.Errorf("cannot open %s (%w): stop any other node that uses it, "+
+			"or if it is damaged start with an empty directory", dir, err)
 	}
-	d := &disk{db: db, options: options, incoming: fs.PathJoin(dir, incomingDir), batch: db.NewIndexedBatch()}
+	d := &disk{
+		db:       db,
+		options:  options,
+		incoming: fs.PathJoin(dir, incomingDir),
+		batch:    db.NewIndexedBatch(),
+	}
 	d.fail(errors.Join(fs.RemoveAll(d.incoming), fs.MkdirAll(d.incoming, 0o700)))
 	d.getNumbers(key(keyWrites), &d.writes)
 	return d, nil
+}
+
+// orderedFS makes a new manifest's name durable before the marker file that points to it. Pebble
+// creates both and then syncs the directory once. A power cut in between may keep only the marker,
+// if the file system does not write names in order, and the database would never open again.
+type orderedFS struct{ vfs.FS }
+
+func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
+		dir, err := fs.OpenDir(fs.PathDir(name))
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
 }
 
 func (d *disk) close() error { return errors.Join(d.batch.Close(), d.db.Close()) }
@@ -94,7 +146,8 @@ func (d *disk) commit() error {
 	}
 	d.fail(d.batch.Commit(options))
 	d.fail(d.batch.Close())
-	d.batch, d.mustSync = d.db.NewIndexedBatch(), false
+	d.batch = d.db.NewIndexedBatch()
+	d.mustSync = false
 	return d.err
 }
 
@@ -102,7 +155,9 @@ func (d *disk) set(key, value []byte) { d.fail(d.batch.Set(key, value, nil)) }
 
 func (d *disk) delete(key []byte) { d.fail(d.batch.Delete(key, nil)) }
 
-func (d *disk) setNumbers(key []byte, numbers ...*uint64) { d.set(key, appendNumbers(nil, numbers...)) }
+func (d *disk) setNumbers(key []byte, numbers ...*uint64) {
+	d.set(key, appendNumbers(nil, numbers...))
+}
 
 // get decodes a value, if there is one.
 func (d *disk) get(key []byte, decode func(value []byte) error) bool {
@@ -141,14 +196,14 @@ func (d *disk) each(prefix byte, visit func(id uint64, value []byte) error) {
 	}))
 }
 
-func (d *disk) saveShape(r *replica) {
-	d.set(key(keyShape, r.id()), encodeJSON(r.Shape))
+func (d *disk) saveDescriptor(r *replica) {
+	d.set(key(keyDescriptor, r.id()), encodeJSON(r.Descriptor))
 	d.mustSync = true
 }
 
 func (d *disk) saveProgress(r *replica) { d.setNumbers(key(keyProgress, r.id()), r.numbers()...) }
 
-func decodeShape(data []byte) (s shape.Shape, err error) {
+func decodeDescriptor(data []byte) (s rangedesc.Descriptor, err error) {
 	if err := json.Unmarshal(data, &s); err != nil {
 		return s, err
 	}
@@ -164,8 +219,11 @@ func (d *disk) saveEntry(id uint64, entry *raftpb.Entry) {
 func (d *disk) loadLog(r *replica) (entries []*raftpb.Entry) {
 	for index := r.Base + 1; index <= r.Last; index++ {
 		entry := new(raftpb.Entry)
-		if !d.get(key(keyLog, r.id(), index), func(value []byte) error { return proto.Unmarshal(value, entry) }) {
-			d.fail(fmt.Errorf("range %d lacks entry %d of its log: the disk is damaged, so start with an empty directory", r.id(), index))
+		if !d.get(key(keyLog, r.id(), index), func(value []byte) error {
+			return proto.Unmarshal(value, entry)
+		}) {
+			d.fail(fmt.Errorf("range %d lacks entry %d of its log: the disk is damaged, "+
+				"so start with an empty directory", r.id(), index))
 			return nil
 		}
 		entries = append(entries, entry)
@@ -173,16 +231,19 @@ func (d *disk) loadLog(r *replica) (entries []*raftpb.Entry) {
 	return entries
 }
 
-// deleteEntries and deleteData go key by key: a range deletion slows every later read until it is compacted away.
+// deleteEntries and deleteData delete key by key, because a range tombstone slows every later read
+// until it has been compacted away.
 func (d *disk) deleteEntries(id, after, through uint64) {
 	for index := after + 1; index <= through; index++ {
 		d.delete(key(keyLog, id, index))
 	}
 }
 
-func (d *disk) deleteData(s shape.Shape) {
+func (d *disk) deleteData(s rangedesc.Descriptor) {
 	lower, upper := mvcc.Span(s.Region.StartKey, s.Region.EndKey)
-	d.fail(scan(d.batch, lower, upper, func(key, _ []byte) error { return d.batch.Delete(key, nil) }))
+	d.fail(scan(d.batch, lower, upper, func(key, _ []byte) error {
+		return d.batch.Delete(key, nil)
+	}))
 }
 
 // storedBytes estimates the real data between two bounds. It is safe outside the node's loop.
@@ -190,6 +251,40 @@ func storedBytes(db *pebble.DB, start, end []byte) uint64 {
 	size, _ := db.EstimateDiskUsage(mvcc.Span(start, end))
 	return size
 }
+
+// These bound the work of measuring a range for one report. They are chosen, not measured.
+const (
+	maxMeasuredBytes = 8 << 20
+	maxMeasuredKeys  = 4096
+)
+
+// rangeBytes is the size that a range reports. It is safe outside the node's loop.
+//
+// Pebble's estimate leaves out the memtable, and includes overwritten values and the whole block at
+// each bound. That matters little to a large range, but can double a small one or hide all of it.
+// So a small range is measured by adding up its keys and values, which is what a copy sends.
+func rangeBytes(db *pebble.DB, start, end []byte) uint64 {
+	estimate := storedBytes(db, start, end)
+	if estimate > maxMeasuredBytes {
+		return estimate
+	}
+	var measured, keys uint64
+	lower, upper := mvcc.Span(start, end)
+	err := scan(db, lower, upper, func(key, value []byte) error {
+		measured += uint64(len(key) + len(value))
+		keys++
+		if measured > maxMeasuredBytes || keys > maxMeasuredKeys {
+			return errTooLargeToMeasure
+		}
+		return nil
+	})
+	if err != nil {
+		return max(estimate, measured)
+	}
+	return measured
+}
+
+var errTooLargeToMeasure = errors.New("the range is too large to measure")
 
 type pebbleLogger struct{}
 

@@ -17,8 +17,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 var (
@@ -26,10 +27,12 @@ var (
 	rounds = flag.Int("rounds", 10, "how many faults TestRandomFaults deals")
 )
 
-// counter is a key that one client counts up, while another reads it through any replica by any old route.
+// counter is a key that one client counts up, while another reads it through any replica by any old
+// route.
 type counter struct {
 	key []byte
-	// Every read must lie between what was acknowledged or read before it, and what was tried by its end.
+	// Every read must lie between what was acknowledged or read before it, and what was tried by
+	// its end.
 	known, tried atomic.Int64
 }
 
@@ -53,7 +56,8 @@ func (k *counter) check(c *cluster, floor int64, text string) {
 func (k *counter) count(c *cluster) {
 	from := k.known.Load()
 	k.tried.Store(max(k.tried.Load(), from+1))
-	if found, err := c.swap(c.routeTo(k.key), k.key, decimal(from), decimal(from+1)); err == nil && found == decimal(from) {
+	found, err := c.swap(c.routeTo(k.key), k.key, decimal(from), decimal(from+1))
+	if err == nil && found == decimal(from) {
 		k.check(c, from, decimal(from+1))
 	} else if err == nil {
 		k.check(c, from, found)
@@ -66,18 +70,24 @@ func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(fr
 func (c *cluster) meddle(random *rand.Rand, nodes []uint64) *command {
 	routes := c.routes()
 	i := random.IntN(len(routes))
-	r, neighbour := routes[i], routes[(i+len(routes)+2*random.IntN(2)-1)%len(routes)]
+	r := routes[i]
+	neighbour := routes[(i+len(routes)+2*random.IntN(2)-1)%len(routes)]
 	someone := pick(random, r.Region.Peers).StoreId
 	// Membership drifts towards the neighbour's, or no merge would ever be possible.
 	lacking := slices.DeleteFunc(slices.Clone(nodes), func(node uint64) bool {
-		return r.PeerOn(node) != nil || neighbour.PeerOn(node) == nil && random.IntN(8) > 0
+		return r.PeerOn(node) != nil || (neighbour.PeerOn(node) == nil && random.IntN(8) > 0)
 	})
 	switch dice := random.IntN(10); {
-	case !r.All(shape.Votes) && dice < 4: // The voter that is replaced may well be alive, or lead.
-		learner := r.Region.Peers[slices.IndexFunc(r.Region.Peers, func(p *metapb.Peer) bool { return !shape.Votes(p) })]
-		changes := []*pdpb.ChangePeer{promote(r, learner.StoreId).ChangePeer, remove(r, someone).ChangePeer}
+	case !r.All(rangedesc.Votes) && dice < 4:
+		// The voter that is replaced may well be alive, or lead.
+		learner := r.Region.Peers[slices.IndexFunc(r.Region.Peers, func(p *metapb.Peer) bool {
+			return !rangedesc.Votes(p)
+		})]
+		changes := []*pdpb.ChangePeer{
+			promote(r, learner.StoreId).ChangePeer, remove(r, someone).ChangePeer,
+		}
 		return c.stamp(r, command{ChangePeerV2: &pdpb.ChangePeerV2{Changes: changes}})
-	case !r.All(shape.Votes) && dice < 8:
+	case !r.All(rangedesc.Votes) && dice < 8:
 		return c.stamp(r, promote(r, someone))
 	case len(r.Region.Peers) > 3 && (neighbour.PeerOn(someone) == nil || dice < 2):
 		return c.stamp(r, remove(r, someone))
@@ -109,7 +119,9 @@ func TestRandomFaults(t *testing.T) {
 	t.Cleanup(stopClients)
 	repeat := func(stream uint64, pause time.Duration, do func(*rand.Rand)) {
 		clients.Go(func() {
-			for random := rand.New(rand.NewPCG(seed, stream)); !over.Load(); time.Sleep(time.Duration(random.Int64N(int64(pause)))) {
+			for random := rand.New(rand.NewPCG(seed, stream)); !over.Load(); time.Sleep(
+				time.Duration(random.Int64N(int64(pause))),
+			) {
 				do(random)
 			}
 		})
@@ -117,13 +129,14 @@ func TestRandomFaults(t *testing.T) {
 	counters := make([]counter, 12)
 	for i := range counters {
 		k := &counters[i]
-		k.key = mvcc.Position(fmt.Appendf(nil, "k%08d/%d", i/2, i))
-		// Some ranges are always busy, and others fall asleep between writes.
+		k.key = keycodec.Encode(fmt.Appendf(nil, "k%08d/%d", i/2, i))
+		// Some ranges are always busy, and others fall quiesced between writes.
 		repeat(uint64(2*i), 20*time.Millisecond<<(i/4*4), func(*rand.Rand) { k.count(c) })
 		var seen []route
 		repeat(uint64(2*i+1), 40*time.Millisecond, func(random *rand.Rand) {
 			seen = append(seen[max(0, len(seen)-100):], c.routeTo(k.key))
-			r, floor := pick(random, seen), k.known.Load()
+			r := pick(random, seen)
+			floor := k.known.Load()
 			if got, err := c.readAt(r, r.leader, k.key); err == nil {
 				k.check(c, floor, got)
 			}
@@ -139,8 +152,9 @@ func TestRandomFaults(t *testing.T) {
 	// With logs trimmed early, replicas that fall behind need copies, and skip splits and merges.
 	repeat(102, 200*time.Millisecond, func(random *rand.Rand) {
 		pick(random, c.hosts).inspect(func(n *node) {
-			for r := range n.awake {
-				if n.advance(r); r.group != nil {
+			for r := range n.groups.awake {
+				n.advance(r)
+				if r.group != nil {
 					r.group.floor = r.Applied
 					n.trimLog(r, 1)
 				}
@@ -149,8 +163,16 @@ func TestRandomFaults(t *testing.T) {
 	})
 
 	random := rand.New(rand.NewPCG(seed, 101))
+	links := rand.New(rand.NewPCG(seed, 103))
 	for round := 0; round < *rounds && !t.Failed(); round++ {
+		// During each of the other faults, one link in eight fails in one direction.
+		for _, h := range c.hosts {
+			h.deafTo.Store(links.Int32() & links.Int32() & links.Int32())
+		}
 		c.dealFault(random)
+	}
+	for _, h := range c.hosts {
+		h.deafTo.Store(0)
 	}
 	stopClients()
 	for i := range counters {
@@ -161,10 +183,11 @@ func TestRandomFaults(t *testing.T) {
 			return k.known.Load() > before
 		})
 	}
-	c.awaitSleep()
+	c.awaitQuiescence()
 	c.await("replicas are exactly where the routes say", c.replicasMatchRoutes)
 	last := c.routes()[0].Region.RegionEpoch
-	t.Logf("%d writes to the busiest key; the first range ended at %v", counters[0].known.Load(), last)
+	t.Logf("%d writes to the busiest key; the first range ended at %v",
+		counters[0].known.Load(), last)
 }
 
 func (c *cluster) dealFault(random *rand.Rand) {
@@ -179,7 +202,8 @@ func (c *cluster) dealFault(random *rand.Rand) {
 		fallthrough
 	case 1, 2, 3:
 		for _, h := range victims {
-			if h.cutPower(); random.IntN(2) == 0 {
+			h.cutPower()
+			if random.IntN(2) == 0 {
 				h.reboot()
 			}
 		}
@@ -201,19 +225,26 @@ func (c *cluster) dealFault(random *rand.Rand) {
 
 // replicasMatchRoutes also requires that they hold the same data, and that no node holds any other.
 func (c *cluster) replicasMatchRoutes() bool {
-	routes, match := c.routes(), true
+	routes := c.routes()
+	match := true
 	contents := map[uint64]string{}
 	for _, h := range c.hosts {
 		h.inspect(func(n *node) {
-			replicas, bytes := 0, 0
+			replicas := 0
+			bytes := 0
 			for _, want := range routes {
 				if want.PeerOn(n.id) == nil {
 					continue
 				}
-				r, content := n.replicas[want.Region.Id], dump(n.disk.db, want.Region.StartKey, want.Region.EndKey)
+				r := n.replicas[want.Region.Id]
+				content := dump(n.disk.db,
+					want.Region.StartKey, want.Region.EndKey)
 				first, seen := contents[want.Region.Id]
-				match = match && r != nil && r.At(want.Region.RegionEpoch) && (!seen || first == content)
-				contents[want.Region.Id], replicas, bytes = content, replicas+1, bytes+len(content)
+				match = match && r != nil && r.IsAt(want.Region.RegionEpoch) &&
+					(!seen || first == content)
+				contents[want.Region.Id] = content
+				replicas = replicas + 1
+				bytes = bytes + len(content)
 			}
 			match = match && replicas == len(n.replicas) && bytes == len(dump(n.disk.db, nil, nil))
 		})

@@ -11,17 +11,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 const (
 	heartbeatTicks = 3
-	// electionTicks is only the fallback: a dead node is noticed by its link, which starts elections at once.
+	// electionTicks is only a fallback. A dead node is normally noticed by its link, which starts
+	// elections at once.
 	electionTicks = 15
 
-	// A log is trimmed of what every replica has. Past these bounds it is halved regardless, and a replica
-	// that needed the rest gets a copy. Only the bytes count while one is catching up, or a busy range would
-	// outrun every copy.
+	// A log is normally trimmed of the entries that every replica has. Past these bounds its older
+	// half is dropped regardless, and a replica that needed those entries gets a copy instead.
+	// While a live follower is catching up, only the bound on bytes applies, or a busy range would
+	// outrun every copy. backlog.go keeps even more for a replica that is being copied to.
 	maxLogEntries      = 8192
 	maxLogBytes        = 16 << 20
 	entryOverheadBytes = 100
@@ -29,34 +31,41 @@ const (
 	minTrimEntries = 64
 )
 
-// group is what a replica has only while it is awake: its Raft state machine, and the work that waits on it.
+// group is what a replica has only while it is awake: its Raft state machine, and the work that
+// waits on it.
 type group struct {
 	raft *raft.RawNode
 	// log mirrors the entries on the disk.
 	log      *raft.MemoryStorage
 	logBytes int
-	// lead is the leader as Raft last said.
+	// lead is the leader's replica ID, as Raft last reported it.
 	lead uint64
-	// floor is an index that every replica's log has reached.
+	// floor is an index that every replica's log has reached, so the log may be trimmed up to it.
 	floor uint64
-	// busyUntil keeps it awake, so that a range in use does not fall asleep between two requests.
+	// busyUntil keeps the replica awake, so that a range in use does not quiesce between two
+	// requests.
 	busyUntil tick
-	// standsAt is the earliest tick at which it may stand for election again without a timeout.
-	standsAt tick
+	// campaignAt is the earliest tick at which the replica may again campaign without waiting for
+	// Raft's timeout.
+	campaignAt tick
 	// waiters is who waits for each proposal, by its ID.
 	waiters map[uint64]waiter
-	// stranger is the last sender that joined the range after the shape that this replica knows.
-	stranger *metapb.Peer
+	// unknownSender is the last sender that is not in this replica's descriptor, because it joined
+	// the range later. It is kept so that Raft's answers can be addressed to it.
+	unknownSender *metapb.Peer
 
-	// The rest is cleared with each change of leader, and is seldom used by any other replica.
+	// The remaining fields are a leader's, and are cleared at each change of leader. A replica that
+	// has no leader also uses followers, to copy to voters that are missing.
 	followers map[uint64]*follower
 	step      *step
-	// changingUntil is the index of the last change proposed. No other is, until that one is applied.
+	// changingUntil is the index of the last change of the descriptor that was proposed. No other
+	// is proposed until that one has been applied.
 	changingUntil uint64
-	gathering     *gathering
+	freezeWait    *freezeWait
 }
 
-// storage is a log as Raft sees it. Copies do not go through Raft, which would hold one in a single message.
+// storage is a replica's log as the Raft library sees it. It never offers a snapshot, because the
+// library would put a whole range into one message. Copies are streamed instead (copy.go).
 type storage struct {
 	*raft.MemoryStorage
 	state  *raftpb.HardState
@@ -71,7 +80,8 @@ func (storage) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
 
-// quietLogger keeps Raft's panics and drops its chatter, which thousands of groups would make unreadable.
+// quietLogger keeps Raft's panics and drops its other output, which thousands of groups would make
+// unreadable.
 type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any) {}
@@ -80,7 +90,11 @@ var raftLogger = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "",
 
 // newGroup rebuilds a replica's Raft state machine, as a follower in the given term.
 func (n *node) newGroup(r *replica, term, vote uint64) (*group, error) {
-	g := &group{log: raft.NewMemoryStorage(), waiters: map[uint64]waiter{}, followers: map[uint64]*follower{}}
+	g := &group{
+		log:       raft.NewMemoryStorage(),
+		waiters:   map[uint64]waiter{},
+		followers: map[uint64]*follower{},
+	}
 	base := &raftpb.SnapshotMetadata{Index: new(r.Base), Term: new(r.BaseTerm)}
 	if err := g.log.ApplySnapshot(&raftpb.Snapshot{Metadata: base}); err != nil {
 		return nil, err
@@ -92,7 +106,7 @@ func (n *node) newGroup(r *replica, term, vote uint64) (*group, error) {
 	g.logBytes = sizeOf(entries)
 	voters := new(raftpb.ConfState)
 	for _, p := range r.Region.Peers {
-		if !shape.Votes(p) {
+		if !rangedesc.Votes(p) {
 			voters.Learners = append(voters.Learners, p.Id)
 			continue
 		}
@@ -105,12 +119,22 @@ func (n *node) newGroup(r *replica, term, vote uint64) (*group, error) {
 	}
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
-		ID: r.self.Id, Applied: r.Applied, Logger: raftLogger,
-		Storage:      storage{g.log, &raftpb.HardState{Term: &term, Vote: &vote, Commit: new(r.Applied)}, voters},
-		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
-		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 512 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 4 << 20,
-		MaxUncommittedEntriesSize: maxLogBytes, MaxCommittedSizePerReady: maxLogBytes,
+		ID:      r.self.Id,
+		Applied: r.Applied,
+		Logger:  raftLogger,
+		Storage: storage{
+			g.log, &raftpb.HardState{Term: &term, Vote: &vote, Commit: new(r.Applied)}, voters,
+		},
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             512 << 10,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          4 << 20,
+		MaxUncommittedEntriesSize: maxLogBytes,
+		MaxCommittedSizePerReady:  maxLogBytes,
 	})
 	return g, err
 }
@@ -122,31 +146,40 @@ func sizeOf(entries []*raftpb.Entry) (size int) {
 	return size
 }
 
-// tell steps a message into r's group as if a replica had sent it in the current term.
-func (n *node) tell(r *replica, from uint64, what raftpb.MessageType, m *raftpb.Message) {
-	m.Type, m.From, m.To, m.Term = &what, &from, new(r.self.Id), new(r.Term)
+// stepLocally gives r's state machine a message that was made up here, as if another replica had
+// sent it in the current term.
+func (n *node) stepLocally(r *replica, from uint64, what raftpb.MessageType, m *raftpb.Message) {
+	m.Type = &what
+	m.From = &from
+	m.To = new(r.self.Id)
+	m.Term = new(r.Term)
 	_ = r.group.raft.Step(m) // Raft refuses only a sender that has left the range.
-	n.stirred[r] = true
+	n.groups.ready[r] = true
 }
 
-// advance moves what a group has to store, send and apply into the turn. Raft may be told at once that it
-// is stored, since nothing that follows from that leaves the node before the batch is committed.
+// advance handles Raft's Ready for one replica: it adds to the turn all that there is to store,
+// send and apply. Raft may be told at once that the entries are stored, since nothing that follows
+// from that leaves the node before the batch is committed.
 func (n *node) advance(r *replica) {
-	g, before := r.group, r.progress
+	g := r.group
+	before := r.progress
 	for g != nil && n.disk.err == nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
-		n.store(r, ready)
+		n.storeReady(r, ready)
 		for _, m := range ready.Messages {
 			n.sendRaft(r, m)
 		}
 		for _, entry := range ready.CommittedEntries {
-			if n.apply(r, entry); r.group != g {
-				return // The entry removed this replica.
+			n.apply(r, entry)
+			if r.group != g {
+				return // The entry removed or halted this replica.
 			}
+			n.spill(r)
 		}
+		n.spill(r)
 		g.raft.Advance(ready)
 	}
-	delete(n.stirred, r)
+	delete(n.groups.ready, r)
 	if r.progress != before {
 		n.disk.saveProgress(r)
 	}
@@ -155,8 +188,24 @@ func (n *node) advance(r *replica) {
 	}
 }
 
-func (n *node) store(r *replica, ready raft.Ready) {
-	g, term, leader := r.group, r.Term, r.Leader
+// maxBatchBytes is where a turn's batch is committed early. Pebble panics at 4 GiB.
+const maxBatchBytes = 64 << 20
+
+// spill commits a batch that has grown large. Each command's size is bounded, but a turn applies
+// any number of them, and a heartbeat of 50 bytes rewrites a lock of megabytes. Between two entries
+// the disk is as a shorter turn would have left it, and nothing is sent before the turn ends.
+func (n *node) spill(r *replica) {
+	if n.disk.batch.Len() > maxBatchBytes {
+		n.disk.saveProgress(r)
+		n.disk.fail(n.commit())
+	}
+}
+
+// storeReady adds a Ready's entries and state to the batch, and notices a change of leader.
+func (n *node) storeReady(r *replica, ready raft.Ready) {
+	g := r.group
+	term := r.Term
+	leader := r.Leader
 	n.disk.mustSync = n.disk.mustSync || ready.MustSync
 	if len(ready.Entries) > 0 {
 		for _, entry := range ready.Entries {
@@ -165,10 +214,12 @@ func (n *node) store(r *replica, ready raft.Ready) {
 		last := ready.Entries[len(ready.Entries)-1].GetIndex()
 		n.disk.deleteEntries(r.id(), last, r.Last)
 		n.disk.fail(g.log.Append(ready.Entries))
-		r.Last, g.logBytes = last, g.logBytes+sizeOf(ready.Entries)
+		r.Last = last
+		g.logBytes += sizeOf(ready.Entries)
 	}
 	if ready.HardState != nil {
-		r.Term, r.Vote = ready.HardState.GetTerm(), ready.HardState.GetVote()
+		r.Term = ready.HardState.GetTerm()
+		r.Vote = ready.HardState.GetVote()
 	}
 	if ready.SoftState != nil {
 		g.lead = ready.Lead
@@ -178,16 +229,17 @@ func (n *node) store(r *replica, ready raft.Ready) {
 	}
 	if r.Term != term || r.Leader != leader {
 		n.endLeading(r)
-		r.servesFrom, r.behind = r.Last, nil
+		r.servesFrom = r.Last
+		r.behind = nil
 		for _, p := range r.Region.Peers {
-			if r.leads() && !shape.Votes(p) {
+			if r.leads() && !rangedesc.Votes(p) {
 				r.behind = append(r.behind, p.Id) // Until it shows otherwise.
 			}
 		}
 	}
 }
 
-// endLeading drops what r was doing as a leader.
+// endLeading refuses the reads and the command that wait at r, and cancels its copies.
 func (n *node) endLeading(r *replica) {
 	n.refuseReads(r)
 	g := r.group
@@ -199,13 +251,14 @@ func (n *node) endLeading(r *replica) {
 	}
 	clear(g.followers)
 	n.refuseStep(r, n.notLeader(r))
-	g.changingUntil, g.gathering = 0, nil
+	g.changingUntil = 0
+	g.freezeWait = nil
 }
 
 func (n *node) sendRaft(r *replica, m *raftpb.Message) {
 	to := r.Peer(m.GetTo())
 	if to == nil {
-		to = r.group.stranger
+		to = r.group.unknownSender
 	}
 	if to.GetId() != m.GetTo() {
 		return
@@ -214,17 +267,20 @@ func (n *node) sendRaft(r *replica, m *raftpb.Message) {
 	if r.leads() {
 		out.Floor = r.group.floor
 	}
+	if m.GetType() == raftpb.MsgHeartbeat {
+		out.Index = r.Applied
+	}
 	var err error
 	out.Body, err = proto.Marshal(m)
 	n.disk.fail(err)
 	n.send(to.StoreId, out)
 }
 
-// stepRaft takes a message of Raft's from another replica.
+// stepRaft gives r a Raft message from another replica, and wakes r if need be.
 func (n *node) stepRaft(r *replica, from *metapb.Peer, m *raftpb.Message, floor uint64) {
 	fromLeader := m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat
 	if r.group == nil && raft.IsResponseMsg(m.GetType()) && m.GetTerm() <= r.Term {
-		return // It answers something from before the sleep.
+		return // It answers a message from before the replica quiesced.
 	}
 	if r.group == nil && m.GetTerm() > r.Term && m.GetType() != raftpb.MsgPreVote {
 		n.depose(r)
@@ -233,22 +289,34 @@ func (n *node) stepRaft(r *replica, from *metapb.Peer, m *raftpb.Message, floor 
 	if g == nil {
 		return
 	}
-	r.rested = false
+	r.mayStayQuiesced = false
 	if fromLeader && m.GetTerm() >= r.Term {
-		r.ledAt, g.floor = n.now, floor
+		r.ledAt = n.now
+		g.floor = floor
 	}
 	if r.Peer(from.Id) == nil {
-		g.stranger = from
+		g.unknownSender = from
 	} else if r.leads() && raft.IsResponseMsg(m.GetType()) {
 		f := n.follower(r, from.Id)
-		f.heardAt, f.missing = n.now, false
+		f.heardAt = n.now
+		f.missing = false
+		if m.GetTerm() == r.Term && !m.GetReject() {
+			r.noteAck(from.StoreId, n.peers.checkedAt)
+		}
 	}
-	_ = g.raft.Step(m)
-	n.stirred[r] = true
+	n.groups.ready[r] = true
+	err := n.catchPanic(func() error {
+		_ = g.raft.Step(m) // Raft refuses only a sender that has left the range.
+		return nil
+	})
+	if err != nil {
+		n.halt(r, err)
+	}
 }
 
 func (n *node) tickGroup(r *replica) {
-	if n.advance(r); r.group == nil {
+	n.advance(r)
+	if r.group == nil {
 		return
 	}
 	if r.leads() {
@@ -259,62 +327,73 @@ func (n *node) tickGroup(r *replica) {
 	}
 	if r.group != nil {
 		r.group.raft.Tick()
-		n.stirred[r] = true
+		n.groups.ready[r] = true
 		n.trimLog(r, minTrimEntries)
 	}
 }
 
-// tickFollower finds a leader for a follower that has not heard from one.
+// tickFollower quiesces a follower that has nothing to do, and finds a leader for one that has not
+// heard from any.
 func (n *node) tickFollower(r *replica) {
-	g, leader := r.group, r.Peer(r.Leader)
+	g := r.group
+	leader := r.Peer(r.Leader)
 	if n.now-r.ledAt > electionTicks {
-		n.supplyVoters(r)
+		n.copyToMissingVoters(r)
 	}
 	switch {
-	case len(g.waiters) == 0 && r.rested && r.Applied == r.Last,
+	case len(g.waiters) == 0 && r.mayStayQuiesced && r.Applied == r.Last,
 		n.now >= g.busyUntil && !r.Majority(n.alive):
-		n.sleep(r)
+		n.quiesce(r)
 	case leader == nil: // Raft's own timeout sees to it.
 	case n.alive(leader):
 		if n.now-r.ledAt > heartbeatTicks && n.now%heartbeatTicks == 0 {
-			n.send(leader.StoreId, r.message(kindRouse, leader.Id))
+			n.send(leader.StoreId, r.message(kindWake, leader.Id))
 		}
 	default:
 		_ = g.raft.ForgetLeader()
-		if n.heir(r) == r.self && n.now >= g.standsAt {
-			g.standsAt = n.now + heartbeatTicks
+		if n.successor(r) == r.self && n.now >= g.campaignAt {
+			g.campaignAt = n.now + heartbeatTicks
 			_ = g.raft.Campaign()
 		}
 	}
 }
 
-// heir is the one voter that stands as soon as the leader's node dies, so that votes are not split. If its log
-// is too short to win, the others time out.
-func (n *node) heir(r *replica) *metapb.Peer {
-	heirs := slices.DeleteFunc(slices.Clone(r.Region.Peers), func(p *metapb.Peer) bool { return !shape.Votes(p) || !n.alive(p) })
-	if len(heirs) == 0 {
+// successor is the one voter that campaigns as soon as the leader's node dies, so that the vote is
+// not split. If its log is too short to win, the others campaign after Raft's timeout.
+func (n *node) successor(r *replica) *metapb.Peer {
+	candidates := slices.DeleteFunc(slices.Clone(r.Region.Peers), func(p *metapb.Peer) bool {
+		return !rangedesc.Votes(p) || !n.alive(p)
+	})
+	if len(candidates) == 0 {
 		return nil
 	}
-	return heirs[r.id()%uint64(len(heirs))]
+	return candidates[r.id()%uint64(len(candidates))]
 }
 
-// trimLog drops the start of the log, if at least so many entries can go.
+// trimLog drops the start of the log, provided that no fewer than least entries can go.
 func (n *node) trimLog(r *replica, least uint64) {
 	g := r.group
 	through := min(g.floor, r.Applied)
-	if r.Last-r.Base > maxLogEntries && !n.canCatchUp(r) || g.logBytes > maxLogBytes {
-		through, least = max(through, r.Base+(r.Applied-r.Base+1)/2), 1
+	if (r.Last-r.Base > maxLogEntries && !n.canCatchUp(r)) || g.logBytes > maxLogBytes {
+		through = max(through, r.Base+(r.Applied-r.Base+1)/2)
+		least = 1
+		if start := n.backlogStart(r); start < through && n.hasRoomForBacklog(r) {
+			through = start
+		}
 	}
 	if through < r.Base+least {
 		return
 	}
 	gone, err := g.log.Entries(r.Base+1, through+1, ^uint64(0))
-	if n.disk.fail(err); err != nil {
+	n.disk.fail(err)
+	if err != nil {
 		return
 	}
 	n.disk.fail(g.log.Compact(through))
 	n.disk.deleteEntries(r.id(), r.Base, through)
-	r.Base, r.BaseTerm, g.logBytes = through, gone[len(gone)-1].GetTerm(), g.logBytes-sizeOf(gone)
+	r.Base = through
+	r.BaseTerm = gone[len(gone)-1].GetTerm()
+	g.logBytes -= sizeOf(gone)
 	if r.Base == r.Last {
 		g.logBytes = 0 // Entries that were overwritten are still counted until here.
 	}

@@ -6,34 +6,38 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// maxCopyBytes bounds the real data of a copy, which may have to wait in memory to be installed in one batch.
-// It is twice the size at which the planner splits a range.
-const maxCopyBytes = 512 << 20
+// maxCopyRoutes bounds the routes that one copy's keys may have. They have more than one only until
+// a merge has been reported.
+const maxCopyRoutes = 256
 
 func decodeManifest(data []byte, node uint64) (m manifest, err error) {
 	if err := json.Unmarshal(data, &m); err != nil {
 		return m, err
 	}
-	if err := m.Shape.Validate(); err != nil {
+	if err := m.Descriptor.Validate(); err != nil {
 		return m, err
 	}
-	if self := m.Shape.PeerOn(node); self == nil || self.Id != m.RecipientID ||
-		m.Index < birthIndex || m.Term < birthTerm || m.SenderTerm < m.Term {
+	if self := m.Descriptor.PeerOn(node); self == nil || self.Id != m.RecipientID ||
+		m.Index < initialIndex || m.Term < initialTerm || m.SenderTerm < m.Term ||
+		max(m.Index, m.SenderTerm) >= maxLogPosition {
 		return m, errors.New("a copy is for another node, or from no point in its range's log")
 	}
 	return m, nil
 }
 
 // receiveCopy serves the other end of sendCopy. Nothing is installed until all has arrived.
-func (n *node) receiveCopy(ctx context.Context, _ uint64, s *link.Stream) error {
+func (n *node) receiveCopy(ctx context.Context, from uint64, s *link.Stream) error {
 	frame, err := s.Receive()
 	if err != nil {
 		return err
@@ -42,20 +46,36 @@ func (n *node) receiveCopy(ctx context.Context, _ uint64, s *link.Stream) error 
 	if err != nil {
 		return err
 	}
-	id := m.Shape.Region.Id
+	m.sender = from
+	id := m.Descriptor.Region.Id
+	bringsNewKeys, err := await(ctx, n, func(finish func(bool)) {
+		r := n.replicas[id]
+		finish(r == nil || r.self.Id != m.RecipientID || !encloses(r.Region, m.Descriptor.Region))
+	})
+	if err == nil && bringsNewKeys {
+		err = n.checkNewKeys(ctx, m)
+	}
+	if err != nil {
+		return err
+	}
 	var staged *staging
 	verdict, err := await(ctx, n, func(finish func(string)) {
+		m.sealings = n.sealings
 		verdict := n.judgeCopy(m)
-		if verdict == verdictSend && (n.copiesIn[id] || len(n.copiesIn) >= maxCopies) {
+		if verdict == verdictSend && !n.copies.mayReceive(id) {
 			verdict = "this node is receiving all the copies that it can"
+		} else if verdict == verdictSend && n.isStaleGrant(m.GrantedUnder) {
+			verdict = "the copy was granted by a coordinator that has been replaced"
 		} else if verdict == verdictSend {
-			n.copiesIn[id], staged = true, n.disk.stage(id, n.vacant(m.Shape))
+			n.copies.receiving[id] = true
+			staged = n.disk.stage(id, n.vacant(m.Descriptor))
 		}
 		finish(verdict)
 	})
 	if err == nil && verdict == verdictSend {
-		defer func() { _ = n.post(ctx, func() { delete(n.copiesIn, id) }) }()
-		if err = n.receiveChunks(ctx, s, m.Shape, staged); err != nil {
+		defer func() { _ = n.post(ctx, func() { delete(n.copies.receiving, id) }) }()
+		err = n.receiveChunks(ctx, s, m.Descriptor, staged)
+		if err != nil {
 			staged.discard()
 			return err
 		}
@@ -67,36 +87,80 @@ func (n *node) receiveCopy(ctx context.Context, _ uint64, s *link.Stream) error 
 	return s.Send([]byte(verdict))
 }
 
-func (n *node) receiveChunks(ctx context.Context, s *link.Stream, of shape.Shape, staged *staging) error {
+func encloses(outer, inner *metapb.Region) bool {
+	endsWithin := len(outer.EndKey) == 0 ||
+		(len(inner.EndKey) > 0 && bytes.Compare(inner.EndKey, outer.EndKey) <= 0)
+	return endsWithin && bytes.Compare(outer.StartKey, inner.StartKey) <= 0
+}
+
+// checkNewKeys asks the coordinator about a copy that would make a new replica, or give one more
+// keys. There are two reasons.
+//
+// A replica that was made after an unverified start needs fewer peers to attest the disk. So a
+// process that has been superseded, and has yet to notice, must not make the same replica as its
+// successor.
+//
+// And with no replica of these keys here, only their routes can show that the sender has no part in
+// them. A false replica would stay for good, and keep the true one from being copied to this node.
+func (n *node) checkNewKeys(ctx context.Context, m manifest) error {
+	if err := n.confirmHolding(ctx); err != nil {
+		return err
+	}
+	c := n.coordinator.leader()
+	keys := &pdpb.KeyRange{
+		StartKey: m.Descriptor.Region.StartKey,
+		EndKey:   m.Descriptor.Region.EndKey,
+	}
+	routes, err := callPD(ctx, c.pd.BatchScanRegions, &pdpb.BatchScanRegionsRequest{
+		Header: c.header(), Ranges: []*pdpb.KeyRange{keys}, Limit: maxCopyRoutes,
+	})
+	if err != nil {
+		// A range that has not reported may have no route, and need this copy to elect a leader.
+		return nil
+	}
+	foreign := slices.ContainsFunc(routes.Regions, func(route *pdpb.Region) bool {
+		return !hasNode(route.GetRegion().GetPeers(), m.sender)
+	})
+	if foreign || len(routes.Regions) >= maxCopyRoutes {
+		return fmt.Errorf("node %d sent a copy of keys that are not routed to it", m.sender)
+	}
+	return nil
+}
+
+func (n *node) receiveChunks(
+	ctx context.Context, s *link.Stream, of rangedesc.Descriptor, staged *staging,
+) error {
 	if err := s.Send([]byte(verdictSend)); err != nil {
 		return err
 	}
 	lower, upper := mvcc.Span(of.Region.StartKey, of.Region.EndKey)
-	for staged.bytes() < maxCopyBytes {
+	for staged.hasRoom() {
 		chunk, err := s.Receive()
 		if err != nil {
 			return err
 		}
 		if len(chunk) == 0 {
-			return staged.seal()
+			return staged.finishTable()
 		}
 		charge, err := stageChunk(chunk, lower, upper, staged.batch)
 		if err == nil {
-			err = errors.Join(staged.spill(), pay(ctx, n.copyIn, charge))
+			err = errors.Join(staged.spill(), waitForTokens(ctx, n.copies.inLimiter, charge))
 		}
 		if err != nil {
 			return err
 		}
 		n.Counts.CopiedInBytes.Add(charge)
 	}
-	return fmt.Errorf("range %d holds over %d bytes: split it before moving it", of.Region.Id, maxCopyBytes)
+	return fmt.Errorf("range %d holds over %d bytes: split it before moving it",
+		of.Region.Id, staged.bytes())
 }
 
 func stageChunk(chunk, lower, upper []byte, staged *pebble.Batch) (charge uint64, err error) {
 	chunk, err = readNumbers(chunk, &charge)
 	for err == nil && len(chunk) > 0 {
 		var keySize, valueSize uint64
-		if chunk, err = readNumbers(chunk, &keySize, &valueSize); err != nil {
+		chunk, err = readNumbers(chunk, &keySize, &valueSize)
+		if err != nil {
 			break
 		}
 		if size := uint64(len(chunk)); keySize > size || valueSize > size-keySize {
@@ -106,46 +170,65 @@ func stageChunk(chunk, lower, upper []byte, staged *pebble.Batch) (charge uint64
 		if bytes.Compare(key, lower) < 0 || bytes.Compare(key, upper) >= 0 {
 			return 0, errors.New("a chunk has a key outside its range")
 		}
-		err, chunk = staged.Set(key, chunk[keySize:keySize+valueSize], nil), chunk[keySize+valueSize:]
+		err = staged.Set(key, chunk[keySize:keySize+valueSize], nil)
+		chunk = chunk[keySize+valueSize:]
 	}
 	return min(charge, maxCharge), err
 }
 
-// judgeCopy gives the verdict on a copy, were it installed now.
+// judgeCopy gives the verdict on a copy, as if it were installed now. It runs before the data is
+// sent, and again afterwards.
 func (n *node) judgeCopy(m manifest) string {
-	region := m.Shape.Region
+	region := m.Descriptor.Region
 	if r := n.replicas[region.Id]; r != nil {
 		n.advance(r)
 	}
 	switch r := n.replicas[region.Id]; {
-	case r == nil:
-	case n.held(r):
+	case m.Descriptor.PeerOn(m.sender) == nil,
+		r != nil && !n.knows(r, m.sender) && !n.isStranded(r):
+		return "the sender is not known to have a replica of the range"
+	case r != nil && r.self.Id == m.RecipientID && n.mustAbstain(r),
+		n.abstainsForCopy(m.Descriptor):
 		return "this node is not yet sure of its disk"
+	case r == nil:
+		// Nothing is replaced.
 	case r.self.Id == m.RecipientID:
 		if n.hasEntry(r, m.Index, m.Term) {
-			return verdictHeld
+			return verdictInstalled
 		}
 	case r.Region.RegionEpoch.ConfVer < region.RegionEpoch.ConfVer:
-		n.destroy(r, "the range has a later replica on this node")
+		n.noteRemoval(r, m.sender, entryID{})
+		if n.hasReplica(r) {
+			return "this node has an earlier replica, and is finding out whether that was removed"
+		}
+		return n.judgeCopy(m)
 	default:
 		return "this node has a later replica of the range"
 	}
-	if n.buried(m.Shape) {
+	if n.hasTombstone(m.Descriptor) {
 		return "the replica was removed"
 	}
 	for _, r := range n.overlapping(region.StartKey, region.EndKey) {
-		absorbed := r.Frozen() && r.Merge.Target == region.Id && r.Region.RegionEpoch.Version < region.RegionEpoch.Version
-		if r.id() != region.Id && !absorbed {
-			// It has yet to apply a split or to learn of its removal. Either way it should find out.
-			n.unsettle(r)
+		absorbed := r.Frozen() && r.Merge.Target == region.Id &&
+			r.Region.RegionEpoch.Version < region.RegionEpoch.Version
+		if r.id() != region.Id && !(absorbed && n.mayAbsorb(r, m)) {
+			// It has yet to apply a split or to learn of its removal. Either way it should find
+			// out.
+			n.scheduleWake(r)
 			return fmt.Sprintf("range %d still holds some of these keys here", r.id())
 		}
 	}
 	return verdictSend
 }
 
-// hasEntry says whether the log reaches a committed entry. Then it may also hold later ones that were
-// acknowledged, which a copy must not replace.
+// mayAbsorb says whether a copy's sender is known to have a part in a frozen source or its target.
+func (n *node) mayAbsorb(source *replica, m manifest) bool {
+	// The sender has been checked against the target, if that is here.
+	return n.replicas[m.Descriptor.Region.Id] != nil || n.knows(source, m.sender)
+}
+
+// hasEntry says whether r's log has a given committed entry. If so, it may also have later entries
+// that it has acknowledged, so a copy at that entry must not replace it.
 func (n *node) hasEntry(r *replica, index, term uint64) bool {
 	if index <= r.Applied || index > r.Last || n.wake(r) == nil {
 		return index <= r.Applied
@@ -154,41 +237,46 @@ func (n *node) hasEntry(r *replica, index, term uint64) bool {
 	return err == nil && found == term
 }
 
-// vacant says whether a copy would replace nothing. Only then may its data be stored ahead of its replica.
-func (n *node) vacant(s shape.Shape) bool {
-	return n.replicas[s.Region.Id] == nil && len(n.overlapping(s.Region.StartKey, s.Region.EndKey)) == 0
-}
-
+// install makes a replica from a copy that has arrived in full, and returns the final verdict.
 func (n *node) install(m manifest, staged *staging) string {
 	defer staged.discard()
 	if verdict := n.judgeCopy(m); verdict != verdictSend {
 		return verdict
 	}
-	if staged.spilt > 0 && !n.vacant(m.Shape) {
+	if m.sealings != n.sealings {
+		return "a rebuild has sealed keys since the copy began, and would not know of this replica"
+	}
+	if staged.spilt > 0 && !n.vacant(m.Descriptor) {
 		return "a replica has come in the way"
 	}
 	p := progress{
 		Term: m.SenderTerm,
-		Base: m.Index, BaseTerm: m.Term, Last: m.Index, Applied: m.Index, Marks: m.Marks,
+		Base: m.Index, BaseTerm: m.Term, Last: m.Index, Applied: m.Index, Watermarks: m.Watermarks,
 	}
-	if old := n.replicas[m.Shape.Region.Id]; old != nil {
+	if old := n.replicas[m.Descriptor.Region.Id]; old != nil {
 		if old.Term >= p.Term {
-			p.Term, p.Vote = old.Term, old.Vote
+			p.Term = old.Term
+			p.Vote = old.Vote
 		}
-		n.forget(old)
-		n.disk.deleteData(old.Shape)
+		n.dropReplica(old)
+		n.disk.deleteData(old.Descriptor)
 	}
-	for _, absorbed := range n.overlapping(m.Shape.Region.StartKey, m.Shape.Region.EndKey) {
+	for _, absorbed := range n.overlapping(
+		m.Descriptor.Region.StartKey, m.Descriptor.Region.EndKey,
+	) {
 		n.destroy(absorbed, "its target arrived with its keys")
 	}
-	n.disk.deleteData(m.Shape) // A crash may have left an earlier copy's table without its replica.
+	// A crash may have left an earlier copy's table without its replica.
+	n.disk.deleteData(m.Descriptor)
 	if staged.spilt > 0 {
-		// The batch so far goes first, or its deletions would fall on the table.
-		if n.disk.fail(n.commit()); n.disk.err == nil {
+		// The batch is committed first, or its deletions would be applied after the table, and
+		// delete the new data.
+		n.disk.fail(n.commit())
+		if n.disk.err == nil {
 			n.disk.fail(staged.ingest())
 		}
 	}
 	n.disk.fail(n.disk.batch.Apply(staged.batch, nil))
-	n.create(m.Shape, p)
-	return verdictHeld
+	n.create(m.Descriptor, p)
+	return verdictInstalled
 }

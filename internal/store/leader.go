@@ -5,32 +5,41 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 const (
 	// lagTicks is how long a follower may take over an entry before it is reported as behind.
 	lagTicks = ticksPerSecond
-	// downTicks is how long a follower on a live node may fail to answer before it is reported as down.
+	// downTicks is how long a follower on a live node may fail to answer before it is reported as
+	// down.
 	downTicks = 10 * ticksPerSecond
 )
 
-// follower is what a leader that is awake knows of another replica, beyond what Raft does.
+// follower is what an awake leader knows of another replica, beyond what Raft tracks.
 type follower struct {
-	// heardAt is when it last answered or was being copied to, or else when the leader began to ask.
+	// heardAt is when it last answered or was being copied to, or else when the leader began to
+	// ask.
 	heardAt tick
-	// missing says that its node does not have it.
+	// missing says that the follower's node has answered that it has no such replica.
 	missing bool
-	// owes is an index that was committed at owesSince, and that its log had not reached.
-	owes      uint64
-	owesSince tick
-	down      bool
+	// lagTarget is the commit index as it was at lagTargetAt. The follower lags if it takes longer
+	// than lagTicks to reach it.
+	lagTarget   uint64
+	lagTargetAt tick
+	down        bool
 
 	copying *outgoingCopy
+	// needsAfter is the index after which it needs the log to complete its last copy, or 0.
+	needsAfter uint64
 	// copyAt is the earliest tick for the next copy.
 	copyAt tick
 	// copyBytesPerS is the rate that a command has given this leader, or 0.
 	copyBytesPerS uint64
-	// since is when this leader began to look after it.
+	// grantedUnder is the fence of the coordinator that gave that rate, and is zero under PD.
+	grantedUnder leadership.Fence
+	// since is when this leader began to track the follower.
 	since tick
 }
 
@@ -46,15 +55,20 @@ func (n *node) follower(r *replica, id uint64) *follower {
 // matched is how far each replica's log is known to match the leader's.
 func (g *group) matched() map[uint64]uint64 {
 	matched := map[uint64]uint64{}
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matched[id] = p.Match })
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		matched[id] = p.Match
+	})
 	return matched
 }
 
-// tickLeader looks after the followers, and puts the range to sleep when nothing is left to do for any of them.
+// tickLeader finds the followers that are behind or down, and starts the copies that they need. It
+// quiesces the range once nothing is left to do for any of them.
 func (n *node) tickLeader(r *replica) {
 	g := r.group
-	r.ledAt, g.floor = n.now, r.Applied
-	idle := n.now >= g.busyUntil && r.Applied == r.Last && g.step == nil && !r.Expecting() && r.Outgoing() == nil
+	r.ledAt = n.now
+	g.floor = r.Applied
+	idle := n.now >= g.busyUntil && r.Applied == r.Last && g.step == nil && !r.Expecting() &&
+		r.Outgoing() == nil
 	var behind, short []uint64
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		peer := r.Peer(id)
@@ -64,43 +78,51 @@ func (n *node) tickLeader(r *replica) {
 		f := n.follower(r, id)
 		g.floor = min(g.floor, p.Match)
 		if p.Match < r.Last {
-			short, idle = append(short, id), idle && !n.alive(peer)
+			short = append(short, id)
+			idle = idle && !n.alive(peer)
 		}
 		if f.lags(n.now, p.Match, r.Applied, slices.Contains(r.behind, id)) {
 			behind = append(behind, id)
 		}
+		f.followBacklog(r, id, p.Match)
 		if !n.alive(peer) {
 			f.cancelCopy()
-		} else if f.missing || p.Next <= r.Base && n.now-f.heardAt < lagTicks {
-			// Also before it serves: this may be the follower without which it can commit nothing.
+		} else if f.missing || (p.Next <= r.Base && n.now-f.heardAt < lagTicks) {
+			// A leader copies even before it serves, since this may be the follower without which
+			// it can commit nothing.
 			n.beginCopy(r, peer, f)
 		}
-		// A silent node is timed by its link. A copy is a sign of life only if it is not refused at once.
-		if !n.alive(peer) || f.copying != nil && n.now-f.copying.beganAt > lagTicks {
+		// How long a silent node has been down is measured by its link, and not here. A running
+		// copy counts as a sign of life, unless it is refused at once.
+		if !n.alive(peer) || (f.copying != nil && n.now-f.copying.beganAt > lagTicks) {
 			f.heardAt = n.now
 		}
 		if down := n.now-f.heardAt > downTicks; down != f.down {
-			f.down, n.toReport[r] = down, true
+			f.down = down
+			n.reports.add(r)
 		}
 	})
-	if idle = idle && g.raft.BasicStatus().LeadTransferee == raft.None; idle {
+	idle = idle && g.raft.BasicStatus().LeadTransferee == raft.None
+	if idle {
 		behind = short
 	}
 	if !slices.Equal(behind, r.behind) {
-		r.behind, n.toReport[r] = behind, true
+		r.behind = behind
+		n.reports.add(r)
 	}
 	if idle && r.Majority(n.alive) {
-		n.rest(r)
+		n.quiesceGroup(r)
 	}
 }
 
-// lags says whether a follower counts as behind. A busy one is always a few entries short, so it is judged
-// by how long it takes to reach what was committed a moment ago.
+// lags says whether a follower counts as behind. In a busy range every follower is always a few
+// entries short, so it is judged by how long it takes to reach what was committed a moment ago.
 func (f *follower) lags(now tick, match, committed uint64, lagged bool) bool {
-	if f.owes == 0 || match >= f.owes {
-		reached := f.owes != 0 && now-f.owesSince <= lagTicks || match >= committed
-		f.owes, f.owesSince = committed, now
+	if f.lagTarget == 0 || match >= f.lagTarget {
+		reached := (f.lagTarget != 0 && now-f.lagTargetAt <= lagTicks) || match >= committed
+		f.lagTarget = committed
+		f.lagTargetAt = now
 		return lagged && !reached
 	}
-	return lagged || now-f.owesSince > lagTicks
+	return lagged || now-f.lagTargetAt > lagTicks
 }

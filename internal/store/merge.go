@@ -7,15 +7,18 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// The stages of a merge are drawn at shape.Merge. Every node that has one of the two ranges has the other, so
-// each leader learns how the other range stands from its own node, and any new leader can carry on from there.
+// The stages of a merge are drawn at rangedesc.Merge. The two ranges have separate Raft groups, and
+// often different leaders. But every node that has one of them has the other too. So each leader
+// learns the other range's stage from the replica on its own node, and any new leader can carry on
+// from there.
 
-// gatherTicks is how long a target waits for all of the source to freeze, before it lets the source serve again.
-const gatherTicks = 2 * ticksPerSecond
+// freezeWaitTicks is how long a target waits for all of the source to freeze, before it lets the
+// source serve again.
+const freezeWaitTicks = 2 * ticksPerSecond
 
 // offer is a merge command on its way from the source's leader to the target's.
 type offer struct {
@@ -24,12 +27,17 @@ type offer struct {
 	Fence       leadership.Fence
 }
 
-func (o offer) change() shape.Change {
-	return shape.Change{Kind: shape.Expect, Epoch: o.TargetEpoch, Merge: &shape.Merge{Source: o.Source}}
+func (o offer) change() rangedesc.Change {
+	return rangedesc.Change{
+		Kind:  rangedesc.Expect,
+		Epoch: o.TargetEpoch,
+		Merge: &rangedesc.Merge{Source: o.Source},
+	}
 }
 
-// gathering is a target's leader waiting for the source to freeze.
-type gathering struct {
+// freezeWait is the state of a target's leader while it waits for every replica of the source to
+// freeze.
+type freezeWait struct {
 	attempt  uint64
 	beganAt  tick
 	frozenOn []uint64
@@ -45,7 +53,8 @@ func (n *node) checkMerge(source *replica, into *metapb.Region) error {
 }
 
 func (n *node) makeOffer(source *replica, s *step) {
-	target, o := n.replicas[s.mergeInto.Id], offer{source.Region, s.mergeInto.RegionEpoch, s.fence}
+	target := n.replicas[s.mergeInto.Id]
+	o := offer{source.Region, s.mergeInto.RegionEpoch, s.fence}
 	if leader := target.Peer(target.Leader); leader == target.self {
 		n.takeOffer(target, o)
 	} else if leader != nil {
@@ -55,27 +64,33 @@ func (n *node) makeOffer(source *replica, s *step) {
 	}
 }
 
+// takeOffer begins a merge at the target's leader. It ignores an offer whose fence this node has
+// not had from the coordinator itself, because adopting a fence that a peer invented would cut the
+// node off from every coordinator for good. If the command was genuine, the coordinator repeats it.
 func (n *node) takeOffer(target *replica, o offer) {
-	if n.raiseFence(o.Fence); target.leads() {
+	if target.leads() && !n.fence.Before(o.Fence) {
 		n.beginStep(target, &step{change: o.change(), fence: o.Fence})
 	}
 }
 
-// driveMerge does this node's part in the next stage of a merge. It runs at every tick, so nothing needs a retry.
+// driveMerge does this node's part in the next stage of a merge. It runs at every tick, so nothing
+// needs a retry.
 func (n *node) driveMerge(target *replica) {
 	m := target.Merge
 	source := n.replicas[m.Source.Id]
-	// The source was on all these nodes when it was offered, so it is absent only after a change of its own.
-	movedOn := source == nil || source.Past(m.Source.RegionEpoch)
-	if n.held(target) || !target.Majority(n.alive) {
+	// The source was on all these nodes when it was offered. So if it is absent, or at a later
+	// epoch, it has changed since and cannot be merged.
+	movedOn := source == nil || source.IsPast(m.Source.RegionEpoch)
+	if n.mustAbstain(target) || !target.Majority(n.alive) {
 		return
 	}
 	switch { // The source's part. proposeStage does nothing on a node that does not lead it.
-	case movedOn || n.held(source):
+	case movedOn || n.mustAbstain(source):
+		// The source can take no part in this attempt, here and now.
 	case m.Abandoned:
-		n.proposeStage(source, shape.Thaw, m)
+		n.proposeStage(source, rangedesc.Thaw, m)
 	case !m.Same(source.Merge):
-		n.proposeStage(source, shape.Freeze, m)
+		n.proposeStage(source, rangedesc.Freeze, m)
 	case target.leads():
 		n.noteFrozen(target, n.id, m.Attempt)
 	case target.Peer(target.Leader) != nil:
@@ -83,58 +98,65 @@ func (n *node) driveMerge(target *replica) {
 		note.Index = m.Attempt
 		n.send(target.Peer(target.Leader).StoreId, note)
 	}
-	switch gathered := n.gather(target); { // The part of the target's leader.
-	case gathered == nil:
+	switch wait := n.awaitFreeze(target); { // The part of the target's leader.
+	case wait == nil:
+		// This node does not lead the target.
 	case m.Abandoned && movedOn:
-		n.proposeStage(target, shape.Release, m)
-	case !m.Abandoned && (movedOn || n.now-gathered.beganAt > gatherTicks):
-		n.proposeStage(target, shape.Abandon, m)
+		n.proposeStage(target, rangedesc.Release, m)
+	case !m.Abandoned && (movedOn || n.now-wait.beganAt > freezeWaitTicks):
+		n.proposeStage(target, rangedesc.Abandon, m)
 	}
 }
 
-// gather is nil unless r leads the target of a merge.
-func (n *node) gather(r *replica) *gathering {
+// awaitFreeze returns the wait for the present attempt, and begins it if need be. It returns nil
+// unless r leads the target of a merge.
+func (n *node) awaitFreeze(r *replica) *freezeWait {
 	if !r.leads() || !r.Expecting() || n.wake(r) == nil {
 		return nil
 	}
-	if g := r.group; g.gathering == nil || g.gathering.attempt != r.Merge.Attempt {
-		g.gathering = &gathering{attempt: r.Merge.Attempt, beganAt: n.now}
+	if g := r.group; g.freezeWait == nil || g.freezeWait.attempt != r.Merge.Attempt {
+		g.freezeWait = &freezeWait{attempt: r.Merge.Attempt, beganAt: n.now}
 	}
-	return r.group.gathering
+	return r.group.freezeWait
 }
 
+// noteFrozen records that the source is frozen on one more node, and proposes to absorb it once it
+// is frozen on all.
 func (n *node) noteFrozen(target *replica, node, attempt uint64) {
-	gathered := n.gather(target)
-	if gathered == nil || gathered.attempt != attempt {
+	wait := n.awaitFreeze(target)
+	if wait == nil || wait.attempt != attempt {
 		return
 	}
-	if !slices.Contains(gathered.frozenOn, node) {
-		gathered.frozenOn = append(gathered.frozenOn, node)
+	if !slices.Contains(wait.frozenOn, node) {
+		wait.frozenOn = append(wait.frozenOn, node)
 	}
-	if target.All(func(p *metapb.Peer) bool { return slices.Contains(gathered.frozenOn, p.StoreId) }) {
-		n.proposeStage(target, shape.Absorb, target.Merge)
+	if target.All(func(p *metapb.Peer) bool {
+		return slices.Contains(wait.frozenOn, p.StoreId)
+	}) {
+		n.proposeStage(target, rangedesc.Absorb, target.Merge)
 	}
 }
 
 // proposeStage does nothing unless r leads and is ready for the stage.
-func (n *node) proposeStage(r *replica, stage shape.Kind, m *shape.Merge) {
-	change := shape.Change{Kind: stage, Epoch: r.Region.RegionEpoch, Merge: m}
-	if _, err := r.After(change, 0); err == nil && r.leads() && n.wake(r) != nil && r.Applied >= r.group.changingUntil {
+func (n *node) proposeStage(r *replica, stage rangedesc.Kind, m *rangedesc.Merge) {
+	change := rangedesc.Change{Kind: stage, Epoch: r.Region.RegionEpoch, Merge: m}
+	_, err := r.After(change, 0)
+	if err == nil && r.leads() && n.wake(r) != nil && r.Applied >= r.group.changingUntil {
 		n.proposeChange(r, change, nil)
 	}
 }
 
-// absorb hands the source's data to the target, where it lies.
-func (n *node) absorb(target *replica, after *shape.Shape) {
+// absorb gives the source's keys to the target. No data moves, since both replicas are in one
+// database.
+func (n *node) absorb(target *replica, after *rangedesc.Descriptor) error {
 	source := n.replicas[target.Merge.Source.Id]
 	if source == nil || !target.Merge.Same(source.Merge) {
-		n.disk.fail(fmt.Errorf("range %d must absorb range %d, which is not frozen here: start with an empty directory",
-			target.id(), target.Merge.Source.Id))
-		return
+		return fmt.Errorf("range %d is not frozen here, to be absorbed", target.Merge.Source.Id)
 	}
 	after.Declared += source.Declared
-	target.Marks = target.Marks.Max(source.Marks)
-	n.bury(source)
+	target.Watermarks = target.Watermarks.Max(source.Watermarks)
+	n.dropWithTombstone(source)
+	return nil
 }
 
 // awaitedHere says whether r is frozen for a target on this node, which may yet need its data.

@@ -5,41 +5,72 @@ import (
 	"encoding/json"
 	"errors"
 
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// kind is what one replica has to say to another.
+// kind is the type of a message between storage nodes. The numbers are sent, so only add to the
+// end.
 type kind = uint64
 
 const (
-	// kindRaft carries a message of Raft's.
+	// kindRaft carries a message of Raft's. With a heartbeat, Index is the leader's commit index,
+	// or 0 from an older release.
 	kindRaft kind = iota + 1
 	// kindMissing answers for a replica that the node does not have.
 	kindMissing
-	// kindRemoved tells a replica that it is no longer part of its range. In both, Index and Term name a
-	// committed entry, if any is known.
+	// kindRemoved tells a replica that it is no longer part of its range. Here and in kindMissing,
+	// Index and Term name an entry that is known to be committed, if there is one.
 	kindRemoved
-	// kindRest lets a follower sleep, if its log ends at Index.
-	kindRest
-	// kindRouse asks a leader that may be asleep to attend to a follower.
-	kindRouse
-	// kindWitness asks for a replica's term without waking it, and kindWitnessed answers. Index names the round.
-	kindWitness
-	kindWitnessed
+	// kindQuiesce lets a follower quiesce, if its log ends at Index.
+	kindQuiesce
+	// kindWake asks a leader that may be quiesced to wake and attend to the sender. A node that has
+	// no such replica, or knows that the sender was removed, says so.
+	kindWake
+	// kindQuorumCheck asks for a replica's term without waking it, and kindQuorumReply answers.
+	// Index is the ID of the check.
+	kindQuorumCheck
+	kindQuorumReply
 	// kindOffer asks a range's leader to take in its neighbour, and carries an offer.
 	kindOffer
-	// kindFrozen tells a merge's target that the source is frozen on the sender's node. Index is the attempt.
+	// kindFrozen tells a merge's target that the source is frozen on the sender's node. Index is
+	// the attempt.
 	kindFrozen
-	// kindMissed is between nodes, and says that the sender took the receiver for dead and went on without it.
-	kindMissed
+	// kindPresumedDead is between nodes, and says that the sender took the receiver for dead and
+	// went on without it.
+	kindPresumedDead
+	// kindFollowing is between nodes. Its body lists the ID and term of each range in which the
+	// sender follows the receiver. Index is the sender's clock, and Floor echoes the receiver's.
+	kindFollowing
+	// kindRecoveryRequest asks a replica for its term and last entry, and kindRecoveryReply has
+	// them in its body. Index is the sender's diskState.idFloor, which ties the reply to one
+	// unverified start.
+	kindRecoveryRequest
+	kindRecoveryReply
+	// kindCutOff is between nodes, and says that the sender does not reach the coordinator. A
+	// receiver that does reach it answers with kindConnected.
+	kindCutOff
+	kindConnected
+	// kindProbe is between nodes, and kindProbed answers it with the same Index. The answer shows
+	// that its sender has not banned the receiver. See bancheck.go.
+	kindProbe
+	kindProbed
+	// kindHoldsRequest asks a node whether it has a replica of the route in its body. If it has,
+	// it returns the body in a kindHoldsReply. Range is the orphan's. See successors.go.
+	kindHoldsRequest
+	kindHoldsReply
 )
 
-// message is addressed to a replica of a range. From and To are replica IDs.
+// message is addressed to a replica of a range, and From and To are replica IDs. Kinds that are
+// between nodes leave those fields zero.
 type message struct {
 	Kind            kind
 	Range, From, To uint64
 	// Term and ConfVer are the sender's.
 	Term, ConfVer uint64
+	// Peers is the range's replicas at that ConfVer.
+	Peers []*metapb.Peer
 	// Floor is an index that every replica's log has reached, if the sender leads.
 	Floor uint64
 	Index uint64
@@ -50,18 +81,46 @@ func (m *message) numbers() []*uint64 {
 	return []*uint64{&m.Kind, &m.Range, &m.From, &m.To, &m.Term, &m.ConfVer, &m.Floor, &m.Index}
 }
 
-func (m message) encode() []byte { return append(appendNumbers(nil, m.numbers()...), m.Body...) }
-
-func decodeMessage(data []byte) (m message, err error) {
-	m.Body, err = readNumbers(data, m.numbers()...)
-	return m, err
+func (m message) encode() []byte {
+	listed := uint64(len(m.Peers))
+	data := appendNumbers(make([]byte, 0, 64+len(m.Body)), m.numbers()...)
+	data = appendNumbers(data, &listed)
+	for _, p := range m.Peers {
+		role := uint64(p.Role)
+		data = appendNumbers(data, &p.Id, &p.StoreId, &role)
+	}
+	return append(data, m.Body...)
 }
 
-// proposal is an entry in a range's log: a change of shape, or else a client's write.
+func decodeMessage(data []byte) (m message, err error) {
+	var listed uint64
+	data, err = readNumbers(data, append(m.numbers(), &listed)...)
+	if err != nil {
+		return m, err
+	}
+	if listed > maxListed {
+		return m, errors.New("a message lists more replicas than a range can have")
+	}
+	peers := make([]metapb.Peer, listed)
+	m.Peers = make([]*metapb.Peer, listed)
+	for i := range peers {
+		var role uint64
+		data, err = readNumbers(data, &peers[i].Id, &peers[i].StoreId, &role)
+		if err != nil {
+			return m, err
+		}
+		peers[i].Role = metapb.PeerRole(role)
+		m.Peers[i] = &peers[i]
+	}
+	m.Body = data
+	return m, nil
+}
+
+// proposal is an entry in a range's log: either a change of the descriptor, or a client's write.
 type proposal struct {
 	// ID lets the node that proposed it find who is waiting.
 	ID     uint64
-	Change *shape.Change
+	Change *rangedesc.Change
 	// Version is the epoch version by which the client routed Write.
 	Version uint64
 	Write   []byte
@@ -73,9 +132,11 @@ const (
 )
 
 func (p proposal) encode() []byte {
-	what, body := proposesWrite, p.Write
+	what := proposesWrite
+	body := p.Write
 	if p.Change != nil {
-		what, body = proposesChange, encodeJSON(p.Change)
+		what = proposesChange
+		body = encodeJSON(p.Change)
 	}
 	return append(appendNumbers(nil, &what, &p.ID, &p.Version), body...)
 }
@@ -85,10 +146,11 @@ func decodeProposal(data []byte) (p proposal, err error) {
 	body, err := readNumbers(data, &what, &p.ID, &p.Version)
 	switch {
 	case err != nil:
+		// The header is cut short, which is returned below.
 	case what == proposesWrite:
 		p.Write = body
 	case what == proposesChange:
-		p.Change = new(shape.Change)
+		p.Change = new(rangedesc.Change)
 		err = json.Unmarshal(body, p.Change)
 	default:
 		err = errors.New("a log entry was written by a newer version: upgrade this node")
@@ -96,7 +158,8 @@ func decodeProposal(data []byte) (p proposal, err error) {
 	return p, err
 }
 
-// encodeJSON is for what is rare and has structure. What is frequent is a row of numbers.
+// encodeJSON is for records that are rare and have structure. Frequent ones are written with
+// appendNumbers.
 func encodeJSON(value any) []byte {
 	data, err := json.Marshal(value)
 	if err != nil {
@@ -105,6 +168,8 @@ func encodeJSON(value any) []byte {
 	return data
 }
 
+// appendNumbers encodes a row of unsigned varints. It takes pointers, so that one list of fields
+// serves both it and readNumbers.
 func appendNumbers(to []byte, numbers ...*uint64) []byte {
 	for _, number := range numbers {
 		to = binary.AppendUvarint(to, *number)
@@ -115,7 +180,8 @@ func appendNumbers(to []byte, numbers ...*uint64) []byte {
 func readNumbers(data []byte, numbers ...*uint64) (rest []byte, err error) {
 	for _, number := range numbers {
 		var size int
-		if *number, size = binary.Uvarint(data); size <= 0 {
+		*number, size = binary.Uvarint(data)
+		if size <= 0 {
 			return nil, errors.New("a record is cut short")
 		}
 		data = data[size:]

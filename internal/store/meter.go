@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
@@ -17,15 +19,13 @@ const (
 	loadWindow = 5 * time.Second
 	maxSamples = 32
 	maxLatency = time.Minute
-	// latencyRequests is the fewest requests that a p99 is taken from, unless a whole loadWindow has fewer.
-	latencyRequests = 100
 )
 
 // traffic is one range's load in one window.
 type traffic struct {
 	readKeys, readBytes, writeKeys, writeBytes uint64
 	requests                                   int
-	// samples is an even sample of the positions that requests touched.
+	// samples is a reservoir sample of the positions that requests touched.
 	samples [][]byte
 }
 
@@ -39,7 +39,10 @@ type meter struct {
 }
 
 func newMeter() *meter {
-	return &meter{current: map[uint64]*traffic{}, latencies: hdrhistogram.New(1, maxLatency.Microseconds(), 2)}
+	return &meter{
+		current:   map[uint64]*traffic{},
+		latencies: hdrhistogram.New(1, maxLatency.Microseconds(), 2),
+	}
 }
 
 func (m *meter) add(id uint64, read, written mvcc.Load, took time.Duration) {
@@ -51,8 +54,10 @@ func (m *meter) add(id uint64, read, written mvcc.Load, took time.Duration) {
 		t = new(traffic)
 		m.current[id] = t
 	}
-	t.readKeys, t.readBytes = t.readKeys+uint64(read.Keys), t.readBytes+uint64(read.Bytes)
-	t.writeKeys, t.writeBytes = t.writeKeys+uint64(written.Keys), t.writeBytes+uint64(written.Bytes)
+	t.readKeys = t.readKeys + uint64(read.Keys)
+	t.readBytes = t.readBytes + uint64(read.Bytes)
+	t.writeKeys = t.writeKeys + uint64(written.Keys)
+	t.writeBytes = t.writeBytes + uint64(written.Bytes)
 	position := read.Position
 	if position == nil {
 		position = written.Position
@@ -75,25 +80,29 @@ func (m *meter) endWindow() (changed []uint64) {
 	for id := range m.last {
 		changed = append(changed, id)
 	}
-	if m.latencies.TotalCount() > 0 || len(m.current) == 0 {
-		m.takeLatency()
+	if len(m.current) == 0 {
+		m.p99 = 0
 	}
-	m.last, m.current = m.current, map[uint64]*traffic{}
+	m.last = m.current
+	m.current = map[uint64]*traffic{}
 	return changed
 }
 
+// takeLatency ends the interval that the next heartbeat tells of. The planner changes the rate of
+// copies for a few seconds to see whether latency follows, so the figure must be this fresh.
 func (m *meter) takeLatency() {
-	m.p99 = time.Duration(m.latencies.ValueAtQuantile(99)) * time.Microsecond
-	m.latencies.Reset()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.latencies.TotalCount() > 0 {
+		m.p99 = time.Duration(m.latencies.ValueAtQuantile(99)) * time.Microsecond
+		m.latencies.Reset()
+	}
 }
 
 // latency is the recent p99 of requests, or 0 if there were none.
 func (m *meter) latency() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.latencies.TotalCount() >= latencyRequests {
-		m.takeLatency()
-	}
 	return m.p99
 }
 
@@ -107,30 +116,54 @@ func (m *meter) of(id uint64) traffic {
 	return traffic{}
 }
 
+// forget drops the load of a range that has split. All of it may have gone to the other parts, and
+// the planner would split this one again, or take it for too hot to move.
+func (m *meter) forget(id uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.current, id)
+	delete(m.last, id)
+}
+
+// busiest returns up to limit ranges that had the most requests in the last window.
+func (m *meter) busiest(limit int) []uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	ids := slices.SortedFunc(maps.Keys(m.last), func(a, b uint64) int {
+		return m.last[b].requests - m.last[a].requests
+	})
+	return ids[:min(len(ids), limit)]
+}
+
 // total is the node's load in the last window.
 func (m *meter) total() (sum traffic) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, t := range m.last {
-		sum.readKeys, sum.readBytes = sum.readKeys+t.readKeys, sum.readBytes+t.readBytes
-		sum.writeKeys, sum.writeBytes = sum.writeKeys+t.writeKeys, sum.writeBytes+t.writeBytes
+		sum.readKeys = sum.readKeys + t.readKeys
+		sum.readBytes = sum.readBytes + t.readBytes
+		sum.writeKeys = sum.writeKeys + t.writeKeys
+		sum.writeBytes = sum.writeBytes + t.writeBytes
 	}
 	return sum
 }
 
-// busiestMiddle is the bound that comes nearest to halving a range's requests, or nil if all went to one key.
+// busiestMiddle is the bound that comes nearest to halving a range's requests, or nil if all went
+// to one key.
 func (t traffic) busiestMiddle(inside func(position []byte) bool) (middle []byte) {
 	var bounds [][]byte
 	for _, position := range t.samples {
-		if bound := mvcc.Bound(position); inside(bound) {
+		if bound := keycodec.Bound(position); inside(bound) {
 			bounds = append(bounds, bound)
 		}
 	}
 	slices.SortFunc(bounds, bytes.Compare)
 	best := 0
 	for i := 1; i < len(bounds); i++ {
-		if smaller := min(i, len(bounds)-i); smaller > best && !bytes.Equal(bounds[i-1], bounds[i]) {
-			middle, best = bounds[i], smaller
+		smaller := min(i, len(bounds)-i)
+		if smaller > best && !bytes.Equal(bounds[i-1], bounds[i]) {
+			middle = bounds[i]
+			best = smaller
 		}
 	}
 	return middle

@@ -7,20 +7,130 @@ import (
 )
 
 func TestEachSafeguardIsMissedWhenRemoved(t *testing.T) {
-	t.Parallel()
 	for test, edit := range map[string]mutant.Edit{
-		"TestWriteOvertakenByASplitIsNotApplied": {File: "apply.go", Old: "n.checkVersion(r, p.Version); err != nil", New: "error(nil); err != nil"},
-		"TestFenceOutlastsARestart":              {File: "step.go", Old: "case s.fence.Before(n.fence):", New: "case false:"},
-		"TestStepMustLeaveAHealthyMajority":      {File: "step.go", Old: "return after.Majority(healthy)", New: "return true"},
-		"TestDeposedLeaderServesNoRead":          {File: "read.go", Old: " && r.Majority(q.counts)", New: ""},
-		"TestLargeCopyReplacesLeftovers":         {File: "install.go", Old: "n.disk.deleteData(m.Shape)", New: ""},
-		"TestOldDiskIsExposedByTheMark":          {File: "doubt.go", Old: "if ok && marked > n.disk.writes", New: "if false"},
-		"TestOldDiskAfterARebootWaits":           {File: "doubt.go", Old: "return n.doubted && ", New: "return false && "},
+		"TestWriteOvertakenByASplitIsNotApplied": {
+			File: "apply.go",
+			Old:  "n.checkVersion(r, p.Version); err != nil",
+			New:  "error(nil); err != nil",
+		},
+		"TestFenceOutlastsARestart": {
+			File: "step.go",
+			Old:  "case s.fence.Before(n.fence):",
+			New:  "case false:",
+		},
+		"TestStepMustLeaveAHealthyMajority": {
+			File: "step.go",
+			Old:  "return after.Majority(healthy)",
+			New:  "return true",
+		},
+		"TestDeposedLeaderServesNoRead": {
+			File: "read.go",
+			Old:  " && r.Majority(q.counts)",
+			New:  "",
+		},
+		"TestLargeCopyReplacesLeftovers": {
+			File: "install.go",
+			Old:  "n.disk.deleteData(m.Descriptor)",
+			New:  "",
+		},
+		"TestOldDiskIsExposedByTheMarker": {
+			File: "incarnate.go", Old: "st.history.Check(stamp, 0);", New: "error(nil);",
+		},
+		"TestOldDiskAfterARebootWaits": {
+			File: "diskstate.go", Old: "d.idFloor == 0 || own == nil", New: "true",
+		},
+
+		"TestOneNodesWordDeletesNothing": {
+			File: "unknownsender.go",
+			Old:  "known >= 2",
+			New:  "known >= 1",
+		},
+		"TestFiveReplicasOutliveALostLeader": {
+			File: "logrecovery.go", Old: "order < 0 &&", New: "order < -1 &&",
+		},
+		"TestUnknownSenderCannotLeadOrCopy": {
+			File: "unknownsender.go", Old: "hasNode(h.introduced, node) ||", New: "true ||",
+		},
+		"TestOldDiskDoesNotChooseWhomToAsk": {
+			File: "receive.go", Old: "case n.abstainsForSender(r, m):", New: "case false:",
+		},
 	} {
 		t.Run(test, func(t *testing.T) {
 			t.Parallel()
 			edit.File = "internal/store/" + edit.File
 			mutant.Caught(t, "./internal/store", "^"+test, edit)
+		})
+	}
+}
+
+// TestSimulatorCatchesMutants has the safeguards whose loss the simulator soon notices.
+func TestEachRarelyNeededSafeguardIsMissedWhenRemoved(t *testing.T) {
+	const (
+		store = "./internal/store"
+		link  = "./internal/store/link"
+		core  = "./internal/incarnation"
+	)
+	for _, m := range []struct{ pkg, test, file, old, replacement string }{
+		{store, "TestSplitDoesNotBringBackARemovedReplica", "store/replica.go",
+			"return n.disk.getNumbers(key(keyTombstone",
+			"return false && n.disk.getNumbers(key(keyTombstone"},
+		{store, "TestCopyKeepsTheVote", "store/install.go",
+			"if old.Term >= p.Term {", "if false {"},
+		{store, "TestFrozenSourceIsSwept", "store/sweep.go",
+			" && !n.awaitedHere(r) {", " {"},
+		{store, "TestFrozenSourceIsSwept", "store/sweep.go",
+			"!r.mayStayQuiesced || r.Frozen()", "!r.mayStayQuiesced"},
+		{store, "TestMergedReplicaWithNoPartner", "store/successors.go",
+			"minSuccessorHolders = 2", "minSuccessorHolders = 1"},
+		{store, "TestMergedReplicaWithNoPartner", "store/successors.go",
+			"n.countParties(nodes) >=", "len(nodes) >="},
+		{store, "TestDatabaseOpensAfterAPowerCut", "store/disk.go",
+			" orderedFS{fs},", " fs,"},
+		{store, "TestWhoMustAttest", "store/diskstate.go",
+			" || isOnlyOverlap(s, own)", ""},
+		{store, "TestWhoMustAttest", "store/diskstate.go",
+			"needed := mayRemember ||", "needed := (false && mayRemember) ||"},
+		{store, "TestMarkerOfALiveProcess", "store/incarnate.go",
+			"if final &&", "if (final || true) &&"},
+		{store, "TestLaterListsAndCopies", "store/diskstate.go",
+			"if m.ConfVer <= r.Region.RegionEpoch.ConfVer {", "if true {"},
+		{store, "TestAttestationsInAdvance", "store/diskstate.go",
+			"inherits && generation ==", "generation =="},
+		{store, "TestAttestationsInAdvance", "store/diskstate.go",
+			"generation == n.history.Current.Generation {", "generation != 0 {"},
+		{store, "TestRecoveryLeavesOut", "store/logrecovery.go", "last = r.Applied", ""},
+		{store, "TestGivenUpPairWithoutTheCoordinatorServesNoRead", "store/ranges.go",
+			"!n.passesBanCheck(ctx, v.check, v.region)", "false"},
+		{store, "TestGivenUpPairWithoutTheCoordinatorAcknowledgesNoWrite", "store/ranges.go",
+			"!n.passesBanCheck(ctx, check, region)",
+			"false && !n.passesBanCheck(ctx, check, region)"},
+		{store, "TestGivenUpPairWithoutTheCoordinatorServesNoRead", "store/bancheck.go",
+			"return e.serial > arrival", "return e.serial > 0"},
+		{store, "TestGivenUpPairThatReachesEveryone", "store/bancheck.go",
+			" || isGone(answer.Store)", ""},
+		{store, "TestGivenUpPairThatReachesEveryone", "store/survey.go", "n.mesh.Ban(node)", ""},
+		{"./internal/store/kvapi", "TestAClientGetsPastALock", "store/kvapi/calls.go",
+			"s.clearExpiredPrimary(ctx, req.Context, reply.Errors)", ""},
+		{link, "TestNodeThatIsHeard", "store/link/mesh.go", "p.moveTo(s.remoteAddr)", ""},
+		{link, "TestPeerIsNotWelcomedUntil", "store/link/mesh.go",
+			"	if synced {", "	if synced || true {"},
+		{link, "TestOnlyTheNodesOwnSignature", "incarnation/stamp.go",
+			"if !h.Secret.Signed(remembered) {", "if false {"},
+		{link, "TestMessageOfAnEarlierRun", "incarnation/stamp.go",
+			"if m.StartStamp.Incarnation.Supersedes(startStamp.Incarnation) {", "if false {"},
+		{link, "TestMessageOfAnEarlierRun", "incarnation/stamp.go",
+			"if s.Incarnation != m.StartStamp.Incarnation {", "if false {"},
+		{core, "TestOnlyTheLastRunsOwnEnd", "incarnation/incarnation.go",
+			"if g.PreviousRun == 0 || g.PreviousRun != end.Run {", "if false {"},
+		{core, "TestOnlyTheLastRunsOwnEnd", "incarnation/incarnation.go",
+			"return g.PreviousEnd == end.Writes", "return true"},
+		{core, "TestOnlyTheLastRunsOwnEnd", "incarnation/incarnation.go",
+			"if previous.Generation != generation {", "if false {"},
+	} {
+		t.Run(m.test, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: "internal/" + m.file, Old: m.old, New: m.replacement}
+			mutant.Caught(t, m.pkg, "^"+m.test, edit)
 		})
 	}
 }

@@ -6,95 +6,97 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tidwall/btree"
-	"golang.org/x/time/rate"
-
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/store/link"
 )
 
-// tick is the loop's time. It paces retries and elections; no answer's correctness depends on it.
+// tick counts the loop's timer, which fires every 100 ms. It paces retries and elections. The
+// correctness of no answer depends on it.
 type tick int64
 
 const (
 	tickInterval        = 100 * time.Millisecond
 	ticksPerSecond tick = tick(time.Second / tickInterval)
 
-	// maxInbox bounds both the events that wait for the loop and those of one turn. Beyond it, senders wait.
+	// maxInbox bounds both the events that wait for the loop and those of one turn. Beyond it,
+	// senders wait.
 	maxInbox = 4096
-	// diskProbeTicks is how often an idle node writes anyway, so that a hung or slow disk shows.
+	// diskProbeTicks is how often even an idle node makes a synced write, so that a hung or slow
+	// disk is noticed.
 	diskProbeTicks = 2 * ticksPerSecond
 )
 
-// node is the replicas on one disk. One goroutine owns it and works in turns: it takes the events that have
-// arrived, makes all their changes in one batch, commits that, and only then lets anyone hear of them. So a
-// crash at any moment leaves whole turns, and a split or a merge is as atomic as a single write.
+// node is the replicas on one disk. One goroutine, the loop, owns it and works in turns: it takes
+// the events that have arrived, makes all their changes in one Pebble batch, commits that, and only
+// then sends messages and answers. So a crash at any moment leaves only whole turns on the disk,
+// and a split or a merge is as atomic as a single write.
 type node struct {
-	// These are fixed, or safe outside the loop.
+	// The fields of this first group never change, or are safe to use outside the loop.
 	Config
 	identity
-	id          uint64
-	coordinator *coordinator
-	mesh        *link.Mesh
-	meter       *meter
-	inbox       chan func()
-	stopped     chan struct{}
-	// reportsDue wakes the goroutine that sends reports.
-	reportsDue chan struct{}
-	// copyIn and copyOut pace all copies together, in declared bytes.
-	copyIn, copyOut *rate.Limiter
-	// errands is the goroutines that the loop has started, which end with errandCtx.
-	errands   sync.WaitGroup
-	errandCtx context.Context
+	id      uint64
+	history incarnation.History
+	// toldCoordinator is the highest count of synced writes that a heartbeat has carried.
+	toldCoordinator atomic.Uint64
+	coordinator     *coordinator
+	mesh            *link.Mesh
+	meter           *meter
+	bans            *banCheck
+	inbox           chan func()
+	stopped         chan struct{}
+	// background is the goroutines that the loop has started. They end with backgroundCtx.
+	background    sync.WaitGroup
+	backgroundCtx context.Context
+	// peersMayLie is set under TLS, where a peer's certificate may have been stolen. See halt.go.
+	peersMayLie bool
+
+	// All the rest belongs to the loop, unless its type says otherwise.
+	now tick
+	// lastID numbers proposals and quorum checks. It starts at random, so that an answer which was
+	// meant for an earlier process matches nothing.
+	lastID uint64
+	// outbox and afterCommitActions wait until the turn's batch has been committed.
+	outbox             []envelope
+	afterCommitActions []func()
 
 	disk *disk
-	mark *machine.Mark
-	// doubted says that the disk may be older than what this node has told others. See held.
-	doubted bool
-	// fence is the highest that any coordinator has shown, and is on the disk.
-	fence leadership.Fence
-	now   tick
-	// lastID numbers proposals and rounds. It starts at random, so that no answer to an earlier run matches.
-	lastID uint64
-	// patience is added to the silence after which another node is taken for dead.
-	patience, tickedAt time.Duration
-	// syncTime is a moving average of how long a synced batch takes.
+	// marker is the rollback marker: the last stamp, kept in the machine's memory.
+	marker *machine.StoreMarker
+	// stamp is for the last synced write. It counts no writes until mayHavePromised is set.
+	stamp incarnation.Stamp
+	// mayHavePromised is set once any replica has taken part in its range. Before that the node
+	// signs no write, so that a copy of the disk which never took part cannot make the original
+	// look old.
+	mayHavePromised bool
+	diskState       diskState
+	// syncTime is an exponentially weighted moving average of how long a synced batch takes.
 	syncTime time.Duration
 
-	replicas map[uint64]*replica
-	// byStart has the same replicas, which never overlap.
-	byStart                     *btree.BTreeG[*replica]
-	declared                    uint64
-	highestID, highestTimestamp uint64
-	// shared counts the ranges in common with each other node, and silent is those taken for dead.
-	shared map[uint64]int
-	silent map[uint64]bool
-	// registered says whether the coordinator listed a node, when it was last asked at listedAt.
-	registered map[uint64]bool
-	listedAt   tick
+	replicaSet
+	groups groupSet
+	peers  peerHealth
+	reads  readQueue
+	copies copyBudget
+	// highestTimestamp is the highest that any replica here has stored.
+	highestTimestamp uint64
+	// sealings counts the surveys of `meridian range recover` that have asked for a seal.
+	sealings int
+	// lookUps counts the requests for routes that are under way.
+	lookUps int
 
-	awake map[*replica]bool
-	// stirred is the replicas whose Raft group may have something to store, send or apply in this turn.
-	stirred map[*replica]bool
-	// restless is the sleepers that are waiting their turn to be woken.
-	restless map[*replica]bool
-	// merging is the targets of merges under way.
-	merging map[*replica]bool
-	// toReport is the ranges whose report is due, and reportLater those whose report could not be made or was rejected.
-	toReport, reportLater map[*replica]bool
-	// reads is the rounds that wait for witnesses, oldest first; unasked is those begun in this turn.
-	reads   map[*replica][]*readRound
-	unasked map[*replica]*readRound
-	// copiesIn is the ranges being received, by ID.
-	copiesIn  map[uint64]bool
-	copiesOut int
-
-	// outbox and afterwards wait for the turn's batch to be committed.
-	outbox     []envelope
-	afterwards []func()
+	// fence is the highest that any coordinator has shown. It is stored on the disk.
+	fence leadership.Fence
+	// recheckFor is the last coordinator that has demanded a quorum check before each report.
+	recheckFor   leadership.Fence
+	reports      reportQueue
+	confirmation confirmation
+	connectivity connectivity
+	nodeList     nodeList
 }
 
 type envelope struct {
@@ -106,36 +108,58 @@ var errStopped = errors.New("the storage node is stopping")
 
 func newNode(config Config, c *coordinator, who identity, d *disk) *node {
 	return &node{
-		Config: config, coordinator: c, identity: who, id: who.Node, disk: d, meter: newMeter(), lastID: rand.Uint64() >> 1,
-		inbox: make(chan func(), maxInbox), stopped: make(chan struct{}), reportsDue: make(chan struct{}, 1),
-		copyIn: newPace(config.CopyBytesPerS), copyOut: newPace(config.CopyBytesPerS),
-		replicas: map[uint64]*replica{}, byStart: btree.NewBTreeGOptions(startsBefore, btree.Options{NoLocks: true}),
-		shared: map[uint64]int{}, silent: map[uint64]bool{}, registered: map[uint64]bool{},
-		awake: map[*replica]bool{}, stirred: map[*replica]bool{}, restless: map[*replica]bool{},
-		merging: map[*replica]bool{}, toReport: map[*replica]bool{}, reportLater: map[*replica]bool{},
-		reads: map[*replica][]*readRound{}, unasked: map[*replica]*readRound{}, copiesIn: map[uint64]bool{},
+		Config:       config,
+		identity:     who,
+		id:           who.Node,
+		coordinator:  c,
+		meter:        newMeter(),
+		inbox:        make(chan func(), maxInbox),
+		stopped:      make(chan struct{}),
+		peersMayLie:  config.Identity != nil,
+		lastID:       rand.Uint64() >> 1,
+		disk:         d,
+		diskState:    newDiskState(),
+		replicaSet:   newReplicaSet(),
+		groups:       newGroupSet(),
+		peers:        newPeerHealth(),
+		reads:        newReadQueue(),
+		copies:       newCopyBudget(config.CopyBytesPerS),
+		reports:      newReportQueue(),
+		connectivity: connectivity{cutOffPeers: map[uint64]bool{}},
+		nodeList:     nodeList{registered: map[uint64]bool{}},
 	}
 }
 
-// load reads the replicas from the disk. Unless they were laid out a moment ago, each must ask what it has missed.
+// load reads the replicas from the disk. Unless they were laid out a moment ago, each may have
+// missed changes while the node was down, and is woken to find out.
 func (n *node) load(justLaidOut bool) error {
 	n.disk.getNumbers(key(keyFence), &n.fence.Generation, &n.fence.Term)
-	n.disk.each(keyShape, func(id uint64, value []byte) error {
-		s, err := decodeShape(value)
-		r := &replica{Shape: s, rested: justLaidOut, reportedTo: n.fence}
-		if err != nil || s.PeerOn(n.id) == nil || !n.disk.getNumbers(key(keyProgress, id), r.numbers()...) {
-			return fmt.Errorf("the record of range %d is damaged (%v): start with an empty directory", id, err)
+	n.disk.each(keyDescriptor, func(id uint64, value []byte) error {
+		s, err := decodeDescriptor(value)
+		r := &replica{Descriptor: s, mayStayQuiesced: justLaidOut, reportedTo: n.fence}
+		if err != nil || s.PeerOn(n.id) == nil ||
+			!n.disk.getNumbers(key(keyProgress, id), r.numbers()...) {
+			return fmt.Errorf(
+				"the record of range %d is damaged (%v): start with an empty directory", id, err)
 		}
 		n.index(r)
+		n.beginRecovery(r)
 		if !justLaidOut {
-			r.servesFrom, n.restless[r] = r.Last+1, true
+			r.servesFrom = r.Last + 1
+			n.groups.toWake[r] = true
+		}
+		return nil
+	})
+	n.disk.each(keySealed, func(id uint64, _ []byte) error {
+		if r := n.replicas[id]; r != nil {
+			r.sealed = true
 		}
 		return nil
 	})
 	return n.disk.err
 }
 
-// post has the loop run an event.
+// post queues an event for the loop, and does not wait for it to run.
 func (n *node) post(ctx context.Context, event func()) error {
 	select {
 	case n.inbox <- event:
@@ -147,7 +171,8 @@ func (n *node) post(ctx context.Context, event func()) error {
 	}
 }
 
-// call is post, and waits until the event's turn is committed. After an error the event may still be running.
+// call posts an event, and waits until its turn has been committed. After an error the event may
+// still run.
 func (n *node) call(ctx context.Context, event func()) error {
 	_, err := await(ctx, n, func(finish func(struct{})) {
 		event()
@@ -156,7 +181,8 @@ func (n *node) call(ctx context.Context, event func()) error {
 	return err
 }
 
-// await posts an event, and waits for the end of the turn in which it, or a later one, calls finish.
+// await posts an event, and waits for a result. The event, or a later one to which it passes
+// finish, supplies that result. It is delivered once that turn has been committed.
 func await[T any](ctx context.Context, n *node, event func(finish func(T))) (result T, err error) {
 	done := make(chan T, 1)
 	finish := func(result T) { n.afterCommit(func() { done <- result }) }
@@ -173,8 +199,12 @@ func await[T any](ctx context.Context, n *node, event func(finish func(T))) (res
 	}
 }
 
-func (n *node) afterCommit(action func()) { n.afterwards = append(n.afterwards, action) }
+func (n *node) afterCommit(action func()) {
+	n.afterCommitActions = append(n.afterCommitActions, action)
+}
 
+// send queues a message, which leaves once the turn's batch is committed. So no vote or
+// acknowledgement is sent before it is on the disk.
 func (n *node) send(to uint64, m message) { n.outbox = append(n.outbox, envelope{to, m}) }
 
 func (n *node) nextID() uint64 {
@@ -187,7 +217,7 @@ func (n *node) loop(ctx context.Context) error {
 	defer close(n.stopped)
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	n.tickedAt = n.Machine.Now()
+	n.peers.checkedAt = n.Machine.Now()
 	n.watch()
 	for {
 		select {
@@ -207,10 +237,13 @@ func (n *node) loop(ctx context.Context) error {
 	}
 }
 
+// endTurn runs Raft for the replicas that the turn has touched, commits the batch, and then
+// releases all that was waiting for the commit.
 func (n *node) endTurn() error {
-	n.askWitnesses()
-	for len(n.stirred) > 0 && n.disk.err == nil {
-		for r := range n.stirred {
+	n.bans.sendProbes()
+	n.sendQuorumChecks()
+	for len(n.groups.ready) > 0 && n.disk.err == nil {
+		for r := range n.groups.ready {
 			n.advance(r)
 		}
 	}
@@ -221,33 +254,37 @@ func (n *node) endTurn() error {
 		n.mesh.Send(e.to, e.message.encode())
 	}
 	n.serveReads()
-	for _, action := range n.afterwards {
+	for _, action := range n.afterCommitActions {
 		action()
 	}
 	clear(n.outbox)
-	clear(n.afterwards)
-	n.outbox, n.afterwards = n.outbox[:0], n.afterwards[:0]
-	if len(n.toReport) > 0 {
-		signal(n.reportsDue)
+	clear(n.afterCommitActions)
+	n.outbox = n.outbox[:0]
+	n.afterCommitActions = n.afterCommitActions[:0]
+	if len(n.reports.due) > 0 {
+		n.reports.wakeSender()
 	}
 	return nil
 }
 
+// commit writes the batch. A synced batch also stores the stamps that peers have sent, and gets a
+// new stamp of this node, which every later message carries.
 func (n *node) commit() error {
 	if !n.disk.mustSync {
 		return n.disk.commit()
 	}
-	n.mesh.Unsaved(func(node uint64, m link.Memory) { n.disk.setNumbers(key(keyMemory, node), &m.Spell, &m.Run, &m.Writes) })
+	n.mesh.Unsaved(n.savePeerRecord)
 	began := n.Machine.Now()
 	if err := n.disk.commit(); err != nil {
 		return err
 	}
-	n.syncTime += (min(n.Machine.Now()-began, 3*slowSync) - n.syncTime) / 8 // One hiccup is not slowness.
-	n.mesh.Wrote(n.disk.writes)
-	if n.doubted {
-		return nil // A mark would tell the next run that this disk had been found current.
+	// The sample is capped, so that a single stall does not make the node call itself slow.
+	n.syncTime += (min(n.Machine.Now()-began, 3*slowSync) - n.syncTime) / 8
+	if err := n.stampDisk(); err != nil {
+		return err
 	}
-	return n.mark.Move(n.disk.writes)
+	n.mesh.Wrote(n.stamp)
+	return nil
 }
 
 func (n *node) tick() {
@@ -258,15 +295,20 @@ func (n *node) tick() {
 	if n.now%diskProbeTicks == 0 {
 		n.disk.mustSync = true
 	}
-	n.weighDoubt()
+	n.tickDiskState()
+	n.tickRecoveries()
 	n.checkNodes()
-	n.wakeRestless()
-	for r := range n.awake {
+	n.wakeScheduled()
+	for r := range n.groups.awake {
 		n.tickGroup(r)
 	}
 	for target := range n.merging {
 		n.driveMerge(target)
 	}
+	n.tickCutOff()
+	n.tickLoans()
+	n.reportForCutOffPeers()
 	n.tickReads()
 	n.tickReports()
+	n.tickConfirmation()
 }

@@ -15,14 +15,16 @@ import (
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// ranges is the way from clients' goroutines into the loop of whichever node the process is running.
+// ranges implements kvapi.Ranges. It carries each request from its client's goroutine into the loop
+// of whichever node the process is running.
 type ranges struct {
 	// mu is held for reading by every call, so that no snapshot outlives its database.
 	mu   sync.RWMutex
 	node *node
 }
 
-// serve takes nil once the node has stopped.
+// serve sets the node that takes requests. It is called with nil once that node has stopped, and
+// then waits for the requests that are still running.
 func (s *ranges) serve(n *node) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,59 +41,81 @@ func (s *ranges) with(use func(*node) error) error {
 }
 
 // Read implements kvapi.Ranges.
-func (s *ranges) Read(ctx context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) (mvcc.Load, error)) error {
+func (s *ranges) Read(
+	ctx context.Context, route kvapi.Route, use func(pebble.Reader, mvcc.Range) (mvcc.Load, error),
+) error {
 	return s.with(func(n *node) error {
 		began := n.Machine.Now()
-		v := n.view(ctx, route)
+		v := n.readSnapshot(ctx, route)
 		if v.err != nil {
 			return v.err
 		}
 		defer v.snapshot.Close()
+		if !n.passesBanCheck(ctx, v.check, v.region) {
+			return refusal(errorpb.Error{NotLeader: &errorpb.NotLeader{RegionId: route.RegionId}})
+		}
 		load, err := use(v.snapshot, v.data)
 		n.meter.add(route.RegionId, load, mvcc.Load{}, n.Machine.Now()-began)
 		return err
 	})
 }
 
-func (n *node) view(ctx context.Context, route kvapi.Route) view {
-	done := make(chan view, 1)
+func (n *node) readSnapshot(ctx context.Context, route kvapi.Route) readResult {
+	done := make(chan readResult, 1)
 	if err := n.post(ctx, func() {
-		if r, err := n.follow(route); err != nil {
-			done <- view{err: err}
+		if r, err := n.replicaFor(route); err != nil {
+			done <- readResult{err: err}
 		} else {
-			n.beginRead(r, read{route.RegionEpoch.GetVersion(), done})
+			n.beginRead(r, read{route.RegionEpoch.GetVersion(), n.beginBanCheck(r), done})
 		}
 	}); err != nil {
-		return view{err: err}
+		return readResult{err: err}
 	}
-	select { // Not on ctx: the round ends soon in any case, and its snapshot must be closed.
+	// This does not wait for ctx. The check ends soon in any case, and its snapshot must be closed.
+	select {
 	case v := <-done:
 		return v
 	case <-n.stopped:
 		if len(done) > 0 {
 			return <-done
 		}
-		return view{err: errStopped}
+		return readResult{err: errStopped}
 	}
 }
 
 // Propose implements kvapi.Ranges.
-func (s *ranges) Propose(ctx context.Context, route kvapi.Route, command []byte) (written mvcc.Result, err error) {
+func (s *ranges) Propose(
+	ctx context.Context, route kvapi.Route, command []byte,
+) (written mvcc.Result, err error) {
 	err = s.with(func(n *node) error {
 		began := n.Machine.Now()
-		result := n.at(ctx, route, func(r *replica, finish func(outcome)) {
-			n.propose(r, proposal{Version: route.RegionEpoch.GetVersion(), Write: command}, finish)
+		var check pendingCheck
+		var region *metapb.Region
+		result := n.withReplica(ctx, route, func(r *replica, finish func(outcome)) {
+			check = n.beginBanCheck(r)
+			write := proposal{Version: route.RegionEpoch.GetVersion(), Write: command}
+			n.propose(r, write, func(result outcome) {
+				region = r.Region
+				finish(result)
+			})
 		})
-		if written = result.written; result.err == nil {
-			n.meter.add(route.RegionId, mvcc.Load{}, written.Load, n.Machine.Now()-began)
+		if result.err != nil {
+			return result.err
 		}
-		return result.err
+		if !n.passesBanCheck(ctx, check, region) {
+			return errOutcomeUnknown
+		}
+		written = result.written
+		n.meter.add(route.RegionId, mvcc.Load{}, written.Load, n.Machine.Now()-began)
+		return nil
 	})
 	return written, err
 }
 
 // Split implements kvapi.Ranges.
-func (s *ranges) Split(ctx context.Context, route kvapi.Route, bounds [][]byte) (pieces []*metapb.Region, err error) {
+func (s *ranges) Split(
+	ctx context.Context, route kvapi.Route, bounds [][]byte,
+) (pieces []*metapb.Region, err error) {
 	err = s.with(func(n *node) error {
 		region, err := n.regionOf(ctx, route)
 		if err != nil {
@@ -101,7 +125,7 @@ func (s *ranges) Split(ctx context.Context, route kvapi.Route, bounds [][]byte) 
 		if err != nil {
 			return err
 		}
-		result := n.at(ctx, route, func(r *replica, finish func(outcome)) {
+		result := n.withReplica(ctx, route, func(r *replica, finish func(outcome)) {
 			n.beginStep(r, &step{change: change, fence: n.fence, finish: finish})
 		})
 		pieces = result.regions
@@ -115,7 +139,11 @@ func (s *ranges) Leading(position []byte) (route kvapi.Route, ok bool) {
 	err := s.with(func(n *node) error {
 		return n.call(context.Background(), func() {
 			if r := n.replicaAt(position); r != nil && r.leads() {
-				route = &kvrpcpb.Context{RegionId: r.id(), RegionEpoch: r.Region.RegionEpoch, Peer: r.self}
+				route = &kvrpcpb.Context{
+					RegionId:    r.id(),
+					RegionEpoch: r.Region.RegionEpoch,
+					Peer:        r.self,
+				}
 			}
 		})
 	})
@@ -130,10 +158,12 @@ func (s *ranges) stats(ctx context.Context) (stats *pdpb.StoreStats, err error) 
 	return stats, err
 }
 
-// at has the loop act on the replica at the end of a route, and waits for the outcome.
-func (n *node) at(ctx context.Context, route kvapi.Route, act func(r *replica, finish func(outcome))) outcome {
+// withReplica has the loop act on the replica that a route names, and waits for the outcome.
+func (n *node) withReplica(
+	ctx context.Context, route kvapi.Route, act func(r *replica, finish func(outcome)),
+) outcome {
 	result, err := await(ctx, n, func(finish func(outcome)) {
-		if r, err := n.follow(route); err != nil {
+		if r, err := n.replicaFor(route); err != nil {
 			finish(outcome{err: err})
 		} else {
 			act(r, finish)
@@ -146,23 +176,35 @@ func (n *node) at(ctx context.Context, route kvapi.Route, act func(r *replica, f
 }
 
 func (n *node) regionOf(ctx context.Context, route kvapi.Route) (*metapb.Region, error) {
-	result := n.at(ctx, route, func(r *replica, finish func(outcome)) { finish(outcome{regions: []*metapb.Region{r.Region}}) })
+	result := n.withReplica(ctx, route, func(r *replica, finish func(outcome)) {
+		finish(outcome{regions: []*metapb.Region{r.Region}})
+	})
 	if result.err != nil {
 		return nil, result.err
 	}
 	return result.regions[0], nil
 }
 
-// follow returns the replica at the end of a route, or the refusal from which a client will find a better one.
-func (n *node) follow(route kvapi.Route) (*replica, error) {
+// replicaFor returns the replica that a route names, if that may serve the request. Otherwise it
+// returns the region error from which a client will find a better route.
+func (n *node) replicaFor(route kvapi.Route) (*replica, error) {
 	if node := route.GetPeer().GetStoreId(); node != n.id {
-		return nil, refusal(errorpb.Error{StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: node, ActualStoreId: n.id}})
+		return nil, refusal(errorpb.Error{
+			StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: node, ActualStoreId: n.id},
+		})
+	}
+	if cluster := route.ClusterId; cluster != 0 && cluster != n.Cluster {
+		return nil, refusal(errorpb.Error{
+			Message:       "this storage node is of another cluster",
+			StoreNotMatch: &errorpb.StoreNotMatch{RequestStoreId: n.id},
+		})
 	}
 	r := n.replicas[route.RegionId]
 	if r == nil {
-		return nil, refusal(errorpb.Error{RegionNotFound: &errorpb.RegionNotFound{RegionId: route.RegionId}})
+		return nil, refusal(
+			errorpb.Error{RegionNotFound: &errorpb.RegionNotFound{RegionId: route.RegionId}})
 	}
-	if !r.leads() || n.held(r) || !r.Majority(n.alive) {
+	if !r.leads() || n.mustAbstain(r) || !r.Majority(n.alive) || n.cannotPassBanCheck(r) {
 		return nil, n.notLeader(r)
 	}
 	return r, n.checkVersion(r, route.RegionEpoch.GetVersion())
@@ -176,25 +218,31 @@ func (n *node) checkVersion(r *replica, version uint64) error {
 	return nil
 }
 
+// staleRoute is the error EpochNotMatch, with the ranges that a client should use instead.
 func (n *node) staleRoute(r *replica) error {
-	// Of a frozen range it says nothing, which makes the client pause and ask the coordinator.
+	// For a range that is frozen in a merge it lists none, which makes the client pause and ask the
+	// coordinator.
 	var current []*metapb.Region
 	if !r.Frozen() {
 		current = append(current, r.Region)
-		if next := n.replicaAt(r.Region.EndKey); next != nil && len(r.Region.EndKey) > 0 && next.leads() {
+		next := n.replicaAt(r.Region.EndKey)
+		if next != nil && len(r.Region.EndKey) > 0 && next.leads() {
 			current = append(current, next.Region)
 		}
 	}
-	// Nor does it name a node that has yet to register: client-go would look it up, and give it up for good.
+	// It also leaves out ranges on a node that has yet to register. client-go would look that node
+	// up, fail, and give it up for good.
 	current = slices.DeleteFunc(current, func(region *metapb.Region) bool {
-		return slices.ContainsFunc(region.Peers, func(p *metapb.Peer) bool { return !n.mesh.Knows(p.StoreId) })
+		return slices.ContainsFunc(region.Peers, func(p *metapb.Peer) bool {
+			return !n.mesh.Knows(p.StoreId)
+		})
 	})
 	return refusal(errorpb.Error{EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: current}})
 }
 
 func (n *node) notLeader(r *replica) error {
 	leader := r.Peer(r.Leader)
-	if leader == r.self || leader != nil && !n.alive(leader) {
+	if leader == r.self || (leader != nil && !n.alive(leader)) {
 		leader = nil
 	}
 	return refusal(errorpb.Error{NotLeader: &errorpb.NotLeader{RegionId: r.id(), Leader: leader}})

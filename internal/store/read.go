@@ -10,126 +10,87 @@ import (
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// A read is served once a majority has reported no later term, at some moment after the read arrived. That is
-// Raft's read index, with no clock in it, but asked outside Raft so that a sleeping range need not wake.
+// A leader may have been deposed without knowing it, so it cannot simply read its own data. It
+// serves a read once a majority has reported no later term, at some moment after the read arrived.
+// That is Raft's ReadIndex, and involves no clock. This quorum check uses messages of its own and
+// not the Raft library, so that a quiesced range need not wake for a read.
 
 const (
+	// askAgainTicks is how often a check is sent again to the replicas that have not replied.
 	askAgainTicks = 2
-	// roundTicks is how long witnesses are waited for, before the client is sent to look for another leader.
-	roundTicks = 2 * ticksPerSecond
+	// quorumCheckTicks is how long a majority is waited for, before the client is sent to look for
+	// another leader.
+	quorumCheckTicks = 2 * ticksPerSecond
 )
 
-// round is one question to all replicas of a range: what is your term?
-type round struct {
+// quorumCheck asks all replicas of a range for their term. Reads use it, and so do commands and
+// some reports.
+type quorumCheck struct {
 	id      uint64
 	beganAt tick
 	// agreed is the replicas that have answered with no later term than the leader's.
 	agreed []uint64
 }
 
-func (n *node) newRound(r *replica) round {
-	return round{id: n.nextID(), beganAt: n.now, agreed: []uint64{r.self.Id}}
+func (n *node) newQuorumCheck(r *replica) quorumCheck {
+	return quorumCheck{id: n.nextID(), beganAt: n.now, agreed: []uint64{r.self.Id}}
 }
 
-func (q *round) counts(p *metapb.Peer) bool { return slices.Contains(q.agreed, p.Id) }
+func (q *quorumCheck) counts(p *metapb.Peer) bool { return slices.Contains(q.agreed, p.Id) }
 
-// ask does not wait for the turn's batch: the question promises nothing.
-func (n *node) ask(r *replica, q *round) {
+// sendQuorumCheck asks the replicas that have yet to reply. It does not wait for the turn's batch
+// to be committed, since the request promises nothing.
+func (n *node) sendQuorumCheck(r *replica, q *quorumCheck) {
 	for _, p := range r.Region.Peers {
 		if !q.counts(p) {
-			m := r.message(kindWitness, p.Id)
+			m := r.message(kindQuorumCheck, p.Id)
 			m.Index = q.id
 			n.mesh.Send(p.StoreId, m.encode())
 		}
 	}
 }
 
-// readRound is the reads of one range that arrived in one turn.
-type readRound struct {
-	round
+// readBatch is the reads of one range that arrived in one turn. They share a quorum check.
+type readBatch struct {
+	quorumCheck
 	reads []read
 }
 
 type read struct {
 	version uint64
+	check   pendingCheck
 	// done has room for the one result.
-	done chan<- view
+	done chan<- readResult
 }
 
-// view is a range's data at one moment, or the reason why not. Whoever receives it closes the snapshot.
-type view struct {
+// readResult is a snapshot of a range's data, or the reason why there is none. Whoever receives it
+// must close the snapshot.
+type readResult struct {
 	snapshot *pebble.Snapshot
 	data     mvcc.Range
-	err      error
+	// region is the range at that moment, and check must pass before the data is used.
+	region *metapb.Region
+	check  pendingCheck
+	err    error
 }
 
-func (n *node) beginRead(r *replica, rd read) {
-	if !r.serves() {
-		n.wake(r)
-	}
-	q := n.unasked[r]
-	if q == nil {
-		q = &readRound{round: n.newRound(r)}
-		n.unasked[r], n.reads[r] = q, append(n.reads[r], q)
-	}
-	q.reads = append(q.reads, rd)
+// readQueue is the reads that wait for their quorum checks.
+type readQueue struct {
+	// waiting has each replica's batches, oldest first, and no empty lists.
+	waiting map[*replica][]*readBatch
+	// unsent is the batches that were begun in this turn. Their checks leave at its end, and until
+	// then further reads may join them. A read must never join a check that has left.
+	unsent map[*replica]*readBatch
 }
 
-func (n *node) askWitnesses() {
-	for r, q := range n.unasked {
-		n.ask(r, &q.round)
-	}
-	clear(n.unasked)
+func newReadQueue() readQueue {
+	return readQueue{waiting: map[*replica][]*readBatch{}, unsent: map[*replica]*readBatch{}}
 }
 
-func (n *node) witnessed(r *replica, from *metapb.Peer, m message) {
-	if m.Term > r.Term {
-		// Raft answers a leader of an old term in just this way.
-		news := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &m.From, To: &m.To, Term: &m.Term}
-		n.stepRaft(r, from, news, 0)
-		return
-	}
-	for _, q := range n.reads[r] {
-		if q.id == m.Index {
-			q.agreed = append(q.agreed, m.From)
-		}
-	}
-	if g := r.group; g != nil && g.step != nil && g.step.id == m.Index {
-		g.step.agreed, n.stirred[r] = append(g.step.agreed, m.From), true
-	}
-}
-
-// serveReads runs after the turn's batch is committed, when the database matches the replicas.
-func (n *node) serveReads() {
-	for r := range n.reads {
-		n.endRounds(r, func(q *readRound) bool { return r.serves() && r.Majority(q.counts) }, func(rd read) view {
-			if err := n.checkVersion(r, rd.version); err != nil {
-				return view{err: err}
-			}
-			return view{snapshot: n.disk.db.NewSnapshot(), data: r.data()}
-		})
-	}
-}
-
-func (n *node) tickReads() {
-	for r, rounds := range n.reads {
-		for _, q := range rounds {
-			if (n.now-q.beganAt)%askAgainTicks == 0 {
-				n.ask(r, &q.round)
-			}
-		}
-		n.endRounds(r, func(q *readRound) bool { return n.now-q.beganAt > roundTicks }, func(read) view { return view{err: n.notLeader(r)} })
-	}
-}
-
-func (n *node) refuseReads(r *replica) {
-	delete(n.unasked, r)
-	n.endRounds(r, func(*readRound) bool { return true }, func(read) view { return view{err: n.notLeader(r)} })
-}
-
-func (n *node) endRounds(r *replica, over func(*readRound) bool, result func(read) view) {
-	n.reads[r] = slices.DeleteFunc(n.reads[r], func(q *readRound) bool {
-		if !over(q) {
+// end answers, with result, the reads in those of r's batches that isOver selects.
+func (rq *readQueue) end(r *replica, isOver func(*readBatch) bool, result func(read) readResult) {
+	rq.waiting[r] = slices.DeleteFunc(rq.waiting[r], func(q *readBatch) bool {
+		if !isOver(q) {
 			return false
 		}
 		for _, rd := range q.reads {
@@ -137,7 +98,92 @@ func (n *node) endRounds(r *replica, over func(*readRound) bool, result func(rea
 		}
 		return true
 	})
-	if len(n.reads[r]) == 0 {
-		delete(n.reads, r)
+	if len(rq.waiting[r]) == 0 {
+		delete(rq.waiting, r)
 	}
+}
+
+func (n *node) beginRead(r *replica, rd read) {
+	if !r.serves() {
+		n.wake(r)
+	}
+	q := n.reads.unsent[r]
+	if q == nil {
+		q = &readBatch{quorumCheck: n.newQuorumCheck(r)}
+		n.reads.unsent[r] = q
+		n.reads.waiting[r] = append(n.reads.waiting[r], q)
+	}
+	q.reads = append(q.reads, rd)
+}
+
+func (n *node) sendQuorumChecks() {
+	for r, q := range n.reads.unsent {
+		n.sendQuorumCheck(r, &q.quorumCheck)
+	}
+	clear(n.reads.unsent)
+}
+
+// noteQuorumReply counts a reply for whichever check it answers. A reply with a later term deposes
+// the leader.
+func (n *node) noteQuorumReply(r *replica, from *metapb.Peer, m message) {
+	if m.Term > r.Term {
+		// This is the message with which Raft itself answers a leader of an old term.
+		news := &raftpb.Message{
+			Type: raftpb.MsgAppResp.Enum(),
+			From: &m.From,
+			To:   &m.To,
+			Term: &m.Term,
+		}
+		n.stepRaft(r, from, news, 0)
+		return
+	}
+	for _, q := range n.reads.waiting[r] {
+		if q.id == m.Index {
+			q.agreed = append(q.agreed, m.From)
+		}
+	}
+	n.noteRecheck(r, m)
+	if g := r.group; g != nil && g.step != nil && g.step.id == m.Index {
+		g.step.agreed = append(g.step.agreed, m.From)
+		n.groups.ready[r] = true
+	}
+}
+
+// serveReads answers the reads whose check has passed. It runs after the turn's batch is committed,
+// so that a snapshot of the database has all that the replicas have applied.
+func (n *node) serveReads() {
+	for r := range n.reads.waiting {
+		n.reads.end(r, func(q *readBatch) bool { return r.serves() && r.Majority(q.counts) },
+			func(rd read) readResult {
+				if err := n.checkVersion(r, rd.version); err != nil {
+					return readResult{err: err}
+				}
+				snapshot := n.disk.db.NewSnapshot()
+				return readResult{
+					snapshot: snapshot,
+					data:     r.data(),
+					region:   r.Region,
+					check:    rd.check,
+				}
+			})
+	}
+}
+
+func (n *node) tickReads() {
+	for r, rounds := range n.reads.waiting {
+		for _, q := range rounds {
+			if (n.now-q.beganAt)%askAgainTicks == 0 {
+				n.sendQuorumCheck(r, &q.quorumCheck)
+			}
+		}
+		n.reads.end(r, func(q *readBatch) bool { return n.now-q.beganAt > quorumCheckTicks },
+			func(read) readResult { return readResult{err: n.notLeader(r)} })
+	}
+}
+
+func (n *node) refuseReads(r *replica) {
+	delete(n.reads.unsent, r)
+	n.reads.end(r, func(*readBatch) bool { return true }, func(read) readResult {
+		return readResult{err: n.notLeader(r)}
+	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"errors"
+	"log/slog"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,7 +20,19 @@ func (n *node) receive(from uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return n.post(n.errandCtx, func() { n.deliver(&metapb.Peer{Id: m.From, StoreId: from}, m, inner) })
+	// Probes bypass the loop, so that they do not wait for its disk. The mesh neither delivers
+	// anything from a banned node, nor sends anything to one.
+	switch m.Kind {
+	case kindProbe:
+		n.mesh.Send(from, message{Kind: kindProbed, Index: m.Index}.encode())
+		return nil
+	case kindProbed:
+		n.bans.noteProbed(from, m.Index)
+		return nil
+	}
+	return n.post(n.backgroundCtx, func() {
+		n.deliver(&metapb.Peer{Id: m.From, StoreId: from}, m, inner)
+	})
 }
 
 func decodeRaft(m message) (*raftpb.Message, error) {
@@ -28,58 +41,98 @@ func decodeRaft(m message) (*raftpb.Message, error) {
 		return nil, err
 	}
 	switch inner.GetType() {
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+		raftpb.MsgTimeoutNow,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
-		if inner.GetTerm() != 0 && inner.GetFrom() == m.From && inner.GetTo() == m.To && m.From != m.To {
+		addressed := inner.GetFrom() == m.From && inner.GetTo() == m.To && m.From != m.To
+		if inner.GetTerm() != 0 && addressed && isWellFormed(inner) {
 			return inner, nil
 		}
 	}
-	return nil, errors.New("a Raft message is of a kind that nodes do not send, or wrongly addressed")
+	return nil, errors.New(
+		"a Raft message is of a kind that nodes do not send, or wrongly addressed")
 }
 
+// deliver decides whether a message may reach its replica. The order of the cases matters: each one
+// relies on those above it having been ruled out.
 func (n *node) deliver(from *metapb.Peer, m message, inner *raftpb.Message) {
 	r := n.replicas[m.Range]
+	if r != nil && m.Kind == kindMissing {
+		r.noteMissing(from)
+	}
 	switch {
-	case m.Kind == kindMissed:
-		n.wasMissed(from.StoreId)
+	case m.Kind == kindPresumedDead:
+		n.wasPresumedDead(from.StoreId)
+	case m.Kind == kindCutOff:
+		n.answerCutOff(from.StoreId)
+	case m.Kind == kindConnected:
+		n.noteConnected(from.StoreId)
+	case m.Kind == kindFollowing:
+		n.noteFollowing(from.StoreId, m)
+	case m.Kind == kindRecoveryRequest:
+		n.answerRecovery(from, m)
+	case m.Kind == kindHoldsRequest:
+		n.answerHolds(from.StoreId, m)
+	case m.Kind == kindHoldsReply && r != nil:
+		r.noteHolder(from.StoreId, m.Body)
 	case r == nil || r.self.Id != m.To:
-		// Only a copy makes a replica: one made by a message could vote without knowing its range.
-		if t := inner.GetType(); t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgPreVote {
+		// A message never creates a replica. Only a copy does, since a replica without a descriptor
+		// could vote without knowing its range.
+		t := inner.GetType()
+		if t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgPreVote ||
+			m.Kind == kindWake {
 			n.answerMissing(from, m)
 		}
 	case r.Peer(from.Id) != nil && r.Peer(from.Id).StoreId != from.StoreId:
-		// A node speaks only for its own replicas.
+		// The sender claims a replica that is on another node, so it is ignored.
 	case m.Kind == kindRemoved:
-		n.leave(r, entryID{m.Index, m.Term}, "another replica knows of its removal")
-	case n.held(r):
-	case m.Kind != kindMissing && r.Peer(from.Id) == nil && m.ConfVer < r.Region.RegionEpoch.ConfVer:
-		n.dismiss(r, from)
+		if n.knows(r, from.StoreId) {
+			n.noteRemoval(r, from.StoreId, entryID{m.Index, m.Term})
+		}
+	case m.Kind == kindRecoveryReply:
+		n.noteRecoveryReply(r, from.StoreId, m)
+	case n.mustAbstain(r):
+		// The replica is halted or sealed, or waits for its peers to attest the disk.
+	case m.Kind != kindMissing && r.Peer(from.Id) == nil &&
+		m.ConfVer < r.Region.RegionEpoch.ConfVer:
+		n.notifyRemoved(r, from)
+	case !n.knows(r, from.StoreId) && !n.isStranded(r):
+		slog.Debug("ignored a node that is not known to have a replica", "node", n.id,
+			"range", r.id())
+	case n.abstainsForSender(r, m):
+		// The sender's list of replicas names a node that has yet to attest the disk.
 	default:
+		n.noteList(r, from.StoreId, m)
 		n.handle(r, from, m, inner)
 	}
 }
 
+// handle acts on a message that deliver has admitted.
 func (n *node) handle(r *replica, from *metapb.Peer, m message, inner *raftpb.Message) {
 	switch m.Kind {
 	case kindRaft:
-		n.stepRaft(r, from, inner, m.Floor)
+		if n.mayElect(r, inner) {
+			n.noteLeaderNews(r, m, inner)
+			n.stepRaft(r, from, inner, m.Floor)
+		}
 	case kindMissing:
 		if r.group != nil && r.Peer(from.Id) != nil {
 			n.follower(r, from.Id).missing = true
 			n.learnCommit(r, from, entryID{m.Index, m.Term})
 		}
-	case kindRest:
-		n.obeyRest(r, m)
-	case kindRouse:
+	case kindQuiesce:
+		n.obeyQuiesce(r, m)
+	case kindWake:
 		if r.leads() {
 			n.wake(r)
 		}
-	case kindWitness:
-		answer := r.message(kindWitnessed, m.From)
+	case kindQuorumCheck:
+		answer := r.message(kindQuorumReply, m.From)
 		answer.Index = m.Index
-		n.mesh.Send(from.StoreId, answer.encode()) // It promises nothing, so it need not wait for the disk.
-	case kindWitnessed:
-		n.witnessed(r, from, m)
+		// The reply promises nothing, so it need not wait for the disk.
+		n.mesh.Send(from.StoreId, answer.encode())
+	case kindQuorumReply:
+		n.noteQuorumReply(r, from, m)
 	case kindOffer:
 		var o offer
 		if json.Unmarshal(m.Body, &o) == nil {

@@ -1,18 +1,22 @@
 package store
 
 import (
-	"bytes"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// A range is born with a log that is already trimmed, so that a new replica always starts from a copy.
-const birthTerm, birthIndex = 1, 1
+// A new range begins with a log that is already trimmed up to this entry. So a replica that is
+// added later can never be built from the log alone, and always starts from a copy of the data.
+const (
+	initialTerm  = 1
+	initialIndex = 1
+)
 
 // progress is what a replica keeps on disk about its Raft group.
 type progress struct {
@@ -22,168 +26,180 @@ type progress struct {
 	// The log holds the entries after Base, up to Last. Base <= Applied <= Last.
 	Base, BaseTerm, Last uint64
 	// Applied is also the commit index: an entry is applied in the batch that learns of its commit.
-	Applied uint64
-	Marks   mvcc.Marks
+	Applied    uint64
+	Watermarks mvcc.Watermarks
 }
 
 func (p *progress) numbers() []*uint64 {
-	return []*uint64{&p.Term, &p.Vote, &p.Leader, &p.Base, &p.BaseTerm, &p.Last, &p.Applied, &p.Marks.Horizon, &p.Marks.Newest}
-}
-
-// newborn is the progress of a range that is laid out or split off. All its replicas are told the same first
-// leader, which stands in for an election.
-func newborn(leader uint64, marks mvcc.Marks) progress {
-	return progress{
-		Term: birthTerm, Vote: leader, Leader: leader,
-		Base: birthIndex, BaseTerm: birthTerm, Last: birthIndex, Applied: birthIndex, Marks: marks,
+	return []*uint64{
+		&p.Term, &p.Vote, &p.Leader, &p.Base, &p.BaseTerm, &p.Last, &p.Applied,
+		&p.Watermarks.Horizon, &p.Watermarks.Newest,
 	}
 }
 
-// replica is one range on this node. While it sleeps this is all that it costs.
+// initialProgress is the progress of a range that is laid out, split off or rebuilt. All its
+// replicas are told the same first leader, so the range needs no election before it serves.
+func initialProgress(leader uint64, watermarks mvcc.Watermarks) progress {
+	return progress{
+		Term:       initialTerm,
+		Vote:       leader,
+		Leader:     leader,
+		Base:       initialIndex,
+		BaseTerm:   initialTerm,
+		Last:       initialIndex,
+		Applied:    initialIndex,
+		Watermarks: watermarks,
+	}
+}
+
+// replica is this node's part in one range. While it is quiesced, this struct is all the memory
+// that it costs.
 type replica struct {
-	shape.Shape
+	rangedesc.Descriptor
 	progress
-	// self is its entry in the shape.
+	// self is this replica's own entry in the descriptor.
 	self *metapb.Peer
-	// group is nil while it sleeps.
+	// group is nil while the replica is quiesced.
 	group *group
-	// rested says that its leader let it sleep, and that nothing since suggests that it has missed anything.
-	rested bool
-	// servesFrom is the index that a leader must apply before it knows everything that was ever committed.
+	// mayStayQuiesced says that the leader has told the range to quiesce, and that nothing since
+	// suggests that this replica has missed anything.
+	mayStayQuiesced bool
+	// servesFrom is the index that a leader must apply before it serves. By then it has applied all
+	// that any earlier leader committed.
 	servesFrom uint64
 	// behind is the followers that lack part of this leader's log, by replica ID.
 	behind []uint64
-	// ledAt is the tick at which it last led or heard from a leader.
+	// acks is when each follower was last known to follow this leader.
+	acks []ack
+	// leaderAt is the cache of leaderNode.
+	leaderAt location
+	// ledAt is the tick at which the replica last led, or last heard from a leader.
 	ledAt tick
-	// reportedTo is the last coordinator to which it may have reported.
+	// fromLeader is for /readyz alone. See readiness.go.
+	fromLeader leaderNews
+	// missingOn has the nodes that have said, since they were last asked, that they have no replica
+	// of the range. See sweep.go.
+	missingOn []uint64
+	// successorHolders has the nodes that have said, since they were last asked, that they hold a
+	// range which has taken this one's keys. Its key is that range's route. See successors.go.
+	successorHolders map[string][]uint64
+	// reportedTo is the last coordinator to which the replica may have reported.
 	reportedTo leadership.Fence
+	// recheck is nil unless a coordinator has demanded a quorum check.
+	recheck *recheck
+	// reportedStoredBytes is the size of the real data in the last report. It is measured outside
+	// the loop.
+	reportedStoredBytes atomic.Uint64
+	measured            measurement
+	// unapplied is nil until others have told of changes that this replica has not applied.
+	unapplied *unapplied
+	// recovery is nil unless the range had four or more voters before the last unverified start.
+	recovery *logRecovery
+	// halted is set by node.halt, and lasts until the next start.
+	halted bool
+	// sealed is set by node.seal, and is on the disk.
+	sealed bool
 }
 
 func (r *replica) id() uint64 { return r.Region.Id }
 
-// leads may be true of a deposed leader: only a majority can confirm it.
+// leads says whether the replica believes that it leads. A deposed leader may believe so too, and
+// only a quorum check can tell.
 func (r *replica) leads() bool { return r.Leader == r.self.Id }
 
+// serves says whether the replica leads, and has applied all that earlier leaders committed.
 func (r *replica) serves() bool { return r.leads() && r.Applied >= r.servesFrom }
 
 func (r *replica) data() mvcc.Range {
-	return mvcc.Range{Start: r.Region.StartKey, End: r.Region.EndKey, Marks: r.Marks}
+	return mvcc.Range{Start: r.Region.StartKey, End: r.Region.EndKey, Watermarks: r.Watermarks}
 }
 
+// message begins a message to another replica of the range.
 func (r *replica) message(k kind, to uint64) message {
-	return message{Kind: k, Range: r.id(), From: r.self.Id, To: to, Term: r.Term, ConfVer: r.Region.RegionEpoch.ConfVer}
+	return message{
+		Kind: k, Range: r.id(), From: r.self.Id, To: to, Term: r.Term,
+		ConfVer: r.Region.RegionEpoch.ConfVer, Peers: r.Region.Peers,
+	}
 }
 
-func startsBefore(a, b *replica) bool { return bytes.Compare(a.Region.StartKey, b.Region.StartKey) < 0 }
-
-func startingAt(position []byte) *replica {
-	return &replica{Shape: shape.Shape{Region: &metapb.Region{StartKey: position}}}
-}
-
-// index makes a replica findable. Its shape must not change until unindex.
+// index adds a replica to the node. Its descriptor must not change until unindex.
 func (n *node) index(r *replica) {
 	r.self = r.PeerOn(n.id)
-	n.replicas[r.id()] = r
-	n.byStart.Set(r)
-	n.declared += r.Declared
-	n.highestID, n.highestTimestamp = max(n.highestID, r.id()), max(n.highestTimestamp, r.Marks.Newest)
+	n.replicaSet.add(r)
+	n.highestTimestamp = max(n.highestTimestamp, r.Watermarks.Newest)
 	for _, p := range r.Region.Peers {
-		n.highestID = max(n.highestID, p.Id, p.StoreId)
-		if p != r.self {
-			if n.shared[p.StoreId]++; n.shared[p.StoreId] == 1 {
-				n.mesh.Introduce(p.StoreId)
-			}
+		if p == r.self {
+			continue
 		}
-	}
-	if r.Expecting() {
-		n.merging[r] = true
+		if isFirst := n.peers.addShared(p.StoreId); isFirst {
+			n.introduce(p.StoreId)
+		}
 	}
 }
 
 func (n *node) unindex(r *replica) {
-	delete(n.replicas, r.id())
-	delete(n.merging, r)
-	n.byStart.Delete(r)
-	n.declared -= r.Declared
+	n.replicaSet.remove(r)
 	for _, p := range r.Region.Peers {
-		if n.shared[p.StoreId]--; n.shared[p.StoreId] <= 0 {
-			delete(n.shared, p.StoreId)
-		}
+		n.peers.removeShared(p.StoreId)
 	}
 }
 
-// holds says whether r is still this node's replica of its range.
-func (n *node) holds(r *replica) bool { return n.replicas[r.id()] == r }
-
 // create makes a replica whose data is already in place.
-func (n *node) create(s shape.Shape, p progress) *replica {
-	r := &replica{Shape: s, progress: p, ledAt: n.now}
+func (n *node) create(s rangedesc.Descriptor, p progress) *replica {
+	r := &replica{Descriptor: s, progress: p, ledAt: n.now}
+	n.mayHavePromised = true
 	n.index(r)
-	n.disk.saveShape(r)
+	n.beginRecovery(r)
+	n.disk.saveDescriptor(r)
 	n.disk.saveProgress(r)
-	n.restless[r] = true
+	n.groups.toWake[r] = true
 	return r
 }
 
-func (n *node) reshape(r *replica, s shape.Shape) {
+func (n *node) setDescriptor(r *replica, s rangedesc.Descriptor) {
 	n.unindex(r)
-	r.Shape = s
+	r.Descriptor = s
+	r.unapplied = nil
 	n.index(r)
-	n.disk.saveShape(r)
-	n.toReport[r] = true
+	n.disk.saveDescriptor(r)
+	n.reports.add(r)
 }
 
-// forget drops a replica and its log, and leaves its data.
-func (n *node) forget(r *replica) {
+// dropReplica removes a replica and its log, and leaves its data in place.
+func (n *node) dropReplica(r *replica) {
 	n.dropGroup(r)
 	n.unindex(r)
 	n.disk.deleteEntries(r.id(), r.Base, r.Last)
 	n.disk.delete(key(keyProgress, r.id()))
-	n.disk.delete(key(keyShape, r.id()))
+	n.disk.delete(key(keyDescriptor, r.id()))
+	if r.sealed {
+		n.disk.delete(key(keySealed, r.id()))
+		delete(n.groups.toWake, r)
+	}
 	n.disk.mustSync = true
 }
 
-// bury forgets a replica for good. Were it made again by a late copy or split, it would have forgotten its votes.
-func (n *node) bury(r *replica) {
-	n.forget(r)
+// dropWithTombstone removes a replica for good. Without the tombstone, a late copy or split could
+// make it again, and it would then have forgotten its votes.
+func (n *node) dropWithTombstone(r *replica) {
+	n.dropReplica(r)
+	if r.recovery != nil {
+		n.disk.delete(key(keyRecovery, r.id()))
+	}
 	n.disk.setNumbers(key(keyTombstone, r.id()), &r.self.Id, &r.Region.RegionEpoch.ConfVer)
 }
 
-// buried says whether a shape would bring back the last replica of its range that was here, or an earlier one.
-func (n *node) buried(s shape.Shape) bool {
+// hasTombstone says whether making a replica from this descriptor would bring back the last replica
+// of that range that was removed here, or an earlier one.
+func (n *node) hasTombstone(s rangedesc.Descriptor) bool {
 	var id, confVer uint64
 	return n.disk.getNumbers(key(keyTombstone, s.Region.Id), &id, &confVer) &&
 		(s.PeerOn(n.id).Id == id || s.Region.RegionEpoch.ConfVer <= confVer)
 }
 
-// destroy cleans up a replica that is no longer part of its range.
+// destroy removes a replica that is no longer part of its range, together with its data.
 func (n *node) destroy(r *replica, why string) {
 	slog.Debug("replica destroyed", "node", n.id, "range", r.id(), "why", why)
-	n.bury(r)
-	n.disk.deleteData(r.Shape)
-}
-
-// overlapping is the replicas that hold any position from start up to end, in order.
-func (n *node) overlapping(start, end []byte) (found []*replica) {
-	if r := n.replicaAt(start); r != nil {
-		start = r.Region.StartKey
-	}
-	n.byStart.Ascend(startingAt(start), func(r *replica) bool {
-		inside := shape.Below(r.Region.StartKey, end)
-		if inside {
-			found = append(found, r)
-		}
-		return inside
-	})
-	return found
-}
-
-func (n *node) replicaAt(position []byte) (found *replica) {
-	n.byStart.Descend(startingAt(position), func(r *replica) bool {
-		if r.Holds(position) {
-			found = r
-		}
-		return false
-	})
-	return found
+	n.dropWithTombstone(r)
+	n.disk.deleteData(r.Descriptor)
 }

@@ -9,69 +9,122 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 const (
-	// retryReportTicks is how often a report that could not be made, or was rejected, is tried again.
+	// retryReportTicks is how often a report that could not be made, or was rejected, is tried
+	// again.
 	retryReportTicks = 2 * ticksPerSecond
-	// An unchanged range reports this rarely. PD, which has no fence to ask for reports with, expects them more often.
+	// An unchanged range reports this rarely. PD, which has no fence to ask for reports with,
+	// expects them more often.
 	refreshTicks   = 1800 * ticksPerSecond
 	pdRefreshTicks = 60 * ticksPerSecond
 )
 
+// reportQueue is what waits to be sent on the stream to the coordinator. It holds replicas and not
+// reports, so a range that changes many times before its turn is reported once, as it is then.
+type reportQueue struct {
+	// due is to be reported as soon as the stream has room. later is the replicas whose report
+	// could not be made or was rejected, which are tried again every retryReportTicks.
+	due, later map[*replica]bool
+	// answers are to the coordinator's questions about other nodes' reports. See corroborate.go.
+	answers []pdext.Answer
+	// wake wakes the goroutine that sends. It is safe to use outside the loop.
+	wake chan struct{}
+}
+
+func newReportQueue() reportQueue {
+	return reportQueue{
+		due: map[*replica]bool{}, later: map[*replica]bool{}, wake: make(chan struct{}, 1),
+	}
+}
+
+func (q *reportQueue) add(r *replica) { q.due[r] = true }
+
+func (q *reportQueue) addLater(r *replica) { q.later[r] = true }
+
+func (q *reportQueue) retry() {
+	maps.Copy(q.due, q.later)
+	clear(q.later)
+}
+
+func (q *reportQueue) wakeSender() { signal(q.wake) }
+
+func (q *reportQueue) takeAnswers() []pdext.Answer {
+	answers := q.answers
+	q.answers = nil
+	return answers
+}
+
 func (n *node) reportAll() {
 	for _, r := range n.replicas {
 		if r.leads() {
-			n.toReport[r] = true
+			n.reports.add(r)
 		}
 	}
 }
 
-func (n *node) retryReports() {
-	maps.Copy(n.toReport, n.reportLater)
-	clear(n.reportLater)
-}
-
+// tickReports queues the ranges whose load has changed, and a rotating share of all the others.
 func (n *node) tickReports() {
 	if n.now%retryReportTicks == 0 {
-		n.retryReports()
+		n.reports.retry()
 	}
 	if n.now%tick(loadWindow/tickInterval) != 0 {
 		return
 	}
 	for _, id := range n.meter.endWindow() {
 		if r := n.replicas[id]; r != nil {
-			n.toReport[r] = true
+			n.reports.add(r)
 		}
 	}
 	every := refreshTicks
 	if n.fence == (leadership.Fence{}) {
 		every = pdRefreshTicks
 	}
-	window, windows := uint64(n.now/tick(loadWindow/tickInterval)), uint64(every/tick(loadWindow/tickInterval))
+	window := uint64(n.now / tick(loadWindow/tickInterval))
+	windows := uint64(every / tick(loadWindow/tickInterval))
 	for id, r := range n.replicas {
 		if r.leads() && id%windows == window%windows {
-			n.toReport[r] = true
+			n.reports.add(r)
 		}
 	}
 }
 
-// takeReports describes some of the ranges that are due. A leader that may have been deposed keeps quiet: its
-// report would be stamped as fresh. So does one with a replica on a node that has yet to register: it would be rejected.
-func (n *node) takeReports() (reports []*pdpb.RegionHeartbeatRequest) {
-	registered := func(p *metapb.Peer) bool { return p.StoreId == n.id || n.registered[p.StoreId] }
-	for r := range n.toReport {
-		delete(n.toReport, r)
-		if !n.holds(r) || !r.leads() {
+// mayReport is false for a leader that may have been deposed, because the coordinator would take
+// its stale report for fresh. It is also false while a replica's node has yet to register, because
+// the report would be rejected.
+func (n *node) mayReport(r *replica) bool {
+	registered := func(p *metapb.Peer) bool {
+		return p.StoreId == n.id || n.nodeList.registered[p.StoreId]
+	}
+	return r.serves() && !n.mustAbstain(r) && n.heardByMajority(r) && r.All(registered)
+}
+
+// dueReport is a report that has yet to get the size of its replica's stored data.
+type dueReport struct {
+	*pdpb.RegionHeartbeatRequest
+	of *replica
+	// remeasure is false if the size in the last report will do.
+	remeasure bool
+}
+
+// takeReports describes some of the ranges that are due.
+func (n *node) takeReports() (reports []dueReport) {
+	for r := range n.reports.due {
+		delete(n.reports.due, r)
+		if !n.hasReplica(r) || !r.leads() {
 			continue
 		}
-		if !r.serves() || n.held(r) || !r.Majority(n.alive) || !r.All(registered) {
-			n.reportLater[r] = true
+		if !n.mayReport(r) || !n.passesRecheck(r) {
+			n.reports.addLater(r)
 			continue
 		}
-		if reports, r.reportedTo = append(reports, n.report(r)), n.fence; len(reports) == pdext.PackSize {
+		reports = append(reports, dueReport{n.report(r), r, n.takeRemeasure(r)})
+		r.reportedTo = n.fence
+		if len(reports) == pdext.PackSize {
 			break
 		}
 	}
@@ -79,11 +132,21 @@ func (n *node) takeReports() (reports []*pdpb.RegionHeartbeatRequest) {
 }
 
 func (n *node) report(r *replica) *pdpb.RegionHeartbeatRequest {
-	load, now := n.meter.of(r.id()), uint64(n.Machine.Wall().Unix())
+	load := n.meter.of(r.id())
+	now := uint64(n.Machine.Wall().Unix())
 	report := &pdpb.RegionHeartbeatRequest{
-		Region: r.Region, Leader: r.self, Term: r.Term, ApproximateSize: r.Declared,
-		BytesRead: load.readBytes, KeysRead: load.readKeys, BytesWritten: load.writeBytes, KeysWritten: load.writeKeys,
-		Interval: &pdpb.TimeInterval{StartTimestamp: now - uint64(loadWindow.Seconds()), EndTimestamp: now},
+		Region:          r.Region,
+		Leader:          r.self,
+		Term:            r.Term,
+		ApproximateSize: r.Declared,
+		BytesRead:       load.readBytes,
+		KeysRead:        load.readKeys,
+		BytesWritten:    load.writeBytes,
+		KeysWritten:     load.writeKeys,
+		Interval: &pdpb.TimeInterval{
+			StartTimestamp: now - uint64(loadWindow.Seconds()),
+			EndTimestamp:   now,
+		},
 	}
 	for _, p := range r.Region.Peers {
 		if slices.Contains(r.behind, p.Id) {
@@ -97,42 +160,88 @@ func (n *node) report(r *replica) *pdpb.RegionHeartbeatRequest {
 		} else {
 			continue
 		}
-		report.DownPeers = append(report.DownPeers, &pdpb.PeerStats{Peer: p, DownSeconds: max(uint64(downFor.Seconds()), 1)})
+		report.DownPeers = append(report.DownPeers, &pdpb.PeerStats{
+			Peer:        p,
+			DownSeconds: max(uint64(downFor.Seconds()), 1),
+		})
 	}
 	return report
 }
 
 func (f *follower) isDown() bool { return f != nil && f.down }
 
-// sendReports starts with every range, and goes no faster than the stream. Meanwhile a range that changes again
-// is still reported only once.
+// sendReports feeds the stream to the coordinator. It starts with a digest or with every range, and
+// goes no faster than the stream takes messages.
 func (s *session) sendReports(ctx context.Context) error {
 	n := s.node
-	for err := n.call(ctx, n.reportAll); ; {
-		var reports []*pdpb.RegionHeartbeatRequest
+	err := n.call(ctx, func() {
+		n.beginStream()
+		n.reports.answers = nil // Their numbers are another session's.
+	})
+	for {
+		var digest *rangemap.Digest
+		var reports []dueReport
+		var answers []pdext.Answer
 		var known leadership.Fence
+		var unchecked bool
 		if err == nil {
-			err = n.call(ctx, func() { reports, known = n.takeReports(), n.fence })
+			err = n.call(ctx, func() {
+				digest = n.takeDigest()
+				reports = n.takeReports()
+				answers = n.reports.takeAnswers()
+				known = n.fence
+				unchecked = n.reportsUnchecked()
+			})
 		}
 		if err == nil {
-			err = s.send(reports, known)
+			err = s.sendAnswers(answers, known)
+		}
+		if err == nil && digest != nil {
+			err = s.stream.Send(pdext.PackDigest(s.reportHeader(known, true),
+				rangemap.NodeID(n.id), digest))
+		}
+		if err == nil {
+			err = s.send(reports, known, unchecked)
 		}
 		if err != nil {
 			return err
 		}
 		select {
-		case <-n.reportsDue:
+		case <-n.reports.wake:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-func (s *session) send(reports []*pdpb.RegionHeartbeatRequest, known leadership.Fence) error {
-	header := s.fencedHeader(known)
-	for _, report := range reports {
+// sendAnswers first names this node on the stream, as soon as the coordinator is known not to be
+// PD.
+func (s *session) sendAnswers(answers []pdext.Answer, known leadership.Fence) error {
+	packs := slices.Collect(slices.Chunk(answers, pdext.PackSize))
+	if !s.named && known != (leadership.Fence{}) {
+		s.named = true
+		packs = append(packs, nil)
+	}
+	for _, pack := range packs {
+		err := s.stream.Send(pdext.PackAnswers(s.fencedHeader(known), s.node.id, pack))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) send(due []dueReport, known leadership.Fence, unchecked bool) error {
+	header := s.reportHeader(known, unchecked)
+	var reports []*pdpb.RegionHeartbeatRequest
+	for _, report := range due {
+		if report.remeasure {
+			stored := rangeBytes(s.node.disk.db, report.Region.StartKey, report.Region.EndKey)
+			report.of.reportedStoredBytes.Store(stored)
+		}
 		report.Header = header
-		report.ApproximateSize += storedBytes(s.node.disk.db, report.Region.StartKey, report.Region.EndKey)
+		report.ApproximateSize += report.of.reportedStoredBytes.Load()
+		reports = append(reports, report.RegionHeartbeatRequest)
 	}
 	if len(reports) > 1 && known != (leadership.Fence{}) {
 		return s.stream.Send(pdext.Pack(header, reports))

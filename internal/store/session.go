@@ -11,51 +11,105 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 )
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	collectInterval   = 10 * time.Second
-	// listTicks is how often the nodes are listed while one has yet to register, or is silent and may have moved.
+	// collectInterval is how often the GC safe point is read.
+	collectInterval = 10 * time.Second
+	// resendListsInterval is how often the lists of served ranges are sent even though they have
+	// not changed. A delayed heartbeat may have replaced them at the leader.
+	resendListsInterval = 10 * time.Second
+	// listTicks is how often the nodes are listed while one has yet to register, or is silent and
+	// may have moved.
 	listTicks = 5 * ticksPerSecond
-	// slowSync is the time for a synced write at which a node calls itself slow: a score of 100, in PD's terms.
+	// slowSync is the time for a synced write at which a node calls itself slow: a score of 100, in
+	// PD's terms.
 	slowSync = 100 * time.Millisecond
-	// minFreeBytes is the real space below which a node calls itself full, whatever its ranges declare.
+	// minFreeBytes is the real space below which a node calls itself full, whatever its ranges
+	// declare.
 	minFreeBytes = 256 << 20
 )
 
-// session is a node's dealings with one leader of the coordinator. None of it runs in the node's loop.
+// session is the node's traffic with one leader of the coordinator: heartbeats, reports and
+// commands. None of it runs in the node's loop.
 type session struct {
-	*contact
-	node    *node
-	stream  pdpb.PD_RegionHeartbeatClient
-	beatNow chan struct{}
+	*leaderConn
+	node         *node
+	stream       pdpb.PD_RegionHeartbeatClient
+	heartbeatNow chan struct{}
+	// reviewNow asks whether the leader is better reached another way.
+	reviewNow chan struct{}
+	// named says that the coordinator has been told whose stream this is. sendReports owns it.
+	named bool
+	// lists is the last pdext.Serving that the leader accepted in full. Only heartbeat uses it.
+	lists sentLists
 }
 
-// keepInTouch holds a session with whichever member leads, and collects old versions as it allows.
+// sentLists identifies lists that were sent, to which term's leader, and when.
+type sentLists struct {
+	digest uint64
+	fence  leadership.Fence
+	at     time.Duration
+}
+
+// addServing completes a heartbeat, and returns what the leader will hold if it accepts it.
+func (s *session) addServing(
+	stats *pdpb.StoreStats, lists pdext.Serving, fence leadership.Fence,
+) sentLists {
+	now := s.node.Machine.Now()
+	sent := s.lists
+	if sent.fence != fence || now-sent.at > resendListsInterval {
+		sent = sentLists{fence: fence, at: now}
+	}
+	sent.digest = pdext.SetServing(stats, lists, sent.digest)
+	return sent
+}
+
+// keepInTouch holds a session with whichever member leads, and collects old versions as the GC safe
+// point allows.
 func (n *node) keepInTouch(ctx context.Context, ranges *ranges) error {
-	n.errands.Go(func() { n.collect(ctx, ranges) })
-	return n.coordinator.persist(ctx, n.Cluster, func(c *contact) error {
-		tasks, ctx := errgroup.WithContext(ctx)
-		s := &session{contact: c, node: n, beatNow: make(chan struct{}, 1)}
-		tasks.Go(func() error { return every(ctx, heartbeatInterval, s.beatNow, s.beat) })
-		tasks.Go(func() error { return every(ctx, sweepInterval, nil, s.sweep) })
-		tasks.Go(func() (err error) {
-			if s.stream, err = c.pd.RegionHeartbeat(ctx); err != nil {
+	n.background.Go(func() { n.collect(ctx, ranges) })
+	n.background.Go(func() { n.coordinator.followOracle(ctx) })
+	return n.coordinator.followLeaders(ctx, n.Cluster,
+		func(ctx context.Context, c *leaderConn) error {
+			// The fence is stored first, so that the session's first heartbeat and first report
+			// already carry it. The leader trusts only those that do.
+			if err := n.post(ctx, func() { n.raiseFence(c.fence) }); err != nil {
 				return err
 			}
-			tasks.Go(func() error { return s.takeCommands(ctx) })
-			return s.sendReports(ctx)
+			defer func() { _ = n.post(n.backgroundCtx, n.revokeLoans) }()
+			tasks, ctx := errgroup.WithContext(ctx)
+			s := &session{leaderConn: c, node: n, heartbeatNow: make(chan struct{}, 1)}
+			s.reviewNow = make(chan struct{}, 1)
+			tasks.Go(func() error { return s.reviewPath(ctx) })
+			tasks.Go(func() error { return s.serveBanChecks(ctx) })
+			tasks.Go(func() error {
+				return every(ctx, heartbeatInterval, s.heartbeatNow, s.heartbeat)
+			})
+			tasks.Go(func() error { return every(ctx, sweepInterval, nil, s.sweep) })
+			tasks.Go(func() (err error) {
+				s.stream, err = c.pd.RegionHeartbeat(ctx)
+				if err != nil {
+					return err
+				}
+				tasks.Go(func() error { return s.takeCommands(ctx) })
+				return s.sendReports(ctx)
+			})
+			return tasks.Wait()
 		})
-		return tasks.Wait()
-	})
 }
 
 // every does something now, then at each interval or signal, until it fails.
-func every(ctx context.Context, interval time.Duration, signal <-chan struct{}, do func(context.Context) error) error {
+func every(
+	ctx context.Context,
+	interval time.Duration,
+	signal <-chan struct{},
+	do func(context.Context) error,
+) error {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
@@ -71,6 +125,7 @@ func every(ctx context.Context, interval time.Duration, signal <-chan struct{}, 
 	}
 }
 
+// signal wakes whoever waits on a channel with room for one, and never blocks.
 func signal(to chan<- struct{}) {
 	select {
 	case to <- struct{}{}:
@@ -78,30 +133,61 @@ func signal(to chan<- struct{}) {
 	}
 }
 
-// beat takes its figures from the loop, so a node whose disk hangs falls silent.
-func (s *session) beat(ctx context.Context) error {
+// heartbeat sends one store heartbeat. It takes its figures from the loop, so a node whose disk
+// hangs falls silent, and is repaired like a dead one.
+func (s *session) heartbeat(ctx context.Context) error {
 	n := s.node
 	var request pdpb.StoreHeartbeatRequest
 	var known leadership.Fence
 	var mustList bool
-	if err := n.call(ctx, func() { known, request.Stats, mustList = n.fence, n.stats(), n.mustListNodes() }); err != nil {
+	var serving pdext.Serving
+	err := n.call(ctx, func() {
+		known = n.fence
+		n.meter.takeLatency()
+		request.Stats = n.stats()
+		mustList = n.mustListNodes()
+		serving = n.serving()
+	})
+	if err != nil {
 		return err
 	}
+	sent := s.addServing(request.Stats, serving, known)
+	s.lists = sentLists{}
 	request.Header = s.fencedHeader(known)
+	stamp := n.mesh.Stamp()
+	pdext.SetStamp(&request, stamp)
+	told := n.toldCoordinator.Load()
+	n.toldCoordinator.Store(stamp.Writes)
 	stats := request.Stats
 	stats.UsedSize += storedBytes(n.disk.db, nil, nil)
-	if space, err := n.Machine.FS.GetDiskUsage(n.Dir); err == nil && space.AvailBytes < minFreeBytes {
+	if space, err := n.Machine.FS.GetDiskUsage(
+		n.Dir,
+	); err == nil && space.AvailBytes < minFreeBytes {
 		stats.UsedSize = max(stats.UsedSize, stats.Capacity)
 	}
 	stats.Available = stats.Capacity - min(stats.UsedSize, stats.Capacity)
-	answer, err := ask(ctx, s.pd.StoreHeartbeat, &request)
-	if fence, fenced := pdext.FenceOf(answer.GetHeader()); fenced && fence.Generation < known.Generation {
-		return fmt.Errorf("%s leads a group that has been replaced by generation %d: stop its members", s.addr, known.Generation)
+	late := time.AfterFunc(lateHeartbeat, func() { signal(s.reviewNow) })
+	answer, err := callPD(ctx, s.pd.StoreHeartbeat, &request)
+	late.Stop()
+	fence, fenced := pdext.FenceOf(answer.GetHeader())
+	if fenced && fence.Generation < known.Generation {
+		return fmt.Errorf(
+			"%s leads a group that has been replaced by generation %d: stop its members",
+			s.addr, known.Generation)
+	}
+	if answer != nil {
+		if err := n.checkHolding(pdext.HoldingIn(answer.XXX_unrecognized), told); err != nil {
+			return err
+		}
 	}
 	switch {
-	case errors.Is(err, errRefused): // A coordinator that was restored from a backup may not know this node.
-		return s.register(ctx, n.describe(n.identity))
-	case errors.Is(err, errNotBootstrapped): // Or even that there are ranges. Any one will do, since all will report.
+	case errors.Is(err, errRefused):
+		// A coordinator that was restored from a backup may not know this node.
+		_, err := s.register(ctx, n.describe(n.identity),
+			pdext.Claim{Incarnation: n.history.Current})
+		return err
+	case errors.Is(err, errNotBootstrapped):
+		// Or even that there are ranges. Any one will do, since all will report.
 		var first *metapb.Region
 		if err := n.call(ctx, func() { first = n.anyRegion() }); err != nil || first == nil {
 			return err
@@ -110,12 +196,21 @@ func (s *session) beat(ctx context.Context) error {
 	case errors.Is(err, errRemoved):
 		return err
 	case err != nil:
-		// A leader that is merely busy keeps its session: a new one would send it every report again.
-		if leader, lost := s.findLeader(ctx); lost != nil || leader.addr != s.addr {
+		// A leader that is merely busy keeps its session: a new one would send it every report
+		// again.
+		leader, lost := s.findLeader(ctx)
+		if lost != nil || leader.addr != s.addr || leader.via != s.via {
 			return err
 		}
 		return nil
 	}
+	s.lists = sent
+	if err := n.post(ctx, n.noteAcceptedHeartbeat); err != nil {
+		return err
+	}
+	// A process that the coordinator knows to be superseded has returned above, so it never asks
+	// its peers to raise a barrier against its successor.
+	n.mesh.NoteGeneration(known.Generation)
 	if mustList {
 		s.relistNodes(ctx)
 	}
@@ -128,18 +223,12 @@ func (s *session) relistNodes(ctx context.Context) {
 	}
 }
 
-func (n *node) anyRegion() *metapb.Region {
-	if r, ok := n.byStart.Min(); ok {
-		return r.Region
-	}
-	return nil
-}
-
 func (s *session) noteFence(ctx context.Context, header *pdpb.ResponseHeader) error {
 	fence, _ := pdext.FenceOf(header)
 	return s.node.post(ctx, func() {
 		if s.node.fence.Before(fence) {
-			signal(s.beatNow)
+			signal(s.heartbeatNow)
+			s.node.reports.wakeSender() // Even a node that leads nothing must name itself.
 		}
 		s.node.raiseFence(fence)
 	})
@@ -148,40 +237,63 @@ func (s *session) noteFence(ctx context.Context, header *pdpb.ResponseHeader) er
 func (n *node) stats() *pdpb.StoreStats {
 	now := uint64(n.Machine.Wall().Unix())
 	stats := &pdpb.StoreStats{
-		StoreId: n.id, Capacity: n.CapacityBytes, UsedSize: n.declared, RegionCount: uint32(len(n.replicas)),
-		SendingSnapCount: uint32(n.copiesOut), ReceivingSnapCount: uint32(len(n.copiesIn)),
-		SlowScore: uint64(min(max(100*n.syncTime/slowSync, 1), 100)),
-		Interval:  &pdpb.TimeInterval{StartTimestamp: now - uint64(loadWindow.Seconds()), EndTimestamp: now},
+		StoreId:            n.id,
+		Capacity:           n.CapacityBytes,
+		UsedSize:           n.declaredBytes,
+		RegionCount:        uint32(len(n.replicas)),
+		SendingSnapCount:   uint32(n.copies.sending),
+		ReceivingSnapCount: uint32(len(n.copies.receiving)),
+		SlowScore:          uint64(min(max(100*n.syncTime/slowSync, 1), 100)),
+		Interval: &pdpb.TimeInterval{
+			StartTimestamp: now - uint64(loadWindow.Seconds()),
+			EndTimestamp:   now,
+		},
 	}
 	total := n.meter.total()
-	stats.BytesRead, stats.KeysRead, stats.BytesWritten, stats.KeysWritten = total.readBytes, total.readKeys, total.writeBytes, total.writeKeys
+	stats.BytesRead = total.readBytes
+	stats.KeysRead = total.readKeys
+	stats.BytesWritten = total.writeBytes
+	stats.KeysWritten = total.writeKeys
 	pdext.SetNode(stats, pdext.Node{
-		Latency: n.meter.latency(), CopyBytesPerS: n.CopyBytesPerS, HighestTimestamp: n.highestTimestamp, HighestID: n.highestID,
-		Watches: true,
+		Latency:             n.meter.latency(),
+		CopyBytesPerS:       n.CopyBytesPerS,
+		HighestTimestamp:    n.highestTimestamp,
+		HighestID:           n.highestID,
+		DetectsDownReplicas: true,
 	})
 	return stats
 }
 
-// mustListNodes is true at once for a node that was never asked about. Hundreds may be waiting for the same
-// late one, so further lists come ever more rarely.
+// nodeList is what the node knows from the coordinator's last list of storage nodes.
+type nodeList struct {
+	// registered says whether that list had a node. It has no entry for a node that this one began
+	// to share a range with after the list was fetched, unless the list had it.
+	registered map[uint64]bool
+	fetchedAt  tick
+}
+
+// mustListNodes says whether to fetch the list of nodes again. It does so at once for a peer that
+// the coordinator was never asked about. Hundreds of nodes may be waiting for the same late peer,
+// so further lists come ever more rarely, up to listTicks apart.
 func (n *node) mustListNodes() bool {
-	due := n.now-n.listedAt > min(n.now/4, listTicks)
-	for node := range n.shared {
-		if registered, asked := n.registered[node]; !asked || due && (!registered || n.silent[node]) {
+	due := n.now-n.nodeList.fetchedAt > min(n.now/4, listTicks)
+	for node := range n.peers.shared {
+		registered, asked := n.nodeList.registered[node]
+		if !asked || (due && (!registered || n.peers.silent[node])) {
 			return true
 		}
 	}
-	return false
+	return due && len(n.diskState.requestedUntil) > 0
 }
 
 func (n *node) learnNodes(nodes []*metapb.Store) {
-	for node := range n.shared {
-		n.registered[node] = false
+	for node := range n.peers.shared {
+		n.nodeList.registered[node] = false
 	}
 	for _, node := range nodes {
-		n.registered[node.Id] = true
-		if node.State == metapb.StoreState_Tombstone || node.PhysicallyDestroyed {
-			n.mesh.GiveUp(node.Id)
+		n.nodeList.registered[node.Id] = true
+		if isGone(node) {
+			n.diskState.gone[node.Id] = true
 		}
 		if node.State == metapb.StoreState_Tombstone {
 			n.mesh.SetAddr(node.Id, "")
@@ -189,17 +301,24 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 			n.mesh.SetAddr(node.Id, node.Address)
 		}
 	}
-	n.listedAt = n.now
-	n.retryReports()
+	n.nodeList.fetchedAt = n.now
+	n.reports.retry()
 }
 
-// collect removes old versions from the ranges that this node leads, whenever the safe point has moved.
+// collect removes old versions from the ranges that this node leads, whenever the safe point has
+// moved.
 func (n *node) collect(ctx context.Context, ranges *ranges) {
 	var collected uint64
 	_ = every(ctx, collectInterval, nil, func(ctx context.Context) error {
 		c := n.coordinator.leader()
-		answer, err := ask(ctx, c.pd.GetGCSafePoint, &pdpb.GetGCSafePointRequest{Header: c.header()})
+		answer, err := callPD(ctx, c.pd.GetGCSafePoint,
+			&pdpb.GetGCSafePointRequest{Header: c.header()})
 		if err != nil || answer.SafePoint <= collected {
+			return nil
+		}
+		// PD takes any safe point, and one in the future would block every transaction for good.
+		if err := c.issued.Check(ctx, answer.SafePoint); err != nil {
+			slog.Warn("the GC safe point was not applied", "node", n.id, "why", err)
 			return nil
 		}
 		if err := kvapi.Collect(ctx, ranges, n.disk.db, answer.SafePoint); err != nil {

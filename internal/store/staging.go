@@ -14,13 +14,23 @@ import (
 // incomingDir is inside the database's directory, and is emptied at each start.
 const incomingDir = "incoming"
 
-// staging is a copy on its way in. What is in batch will be written by the node's loop, while clients wait, and
-// twice more by the database. So where it may, a copy goes into a table file as it arrives, which the loop only
-// has to link in.
+const (
+	// maxStagedBytes bounds a copy that replaces a replica, and so must wait in memory to be
+	// installed in one batch. It is twice the size at which the planner splits a range.
+	maxStagedBytes = 512 << 20
+	// A new replica's copy waits on the disk, and may be far larger. A range that cannot be split
+	// must still be repaired.
+	maxTableBytes = 16 << 30
+)
+
+// staging holds a copy while it arrives. Whatever is in batch must be written by the node's loop,
+// while clients wait, and is then written twice more by Pebble's flush and compaction. So where it
+// may, a copy goes into a table file (an sstable) instead, which the loop only has to ingest.
 type staging struct {
 	disk  *disk
 	batch *pebble.Batch
-	// path is empty if everything must stay in batch. table is nil until a chunk has been spilt, and once it is sealed.
+	// path names the table file, and is empty if everything must stay in batch. table is nil before
+	// the first spill, and again after finishTable.
 	path  string
 	table *sstable.Writer
 	// spilt is the bytes in the table, whose keys are all below those in batch.
@@ -37,6 +47,10 @@ func (d *disk) stage(id uint64, maySpill bool) *staging {
 
 func (s *staging) bytes() int { return s.spilt + s.batch.Len() }
 
+func (s *staging) hasRoom() bool {
+	return s.batch.Len() < maxStagedBytes && s.spilt < maxTableBytes
+}
+
 // spill moves the batch to the table, once it is worth a file.
 func (s *staging) spill() error {
 	if s.path == "" || s.batch.Len() < chunkBytes {
@@ -49,7 +63,8 @@ func (s *staging) spill() error {
 		}
 		// One large sync at the end would hold up every other on the disk.
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
-		s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.disk.options.MakeWriterOptions(0, s.disk.db.TableFormat()))
+		s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+			s.disk.options.MakeWriterOptions(0, s.disk.db.TableFormat()))
 	}
 	for pairs := s.batch.Reader(); len(pairs) > 0; {
 		_, key, value, _, err := pairs.Next()
@@ -65,10 +80,11 @@ func (s *staging) spill() error {
 	return nil
 }
 
-// seal syncs and closes the table.
-func (s *staging) seal() (err error) {
+// finishTable syncs and closes the table.
+func (s *staging) finishTable() (err error) {
 	if s.table != nil {
-		err, s.table = s.table.Close(), nil
+		err = s.table.Close()
+		s.table = nil
 	}
 	return err
 }
@@ -78,7 +94,7 @@ func (s *staging) ingest() error { return s.disk.db.Ingest(context.Background(),
 
 // discard frees whatever has not been installed.
 func (s *staging) discard() {
-	_ = errors.Join(s.seal(), s.batch.Close())
+	_ = errors.Join(s.finishTable(), s.batch.Close())
 	if s.path != "" {
 		_ = s.disk.options.FS.Remove(s.path)
 	}

@@ -7,22 +7,26 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/leadership"
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// step is a command that a range's leader has accepted. It is carried out once enough replicas have shown that
-// they are healthy, by answering a round begun after the command arrived and by holding all that was committed.
+// step is a command that a range's leader has accepted. The coordinator's view may be stale, so the
+// leader checks for itself that the step is safe. It carries the step out once enough replicas have
+// shown that they are healthy: they have answered a quorum check begun after the command arrived,
+// and hold all that was committed by then.
 type step struct {
-	// change is what to propose. Of a transfer or a merge, only its Epoch is set.
-	change     shape.Change
+	// change is what to propose. For a transfer or a merge, only its Epoch is set.
+	change     rangedesc.Change
 	transferTo *metapb.Peer
 	mergeInto  *metapb.Region
 	fence      leadership.Fence
-	// finish may be nil. The coordinator learns from reports, and sends a command again until they show it done.
+	// finish may be nil. The coordinator learns from reports, and sends a command again until they
+	// show it done.
 	finish func(outcome)
 
-	round
+	quorumCheck
+	// committed is the commit index when the command arrived.
 	committed uint64
 }
 
@@ -31,29 +35,36 @@ var (
 	errUnhealthy          = errors.New("too few replicas would be healthy")
 )
 
-// raiseFence notes a coordinator. A new one trusts only what it has been told itself, so every range reports again.
+// raiseFence stores the fence of a later coordinator, after which commands of earlier ones are
+// refused. A new coordinator trusts no range until it has heard of it itself, so a digest becomes
+// due.
 func (n *node) raiseFence(fence leadership.Fence) {
 	if n.fence.Before(fence) {
-		n.fence, n.disk.mustSync = fence, true
+		n.fence = fence
+		n.disk.mustSync = true
 		n.disk.setNumbers(key(keyFence), &fence.Generation, &fence.Term)
-		n.reportAll()
+		n.revokeLoans()
+		n.reports.wakeSender()
 	}
 }
 
-// beginStep holds a step for a range that this node leads. It replaces one that is still waiting.
+// beginStep accepts a step for a range that this node leads. It replaces any step that is still
+// waiting.
 func (n *node) beginStep(r *replica, s *step) {
 	g := n.wake(r)
 	if g == nil {
 		return
 	}
 	n.refuseStep(r, n.notLeader(r))
-	g.step, s.round, s.committed = s, n.newRound(r), r.Applied
+	g.step = s
+	s.quorumCheck = n.newQuorumCheck(r)
+	s.committed = r.Applied
 	if _, err := n.checkStep(r, s); err != nil {
 		n.refuseStep(r, err)
 		return
 	}
-	n.ask(r, &s.round)
-	n.stirred[r] = true
+	n.sendQuorumCheck(r, &s.quorumCheck)
+	n.groups.ready[r] = true
 }
 
 func (n *node) refuseStep(r *replica, why error) {
@@ -62,53 +73,59 @@ func (n *node) refuseStep(r *replica, why error) {
 		return
 	}
 	r.group.step = nil
-	slog.Debug("command refused", "node", n.id, "range", r.id(), "change", s.change.Kind, "why", why)
-	if errors.Is(why, shape.ErrStaleEpoch) {
-		n.toReport[r], why = true, n.staleRoute(r)
+	slog.Debug("command refused", "node", n.id, "range", r.id(), "change", s.change.Kind,
+		"why", why)
+	if errors.Is(why, rangedesc.ErrStaleEpoch) {
+		n.reports.add(r)
+		why = n.staleRoute(r)
 	}
 	if s.finish != nil {
 		s.finish(outcome{err: why})
 	}
 }
 
-// checkStep returns the range as the step would leave it, or why the step is wrong.
-func (n *node) checkStep(r *replica, s *step) (shape.Shape, error) {
+// checkStep returns the descriptor as the step would leave it, or the reason why the step is wrong.
+func (n *node) checkStep(r *replica, s *step) (rangedesc.Descriptor, error) {
 	switch {
 	case s.fence.Before(n.fence):
-		return r.Shape, errDeposedCoordinator
-	case !r.At(s.change.Epoch):
-		return r.Shape, shape.ErrStaleEpoch
+		return r.Descriptor, errDeposedCoordinator
+	case !r.IsAt(s.change.Epoch):
+		return r.Descriptor, rangedesc.ErrStaleEpoch
 	case s.transferTo != nil:
-		if to := r.Peer(s.transferTo.Id); to == nil || to == r.self || !shape.Votes(to) {
-			return r.Shape, fmt.Errorf("replica %d is not another voter", s.transferTo.Id)
+		if to := r.Peer(s.transferTo.Id); to == nil || to == r.self || !rangedesc.Votes(to) {
+			return r.Descriptor, fmt.Errorf("replica %d is not another voter", s.transferTo.Id)
 		}
-		return r.Shape, nil
+		return r.Descriptor, nil
 	case s.mergeInto != nil:
-		return r.Shape, n.checkMerge(r, s.mergeInto)
-	case s.change.Kind == shape.Remove && s.change.Peer.GetId() == r.self.Id, s.change.Replaces.GetId() == r.self.Id:
-		return r.Shape, errors.New("a leader does not remove itself: transfer leadership first")
+		return r.Descriptor, n.checkMerge(r, s.mergeInto)
+	case s.change.Kind == rangedesc.Remove && s.change.Peer.GetId() == r.self.Id,
+		s.change.Replaces.GetId() == r.self.Id:
+		return r.Descriptor, errors.New(
+			"a leader does not remove itself: transfer leadership first")
 	}
-	shapes, err := r.After(s.change, 0)
+	descriptors, err := r.After(s.change, 0)
 	if err != nil {
-		return r.Shape, err
+		return r.Descriptor, err
 	}
-	return shapes[0], nil
+	return descriptors[0], nil
 }
 
 // tryStep carries out the waiting step if it is still right, and has become safe.
 func (n *node) tryStep(r *replica) {
-	g, s := r.group, r.group.step
+	g := r.group
+	s := r.group.step
 	after, err := n.checkStep(r, s)
 	switch {
 	case err != nil:
 		n.refuseStep(r, err)
 	case !r.serves() || r.Applied < g.changingUntil || !s.leavesHealthy(after, g.matched()):
-		if n.now-s.beganAt > roundTicks {
+		if n.now-s.beganAt > quorumCheckTicks {
 			n.refuseStep(r, errUnhealthy)
 		}
 	case s.transferTo != nil:
 		g.raft.TransferLeader(s.transferTo.Id)
-		g.step, n.stirred[r] = nil, true
+		g.step = nil
+		n.groups.ready[r] = true
 	case s.mergeInto != nil:
 		g.step = nil
 		n.makeOffer(r, s)
@@ -118,20 +135,24 @@ func (n *node) tryStep(r *replica) {
 	}
 }
 
-func (s *step) leavesHealthy(after shape.Shape, matched map[uint64]uint64) bool {
+// leavesHealthy says whether the range would still have a healthy majority after the step, which is
+// promise P4. matched is how far each replica's log is known to reach.
+func (s *step) leavesHealthy(after rangedesc.Descriptor, matched map[uint64]uint64) bool {
 	healthy := func(p *metapb.Peer) bool { return s.counts(p) && matched[p.Id] >= s.committed }
 	switch {
-	case s.transferTo != nil && !healthy(s.transferTo), s.change.Kind == shape.Promote && !healthy(s.change.Peer):
+	case s.transferTo != nil && !healthy(s.transferTo),
+		s.change.Kind == rangedesc.Promote && !healthy(s.change.Peer):
 		return false
-	case s.mergeInto != nil, s.change.Kind == shape.Expect:
+	case s.mergeInto != nil, s.change.Kind == rangedesc.Expect:
 		return after.All(healthy) // A merge cannot finish without every replica.
 	}
 	return after.Majority(healthy)
 }
 
-func (n *node) proposeChange(r *replica, change shape.Change, finish func(outcome)) {
+func (n *node) proposeChange(r *replica, change rangedesc.Change, finish func(outcome)) {
 	n.propose(r, proposal{Change: &change}, finish)
-	if n.advance(r); r.group != nil {
+	n.advance(r)
+	if r.group != nil {
 		r.group.changingUntil = r.Last
 	}
 }

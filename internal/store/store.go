@@ -1,22 +1,21 @@
-// Package store is the reference storage node: a Raft group for each range, on one Pebble database. It carries
-// out the coordinator's commands and is the last line of defence against wrong ones. docs/storage-node.md
-// explains it; node.go is the place to start reading.
 package store
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
@@ -24,42 +23,61 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// Config is a storage node's place in the world.
+// Config says who and where a storage node is, and what its disk can do.
 type Config struct {
 	Machine  *machine.Machine
 	Identity *trust.Identity
 	// Port is not yet being served. Run closes it.
-	Port *port.Port
-	// Addr is where others reach Port.
+	Port Port
+	// Addr is the address at which other processes reach Port.
 	Addr         string
 	Dir          string
 	Coordinators []string
 	Labels       map[string]string
-	// Layout, if not nil, is used only when the coordinator has never heard of the node that it names.
+	// Layout, if not nil, is used only when the coordinator has never heard of the node that it
+	// names.
 	Layout *layout.Layout
-	// CapacityBytes and CopyBytesPerS are in declared bytes, and above zero.
+	// CapacityBytes and CopyBytesPerS must be above zero. Both count declared bytes: a range's real
+	// data plus the size that it only claims to have, which lets a test stand for a large cluster.
 	CapacityBytes, CopyBytesPerS uint64
 	// Counts is where the node keeps its totals.
 	Counts *Counts
-	// Watch, if not nil, makes the node's HTTP side, given a way to ask what its next heartbeat would say.
+	// Watch, if not nil, makes the handler for the node's other HTTP paths, such as its metrics. It
+	// is given a function that returns the figures of the node's next heartbeat.
 	Watch func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler
+}
+
+// Port is the part of a *port.Port that a storage node uses. The simulator has one in memory.
+type Port interface {
+	Addr() net.Addr
+	GRPC() net.Listener
+	HTTP() net.Listener
+	Magic(prefix string) net.Listener
+	Serve()
+	Close() error
 }
 
 func (c Config) dialer(expect trust.Role) port.Dialer {
 	return port.Dialer{Machine: c.Machine, Identity: c.Identity, Expect: []trust.Role{expect}}
 }
 
-// server is the process. It outlives a node whose disk turns out to be old, and starts another in its place.
+// server is the process. It runs one node at a time, and outlives it: if the disk turns out to be
+// old, or another process supersedes this one, the server starts a new node.
 type server struct {
 	Config
 	coordinator *coordinator
 	ranges      *ranges
-	memory      memory
+	recovery    recoveryReader
+	// listener is what the process answers when the coordinator or a peer asks who runs at its
+	// address.
+	listener atomic.Pointer[pdext.ProbeReply]
+	// supersededBy is the last incarnation that this process has had to give way to.
+	supersededBy incarnation.Incarnation
 	// openToClients is called when there is a node to serve them.
 	openToClients func()
 }
 
-// Run is a storage node until ctx ends. It waits for the coordinator if need be.
+// Run runs a storage node until ctx ends. It waits for the coordinator if that is not yet up.
 func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
 
 func newServer(config Config) *server {
@@ -68,26 +86,32 @@ func newServer(config Config) *server {
 
 func (s *server) run(ctx context.Context) error {
 	clients := port.NewGRPCServer(s.Identity)
-	kvapi.Register(clients, s.ranges)
-	clientListener, linkListener := s.Port.GRPC(), s.Port.Magic(link.Magic)
+	kvapi.Register(clients, s.ranges, s.coordinator.issued)
+	clientListener := s.Port.GRPC()
+	linkListener := s.Port.Magic(link.Magic)
+
+	probeListener := s.Port.Magic(pdext.ProbeMagic)
+	s.listener.Store(new(pdext.ProbeReply))
 
 	var serving sync.WaitGroup
-	mux, webListener := http.NewServeMux(), s.Port.HTTP()
-	mux.HandleFunc("GET "+pdext.MemoryPath, s.serveMemory)
+	mux := http.NewServeMux()
+	webListener := s.Port.HTTP()
+	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.HandleFunc("GET "+pdext.RecoveryInfoPath, s.serveMemory)
+	mux.Handle("PUT "+pdext.SurveyPath, forMembers(s, (*node).survey))
+	mux.Handle("PUT "+pdext.RebuildPath, forMembers(s, (*node).rebuild))
 	if s.Watch != nil {
 		mux.Handle("/", s.Watch(s.ranges.stats))
 	}
 	serving.Go(func() { _ = port.NewHTTPServer(mux).Serve(webListener) })
 	serving.Go(s.Port.Serve)
 	serving.Go(func() { port.Accept(linkListener, s.acceptLink) })
-	s.openToClients = sync.OnceFunc(func() { serving.Go(func() { _ = clients.Serve(clientListener) }) })
+	serving.Go(func() { port.Accept(probeListener, s.answerProbe) })
+	s.openToClients = sync.OnceFunc(func() {
+		serving.Go(func() { _ = clients.Serve(clientListener) })
+	})
 
-	err := s.runNode(ctx)
-	for errors.Is(err, errOldDisk) {
-		if err = s.setAside(err); err == nil {
-			err = s.runNode(ctx)
-		}
-	}
+	err := s.runNodes(ctx)
 	if ctx.Err() != nil {
 		err = nil
 	}
@@ -98,6 +122,31 @@ func (s *server) run(ctx context.Context) error {
 	return err
 }
 
+// runNodes runs one incarnation after another, until one ends for a reason that a new one would
+// not mend.
+func (s *server) runNodes(ctx context.Context) error {
+	for {
+		err := s.runNode(ctx)
+		if later, ok := errors.AsType[superseded](err); ok {
+			slog.Warn(
+				"stopped serving, because another process runs as this node: this one takes over "+
+					"again only if the other goes away",
+				"why", later)
+			s.supersededBy = later.by
+			continue
+		}
+		if !errors.Is(err, errOldDisk) {
+			return err
+		}
+		if err := s.setAside(err); err != nil {
+			return err
+		}
+		s.supersededBy = incarnation.Incarnation{}
+	}
+}
+
+func (s *server) answerProbe(conn net.Conn) { pdext.AnswerProbe(conn, *s.listener.Load()) }
+
 func (s *server) acceptLink(conn net.Conn) {
 	if s.ranges.with(func(n *node) error { return n.mesh.Accept(conn) }) != nil {
 		_ = conn.Close() // The other node dials again soon.
@@ -106,33 +155,34 @@ func (s *server) acceptLink(conn net.Conn) {
 
 // runNode runs the node that is on the disk, or makes one.
 func (s *server) runNode(ctx context.Context) (err error) {
+	run := rand.Uint64() | 1
+	s.listener.Store(&pdext.ProbeReply{Run: run})
 	d, err := openDisk(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.close()) }()
-	s.memory.use(d.db)
-	defer s.memory.use(nil)
-	who, isNew, err := s.join(ctx, d)
+	s.recovery.use(d.db)
+	defer s.recovery.use(nil)
+	st, err := s.join(ctx, d)
 	if err != nil {
 		return err
 	}
-	s.coordinator.joined.Store(who.Cluster)
-	n := newNode(s.Config, s.coordinator, who, d)
-	if n.mark, err = s.Machine.OpenMark(fmt.Sprintf("store-%x-%d", who.Cluster, who.Node)); err != nil {
+	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node})
+	s.coordinator.joined.Store(st.who.Cluster)
+	n := newNode(s.Config, s.coordinator, st.who, d)
+	if err := n.incarnate(st); err != nil {
 		return err
 	}
-	defer n.mark.Close()
-	if err := n.checkMark(isNew); err != nil {
-		return err
-	}
+	defer n.marker.Close()
 
+	shutdown := ctx
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	tasks, ctx := errgroup.WithContext(ctx)
-	n.errandCtx = ctx
-	n.connect(isNew, func(evidence error) { stop(fmt.Errorf("%w: %w", errOldDisk, evidence)) })
-	if err := n.load(isNew); err != nil {
+	n.backgroundCtx = ctx
+	n.connect(st.isNew, stop)
+	if err := n.load(st.isNew); err != nil {
 		return err
 	}
 	slog.Info("storage node is up", "node", n.id, "addr", s.Addr, "replicas", len(n.replicas))
@@ -143,6 +193,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	_ = tasks.Wait() // The first failure is the context's cause.
 	s.ranges.serve(nil)
 	n.mesh.Wait()
-	n.errands.Wait()
+	n.background.Wait()
+	if shutdown.Err() != nil && context.Cause(ctx) == context.Cause(shutdown) {
+		n.release()
+	}
 	return context.Cause(ctx)
 }

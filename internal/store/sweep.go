@@ -3,20 +3,26 @@ package store
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/store/shape"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// A replica usually hears of its removal from the others. One that missed the news, and whose former partners
-// have all moved on, turns to the coordinator's routes: however late those are, each was once committed.
+// A replica usually hears of its removal from the other replicas. One that missed the news, and
+// whose former partners have all moved on, would stay for ever and block copies of its keys. So a
+// replica that has long had no leader, an orphan, is looked up in the coordinator's routes. A route
+// can be false, so it only says whom to ask: no replica is destroyed on the evidence of routes
+// alone.
 
 const (
 	sweepInterval = time.Second
-	// orphanTicks is how long a replica goes without a leader before the coordinator is asked about it.
+	// orphanTicks is how long a replica goes without a leader before the coordinator is asked about
+	// it.
 	orphanTicks     = 3 * ticksPerSecond
 	maxOrphans      = 32 // For each sweep. The others get their turn in the next.
 	maxOrphanRoutes = 1024
@@ -24,14 +30,18 @@ const (
 
 type orphan struct {
 	replica *replica
-	// shape is the replica's when it was picked. What is proved of that says nothing of a later one.
-	shape shape.Shape
+	// descriptor is the replica's when it was picked. What the sweep proves about it says nothing
+	// about a later one.
+	descriptor rangedesc.Descriptor
 }
 
 func (n *node) pickOrphans() (orphans []orphan) {
 	for _, r := range n.replicas {
-		if !r.rested && n.now-r.ledAt > orphanTicks && len(orphans) < maxOrphans {
-			orphans = append(orphans, orphan{r, r.Shape})
+		// A quiesced replica is normally no orphan. But the source of a merge may have quiesced
+		// while frozen, and its target have left this node since.
+		mayBeLeftOver := !r.mayStayQuiesced || r.Frozen()
+		if mayBeLeftOver && n.now-r.ledAt > orphanTicks && len(orphans) < maxOrphans {
+			orphans = append(orphans, orphan{r, r.Descriptor})
 		}
 	}
 	return orphans
@@ -42,15 +52,27 @@ func (s *session) sweep(ctx context.Context) error {
 	n := s.node
 	orphans, err := await(ctx, n, func(finish func([]orphan)) { finish(n.pickOrphans()) })
 	for _, o := range orphans {
-		found, failed := ask(ctx, s.pd.GetRegionByID, &pdpb.GetRegionByIDRequest{Header: s.header(), RegionId: o.shape.Region.Id})
+		found, failed := callPD(ctx, s.pd.GetRegionByID, &pdpb.GetRegionByIDRequest{
+			Header:   s.header(),
+			RegionId: o.descriptor.Region.Id,
+		})
 		switch {
 		case failed != nil:
+			// The next sweep asks again.
 		case found.Region.GetId() != 0:
-			s.askToBeDismissed(ctx, o.shape, shape.Shape{Region: found.Region})
-		case s.isMergedAway(ctx, o.shape):
+			s.askAboutRemoval(ctx, o.descriptor, rangedesc.Descriptor{Region: found.Region})
+		default:
+			successors := s.successorsOf(ctx, o.descriptor)
+			if successors == nil {
+				continue
+			}
+			if !knowsNodesOf(n.mesh, successors) {
+				s.relistNodes(ctx)
+			}
 			err = n.call(ctx, func() {
-				if r := o.replica; n.holds(r) && r.Shape == o.shape && !n.awaitedHere(r) {
-					n.destroy(r, "the routes show that it was merged")
+				r := o.replica
+				if n.hasReplica(r) && r.Descriptor == o.descriptor && !n.awaitedHere(r) {
+					n.destroyIfMerged(r, successors)
 				}
 			})
 		}
@@ -58,10 +80,48 @@ func (s *session) sweep(ctx context.Context) error {
 	return err
 }
 
-// askToBeDismissed calls on a range's present replicas, if the route has left this one out. It must not just go: they
-// may not know that its removal was committed, and would wait for its vote. Any that does know dismisses it.
-func (s *session) askToBeDismissed(ctx context.Context, local, routed shape.Shape) {
-	n, self := s.node, local.PeerOn(s.node.id)
+// destroyIfMerged takes a replica whose keys the routes give to other ranges. It destroys it if so
+// many of its partners have said that they no longer have the range that the rest are no majority.
+// Otherwise it asks them. A partner that is merely silent confirms nothing. If no partner is left
+// to ask, it turns to the nodes of the successors, which are those other ranges.
+func (n *node) destroyIfMerged(r *replica, successors []*metapb.Region) {
+	removed := func(p *metapb.Peer) bool {
+		return slices.ContainsFunc(n.coordinator.nodes(), func(node *metapb.Store) bool {
+			return node.Id == p.StoreId && node.State == metapb.StoreState_Tombstone
+		})
+	}
+	mayRemain := func(p *metapb.Peer) bool {
+		return !removed(p) && !slices.Contains(r.missingOn, p.StoreId)
+	}
+	if len(r.missingOn) > 0 && !r.Majority(mayRemain) {
+		n.destroy(r, "the routes show that it was merged, and its partners no longer have it")
+		return
+	}
+	isAlone := r.All(func(p *metapb.Peer) bool { return p == r.self || removed(p) })
+	if isAlone && len(r.Region.Peers) > 1 {
+		n.destroyIfSucceeded(r, successors)
+		return
+	}
+	r.missingOn = nil
+	for _, p := range r.Region.Peers {
+		if p != r.self {
+			n.send(p.StoreId, r.message(kindWake, p.Id))
+		}
+	}
+}
+
+func (r *replica) noteMissing(from *metapb.Peer) {
+	if r.Peer(from.Id).GetStoreId() == from.StoreId && !slices.Contains(r.missingOn, from.StoreId) {
+		r.missingOn = append(r.missingOn, from.StoreId)
+	}
+}
+
+// askAboutRemoval writes to a range's present replicas, if the route leaves this node's replica
+// out. The replica must not simply be destroyed: the others may not know that its removal was
+// committed, and would then wait for its vote. Any that does know answers with kindRemoved.
+func (s *session) askAboutRemoval(ctx context.Context, local, routed rangedesc.Descriptor) {
+	n := s.node
+	self := local.PeerOn(n.id)
 	confVer := local.Region.RegionEpoch.ConfVer
 	if routed.Region.RegionEpoch.GetConfVer() <= confVer || routed.Peer(self.Id) != nil {
 		return
@@ -70,34 +130,52 @@ func (s *session) askToBeDismissed(ctx context.Context, local, routed shape.Shap
 		s.relistNodes(ctx)
 	}
 	for _, p := range routed.Region.Peers {
-		n.mesh.Send(p.StoreId, message{Kind: kindRouse, Range: local.Region.Id, From: self.Id, To: p.Id, ConfVer: confVer}.encode())
+		n.mesh.Send(p.StoreId,
+			message{
+				Kind:    kindWake,
+				Range:   local.Region.Id,
+				From:    self.Id,
+				To:      p.Id,
+				ConfVer: confVer,
+			}.encode())
 	}
 }
 
-func (s *session) isMergedAway(ctx context.Context, local shape.Shape) bool {
-	start, end, version := reach(local)
-	routes, err := ask(ctx, s.pd.BatchScanRegions, &pdpb.BatchScanRegionsRequest{
-		Header: s.header(), Ranges: []*pdpb.KeyRange{{StartKey: start, EndKey: end}}, Limit: maxOrphanRoutes,
+// successorsOf returns the routes that give all the keys that the local replica could have to later
+// versions of other ranges. It returns nil if the routes do not show that for every such key.
+func (s *session) successorsOf(
+	ctx context.Context, local rangedesc.Descriptor,
+) (successors []*metapb.Region) {
+	start, end, version := widestSpan(local)
+	routes, err := callPD(ctx, s.pd.BatchScanRegions, &pdpb.BatchScanRegionsRequest{
+		Header: s.header(),
+		Ranges: []*pdpb.KeyRange{{StartKey: start, EndKey: end}},
+		Limit:  maxOrphanRoutes,
 	})
 	if err != nil {
-		return false
+		return nil
 	}
 	for _, route := range routes.Regions {
 		region := route.GetRegion()
-		if region.GetId() == local.Region.Id || region.GetRegionEpoch().GetVersion() <= version || !(shape.Shape{Region: region}).Holds(start) {
-			return false
+		if region.GetId() == local.Region.Id || region.GetRegionEpoch().GetVersion() <= version ||
+			!(rangedesc.Descriptor{Region: region}).Contains(start) {
+			return nil
 		}
-		if start = region.EndKey; len(start) == 0 || !shape.Below(start, end) {
-			return true
+		successors = append(successors, region)
+		start = region.EndKey
+		if len(start) == 0 || !rangemap.BeforeEnd(start, end) {
+			return successors
 		}
 	}
-	return false
+	return nil
 }
 
-// reach bounds the keys that a range can have while this replica is part of it: to gain any it must merge, and
-// that takes every replica. If later versions of other ranges hold all of them, the replica is part of nothing.
-func reach(s shape.Shape) (start, end []byte, version uint64) {
-	first, last := s.Region, s.Region
+// widestSpan bounds the keys that a range can have while this replica is part of it. To gain keys
+// the range must merge, and a merge needs every replica, so only a merge that has begun here
+// counts. If later versions of other ranges have all those keys, the replica is part of nothing.
+func widestSpan(s rangedesc.Descriptor) (start, end []byte, version uint64) {
+	first := s.Region
+	last := s.Region
 	if s.Expecting() && bytes.Compare(s.Merge.Source.StartKey, s.Region.StartKey) < 0 {
 		first = s.Merge.Source
 	} else if s.Expecting() {

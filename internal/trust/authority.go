@@ -24,7 +24,8 @@ const (
 	CAKeyFile = "ca.key"
 
 	authorityLifetime = 10 * 365 * 24 * time.Hour
-	backdating        = 24 * time.Hour // A new certificate must work on a machine whose clock is behind.
+	// A new certificate must work on a machine whose clock is behind.
+	backdating = 24 * time.Hour
 )
 
 var (
@@ -35,14 +36,16 @@ var (
 // Authority signs a cluster's certificates.
 type Authority struct {
 	signer tls.Certificate
-	// trusted is its CAFile: its own certificate, and any appended to it while authorities are changed.
+	// trusted is its CAFile: its own certificate, and any appended to it while authorities are
+	// changed.
 	trusted []byte
 }
 
 // NewAuthority makes an authority in dir, and refuses to replace one.
 func NewAuthority(dir string) (*Authority, error) {
 	if holdsAuthority(dir) {
-		return nil, fmt.Errorf("%s already holds a certificate authority: use it with `meridian cert issue`, or choose another directory", dir)
+		return nil, fmt.Errorf("%s already holds a certificate authority: "+
+			"use it with `meridian cert issue`, or choose another directory", dir)
 	}
 	cert, key, err := sign(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Meridian CA " + rand.Text()[:8]},
@@ -54,7 +57,9 @@ func NewAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(replace(dir, CAFile, cert, 0o644), replace(dir, CAKeyFile, key, 0o600)); err != nil {
+	if err := errors.Join(
+		replace(dir, CAFile, cert, 0o644), replace(dir, CAKeyFile, key, 0o600),
+	); err != nil {
 		return nil, err
 	}
 	return OpenAuthority(dir)
@@ -69,17 +74,19 @@ func holdsAuthority(dir string) bool {
 func OpenAuthority(dir string) (*Authority, error) {
 	signer, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile))
 	if err != nil {
-		return nil, fmt.Errorf("no certificate authority in %s (%w): make one with `meridian cert ca`", dir, err)
+		return nil, fmt.Errorf(
+			"no certificate authority in %s (%w): make one with `meridian cert ca`", dir, err)
 	}
 	trusted, err := os.ReadFile(filepath.Join(dir, CAFile))
 	return &Authority{signer, trusted}, err
 }
 
-// Issue writes a certificate directory for the holder, replacing any there. Hosts are the names and IP
-// addresses at which a server is called.
+// Issue writes a certificate directory for the holder, replacing any there. Hosts are the names and
+// IP addresses at which a server is called.
 func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime time.Duration) error {
 	if holdsAuthority(dir) {
-		return fmt.Errorf("%s holds a certificate authority, whose key must not travel with a certificate: choose another --out", dir)
+		return fmt.Errorf("%s holds a certificate authority, "+
+			"whose key must not travel with a certificate: choose another --out", dir)
 	}
 	template, err := templateFor(holder, hosts)
 	if err != nil {
@@ -89,7 +96,8 @@ func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime ti
 	if err != nil {
 		return err
 	}
-	return errors.Join(replace(dir, CAFile, a.trusted, 0o644), replace(dir, KeyFile, key, 0o600), replace(dir, CertFile, cert, 0o644))
+	return errors.Join(replace(dir, CAFile, a.trusted, 0o644), replace(dir, KeyFile, key, 0o600),
+		replace(dir, CertFile, cert, 0o644))
 }
 
 func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
@@ -97,12 +105,17 @@ func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
 	case !slices.Contains(Roles, holder.Role):
 		return nil, fmt.Errorf("%q is no role: choose one of %v", holder.Role, Roles)
 	case !validName.MatchString(holder.Name):
-		return nil, fmt.Errorf("%q cannot name a certificate: use up to 64 letters, digits and . _ @ -", holder.Name)
+		return nil, fmt.Errorf(
+			"%q cannot name a certificate: use up to 64 letters, digits and . _ @ -", holder.Name)
 	case holder.Role.Listens() && len(hosts) == 0:
-		return nil, fmt.Errorf("a %s is called by others: give its names and IP addresses with --host", holder.Role)
+		return nil, fmt.Errorf(
+			"a %s is called by others: give its names and IP addresses with --host", holder.Role)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: holder.Name, OrganizationalUnit: []string{string(holder.Role)}},
+		Subject: pkix.Name{
+			CommonName:         holder.Name,
+			OrganizationalUnit: []string{string(holder.Role)},
+		},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -116,22 +129,29 @@ func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
 		} else if validHost.MatchString(host) {
 			template.DNSNames = append(template.DNSNames, host)
 		} else {
-			return nil, fmt.Errorf("--host %q is neither a host name nor an IP address: leave out any port or scheme", host)
+			return nil, fmt.Errorf(
+				"--host %q is neither a host name nor an IP address: leave out any port or scheme",
+				host)
 		}
 	}
 	return template, nil
 }
 
 // sign makes a key, and a certificate for it. Without a parent, the certificate signs itself.
-func sign(template *x509.Certificate, lifetime time.Duration, parent *tls.Certificate) (certPEM, keyPEM []byte, err error) {
+func sign(
+	template *x509.Certificate, lifetime time.Duration, parent *tls.Certificate,
+) (certPEM, keyPEM []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
-	issuer, issuerKey := template, crypto.PrivateKey(key)
+	template.NotBefore = time.Now().Add(-backdating)
+	template.NotAfter = time.Now().Add(lifetime)
+	issuer := template
+	issuerKey := crypto.PrivateKey(key)
 	if parent != nil {
-		issuer, issuerKey = parent.Leaf, parent.PrivateKey
+		issuer = parent.Leaf
+		issuerKey = parent.PrivateKey
 	}
 	certDER, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), issuerKey)
 	if err != nil {

@@ -1,5 +1,5 @@
-// Package trust says who a process is and who is calling it. It makes and loads certificates, and reads
-// a name and a role from them. What each role may do is decided by whoever serves the call.
+// Package trust says who a process is and who is calling it. It makes and loads certificates, and
+// reads a name and a role from them. What each role may do is decided by whoever serves the call.
 package trust
 
 import (
@@ -13,7 +13,8 @@ import (
 	"google.golang.org/grpc/peer"
 )
 
-// Role is what a certificate entitles its holder to. It is written in the subject's organizational unit.
+// Role is what a certificate entitles its holder to. It is written in the subject's organizational
+// unit.
 type Role string
 
 // The roles.
@@ -24,14 +25,16 @@ const (
 	Gateway Role = "gateway"
 	Admin   Role = "admin"
 
-	// nobody is the role of a certificate without a role or a name, so that it is never mistaken for plaintext.
+	// nobody is the role of a certificate without a role or a name, so that it is never mistaken
+	// for plaintext.
 	nobody Role = "nobody"
 )
 
 // Roles lists every role.
 var Roles = []Role{Member, Relay, Store, Gateway, Admin}
 
-// Listens says whether holders of the role accept connections, and so need host names in their certificates.
+// Listens says whether holders of the role accept connections, and so need host names in their
+// certificates.
 func (r Role) Listens() bool { return r == Member || r == Relay || r == Store }
 
 // Caller is the other end of a connection. The zero Caller is anyone, in a cluster without TLS.
@@ -52,6 +55,41 @@ func (c Caller) String() string {
 
 // AuthType lets gRPC carry a Caller as a connection's credentials.AuthInfo.
 func (Caller) AuthType() string { return "meridian" }
+
+// Who returns c, so that CallerFrom also finds a Caller that is embedded in other credentials.
+func (c Caller) Who() Caller { return c }
+
+// Owner is the identity by which capacity is shared out: a certificate's role and name or, without
+// TLS, the caller's host.
+type Owner struct {
+	Caller
+	Host string
+}
+
+// OwnerOf returns the owner of a connection from addr.
+func OwnerOf(caller Caller, addr net.Addr) Owner {
+	if caller.Role != "" || addr == nil {
+		return Owner{Caller: caller}
+	}
+	host, _, _ := net.SplitHostPort(addr.String())
+	return Owner{Host: host}
+}
+
+// OwnerFrom returns the owner of the gRPC call that ctx belongs to.
+func OwnerFrom(ctx context.Context) Owner {
+	var addr net.Addr
+	if p, ok := peer.FromContext(ctx); ok {
+		addr = p.Addr
+	}
+	return OwnerOf(CallerFrom(ctx), addr)
+}
+
+func (o Owner) String() string {
+	if o.Role == "" {
+		return "the host " + o.Host
+	}
+	return o.Caller.String()
+}
 
 func holderOf(cert *x509.Certificate) Caller {
 	units := cert.Subject.OrganizationalUnit
@@ -101,8 +139,8 @@ func CallerFrom(ctx context.Context) Caller {
 		return c
 	}
 	if p, ok := peer.FromContext(ctx); ok {
-		if c, ok := p.AuthInfo.(Caller); ok {
-			return c
+		if info, ok := p.AuthInfo.(interface{ Who() Caller }); ok {
+			return info.Who()
 		}
 	}
 	return Caller{}

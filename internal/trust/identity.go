@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,16 +14,16 @@ import (
 	"sync/atomic"
 )
 
-// The files of a certificate directory. They are named as in a Kubernetes TLS secret, so that one can be
-// mounted as it is.
+// The files of a certificate directory. They are named as in a Kubernetes TLS secret, so that one
+// can be mounted as it is.
 const (
 	CAFile   = "ca.crt"
 	CertFile = "tls.crt"
 	KeyFile  = "tls.key"
 )
 
-// Identity is a certificate directory in use. Each handshake looks at the files again, so replacing them
-// needs no restart. A nil Identity means plaintext, and all its methods work.
+// Identity is a certificate directory in use. Each handshake looks at the files again, so replacing
+// them needs no restart. A nil Identity means plaintext, and all its methods work.
 type Identity struct {
 	dir string
 	// current is the last content of dir that was whole and valid. Its role never changes.
@@ -30,6 +31,8 @@ type Identity struct {
 
 	reloading sync.Mutex
 	tried     files // What dir held when last read, so that a bad file is reported once.
+
+	revoked revoked
 }
 
 type files struct{ ca, cert, key []byte }
@@ -52,6 +55,8 @@ func Load(dir string) (*Identity, error) {
 	}
 	id := &Identity{dir: dir, tried: read}
 	id.current.Store(loaded)
+	id.revoked.known = map[Revocation]bool{}
+	id.revoked.open = map[io.Closer]*x509.Certificate{}
 	return id, nil
 }
 
@@ -62,7 +67,8 @@ func readFiles(dir string) (f files, err error) {
 		}
 		return content
 	}
-	if f = (files{read(CAFile), read(CertFile), read(KeyFile)}); err != nil {
+	f = (files{read(CAFile), read(CertFile), read(KeyFile)})
+	if err != nil {
 		return f, fmt.Errorf("%w: --certs takes a directory made by `meridian cert issue`", err)
 	}
 	return f, nil
@@ -74,7 +80,9 @@ func (f files) equal(g files) bool {
 
 func (f files) parse(dir string) (*credentials, error) {
 	unusable := func(why any) error {
-		return fmt.Errorf("the certificate in %s is unusable (%v): make it again with `meridian cert issue`", dir, why)
+		return fmt.Errorf(
+			"the certificate in %s is unusable (%v): make it again with `meridian cert issue`",
+			dir, why)
 	}
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(f.ca) {
@@ -84,19 +92,25 @@ func (f files) parse(dir string) (*credentials, error) {
 	if err != nil {
 		return nil, unusable(err)
 	}
-	chain := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	chain := x509.VerifyOptions{
+		Roots:         authorities,
+		Intermediates: x509.NewCertPool(),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
 	chain.Intermediates.AppendCertsFromPEM(f.cert)
 	if _, err := cert.Leaf.Verify(chain); err != nil {
 		return nil, unusable(err)
 	}
 	holder := holderOf(cert.Leaf)
 	if holder.Role == nobody {
-		return nil, unusable(fmt.Sprintf("it needs a common name, and an organizational unit among %v", Roles))
+		return nil, unusable(
+			fmt.Sprintf("it needs a common name, and an organizational unit among %v", Roles))
 	}
 	return &credentials{holder, cert, authorities}, nil
 }
 
-// fresh returns the newest valid credentials. A hung disk holds up one handshake and no other.
+// fresh returns the newest valid credentials. Only one caller at a time reads the files, and the
+// others use the last credentials, so a hung disk delays only one handshake.
 func (id *Identity) fresh() *credentials {
 	if id.reloading.TryLock() {
 		defer id.reloading.Unlock()
@@ -116,7 +130,8 @@ func (id *Identity) reload() {
 		loaded, err = read.parse(id.dir)
 	}
 	if role := id.current.Load().holder.Role; err == nil && loaded.holder.Role != role {
-		err = fmt.Errorf("the certificate in %s has the role %s, but this process needs %s", id.dir, loaded.holder.Role, role)
+		err = fmt.Errorf("the certificate in %s has the role %s, but this process needs %s",
+			id.dir, loaded.holder.Role, role)
 	}
 	if err != nil {
 		slog.Warn("keeping the previous certificate", "err", err)
@@ -150,8 +165,9 @@ func (id *Identity) Scheme() string {
 	return "https"
 }
 
-// ClientTLS is the configuration for calling a server that has one of the given roles, or any role if none
-// is given. It follows changes of the certificate, but keeps the authorities of the moment of the call.
+// ClientTLS is the configuration for calling a server that has one of the given roles, or any role
+// if none is given. It picks up a renewed certificate, but keeps trusting the authorities that were
+// loaded when ClientTLS was called.
 func (id *Identity) ClientTLS(servers ...Role) *tls.Config {
 	if id == nil {
 		return nil
@@ -163,10 +179,12 @@ func (id *Identity) ClientTLS(servers ...Role) *tls.Config {
 			return &id.fresh().cert, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if server := holderOf(state.PeerCertificates[0]); len(servers) > 0 && !slices.Contains(servers, server.Role) {
-				return fmt.Errorf("that address belongs to %s, not to a %s: check the address", server, servers[0])
+			server := holderOf(state.PeerCertificates[0])
+			if len(servers) > 0 && !slices.Contains(servers, server.Role) {
+				return fmt.Errorf("that address belongs to %s, not to a %s: check the address",
+					server, servers[0])
 			}
-			return nil
+			return id.revoked.check(state.PeerCertificates[0])
 		},
 	}
 }
@@ -183,15 +201,17 @@ func (id *Identity) ServerTLS() *tls.Config {
 			Certificates: []tls.Certificate{now.cert},
 			ClientAuth:   tls.RequireAndVerifyClientCert,
 			ClientCAs:    now.authorities,
-			// Browsers and curl offer both and gRPC offers only h2, so this order leaves HTTP/2 to gRPC.
+			// Browsers and curl offer both and gRPC offers only h2, so this order leaves HTTP/2 to
+			// gRPC.
 			NextProtos: []string{"http/1.1", "h2"},
-			// Every connection shows its certificate to the authorities of today.
+			// Session resumption is off, so that every connection is checked against the
+			// authorities that are trusted now.
 			SessionTicketsDisabled: true,
 			VerifyConnection: func(state tls.ConnectionState) error {
 				if caller := holderOf(state.PeerCertificates[0]); caller.Role == nobody {
 					return fmt.Errorf("the certificate of %q carries no role", caller.Name)
 				}
-				return nil
+				return id.revoked.check(state.PeerCertificates[0])
 			},
 		}, nil
 	}}

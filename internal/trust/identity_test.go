@@ -31,7 +31,8 @@ func TestReloadTakesOnlyAWholeCertificateOfTheSameRole(t *testing.T) {
 	id := must(Load(dir))
 	expect := func(want string) {
 		t.Helper()
-		served := must(id.ServerTLS().GetConfigForClient(nil)).Certificates[0].Leaf.Subject.CommonName
+		served := must(id.ServerTLS().GetConfigForClient(nil)).
+			Certificates[0].Leaf.Subject.CommonName
 		shown := must(id.ClientTLS().GetClientCertificate(nil)).Leaf.Subject.CommonName
 		if served != want || shown != want {
 			t.Fatalf("serves %s and shows %s, want %s", served, shown, want)
@@ -50,10 +51,13 @@ func TestReloadTakesOnlyAWholeCertificateOfTheSameRole(t *testing.T) {
 
 // This follows "Changing the authority" in docs/operating.md.
 func TestTheAuthorityChangesWithoutAGap(t *testing.T) {
-	old, nextDir := must(NewAuthority(t.TempDir())), t.TempDir()
+	old := must(NewAuthority(t.TempDir()))
+	nextDir := t.TempDir()
 	nextAlone := must(NewAuthority(nextDir)).trusted
-	serverDir, clientDir := issue(t, old, t.TempDir(), Caller{Member, "a"}, time.Hour), issue(t, old, t.TempDir(), Caller{Admin, "b"}, time.Hour)
-	server, client := must(Load(serverDir)), must(Load(clientDir))
+	serverDir := issue(t, old, t.TempDir(), Caller{Member, "a"}, time.Hour)
+	clientDir := issue(t, old, t.TempDir(), Caller{Admin, "b"}, time.Hour)
+	server := must(Load(serverDir))
+	client := must(Load(clientDir))
 	stolen := must(Load(issue(t, old, t.TempDir(), Caller{Admin, "thief"}, time.Hour)))
 
 	both := slices.Concat(nextAlone, old.trusted)
@@ -61,7 +65,9 @@ func TestTheAuthorityChangesWithoutAGap(t *testing.T) {
 	replace(stolen.dir, CAFile, both, 0o644)
 	for i, step := range []func(dir string){
 		func(dir string) { replace(dir, CAFile, both, 0o644) },
-		func(dir string) { issue(t, must(OpenAuthority(nextDir)), dir, must(Load(dir)).Self(), time.Hour) },
+		func(dir string) {
+			issue(t, must(OpenAuthority(nextDir)), dir, must(Load(dir)).Self(), time.Hour)
+		},
 		func(dir string) { replace(dir, CAFile, nextAlone, 0o644) },
 	} {
 		for _, dir := range []string{serverDir, clientDir} {
@@ -101,7 +107,9 @@ func TestBadDirectoriesAreRefusedWithARemedy(t *testing.T) {
 		mixed: "unknown authority",
 		issue(t, ca, t.TempDir(), Caller{Admin, "a"}, -time.Hour): "expired",
 	} {
-		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "meridian cert issue") {
+		_, err := Load(dir)
+		if err == nil || !strings.Contains(err.Error(), want) ||
+			!strings.Contains(err.Error(), "meridian cert issue") {
 			t.Errorf("got %v, want %q and a remedy", err, want)
 		}
 	}
@@ -118,11 +126,13 @@ func TestACertificateWithoutARoleHasNone(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	good := must(readFiles(issue(f, must(NewAuthority(f.TempDir())), f.TempDir(), Caller{Relay, "r"}, time.Hour)))
+	good := must(readFiles(issue(f, must(NewAuthority(f.TempDir())), f.TempDir(),
+		Caller{Relay, "r"}, time.Hour)))
 	f.Add(good.ca, good.cert, good.key)
 	f.Add(good.cert, good.ca, good.key[:40])
 	f.Fuzz(func(t *testing.T, ca, cert, key []byte) {
-		if loaded, err := (files{ca, cert, key}).parse("dir"); err == nil && loaded.holder.Is(Admin) {
+		loaded, err := (files{ca, cert, key}).parse("dir")
+		if err == nil && loaded.holder.Is(Admin) {
 			t.Errorf("made %v out of a relay's files", loaded.holder)
 		}
 	})

@@ -16,7 +16,8 @@ const certLifetime = 365 * 24 * time.Hour
 
 var trustRoles = map[Role]trust.Role{Member: trust.Member, Relay: trust.Relay, Store: trust.Store}
 
-// Certs is the --certs directory of a client with the role trust.Admin or trust.Gateway, or "" without TLS.
+// Certs is the --certs directory of a client with the role trust.Admin or trust.Gateway, or ""
+// without TLS.
 func (c *Cluster) Certs(role trust.Role) string {
 	if !c.config.TLS {
 		return ""
@@ -26,12 +27,16 @@ func (c *Cluster) Certs(role trust.Role) string {
 
 // Dialer calls the nodes as an admin, from a machine that no fault touches.
 func (c *Cluster) Dialer() port.Dialer {
-	return port.Dialer{Machine: machine.Real(), Identity: c.admin}
+	return port.Dialer{Machine: c.observer(), Identity: c.admin}
 }
 
-// GRPC connects to one node as an admin. It reconnects as soon as the node is back, and outwaits a frozen one.
-func (c *Cluster) GRPC(n *Node) (*grpc.ClientConn, error) {
-	return c.Dialer().GRPC(n.Addr, grpc.WithConnectParams(grpc.ConnectParams{
+// GRPC connects to one node as an admin. The connection is made again as soon as the node is back,
+// and waits up to a minute for a frozen node to answer.
+func (c *Cluster) GRPC(n *Node) (*grpc.ClientConn, error) { return GRPCWith(c.Dialer(), n) }
+
+// GRPCWith is like Cluster.GRPC, but uses the dialer's certificate.
+func GRPCWith(dialer port.Dialer, n *Node) (*grpc.ClientConn, error) {
+	return dialer.GRPC(n.Addr, grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: pollEvery, Multiplier: 1, MaxDelay: pollEvery},
 		MinConnectTimeout: time.Minute,
 	}))
@@ -44,13 +49,17 @@ func (c *Cluster) openAuthority() (err error) {
 		return nil
 	}
 	dir := filepath.Join(c.config.Dir, "authority")
-	if c.authority, err = trust.OpenAuthority(dir); err != nil {
-		if c.authority, err = trust.NewAuthority(dir); err != nil {
+	c.authority, err = trust.OpenAuthority(dir)
+	if err != nil {
+		c.authority, err = trust.NewAuthority(dir)
+		if err != nil {
 			return err
 		}
 	}
 	for _, role := range []trust.Role{trust.Admin, trust.Gateway} {
-		if err := c.authority.Issue(c.Certs(role), trust.Caller{Role: role, Name: "lab"}, nil, certLifetime); err != nil {
+		err := c.authority.Issue(c.Certs(role),
+			trust.Caller{Role: role, Name: "lab"}, nil, certLifetime)
+		if err != nil {
 			return err
 		}
 	}
@@ -63,15 +72,18 @@ func (c *Cluster) certify(n *Node) error {
 		return nil
 	}
 	holder := trust.Caller{Role: trustRoles[n.Role], Name: n.Name}
-	return c.authority.Issue(n.certsDir(), holder, []string{"127.0.0.1", "localhost"}, certLifetime)
+	hosts := append(c.certifiedIPs(), "localhost")
+	return c.authority.Issue(n.certsDir(), holder, hosts, certLifetime)
 }
 
-// DialerAs calls the nodes of a cluster with TLS under a certificate that its authority makes for the purpose.
+// DialerAs returns a dialer with a certificate for the given role and name, which the cluster's
+// authority issues if it has not already. The cluster must use TLS.
 func (c *Cluster) DialerAs(holder trust.Caller) (port.Dialer, error) {
 	dir := filepath.Join(c.config.Dir, "guests", holder.String())
 	id, err := trust.Load(dir)
 	if err != nil {
-		if err = c.authority.Issue(dir, holder, []string{"127.0.0.1"}, certLifetime); err == nil {
+		err = c.authority.Issue(dir, holder, c.certifiedIPs(), certLifetime)
+		if err == nil {
 			id, err = trust.Load(dir)
 		}
 	}

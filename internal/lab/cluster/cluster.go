@@ -1,5 +1,11 @@
-// Package cluster runs members, relays and storage nodes on this machine, each as its own process with its own
-// port, disk and boot memory, and does to them what the world does to machines. No process outlives its parent.
+// Package cluster runs a Meridian cluster on this machine. Each member, relay and storage node is a
+// real process, with its own port and directory. A Node stands for the machine under one such
+// process: it can be killed, frozen, rebooted, wiped, cut off, or given an old copy of its disk. No
+// process outlives the one that started it.
+//
+// A node's directory holds its disk (data/), its log, and its boot memory (boot/). The boot memory
+// stands for the directory in RAM where a real process keeps its rollback marker, which a reboot
+// erases.
 package cluster
 
 import (
@@ -17,7 +23,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/ledgerline/meridian/internal/lab/fault"
+	"github.com/ledgerline/meridian/internal/lab/faults/fault"
+	"github.com/ledgerline/meridian/internal/lab/faults/network"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -29,29 +36,41 @@ type Config struct {
 	Members int // 3 by default
 	Relays  int
 	Stores  int
-	Racks   int // over which the storage nodes are dealt, 3 by default
-	Ranges  int // laid out over the first Stores nodes; by default, they start with one between them
+	Racks   int // over which the storage nodes are spread, 3 by default
+	// Ranges is the number of ranges that the first Stores nodes start with. By default there is
+	// one range in all.
+	Ranges int
 
-	Port   int               // of the first member, with the other nodes after it; by default, any free ones
+	// Port is that of the first member, and the other nodes take the ports after it. By default
+	// they take any free ones.
+	Port   int
 	TLS    bool              // see Certs
-	Faulty bool              // gives every node a Host
+	Faulty bool              // lets faults be injected into clocks, disks and links: see Node.Host
 	CPUs   []int             // the cores that the nodes share; by default, all
 	Flags  map[Role][]string // added to the command lines
+
+	// Network, if set, gives every node a host of its own, so that its links can be impaired.
+	Network *network.Network
 }
 
-// Cluster is the nodes of one Config. Only Add changes the lists, and must not run beside any other method.
+// Cluster is the nodes of one Config. Only Add and AddSpares change the lists of nodes, and they
+// must not run concurrently with any other method.
 type Cluster struct {
 	Members, Relays, Stores []*Node
 
-	config       Config
-	addrs        map[string]string // by node name; kept on disk, since a member's address is in its log
+	spares []*Node
+	config Config
+	// addrs holds the address of each node, by name. It is kept on disk, because a member's address
+	// is in the Raft log and so must be the same when the cluster resumes.
+	addrs        map[string]string
 	reservations []io.Closer
 	http         *http.Client
 	authority    *trust.Authority // nil without TLS
 	admin        *trust.Identity
 }
 
-// Start starts a cluster and waits until it has a leader. Storage nodes may not have registered yet.
+// Start starts a cluster and waits until it has a leader. Storage nodes may not have registered
+// yet.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	c, err := New(config)
 	if err != nil {
@@ -64,11 +83,13 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
-// New lays a cluster out and starts nothing.
+// New creates the nodes' directories, addresses and certificates, but starts no process.
 func New(config Config) (_ *Cluster, err error) {
-	config.Members, config.Racks = cmp.Or(config.Members, 3), cmp.Or(config.Racks, 3)
+	config.Members = cmp.Or(config.Members, 3)
+	config.Racks = cmp.Or(config.Racks, 3)
 	if config.Binary == "" {
-		if config.Binary, err = os.Executable(); err != nil {
+		config.Binary, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -84,8 +105,12 @@ func (c *Cluster) layOut() error {
 	if err := errors.Join(c.loadAddrs(), c.openAuthority()); err != nil {
 		return err
 	}
-	for _, role := range slices.Concat(slices.Repeat([]Role{Member}, c.config.Members),
-		slices.Repeat([]Role{Relay}, c.config.Relays), slices.Repeat([]Role{Store}, c.config.Stores)) {
+	roles := slices.Concat(
+		slices.Repeat([]Role{Member}, c.config.Members),
+		slices.Repeat([]Role{Relay}, c.config.Relays),
+		slices.Repeat([]Role{Store}, c.config.Stores),
+	)
+	for _, role := range roles {
 		if _, err := c.Add(role); err != nil {
 			return err
 		}
@@ -94,7 +119,8 @@ func (c *Cluster) layOut() error {
 		n.Args = c.commandLine(n) // Only now are all its peers known.
 	}
 	transport := c.Dialer().HTTP()
-	transport.DisableKeepAlives = true // A kept connection would outlive the process at its other end.
+	// A kept connection would outlive the process at its other end.
+	transport.DisableKeepAlives = true
 	c.http = &http.Client{Transport: transport}
 	return nil
 }
@@ -107,15 +133,20 @@ func (c *Cluster) Add(role Role) (*Node, error) {
 	case Member:
 		n.Name = string(rune('a' + len(c.Members)))
 	case Relay:
-		n.Name, list = fmt.Sprintf("relay%d", len(c.Relays)+1), &c.Relays
+		n.Name = fmt.Sprintf("relay%d", len(c.Relays)+1)
+		list = &c.Relays
 	case Store:
-		n.Name, list = fmt.Sprintf("store%d", len(c.Stores)+1), &c.Stores
+		n.Name = fmt.Sprintf("store%d", len(c.Stores)+1)
+		list = &c.Stores
 		n.Rack = fmt.Sprintf("r%d", len(c.Stores)%c.config.Racks+1)
 	}
 	n.dir = filepath.Join(c.config.Dir, n.Name)
 	err := os.MkdirAll(n.dir, 0o700)
 	if err == nil {
 		n.Addr, err = c.claimAddr(n.Name)
+	}
+	if err == nil {
+		err = c.connect(n)
 	}
 	if err == nil && c.config.Faulty {
 		n.Host, err = fault.Open(n.pagePath())
@@ -139,13 +170,17 @@ func (c *Cluster) commandLine(n *Node) []string {
 		for _, peer := range c.Members {
 			peers = append(peers, peer.Name+"="+peer.Addr)
 		}
-		args = append(args, "--name", n.Name, "--data", n.DataDir(), "--peers", strings.Join(peers, ","))
+		args = append(args, "--name", n.Name, "--data", n.DataDir(),
+			"--peers", strings.Join(peers, ","))
 	case Relay:
 		args = append(args, "--addr", c.AddrFlag())
 	case Store:
-		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(), "--labels", "rack="+n.Rack)
+		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(),
+			"--labels", "rack="+n.Rack)
 		if index := slices.Index(c.Stores, n); c.config.Ranges > 0 && index < c.config.Stores {
-			args = append(args, "--layout", fmt.Sprintf("%d/%d/%d/%d", index, c.config.Stores, min(c.config.Racks, c.config.Stores), c.config.Ranges))
+			racks := min(c.config.Racks, c.config.Stores)
+			layout := fmt.Sprintf("%d/%d/%d/%d", index, c.config.Stores, racks, c.config.Ranges)
+			args = append(args, "--layout", layout)
 		}
 	}
 	if c.config.TLS {
@@ -168,17 +203,21 @@ func (c *Cluster) loadAddrs() error {
 		return fmt.Errorf("cannot read %s (%w): use another directory", c.addrsPath(), err)
 	}
 	if first := c.addrs["a"]; c.config.Port != 0 && first != loopback(c.config.Port) {
-		return fmt.Errorf("the cluster in %s starts at %s: give that port, or another directory", c.config.Dir, first)
+		return fmt.Errorf("the cluster in %s starts at %s: give that port, or another directory",
+			c.config.Dir, first)
 	}
 	return nil
 }
 
+// claimAddr reserves an address for a node, and saves it. A node that has run in this directory
+// before gets the address that it had.
 func (c *Cluster) claimAddr(name string) (addr string, err error) {
 	if name == "a" && c.config.Port != 0 {
 		c.addrs[name] = loopback(c.config.Port)
 	}
 	var reservation io.Closer
-	switch addr = c.addrs[name]; {
+	addr = c.addrs[name]
+	switch {
 	case addr != "":
 		reservation, err = reserve(addr)
 	case c.config.Port != 0:
@@ -187,19 +226,29 @@ func (c *Cluster) claimAddr(name string) (addr string, err error) {
 		addr, reservation, err = ReserveAddr()
 	}
 	if err != nil {
-		return "", fmt.Errorf("no port for %s (%w): stop what holds it, or start a new cluster on another", name, err)
+		return "", fmt.Errorf(
+			"no port for %s (%w): stop what holds it, or start a new cluster on another", name, err)
 	}
-	c.addrs[name], c.reservations = addr, append(c.reservations, reservation)
+	c.addrs[name] = addr
+	c.reservations = append(c.reservations, reservation)
 	saved, _ := json.Marshal(c.addrs)
 	return addr, os.WriteFile(c.addrsPath(), saved, 0o600)
 }
 
-// Start revives every node, and waits for the cluster to Settle.
+// Start revives every node, founds the cluster if its directory is new, and waits for the cluster
+// to Settle.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, n := range c.Nodes() {
 		if err := n.Revive(); err != nil {
 			return err
 		}
+	}
+	_, err := os.Stat(c.foundedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = c.Init(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	return c.Settle(ctx)
 }
@@ -221,7 +270,7 @@ func (c *Cluster) Stop() error {
 
 // Close kills every node and gives up the ports. The directory stays.
 func (c *Cluster) Close() {
-	for _, n := range c.Nodes() {
+	for _, n := range c.Machines() {
 		n.Kill()
 	}
 	for _, reservation := range c.reservations {
@@ -231,8 +280,8 @@ func (c *Cluster) Close() {
 
 // Erase removes every node's disk and log, after Close.
 func (c *Cluster) Erase() error {
-	errs := []error{os.Remove(c.addrsPath())}
-	for _, n := range c.Nodes() {
+	errs := []error{os.Remove(c.addrsPath()), os.RemoveAll(c.foundedPath())}
+	for _, n := range c.Machines() {
 		errs = append(errs, os.RemoveAll(n.dir))
 	}
 	return errors.Join(errs...)
@@ -270,5 +319,7 @@ func (c *Cluster) AddrFlag() string { return strings.Join(c.Addrs(), ",") }
 
 // Except returns nodes without the given ones.
 func Except(nodes []*Node, without ...*Node) []*Node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return slices.Contains(without, n) })
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool {
+		return slices.Contains(without, n)
+	})
 }

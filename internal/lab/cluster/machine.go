@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/ledgerline/meridian/internal/lab/fault"
+	"github.com/ledgerline/meridian/internal/lab/faults/fault"
 )
 
-// Reboot kills the process and drops the memory that lasts for one boot and, if the cluster is Faulty, writes
-// that were not synced. Start brings the node back.
+// Reboot kills the process as a power cut would. It erases the boot memory and, if the cluster is
+// Faulty, drops writes that were not synced. Start brings the node back.
 func (n *Node) Reboot() error {
 	n.Kill()
 	if n.Host != nil {
@@ -25,13 +25,15 @@ func (n *Node) Wipe() error {
 	return os.RemoveAll(n.DataDir())
 }
 
-// SaveDisk kills the process and copies its disk, in place of any earlier copy. Start brings the node back.
+// SaveDisk kills the process and copies its disk, in place of any earlier copy. Start brings the
+// node back.
 func (n *Node) SaveDisk() error {
 	n.Kill()
 	return replaceDir(n.savedDir(), n.DataDir())
 }
 
-// PutBackDisk kills the process and takes its disk back to the last SaveDisk. Start brings the node back.
+// PutBackDisk kills the process and takes its disk back to the last SaveDisk. Start brings the node
+// back.
 func (n *Node) PutBackDisk() error {
 	n.Kill()
 	return replaceDir(n.DataDir(), n.savedDir())
@@ -50,7 +52,8 @@ func replaceDir(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
-// Cut keeps what these nodes send from reaching those. The cluster must be Faulty.
+// Cut blocks all traffic from one set of nodes to another, in that direction only. The cluster must
+// be Faulty.
 func Cut(from, to []*Node) { setCut(from, to, true) }
 
 // Partition cuts two sides off from each other, both ways. Clients still reach every node.

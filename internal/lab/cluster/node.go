@@ -15,7 +15,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ledgerline/meridian/internal/lab/fault"
+	"github.com/ledgerline/meridian/internal/lab/faults/fault"
+	"github.com/ledgerline/meridian/internal/lab/faults/network"
 )
 
 // Role is what a node is, named by the command that runs it.
@@ -27,11 +28,11 @@ const (
 	Store  Role = "store"
 )
 
-// stopGrace is how long a process has to exit after SIGTERM before it is killed.
-const stopGrace = 15 * time.Second
+// stopTimeout is how long a process has to exit after SIGTERM before it is killed.
+const stopTimeout = 15 * time.Second
 
-// Node is a machine with an address and a disk, on which one process runs at a time. Its methods are safe
-// for concurrent use.
+// Node is a machine with an address and a disk, on which one process runs at a time. Its methods
+// are safe for concurrent use.
 type Node struct {
 	Name string
 	Role Role
@@ -39,8 +40,11 @@ type Node struct {
 	Rack string // of a storage node
 	// Args is the command line of the next Start, which a test may change before then.
 	Args []string
-	// Host makes the machine lie. It is nil unless the cluster is Faulty.
+	// Host injects faults into the node's clocks, disk and links. It is nil unless the cluster is
+	// Faulty.
 	Host *fault.Host
+	// Net is the node's host on the cluster's Network. It is nil if the cluster has none.
+	Net *network.Host
 
 	binary string
 	dir    string
@@ -79,6 +83,13 @@ func (n *Node) LogPath() string { return filepath.Join(n.dir, "log") }
 func (n *Node) bootDir() string  { return filepath.Join(n.dir, "boot") }
 func (n *Node) pagePath() string { return filepath.Join(n.dir, "faults") }
 
+// Install replaces the program that the node's next Start runs, as an upgrade does.
+func (n *Node) Install(binary string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.binary = binary
+}
+
 // Start starts the node's process unless it is running. It does not wait for it to listen.
 func (n *Node) Start() error {
 	n.mu.Lock()
@@ -96,21 +107,25 @@ func (n *Node) Start() error {
 		args = append([]string{"faulty", n.pagePath()}, args...)
 	}
 	cmd := exec.Command(n.binary, args...)
-	cmd.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+n.bootDir(), "MERIDIAN_CERTS=") // An operator's shell may name their own.
-	cmd.Stdout, cmd.Stderr = log, log
-	// In its own group a child does not see the terminal's Ctrl-C, so the parent chooses the order of stopping.
+	// MERIDIAN_CERTS is cleared because the user's shell may have set it to their own certificates.
+	cmd.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+n.bootDir(), "MERIDIAN_CERTS=")
+	cmd.Stdout = log
+	cmd.Stderr = log
+	// In its own process group the child does not get the terminal's Ctrl-C, so the parent can
+	// choose the order in which nodes stop.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 
 	p := &process{exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
-		// The child inherits this thread's cores, and is killed when this thread ends.
+		// The child inherits this thread's cores and network, and is killed when this thread ends.
 		runtime.LockOSThread()
-		err := pinThread(n.cpus)
+		err := errors.Join(pinThread(n.cpus), n.Net.Enter())
 		if err == nil {
 			err = cmd.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			p.err = cmd.Wait()
 			close(p.exited)
 		}
@@ -118,7 +133,8 @@ func (n *Node) Start() error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
-	p.Process, n.process = cmd.Process, p
+	p.Process = cmd.Process
+	n.process = p
 	return nil
 }
 
@@ -146,7 +162,7 @@ func (n *Node) Pid() int {
 	return n.process.Pid
 }
 
-// Frozen says whether the process stands between Freeze and Thaw.
+// Frozen reports whether the process has been frozen and not yet thawed.
 func (n *Node) Frozen() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -160,7 +176,8 @@ func (n *Node) Kill() {
 	}
 }
 
-// Stop ends the process with SIGTERM, and returns once it is gone. It fails unless the exit was clean.
+// Stop ends the process with SIGTERM, and returns once it is gone. It fails unless the exit was
+// clean.
 func (n *Node) Stop() error {
 	p := n.end(syscall.SIGTERM)
 	if p == nil {
@@ -168,14 +185,16 @@ func (n *Node) Stop() error {
 	}
 	select {
 	case <-p.exited:
-	case <-time.After(stopGrace):
+	case <-time.After(stopTimeout):
 		p.Kill()
 		<-p.exited
-		return fmt.Errorf("%s was still running %v after SIGTERM", n.Name, stopGrace)
+		return fmt.Errorf("%s was still running %v after SIGTERM", n.Name, stopTimeout)
 	}
-	// A process that is signalled before it has set up its handlers has nothing to put in order.
+	// Dying of the signal counts as clean too. It means that the process had not yet installed its
+	// handlers, and so had nothing to put in order.
 	var exit *exec.ExitError
-	if p.err == nil || errors.As(p.err, &exit) && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM {
+	if p.err == nil ||
+		(errors.As(p.err, &exit) && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM) {
 		return nil
 	}
 	return n.exitError(p)
@@ -214,7 +233,8 @@ func (n *Node) Revive() error {
 	return n.Start()
 }
 
-// Crash says why the process exited, with the end of its log, if neither Kill nor Stop ended it.
+// Crash returns an error, with the end of the log, if the process has exited by itself. It returns
+// nil if the process is running, or was ended by Kill or Stop.
 func (n *Node) Crash() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -224,7 +244,8 @@ func (n *Node) Crash() error {
 	return n.exitError(n.process)
 }
 
-// AwaitCrash waits for a started process to exit by itself, and returns Crash; or nil if ctx ends first.
+// AwaitCrash waits for a started process to exit by itself, and returns what Crash does. If ctx
+// ends first, that is nil.
 func (n *Node) AwaitCrash(ctx context.Context) error {
 	n.mu.Lock()
 	p := n.process

@@ -5,17 +5,19 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 )
 
-// Ports are drawn from below the kernel's ephemeral range, so that no outgoing connection takes the port of a
-// node while that node is down.
+// Ports are drawn from below the kernel's ephemeral range, so that no outgoing connection takes the
+// port of a node while that node is down.
 const (
-	lowestPort, highestPort = 10_000, 32_000
-	portTries               = 1000
+	lowestPort  = 10_000
+	highestPort = 32_000
+	portTries   = 1000
 )
 
-// ReserveAddr finds a loopback address that is free for TCP and UDP, and that no other lab on this machine
-// will pick until the reservation is closed or this process ends.
+// ReserveAddr finds a loopback address that is free for TCP and UDP, and that no other lab on this
+// machine will pick until the reservation is closed or this process ends.
 func ReserveAddr() (string, io.Closer, error) {
 	return reserveFrom(lowestPort + rand.IntN(highestPort-lowestPort-portTries))
 }
@@ -23,7 +25,8 @@ func ReserveAddr() (string, io.Closer, error) {
 func reserveFrom(first int) (addr string, reservation io.Closer, err error) {
 	for port := first; port < first+portTries; port++ {
 		addr = loopback(port)
-		if reservation, err = reserve(addr); err == nil {
+		reservation, err = reserve(addr)
+		if err == nil {
 			return addr, reservation, nil
 		}
 	}
@@ -38,14 +41,19 @@ func reserve(addr string) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is in use by another local cluster", addr)
 	}
-	if err := probe(addr); err != nil {
+	if err := checkFree(addr); err != nil {
 		lock.Close()
 		return nil, err
 	}
 	return lock, nil
 }
 
-func probe(addr string) error {
+// checkFree tests that an address is free for TCP and UDP, by listening on it. Meanwhile it keeps
+// other goroutines from forking. A child would hold these sockets until its exec, which on a busy
+// machine can be after the node has tried to listen.
+func checkFree(addr string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	tcp, err := net.Listen("tcp", addr)
 	if err != nil {
 		return err

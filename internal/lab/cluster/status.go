@@ -5,13 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 const (
@@ -23,6 +22,11 @@ const (
 func (c *Cluster) Get(ctx context.Context, n *Node, path string, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
+	return c.GetWithin(ctx, n, path, answer)
+}
+
+// GetWithin is Get with no time limit but that of ctx. A nil answer ignores the body.
+func (c *Cluster) GetWithin(ctx context.Context, n *Node, path string, answer any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Addr+path, nil)
 	if err != nil {
 		return err
@@ -35,28 +39,33 @@ func (c *Cluster) Get(ctx context.Context, n *Node, path string, answer any) err
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s answered %s with %s", n.Name, path, response.Status)
 	}
+	if answer == nil {
+		return nil
+	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }
 
-// Status asks one member.
+// Status returns one member's own status.
 func (c *Cluster) Status(ctx context.Context, n *Node) (status leadership.Status, err error) {
 	err = c.Get(ctx, n, "/api/status", &status)
 	return status, err
 }
 
-// Current fails unless the member has caught up, so that it votes and witnesses.
+// Current returns an error unless the member's disk is verified, so that it votes and counts in
+// quorum checks.
 func (c *Cluster) Current(ctx context.Context, n *Node) error {
 	status, err := c.Status(ctx, n)
-	if err == nil && status.Standing != leadership.Current {
-		err = fmt.Errorf("%s is %s: %s", n.Name, status.Standing, status.Waiting)
+	if err == nil && status.DiskState != leadership.Verified {
+		err = fmt.Errorf("%s is %s: %s", n.Name, status.DiskState, status.Waiting)
 	}
 	return err
 }
 
-// Leader waits for a member that names itself leader, in a term in which a majority does.
+// Leader waits until a majority of the members name the same leader in the same term, and that
+// leader is among them.
 func (c *Cluster) Leader(ctx context.Context) (leader *Node, err error) {
 	err = Await(ctx, func() error {
-		leader, err = c.leaderOf(ctx, len(c.Members)/2+1)
+		leader, err = c.agreedLeader(ctx, len(c.Members)/2+1)
 		return err
 	})
 	return leader, err
@@ -73,7 +82,7 @@ func (c *Cluster) Settle(ctx context.Context) error {
 				cancel()
 				return err
 			}
-			conn, err := net.DialTimeout("tcp", n.Addr, statusTimeout)
+			conn, err := c.dial(ctx, n)
 			if err != nil {
 				return fmt.Errorf("%s is not listening: %w", n.Name, err)
 			}
@@ -84,13 +93,14 @@ func (c *Cluster) Settle(ctx context.Context) error {
 				}
 			}
 		}
-		_, err := c.leaderOf(ctx, len(c.Members))
+		_, err := c.agreedLeader(ctx, len(c.Members))
 		return err
 	})
 }
 
-// leaderOf returns as soon as enough members agree, so that a frozen one costs no time.
-func (c *Cluster) leaderOf(ctx context.Context, enough int) (*Node, error) {
+// agreedLeader asks all members, and returns a leader that enough of them name, including itself.
+// It returns as soon as they agree, so that a frozen member costs no time.
+func (c *Cluster) agreedLeader(ctx context.Context, enough int) (*Node, error) {
 	type answer struct {
 		from *Node
 		leadership.Status
@@ -106,11 +116,11 @@ func (c *Cluster) leaderOf(ctx context.Context, enough int) (*Node, error) {
 			answers <- a
 		}()
 	}
-	type reign struct {
+	type leaderInTerm struct {
 		leader string
 		term   uint64
 	}
-	agree := map[reign][]*Node{}
+	agree := map[leaderInTerm][]*Node{}
 	var heard []string
 	for range c.Members {
 		a := <-answers
@@ -118,10 +128,12 @@ func (c *Cluster) leaderOf(ctx context.Context, enough int) (*Node, error) {
 			heard = append(heard, fmt.Sprintf("%s: %v", a.from.Name, a.err))
 			continue
 		}
-		heard = append(heard, fmt.Sprintf("%s: leader %q in term %d", a.from.Name, a.Leader, a.Term))
-		named := reign{a.Leader, a.Term}
+		heard = append(heard,
+			fmt.Sprintf("%s: leader %q in term %d", a.from.Name, a.Leader, a.Term))
+		named := leaderInTerm{a.Leader, a.Term}
 		agree[named] = append(agree[named], a.from)
-		if leader := c.Node(a.Leader); len(agree[named]) >= enough && slices.Contains(agree[named], leader) {
+		leader := c.Node(a.Leader)
+		if len(agree[named]) >= enough && slices.Contains(agree[named], leader) {
 			return leader, nil
 		}
 	}
@@ -129,7 +141,8 @@ func (c *Cluster) leaderOf(ctx context.Context, enough int) (*Node, error) {
 	return nil, fmt.Errorf("no leader is agreed (%s)", strings.Join(heard, "; "))
 }
 
-// Await tries until it succeeds. If ctx ends first, it returns the last failure that was not cut short by that.
+// Await calls try every 20 ms until it succeeds. If ctx ends first, it returns the last error from
+// before the deadline, since a later one would usually say only that the deadline has passed.
 func Await(ctx context.Context, try func() error) error {
 	var last error
 	for {

@@ -22,7 +22,8 @@ func (n *Node) Usage() (u Usage) {
 	statm, _ := os.ReadFile(proc + "statm")
 	fmt.Sscan(string(statm), &totalPages, &residentPages)
 	files, _ := os.ReadDir(proc + "fd")
-	u.MemoryBytes, u.OpenFiles = residentPages*int64(os.Getpagesize()), len(files)
+	u.MemoryBytes = residentPages * int64(os.Getpagesize())
+	u.OpenFiles = len(files)
 	filepath.Walk(n.DataDir(), func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			u.DiskBytes += info.Sys().(*syscall.Stat_t).Blocks * 512

@@ -28,7 +28,12 @@ func startDev(t *testing.T) string {
 	reservation.Close()
 	_, number, _ := net.SplitHostPort(addr)
 	port, _ := strconv.Atoi(number)
-	config := Config{Dir: t.TempDir(), Binary: labtest.Binary(t), Out: io.Discard, Shape: Shape{Port: &port, Ranges: new(60)}}
+	config := Config{
+		Dir:    t.TempDir(),
+		Binary: labtest.Binary(t),
+		Out:    io.Discard,
+		Layout: Layout{Port: &port, Ranges: new(60)},
+	}
 	ended := make(chan error)
 	go func() { ended <- Run(t.Context(), config) }()
 	t.Cleanup(func() { labtest.Must(t, <-ended) })
@@ -37,7 +42,8 @@ func startDev(t *testing.T) string {
 
 // openBrowser fails the test if a page throws, or asks for anything that is not on this machine.
 func openBrowser(t *testing.T) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WindowSize(1440, 1100), chromedp.WSURLReadTimeout(labtest.Patience))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox,
+		chromedp.WindowSize(1440, 1100), chromedp.WSURLReadTimeout(labtest.Timeout))
 	browser, quit := chromedp.NewExecAllocator(t.Context(), options...)
 	t.Cleanup(quit)
 	tab, _ := chromedp.NewContext(browser)
@@ -46,7 +52,8 @@ func openBrowser(t *testing.T) context.Context {
 		case *runtime.EventExceptionThrown:
 			t.Errorf("the page threw %v", event.ExceptionDetails)
 		case *network.EventRequestWillBeSent:
-			if url := event.Request.URL; strings.HasPrefix(url, "http") && !strings.HasPrefix(url, "http://127.0.0.1:") {
+			url := event.Request.URL
+			if strings.HasPrefix(url, "http") && !strings.HasPrefix(url, "http://127.0.0.1:") {
 				t.Errorf("the page asked for %s", url)
 			}
 		}
@@ -55,7 +62,8 @@ func openBrowser(t *testing.T) context.Context {
 }
 
 func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
-	addr, tab := startDev(t), openBrowser(t)
+	addr := startDev(t)
+	tab := openBrowser(t)
 	evaluate := func(script string) (string, error) {
 		return chromedp.Run(tab, chromedp.Evaluate[string]("String("+script+")"))
 	}
@@ -72,13 +80,17 @@ func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
 	see := func(id, part string) { t.Helper(); await(id+".textContent", part) }
 	press := func(label string) {
 		t.Helper()
-		await(fmt.Sprintf(`document.querySelector('[aria-label="%s"]:not([hidden])').click() ?? "pressed"`, label), "pressed")
+		await(fmt.Sprintf(
+			`document.querySelector('[aria-label="%s"]:not([hidden])').click() ?? "pressed"`,
+			label), "pressed")
 	}
 	// painted says whether a chart has a pixel of some colour.
 	const painted = `(id, colour) => { const c = document.querySelector("#" + id + " canvas");
 		return c.getContext("2d").getImageData(0, 0, c.width, c.height).data.some((red, i, all) => i % 4 == 0 && colour(red, all[i + 1], all[i + 2])) }`
 
-	labtest.Await(t, func() error { return chromedp.Do(tab, chromedp.Navigate("http://"+addr+"/#light")) })
+	labtest.Await(t, func() error {
+		return chromedp.Do(tab, chromedp.Navigate("http://"+addr+"/#light"))
+	})
 	see("headline", "Healthy")
 	see("figures", "6 of 6")
 	await("("+painted+`)("rate", (r, g, b) => b > 220 && r < 90)`, "true")
@@ -92,9 +104,11 @@ func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
 
 	// The page outlives the member that served it.
 	press("kill member a")
-	await("served.textContent.includes('member b') || served.textContent.includes('member c')", "true")
+	await("served.textContent.includes('member b') || served.textContent.includes('member c')",
+		"true")
 	await("document.documentElement.dataset.theme", "dark")
 	see("members", "killed")
+	see("headline", "cannot lose a member")
 	press("revive member a")
 	see("headline", "Healthy")
 

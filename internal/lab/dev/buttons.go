@@ -10,26 +10,30 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 )
 
-const maxPressBytes = 64 << 10
+const maxRequestBytes = 64 << 10
 
-var presses = map[string]func(*cluster.Node) error{
+var buttonActions = map[string]func(*cluster.Node) error{
 	"kill":   func(n *cluster.Node) error { n.Kill(); return nil },
 	"freeze": func(n *cluster.Node) error { n.Freeze(); return nil },
 	"revive": (*cluster.Node).Revive,
 }
 
-// buttons is what the dashboard's buttons call. It lives here, and not in a member, so that a member
-// started normally has nothing of the kind, and so that it is still there when every member is dead.
+// buttons serves the dashboard's buttons, which kill, freeze and revive nodes. It is part of this
+// process, and not of a member, for two reasons: a member in production must have no such endpoint,
+// and the buttons must still work when every member is dead.
 type buttons struct{ cluster *cluster.Cluster }
 
 func (b buttons) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /nodes", b.answerStates)
-	for name, press := range presses {
-		mux.HandleFunc("POST /"+name, func(w http.ResponseWriter, r *http.Request) { b.press(w, r, press) })
+	for name, press := range buttonActions {
+		mux.HandleFunc("POST /"+name, func(w http.ResponseWriter, r *http.Request) {
+			b.press(w, r, press)
+		})
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// A browser always says which page is behind a POST, and no page can lie about it.
+		// Check the Origin header, so that no other web page can press the buttons. A browser
+		// always sends it with a POST, and a page cannot forge it.
 		if origin := r.Header.Get("Origin"); !b.isDashboard(origin) {
 			refuse(w, http.StatusForbidden, "only this cluster's dashboard may press its buttons")
 		} else {
@@ -50,7 +54,8 @@ func (b buttons) isDashboard(origin string) bool {
 // press acts on the nodes at a list of addresses.
 func (b buttons) press(w http.ResponseWriter, r *http.Request, press func(*cluster.Node) error) {
 	var addrs []string
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPressBytes)).Decode(&addrs); err != nil {
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&addrs)
+	if err != nil {
 		refuse(w, http.StatusBadRequest, "send a JSON list of addresses")
 		return
 	}

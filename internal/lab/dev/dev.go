@@ -1,5 +1,6 @@
-// Package dev is the cluster that a newcomer starts first: real processes on this machine under a light load,
-// with one live line that says how they are doing.
+// Package dev is `meridian-lab dev`, the cluster that a newcomer starts first. It runs real
+// processes on this machine under a light load, and shows one live line that says how they are
+// doing.
 package dev
 
 import (
@@ -12,10 +13,10 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/admin"
-	"github.com/ledgerline/meridian/internal/lab/bank"
+	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/lab/bench/load"
+	"github.com/ledgerline/meridian/internal/lab/checks/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/load"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -25,15 +26,16 @@ const (
 	gateways       = 16
 	timestampsPerS = 2000
 	transfersPerS  = 50
-	// Collecting old versions wakes every range, which on a large cluster is no longer a light load.
+	// mostRangesToCollect is the size of the largest cluster in which the bank collects old
+	// versions. That wakes every range, which on a larger cluster would not be a light load.
 	mostRangesToCollect = 10_000
 )
 
-// Config is what `meridian dev` was given.
+// Config is what `meridian-lab dev` was given.
 type Config struct {
 	Dir    string
 	Binary string // by default, the running one
-	Shape  Shape
+	Layout Layout
 	NoLoad bool
 	Out    io.Writer
 	Live   bool // Out is a terminal, on which a line can be redrawn
@@ -41,19 +43,19 @@ type Config struct {
 
 // Run keeps the cluster in Dir running until ctx ends, whatever becomes of its nodes.
 func Run(ctx context.Context, config Config) error {
-	pressed, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	defer pressed.Close()
-	c, ranges, err := layOut(config, "http://"+pressed.Addr().String())
+	defer listener.Close()
+	c, ranges, err := layOut(config, "http://"+listener.Addr().String())
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	buttonServer := port.NewHTTPServer(buttons{c}.handler())
 	defer buttonServer.Close()
-	go buttonServer.Serve(pressed)
+	go buttonServer.Serve(listener)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := c.Start(starting); err != nil {
@@ -62,19 +64,25 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
-	introduce(config, c)
+	printWelcome(config, c)
 
 	s := &screen{out: config.Out, live: config.Live, loaded: !config.NoLoad, cluster: c}
 	if len(c.Stores) > 0 && ranges <= mostRangesToWatch {
-		if changed, err := makeBrisk(starting, c); err != nil {
+		if changed, err := speedUpRepair(starting, c); err != nil {
 			s.say("repair keeps its usual pace: %v", err)
 		} else if changed {
-			s.say("So that it can be watched, repair begins after %s here, not minutes: see `meridian settings`.", briskSettings["repair_wait"])
+			s.say("So that it can be watched, repair begins after %s here, not minutes: "+
+				"see `meridian settings`.", fastRepairSettings["repair_wait"])
 		}
 	}
 	var loads sync.WaitGroup
 	if !config.NoLoad {
-		plan := load.Plan{Addrs: c.Addrs(), Gateways: gateways, Rate: timestampsPerS, Watch: s.addTimestamps}
+		plan := load.Plan{
+			Addrs:    c.Addrs(),
+			Gateways: gateways,
+			Rate:     timestampsPerS,
+			Watch:    s.addTimestamps,
+		}
 		loads.Go(func() {
 			s.keepRunning(ctx, "timestamps", func() error {
 				_, err := load.Run(ctx, plan)
@@ -83,7 +91,9 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	if !config.NoLoad && len(c.Stores) > 0 {
-		loads.Go(func() { s.keepRunning(ctx, "bank", func() error { return s.runBank(ctx, ranges) }) })
+		loads.Go(func() {
+			s.keepRunning(ctx, "bank", func() error { return s.runBank(ctx, ranges) })
+		})
 	}
 	s.watch(ctx)
 	s.say("Stopping. The same command resumes this cluster.")
@@ -92,18 +102,25 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *screen) runBank(ctx context.Context, ranges int) error {
-	// Accounts are spread over the ranges that are known, and at the first start that is just one.
+	// The bank spreads its accounts over the ranges that the coordinator knows. At the first start
+	// that is only one, so wait until all have reported.
 	reporting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	_ = cluster.Await(reporting, func() error {
-		var census admin.Census
+		var census health.Census
 		err := s.cluster.Get(reporting, s.cluster.Members[0], "/api/census", &census)
 		if err == nil && census.Unreported+census.Gaps > 0 {
 			err = errors.New("some ranges have not reported")
 		}
 		return err
 	})
-	light := bank.Config{Addrs: s.cluster.Addrs(), Rate: transfersPerS, Workers: 4, AuditEvery: 5 * time.Second, Progress: s.addTransfers}
+	light := bank.Config{
+		Addrs:      s.cluster.Addrs(),
+		Rate:       transfersPerS,
+		Workers:    4,
+		AuditEvery: 5 * time.Second,
+		Progress:   s.addTransfers,
+	}
 	if ranges <= mostRangesToCollect {
 		light.Retain = 10 * time.Minute
 	}
@@ -124,7 +141,7 @@ func (s *screen) keepRunning(ctx context.Context, name string, run func() error)
 	}
 }
 
-func introduce(config Config, c *cluster.Cluster) {
+func printWelcome(config Config, c *cluster.Cluster) {
 	const listed = 12 // of each role
 	fmt.Fprintf(config.Out, "Meridian is running, with its data and logs in %s\n\n", config.Dir)
 	table := tabwriter.NewWriter(config.Out, 0, 0, 2, ' ', 0)

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
-// terminal is a running `meridian dev`, as a person would see it.
+// terminal is a running `meridian-lab dev`, as a person would see it.
 type terminal struct {
 	*exec.Cmd
 	t     *testing.T
@@ -36,7 +36,8 @@ func (term terminal) await(pattern string) []string {
 	term.t.Helper()
 	for term.lines.Scan() {
 		term.t.Log(term.lines.Text())
-		if match := regexp.MustCompile(pattern).FindStringSubmatch(term.lines.Text()); match != nil {
+		match := regexp.MustCompile(pattern).FindStringSubmatch(term.lines.Text())
+		if match != nil {
 			return match
 		}
 	}
@@ -73,8 +74,9 @@ func TestDevOutlivesAMemberStopsEverythingAndResumes(t *testing.T) {
 		t.Fatal("a storage node outlived dev")
 	}
 
-	if _, err := labtest.Run(t, "dev", "--dir", dir, "--ranges", "11"); err == nil || !strings.Contains(err.Error(), "--ranges 10") {
-		t.Fatalf("resuming with other ranges gave: %v", err)
+	_, refusal := labtest.Run(t, "dev", "--dir", dir, "--ranges", "11")
+	if refusal == nil || !strings.Contains(refusal.Error(), "--ranges 10") {
+		t.Fatalf("resuming with other ranges gave: %v", refusal)
 	}
 	dev = start(t, "--dir", dir)
 	dev.await("6 of 6 up.* " + busy)

@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/bank"
+	"github.com/ledgerline/meridian/internal/lab/bench/load"
+	"github.com/ledgerline/meridian/internal/lab/checks/bank"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/load"
 )
 
 const clearLine = "\r\x1b[K"
 
-// screen shows events, which stay, above one line of figures that is redrawn each second.
+// screen prints events, which scroll up, above one line of figures that is redrawn each second.
 type screen struct {
 	out     io.Writer
 	live    bool
@@ -71,7 +71,8 @@ func (s *screen) watch(ctx context.Context) {
 			case running && down[n]:
 				s.say("%s is back, with pid %d", n.Name, n.Pid())
 			}
-			if down[n] = !n.Running(); !down[n] {
+			down[n] = !n.Running()
+			if !down[n] {
 				up++
 			}
 		}
@@ -100,10 +101,13 @@ func (s *screen) draw(parts ...string) {
 		var count int64
 		var worstMs float64
 		for _, m := range s.moments {
-			count, worstMs = count+m.Count, max(worstMs, m.WorstMs)
+			count += m.Count
+			worstMs = max(worstMs, m.WorstMs)
 		}
 		span := time.Duration(len(s.moments)) * load.MomentLength
-		parts = append(parts, fmt.Sprintf("%.0f timestamps/s, slowest %.1f ms", float64(count)/span.Seconds(), worstMs))
+		parts = append(parts,
+			fmt.Sprintf("%.0f timestamps/s, slowest %.1f ms",
+				float64(count)/span.Seconds(), worstMs))
 	}
 	if s.transfers != nil {
 		parts = append(parts, fmt.Sprintf("%d transfers/s", s.transfers.Commits))

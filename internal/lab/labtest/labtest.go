@@ -1,4 +1,5 @@
-// Package labtest gives a test the meridian binary, and a cluster of it that is cleaned up afterwards.
+// Package labtest gives a test the programs built from this checkout, and a cluster of them that is
+// cleaned up afterwards.
 package labtest
 
 import (
@@ -17,14 +18,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/faults/network"
 )
 
-// Patience is how long a test waits for an event before it calls the system stuck. It asserts no speed.
-const Patience = 2 * time.Minute
+// Timeout bounds every wait in a test. It is long because it is meant to catch a system
+// that is stuck, and not one that is slow.
+const Timeout = 2 * time.Minute
 
-// Context ends with the test, or after Patience.
+// Context ends with the test, or after Timeout.
 func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -37,7 +40,8 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	return c
 }
 
-// New lays out a cluster and starts nothing. If the test fails, the end of each node's log is shown.
+// New lays out a cluster and starts nothing. If the test fails, the end of each node's log is
+// shown.
 func New(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	if config.Binary == "" {
@@ -59,6 +63,20 @@ func New(t testing.TB, config cluster.Config) *cluster.Cluster {
 	return c
 }
 
+// NeedNamespaces skips the test on a machine that cannot impair its network. In continuous
+// integration it fails the test instead, because nobody would notice a skip there.
+func NeedNamespaces(t testing.TB) {
+	t.Helper()
+	err := network.Available()
+	if err == nil {
+		return
+	}
+	if os.Getenv("CI") == "true" {
+		t.Fatal(err)
+	}
+	t.Skip(err)
+}
+
 // Leader waits for the cluster's leader.
 func Leader(t testing.TB, c *cluster.Cluster) *cluster.Node {
 	t.Helper()
@@ -67,7 +85,7 @@ func Leader(t testing.TB, c *cluster.Cluster) *cluster.Node {
 	return leader
 }
 
-// Await tries until it succeeds, and fails the test after Patience.
+// Await tries until it succeeds, and fails the test after Timeout.
 func Await(t testing.TB, try func() error) {
 	t.Helper()
 	Must(t, cluster.Await(Context(t), try))
@@ -81,7 +99,8 @@ func Must(t testing.TB, err error) {
 	}
 }
 
-// Run runs meridian with these arguments, and returns what it printed to stdout. An error holds its stderr.
+// Run runs meridian with these arguments, and returns what it printed to stdout. An error holds its
+// stderr.
 func Run(t testing.TB, args ...string) (string, error) {
 	t.Helper()
 	binary := Binary(t)
@@ -95,15 +114,24 @@ func Run(t testing.TB, args ...string) (string, error) {
 	return string(stdout), err
 }
 
-// Binary is the path of a meridian built from this checkout.
+// Binary is the path of a meridian-lab built from this checkout. It also runs every command of
+// meridian, and the storage node.
 func Binary(t testing.TB) string {
 	t.Helper()
-	binary, err := buildOnce()
-	Must(t, err)
-	return binary
+	return Program(t, "meridian-lab")
 }
 
-// The test packages of one checkout share one file, so that it is linked once and not by each of them.
+// Program is the path of meridian, meridian-store or meridian-lab, built from this checkout.
+func Program(t testing.TB, name string) string {
+	t.Helper()
+	dir, err := buildOnce()
+	Must(t, err)
+	return filepath.Join(dir, name)
+}
+
+// buildOnce builds the programs, and returns their directory. All test packages of one checkout
+// share that directory, under a file lock, so that the programs are linked once and not by each
+// package.
 var buildOnce = sync.OnceValues(func() (string, error) {
 	root, err := Root()
 	if err != nil {
@@ -125,18 +153,21 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return "", err
 	}
-	binary := filepath.Join(dir, "meridian")
-	return binary, Build(binary)
+	return dir, build(dir+"/", "./cmd/...")
 })
 
-// Build builds the meridian binary with extra flags for go build.
+// Build builds meridian-lab with extra flags for go build.
 func Build(binary string, flags ...string) error {
+	return build(binary, "./cmd/meridian-lab", flags...)
+}
+
+func build(output, packages string, flags ...string) error {
 	root, err := Root()
 	if err != nil {
 		return err
 	}
-	args := append([]string{"build", "-buildvcs=false", "-o", binary}, flags...)
-	cmd := exec.Command("go", append(args, "./cmd/meridian")...)
+	args := append([]string{"build", "-buildvcs=false", "-o", output}, flags...)
+	cmd := exec.Command("go", append(args, packages)...)
 	cmd.Dir = root
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("building meridian: %w\n%s", err, output)
@@ -153,10 +184,13 @@ var findRoot = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
-	// go test reuses a result unless a file that the test itself looked at has changed, and it cannot see
-	// what a compiler started by the test reads. Listing the directories tells it.
+	// go test caches a result until a file that the test itself looked at changes. It cannot see
+	// the sources that are read by a compiler which the test starts. Listing their directories here
+	// makes a change to any of them invalidate the cached result.
 	for _, top := range []string{"cmd", "client", "internal"} {
-		filepath.WalkDir(filepath.Join(root, top), func(string, fs.DirEntry, error) error { return nil })
+		filepath.WalkDir(filepath.Join(root, top), func(string, fs.DirEntry, error) error {
+			return nil
+		})
 	}
 	return root, nil
 })

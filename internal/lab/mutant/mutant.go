@@ -1,5 +1,9 @@
-// Package mutant shows that a check can fail, by running it against a build in which one safeguard has been
-// edited out. The edit reaches the compiler as an overlay, so the shipped code needs no switch for it.
+// Package mutant is mutation testing by hand. It shows that a check can fail, by running it against
+// a mutant: a build in which one safeguard has been edited out. The edit reaches the compiler
+// through the go command's -overlay flag, so the shipped code needs no switch for it.
+//
+// An edit quotes the source that it replaces. If you change a quoted line, the mutant's test fails
+// and names it. Update the edit so that it removes the same safeguard.
 package mutant
 
 import (
@@ -14,28 +18,51 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
-// Edit replaces a snippet of source. Old must occur exactly once, so that a mutant cannot quietly become
-// the original when the code moves on.
+// quotesOnlyVariable names an environment variable. When it is set, a mutant's test checks that the
+// text of each edit is still in its file, and is then skipped instead of building anything.
+const quotesOnlyVariable = "MERIDIAN_MUTANT_QUOTES_ONLY"
+
+// Edit replaces a snippet of source. Old must occur exactly once, so that a mutant cannot quietly
+// become the original when the code moves on.
 type Edit struct {
-	File     string // from the top of the checkout
+	File     string // from the top of the checkout, unless it is absolute
 	Old, New string
 }
 
-// Binary builds meridian with the edits, for a cluster's Config.
+// Binary builds meridian-lab with the edits, for use in a cluster's Config.
 func Binary(t testing.TB, edits ...Edit) string {
 	t.Helper()
 	binary := filepath.Join(t.TempDir(), "meridian")
-	labtest.Must(t, labtest.Build(binary, overlay(t, edits), "-ldflags=-w"))
+	labtest.Must(t, labtest.Build(binary, Overlay(t, edits), "-ldflags=-w"))
 	return binary
 }
 
-// Caught runs the tests of pkg (such as ./internal/oracle) that match the pattern run, with the edits, and
-// fails unless one of them fails. It returns their output. The pattern must not match the calling test.
+// TestBinary builds the tests of pkg with the edits. Many mutants can share one such build, if each
+// edit takes effect only when the environment names it.
+func TestBinary(t testing.TB, pkg string, edits ...Edit) string {
+	t.Helper()
+	root, err := labtest.Root()
+	labtest.Must(t, err)
+	binary := filepath.Join(t.TempDir(), "mutant.test")
+	args := []string{"test", Overlay(t, edits), "-vet=off", "-c", "-o", binary, pkg}
+	cmd := exec.CommandContext(t.Context(), "go", args...)
+	cmd.Dir = root
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("the mutants do not build: %v\n%s", err, output)
+	}
+	return binary
+}
+
+// Caught runs the tests of pkg (such as ./internal/tso/oracle) that match the pattern run, with the
+// edits, and fails unless one of them fails. It returns their output. The pattern must not match
+// the calling test.
 func Caught(t testing.TB, pkg, run string, edits ...Edit) string {
 	t.Helper()
 	root, err := labtest.Root()
 	labtest.Must(t, err)
-	cmd := exec.CommandContext(t.Context(), "go", "test", overlay(t, edits), "-vet=off", "-count=1", "-failfast", "-run", run, pkg)
+	cmd := exec.CommandContext(t.Context(), "go", "test", Overlay(t, edits), "-vet=off", "-count=1",
+		"-failfast", "-run", run, pkg)
 	cmd.Dir = root
 	output, err := cmd.CombinedOutput()
 	switch {
@@ -47,15 +74,19 @@ func Caught(t testing.TB, pkg, run string, edits ...Edit) string {
 	return string(output)
 }
 
-// overlay writes the edited files, and returns the flag that makes the go command read them.
-func overlay(t testing.TB, edits []Edit) string {
+// Overlay writes the edited files, and returns the flag that makes the go command read them.
+func Overlay(t testing.TB, edits []Edit) string {
 	t.Helper()
 	root, err := labtest.Root()
 	labtest.Must(t, err)
 	dir := t.TempDir()
 	replace := map[string]string{}
+	stale := false
 	for i, edit := range edits {
 		original := filepath.Join(root, edit.File)
+		if filepath.IsAbs(edit.File) {
+			original = edit.File
+		}
 		from, edited := replace[original]
 		if !edited {
 			from = original
@@ -63,10 +94,19 @@ func overlay(t testing.TB, edits []Edit) string {
 		source, err := os.ReadFile(from)
 		labtest.Must(t, err)
 		if n := strings.Count(string(source), edit.Old); n != 1 {
-			t.Fatalf("%s has %d places that read %q: make the mutant name exactly one", edit.File, n, edit.Old)
+			t.Errorf("%s has %d places that read %q: make the mutant name exactly one",
+				edit.File, n, edit.Old)
+			stale = true
 		}
 		replace[original] = filepath.Join(dir, fmt.Sprintf("%d.go", i))
-		labtest.Must(t, os.WriteFile(replace[original], []byte(strings.Replace(string(source), edit.Old, edit.New, 1)), 0o600))
+		mutated := strings.Replace(string(source), edit.Old, edit.New, 1)
+		labtest.Must(t, os.WriteFile(replace[original], []byte(mutated), 0o600))
+	}
+	if stale {
+		t.FailNow()
+	}
+	if os.Getenv(quotesOnlyVariable) != "" {
+		t.Skip("the quoted text is in place, and " + quotesOnlyVariable + " asks for no more")
 	}
 	index, _ := json.Marshal(map[string]any{"Replace": replace})
 	path := filepath.Join(dir, "overlay.json")

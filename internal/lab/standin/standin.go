@@ -1,5 +1,7 @@
-// Package standin is a coordinator and a storage node in one, with no replication, for testing what lies on
-// either side of those: the rules of mvcc against the stock clients, and whether a workload's checks can fail.
+// Package standin is a fake cluster for tests: a coordinator and a storage node in one process,
+// without replication. It has two uses. It tests the real transaction code of package mvcc against
+// the stock clients. And it can give wrong answers on request, which shows that a workload's checks
+// can fail.
 package standin
 
 import (
@@ -11,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,18 +21,22 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// Faults are how often, as one time in so many, a Cluster misbehaves. Zero is never.
+// Faults says how often a Cluster misbehaves. A value of n means one time in n, and zero means
+// never.
 type Faults struct {
-	// A right answer must survive these.
+	// A correct cluster may do these too, so a workload must report no violation for them.
 	LoseAnswer, Refuse int
-	// These are wrong answers.
+	// These give wrong answers, which a workload must detect.
 	LoseWrite, RepeatTimestamp, IgnoreEpoch int
 }
 
@@ -53,13 +60,21 @@ type span struct {
 var leader = &metapb.Peer{Id: 1, StoreId: 1}
 
 func (s *span) region() *metapb.Region {
-	return &metapb.Region{Id: s.id, StartKey: s.Start, EndKey: s.End, RegionEpoch: &metapb.RegionEpoch{Version: s.version}, Peers: []*metapb.Peer{leader}}
+	return &metapb.Region{
+		Id:          s.id,
+		StartKey:    s.Start,
+		EndKey:      s.End,
+		RegionEpoch: &metapb.RegionEpoch{Version: s.version},
+		Peers:       []*metapb.Peer{leader},
+	}
 }
 
 // Start starts a cluster with one range.
 func Start(t testing.TB) *Cluster {
 	stock.Hush()
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	// Pebble's default cache of 8 MB would be used up by the memtables, and every read would then
+	// decompress an index block.
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), CacheSize: 256 << 20})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,13 +82,25 @@ func Start(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cluster{Addrs: []string{listener.Addr().String()}, DB: db, ranges: []*span{{id: 1, version: 1}}}
+	c := &Cluster{
+		Addrs:  []string{listener.Addr().String()},
+		DB:     db,
+		ranges: []*span{{id: 1, version: 1}},
+	}
 	server := port.NewGRPCServer(nil)
 	pdpb.RegisterPDServer(server, c)
-	kvapi.Register(server, c)
+	etcdpb.RegisterKVServer(server, new(emptyEtcd))
+	kvapi.Register(server, c, kvapi.NewIssued(machine.Real().Now, c.now))
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return c
+}
+
+// now is a timestamp at or above all that were handed out.
+func (c *Cluster) now(context.Context) (uint64, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.timestamp, uint64(timestamp.At(time.Now().UnixMilli()))), nil
 }
 
 // Misbehave replaces the faults.
@@ -84,7 +111,9 @@ func (c *Cluster) Misbehave(faults Faults) {
 }
 
 func (c *Cluster) indexOf(position []byte) int {
-	return slices.IndexFunc(c.ranges, func(s *span) bool { return len(s.End) == 0 || bytes.Compare(position, s.End) < 0 })
+	return slices.IndexFunc(c.ranges, func(s *span) bool {
+		return len(s.End) == 0 || bytes.Compare(position, s.End) < 0
+	})
 }
 
 // SplitAt splits the range that holds position.
@@ -99,7 +128,9 @@ func (c *Cluster) splitAt(position []byte) {
 	if left := c.ranges[i]; !bytes.Equal(left.Start, position) {
 		left.version++
 		right := *left
-		right.id, right.Start, left.End = uint64(len(c.ranges)+1), position, position
+		right.id = uint64(len(c.ranges) + 1)
+		right.Start = position
+		left.End = position
 		c.ranges = slices.Insert(c.ranges, i+1, &right)
 	}
 }
@@ -107,16 +138,23 @@ func (c *Cluster) splitAt(position []byte) {
 func (c *Cluster) find(route kvapi.Route) (*span, error) {
 	i := slices.IndexFunc(c.ranges, func(s *span) bool { return s.id == route.GetRegionId() })
 	switch {
-	case i < 0 || strikes(c.faults.Refuse):
-		return nil, &kvapi.Refusal{Reason: &errorpb.Error{RegionNotFound: new(errorpb.RegionNotFound)}}
-	case c.ranges[i].version != route.GetRegionEpoch().GetVersion() && !strikes(c.faults.IgnoreEpoch):
-		return nil, &kvapi.Refusal{Reason: &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)}}
+	case i < 0 || happens(c.faults.Refuse):
+		return nil, &kvapi.Refusal{
+			Reason: &errorpb.Error{RegionNotFound: new(errorpb.RegionNotFound)},
+		}
+	case c.ranges[i].version != route.GetRegionEpoch().GetVersion() &&
+		!happens(c.faults.IgnoreEpoch):
+		return nil, &kvapi.Refusal{
+			Reason: &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)},
+		}
 	}
 	return c.ranges[i], nil
 }
 
 // Read is part of kvapi.Ranges.
-func (c *Cluster) Read(_ context.Context, route kvapi.Route, read func(pebble.Reader, mvcc.Range) (mvcc.Load, error)) error {
+func (c *Cluster) Read(
+	_ context.Context, route kvapi.Route, read func(pebble.Reader, mvcc.Range) (mvcc.Load, error),
+) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s, err := c.find(route)
@@ -127,7 +165,9 @@ func (c *Cluster) Read(_ context.Context, route kvapi.Route, read func(pebble.Re
 }
 
 // Propose is part of kvapi.Ranges.
-func (c *Cluster) Propose(_ context.Context, route kvapi.Route, command []byte) (mvcc.Result, error) {
+func (c *Cluster) Propose(
+	_ context.Context, route kvapi.Route, command []byte,
+) (mvcc.Result, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s, err := c.find(route)
@@ -137,17 +177,19 @@ func (c *Cluster) Propose(_ context.Context, route kvapi.Route, command []byte) 
 	batch := c.DB.NewIndexedBatch()
 	defer batch.Close()
 	result, err := mvcc.Apply(batch, &s.Range, command)
-	if err == nil && !strikes(c.faults.LoseWrite) {
+	if err == nil && !happens(c.faults.LoseWrite) {
 		err = batch.Commit(pebble.NoSync)
 	}
-	if strikes(c.faults.LoseAnswer) {
+	if happens(c.faults.LoseAnswer) {
 		err = errors.New("the answer was lost")
 	}
 	return result, err
 }
 
 // Split is part of kvapi.Ranges.
-func (c *Cluster) Split(_ context.Context, route kvapi.Route, bounds [][]byte) (pieces []*metapb.Region, err error) {
+func (c *Cluster) Split(
+	_ context.Context, route kvapi.Route, bounds [][]byte,
+) (pieces []*metapb.Region, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s, err := c.find(route)
@@ -168,7 +210,11 @@ func (c *Cluster) Leading(position []byte) (kvapi.Route, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	region := c.ranges[c.indexOf(position)].region()
-	return &kvrpcpb.Context{RegionId: region.Id, RegionEpoch: region.RegionEpoch, Peer: leader}, true
+	return &kvrpcpb.Context{
+		RegionId:    region.Id,
+		RegionEpoch: region.RegionEpoch,
+		Peer:        leader,
+	}, true
 }
 
-func strikes(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }
+func happens(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }

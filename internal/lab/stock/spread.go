@@ -7,13 +7,14 @@ import (
 	pd "github.com/tikv/pd/client"
 )
 
-// laidOut is how the ranges of a laid-out cluster begin, by their number.
-const laidOut = "k%08d"
+// laidOutKeyFormat gives the start key of a range from its number, in a cluster that was started
+// with a layout (see cluster.Config.Ranges).
+const laidOutKeyFormat = "k%08d"
 
-// Spread is n ascending prefixes for transactional keys, spaced evenly over the laid-out ranges.
-// It needs the client of a txnkv.Client, which decodes bounds.
+// Spread returns n ascending prefixes for transactional keys, spaced evenly over the laid-out
+// ranges. routes must come from a txnkv.Client, because that one decodes the ranges' bounds.
 func Spread(ctx context.Context, routes pd.Client, n int) ([]string, error) {
-	last, err := routes.GetRegion(ctx, fmt.Appendf(nil, laidOut, 99_999_999))
+	last, err := routes.GetRegion(ctx, fmt.Appendf(nil, laidOutKeyFormat, 99_999_999))
 	if err != nil {
 		return nil, err
 	}
@@ -21,10 +22,11 @@ func Spread(ctx context.Context, routes pd.Client, n int) ([]string, error) {
 		return nil, fmt.Errorf("the cluster has no ranges yet: start its storage nodes")
 	}
 	var highest int
-	fmt.Sscanf(string(last.Meta.StartKey), laidOut, &highest) // A cluster that was not laid out leaves it 0.
+	// If the cluster has no layout, this fails and leaves highest at 0.
+	fmt.Sscanf(string(last.Meta.StartKey), laidOutKeyFormat, &highest)
 	prefixes := make([]string, n)
 	for i := range prefixes {
-		prefixes[i] = fmt.Sprintf(laidOut+"/%04d", i*(highest+1)/n, i)
+		prefixes[i] = fmt.Sprintf(laidOutKeyFormat+"/%04d", i*(highest+1)/n, i)
 	}
 	return prefixes, nil
 }

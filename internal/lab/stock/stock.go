@@ -1,5 +1,6 @@
-// Package stock opens TiKV's own clients, with their default settings, for the lab's workloads.
-// Those clients take their log and their certificates from globals, which this package owns.
+// Package stock opens the stock clients, with their default settings, for the lab's workloads. The
+// stock clients are TiKV's own, unmodified: the PD client and client-go. They take their logger and
+// their certificates from global variables, which this package owns.
 package stock
 
 import (
@@ -24,15 +25,17 @@ import (
 
 var alarms atomic.Int64
 
-// Alarms counts the times that a stock client in this process has seen a timestamp go back, or
-// anything else that it deems impossible. Left alone, it would have ended the process.
+// Alarms counts the times that a stock client in this process has logged a panic, as it does when
+// it sees a timestamp go back. Without Hush, that would have ended the process.
 func Alarms() int64 { return alarms.Load() }
 
-// Hush silences the clients, which log to standard output, and turns their panics into Alarms.
+// Hush silences the clients, which otherwise log to standard output. It also turns each of their
+// panics into an alarm, and ends only the goroutine that panicked.
 var Hush = sync.OnceFunc(func() {
 	os.Setenv("ETCD_CLIENT_DEBUG", "fatal") // The etcd client inside txnkv has a log of its own.
 	level := zap.NewAtomicLevelAt(zap.PanicLevel)
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(io.Discard), level)
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}),
+		zapcore.AddSync(io.Discard), level)
 	log.ReplaceGlobals(zap.New(core, zap.Hooks(func(zapcore.Entry) error {
 		alarms.Add(1)
 		runtime.Goexit()
@@ -51,12 +54,14 @@ func security(certs string) pd.SecurityOption {
 	}
 }
 
-// PD opens the coordinator's client, which lives until ctx ends. certs is a directory, or empty for plaintext.
+// PD opens the coordinator's client, which lives until ctx ends. certs is a directory, or empty for
+// plaintext.
 func PD(ctx context.Context, addrs []string, certs string) (pd.Client, error) {
 	Hush()
 	client, err := pd.NewClientWithContext(ctx, addrs, security(certs))
 	if err != nil {
-		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs", addrs, err)
+		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs",
+			addrs, err)
 	}
 	return client, nil
 }
@@ -69,7 +74,8 @@ func Txn(ctx context.Context, addrs []string, certs string) (*txnkv.Client, erro
 			c.Security = config.NewSecurity(files.CAPath, files.CertPath, files.KeyPath, nil)
 		})
 	}
-	// The client takes no context, and tries for 100 s.
+	// NewClient takes no context, and keeps trying for 100 s. So it runs in a goroutine that we can
+	// abandon.
 	var client *txnkv.Client
 	opened := make(chan error)
 	go func() {
@@ -90,7 +96,8 @@ func Txn(ctx context.Context, addrs []string, certs string) (*txnkv.Client, erro
 		err = ctx.Err()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs", addrs, err)
+		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs",
+			addrs, err)
 	}
 	return client, nil
 }

@@ -4,16 +4,30 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/internal/port"
 )
 
-// maxInFlight bounds the requests of one stream that are running or waiting to be sent. At the bound
-// the stream is not read, which holds back that client alone.
+// maxInFlight bounds the requests of one stream that are running or waiting to be sent. At the
+// bound the stream is not read, which holds back that client alone.
 const maxInFlight = 1024
+
+// These estimate the memory of a stream's channels, and of the goroutine that serves one request.
+const (
+	streamOverheadBytes  = 24 * maxInFlight
+	requestOverheadBytes = 4 << 10
+)
+
+// sendTimeout ends the stream of a client that does not read its replies, since those count
+// against the share that all clients have for large replies.
+const sendTimeout = 20 * time.Second
 
 type (
 	batchRequest = tikvpb.BatchCommandsRequest_Request
@@ -26,15 +40,44 @@ type batchStream struct {
 	slots chan struct{}
 	// finished has room for every slot, so a request never waits to put its reply there.
 	finished chan finished
+	// stalled runs while a message is being sent.
+	stalled *time.Timer
+
+	chargeMu     sync.Mutex
+	requestBytes int
+	replyBytes   int
+	released     bool
 }
 
 type finished struct {
 	id    uint64
 	reply *batchReply
+	// sent ends the request's context.
+	sent context.CancelFunc
 }
 
 func (s *server) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
-	b := &batchStream{stream, make(chan struct{}, maxInFlight), make(chan finished, maxInFlight)}
+	b := &batchStream{
+		Tikv_BatchCommandsServer: stream,
+		slots:                    make(chan struct{}, maxInFlight),
+		finished:                 make(chan finished, maxInFlight),
+		stalled:                  time.NewTimer(sendTimeout),
+	}
+	b.stalled.Stop()
+	b.charge(streamOverheadBytes, 0)
+	defer b.release()
+	// Only the handler's return can interrupt a send, so another goroutine does those.
+	ended := make(chan error, 1)
+	go func() { ended <- b.run(s) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-b.stalled.C:
+		return status.Error(codes.ResourceExhausted, "this stream's replies are not being read")
+	}
+}
+
+func (b *batchStream) run(s *server) error {
 	ended := make(chan error, 1)
 	go func() { ended <- b.receive(s) }()
 	for {
@@ -63,12 +106,13 @@ func (b *batchStream) receive(s *server) error {
 			return err
 		}
 		if len(batch.RequestIds) != len(batch.Requests) {
-			return status.Errorf(codes.InvalidArgument, "a batch has %d requests but %d IDs", len(batch.Requests), len(batch.RequestIds))
+			return status.Errorf(codes.InvalidArgument, "a batch has %d requests but %d IDs",
+				len(batch.Requests), len(batch.RequestIds))
 		}
 		for i, request := range batch.Requests {
 			select {
 			case b.slots <- struct{}{}:
-				go func() { b.finished <- finished{batch.RequestIds[i], s.serveBatched(ctx, request)} }()
+				go b.serve(s, batch.RequestIds[i], request)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -76,25 +120,61 @@ func (b *batchStream) receive(s *server) error {
 	}
 }
 
+// serve charges a request, and then its reply, to the caller's memory for as long as each is held.
+func (b *batchStream) serve(s *server, id uint64, request *batchRequest) {
+	ctx, sent := context.WithCancel(b.Context())
+	requestBytes := requestOverheadBytes + request.Size()
+	b.charge(requestBytes, 0)
+	reply := s.serveBatched(ctx, request)
+	b.charge(-requestBytes, reply.Size())
+	b.finished <- finished{id, reply, sent}
+}
+
+// charge counts memory against the caller's limit, or returns it if the sizes are negative. It does
+// nothing once the call has ended, because release has then returned everything.
+func (b *batchStream) charge(requestBytes, replyBytes int) {
+	b.chargeMu.Lock()
+	defer b.chargeMu.Unlock()
+	if !b.released {
+		b.requestBytes += requestBytes
+		b.replyBytes += replyBytes
+		port.ChargeCall(b.Context(), requestBytes, replyBytes)
+	}
+}
+
+func (b *batchStream) release() {
+	b.chargeMu.Lock()
+	defer b.chargeMu.Unlock()
+	b.released = true
+	port.ChargeCall(b.Context(), -b.requestBytes, -b.replyBytes)
+}
+
 // send sends a reply together with all others that are ready.
 func (b *batchStream) send(next finished) error {
 	var batch tikvpb.BatchCommandsResponse
 	for {
-		batch.RequestIds, batch.Responses = append(batch.RequestIds, next.id), append(batch.Responses, next.reply)
+		batch.RequestIds = append(batch.RequestIds, next.id)
+		batch.Responses = append(batch.Responses, next.reply)
+		defer next.sent()
 		if len(b.finished) == 0 {
 			break
 		}
 		next = <-b.finished
 	}
+	for _, reply := range batch.Responses {
+		b.charge(0, -reply.Size()) // The port charges what is being sent.
+	}
+	b.stalled.Reset(sendTimeout)
 	err := b.Send(&batch)
+	b.stalled.Stop()
 	for range batch.Responses {
 		<-b.slots
 	}
 	return err
 }
 
-// serveBatched returns an empty reply where the call on its own would fail. The client then fails that
-// request alone, and knows nothing of its outcome.
+// serveBatched returns an empty reply where the call on its own would fail. The client then fails
+// that request alone, and knows nothing of its outcome.
 func (s *server) serveBatched(ctx context.Context, request *batchRequest) *batchReply {
 	var reply batchReply
 	var err error
@@ -188,7 +268,9 @@ func (s *server) serveBatched(ctx context.Context, request *batchRequest) *batch
 		c.DeleteRange, err = s.KvDeleteRange(ctx, r.DeleteRange)
 		reply.Cmd = c
 	case *tikvpb.BatchCommandsRequest_Request_GetHealthFeedback:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_GetHealthFeedback{GetHealthFeedback: new(kvrpcpb.GetHealthFeedbackResponse)}
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_GetHealthFeedback{
+			GetHealthFeedback: new(kvrpcpb.GetHealthFeedbackResponse),
+		}
 	}
 	if err != nil {
 		reply.Cmd = nil

@@ -3,151 +3,293 @@ package kvapi
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc/codes"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// locksPerPage keys of the greatest length fit in one command.
+	locksPerPage = 512
+	// maxSplitKeys is twice what client-go sends at a time. Each key makes a Raft group.
+	maxSplitKeys = 4096
 )
 
 // Every call that is served. Any other is answered with gRPC's Unimplemented.
 
 func (s *server) KvGet(ctx context.Context, req *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
-	return read[kvrpcpb.GetResponse](ctx, s.ranges, req)
+	return read[kvrpcpb.GetResponse](ctx, s, req)
 }
 
-func (s *server) KvBatchGet(ctx context.Context, req *kvrpcpb.BatchGetRequest) (*kvrpcpb.BatchGetResponse, error) {
-	return read[kvrpcpb.BatchGetResponse](ctx, s.ranges, req)
+func (s *server) KvBatchGet(
+	ctx context.Context, req *kvrpcpb.BatchGetRequest,
+) (*kvrpcpb.BatchGetResponse, error) {
+	return read[kvrpcpb.BatchGetResponse](ctx, s, req)
 }
 
-func (s *server) KvScan(ctx context.Context, req *kvrpcpb.ScanRequest) (*kvrpcpb.ScanResponse, error) {
-	return read[kvrpcpb.ScanResponse](ctx, s.ranges, req)
+func (s *server) KvScan(
+	ctx context.Context, req *kvrpcpb.ScanRequest,
+) (*kvrpcpb.ScanResponse, error) {
+	return read[kvrpcpb.ScanResponse](ctx, s, req)
 }
 
-func (s *server) KvScanLock(ctx context.Context, req *kvrpcpb.ScanLockRequest) (*kvrpcpb.ScanLockResponse, error) {
-	return read[kvrpcpb.ScanLockResponse](ctx, s.ranges, req)
+func (s *server) KvScanLock(
+	ctx context.Context, req *kvrpcpb.ScanLockRequest,
+) (*kvrpcpb.ScanLockResponse, error) {
+	return read[kvrpcpb.ScanLockResponse](ctx, s, req)
 }
 
-func (s *server) KvPrewrite(ctx context.Context, req *kvrpcpb.PrewriteRequest) (*kvrpcpb.PrewriteResponse, error) {
-	return write[kvrpcpb.PrewriteResponse](ctx, s.ranges, req)
+func (s *server) KvPrewrite(
+	ctx context.Context, req *kvrpcpb.PrewriteRequest,
+) (*kvrpcpb.PrewriteResponse, error) {
+	reply, err := write[kvrpcpb.PrewriteResponse](ctx, s, req)
+	if err == nil {
+		s.clearExpiredPrimary(ctx, req.Context, reply.Errors)
+	}
+	return reply, err
 }
 
-func (s *server) KvCommit(ctx context.Context, req *kvrpcpb.CommitRequest) (*kvrpcpb.CommitResponse, error) {
-	return write[kvrpcpb.CommitResponse](ctx, s.ranges, req)
+// clearExpiredPrimary rolls back the first expired primary lock that a prewrite has met, so that
+// the client's next try gets past it.
+//
+// A client normally does this itself, with the same request. But client-go caches the outcomes of
+// transactions, and takes a primary lock for gone once it knows its outcome. If `meridian range
+// recover` has lost the write that removed the lock, that client would retry for ever. Clearing
+// one lock for each try bounds the work, and still makes progress.
+func (s *server) clearExpiredPrimary(ctx context.Context, route Route, met []*kvrpcpb.KeyError) {
+	for _, keyError := range met {
+		lock := keyError.GetLocked()
+		if lock == nil || !bytes.Equal(lock.Key, lock.PrimaryLock) {
+			continue
+		}
+		if now, expired := s.issued.hasOutlived(ctx, lock); expired {
+			// Expiry is judged again at apply, in case a heartbeat has renewed the lock. A failure
+			// can be ignored, since the client's next try comes here again.
+			_, _ = propose(ctx, s.ranges, route, &kvrpcpb.CheckTxnStatusRequest{
+				PrimaryKey: lock.Key, LockTs: lock.LockVersion, CurrentTs: now,
+			})
+			return
+		}
+	}
 }
 
-func (s *server) KvBatchRollback(ctx context.Context, req *kvrpcpb.BatchRollbackRequest) (*kvrpcpb.BatchRollbackResponse, error) {
-	return write[kvrpcpb.BatchRollbackResponse](ctx, s.ranges, req)
+func (s *server) KvCommit(
+	ctx context.Context, req *kvrpcpb.CommitRequest,
+) (*kvrpcpb.CommitResponse, error) {
+	return write[kvrpcpb.CommitResponse](ctx, s, req)
 }
 
-func (s *server) KvCheckTxnStatus(ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest) (*kvrpcpb.CheckTxnStatusResponse, error) {
-	return write[kvrpcpb.CheckTxnStatusResponse](ctx, s.ranges, req)
+func (s *server) KvBatchRollback(
+	ctx context.Context, req *kvrpcpb.BatchRollbackRequest,
+) (*kvrpcpb.BatchRollbackResponse, error) {
+	return write[kvrpcpb.BatchRollbackResponse](ctx, s, req)
 }
 
-// KvResolveLock without keys means the whole range. That is searched here, where it holds up no other write.
-func (s *server) KvResolveLock(ctx context.Context, req *kvrpcpb.ResolveLockRequest) (*kvrpcpb.ResolveLockResponse, error) {
-	keys := req.Keys
-	if len(keys) == 0 {
-		found, err := s.KvScanLock(ctx, &kvrpcpb.ScanLockRequest{Context: req.Context, MaxVersion: math.MaxUint64})
+func (s *server) KvCheckTxnStatus(
+	ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest,
+) (*kvrpcpb.CheckTxnStatusResponse, error) {
+	return write[kvrpcpb.CheckTxnStatusResponse](ctx, s, req)
+}
+
+// KvResolveLock without keys means the whole range. That is searched here, where it holds up no
+// other write.
+func (s *server) KvResolveLock(
+	ctx context.Context, req *kvrpcpb.ResolveLockRequest,
+) (*kvrpcpb.ResolveLockResponse, error) {
+	if len(req.Keys) > 0 {
+		return write[kvrpcpb.ResolveLockResponse](ctx, s, req)
+	}
+	if reply, err := admit[kvrpcpb.ResolveLockResponse](ctx, s, req); reply != nil || err != nil {
+		return reply, err
+	}
+	outcomes := mvcc.Outcomes(req)
+	page := &kvrpcpb.ScanLockRequest{
+		Context: req.Context, MaxVersion: math.MaxUint64, Limit: locksPerPage,
+	}
+	for {
+		pageCtx, release := context.WithCancel(ctx)
+		found, err := s.KvScanLock(pageCtx, page)
+		release()
 		if err != nil || found.RegionError != nil {
 			return &kvrpcpb.ResolveLockResponse{RegionError: found.GetRegionError()}, err
 		}
-		fates := mvcc.Fates(req)
+		step := &kvrpcpb.ResolveLockRequest{Context: req.Context}
 		for _, lock := range found.Locks {
-			if _, decided := fates[lock.LockVersion]; decided {
-				keys = append(keys, lock.Key)
+			if commitTS, decided := outcomes[lock.LockVersion]; decided {
+				outcome := &kvrpcpb.TxnInfo{Txn: lock.LockVersion, Status: commitTS}
+				step.Keys = append(step.Keys, lock.Key)
+				step.TxnInfos = append(step.TxnInfos, outcome)
 			}
 		}
+		if len(step.Keys) > 0 {
+			result, err := propose(ctx, s.ranges, req.Context, step)
+			if err != nil || result.Outside != nil {
+				return answer[kvrpcpb.ResolveLockResponse](req.Context, result, err)
+			}
+		}
+		if len(found.Locks) < locksPerPage {
+			return new(kvrpcpb.ResolveLockResponse), nil
+		}
+		page.StartKey = slices.Concat(found.Locks[locksPerPage-1].Key, []byte{0})
 	}
-	for req.Keys = range slices.Chunk(keys, keysPerCommand) {
-		if reply, err := write[kvrpcpb.ResolveLockResponse](ctx, s.ranges, req); err != nil || reply.RegionError != nil {
-			return reply, err
+}
+
+func (s *server) KvTxnHeartBeat(
+	ctx context.Context, req *kvrpcpb.TxnHeartBeatRequest,
+) (*kvrpcpb.TxnHeartBeatResponse, error) {
+	return write[kvrpcpb.TxnHeartBeatResponse](ctx, s, req)
+}
+
+func (s *server) RawGet(
+	ctx context.Context, req *kvrpcpb.RawGetRequest,
+) (*kvrpcpb.RawGetResponse, error) {
+	return read[kvrpcpb.RawGetResponse](ctx, s, req)
+}
+
+func (s *server) RawBatchGet(
+	ctx context.Context, req *kvrpcpb.RawBatchGetRequest,
+) (*kvrpcpb.RawBatchGetResponse, error) {
+	return read[kvrpcpb.RawBatchGetResponse](ctx, s, req)
+}
+
+func (s *server) RawScan(
+	ctx context.Context, req *kvrpcpb.RawScanRequest,
+) (*kvrpcpb.RawScanResponse, error) {
+	return read[kvrpcpb.RawScanResponse](ctx, s, req)
+}
+
+func (s *server) RawChecksum(
+	ctx context.Context, req *kvrpcpb.RawChecksumRequest,
+) (*kvrpcpb.RawChecksumResponse, error) {
+	return read[kvrpcpb.RawChecksumResponse](ctx, s, req)
+}
+
+func (s *server) RawPut(
+	ctx context.Context, req *kvrpcpb.RawPutRequest,
+) (*kvrpcpb.RawPutResponse, error) {
+	return write[kvrpcpb.RawPutResponse](ctx, s, req)
+}
+
+func (s *server) RawBatchPut(
+	ctx context.Context, req *kvrpcpb.RawBatchPutRequest,
+) (*kvrpcpb.RawBatchPutResponse, error) {
+	return write[kvrpcpb.RawBatchPutResponse](ctx, s, req)
+}
+
+func (s *server) RawDelete(
+	ctx context.Context, req *kvrpcpb.RawDeleteRequest,
+) (*kvrpcpb.RawDeleteResponse, error) {
+	return write[kvrpcpb.RawDeleteResponse](ctx, s, req)
+}
+
+func (s *server) RawBatchDelete(
+	ctx context.Context, req *kvrpcpb.RawBatchDeleteRequest,
+) (*kvrpcpb.RawBatchDeleteResponse, error) {
+	return write[kvrpcpb.RawBatchDeleteResponse](ctx, s, req)
+}
+
+func (s *server) RawDeleteRange(
+	ctx context.Context, req *kvrpcpb.RawDeleteRangeRequest,
+) (*kvrpcpb.RawDeleteRangeResponse, error) {
+	return write[kvrpcpb.RawDeleteRangeResponse](ctx, s, req)
+}
+
+// RawCompareAndSwap repeats a failed swap as a read if the value to be returned is large. A failed
+// swap changes nothing, so it may take effect at the moment of that read.
+func (s *server) RawCompareAndSwap(
+	ctx context.Context, req *kvrpcpb.RawCASRequest,
+) (*kvrpcpb.RawCASResponse, error) {
+	if reply, err := admit[kvrpcpb.RawCASResponse](ctx, s, req); reply != nil || err != nil {
+		return reply, err
+	}
+	for {
+		result, err := propose(ctx, s.ranges, req.Context, req)
+		if err != nil || result.Outside != nil || result.ReplyBytes == 0 {
+			return answer[kvrpcpb.RawCASResponse](req.Context, result, err)
+		}
+		result, err = s.readLarge(ctx, &kvrpcpb.RawGetRequest{Context: req.Context, Key: req.Key})
+		if err != nil || result.Outside != nil {
+			return answer[kvrpcpb.RawCASResponse](req.Context, result, err)
+		}
+		now := result.Reply.(*kvrpcpb.RawGetResponse)
+		if !mvcc.Swaps(req, now.Value, !now.NotFound) {
+			return &kvrpcpb.RawCASResponse{
+				PreviousNotExist: now.NotFound, PreviousValue: now.Value,
+			}, nil
 		}
 	}
-	return new(kvrpcpb.ResolveLockResponse), nil
 }
 
-func (s *server) KvTxnHeartBeat(ctx context.Context, req *kvrpcpb.TxnHeartBeatRequest) (*kvrpcpb.TxnHeartBeatResponse, error) {
-	return write[kvrpcpb.TxnHeartBeatResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawGet(ctx context.Context, req *kvrpcpb.RawGetRequest) (*kvrpcpb.RawGetResponse, error) {
-	return read[kvrpcpb.RawGetResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawBatchGet(ctx context.Context, req *kvrpcpb.RawBatchGetRequest) (*kvrpcpb.RawBatchGetResponse, error) {
-	return read[kvrpcpb.RawBatchGetResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawScan(ctx context.Context, req *kvrpcpb.RawScanRequest) (*kvrpcpb.RawScanResponse, error) {
-	return read[kvrpcpb.RawScanResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawChecksum(ctx context.Context, req *kvrpcpb.RawChecksumRequest) (*kvrpcpb.RawChecksumResponse, error) {
-	return read[kvrpcpb.RawChecksumResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawPut(ctx context.Context, req *kvrpcpb.RawPutRequest) (*kvrpcpb.RawPutResponse, error) {
-	return write[kvrpcpb.RawPutResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawBatchPut(ctx context.Context, req *kvrpcpb.RawBatchPutRequest) (*kvrpcpb.RawBatchPutResponse, error) {
-	return write[kvrpcpb.RawBatchPutResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawDelete(ctx context.Context, req *kvrpcpb.RawDeleteRequest) (*kvrpcpb.RawDeleteResponse, error) {
-	return write[kvrpcpb.RawDeleteResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawBatchDelete(ctx context.Context, req *kvrpcpb.RawBatchDeleteRequest) (*kvrpcpb.RawBatchDeleteResponse, error) {
-	return write[kvrpcpb.RawBatchDeleteResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawDeleteRange(ctx context.Context, req *kvrpcpb.RawDeleteRangeRequest) (*kvrpcpb.RawDeleteRangeResponse, error) {
-	return write[kvrpcpb.RawDeleteRangeResponse](ctx, s.ranges, req)
-}
-
-func (s *server) RawCompareAndSwap(ctx context.Context, req *kvrpcpb.RawCASRequest) (*kvrpcpb.RawCASResponse, error) {
-	return write[kvrpcpb.RawCASResponse](ctx, s.ranges, req)
-}
-
-func (s *server) SplitRegion(ctx context.Context, req *kvrpcpb.SplitRegionRequest) (*kvrpcpb.SplitRegionResponse, error) {
+func (s *server) SplitRegion(
+	ctx context.Context, req *kvrpcpb.SplitRegionRequest,
+) (*kvrpcpb.SplitRegionResponse, error) {
+	if reply, err := admit[kvrpcpb.SplitRegionResponse](ctx, s, req); reply != nil || err != nil {
+		return reply, err
+	}
+	if len(req.SplitKeys) > maxSplitKeys || req.Size() > maxCommandBytes/2 {
+		why := fmt.Errorf("a split may have %d keys, of 4 MiB in all", maxSplitKeys)
+		refusal := tooLarge(req.Context, why)
+		return answer[kvrpcpb.SplitRegionResponse](req.Context, mvcc.Result{}, refusal)
+	}
 	if len(req.SplitKeys) == 0 {
 		return decline[kvrpcpb.SplitRegionResponse]("a split without split_keys")
 	}
 	bounds := req.SplitKeys
 	if !req.IsRawKv {
 		for i, key := range bounds {
-			bounds[i] = mvcc.Position(key)
+			bounds[i] = keycodec.Encode(key)
 		}
 	}
 	slices.SortFunc(bounds, bytes.Compare)
 	pieces, err := s.ranges.Split(ctx, req.Context, slices.CompactFunc(bounds, bytes.Equal))
-	return answer[kvrpcpb.SplitRegionResponse](req.Context, mvcc.Result{Reply: &kvrpcpb.SplitRegionResponse{Regions: pieces}}, err)
+	return answer[kvrpcpb.SplitRegionResponse](
+		req.Context, mvcc.Result{Reply: &kvrpcpb.SplitRegionResponse{Regions: pieces}}, err)
 }
 
 // GetStoreSafeTS answers zero: no snapshot may be read from a replica that does not lead.
-func (s *server) GetStoreSafeTS(context.Context, *kvrpcpb.StoreSafeTSRequest) (*kvrpcpb.StoreSafeTSResponse, error) {
+func (s *server) GetStoreSafeTS(
+	context.Context, *kvrpcpb.StoreSafeTSRequest,
+) (*kvrpcpb.StoreSafeTSResponse, error) {
 	return new(kvrpcpb.StoreSafeTSResponse), nil
 }
 
-func (s *server) RawGetKeyTTL(context.Context, *kvrpcpb.RawGetKeyTTLRequest) (*kvrpcpb.RawGetKeyTTLResponse, error) {
+func (s *server) RawGetKeyTTL(
+	context.Context, *kvrpcpb.RawGetKeyTTLRequest,
+) (*kvrpcpb.RawGetKeyTTLResponse, error) {
 	return decline[kvrpcpb.RawGetKeyTTLResponse](noExpiry)
 }
 
-func (s *server) KvPessimisticLock(context.Context, *kvrpcpb.PessimisticLockRequest) (*kvrpcpb.PessimisticLockResponse, error) {
+func (s *server) KvPessimisticLock(
+	context.Context, *kvrpcpb.PessimisticLockRequest,
+) (*kvrpcpb.PessimisticLockResponse, error) {
 	return decline[kvrpcpb.PessimisticLockResponse](noPessimism)
 }
 
 // KVPessimisticRollback succeeds, since no such lock can be held.
-func (s *server) KVPessimisticRollback(context.Context, *kvrpcpb.PessimisticRollbackRequest) (*kvrpcpb.PessimisticRollbackResponse, error) {
+func (s *server) KVPessimisticRollback(
+	context.Context, *kvrpcpb.PessimisticRollbackRequest,
+) (*kvrpcpb.PessimisticRollbackResponse, error) {
 	return new(kvrpcpb.PessimisticRollbackResponse), nil
 }
 
-func (s *server) KvDeleteRange(context.Context, *kvrpcpb.DeleteRangeRequest) (*kvrpcpb.DeleteRangeResponse, error) {
-	return decline[kvrpcpb.DeleteRangeResponse]("destroying a span of transactional keys; delete them in transactions")
+// KvDeleteRange destroys old versions too, even those that a backup still reads. So it takes the
+// same certificate as moving the GC safe point. The table of rights cannot see into a batch.
+func (s *server) KvDeleteRange(
+	ctx context.Context, req *kvrpcpb.DeleteRangeRequest,
+) (*kvrpcpb.DeleteRangeResponse, error) {
+	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
+		return reject[kvrpcpb.DeleteRangeResponse](codes.PermissionDenied, caller.String()+
+			" may not destroy a span of keys: use a certificate with the role admin")
+	}
+	return write[kvrpcpb.DeleteRangeResponse](ctx, s, req)
 }
 
 func (s *server) Coprocessor(context.Context, *coprocessor.Request) (*coprocessor.Response, error) {

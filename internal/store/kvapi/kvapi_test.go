@@ -1,6 +1,8 @@
 package kvapi_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 	"pgregory.net/rapid"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/standin"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
@@ -61,14 +64,19 @@ func between(model map[string]string, start, end string, descending bool) (pairs
 func TestBothStockClientsShareTheSameKeysAcrossSplits(t *testing.T) {
 	cluster, txns, raw := start(t)
 	ctx := t.Context()
-	txnModel, rawModel, splits := map[string]string{}, map[string]string{}, 0
+	txnModel := map[string]string{}
+	rawModel := map[string]string{}
+	splits := 0
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0xf8, 0xff}), 1, 10)
 	rapid.Check(t, func(t *rapid.T) {
-		key, other := keys.Draw(t, "key"), keys.Draw(t, "other")
+		key := keys.Draw(t, "key")
+		other := keys.Draw(t, "other")
 		value := []byte(rapid.StringMatching("[a-z]{3}").Draw(t, "value"))
-		start, end := min(string(key), string(other)), max(string(key), string(other))
-		if splits++; splits%4 == 0 {
-			cluster.SplitAt(mvcc.Bound(keys.Draw(t, "bound")))
+		start := min(string(key), string(other))
+		end := max(string(key), string(other))
+		splits++
+		if splits%4 == 0 {
+			cluster.SplitAt(keycodec.Bound(keys.Draw(t, "bound")))
 		}
 
 		txn := must(txns.Begin())
@@ -80,16 +88,23 @@ func TestBothStockClientsShareTheSameKeysAcrossSplits(t *testing.T) {
 			ok(txn.Delete(other))
 			delete(txnModel, string(other))
 			ok(raw.DeleteRange(ctx, key, append(slices.Clone(key), 0xff)))
-			maps.DeleteFunc(rawModel, func(k, _ string) bool { return string(key) <= k && k < string(key)+"\xff" })
+			maps.DeleteFunc(rawModel, func(k, _ string) bool {
+				return string(key) <= k && k < string(key)+"\xff"
+			})
 		}
 		ok(txn.Commit(ctx))
 
 		for _, descending := range []bool{false, true} {
 			snapshot := txns.GetSnapshot(must(txns.GetTimestamp(ctx)))
 			snapshot.SetScanBatchSize(3)
-			iterate, scan, from, to := snapshot.Iter, raw.Scan, []byte(start), []byte(end)
+			iterate := snapshot.Iter
+			scan := raw.Scan
+			from := []byte(start)
+			to := []byte(end)
 			if descending {
-				iterate, scan, from, to = snapshot.IterReverse, raw.ReverseScan, to, from
+				iterate = snapshot.IterReverse
+				scan = raw.ReverseScan
+				from, to = to, from
 			}
 			var txnPairs, rawPairs []string
 			for it := must(iterate(from, to)); it.Valid(); ok(it.Next()) {
@@ -114,15 +129,18 @@ func TestBothStockClientsShareTheSameKeysAcrossSplits(t *testing.T) {
 
 func TestRawBatchesAndSwaps(t *testing.T) {
 	cluster, _, raw := start(t)
-	ctx, keys := t.Context(), [][]byte{[]byte("a"), []byte("z")}
-	cluster.SplitAt(mvcc.Position([]byte("m")))
+	ctx := t.Context()
+	keys := [][]byte{[]byte("a"), []byte("z")}
+	cluster.SplitAt(keycodec.Encode([]byte("m")))
 	ok(raw.BatchPut(ctx, keys, [][]byte{[]byte("1"), {}}))
 	for _, swap := range []struct {
 		expect []byte
 		want   bool
 	}{{nil, false}, {[]byte("0"), false}, {[]byte("1"), true}} {
-		if previous, swapped, err := raw.CompareAndSwap(ctx, keys[0], swap.expect, []byte("2")); err != nil || swapped != swap.want || string(previous) != "1" {
-			t.Errorf("expecting %q: previous %q, swapped %v, %v", swap.expect, previous, swapped, err)
+		previous, swapped, err := raw.CompareAndSwap(ctx, keys[0], swap.expect, []byte("2"))
+		if err != nil || swapped != swap.want || string(previous) != "1" {
+			t.Errorf("expecting %q: previous %q, swapped %v, %v",
+				swap.expect, previous, swapped, err)
 		}
 	}
 	if values := must(raw.BatchGet(ctx, keys)); string(values[0]) != "2" || values[1] == nil {
@@ -154,10 +172,13 @@ func TestCollectionKeepsOnlyWhatTheSafePointSees(t *testing.T) {
 	if left := must(mvcc.FindGarbage(cluster.DB, nil, safePoint, 10)); len(left) > 0 {
 		t.Errorf("garbage is left in %q", left)
 	}
-	if value := must(txns.GetSnapshot(safePoint).Get(ctx, []byte("k299"))).Value; string(value) != "2" {
+	value := must(txns.GetSnapshot(safePoint).Get(ctx, []byte("k299"))).Value
+	if string(value) != "2" {
 		t.Errorf("the safe point sees %q", value)
 	}
-	if _, err := txns.GetSnapshot(first).Get(ctx, []byte("k299")); err == nil || !strings.Contains(err.Error(), "safe point") {
+	if _, err := txns.GetSnapshot(first).Get(
+		ctx, []byte("k299"),
+	); err == nil || !strings.Contains(err.Error(), "safe point") {
 		t.Errorf("a collected snapshot was answered with %v", err)
 	}
 }
@@ -171,21 +192,37 @@ func TestTheLocksOfADeadClientAreSettledAsItsPrimaryWas(t *testing.T) {
 	route, _ := cluster.Leading(nil)
 	const size = 300
 	for _, name := range []string{"committed", "abandoned"} {
-		prewrite := &kvrpcpb.PrewriteRequest{Context: route, PrimaryLock: []byte(name + "0"), StartVersion: must(txns.GetTimestamp(ctx)), LockTtl: 1, TxnSize: size}
+		prewrite := &kvrpcpb.PrewriteRequest{
+			Context:      route,
+			PrimaryLock:  []byte(name + "0"),
+			StartVersion: must(txns.GetTimestamp(ctx)),
+			LockTtl:      1,
+			TxnSize:      size,
+		}
 		for i := range size {
-			prewrite.Mutations = append(prewrite.Mutations, &kvrpcpb.Mutation{Key: fmt.Append(nil, name, i), Value: []byte(name)})
+			prewrite.Mutations = append(prewrite.Mutations, &kvrpcpb.Mutation{
+				Key:   fmt.Append(nil, name, i),
+				Value: []byte(name),
+			})
 		}
 		must(node.KvPrewrite(ctx, prewrite))
 		if name == "committed" {
 			must(node.KvCommit(ctx, &kvrpcpb.CommitRequest{
-				Context: route, Keys: [][]byte{prewrite.PrimaryLock}, StartVersion: prewrite.StartVersion, CommitVersion: must(txns.GetTimestamp(ctx)),
+				Context:       route,
+				Keys:          [][]byte{prewrite.PrimaryLock},
+				StartVersion:  prewrite.StartVersion,
+				CommitVersion: must(txns.GetTimestamp(ctx)),
 			}))
 		}
 	}
 	now := must(txns.GetTimestamp(ctx))
 	must(txns.GC(ctx, now))
 	seen := map[string]int{}
-	for _, pair := range must(node.KvScan(ctx, &kvrpcpb.ScanRequest{Context: route, Version: now, Limit: 2 * size})).Pairs {
+	for _, pair := range must(node.KvScan(ctx, &kvrpcpb.ScanRequest{
+		Context: route,
+		Version: now,
+		Limit:   2 * size,
+	})).Pairs {
 		seen[string(pair.Value)]++ // A lock has none.
 	}
 	if !maps.Equal(seen, map[string]int{"committed": size}) {
@@ -195,7 +232,8 @@ func TestTheLocksOfADeadClientAreSettledAsItsPrimaryWas(t *testing.T) {
 
 func TestWhatIsLackingIsSaid(t *testing.T) {
 	_, txns, raw := start(t)
-	ctx, key := t.Context(), []byte("a")
+	ctx := t.Context()
+	key := []byte("a")
 	txn := must(txns.Begin())
 	txn.SetPessimistic(true)
 	for _, err := range []error{
@@ -224,7 +262,9 @@ func TestAnUnknownOutcomeIsNeverARegionError(t *testing.T) {
 	stream := must(node.BatchCommands(t.Context()))
 	batch := &tikvpb.BatchCommandsRequest{
 		RequestIds: []uint64{7},
-		Requests:   []*tikvpb.BatchCommandsRequest_Request{{Cmd: &tikvpb.BatchCommandsRequest_Request_RawPut{RawPut: put}}},
+		Requests: []*tikvpb.BatchCommandsRequest_Request{
+			{Cmd: &tikvpb.BatchCommandsRequest_Request_RawPut{RawPut: put}},
+		},
 	}
 	ok(stream.Send(batch))
 	if reply := must(stream.Recv()); reply.RequestIds[0] != 7 || reply.Responses[0].Cmd != nil {
@@ -234,5 +274,66 @@ func TestAnUnknownOutcomeIsNeverARegionError(t *testing.T) {
 	ok(stream.Send(batch))
 	if _, err := stream.Recv(); status.Code(err) != codes.InvalidArgument {
 		t.Errorf("a batch without IDs got %v", err)
+	}
+}
+
+// `meridian range recover` can lose the write that ended a transaction, and so bring back its
+// primary lock. A stock client that has cached the outcome never asks about that lock again.
+func TestAClientGetsPastALockWhoseEndWasLost(t *testing.T) {
+	cluster, txns, _ := start(t)
+	node, route := direct(t, cluster)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	primary := []byte("a")
+	secondary := []byte("b")
+	startTS := must(txns.GetTimestamp(ctx))
+	prewrite := &kvrpcpb.PrewriteRequest{
+		Context: route, PrimaryLock: primary, StartVersion: startTS, LockTtl: 1000, TxnSize: 2,
+		Mutations: []*kvrpcpb.Mutation{
+			{Key: primary, Value: []byte("lost")}, {Key: secondary, Value: []byte("lost")},
+		},
+	}
+	must(node.KvPrewrite(ctx, prewrite))
+	must(node.KvCommit(ctx, &kvrpcpb.CommitRequest{
+		Context: route, Keys: [][]byte{primary},
+		StartVersion: startTS, CommitVersion: must(txns.GetTimestamp(ctx)),
+	}))
+	// This transaction begins while the lock is young, so its own timestamp shows no expiry. Its
+	// read meets the secondary lock, and makes the client learn the outcome.
+	txn := must(txns.Begin())
+	must(txn.Get(ctx, secondary))
+
+	lose := &kvrpcpb.DeleteRangeRequest{Context: route, StartKey: primary, EndKey: secondary}
+	must(node.KvDeleteRange(ctx, lose))
+	prewrite.Mutations = prewrite.Mutations[:1]
+	if reply := must(node.KvPrewrite(ctx, prewrite)); len(reply.Errors) > 0 {
+		t.Fatalf("the lock did not come back: %v", reply)
+	}
+
+	ok(txn.Set(primary, []byte("new")))
+	if err := txn.Commit(ctx); err != nil {
+		t.Fatalf("the client never got past the lock: %v", err)
+	}
+	if value := must(must(txns.Begin()).Get(ctx, primary)).Value; string(value) != "new" {
+		t.Errorf("the key holds %q", value)
+	}
+}
+
+func TestAPrewriteLeavesALiveLockAlone(t *testing.T) {
+	cluster, txns, _ := start(t)
+	node, route := direct(t, cluster)
+	key := []byte("a")
+	var holder uint64
+	for attempt := range 3 {
+		startTS := must(txns.GetTimestamp(t.Context()))
+		holder = cmp.Or(holder, startTS)
+		reply := must(node.KvPrewrite(t.Context(), &kvrpcpb.PrewriteRequest{
+			Context: route, PrimaryLock: key, StartVersion: startTS, LockTtl: 300_000,
+			Mutations: []*kvrpcpb.Mutation{{Key: key}},
+		}))
+		if attempt > 0 &&
+			(len(reply.Errors) != 1 || reply.Errors[0].Locked.GetLockVersion() != holder) {
+			t.Fatalf("prewrite %d got %v", attempt, reply)
+		}
 	}
 }

@@ -1,6 +1,6 @@
-// Package kvapi is a storage node's face to clients: the part of TiKV's protocol that stock client-go needs
-// for raw keys and optimistic transactions. It checks and routes requests. Their meaning is package mvcc's,
-// and replication is behind Ranges.
+// Package kvapi is a storage node's face to clients: the part of TiKV's protocol that stock
+// client-go needs for raw keys and optimistic transactions. It checks and routes requests. Their
+// meaning is package mvcc's, and replication is behind Ranges.
 package kvapi
 
 import (
@@ -14,21 +14,26 @@ import (
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// Route is a client's belief about a range: RegionId, RegionEpoch and Peer. Any part may be nil or stale.
+// Route is a client's belief about a range: RegionId, RegionEpoch and Peer. Any part may be nil or
+// stale.
 type Route = *kvrpcpb.Context
 
-// Ranges is the node's replicas. Each call returns a *Refusal unless the route names this node, a range
-// that it leads, and that range's current epoch version.
+// Ranges is the node's replicas. Each call returns a *Refusal unless the route names this node, a
+// range that it leads, and that range's current epoch version.
 type Ranges interface {
-	// Read calls read once, on a snapshot that holds every write acknowledged before the call began,
-	// with the range as it was in that snapshot.
-	Read(ctx context.Context, route Route, read func(pebble.Reader, mvcc.Range) (mvcc.Load, error)) error
-	// Propose commits a command, has every replica check the epoch again and call mvcc.Apply, and returns this
-	// one's result. A *Refusal means that it never will be applied; after any other error it still may be.
+	// Read calls read once, on a snapshot that holds every write acknowledged before the call
+	// began, with the range as it was in that snapshot.
+	Read(
+		ctx context.Context, route Route, read func(pebble.Reader, mvcc.Range) (mvcc.Load, error),
+	) error
+	// Propose commits a command, has every replica check the epoch again and call mvcc.Apply, and
+	// returns this one's result. A *Refusal means that it never will be applied; after any other
+	// error it still may be.
 	Propose(ctx context.Context, route Route, command []byte) (mvcc.Result, error)
 	// Split cuts the range at these ascending positions, and returns the pieces in order.
 	Split(ctx context.Context, route Route, bounds [][]byte) ([]*metapb.Region, error)
-	// Leading is the route to the range that holds position, if this node believes that it leads it.
+	// Leading is the route to the range that holds position, if this node believes that it leads
+	// it.
 	Leading(position []byte) (Route, bool)
 }
 

@@ -3,32 +3,55 @@ package kvapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
-// maxCommandBytes is the largest write. Clients cut transactions into 16 KiB pieces, so only one huge value meets it.
+// maxCommandBytes is the largest write. Clients cut transactions into 16 KiB pieces, so only one
+// huge value meets it.
 const maxCommandBytes = 8 << 20
+
+// A request of a few bytes can ask for a reply of gigabytes, and thousands can be in flight. A read
+// is first tried within smallReplyBytes. If it needs more, it waits for a share of
+// allLargeRepliesBytes and is tried again, and beyond maxReplyBytes it is refused.
+const (
+	smallReplyBytes      = 256 << 10
+	maxReplyBytes        = 64 << 20
+	allLargeRepliesBytes = 256 << 20
+)
+
+// maxBuilding of one caller's reads copy data at once. The port can charge a reply only once it has
+// been built, and a caller can have thousands of reads in flight.
+const maxBuilding = 16
 
 type server struct {
 	tikvpb.UnimplementedTikvServer
 	ranges Ranges
+	issued *Issued
+	// largeReplies is the bytes of large replies that are being built or wait to be sent.
+	largeReplies *semaphore.Weighted
 }
 
-// Register serves TiKV's protocol on grpcServer, and gRPC health, without which a client shuns a node for good
-// after one failed call.
-func Register(grpcServer *grpc.Server, ranges Ranges) {
-	tikvpb.RegisterTikvServer(grpcServer, &server{ranges: ranges})
+// Register serves TiKV's protocol on grpcServer. It also serves gRPC's health check, without which
+// client-go avoids a node for good after one failed call.
+func Register(grpcServer *grpc.Server, ranges Ranges, issued *Issued) {
+	tikvpb.RegisterTikvServer(grpcServer, &server{
+		ranges: ranges, issued: issued, largeReplies: semaphore.NewWeighted(allLargeRepliesBytes),
+	})
 	grpc_health_v1.RegisterHealthServer(grpcServer, health.NewServer())
 }
 
@@ -39,42 +62,139 @@ type routedWrite interface {
 	mvcc.Write
 }
 
-func read[Reply any](ctx context.Context, ranges Ranges, request routed) (*Reply, error) {
+// read serves a request that changes nothing. A large reply counts against allLargeRepliesBytes
+// until ctx ends.
+func read[Reply any](ctx context.Context, s *server, request routed) (*Reply, error) {
+	route := request.GetContext()
 	if lack := unsupported(request); lack != "" {
 		return decline[Reply](lack)
 	}
-	var result mvcc.Result
-	err := ranges.Read(ctx, request.GetContext(), func(data pebble.Reader, r mvcc.Range) (_ mvcc.Load, err error) {
-		result, err = mvcc.Read(data, r, request)
+	if err := mvcc.Check(request); err != nil {
+		return answer[Reply](route, mvcc.Result{}, tooLarge(route, err))
+	}
+	result, err := s.readWithin(ctx, request, smallReplyBytes)
+	if err == nil && result.ReplyBytes > smallReplyBytes {
+		result, err = s.readLarge(ctx, request)
+	}
+	return answer[Reply](route, result, err)
+}
+
+func (s *server) readLarge(ctx context.Context, request routed) (mvcc.Result, error) {
+	if err := s.largeReplies.Acquire(ctx, maxReplyBytes); err != nil {
+		return mvcc.Result{}, err
+	}
+	result, err := s.readWithin(ctx, request, maxReplyBytes)
+	if err == nil && result.ReplyBytes > maxReplyBytes {
+		why := fmt.Errorf("a reply may hold %d MiB: ask for fewer keys", maxReplyBytes>>20)
+		err = tooLarge(request.GetContext(), why)
+	}
+	if err != nil {
+		s.largeReplies.Release(maxReplyBytes)
+		return mvcc.Result{}, err
+	}
+	heldBytes := int64(result.ReplyBytes)
+	s.largeReplies.Release(maxReplyBytes - heldBytes)
+	context.AfterFunc(ctx, func() { s.largeReplies.Release(heldBytes) })
+	return result, nil
+}
+
+func (s *server) readWithin(
+	ctx context.Context, request routed, limitBytes int,
+) (result mvcc.Result, err error) {
+	// Large and small replies take turns separately. If the large ones queued behind all first
+	// tries, the port would learn only after those that the caller reads no answers.
+	work := "building a small reply"
+	if limitBytes > smallReplyBytes {
+		work = "building a large reply"
+	}
+	use := func(data pebble.Reader, r mvcc.Range) (_ mvcc.Load, err error) {
+		done, err := port.AcquireSlot(ctx, work, maxBuilding)
+		if err != nil {
+			return mvcc.Load{}, err
+		}
+		defer done()
+		result, err = mvcc.Read(data, r, request, limitBytes)
 		return result.Load, err
-	})
+	}
+	err = s.ranges.Read(ctx, request.GetContext(), use)
+	return result, err
+}
+
+func write[Reply any](ctx context.Context, s *server, request routedWrite) (*Reply, error) {
+	if reply, err := admit[Reply](ctx, s, request); reply != nil || err != nil {
+		return reply, err
+	}
+	result, err := propose(ctx, s.ranges, request.GetContext(), request)
 	return answer[Reply](request.GetContext(), result, err)
 }
 
-func write[Reply any](ctx context.Context, ranges Ranges, request routedWrite) (*Reply, error) {
+// admit returns the answer to a write that must not reach the log, and otherwise two nils.
+func admit[Reply any](ctx context.Context, s *server, request routed) (*Reply, error) {
+	route := request.GetContext()
+	if err := mvcc.Check(request); err != nil {
+		return answer[Reply](route, mvcc.Result{}, tooLarge(route, err))
+	}
 	if lack := unsupported(request); lack != "" {
 		return decline[Reply](lack)
 	}
-	result, err := propose(ctx, ranges, request.GetContext(), request)
-	return answer[Reply](request.GetContext(), result, err)
+	err := s.issued.Check(ctx, highestTimestamp(request))
+	if errors.Is(err, errInvented) {
+		return reject[Reply](codes.InvalidArgument, err.Error())
+	}
+	if err != nil {
+		// Clients back off and retry on this error, so an honest write is only delayed.
+		return answer[Reply](route, mvcc.Result{}, &Refusal{&errorpb.Error{
+			Message: err.Error(), MaxTimestampNotSynced: new(errorpb.MaxTimestampNotSynced),
+		}})
+	}
+	return nil, nil
 }
 
-func propose(ctx context.Context, ranges Ranges, route Route, request mvcc.Write) (mvcc.Result, error) {
+// tooLarge is the one region error that clients hand to their caller at once. Some replies have no
+// other field for an error, and clients do not look at that of some others.
+func tooLarge(route Route, why error) error {
+	return &Refusal{&errorpb.Error{
+		Message:           why.Error(),
+		RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: route.GetRegionId()},
+	}}
+}
+
+// propose carries out a write, in as many steps as its size takes.
+func propose(
+	ctx context.Context, ranges Ranges, route Route, request mvcc.Write,
+) (mvcc.Result, error) {
+	first, err := proposeStep(ctx, ranges, route, request)
+	last := first
+	for err == nil && last.Outside == nil && last.Rest != nil {
+		last, err = proposeStep(ctx, ranges, route, last.Rest)
+	}
+	if _, commits := request.(*kvrpcpb.CommitRequest); commits && first.Rest != nil {
+		// The first step decided the transaction. A later step's refusal would tell the client
+		// that it had not, while the locks that are left are resolved by whoever meets them.
+		return first, nil
+	}
+	return last, err
+}
+
+func proposeStep(
+	ctx context.Context, ranges Ranges, route Route, request mvcc.Write,
+) (mvcc.Result, error) {
 	command, err := mvcc.Command(request)
 	if err != nil {
 		return mvcc.Result{}, err
 	}
 	if len(command) > maxCommandBytes {
-		return mvcc.Result{}, &Refusal{&errorpb.Error{
-			Message:           "a write may hold at most 8 MiB",
-			RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: route.GetRegionId(), EntrySize: uint64(len(command))},
-		}}
+		return mvcc.Result{}, tooLarge(route, errors.New("a write may hold at most 8 MiB"))
 	}
-	return ranges.Propose(ctx, route, command)
+	result, err := ranges.Propose(ctx, route, command)
+	if err == nil && result.TooLarge != nil {
+		err = tooLarge(route, result.TooLarge)
+	}
+	return result, err
 }
 
-// answer keeps apart the two ways to fail. A client takes a region error as proof that nothing was
-// written, so an unknown outcome must fail the call itself.
+// answer turns a result into a reply, and keeps apart the two ways to fail. A client takes a region
+// error as proof that nothing was written, so an unknown outcome must fail the call itself.
 func answer[Reply any](route Route, result mvcc.Result, err error) (*Reply, error) {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		return replyWith[Reply]("RegionError", refusal.Reason), nil
@@ -84,15 +204,18 @@ func answer[Reply any](route Route, result mvcc.Result, err error) (*Reply, erro
 	}
 	if result.Outside != nil {
 		return replyWith[Reply]("RegionError", &errorpb.Error{
-			Message:        "the key is not in this range: look up its route again",
-			KeyNotInRegion: &errorpb.KeyNotInRegion{Key: result.Outside, RegionId: route.GetRegionId()},
+			Message: "the key is not in this range: look up its route again",
+			KeyNotInRegion: &errorpb.KeyNotInRegion{
+				Key:      result.Outside,
+				RegionId: route.GetRegionId(),
+			},
 		}), nil
 	}
 	return result.Reply.(*Reply), nil
 }
 
-// replyWith is a reply with one field set, or nil if it has no such field. The protocol's replies agree on
-// the names of their error fields, but have no method that sets them.
+// replyWith is a reply with one field set, or nil if it has no such field. The protocol's replies
+// agree on the names of their error fields, but have no method that sets them.
 func replyWith[Reply any](name string, value any) *Reply {
 	reply := new(Reply)
 	field := reflect.ValueOf(reply).Elem().FieldByName(name)

@@ -1,6 +1,7 @@
 package kvapi
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -16,31 +17,85 @@ const (
 	noFamilies    = "column families other than the default"
 )
 
-// unsupported names what a request needs that this node lacks, if anything. To ignore it would be a wrong answer.
-func unsupported(request any) string {
-	if r, ok := request.(interface{ GetCf() string }); ok && r.GetCf() != "" && r.GetCf() != "default" {
-		return noFamilies
+// unsupported names a feature that a request needs and this node lacks, or returns "". Ignoring
+// such a field would give a wrong answer. The table in fields.go refuses whole fields, and this
+// function refuses single values of fields that are otherwise honoured.
+func unsupported(request routed) string {
+	if lack := treatments.Lack(request); lack != "" {
+		return lack
 	}
-	if r, ok := request.(interface{ GetTtl() uint64 }); ok && r.GetTtl() != 0 {
-		return noExpiry
+	route := request.GetContext()
+	api := route.GetApiVersion()
+	if api != kvrpcpb.APIVersion_V1 && api != kvrpcpb.APIVersion_V1TTL {
+		return "keyspaces and API V2"
+	}
+	if kvrpcpb.IsolationLevel_name[int32(route.GetIsolationLevel())] == "" {
+		return "this isolation level"
+	}
+	r, ok := request.(interface{ GetCf() string })
+	if ok && r.GetCf() != "" && r.GetCf() != "default" {
+		return noFamilies
 	}
 	switch r := request.(type) {
 	case *kvrpcpb.RawBatchPutRequest:
 		if slices.ContainsFunc(r.Ttls, func(ttl uint64) bool { return ttl != 0 }) {
 			return noExpiry
 		}
+	case *kvrpcpb.RawCASRequest:
+		// Later versions of the protocol have a field that turns the swap into a deletion.
+		if len(r.XXX_unrecognized) > 0 {
+			return "a swap with options that are newer than this node"
+		}
+	case *kvrpcpb.RawChecksumRequest:
+		return unsupportedInChecksum(r)
 	case *kvrpcpb.PrewriteRequest:
-		if r.ForUpdateTs != 0 {
-			return noPessimism
+		return unsupportedInPrewrite(r)
+	}
+	return ""
+}
+
+// unsupportedInChecksum keeps one request from reading the range thousands of times.
+func unsupportedInChecksum(r *kvrpcpb.RawChecksumRequest) string {
+	spans := slices.SortedFunc(slices.Values(r.Ranges), func(a, b *kvrpcpb.KeyRange) int {
+		return bytes.Compare(a.StartKey, b.StartKey)
+	})
+	for i := 1; i < len(spans); i++ {
+		if end := spans[i-1].EndKey; len(end) == 0 || bytes.Compare(end, spans[i].StartKey) > 0 {
+			return "a checksum of spans that overlap"
 		}
 	}
 	return ""
 }
 
-// decline says what is lacking inside the reply where that has room for it: a client shows such
-// an error at once, but takes a failed call for a sick node and keeps trying.
+func unsupportedInPrewrite(r *kvrpcpb.PrewriteRequest) string {
+	if slices.Contains(r.PessimisticActions, kvrpcpb.PrewriteRequest_DO_PESSIMISTIC_CHECK) {
+		return noPessimism
+	}
+	seen := make(map[string]bool, len(r.Mutations))
+	for _, mutation := range r.Mutations {
+		if kvrpcpb.Assertion_name[int32(mutation.Assertion)] == "" {
+			return "this kind of assertion"
+		}
+		if seen[string(mutation.Key)] {
+			return "two mutations of one key in a prewrite"
+		}
+		seen[string(mutation.Key)] = true
+	}
+	return ""
+}
+
 func decline[Reply any](lack string) (*Reply, error) {
-	message := "unimplemented: " + lack
+	return reject[Reply](codes.Unimplemented, "unimplemented: "+lack)
+}
+
+// reject puts an error inside the reply, if the reply has a field for it. A client shows such an
+// error at once, whereas it takes a failed call for a sick node and keeps trying.
+func reject[Reply any](code codes.Code, message string) (*Reply, error) {
+	switch any((*Reply)(nil)).(type) {
+	case *kvrpcpb.RawChecksumResponse, *kvrpcpb.SplitRegionResponse:
+		// client-go does not look at the errors in these, and would report success.
+		return nil, status.Error(code, message)
+	}
 	abort := &kvrpcpb.KeyError{Abort: message}
 	if reply := cmp.Or(
 		replyWith[Reply]("Error", message),
@@ -50,5 +105,5 @@ func decline[Reply any](lack string) (*Reply, error) {
 	); reply != nil {
 		return reply, nil
 	}
-	return nil, status.Error(codes.Unimplemented, message)
+	return nil, status.Error(code, message)
 }

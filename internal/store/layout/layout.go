@@ -1,5 +1,5 @@
-// Package layout describes a cluster of any size from four numbers, so that each storage node can lay out its own
-// share without a word to the others. It is arithmetic only.
+// Package layout describes a cluster of any size from four numbers, so that each storage node can
+// lay out its own share without a word to the others. It is arithmetic only.
 package layout
 
 import (
@@ -10,15 +10,16 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
 const (
 	replicas  = 3
 	maxNodes  = 10_000
 	maxRanges = 100_000_000 // Key has eight digits.
-	// patterns is how many sets of partners a node leads ranges with. It then shares ranges with at most six
-	// times as many nodes: enough to spread a repair, and few enough to keep a connection to each.
+	// patterns is how many sets of partners a node leads ranges with. It then shares ranges with at
+	// most six times as many nodes: enough to spread a repair, and few enough to keep a connection
+	// to each.
 	patterns = 24
 )
 
@@ -38,18 +39,24 @@ func Parse(text string) (Layout, error) {
 	_, err := fmt.Sscanf(text+"\n", "%d/%d/%d/%d\n", &l.Index, &l.Nodes, &l.Racks, &l.Ranges)
 	switch {
 	case err != nil:
-		return l, fmt.Errorf("layout %q is not INDEX/NODES/RACKS/RANGES: write four numbers, such as 0/6/3/1000", text)
+		return l, fmt.Errorf(
+			"layout %q is not INDEX/NODES/RACKS/RANGES: write four numbers, such as 0/6/3/1000",
+			text)
 	case l.Nodes < 1 || l.Nodes > maxNodes || l.Ranges < 1 || l.Ranges > maxRanges:
-		return l, fmt.Errorf("layout %q is out of bounds: give 1 to %d nodes and 1 to %d ranges", text, maxNodes, maxRanges)
+		return l, fmt.Errorf("layout %q is out of bounds: give 1 to %d nodes and 1 to %d ranges",
+			text, maxNodes, maxRanges)
 	case l.Racks < 1 || l.Racks > l.Nodes:
-		return l, fmt.Errorf("layout %q has %d racks: give between 1 and the number of nodes", text, l.Racks)
+		return l, fmt.Errorf("layout %q has %d racks: give between 1 and the number of nodes",
+			text, l.Racks)
 	case l.Index < 0 || l.Index >= l.Nodes:
-		return l, fmt.Errorf("layout %q has no node %d: the index runs from 0 to %d", text, l.Index, l.Nodes-1)
+		return l, fmt.Errorf("layout %q has no node %d: the index runs from 0 to %d",
+			text, l.Index, l.Nodes-1)
 	}
 	return l, nil
 }
 
-// Key is the first transactional key of the i-th range. The range before all others starts lower still.
+// Key is the first transactional key of the i-th range. The range before all others starts lower
+// still.
 func Key(i int) []byte { return fmt.Appendf(nil, "k%08d", i) }
 
 // Name is the same on all nodes of one layout, and differs between layouts.
@@ -92,20 +99,22 @@ func (l Layout) Share() iter.Seq[Range] {
 	}
 }
 
-// holders is the sets of nodes that hold one leader's ranges. Every leader goes down the same list of distances,
-// passing those that would share a rack needlessly. So all nodes hold equally many replicas, and no partner is
+// holders returns the sets of nodes that hold one leader's ranges. distances is a permutation of
+// the offsets from a node to the others. Every leader goes down that same list, and skips a node
+// that would needlessly share a rack. So all nodes hold equally many replicas, and no partner is
 // used twice while there are others, which would make it the bottleneck of a repair.
 func (l Layout) holders(leader int, distances []int) (sets [][]int) {
 	set := []int{leader}
 	for next := 0; len(sets) < patterns; next++ {
 		node := (leader + distances[next%l.Nodes]) % l.Nodes
 		if !slices.ContainsFunc(set, func(held int) bool {
-			return held == node || len(set) < l.Racks && held%l.Racks == node%l.Racks
+			return held == node || (len(set) < l.Racks && held%l.Racks == node%l.Racks)
 		}) {
 			set = append(set, node)
 		}
 		if len(set) == min(replicas, l.Nodes) {
-			sets, set = append(sets, set), []int{leader}
+			sets = append(sets, set)
+			set = []int{leader}
 		}
 	}
 	return sets
@@ -113,12 +122,15 @@ func (l Layout) holders(leader int, distances []int) (sets [][]int) {
 
 func (l Layout) rangeAt(i int, holders []int) Range {
 	// The epoch is above that of the Placeholder, which these ranges replace.
-	region := &metapb.Region{Id: uint64(l.Nodes + 1 + i), RegionEpoch: &metapb.RegionEpoch{Version: 2, ConfVer: 2}}
+	region := &metapb.Region{
+		Id:          uint64(l.Nodes + 1 + i),
+		RegionEpoch: &metapb.RegionEpoch{Version: 2, ConfVer: 2},
+	}
 	if i > 0 {
-		region.StartKey = mvcc.Position(Key(i))
+		region.StartKey = keycodec.Encode(Key(i))
 	}
 	if i+1 < l.Ranges {
-		region.EndKey = mvcc.Position(Key(i + 1))
+		region.EndKey = keycodec.Encode(Key(i + 1))
 	}
 	for j, node := range holders {
 		id := l.Nodes + l.Ranges + 1 + i*replicas + j
@@ -128,7 +140,8 @@ func (l Layout) rangeAt(i int, holders []int) Range {
 	return Range{region, l.RangeBytes - spread + rand.NewPCG(uint64(i), 1).Uint64()%(2*spread+1)}
 }
 
-// Placeholder is the single range that PD's protocol wants a cluster to start from. No replica of it ever exists.
+// Placeholder is the single range that PD's protocol wants a cluster to start from. No replica of
+// it ever exists.
 func (l Layout) Placeholder() *metapb.Region {
 	return &metapb.Region{
 		Id:          uint64(l.Nodes + 1),
@@ -137,7 +150,8 @@ func (l Layout) Placeholder() *metapb.Region {
 	}
 }
 
-// Filler is a range's synthetic data, as raw keys and values that do not compress. A value lasts until the next.
+// Filler yields a range's synthetic data, as raw keys and values that do not compress. Each value
+// is valid only until the next is yielded.
 func (l Layout) Filler(r Range) iter.Seq2[[]byte, []byte] {
 	const valueBytes = 4096
 	return func(yield func(key, value []byte) bool) {
@@ -145,11 +159,14 @@ func (l Layout) Filler(r Range) iter.Seq2[[]byte, []byte] {
 			return
 		}
 		first := Key(int(r.Region.Id) - l.Nodes - 1)
-		noise, value := rand.NewChaCha8([32]byte(append(slices.Clone(first), make([]byte, 32)...))), make([]byte, valueBytes)
+		noise := rand.NewChaCha8([32]byte(append(slices.Clone(first), make([]byte, 32)...)))
+		value := make([]byte, valueBytes)
 		for done := 0; done < l.FillerBytes; done += valueBytes {
 			value = value[:min(valueBytes, l.FillerBytes-done)]
 			_, _ = noise.Read(value)
-			if !yield(mvcc.Position(fmt.Appendf(slices.Clip(first), "~filler%09d", done)), value) {
+			if !yield(
+				keycodec.Encode(fmt.Appendf(slices.Clip(first), "~filler%09d", done)), value,
+			) {
 				return
 			}
 		}

@@ -12,6 +12,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -19,14 +21,16 @@ import (
 const Magic = "MRST"
 
 const (
-	version       = 1
+	version       = 2
 	maxFrameBytes = 32 << 20 // Twice the largest request that a client can send.
-	maxHelloBytes = 1 << 10
+	maxHelloBytes = 2 << 10
 	dialTimeout   = 2 * time.Second
-	// helloTimeout is long, because hanging up on a node that is merely busy looks to it like a crash.
+	// helloTimeout is long, because hanging up on a node that is merely busy looks to it like a
+	// crash.
 	helloTimeout = 10 * time.Second
-	// patience is how long a connection may make no progress before it is given up for a new one.
-	patience = 30 * time.Second
+	// stallTimeout is how long a connection may make no progress before it is given up for a new
+	// one.
+	stallTimeout = 30 * time.Second
 )
 
 // hello is the first frame from the node that dialled.
@@ -35,20 +39,33 @@ type hello struct {
 	Cluster  uint64
 	From, To uint64
 	Addr     string
-	// Started is the sender's run, and the count of writes that it found on its disk.
-	Started Memory
-	// SpellWrites is the count at which its spell began.
-	SpellWrites uint64
-	// Stream asks for a connection of its own, instead of the one that carries the sender's messages.
-	Stream bool
+	// StartStamp names the sender's incarnation.
+	StartStamp incarnation.Stamp `json:"Ticket"`
+	Purpose    purpose
+	// Barrier, if it is set, asks the recipient to attest in advance. See barrier.go.
+	Barrier incarnation.Stamp `json:"Bar,omitzero"`
 }
+
+// purpose is what a connection is for.
+type purpose string
+
+const (
+	// forMessages is the one connection that carries all of the sender's messages.
+	forMessages purpose = "messages"
+	forStream   purpose = "stream"
+	// forCheck ends after the handshake, whose answer is all that the sender wants.
+	forCheck purpose = "check"
+)
 
 // welcome answers a hello.
 type welcome struct {
 	Version       int
 	Cluster, Node uint64
-	// Writes is set if the receiver has been told of more writes than the sender found on its disk.
-	Writes uint64
+	// StartStamp names the incarnation that answers.
+	StartStamp incarnation.Stamp `json:"Ticket"`
+	// Record is what the answering node remembers of the one that dialled. If its StartStamp is not
+	// the dialler's own, the dialler has been fenced.
+	Record incarnation.PeerRecord `json:"Memory"`
 }
 
 // Stream is a connection between two nodes that carries frames, each a length and that many bytes.
@@ -56,13 +73,20 @@ type Stream struct {
 	conn  net.Conn
 	in    *bufio.Reader
 	hears func() bool
+	mesh  *Mesh
+	// peer is the node at the other end, and remote is its incarnation.
+	peer   *peer
+	remote incarnation.Incarnation
+	// remoteAddr is where the other end said that it listens, if it was the one that dialled.
+	remoteAddr string
 }
 
 func appendFrame(to, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(to, uint32(len(body))), body...)
 }
 
-func readFrame(in io.Reader, limit uint32) ([]byte, error) {
+// readFrame reads one frame. Until the frame is complete, its memory counts against conn's limit.
+func readFrame(in io.Reader, conn net.Conn, limit uint32) ([]byte, error) {
 	var head [4]byte
 	if _, err := io.ReadFull(in, head[:]); err != nil {
 		return nil, err
@@ -71,33 +95,59 @@ func readFrame(in io.Reader, limit uint32) ([]byte, error) {
 	if size > limit {
 		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
 	}
+	port.Charge(conn, int(size))
+	defer port.Charge(conn, -int(size))
 	body := make([]byte, size)
 	_, err := io.ReadFull(in, body)
 	return body, err
 }
 
 // Send writes one frame.
-func (s *Stream) Send(body []byte) error { return s.write(appendFrame(nil, body)) }
+func (s *Stream) Send(body []byte) error {
+	frame := make([]byte, 0, 4+frameHeadBytes+len(body))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(frameHeadBytes+len(body)))
+	s.mesh.mu.Lock()
+	frame = s.mesh.appendHead(frame, s.peer, frameMessage)
+	s.peer.told = s.mesh.stamp.Writes
+	s.mesh.mu.Unlock()
+	return s.write(append(frame, body...))
+}
 
 func (s *Stream) write(frames []byte) error {
-	_ = s.conn.SetWriteDeadline(time.Now().Add(patience))
+	_ = s.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
 	_, err := s.conn.Write(frames)
 	return err
 }
 
 // Receive reads one frame.
-func (s *Stream) Receive() ([]byte, error) { return s.receive(maxFrameBytes, patience) }
+func (s *Stream) Receive() ([]byte, error) {
+	_, body, err := s.receiveFrame()
+	return body, err
+}
+
+func (s *Stream) receiveFrame() (kind byte, body []byte, err error) {
+	frame, err := s.receive(maxFrameBytes, stallTimeout)
+	if err != nil {
+		return 0, nil, err
+	}
+	return s.mesh.hear(s, frame)
+}
 
 func (s *Stream) receive(limit uint32, timeout time.Duration) ([]byte, error) {
 	_ = s.conn.SetReadDeadline(time.Now().Add(timeout))
-	body, err := readFrame(s.in, limit)
+	body, err := readFrame(s.in, s.conn, limit)
 	if err == nil && !s.hears() {
 		err = errCutOff
 	}
 	return body, err
 }
 
-var errCutOff = errors.New("the other node is cut off")
+var (
+	errCutOff = errors.New("the other node is cut off")
+	errBanned = errors.New("the other node was given up when its ranges were rebuilt")
+	errFenced = errors.New(
+		"the other process has been superseded by a later incarnation of its node")
+)
 
 // Close ends the stream.
 func (s *Stream) Close() { _ = s.conn.Close() }
@@ -119,13 +169,19 @@ func (s *Stream) receiveJSON(value any) error {
 }
 
 // Open makes a stream to another node, where Config.Stream receives it.
-func (m *Mesh) Open(ctx context.Context, to uint64) (*Stream, error) { return m.dial(ctx, to, true) }
+func (m *Mesh) Open(ctx context.Context, to uint64) (*Stream, error) {
+	return m.dial(ctx, to, forStream)
+}
 
-func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error) {
+func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error) {
 	m.mu.Lock()
 	p := m.peer(to)
 	addr := p.addr
+	barrier := m.barrier
 	m.mu.Unlock()
+	if m.isBanned(p) {
+		return nil, errBanned
+	}
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %d is unknown", to)
 	}
@@ -137,25 +193,31 @@ func (m *Mesh) dial(ctx context.Context, to uint64, stream bool) (*Stream, error
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	// Little ever comes back to the node that dialled, and there are hundreds of these buffers.
-	s := &Stream{conn, bufio.NewReaderSize(conn, 64), func() bool { return m.Dialer.Machine.Hears(addr) }}
+	s := &Stream{conn: conn, in: bufio.NewReaderSize(conn, 64), mesh: m, peer: p}
+	s.hears = func() bool { return m.Dialer.Machine.Hears(addr) }
 	var answer welcome
-	if err = s.sendJSON(Magic, hello{version, m.Cluster, m.Node, to, m.Addr, m.started, m.Spell.Writes, stream}); err == nil {
+	err = s.sendJSON(Magic, hello{
+		version, m.Cluster, m.Node, to, m.Addr, m.startStamp, why, barrier,
+	})
+	if err == nil {
 		err = s.receiveJSON(&answer)
 	}
 	if err == nil {
 		err = m.checkHolder(conn, answer.Node)
 	}
 	if err == nil {
-		err = m.weigh(p, answer)
+		err = m.checkWelcome(p, answer)
 	}
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
+	m.noteBarrier(p, barrier, answer.Record)
+	s.remote = answer.StartStamp.Incarnation
 	return s, nil
 }
 
-// refuse is for what will not mend by itself, and so is worth a warning now and then.
+// refuse returns an error that will not mend by itself, and logs at most one such error a minute.
 func (m *Mesh) refuse(format string, args ...any) error {
 	err := fmt.Errorf(format, args...)
 	m.refusals.Do(func() { slog.Warn("refused a storage node", "why", err) })
@@ -175,32 +237,61 @@ func (m *Mesh) checkHolder(conn net.Conn, node uint64) error {
 	return err
 }
 
-// weigh takes what another node remembers of this one as evidence about this one's disk.
-func (m *Mesh) weigh(p *peer, answer welcome) error {
+// checkWelcome compares what a peer remembers of this node with this node's disk. The outcome is
+// that the peer has attested the disk, has exposed it as old, or has shown that this process is
+// superseded.
+func (m *Mesh) checkWelcome(p *peer, answer welcome) error {
 	switch {
 	case answer.Version != version:
-		return m.refuse("node %d speaks version %d, and this one %d: upgrade the older", p.id, answer.Version, version)
+		return m.refuse("node %d speaks version %d, and this one %d: upgrade the older",
+			p.id, answer.Version, version)
 	case answer.Cluster != m.Cluster:
-		return m.refuse("node %d's address is held by a node of cluster %d: check its --addr", p.id, answer.Cluster)
+		return m.refuse("node %d's address is held by a node of cluster %d: check its --addr",
+			p.id, answer.Cluster)
 	case answer.Node != p.id:
-		p.vouched.Store(true) // Whatever it remembered went with its disk: there is nothing to wait for.
 		return fmt.Errorf("node %d's address now belongs to node %d", p.id, answer.Node)
-	case answer.Writes > 0:
-		err := fmt.Errorf("node %d was told of write %d, but the disk ended at %d", p.id, answer.Writes, m.Spell.Writes)
-		m.Exposed(err)
+	}
+	if _, admitted := m.admit(p, answer.StartStamp, ""); !admitted {
+		return errFenced
+	}
+	if answer.Record.StartStamp != m.startStamp {
+		latest := answer.Record.Fence()
+		// This process's own barrier is also signed and later, but proves no rival.
+		isRival := latest.Incarnation.Run != m.History.Current.Run &&
+			latest.Incarnation.Supersedes(m.History.Current)
+		if !m.History.Secret.Signed(latest) || !isRival {
+			return m.refuse("node %d claims a later incarnation of this node, with no proof", p.id)
+		}
+		m.Superseded(latest.Incarnation)
+		return fmt.Errorf("node %d has fenced this process", p.id)
+	}
+	m.mu.Lock()
+	told := p.told
+	m.mu.Unlock()
+	history := m.History
+	history.Secret = p.secret
+	err := history.Check(answer.Record.Last, told)
+	if errors.Is(err, incarnation.ErrOldDisk) {
+		m.Exposed(fmt.Errorf("node %d has proof that %w", p.id, err))
 		return err
 	}
-	p.vouched.Store(true)
+	if err != nil {
+		return m.refuse("node %d claims to remember a write of this node, but %w", p.id, err)
+	}
+	if !p.attested.Swap(true) {
+		m.Attested(p.id)
+	}
 	return nil
 }
 
-// greet answers the hello on a connection that another node made.
-func (m *Mesh) greet(conn net.Conn) (*Stream, hello, error) {
+// answerHello answers the hello on a connection that another node made.
+func (m *Mesh) answerHello(ctx context.Context, conn net.Conn) (*Stream, hello, error) {
 	var h hello
 	if caller := trust.CallerOf(conn); !caller.Is(trust.Store) {
 		return nil, h, fmt.Errorf("%s is no storage node", caller)
 	}
-	s := &Stream{conn, bufio.NewReader(conn), func() bool { return h.Addr == "" || m.Dialer.Machine.Hears(h.Addr) }}
+	s := &Stream{conn: conn, in: bufio.NewReader(conn), mesh: m}
+	s.hears = func() bool { return h.Addr == "" || m.Dialer.Machine.Hears(h.Addr) }
 	if err := s.receiveJSON(&h); err != nil {
 		return nil, h, err
 	}
@@ -210,16 +301,38 @@ func (m *Mesh) greet(conn net.Conn) (*Stream, hello, error) {
 	if err := m.checkHolder(conn, h.From); err != nil {
 		return nil, h, err
 	}
-	answer := welcome{Version: version, Cluster: m.Cluster, Node: m.Node}
-	meant := h.Version == version && h.Cluster == m.Cluster && h.To == m.Node
-	if meant {
-		answer.Writes = m.meet(h)
+	answer := welcome{Version: version, Cluster: m.Cluster, Node: m.Node, StartStamp: m.startStamp}
+	if h.Version != version || h.Cluster != m.Cluster || h.To != m.Node || h.From == m.Node {
+		_ = s.sendJSON("", answer) // It tells the other node what is wrong.
+		return nil, h, fmt.Errorf("node %d wanted another node or version", h.From)
 	}
-	if err := s.sendJSON("", answer); err != nil {
+	m.mu.Lock()
+	s.peer = m.peer(h.From)
+	m.mu.Unlock()
+	if m.isBanned(s.peer) {
+		return nil, h, errBanned // Any answer would attest its disk.
+	}
+	s.remote = h.StartStamp.Incarnation
+	s.remoteAddr = h.Addr
+	var admitted bool
+	answer.Record, admitted = m.admit(s.peer, h.StartStamp, h.Addr)
+	if !admitted {
+		_ = s.sendJSON("", answer) // It tells the other process to stop.
+		return nil, h, errFenced
+	}
+	answer.Record.Barrier = m.raiseBarrier(s.peer, s.remote, h.Barrier)
+	err := m.syncFence(ctx, s.peer, fence{s.remote, answer.Record.Barrier.Incarnation})
+	if err != nil {
 		return nil, h, err
 	}
-	if !meant || answer.Writes > 0 {
-		return nil, h, fmt.Errorf("node %d wanted another node, or has an old disk", h.From)
+	if h.Purpose == forStream && !s.peer.attested.Load() {
+		// This end sends stamps on a stream too. They would replace the one that the peer
+		// remembers, so that one must be checked first.
+		check, err := m.dial(ctx, h.From, forCheck)
+		if err != nil {
+			return nil, h, err
+		}
+		check.Close()
 	}
-	return s, h, nil
+	return s, h, s.sendJSON("", answer)
 }

@@ -1,8 +1,10 @@
-// Package link connects storage nodes. Each has one connection to every node that it talks to, however many
-// ranges they share, and judges that node's life by it. Messages may be lost, and are opaque here.
+// Package link connects storage nodes. Each has one connection to every node that it talks to,
+// however many ranges they share, and judges that node's life by it. Messages may be lost, and are
+// opaque here.
 //
-// Every message also says how many synced writes its sender has made. The receiver remembers the highest
-// count, which is how a node that returns with an older disk is found out.
+// Every frame carries its sender's stamp. The receiver drops the frames of an incarnation that it
+// has fenced, and remembers the last stamp of the others, which is how a node that returns with an
+// older disk is found out. Package incarnation has the rules.
 package link
 
 import (
@@ -11,57 +13,51 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
 const (
 	// PingInterval is how often Watch must be called.
 	PingInterval = time.Second
+	// silenceLimit is how long a node may be unheard before it is taken for dead.
 	silenceLimit = 3 * PingInterval
-	startupTime  = 5 * time.Second
-	redialPause  = 50 * time.Millisecond
-	// maxQueuedBytes bounds what waits for one node. Beyond it messages are dropped, and Raft sends them again.
+	// startupTime is how long a node that has just registered has to make itself heard.
+	startupTime = 5 * time.Second
+	redialPause = 50 * time.Millisecond
+	// maxQueuedBytes bounds what waits for one node. Beyond it messages are dropped, and Raft sends
+	// them again.
 	maxQueuedBytes = 16 << 20
+	// keptQueueBytes is the largest buffer that is reused for the next write.
 	keptQueueBytes = 64 << 10
 )
 
-// A frame between nodes is the sender's count of writes, one of these, and for a message its bytes.
+// A frame begins with the count of writes and the signature from the sender's stamp. Then comes one
+// of these kinds, and for a message its bytes.
 const (
 	framePing = iota // The sender is watching the receiver, and wants to hear from it.
 	framePong
 	frameMessage
 
-	frameHeadBytes = 8 + 1
+	frameHeadBytes = 8 + incarnation.SignatureBytes + 1
 )
-
-// Memory is the latest that is known of a node's disk.
-type Memory struct {
-	// Spell is the ID of the node's Spell, and Run is drawn at each of its starts.
-	Spell, Run uint64
-	Writes     uint64
-}
-
-// Spell is the runs of a node since its disk was last known to be current, and the count of writes at which they
-// began. A node that has met none of them judges the disk by that count, which restarting does not raise.
-type Spell struct{ ID, Writes uint64 }
 
 // Config is a node's end of the mesh.
 type Config struct {
 	Dialer        port.Dialer
 	Cluster, Node uint64
 	Addr          string
-	// Writes, Spell and Memories are as found on the disk.
-	Writes   uint64
-	Spell    Spell
-	Memories map[uint64]Memory
+	// History is this node's own, and Records is what its disk remembers about the others.
+	History incarnation.History
+	Records map[uint64]incarnation.PeerRecord
 	// Grace is added to the time that other nodes have to be heard from, after this one starts.
 	Grace time.Duration
 
@@ -69,90 +65,185 @@ type Config struct {
 	Receive func(from uint64, message []byte) error
 	// Stream serves a stream that another node opened, which is closed when it returns.
 	Stream func(ctx context.Context, from uint64, s *Stream) error
-	// HolderOf names the certificate that may speak for a node, or is "" if any may. It is asked only under TLS.
+	// HolderOf names the certificate that may speak for a node, or is "" if any may. It is asked
+	// only under TLS.
 	HolderOf func(ctx context.Context, node uint64) (string, error)
-	// Exposed is called when another node proves that this one's disk is old.
-	Exposed func(evidence error)
+	// Sync returns once all that Unsaved has to hand out is on the disk.
+	Sync func(ctx context.Context) error
+	// Attested is called once for each node that has fenced this one's earlier incarnations, and
+	// remembers no write that the disk lacks.
+	Attested func(node uint64)
+	// AttestedInAdvance is called for each node that has done the same for the first incarnation of
+	// a later generation.
+	AttestedInAdvance func(node, generation uint64)
+	// Exposed is called when another node proves that this one's disk is old, and Superseded when
+	// it proves that a later incarnation exists.
+	Exposed    func(evidence error)
+	Superseded func(by incarnation.Incarnation)
 }
 
 // Mesh is one node's links to all others. It is safe for concurrent use.
 type Mesh struct {
 	Config
-	ctx       context.Context
-	started   Memory
-	graceEnds time.Duration
-	writes    atomic.Uint64
-	running   sync.WaitGroup
-	refusals  rate.Sometimes
+	ctx        context.Context
+	startStamp incarnation.Stamp
+	graceEnds  time.Duration
+	running    sync.WaitGroup
+	refusals   rate.Sometimes
 
 	mu    sync.Mutex
 	peers map[uint64]*peer
-	// unsaved is the memories that changed since they were last handed out to be stored.
-	unsaved map[uint64]Memory
+	// stamp goes on every frame, signed anew for each peer. It is the start stamp until the node
+	// has made a promise.
+	stamp incarnation.Stamp
+	// barrier is zero until the node learns of a generation that is later than its incarnation's.
+	// See barrier.go.
+	barrier incarnation.Stamp
+	// unsaved is the records that have changed since they were last handed out to be stored.
+	unsaved map[uint64]incarnation.PeerRecord
 }
 
 type peer struct {
-	id      uint64
-	vouched atomic.Bool
-	wake    chan struct{}
+	id uint64
+	// attested says that this process has checked its disk against what the peer remembers.
+	attested atomic.Bool
+	wake     chan struct{}
+	// secret signs the stamps that this peer is sent.
+	secret incarnation.Secret
 
 	// The rest is guarded by Mesh.mu.
 	addr   string
-	memory Memory
-	queue  []byte
+	record incarnation.PeerRecord
+	// synced is the fence for this peer that is known to be on the disk.
+	synced fence
+	// storedBarrier is the last barrier of this node that the peer has stored, and offeringBarrier
+	// says that a goroutine is offering it a later one.
+	storedBarrier   incarnation.Stamp
+	offeringBarrier bool
+	// stamp is the last that was signed for the peer.
+	stamp incarnation.Stamp
+	// told is the highest count of writes that this process has put on a connection to the peer.
+	told  uint64
+	queue []byte
+	// hangUp ends the connection that the queue is emptied into, or the attempt to make one.
+	// sendingTo is the incarnation at its other end, once that is known.
+	hangUp    context.CancelFunc
+	sendingTo incarnation.Incarnation
 	// sending says that a goroutine empties the queue.
 	sending bool
 	// inbound is the connection that its messages come on.
 	inbound *Stream
 	heardAt time.Duration
-	// hungUp says that inbound was closed while it was watched, which shows a crash sooner than silence does.
+	// hungUp says that inbound was closed while the peer was watched, which shows a crash sooner
+	// than silence does. watched says that this node pings the peer, and pinged that the peer has
+	// pinged this node.
 	hungUp  bool
 	watched bool
 	pinged  bool
+	// banned says that nothing is sent to the peer or taken from it, in any incarnation.
+	banned bool
 }
 
 // New returns a mesh that works until ctx ends.
 func New(ctx context.Context, config Config) *Mesh {
-	m := &Mesh{
-		Config: config, ctx: ctx, started: Memory{config.Spell.ID, rand.Uint64(), config.Writes},
+	startStamp := config.History.Secret.Sign(config.History.Current, 0)
+	return &Mesh{
+		Config: config, ctx: ctx, startStamp: startStamp, stamp: startStamp,
 		graceEnds: config.Dialer.Machine.Now() + config.Grace,
 		refusals:  rate.Sometimes{Interval: time.Minute},
-		peers:     map[uint64]*peer{}, unsaved: map[uint64]Memory{},
+		peers:     map[uint64]*peer{}, unsaved: map[uint64]incarnation.PeerRecord{},
 	}
-	m.writes.Store(config.Writes)
-	return m
 }
 
 func (m *Mesh) peer(node uint64) *peer {
 	p := m.peers[node]
 	if p == nil {
-		p = &peer{id: node, wake: make(chan struct{}, 1), memory: m.Memories[node]}
+		p = &peer{id: node, wake: make(chan struct{}, 1), record: m.Records[node]}
 		p.heardAt = max(m.Dialer.Machine.Now(), m.graceEnds)
+		p.secret = m.History.Secret.For(node)
 		m.peers[node] = p
 	}
 	return p
 }
 
-// SetAddr says where a node listens. It has started, so little is left of its Grace.
+// SetAddr says where a node listens. That node has evidently started, so Config.Grace no longer
+// excuses its silence.
 func (m *Mesh) SetAddr(node uint64, addr string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.peer(node)
-	p.addr, p.heardAt = addr, min(p.heardAt, m.Dialer.Machine.Now()+startupTime)
+	now := m.Dialer.Machine.Now()
+	// A node that is being heard has said where it is, and the coordinator's list may be older.
+	if heard := p.inbound != nil && now-p.heardAt <= silenceLimit; !heard || addr == "" {
+		p.moveTo(addr)
+	}
+	p.heardAt = min(p.heardAt, now+startupTime)
 }
 
-// Introduce readies the mesh for Watch to want a node.
+// moveTo gives up the connection to an earlier address, which a machine that has lost power would
+// never reset.
+func (p *peer) moveTo(addr string) {
+	if addr != p.addr && p.hangUp != nil {
+		p.hangUp()
+	}
+	p.addr = addr
+}
+
+// Introduce makes a node known, so that Watch asks whether it is wanted.
 func (m *Mesh) Introduce(node uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.peer(node)
 }
 
-// Wrote raises the count of synced writes that messages carry.
-func (m *Mesh) Wrote(writes uint64) { m.writes.Store(writes) }
+// Call connects to a node now, if there is no connection to it.
+func (m *Mesh) Call(node uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.enqueue(m.peer(node), framePong, nil)
+}
 
-// Unsaved visits the memories of other nodes that have changed since the last call.
-func (m *Mesh) Unsaved(visit func(node uint64, memory Memory)) {
+// PresumeDead saves waiting out the silence of a node that others have long stopped hearing. It has
+// no effect on one that is connected, and ends with the node's first frame.
+func (m *Mesh) PresumeDead(node uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peer(node)
+	p.hungUp = p.hungUp || p.inbound == nil
+}
+
+// Ban stops all messages to and from a node, in any incarnation.
+func (m *Mesh) Ban(node uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peer(node)
+	p.banned = true
+	p.hungUp = true
+	p.moveTo("")
+}
+
+func (m *Mesh) isBanned(p *peer) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return p.banned
+}
+
+// Wrote sets the stamp that frames carry from now on.
+func (m *Mesh) Wrote(stamp incarnation.Stamp) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stamp = stamp
+}
+
+// Stamp returns the stamp for the coordinator. It has the same count of writes that frames carry.
+func (m *Mesh) Stamp() incarnation.Stamp {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stamp
+}
+
+// Unsaved visits the records of other nodes that have changed since the last call.
+func (m *Mesh) Unsaved(visit func(node uint64, memory incarnation.PeerRecord)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for node, memory := range m.unsaved {
@@ -165,24 +256,11 @@ func (m *Mesh) Unsaved(visit func(node uint64, memory Memory)) {
 func (m *Mesh) Knows(node uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return node == m.Node || m.peers[node] != nil && m.peers[node].addr != ""
+	return node == m.Node || (m.peers[node] != nil && m.peers[node].addr != "")
 }
 
-// Vouched says whether a node has been asked since this one started, and remembers no write that the disk lacks.
-func (m *Mesh) Vouched(node uint64) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.peer(node).vouched.Load()
-}
-
-// GiveUp counts a node that is gone for good as having vouched: whatever it remembered went with it.
-func (m *Mesh) GiveUp(node uint64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.peer(node).vouched.Store(true)
-}
-
-// Silence is how long a watched node has not been heard from, and whether it should be taken for dead.
+// Silence is how long a watched node has not been heard from, and whether it should be taken for
+// dead.
 func (m *Mesh) Silence(node uint64, now time.Duration) (time.Duration, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -196,14 +274,19 @@ func (m *Mesh) Watch(wanted func(node uint64) bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for node, p := range m.peers {
-		if p.watched = wanted(node); p.watched {
+		p.watched = wanted(node)
+		if p.watched {
 			m.enqueue(p, framePing, nil)
+			m.offerBarrier(p)
 			continue
 		}
 		if p.pinged {
 			m.enqueue(p, framePong, nil)
 		}
-		p.heardAt, p.hungUp, p.pinged = now, false, false // Nothing was asked of it, so its silence means nothing.
+		// Nothing was asked of it, so its silence means nothing.
+		p.heardAt = now
+		p.hungUp = false
+		p.pinged = false
 	}
 }
 
@@ -214,15 +297,33 @@ func (m *Mesh) Send(to uint64, message []byte) {
 	m.enqueue(m.peer(to), frameMessage, message)
 }
 
-func (m *Mesh) enqueue(p *peer, kind byte, message []byte) {
-	if len(p.queue) > maxQueuedBytes || m.ctx.Err() != nil {
-		return
+// SendWithPing queues a message that leaves with the next frame, and so costs no write of its own.
+func (m *Mesh) SendWithPing(to uint64, message []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.addFrame(m.peer(to), frameMessage, message)
+}
+
+// addFrame returns false if the frame was dropped.
+func (m *Mesh) addFrame(p *peer, kind byte, message []byte) bool {
+	if p.banned || len(p.queue) > maxQueuedBytes || m.ctx.Err() != nil {
+		return false
 	}
 	p.queue = binary.BigEndian.AppendUint32(p.queue, uint32(frameHeadBytes+len(message)))
-	p.queue = append(append(binary.BigEndian.AppendUint64(p.queue, m.writes.Load()), kind), message...)
+	p.queue = append(m.appendHead(p.queue, p, kind), message...)
+	return true
+}
+
+func (m *Mesh) enqueue(p *peer, kind byte, message []byte) {
+	added := m.addFrame(p, kind, message)
+	if !added {
+		return
+	}
 	if !p.sending {
 		p.sending = true
-		m.running.Go(func() { m.send(p) })
+		ctx, cancel := context.WithCancel(m.ctx)
+		p.hangUp = cancel
+		m.running.Go(func() { m.send(ctx, p) })
 	}
 	select {
 	case p.wake <- struct{}{}:
@@ -230,22 +331,39 @@ func (m *Mesh) enqueue(p *peer, kind byte, message []byte) {
 	}
 }
 
+// appendHead begins a frame. The caller holds m.mu.
+func (m *Mesh) appendHead(to []byte, p *peer, kind byte) []byte {
+	if p.stamp.Writes != m.stamp.Writes {
+		p.stamp = p.secret.Sign(m.stamp.Incarnation, m.stamp.Writes)
+	}
+	to = binary.BigEndian.AppendUint64(to, p.stamp.Writes)
+	to = append(to, p.stamp.Signature[:]...)
+	return append(to, kind)
+}
+
 // send empties a node's queue for as long as one connection lasts.
-func (m *Mesh) send(p *peer) {
-	s, err := m.dial(m.ctx, p.id, false)
+func (m *Mesh) send(ctx context.Context, p *peer) {
+	s, err := m.dial(ctx, p.id, forMessages)
 	if err == nil {
-		err = m.pump(p, s)
+		err = m.pump(ctx, p, s)
 	} else {
+		if errors.Is(err, syscall.ECONNREFUSED) && m.Dialer.Machine.Now() >= m.graceEnds {
+			m.PresumeDead(p.id)
+		}
 		time.Sleep(redialPause)
 	}
 	slog.Debug("no link", "node", m.Node, "to", p.id, "why", err)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p.sending, p.queue = false, nil
+	p.sending = false
+	p.queue = nil
+	p.hangUp()
+	p.hangUp = nil
+	p.sendingTo = incarnation.Incarnation{}
 }
 
-func (m *Mesh) pump(p *peer, s *Stream) error {
-	ctx, cancel := context.WithCancel(m.ctx)
+func (m *Mesh) pump(ctx context.Context, p *peer, s *Stream) error {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, s.Close)
 	m.running.Go(func() {
@@ -256,8 +374,15 @@ func (m *Mesh) pump(p *peer, s *Stream) error {
 	var frames []byte
 	for {
 		m.mu.Lock()
-		frames, p.queue = p.queue, frames[:0]
+		frames = frames[:0]
+		frames, p.queue = p.queue, frames
+		p.told = m.stamp.Writes
+		p.sendingTo = s.remote
+		fenced := s.remote != p.record.StartStamp.Incarnation
 		m.mu.Unlock()
+		if fenced {
+			return errFenced
+		}
 		if len(frames) > 0 {
 			if err := s.write(frames); err != nil {
 				return err
@@ -297,79 +422,128 @@ func (m *Mesh) serve(conn net.Conn) {
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	s, h, err := m.greet(conn)
-	if err == nil && h.Stream {
+	s, h, err := m.answerHello(ctx, conn)
+	if err == nil && h.Purpose == forStream {
 		err = m.Stream(ctx, h.From, s)
-	} else if err == nil {
-		err = m.listen(h, s)
+	} else if err == nil && h.Purpose == forMessages {
+		err = m.listen(s)
 	}
 	if err != nil {
 		slog.Debug("link ended", "node", m.Node, "from", h.From, "why", err)
 	}
 }
 
-// meet notes a hello, unless it shows an old disk: then it returns the count of writes that proves it.
-func (m *Mesh) meet(h hello) (writes uint64) {
+// admit accepts an incarnation of a peer unless it is fenced, and returns what is remembered of the
+// peer. From this moment, nothing more is heard from any earlier incarnation. addr may be empty.
+func (m *Mesh) admit(
+	p *peer, startStamp incarnation.Stamp, addr string,
+) (incarnation.PeerRecord, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.peer(h.From)
-	if h.Started.Run != p.memory.Run {
-		found := h.Started.Writes
-		if h.Started.Spell != p.memory.Spell {
-			found = h.SpellWrites
-		}
-		if found < p.memory.Writes {
-			return p.memory.Writes
-		}
-		p.memory = h.Started
+	earlier := p.record.StartStamp.Incarnation
+	if !p.record.Admit(startStamp) {
+		slog.Debug("refused a fenced incarnation", "node", m.Node, "of", p.id)
+		return p.record, false
 	}
-	p.addr = h.Addr
-	return 0
+	if addr != "" {
+		p.moveTo(addr)
+	}
+	if earlier != startStamp.Incarnation {
+		m.unsaved[p.id] = p.record
+	}
+	if p.sendingTo != (incarnation.Incarnation{}) && p.sendingTo != startStamp.Incarnation {
+		p.hangUp()
+	}
+	return p.record, true
 }
 
-func (m *Mesh) listen(h hello, s *Stream) error {
+// fence is the part of a peer's record that says which incarnations are admitted.
+type fence struct{ startStamp, barrier incarnation.Incarnation }
+
+// syncFence returns once the fence that admitted an incarnation is on the disk.
+func (m *Mesh) syncFence(ctx context.Context, p *peer, admitted fence) error {
 	m.mu.Lock()
-	p := m.peer(h.From)
+	synced := p.synced == admitted
+	m.mu.Unlock()
+	if synced {
+		return nil
+	}
+	if err := m.Sync(ctx); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p.synced = admitted
+	return nil
+}
+
+// listen delivers a peer's messages until its connection ends.
+func (m *Mesh) listen(s *Stream) error {
+	m.mu.Lock()
+	p := s.peer
+	if s.remote != p.record.StartStamp.Incarnation {
+		m.mu.Unlock()
+		return errFenced
+	}
 	if p.inbound != nil {
-		p.inbound.Close()
+		go p.inbound.Close() // Under TLS this can wait for a peer that hangs.
 	}
 	p.inbound = s
-	m.enqueue(p, framePong, nil) // A node that has just started should not wait for the next round to hear of this one.
+	// A node that has just started should not wait for the next round to hear of this one.
+	m.enqueue(p, framePong, nil)
 	m.mu.Unlock()
 	for {
-		frame, err := s.Receive()
+		kind, message, err := s.receiveFrame()
 		if errors.Is(err, errCutOff) {
 			continue
 		}
-		if err == nil && len(frame) < frameHeadBytes {
-			err = io.ErrUnexpectedEOF
-		}
-		if err == nil && m.hear(p, h.Started.Run, frame) {
-			err = m.Receive(p.id, frame[frameHeadBytes:])
+		if err == nil && kind == frameMessage {
+			err = m.Receive(p.id, message)
 		}
 		if err != nil {
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			if p.inbound == s {
-				p.inbound, p.hungUp = nil, p.watched
+				p.inbound = nil
+				p.hungUp = p.watched
 			}
 			return err
 		}
 	}
 }
 
-// hear notes a frame, and says whether it holds a message to deliver.
-func (m *Mesh) hear(p *peer, run uint64, frame []byte) bool {
-	writes, kind, now := binary.BigEndian.Uint64(frame), frame[frameHeadBytes-1], m.Dialer.Machine.Now()
+// hear notes a frame, and returns its kind and body unless its sender has been fenced.
+func (m *Mesh) hear(s *Stream, frame []byte) (kind byte, body []byte, err error) {
+	if len(frame) < frameHeadBytes {
+		return 0, nil, io.ErrUnexpectedEOF
+	}
+	stamp := incarnation.Stamp{Incarnation: s.remote, Writes: binary.BigEndian.Uint64(frame)}
+	copy(stamp.Signature[:], frame[8:])
+	kind = frame[frameHeadBytes-1]
+	now := m.Dialer.Machine.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if run != p.memory.Run {
-		return false
+	p := s.peer
+	if p.banned {
+		return 0, nil, errBanned
 	}
-	p.heardAt, p.hungUp, p.pinged = now, false, p.pinged || kind == framePing
-	if writes > p.memory.Writes {
-		p.memory.Writes = writes
-		m.unsaved[p.id] = p.memory
+	before := p.record.Last
+	if !p.record.Hear(stamp) {
+		slog.Debug("dropped a frame of a fenced incarnation", "node", m.Node, "of", p.id)
+		return 0, nil, errFenced
 	}
-	return kind == frameMessage
+	if p.record.Last != before {
+		m.unsaved[p.id] = p.record
+	}
+	if s == p.inbound {
+		p.heardAt = now
+		p.hungUp = false
+		p.pinged = p.pinged || kind == framePing
+		// An old list may have replaced the address while the node was not being heard. No new
+		// list is fetched for a node that is heard, so nothing else would put that right.
+		if p.addr != "" && s.remoteAddr != "" {
+			p.moveTo(s.remoteAddr)
+		}
+	}
+	return kind, frame[frameHeadBytes:], nil
 }

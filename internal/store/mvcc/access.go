@@ -6,19 +6,29 @@ import (
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
-// access is one request's use of a range. It remembers the first thing that went wrong, so that the rules
-// can be written without a check after every read; the caller then discards whatever they concluded.
+// access is one request's use of a range. It remembers the first thing that went wrong, so that the
+// rules can be written without a check after every read; the caller then discards whatever they
+// concluded.
 type access struct {
 	data pebble.Reader
 	Range
 
-	// changes wait until the request is over, so that it takes effect whole or not at all. Reads do not see them.
+	// changes wait until the request is over, so that it takes effect whole or not at all. Reads do
+	// not see them.
 	changes []change
 	load    Load
 	outside []byte
 	err     error
+
+	// changedBytes is the size of changes, and rest is what a command has left for another.
+	changedBytes int
+	rest         Write
+	// replyBytes is the size of a read's reply so far.
+	replyBytes, maxReplyBytes int
 }
 
 type change struct {
@@ -27,7 +37,9 @@ type change struct {
 }
 
 func (a *access) result(reply any) Result {
-	return Result{Reply: reply, Outside: a.outside, Load: a.load}
+	return Result{
+		Reply: reply, Outside: a.outside, Load: a.load, Rest: a.rest, ReplyBytes: a.replyBytes,
+	}
 }
 
 func (a *access) fail(err error) {
@@ -36,9 +48,10 @@ func (a *access) fail(err error) {
 	}
 }
 
-// touch admits a position that the client named, and returns it.
+// touch notes a position that the client named, and returns it. It counts the position as load, and
+// fails the request if it lies outside the range.
 func (a *access) touch(position []byte) []byte {
-	if !a.holds(position) {
+	if !a.contains(position) {
 		a.outside = append([]byte{}, position...)
 	}
 	if a.load.Position == nil {
@@ -50,8 +63,13 @@ func (a *access) touch(position []byte) []byte {
 
 func (a *access) set(key, value []byte) {
 	a.changes = append(a.changes, change{key: key, value: value})
+	a.changedBytes += len(key) + len(value) + entryBytes
 }
-func (a *access) remove(key []byte) { a.changes = append(a.changes, change{key: key, remove: true}) }
+
+func (a *access) remove(key []byte) {
+	a.changes = append(a.changes, change{key: key, remove: true})
+	a.changedBytes += len(key) + entryBytes
+}
 
 // undo forgets the changes so far, for a request that is refused half way.
 func (a *access) undo() { a.changes = nil }
@@ -70,6 +88,17 @@ func (a *access) flush(batch *pebble.Batch) (err error) {
 	return nil
 }
 
+// exceedsReply says that a read has met a record which alone is above its limit. The read's result
+// is then discarded, so the record need not be copied. Thousands of first tries that each copied a
+// large value, only to drop it, would make garbage faster than it can be collected.
+func (a *access) exceedsReply(record []byte) bool {
+	if a.maxReplyBytes == 0 || len(record) <= a.maxReplyBytes {
+		return false
+	}
+	a.replyBytes += len(record)
+	return true
+}
+
 func (a *access) stored(key []byte) (value []byte, found bool) {
 	value, closer, err := a.data.Get(key)
 	if err != nil {
@@ -79,6 +108,9 @@ func (a *access) stored(key []byte) (value []byte, found bool) {
 		return nil, false
 	}
 	defer closer.Close()
+	if a.exceedsReply(value) {
+		return nil, false
+	}
 	return bytes.Clone(value), true
 }
 
@@ -95,30 +127,35 @@ func (a *access) iterate(lower, upper []byte, use func(*pebble.Iterator)) {
 	a.fail(entries.Close())
 }
 
-// history is the timestamps and values of one kind at a position, from ts back in time. A value lasts for one step.
+// history yields the timestamps and records of one kind at a position, from ts back in time. Each
+// record is valid only until the next is yielded.
 func (a *access) history(position []byte, kind byte, ts uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		a.iterate(timedKey(position, kind, ts), pebbleKey(position, kind+1), func(entries *pebble.Iterator) {
-			for ok := entries.First(); ok && yield(timeOf(entries.Key()), entries.Value()); ok = entries.Next() {
-			}
-		})
+		a.iterate(timedKey(position, kind, ts), pebbleKey(position, kind+1),
+			func(entries *pebble.Iterator) {
+				for ok := entries.First(); ok &&
+					yield(timeOf(entries.Key()), entries.Value()); ok = entries.Next() {
+				}
+			})
 	}
 }
 
-// positions is those that hold anything, from start up to but excluding end, and within the range.
-// An empty end is no bound.
+// positions yields the positions in the range that hold anything, from start up to but excluding
+// end. An empty end is no bound.
 func (a *access) positions(start, end []byte, descending bool) iter.Seq[[]byte] {
 	if bytes.Compare(start, a.Start) < 0 {
 		start = a.Start
 	}
-	if len(end) == 0 || !a.holds(end) && bytes.Compare(end, a.Start) > 0 {
+	if len(end) == 0 || (!a.contains(end) && bytes.Compare(end, a.Start) > 0) {
 		end = a.End
 	}
 	lower, upper := Span(start, end)
 	return func(yield func([]byte) bool) {
 		a.iterate(lower, upper, func(entries *pebble.Iterator) {
 			first := entries.First
-			next := func(position []byte) bool { return entries.SeekGE(pebbleKey(position, kindEnd)) }
+			next := func(position []byte) bool {
+				return entries.SeekGE(pebbleKey(position, kindEnd))
+			}
 			if descending {
 				first = entries.Last
 				next = func(position []byte) bool { return entries.SeekLT(stem(position)) }
@@ -132,13 +169,14 @@ func (a *access) positions(start, end []byte, descending bool) iter.Seq[[]byte] 
 	}
 }
 
-// keys is like positions, for the transactional keys between two such keys. It yields each with its position.
+// keys is like positions, for the transactional keys between two such keys. It yields each with its
+// position.
 func (a *access) keys(start, end []byte, descending bool) iter.Seq2[[]byte, []byte] {
 	if len(end) > 0 {
-		end = Position(end)
+		end = keycodec.Encode(end)
 	}
 	return func(yield func(key, position []byte) bool) {
-		for position := range a.positions(Position(start), end, descending) {
+		for position := range a.positions(keycodec.Encode(start), end, descending) {
 			if key, ok := keyAt(position); ok && !yield(key, position) {
 				return
 			}

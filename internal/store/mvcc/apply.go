@@ -24,6 +24,14 @@ type Result struct {
 	// nothing was written, and Reply must not be used.
 	Outside []byte
 	Load    Load
+	// Rest is the part of a write that was left undone, because of its size. Propose it next.
+	Rest Write
+	// ReplyBytes is the size of a read's reply. If it is above the limit that Read was given, the
+	// reply is incomplete and must not be used: a client takes a short scan for the end of a range.
+	// For a write, it is the size of a value that the reply leaves out.
+	ReplyBytes int
+	// TooLarge is Check's verdict on a command that is in the log all the same, and had no effect.
+	TooLarge error
 }
 
 // Write is a request that changes a range.
@@ -32,7 +40,8 @@ type Write interface {
 	Unmarshal([]byte) error
 }
 
-// commands is indexed by a command's first byte. Logs on disk depend on these numbers: only add to them.
+// commands is indexed by a command's first byte. Logs on disk depend on these numbers: only add to
+// them.
 var commands = [...]commandType{
 	1:  commandOf((*access).prewrite),
 	2:  commandOf((*access).commit),
@@ -47,6 +56,7 @@ var commands = [...]commandType{
 	11: commandOf((*access).rawBatchDelete),
 	12: commandOf((*access).rawDeleteRange),
 	13: commandOf((*access).rawCompareAndSwap),
+	14: commandOf((*access).deleteRange),
 }
 
 type commandType struct {
@@ -55,7 +65,10 @@ type commandType struct {
 }
 
 func commandOf[Request Write, Reply any](evaluate func(*access, Request) Reply) commandType {
-	return commandType{reflect.TypeFor[Request](), func(a *access, w Write) any { return evaluate(a, w.(Request)) }}
+	return commandType{
+		reflect.TypeFor[Request](),
+		func(a *access, w Write) any { return evaluate(a, w.(Request)) },
+	}
 }
 
 // Command is a write as the log holds it.
@@ -69,12 +82,14 @@ func Command(request Write) ([]byte, error) {
 	return nil, fmt.Errorf("%T is not a write", request)
 }
 
-var errUnknownCommand = errors.New("the log holds a command that this version does not know: upgrade this node")
+var errUnknownCommand = errors.New(
+	"the log holds a command that this version does not know: upgrade this node")
 
-// Apply carries out a committed command on an indexed batch, and raises the range's marks.
+// Apply carries out a committed command on an indexed batch, and raises the range's watermarks.
 // An error is a failure of the disk, or a log written by a newer version: the node must stop.
 func Apply(batch *pebble.Batch, r *Range, command []byte) (Result, error) {
-	if len(command) == 0 || int(command[0]) >= len(commands) || commands[command[0]].request == nil {
+	if len(command) == 0 || int(command[0]) >= len(commands) ||
+		commands[command[0]].request == nil {
 		return Result{}, errUnknownCommand
 	}
 	kind := commands[command[0]]
@@ -82,18 +97,22 @@ func Apply(batch *pebble.Batch, r *Range, command []byte) (Result, error) {
 	if err := request.Unmarshal(command[1:]); err != nil {
 		return Result{}, fmt.Errorf("a command in the log is corrupt: %w", err)
 	}
+	if err := Check(request); err != nil {
+		// An earlier version may have logged it, and then crashed on it.
+		return Result{TooLarge: err}, nil
+	}
 	a := &access{data: batch, Range: *r}
 	result := a.result(kind.evaluate(a, request))
 	if a.err != nil || result.Outside != nil {
 		return result, a.err
 	}
-	r.Marks = a.Marks
+	r.Watermarks = a.Watermarks
 	return result, a.flush(batch)
 }
 
-// Read answers a request that changes nothing.
-func Read(data pebble.Reader, r Range, request any) (Result, error) {
-	a := &access{data: data, Range: r}
+// Read answers a request that changes nothing. It stops once the reply is above maxReplyBytes.
+func Read(data pebble.Reader, r Range, request any, maxReplyBytes int) (Result, error) {
+	a := &access{data: data, Range: r, maxReplyBytes: maxReplyBytes}
 	var reply any
 	switch request := request.(type) {
 	case *kvrpcpb.GetRequest:

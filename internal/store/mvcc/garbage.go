@@ -5,16 +5,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
-// Garbage is the command to drop what no transaction at or after SafePoint can see of some keys. It goes
-// through the log like any write: a replica that collected by itself could judge a conflict differently.
+// Garbage is the command to drop what no transaction at or after SafePoint can see of some keys. It
+// goes through the log like any write: a replica that collected by itself could judge a conflict
+// differently.
 type Garbage struct {
 	SafePoint uint64
 	Keys      [][]byte
 }
 
-// Marshal borrows the encoding of a message with the same shape.
+// Marshal borrows the encoding of a TiKV message that happens to have the same fields.
 func (g *Garbage) Marshal() ([]byte, error) {
 	return (&kvrpcpb.BatchGetRequest{Version: g.SafePoint, Keys: g.Keys}).Marshal()
 }
@@ -23,12 +26,16 @@ func (g *Garbage) Marshal() ([]byte, error) {
 func (g *Garbage) Unmarshal(data []byte) error {
 	var message kvrpcpb.BatchGetRequest
 	err := message.Unmarshal(data)
-	g.SafePoint, g.Keys = message.Version, message.Keys
+	g.SafePoint = message.Version
+	g.Keys = message.Keys
 	return err
 }
 
-// FindGarbage lists up to limit keys, in order from start, that have something to collect at safePoint.
-func FindGarbage(data pebble.Reader, start []byte, safePoint uint64, limit int) (keys [][]byte, err error) {
+// FindGarbage lists up to limit keys, in order from start, that have something to collect at
+// safePoint.
+func FindGarbage(
+	data pebble.Reader, start []byte, safePoint uint64, limit int,
+) (keys [][]byte, err error) {
 	a := &access{data: data}
 	for key, position := range a.keys(start, nil, false) {
 		for range a.garbage(position, safePoint) {
@@ -43,9 +50,16 @@ func FindGarbage(data pebble.Reader, start []byte, safePoint uint64, limit int) 
 }
 
 func (a *access) collect(req *Garbage) struct{} {
-	for _, key := range req.Keys {
-		for stored := range a.garbage(a.touch(Position(key)), req.SafePoint) {
+	for i, key := range req.Keys {
+		for stored := range a.garbage(a.touch(keycodec.Encode(key)), req.SafePoint) {
+			if a.stepIsFull() {
+				a.rest = &Garbage{SafePoint: req.SafePoint, Keys: req.Keys[i:]}
+				break
+			}
 			a.remove(stored)
+		}
+		if a.rest != nil {
+			break
 		}
 	}
 	a.Horizon = max(a.Horizon, req.SafePoint)
@@ -53,19 +67,25 @@ func (a *access) collect(req *Garbage) struct{} {
 	return struct{}{}
 }
 
-// garbage is the Pebble keys at a position that are older than safePoint, save the value visible there.
+// garbage is the Pebble keys at a position that are older than safePoint, save the value visible
+// there. The oldest come first: if a step stopped between a deletion and the value that it hides,
+// that value would be visible again.
 func (a *access) garbage(position []byte, safePoint uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		if safePoint == 0 {
 			return
 		}
 		_, visible := a.valueAt(position, safePoint-1)
+		wanted := true
 		for _, kind := range []byte{kindRollback, kindVersion} {
-			for ts := range a.history(position, kind, safePoint-1) {
-				if (kind != kindVersion || ts != visible) && !yield(timedKey(position, kind, ts)) {
-					return
+			lower := timedKey(position, kind, safePoint-1)
+			a.iterate(lower, pebbleKey(position, kind+1), func(entries *pebble.Iterator) {
+				for ok := entries.Last(); ok && wanted; ok = entries.Prev() {
+					if ts := timeOf(entries.Key()); kind != kindVersion || ts != visible {
+						wanted = yield(timedKey(position, kind, ts))
+					}
 				}
-			}
+			})
 		}
 	}
 }

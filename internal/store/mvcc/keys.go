@@ -1,10 +1,12 @@
-// Package mvcc is what a range holds: raw keys, and the versions and locks of optimistic transactions.
-// It owns every Pebble key that begins with 'd'. It has no clock, socket or goroutine, so a command has
-// the same effect on every replica. Requests and replies are TiKV's own messages: they are the log's format too.
+// Package mvcc is what a range holds: raw keys, and the versions and locks of optimistic
+// transactions. It owns every Pebble key that begins with 'd'. It has no clock, socket or
+// goroutine, so a command has the same effect on every replica. Requests and replies are TiKV's own
+// messages: they are the log's format too.
 //
-// Ranges divide a space of positions. A raw key's position is the key itself; a transactional key's is
-// its memcomparable encoding, because that is what the two stock clients ask the coordinator for. Both
-// kinds are stored in order of position, so a range is one span of Pebble keys, wherever its bounds fall.
+// Ranges divide a space of positions. A raw key's position is the key itself; a transactional key's
+// is its memcomparable encoding, because that is what the two stock clients ask the coordinator
+// for. Both kinds are stored in order of position, so a range is one span of Pebble keys, wherever
+// its bounds fall.
 package mvcc
 
 import (
@@ -12,10 +14,12 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/tikv/client-go/v2/util/codec"
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// A Pebble key is dataPrefix, the encoded position, a kind, and for a rollback or a version an inverted timestamp.
+// A Pebble key is dataPrefix, the encoded position, a kind, and for a rollback or a version an
+// inverted timestamp.
 const (
 	dataPrefix = 'd'
 
@@ -30,45 +34,36 @@ const (
 type Range struct {
 	// Start and End bound its positions. An empty End is the end of all keys.
 	Start, End []byte
-	Marks
+	Watermarks
 }
 
-// Marks are stored and copied with a range. Both halves of a split inherit them, and a merge takes the Max.
-type Marks struct {
-	// Horizon is the highest safe point at which versions were collected here. Older transactions are refused.
+// Watermarks are stored and copied with a range. Both halves of a split inherit them, and a merge
+// takes their Max.
+type Watermarks struct {
+	// Horizon is the highest safe point at which versions were collected here. Older transactions
+	// are refused.
 	Horizon uint64
 	// Newest is the highest timestamp written here: a restored coordinator must start above it.
 	Newest uint64
 }
 
-// Max is the marks of a range that holds the data of both.
-func (m Marks) Max(other Marks) Marks {
-	return Marks{Horizon: max(m.Horizon, other.Horizon), Newest: max(m.Newest, other.Newest)}
+// Max returns the watermarks of a range that holds the data of both.
+func (m Watermarks) Max(other Watermarks) Watermarks {
+	return Watermarks{Horizon: max(m.Horizon, other.Horizon), Newest: max(m.Newest, other.Newest)}
 }
 
-func (r Range) holds(position []byte) bool {
-	return bytes.Compare(position, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(position, r.End) < 0)
+func (r Range) contains(position []byte) bool {
+	return bytes.Compare(position, r.Start) >= 0 && rangemap.BeforeEnd(position, r.End)
 }
-
-// Position is where a transactional key lies among range bounds.
-func Position(key []byte) []byte { return codec.EncodeBytes(nil, key) }
 
 // keyAt is the transactional key that lies at position, if any can.
 func keyAt(position []byte) ([]byte, bool) {
-	rest, key, err := codec.DecodeBytes(position, nil)
-	return key, err == nil && len(rest) == 0
+	key, rest, ok := keycodec.Decode(position)
+	return key, ok && len(rest) == 0
 }
 
-// Bound is a place at or near position where a range may be split. A transactional client fails on any range
-// whose bounds it cannot decode, while a raw client accepts all, so a bound is always a transactional position.
-func Bound(position []byte) []byte {
-	if rest, _, err := codec.DecodeBytes(position, nil); err == nil {
-		return bytes.Clone(position[:len(position)-len(rest)])
-	}
-	return Position(position)
-}
-
-// Span is the Pebble keys, from lower up to but excluding upper, that hold the data of the range with these bounds.
+// Span is the Pebble keys, from lower up to but excluding upper, that hold the data of the range
+// with these bounds.
 func Span(start, end []byte) (lower, upper []byte) {
 	if len(end) == 0 {
 		return stem(start), []byte{dataPrefix + 1}
@@ -76,7 +71,8 @@ func Span(start, end []byte) (lower, upper []byte) {
 	return stem(start), stem(end)
 }
 
-func stem(position []byte) []byte { return codec.EncodeBytes([]byte{dataPrefix}, position) }
+// stem is the common prefix of all Pebble keys at a position.
+func stem(position []byte) []byte { return keycodec.Append([]byte{dataPrefix}, position) }
 
 func pebbleKey(position []byte, kind byte) []byte { return append(stem(position), kind) }
 
@@ -88,7 +84,7 @@ func timeOf(timedKey []byte) uint64 { return ^binary.BigEndian.Uint64(timedKey[l
 
 func parseKey(key []byte) (position []byte, kind byte, err error) {
 	if len(key) > 0 && key[0] == dataPrefix {
-		if rest, position, err := codec.DecodeBytes(key[1:], nil); err == nil && len(rest) > 0 {
+		if position, rest, ok := keycodec.Decode(key[1:]); ok && len(rest) > 0 {
 			return position, rest[0], nil
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
 // Measure counts the keys and bytes that are stored between two bounds, old versions included.
@@ -11,7 +13,8 @@ func Measure(data pebble.Reader, start, end []byte) (keys, size int64, err error
 	var last []byte
 	err = walk(data, start, end, func(position []byte, entryBytes int) bool {
 		if keys == 0 || !bytes.Equal(position, last) {
-			keys, last = keys+1, position
+			keys = keys + 1
+			last = position
 		}
 		size += int64(entryBytes)
 		return true
@@ -19,7 +22,8 @@ func Measure(data pebble.Reader, start, end []byte) (keys, size int64, err error
 	return keys, size, err
 }
 
-// Middle is a Bound strictly inside the range that comes near to halving its bytes, or nil if its data offers none.
+// Middle returns a split key strictly inside the range that comes near to halving its bytes, or nil
+// if its data offers none.
 func Middle(data pebble.Reader, start, end []byte) (middle []byte, err error) {
 	_, total, err := Measure(data, start, end)
 	if err != nil {
@@ -27,8 +31,9 @@ func Middle(data pebble.Reader, start, end []byte) (middle []byte, err error) {
 	}
 	var before int64
 	err = walk(data, start, end, func(position []byte, entryBytes int) bool {
-		bound := Bound(position)
-		if before > 0 && !bytes.Equal(bound, start) && (Range{Start: start, End: end}).holds(bound) {
+		bound := keycodec.Bound(position)
+		if before > 0 && !bytes.Equal(bound, start) &&
+			(Range{Start: start, End: end}).contains(bound) {
 			middle = bound
 		}
 		before += int64(entryBytes)
@@ -38,7 +43,9 @@ func Middle(data pebble.Reader, start, end []byte) (middle []byte, err error) {
 }
 
 // walk visits every stored entry between two bounds, until visit returns false.
-func walk(data pebble.Reader, start, end []byte, visit func(position []byte, entryBytes int) bool) error {
+func walk(
+	data pebble.Reader, start, end []byte, visit func(position []byte, entryBytes int) bool,
+) error {
 	lower, upper := Span(start, end)
 	entries, err := data.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
@@ -58,7 +65,8 @@ func walk(data pebble.Reader, start, end []byte, visit func(position []byte, ent
 	return entries.Error()
 }
 
-// Seed stores a raw key outside the log, for laying out a cluster's synthetic data. Give every replica the same.
+// Seed stores a raw key outside the log, for laying out a cluster's synthetic data. Give every
+// replica the same.
 func Seed(batch pebble.Writer, key, value []byte) error {
 	return batch.Set(pebbleKey(key, kindRaw), value, nil)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"pgregory.net/rapid"
+
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
 func openDB(t testing.TB) *pebble.DB {
@@ -25,7 +27,7 @@ func openDB(t testing.TB) *pebble.DB {
 func do(db *pebble.DB, r *Range, request any) (Result, error) {
 	command, err := Command(request.(Write))
 	if err != nil {
-		return Read(db, *r, request)
+		return Read(db, *r, request, 1<<20)
 	}
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
@@ -36,33 +38,63 @@ func do(db *pebble.DB, r *Range, request any) (Result, error) {
 	return result, batch.Commit(pebble.NoSync)
 }
 
-// requestOf reads a transcript's command. Its input is keys, or for a prewrite lines of "Op key value".
+// requestOf reads a transcript's command. Its input is keys, or for a prewrite lines of "Op key
+// value".
 func requestOf(t *testing.T, d *datadriven.TestData) any {
 	number := func(name string) (n uint64) {
 		d.MaybeScanArgs(t, name, &n)
 		return n
 	}
 	keys := bytes.Fields([]byte(d.Input))
-	reader := &kvrpcpb.Context{ResolvedLocks: []uint64{number("resolved")}, CommittedLocks: []uint64{number("committed")}}
+	reader := &kvrpcpb.Context{
+		ResolvedLocks:  []uint64{number("resolved")},
+		CommittedLocks: []uint64{number("committed")},
+	}
 	switch d.Cmd {
 	case "prewrite":
-		request := &kvrpcpb.PrewriteRequest{PrimaryLock: keys[1], StartVersion: number("ts"), MinCommitTs: number("ts") + 1, LockTtl: 100}
+		request := &kvrpcpb.PrewriteRequest{
+			PrimaryLock:  keys[1],
+			StartVersion: number("ts"),
+			MinCommitTs:  number("ts") + 1,
+			LockTtl:      100,
+		}
 		for line := range strings.Lines(d.Input) {
 			words := append(bytes.Fields([]byte(line)), nil)
-			request.Mutations = append(request.Mutations, &kvrpcpb.Mutation{Op: kvrpcpb.Op(kvrpcpb.Op_value[string(words[0])]), Key: words[1], Value: words[2]})
+			request.Mutations = append(request.Mutations, &kvrpcpb.Mutation{
+				Op:    kvrpcpb.Op(kvrpcpb.Op_value[string(words[0])]),
+				Key:   words[1],
+				Value: words[2],
+			})
 		}
 		return request
 	case "commit":
-		return &kvrpcpb.CommitRequest{Keys: keys, StartVersion: number("ts"), CommitVersion: number("at")}
+		return &kvrpcpb.CommitRequest{
+			Keys:          keys,
+			StartVersion:  number("ts"),
+			CommitVersion: number("at"),
+		}
 	case "rollback":
 		return &kvrpcpb.BatchRollbackRequest{Keys: keys, StartVersion: number("ts")}
 	case "status":
-		return &kvrpcpb.CheckTxnStatusRequest{PrimaryKey: keys[0], LockTs: number("ts"), CallerStartTs: number("caller"),
-			CurrentTs: number("ms") << logicalBits, RollbackIfNotExist: d.HasArg("force")}
+		return &kvrpcpb.CheckTxnStatusRequest{
+			PrimaryKey:         keys[0],
+			LockTs:             number("ts"),
+			CallerStartTs:      number("caller"),
+			CurrentTs:          number("ms") << logicalBits,
+			RollbackIfNotExist: d.HasArg("force"),
+		}
 	case "resolve":
-		return &kvrpcpb.ResolveLockRequest{Keys: keys, StartVersion: number("ts"), CommitVersion: number("at")}
+		return &kvrpcpb.ResolveLockRequest{
+			Keys:          keys,
+			StartVersion:  number("ts"),
+			CommitVersion: number("at"),
+		}
 	case "heartbeat":
-		return &kvrpcpb.TxnHeartBeatRequest{PrimaryLock: keys[0], StartVersion: number("ts"), AdviseLockTtl: number("ttl")}
+		return &kvrpcpb.TxnHeartBeatRequest{
+			PrimaryLock:   keys[0],
+			StartVersion:  number("ts"),
+			AdviseLockTtl: number("ttl"),
+		}
 	case "collect":
 		return &Garbage{Keys: keys, SafePoint: number("ts")}
 	case "get":
@@ -77,13 +109,15 @@ func requestOf(t *testing.T, d *datadriven.TestData) any {
 // Rewrite the transcripts with -rewrite. The range holds the keys before "m".
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
-		db, r := openDB(t), &Range{End: Position([]byte("m"))}
+		db := openDB(t)
+		r := &Range{End: keycodec.Encode([]byte("m"))}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "stored" {
 				entries := 0
 				walk(db, nil, nil, func([]byte, int) bool { entries++; return true })
 				garbage, _ := FindGarbage(db, nil, latest, 10)
-				return fmt.Sprintf("%d entries, garbage in %s, marks %+v", entries, garbage, r.Marks)
+				return fmt.Sprintf("%d entries, garbage in %s, marks %+v",
+					entries, garbage, r.Watermarks)
 			}
 			result, err := do(db, r, requestOf(t, d))
 			if err != nil {
@@ -110,13 +144,16 @@ func TestASpanHoldsExactlyItsRangesPositions(t *testing.T) {
 		r := Range{Start: awkward.Draw(t, "start"), End: awkward.Draw(t, "end")}
 		position := awkward.Draw(t, "position")
 		lower, upper := Span(r.Start, r.End)
-		for _, key := range [][]byte{pebbleKey(position, kindLock), timedKey(position, kindVersion, 0)} {
-			if inSpan := bytes.Compare(lower, key) <= 0 && bytes.Compare(key, upper) < 0; inSpan != r.holds(position) {
+		for _, key := range [][]byte{
+			pebbleKey(position, kindLock), timedKey(position, kindVersion, 0),
+		} {
+			inSpan := bytes.Compare(lower, key) <= 0 && bytes.Compare(key, upper) < 0
+			if inSpan != r.contains(position) {
 				t.Fatalf("key %x in span: %v", key, inSpan)
 			}
 		}
-		if _, ok := keyAt(Bound(position)); !ok {
-			t.Fatalf("a transactional client cannot decode the bound %x", Bound(position))
+		if _, ok := keyAt(keycodec.Bound(position)); !ok {
+			t.Fatalf("a transactional client cannot decode the bound %x", keycodec.Bound(position))
 		}
 	})
 }
@@ -136,12 +173,17 @@ func TestMiddleHalvesTheDataAndSparesASingleKey(t *testing.T) {
 	}
 }
 
-// Any command, from the log or as a client's request, must either fail to decode or stay inside its range.
+// Any command, from the log or as a client's request, must either fail to decode or stay inside its
+// range.
 func FuzzApply(f *testing.F) {
 	for _, seed := range []Write{
-		&kvrpcpb.PrewriteRequest{StartVersion: 1, Mutations: []*kvrpcpb.Mutation{{Key: []byte("c")}, {Key: []byte("z")}}},
+		&kvrpcpb.PrewriteRequest{
+			StartVersion: 1,
+			Mutations:    []*kvrpcpb.Mutation{{Key: []byte("c")}, {Key: []byte("z")}},
+		},
 		&kvrpcpb.RawPutRequest{Key: []byte("c")},
-		&kvrpcpb.RawDeleteRangeRequest{StartKey: []byte("c")},
+		&kvrpcpb.RawDeleteRangeRequest{StartKey: []byte("c"), EndKey: []byte("d")},
+		&kvrpcpb.DeleteRangeRequest{StartKey: []byte("c"), EndKey: []byte("d")},
 		&Garbage{SafePoint: 5, Keys: [][]byte{[]byte("c")}},
 	} {
 		command, _ := Command(seed)
@@ -152,7 +194,8 @@ func FuzzApply(f *testing.F) {
 		Seed(db, []byte(key), nil)
 	}
 	f.Fuzz(func(t *testing.T, command []byte) {
-		batch, r := db.NewIndexedBatch(), Range{Start: []byte("b"), End: []byte("m")}
+		batch := db.NewIndexedBatch()
+		r := Range{Start: []byte("b"), End: []byte("m")}
 		defer batch.Close()
 		Apply(batch, &r, command)
 		for changes := batch.Reader(); ; {
@@ -160,7 +203,7 @@ func FuzzApply(f *testing.F) {
 			if !ok {
 				return
 			}
-			if position, _, err := parseKey(key); err != nil || !r.holds(position) {
+			if position, _, err := parseKey(key); err != nil || !r.contains(position) {
 				t.Fatalf("wrote %q, %v", position, err)
 			}
 		}
@@ -185,14 +228,17 @@ func FuzzRead(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, request := range []interface{ Unmarshal([]byte) error }{
-			new(kvrpcpb.GetRequest), new(kvrpcpb.BatchGetRequest), new(kvrpcpb.ScanRequest), new(kvrpcpb.ScanLockRequest),
-			new(kvrpcpb.RawGetRequest), new(kvrpcpb.RawBatchGetRequest), new(kvrpcpb.RawScanRequest), new(kvrpcpb.RawChecksumRequest),
+			new(kvrpcpb.GetRequest), new(kvrpcpb.BatchGetRequest), new(kvrpcpb.ScanRequest),
+			new(kvrpcpb.ScanLockRequest),
+			new(kvrpcpb.RawGetRequest), new(kvrpcpb.RawBatchGetRequest),
+			new(kvrpcpb.RawScanRequest), new(kvrpcpb.RawChecksumRequest),
 		} {
 			if request.Unmarshal(encoded) != nil {
 				continue
 			}
-			result, err := Read(db, Range{Start: []byte("b"), End: []byte("m")}, request)
-			if err != nil || result.Outside == nil && strings.Contains(fmt.Sprint(result.Reply), "-foreign") {
+			result, err := Read(db, Range{Start: []byte("b"), End: []byte("m")}, request, 1<<20)
+			if err != nil ||
+				(result.Outside == nil && strings.Contains(fmt.Sprint(result.Reply), "-foreign")) {
 				t.Fatalf("%T %v read %v, %v", request, request, result.Reply, err)
 			}
 		}

@@ -38,21 +38,28 @@ func (a *access) rawPairs(start, end []byte, descending bool) iter.Seq2[[]byte, 
 
 func (a *access) rawGet(req *kvrpcpb.RawGetRequest) *kvrpcpb.RawGetResponse {
 	value, found := a.rawValue(req.Key)
-	return &kvrpcpb.RawGetResponse{Value: value, NotFound: !found}
+	reply := &kvrpcpb.RawGetResponse{Value: value, NotFound: !found}
+	a.reply(reply)
+	return reply
 }
 
 func (a *access) rawBatchGet(req *kvrpcpb.RawBatchGetRequest) *kvrpcpb.RawBatchGetResponse {
 	reply := new(kvrpcpb.RawBatchGetResponse)
 	for _, key := range req.Keys {
 		if value, found := a.rawValue(key); found {
-			reply.Pairs = append(reply.Pairs, &kvrpcpb.KvPair{Key: key, Value: value})
+			pair := &kvrpcpb.KvPair{Key: key, Value: value}
+			if !a.reply(pair) {
+				break
+			}
+			reply.Pairs = append(reply.Pairs, pair)
 		}
 	}
 	return reply
 }
 
 func (a *access) rawScan(req *kvrpcpb.RawScanRequest) *kvrpcpb.RawScanResponse {
-	start, end := req.StartKey, req.EndKey
+	start := req.StartKey
+	end := req.EndKey
 	if req.Reverse {
 		start, end = end, start
 	}
@@ -64,13 +71,18 @@ func (a *access) rawScan(req *kvrpcpb.RawScanRequest) *kvrpcpb.RawScanResponse {
 		if req.KeyOnly {
 			value = nil
 		}
-		reply.Kvs = append(reply.Kvs, &kvrpcpb.KvPair{Key: key, Value: value})
+		pair := &kvrpcpb.KvPair{Key: key, Value: value}
+		if !a.reply(pair) {
+			break
+		}
+		reply.Kvs = append(reply.Kvs, pair)
 	}
 	return reply
 }
 
 func (a *access) rawChecksum(req *kvrpcpb.RawChecksumRequest) *kvrpcpb.RawChecksumResponse {
-	reply, table := new(kvrpcpb.RawChecksumResponse), crc64.MakeTable(crc64.ECMA)
+	reply := new(kvrpcpb.RawChecksumResponse)
+	table := crc64.MakeTable(crc64.ECMA)
 	for _, span := range req.Ranges {
 		for key, value := range a.rawPairs(span.StartKey, span.EndKey, false) {
 			reply.Checksum ^= crc64.Update(crc64.Checksum(key, table), table, value)
@@ -98,25 +110,34 @@ func (a *access) rawDelete(req *kvrpcpb.RawDeleteRequest) *kvrpcpb.RawDeleteResp
 	return new(kvrpcpb.RawDeleteResponse)
 }
 
-func (a *access) rawBatchDelete(req *kvrpcpb.RawBatchDeleteRequest) *kvrpcpb.RawBatchDeleteResponse {
+func (a *access) rawBatchDelete(
+	req *kvrpcpb.RawBatchDeleteRequest,
+) *kvrpcpb.RawBatchDeleteResponse {
 	for _, key := range req.Keys {
 		a.removeRaw(key)
 	}
 	return new(kvrpcpb.RawBatchDeleteResponse)
 }
 
-func (a *access) rawDeleteRange(req *kvrpcpb.RawDeleteRangeRequest) *kvrpcpb.RawDeleteRangeResponse {
-	for key := range a.rawPairs(req.StartKey, req.EndKey, false) {
-		a.removeRaw(key)
-	}
-	return new(kvrpcpb.RawDeleteRangeResponse)
-}
-
+// rawCompareAndSwap leaves a large value out of a failed swap's reply, and sets ReplyBytes to say
+// so. Otherwise one turn could hold a copy of it for each of thousands of small requests.
 func (a *access) rawCompareAndSwap(req *kvrpcpb.RawCASRequest) *kvrpcpb.RawCASResponse {
 	previous, found := a.rawValue(req.Key)
-	matches := found != req.PreviousNotExist && (!found || bytes.Equal(previous, req.PreviousValue))
+	matches := Swaps(req, previous, found)
 	if matches {
 		a.setRaw(req.Key, req.Value)
+	} else if len(previous) > maxWriteReplyBytes {
+		a.replyBytes = len(previous)
+		previous = nil
 	}
-	return &kvrpcpb.RawCASResponse{Succeed: matches, PreviousNotExist: !found, PreviousValue: previous}
+	return &kvrpcpb.RawCASResponse{
+		Succeed:          matches,
+		PreviousNotExist: !found,
+		PreviousValue:    previous,
+	}
+}
+
+// Swaps says whether a compare-and-swap succeeds on a key with this value.
+func Swaps(req *kvrpcpb.RawCASRequest, value []byte, found bool) bool {
+	return found != req.PreviousNotExist && (!found || bytes.Equal(value, req.PreviousValue))
 }

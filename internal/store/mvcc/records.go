@@ -13,13 +13,15 @@ import (
 // latest is a timestamp at which every version is visible.
 const latest = math.MaxUint64
 
-// lock is a transaction's claim on a key, with the value that it will have if the transaction commits.
+// lock is a transaction's claim on a key, with the value that it will have if the transaction
+// commits.
 type lock struct {
 	*kvrpcpb.LockInfo
 	value []byte
 }
 
-// version is a committed write: Type, StartTs and ShortValue. One of type Lock only excludes other writers.
+// version is a committed write: Type, StartTs and ShortValue. One of type Lock only excludes other
+// writers.
 type version = kvrpcpb.MvccWrite
 
 func decodeLock(record []byte) (*lock, error) {
@@ -62,14 +64,19 @@ func (a *access) putLock(position []byte, l *lock) {
 
 // commitLock turns a lock into a version.
 func (a *access) commitLock(position []byte, l *lock, commitTS uint64) {
-	record, err := (&version{Type: l.LockType, StartTs: l.LockVersion, ShortValue: l.value}).Marshal()
+	record, err := (&version{
+		Type:       l.LockType,
+		StartTs:    l.LockVersion,
+		ShortValue: l.value,
+	}).Marshal()
 	a.fail(err)
 	a.set(timedKey(position, kindVersion, commitTS), record)
 	a.remove(pebbleKey(position, kindLock))
 	a.Newest = max(a.Newest, commitTS)
 }
 
-// rollBack frees the key from a transaction that has not committed there, and bars its return.
+// rollBack frees the key from a transaction that has not committed there, and records that, so that
+// a late prewrite is refused.
 func (a *access) rollBack(position []byte, startTS uint64) {
 	if a.lockOf(startTS, position) != nil {
 		a.remove(pebbleKey(position, kindLock))
@@ -87,6 +94,9 @@ func (a *access) versions(position []byte, ts uint64) iter.Seq2[uint64, *version
 	return func(yield func(uint64, *version) bool) {
 		for commitTS, record := range a.history(position, kindVersion, ts) {
 			v := new(version)
+			if a.exceedsReply(record) {
+				return
+			}
 			if err := v.Unmarshal(record); err != nil {
 				a.fail(fmt.Errorf("version %d at %x is corrupt: %w", commitTS, position, err))
 				return
@@ -122,6 +132,16 @@ func (a *access) valueAt(position []byte, ts uint64) (value []byte, commitTS uin
 		}
 	}
 	return nil, 0
+}
+
+// lastWrite is the newest put or deletion of a key. Its timestamps are 0 if there is none.
+func (a *access) lastWrite(position []byte) (startTS, commitTS uint64, exists bool) {
+	for commitTS, v := range a.versions(position, latest) {
+		if v.Type != kvrpcpb.Op_Lock {
+			return v.StartTs, commitTS, v.Type == kvrpcpb.Op_Put
+		}
+	}
+	return 0, 0, false
 }
 
 func abort(format string, args ...any) *kvrpcpb.KeyError {

@@ -1,37 +1,58 @@
 package mvcc
 
-import "github.com/pingcap/kvproto/pkg/kvrpcpb"
+import (
+	"bytes"
 
-// Whoever meets another transaction's lock asks that transaction's primary key for its fate, and then
-// settles the lock accordingly. The primary is the only place where the fate is decided.
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+)
+
+// A client that meets another transaction's lock asks at that transaction's primary key how it
+// ended, and then commits or rolls back the lock accordingly. The primary is the only place where
+// the outcome is decided.
 
 // logicalBits is how far a timestamp's milliseconds are shifted.
 const logicalBits = 18
 
-func (a *access) checkTxnStatus(req *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.CheckTxnStatusResponse {
-	position := a.touch(Position(req.PrimaryKey))
+func (a *access) checkTxnStatus(
+	req *kvrpcpb.CheckTxnStatusRequest,
+) *kvrpcpb.CheckTxnStatusResponse {
+	position := a.touch(keycodec.Encode(req.PrimaryKey))
 	reply := new(kvrpcpb.CheckTxnStatusResponse)
 	if l := a.lockOf(req.LockTs, position); l != nil {
+		if req.VerifyIsPrimary && !bytes.Equal(l.PrimaryLock, req.PrimaryKey) {
+			mismatch := &kvrpcpb.PrimaryMismatch{LockInfo: l.LockInfo}
+			reply.Error = &kvrpcpb.KeyError{PrimaryMismatch: mismatch}
+			return reply
+		}
 		return a.checkLock(req, position, l)
 	}
 	reply.CommitVersion = a.committedAt(position, req.LockTs)
 	switch {
 	case reply.CommitVersion != 0 || a.rolledBack(position, req.LockTs):
+		// The outcome is decided, and CommitVersion tells it: zero means rolled back.
 	case req.RollbackIfNotExist:
 		a.rollBack(position, req.LockTs)
 		reply.Action = kvrpcpb.Action_LockNotExistRollback
 	default:
-		reply.Error = &kvrpcpb.KeyError{TxnNotFound: &kvrpcpb.TxnNotFound{StartTs: req.LockTs, PrimaryKey: req.PrimaryKey}}
+		reply.Error = &kvrpcpb.KeyError{
+			TxnNotFound: &kvrpcpb.TxnNotFound{StartTs: req.LockTs, PrimaryKey: req.PrimaryKey},
+		}
 	}
 	return reply
 }
 
 // checkLock rolls back a transaction that has outlived its lock. A live one is made to commit after
 // the caller's snapshot, so that a reader need not wait for it.
-func (a *access) checkLock(req *kvrpcpb.CheckTxnStatusRequest, position []byte, l *lock) *kvrpcpb.CheckTxnStatusResponse {
-	lockedMs, nowMs := l.LockVersion>>logicalBits, req.CurrentTs>>logicalBits
-	// A reply with no time to live means "rolled back", so a lock that has none must not be reported alive.
-	if l.LockTtl == 0 || nowMs > lockedMs && nowMs-lockedMs > l.LockTtl {
+func (a *access) checkLock(
+	req *kvrpcpb.CheckTxnStatusRequest, position []byte, l *lock,
+) *kvrpcpb.CheckTxnStatusResponse {
+	lockedMs := l.LockVersion >> logicalBits
+	nowMs := req.CurrentTs >> logicalBits
+	// A reply with no time to live means "rolled back", so a lock that has none must not be
+	// reported alive.
+	if l.LockTtl == 0 || (nowMs > lockedMs && nowMs-lockedMs > l.LockTtl) {
 		a.rollBack(position, l.LockVersion)
 		return &kvrpcpb.CheckTxnStatusResponse{Action: kvrpcpb.Action_TTLExpireRollback}
 	}
@@ -47,42 +68,58 @@ func (a *access) checkLock(req *kvrpcpb.CheckTxnStatusRequest, position []byte, 
 	return reply
 }
 
-// resolveLock settles only the keys that are named. Finding a transaction's locks is a read, and no job for the log.
+// resolveLock settles only the keys that the request names. Finding all of a transaction's locks
+// takes a scan, which package kvapi does outside the log.
 func (a *access) resolveLock(req *kvrpcpb.ResolveLockRequest) *kvrpcpb.ResolveLockResponse {
-	fates := Fates(req)
-	for _, key := range req.Keys {
-		position := a.touch(Position(key))
+	outcomes := Outcomes(req)
+	var left [][]byte
+	for key := range distinct(req.Keys) {
+		position := a.touch(keycodec.Encode(key))
+		if a.stepIsFull() {
+			left = append(left, key)
+			continue
+		}
 		l := a.lockAt(position)
 		if l == nil {
 			continue
 		}
-		if commitTS, decided := fates[l.LockVersion]; commitTS > l.LockVersion {
+		if commitTS, decided := outcomes[l.LockVersion]; commitTS > l.LockVersion {
 			a.commitLock(position, l, commitTS)
 		} else if decided && commitTS == 0 {
 			a.rollBack(position, l.LockVersion)
 		}
 	}
+	if len(left) > 0 {
+		rest := *req
+		rest.Keys = left
+		a.rest = &rest
+	}
 	return new(kvrpcpb.ResolveLockResponse)
 }
 
-// Fates maps the start timestamp of each transaction that a request settles to its commit timestamp, or to 0 for a rollback.
-func Fates(req *kvrpcpb.ResolveLockRequest) map[uint64]uint64 {
-	fates := map[uint64]uint64{req.StartVersion: req.CommitVersion}
+// Outcomes maps the start timestamp of each transaction that a request settles to its commit
+// timestamp, or to 0 for a rollback.
+func Outcomes(req *kvrpcpb.ResolveLockRequest) map[uint64]uint64 {
+	outcomes := map[uint64]uint64{req.StartVersion: req.CommitVersion}
 	for _, txn := range req.TxnInfos {
-		fates[txn.Txn] = txn.Status
+		outcomes[txn.Txn] = txn.Status
 	}
-	return fates
+	return outcomes
 }
 
 func (a *access) txnHeartBeat(req *kvrpcpb.TxnHeartBeatRequest) *kvrpcpb.TxnHeartBeatResponse {
-	position := a.touch(Position(req.PrimaryLock))
+	position := a.touch(keycodec.Encode(req.PrimaryLock))
 	l := a.lockOf(req.StartVersion, position)
 	if l == nil {
 		notFound := &kvrpcpb.TxnNotFound{StartTs: req.StartVersion, PrimaryKey: req.PrimaryLock}
 		return &kvrpcpb.TxnHeartBeatResponse{Error: &kvrpcpb.KeyError{TxnNotFound: notFound}}
 	}
-	if l.LockTtl < req.AdviseLockTtl {
-		l.LockTtl = req.AdviseLockTtl
+	pushes := l.MinCommitTs != 0 && l.MinCommitTs < req.MinCommitTs
+	if pushes {
+		l.MinCommitTs = req.MinCommitTs
+	}
+	if pushes || l.LockTtl < req.AdviseLockTtl {
+		l.LockTtl = max(l.LockTtl, req.AdviseLockTtl)
 		a.putLock(position, l)
 	}
 	return &kvrpcpb.TxnHeartBeatResponse{LockTtl: l.LockTtl}
@@ -92,7 +129,9 @@ func (a *access) scanLock(req *kvrpcpb.ScanLockRequest) *kvrpcpb.ScanLockRespons
 	reply := new(kvrpcpb.ScanLockResponse)
 	for _, position := range a.keys(req.StartKey, req.EndKey, false) {
 		if l := a.lockAt(position); l != nil && l.LockVersion <= req.MaxVersion {
-			if reply.Locks = append(reply.Locks, l.LockInfo); len(reply.Locks) == int(req.Limit) {
+			reply.Locks = append(reply.Locks, l.LockInfo)
+			fits := a.reply(l.LockInfo)
+			if !fits || len(reply.Locks) == int(req.Limit) {
 				break
 			}
 		}

@@ -4,17 +4,39 @@ import (
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
-// see is a key as a transaction that started at ts sees it: its value, the lock that hides it, or nil.
-func (a *access) see(reader *kvrpcpb.Context, key, position []byte, ts uint64) *kvrpcpb.KvPair {
+// snapshotRead is a request that reads at a timestamp.
+type snapshotRead interface {
+	GetContext() *kvrpcpb.Context
+	GetVersion() uint64
+}
+
+// readAt returns a key's value at the request's timestamp, or an error with the lock that hides it.
+// It returns nil if the key has no value then.
+func (a *access) readAt(req snapshotRead, key, position []byte) *kvrpcpb.KvPair {
+	reader := req.GetContext()
+	ts := req.GetVersion()
 	pair := &kvrpcpb.KvPair{Key: key}
+	if reader.GetIsolationLevel() == kvrpcpb.IsolationLevel_RCCheckTS {
+		if conflict := a.newerWrite(reader, key, position, ts); conflict != nil {
+			pair.Error = &kvrpcpb.KeyError{Conflict: conflict}
+			return pair
+		}
+	}
+	// A lock does not record when its transaction committed, so a reader that needs to know must
+	// resolve the lock first.
+	asker, canAsk := req.(interface{ GetNeedCommitTs() bool })
+	needsCommitTS := canAsk && asker.GetNeedCommitTs()
 	switch l := a.lockAt(position); {
 	case l == nil || !l.mayPrecede(ts, reader):
-		if pair.Value, pair.CommitTs = a.valueAt(position, ts); pair.CommitTs == 0 {
+		pair.Value, pair.CommitTs = a.valueAt(position, ts)
+		if pair.CommitTs == 0 {
 			return nil
 		}
-	case !slices.Contains(reader.GetCommittedLocks(), l.LockVersion):
+	case needsCommitTS || !slices.Contains(reader.GetCommittedLocks(), l.LockVersion):
 		pair.Error = &kvrpcpb.KeyError{Locked: l.LockInfo}
 	case l.LockType == kvrpcpb.Op_Del:
 		return nil
@@ -25,7 +47,29 @@ func (a *access) see(reader *kvrpcpb.Context, key, position []byte, ts uint64) *
 	return pair
 }
 
-// mayPrecede says whether the lock's write could be committed at or before ts, as far as the reader knows.
+// newerWrite is why a read at ts may not be the key's latest value. A reader at the isolation level
+// RCCheckTS reuses an old timestamp, and relies on this error to take a new one.
+func (a *access) newerWrite(
+	reader *kvrpcpb.Context, key, position []byte, ts uint64,
+) *kvrpcpb.WriteConflict {
+	reason := kvrpcpb.WriteConflict_RcCheckTs
+	conflict := &kvrpcpb.WriteConflict{StartTs: ts, Key: key, Reason: reason}
+	if l := a.lockAt(position); l != nil && l.mayPrecede(latest, reader) {
+		conflict.ConflictTs = l.LockVersion
+		conflict.Primary = l.PrimaryLock
+		return conflict
+	}
+	startTS, commitTS, _ := a.lastWrite(position)
+	if commitTS <= ts {
+		return nil
+	}
+	conflict.ConflictTs = startTS
+	conflict.ConflictCommitTs = commitTS
+	return conflict
+}
+
+// mayPrecede says whether the lock's write could be committed at or before ts, as far as the reader
+// knows.
 func (l *lock) mayPrecede(ts uint64, reader *kvrpcpb.Context) bool {
 	return l.LockVersion <= ts && l.MinCommitTs <= ts && l.LockType != kvrpcpb.Op_Lock &&
 		reader.GetIsolationLevel() != kvrpcpb.IsolationLevel_RC &&
@@ -37,17 +81,19 @@ func (a *access) tooOld(ts uint64) *kvrpcpb.KeyError {
 	if ts >= a.Horizon {
 		return nil
 	}
-	return abort("timestamp %d is below the GC safe point %d: start a new transaction", ts, a.Horizon)
+	return abort("timestamp %d is below the GC safe point %d: start a new transaction",
+		ts, a.Horizon)
 }
 
 func (a *access) get(req *kvrpcpb.GetRequest) *kvrpcpb.GetResponse {
 	if err := a.tooOld(req.Version); err != nil {
 		return &kvrpcpb.GetResponse{Error: err}
 	}
-	pair := a.see(req.Context, req.Key, a.touch(Position(req.Key)), req.Version)
+	pair := a.readAt(req, req.Key, a.touch(keycodec.Encode(req.Key)))
 	if pair == nil {
 		return &kvrpcpb.GetResponse{NotFound: true}
 	}
+	a.reply(pair)
 	return &kvrpcpb.GetResponse{Error: pair.Error, Value: pair.Value, CommitTs: pair.CommitTs}
 }
 
@@ -56,8 +102,11 @@ func (a *access) batchGet(req *kvrpcpb.BatchGetRequest) *kvrpcpb.BatchGetRespons
 	if reply.Error != nil {
 		return reply
 	}
-	for _, key := range req.Keys {
-		if pair := a.see(req.Context, key, a.touch(Position(key)), req.Version); pair != nil {
+	for key := range distinct(req.Keys) {
+		if pair := a.readAt(req, key, a.touch(keycodec.Encode(key))); pair != nil {
+			if !a.reply(pair) {
+				break
+			}
 			reply.Pairs = append(reply.Pairs, pair)
 		}
 	}
@@ -69,19 +118,29 @@ func (a *access) scan(req *kvrpcpb.ScanRequest) *kvrpcpb.ScanResponse {
 	if reply.Error != nil {
 		return reply
 	}
-	start, end := req.StartKey, req.EndKey
+	start := req.StartKey
+	end := req.EndKey
 	if req.Reverse {
 		start, end = end, start
 	} else {
-		a.touch(Position(start))
+		a.touch(keycodec.Encode(start))
 	}
+	var seen uint32
 	for key, position := range a.keys(start, end, req.Reverse) {
 		if len(reply.Pairs) >= int(req.Limit) {
 			break
 		}
-		if pair := a.see(req.Context, key, position, req.Version); pair != nil {
+		if pair := a.readAt(req, key, position); pair != nil {
+			sampled := seen%max(req.SampleStep, 1) == 0
+			seen++
+			if !sampled {
+				continue
+			}
 			if req.KeyOnly {
 				pair.Value = nil
+			}
+			if !a.reply(pair) {
+				break
 			}
 			reply.Pairs = append(reply.Pairs, pair)
 			a.touch(position)

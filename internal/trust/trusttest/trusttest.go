@@ -28,7 +28,9 @@ func New(t testing.TB) Authority {
 func (a Authority) Dir(role trust.Role, name string, hosts ...string) string {
 	a.t.Helper()
 	dir := a.t.TempDir()
-	if err := a.Issue(dir, trust.Caller{Role: role, Name: name}, append(hosts, "127.0.0.1"), 365*24*time.Hour); err != nil {
+	err := a.Issue(dir, trust.Caller{Role: role, Name: name},
+		append(hosts, "127.0.0.1"), 365*24*time.Hour)
+	if err != nil {
 		a.t.Fatal(err)
 	}
 	return dir

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// controls has one function for each judge, which plants a violation in a record that has some
+// successful operations of each kind. Each plants the smallest error that it can.
+var controls = map[string]func(r *record){
+	"P1/unique": func(r *record) { r.plant(r.last(kindTimestamp)) },
+	"P1/ids":    func(r *record) { r.plant(r.last(kindID)) },
+	"P1/order":  func(r *record) { r.plantLower(kindTimestamp, kindTimestamp) },
+	"P3/epochs": func(r *record) { r.plantLower(kindRoute, kindRoute) },
+	"P4/commits": func(r *record) {
+		r.plantLower(kindTransfer, kindCounter)
+	},
+	"P1/clock": func(r *record) {
+		o := r.last(kindTimestamp)
+		o.Value += uint64(time.Hour.Milliseconds()) << 18
+		r.plant(o)
+	},
+	"P2/silence": func(r *record) {
+		o := r.last(kindID)
+		r.declare(noMajority, o.Sent, o.Got)
+	},
+	"P4/registers": func(r *record) {
+		stale := r.last(kindWrite)
+		newer := stale
+		newer.Value = 1 << 62
+		r.plant(newer)
+		stale.Kind = kindRead
+		r.plant(stale)
+	},
+	"P4/inserts": func(r *record) {
+		key := r.last(kindInsert).Key
+		r.Ops = slices.DeleteFunc(r.Ops, func(o op) bool {
+			return o.Kind == kindReadBack && o.Key == key
+		})
+		r.plant(op{Kind: kindReadBack, Key: key})
+	},
+	"P4/bank": func(r *record) { r.plant(op{Kind: kindAudit, Value: bankTotal + 1}) },
+	"P5/moves": func(r *record) {
+		o := r.plant(op{Kind: kindMove, Key: "replica-lost"})
+		r.declare(storesWell, o.Sent, o.Got)
+	},
+	"P6/budget": func(r *record) { r.plant(op{Kind: kindRepair, Value: 2, Count: 1000}) },
+	"P9/too-good": func(r *record) {
+		o := r.plant(op{Kind: kindStatus, Claim: &claim{Keys: "served"}})
+		r.declare(keysDown, o.Sent-statusSlack, o.Got)
+	},
+	"P9/too-bad": func(r *record) {
+		for i := range 100 * registers {
+			r.plant(op{Kind: kindWrite, Key: registerKey(i % registers)})
+		}
+		r.plant(op{Kind: kindStatus, Claim: &claim{Keys: "unavailable"}})
+	},
+	"live/service": func(r *record) { r.declare(mustServe, r.end(), r.end()+time.Minute) },
+	"timing/P8":    func(r *record) { r.declare(reachable, r.end(), r.end()+time.Minute) },
+	"timing/relay": func(r *record) { r.declare(servedByRelay, r.end(), r.end()+time.Minute) },
+	"timing/reboot": func(r *record) {
+		r.declare(mustResume, r.end(), r.end()+time.Minute)
+		late := r.end() + resumeWithin + time.Millisecond
+		r.Ops = append(r.Ops, op{Kind: kindTimestamp, OK: true, Sent: late, Got: late})
+	},
+}
+
+// catchesControl reports whether the judge finds more in a copy of r with a planted violation than
+// the findings that it had in r itself.
+func (j judge) catchesControl(r record, findings int) bool {
+	if j.allowsLosses() {
+		r = *r.withoutLosses()
+		r.Losses = nil
+	}
+	r.Ops = slices.Clone(r.Ops)
+	r.Windows = slices.Clone(r.Windows)
+	controls[j.promise](&r)
+	return len(j.run(&r)) > findings
+}
+
+func (r *record) last(k kind) op {
+	for _, o := range slices.Backward(r.Ops) {
+		if o.Kind == k && o.OK {
+			return o
+		}
+	}
+	return op{}
+}
+
+// end looks at every operation, since a client can be descheduled before it adds its own.
+func (r *record) end() time.Duration {
+	latest := time.Duration(0)
+	for i := range r.Ops {
+		latest = max(latest, r.Ops[i].Got)
+	}
+	return latest + 10*time.Millisecond
+}
+
+// plant appends a successful operation that begins after the last one has ended.
+func (r *record) plant(o op) op {
+	o.OK = true
+	o.Sent = r.end()
+	o.Got = o.Sent + time.Millisecond
+	r.Ops = append(r.Ops, o)
+	return o
+}
+
+func (r *record) plantLower(than, as kind) {
+	o := r.last(than)
+	o.Kind = as
+	o.Value--
+	r.plant(o)
+}
+
+func (r *record) declare(f fact, from, to time.Duration) {
+	r.Windows = append(r.Windows, window{Fact: f, Why: "a control", From: from, To: to})
+}

@@ -1,0 +1,322 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/rawkv"
+	"github.com/tikv/client-go/v2/txnkv"
+
+	"github.com/ledgerline/meridian/client"
+)
+
+// The keys have the prefixes k0 to k7. Each prefix has a register, an account and inserted keys.
+const (
+	registers = 8
+	tellers   = 2
+)
+
+func registerKey(i int) string { return fmt.Sprintf("k%d/register", i) }
+
+func accountKey(i int) []byte { return fmt.Appendf(nil, "k%d/account", i) }
+
+func tellerKey(i int) []byte { return fmt.Appendf(nil, "k%d/teller", 3*i) }
+
+func (l *lab) newKey(prefix int) string {
+	return fmt.Sprintf("k%d/insert/%09d", prefix, l.nonces.Add(1))
+}
+
+// target is one replica, as some route named it.
+type target struct {
+	prefix                    int
+	replica                   client.Replica
+	rangeID, version, confVer uint64
+}
+
+// directClient sends each request exactly once. The stock client repeats a write whose answer was
+// lost, so it may apply one twice, and its history need not be linearizable.
+type directClient struct {
+	lab *lab
+
+	mu      sync.Mutex
+	nodes   map[string]tikvpb.TikvClient
+	targets []target // These are the latest replicas that have served a request.
+}
+
+func (l *lab) useRegisters() {
+	d := &directClient{lab: l, nodes: map[string]tikvpb.TikvClient{}}
+	l.direct = d
+	router, err := client.NewRouter(l.seeds(), l.options("gateway")...)
+	must(err)
+	for prefix := range registers {
+		d.follow(router, prefix)
+	}
+	// Former leaders get requests too, with their old routes. These wait long enough to be in the
+	// socket of a hung node when it wakes.
+	slots := make(chan struct{}, 400)
+	l.every(15*time.Millisecond, func() {
+		d.mu.Lock()
+		targets := d.targets
+		d.mu.Unlock()
+		if len(targets) == 0 {
+			return
+		}
+		slots <- struct{}{}
+		go func() {
+			kinds := []kind{kindRead, kindInsert}
+			d.send(targets[rand.N(len(targets))], kinds[rand.N(2)], 8*time.Second)
+			<-slots
+		}()
+	})
+}
+
+// follow reads and writes one register. It keeps its last route while the members give none.
+func (d *directClient) follow(router *client.Router, prefix int) {
+	var latest atomic.Pointer[client.Route]
+	var isStale atomic.Bool
+	isStale.Store(true)
+	d.lab.every(20*time.Millisecond, func() {
+		if !isStale.Load() {
+			return
+		}
+		ctx, cancel := context.WithTimeout(d.lab.load, requestTimeout)
+		defer cancel()
+		route, err := router.Locate(ctx, []byte(registerKey(prefix)))
+		if err == nil {
+			latest.Store(route)
+			router.Forget(route)
+		}
+	})
+	replica := 0
+	d.lab.every(40*time.Millisecond, func() {
+		route := latest.Load()
+		if route == nil || len(route.Replicas) == 0 {
+			return
+		}
+		t := target{prefix, route.Replicas[replica%len(route.Replicas)],
+			route.Range, route.Epoch.Version, route.Epoch.ConfVer}
+		isServed := d.send(t, kindWrite, time.Second) && d.send(t, kindRead, time.Second)
+		isStale.Store(!isServed)
+		if !isServed {
+			replica++
+		}
+	})
+}
+
+func (d *directClient) node(addr string) tikvpb.TikvClient {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.nodes[addr] == nil {
+		d.nodes[addr] = tikvpb.NewTikvClient(d.lab.dial(addr, "gateway"))
+	}
+	return d.nodes[addr]
+}
+
+func (d *directClient) send(t target, k kind, limit time.Duration) bool {
+	l := d.lab
+	ctx, cancel := context.WithTimeout(l.load, limit)
+	defer cancel()
+	route := &kvrpcpb.Context{
+		RegionId:    t.rangeID,
+		RegionEpoch: &metapb.RegionEpoch{Version: t.version, ConfVer: t.confVer},
+		Peer:        &metapb.Peer{Id: t.replica.ID, StoreId: t.replica.Node},
+	}
+	node := d.node(t.replica.Addr)
+	o := op{Kind: k, Via: t.replica.Addr, Key: registerKey(t.prefix), Sent: l.now()}
+	if k == kindInsert {
+		o.Key = l.newKey(t.prefix)
+	}
+	if k == kindRead {
+		answer, err := node.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: route, Key: []byte(o.Key)})
+		o.Value = number(answer.GetValue())
+		o.OK = err == nil && answer.RegionError == nil && answer.Error == ""
+	} else {
+		o.Value = l.nonces.Add(1)
+		put := &kvrpcpb.RawPutRequest{Context: route, Key: []byte(o.Key), Value: digits(o.Value)}
+		answer, err := node.RawPut(ctx, put)
+		o.OK = err == nil && answer.RegionError == nil && answer.Error == ""
+	}
+	l.add(o)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if o.OK && !slices.Contains(d.targets, t) {
+		d.targets = append(d.targets[max(0, len(d.targets)-3*registers):], t)
+	}
+	return o.OK
+}
+
+func digits(n uint64) []byte { return strconv.AppendUint(nil, n, 10) }
+
+// number reads an absent value as 0.
+func number(value []byte) uint64 {
+	n, _ := strconv.ParseUint(string(value), 10, 64)
+	return n
+}
+
+func (l *lab) newRawClient() *rawkv.Client {
+	c, err := rawkv.NewClient(context.Background(), l.seeds(), l.security("gateway"))
+	must(err)
+	return c
+}
+
+func (l *lab) insertKeys() {
+	c := l.newRawClient()
+	for prefix := range registers {
+		l.every(100*time.Millisecond, func() {
+			o := op{Kind: kindInsert, Via: "rawkv", Key: l.newKey(prefix), Sent: l.now()}
+			err := c.Put(l.load, []byte(o.Key), []byte("1"))
+			o.OK = err == nil
+			l.add(o)
+		})
+	}
+}
+
+// readBack looks for every acknowledged insert, with a new client.
+func (l *lab) readBack() {
+	c := l.newRawClient()
+	r := l.snapshot()
+	for inserts := range slices.Chunk(r.answered(kindInsert), 2000) {
+		var keys [][]byte
+		for _, o := range inserts {
+			keys = append(keys, []byte(o.Key))
+		}
+		l.await("reading back", func() string {
+			sent := l.now()
+			values, err := c.BatchGet(context.Background(), keys)
+			if err != nil {
+				return err.Error()
+			}
+			for i, value := range values {
+				o := op{Kind: kindReadBack, Key: inserts[i].Key, Sent: sent, OK: true}
+				o.Value = uint64(min(len(value), 1))
+				l.add(o)
+			}
+			return ""
+		})
+	}
+}
+
+func (l *lab) runBank() {
+	// A new client takes one timestamp without retrying, which any change of leader can fail.
+	var c *txnkv.Client
+	l.await("connecting txnkv", func() string {
+		var err error
+		c, err = txnkv.NewClient(l.seeds())
+		if err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	l.await("opening the accounts", func() string {
+		txn, err := c.Begin()
+		if err != nil {
+			return err.Error()
+		}
+		for i := range registers {
+			must(txn.Set(accountKey(i), digits(bankTotal/registers)))
+		}
+		err = txn.Commit(l.load)
+		if err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+	for teller := range tellers {
+		l.every(80*time.Millisecond, func() { l.transfer(c, tellerKey(teller)) })
+	}
+	l.every(200*time.Millisecond, func() { l.audit(c) })
+}
+
+// begin starts a transaction, and reads all accounts and counters in it.
+func (l *lab) begin(c *txnkv.Client) (*txnkv.KVTxn, map[string]uint64) {
+	sent := l.now()
+	txn, err := c.Begin()
+	if err != nil {
+		return nil, nil
+	}
+	l.add(op{Kind: kindTimestamp, Via: "txnkv", Value: txn.StartTS(), Sent: sent, OK: true})
+	var keys [][]byte
+	for i := range registers {
+		keys = append(keys, accountKey(i))
+	}
+	for i := range tellers {
+		keys = append(keys, tellerKey(i))
+	}
+	entries, err := txn.BatchGet(l.load, keys)
+	if err != nil {
+		return nil, nil
+	}
+	values := map[string]uint64{}
+	for key, entry := range entries {
+		values[key] = number(entry.Value)
+	}
+	return txn, values
+}
+
+func (l *lab) transfer(c *txnkv.Client, teller []byte) {
+	o := op{Kind: kindTransfer, Key: string(teller), Sent: l.now()}
+	txn, values := l.begin(c)
+	if txn == nil {
+		return
+	}
+	order := rand.Perm(registers)
+	from := accountKey(order[0])
+	to := accountKey(order[1])
+	amount := rand.N(values[string(from)] + 1)
+	o.Value = values[o.Key] + 1
+	must(txn.Set(from, digits(values[string(from)]-amount)))
+	must(txn.Set(to, digits(values[string(to)]+amount)))
+	must(txn.Set(teller, digits(o.Value)))
+	err := txn.Commit(l.load)
+	o.OK = err == nil
+	l.add(o)
+}
+
+func (l *lab) audit(c *txnkv.Client) {
+	sent := l.now()
+	txn, values := l.begin(c)
+	if txn == nil {
+		return
+	}
+	total := uint64(0)
+	for i := range registers {
+		total += values[string(accountKey(i))]
+	}
+	l.add(op{Kind: kindAudit, Value: total, Sent: sent, OK: true})
+	for i := range tellers {
+		key := string(tellerKey(i))
+		l.add(op{Kind: kindCounter, Key: key, Value: values[key], Sent: sent, OK: true})
+	}
+}
+
+// awaitEveryClient checks that the clients which lived through all faults are served again.
+func (l *lab) awaitEveryClient() {
+	since := l.now()
+	l.await("serving every client again", func() string {
+		served := map[string]bool{}
+		for _, o := range l.snapshot().Ops {
+			if o.OK && o.Sent >= since {
+				served[o.Via] = true
+				served[string(o.Kind)] = true
+			}
+		}
+		needed := []string{"gateway", "tcp", "stock", "router", "rawkv", "batches",
+			"client@relay", "grpc@relay",
+			string(kindID), string(kindRoute), string(kindTransfer), string(kindAudit)}
+		needed = slices.DeleteFunc(needed, func(name string) bool { return served[name] })
+		if len(needed) > 0 {
+			return fmt.Sprint("nothing succeeds for ", needed)
+		}
+		return ""
+	})
+}

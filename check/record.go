@@ -1,0 +1,147 @@
+package main
+
+import (
+	"sync"
+	"time"
+)
+
+// kind says what an operation asked for.
+type kind string
+
+const (
+	kindTimestamp kind = "timestamp" // Value is the last of Count consecutive timestamps.
+	kindID        kind = "id"        // Value is the ID.
+	kindRoute     kind = "route"     // Value is the version of the range that holds Key.
+	kindReplicas  kind = "replicas"  // Value is the conf_ver of the range whose ID is Key.
+	kindLookup    kind = "lookup"    // A client.Router found a route.
+	kindRead      kind = "read"      // Value is what the register Key held.
+	kindWrite     kind = "write"     // Value was offered to the register Key.
+	kindInsert    kind = "insert"    // Key was written, once and for all.
+	kindReadBack  kind = "read-back" // At the end, Key was there if Value is 1.
+	kindTransfer  kind = "transfer"  // A transaction set its teller's counter, Key, to Value.
+	kindCounter   kind = "counter"   // A snapshot held Value in the teller's counter Key.
+	kindAudit     kind = "audit"     // The accounts of a snapshot added up to Value.
+	kindMove      kind = "move"      // `meridian moves` listed a move with the cause Key.
+	kindRepair    kind = "repair"    // Value bytes were copied, at a budget of Count a second.
+	kindStatus    kind = "status"    // Claim is what `meridian status` said.
+)
+
+// op is one request and its answer. All times count from the start of the scenario, on one clock.
+// Sent is read before the request leaves, and Got after its answer has arrived, so a slow checker
+// can only widen the interval, which never turns a right answer into a wrong one.
+type op struct {
+	Kind      kind
+	Via       string `json:",omitempty"`
+	Key       string `json:",omitempty"`
+	Value     uint64 `json:",omitempty"`
+	Count     uint64 `json:",omitempty"`
+	Sent, Got time.Duration
+	OK        bool
+	Claim     *claim `json:",omitempty"`
+}
+
+// claim holds the verdicts of one run of `meridian status`.
+type claim struct {
+	Timestamps, Keys          string
+	SpareMembers, SpareStores int
+	SparesRack                bool
+	EvidenceAge               time.Duration
+}
+
+// fact names something that a scenario knows to be true, because it has made it so.
+type fact string
+
+const (
+	noMajority    fact = "no majority"     // No majority of verified members is connected.
+	isolated      fact = "isolated"        // The member Via reaches no other server.
+	keysDown      fact = "keys down"       // Some range has no connected majority.
+	noSpareMember fact = "no spare member" // The loss of one more member would stop the group.
+	mustServe     fact = "must serve"      // Timestamps and keys must be served at some time.
+	mustResume    fact = "must resume"     // Service must resume within 2 s of From.
+	storesWell    fact = "stores well"     // No storage node has failed so far.
+	reachable     fact = "reachable"       // P8 applies.
+	servedByRelay fact = "served by relay" // P8 applies to the client Via, at the relay.
+)
+
+// window is a period in which a fact held. It lies strictly inside the fault that caused it.
+type window struct {
+	Fact     fact
+	Via, Why string
+	From, To time.Duration
+}
+
+// finding is a broken promise.
+type finding struct {
+	Promise string
+	At      time.Duration
+	Text    string
+}
+
+// record is all that the judges see.
+type record struct {
+	Began      time.Time
+	Ops        []op
+	Windows    []window
+	Recoveries []time.Duration // When each recover or restore began.
+	Losses     []loss          // What `range recover` was allowed to lose.
+	Observed   []finding       // What needs no judge, such as a server's panic.
+	Faults     []time.Duration // When each fault was injected.
+}
+
+// recorder lets many clients add to a record.
+type recorder struct {
+	mu     sync.Mutex
+	record record
+}
+
+func (r *recorder) now() time.Duration {
+	return time.Since(r.record.Began)
+}
+
+func (r *recorder) update(change func(*record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.record)
+}
+
+// add records an operation whose answer has just arrived.
+func (r *recorder) add(o op) {
+	o.Got = r.now()
+	r.update(func(rec *record) { rec.Ops = append(rec.Ops, o) })
+}
+
+// snapshot shares the record's slices, which is safe because they are only appended to.
+func (r *recorder) snapshot() record {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.record
+}
+
+// answered returns copies of the successful operations of one kind.
+func (r *record) answered(k kind) []op {
+	var ops []op
+	for _, o := range r.Ops {
+		if o.Kind == k && o.OK {
+			ops = append(ops, o)
+		}
+	}
+	return ops
+}
+
+func byKey(ops []op) map[string][]op {
+	groups := map[string][]op{}
+	for _, o := range ops {
+		groups[o.Key] = append(groups[o.Key], o)
+	}
+	return groups
+}
+
+// within reports whether the operation was both sent and answered in the period.
+func (o op) within(from, to time.Duration) bool {
+	return o.Sent >= from && o.Got <= to
+}
+
+// first returns the lowest value of a batch.
+func (o op) first() uint64 {
+	return o.Value - max(o.Count, 1) + 1
+}

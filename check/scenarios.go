@@ -1,0 +1,95 @@
+package main
+
+import "time"
+
+// scenario is a cluster and its faults. Every step is played once, and then the steps repeat until
+// the run's duration is over. A step begins and ends with a healthy cluster.
+type scenario struct {
+	name                    string
+	memberCount, storeCount int
+	tls, churns             bool
+	repairWait              time.Duration
+	steps                   []func(*lab)
+}
+
+const (
+	second = time.Second
+
+	// long outlasts every timer that the documents name for a silent process: 10 s until a member
+	// is demoted, 15 s for a session, 18 s for a flapping link, and a stock client's 30 s.
+	long = 36 * second
+
+	never = time.Hour // As a repair_wait, this outlasts the run.
+
+	// liveControl breaks the promises' assumptions on purpose, so it must have findings.
+	liveControl = "control"
+
+	sharedRacks = "racks"
+)
+
+func steps(all ...func(*lab)) []func(*lab) { return all }
+
+var scenarios = []scenario{
+	{"no-majority", 3, 3, false, false, never, steps(splitAll, isolateLeader, wakeAlone, loseTwo)},
+	{"hard-case", 3, 3, false, false, never, steps(hardCase(2*second), hardCase(14*second))},
+	{"membership", 3, 3, true, false, never, steps(replaceMember, growAndShrink)},
+	{"status", 3, 3, false, false, never, steps(loseTwoStores, splitStores, hideStores, powerCut)},
+	{"links", 3, 3, false, false, never, steps(hideLeader, chain, cutRelay, blockUDP, lossyLeader)},
+	{"recover", 3, 3, false, true, never, steps(recoverOnBoth, recoverAlone, oldDiskAfterRecover)},
+	{"recover-five", 5, 3, true, false, never, steps(recoverAlone, recoverOnBoth)},
+	{"restore", 3, 4, true, true, 10 * second, steps(restoreTwice, recoverAndReturn)},
+	{"reboots", 3, 3, false, false, never, steps(rebootBesideDeadMember, rebootBesideDeadStore)},
+	{"hiccups", 3, 3, false, false, never, steps(rebootAfterHiccups)},
+	{"member-disks", 3, 3, false, true, never, steps(damageMembers, cloneMember, lonelyMember)},
+	{"member-disks-five", 5, 3, true, false, never, steps(damageMembers, hardCase(2*second))},
+	{"moved-member", 3, 3, true, false, never, steps(moveAndMoveBack, revoke, damageMembers)},
+	{"store-disks", 3, 4, false, true, 5 * second, steps(oldStoreMeetsLaggard, damageStore)},
+	{"store-clones", 3, 4, false, false, 5 * second, steps(cloneHungStore, cloneSplitStore)},
+	{"store-mistakes", 3, 4, true, true, 5 * second, steps(impostors, cloneHungStore, loseStore)},
+	{"careless", 3, 3, false, true, never, steps(misuseCommands, initWipedMajority)},
+	{"placement", 3, 4, false, false, 10 * second, steps(failOverCalmly)},
+	{"repair", 3, 4, false, false, 5 * second, steps(repairOnBudget, swapStore)},
+	{"full-disks", 3, 4, false, true, never, steps(fillMemberDisks)},
+	{"shuffle-members", 3, 3, false, true, never, steps(shuffleMembers)},
+	{"shuffle-stores", 3, 4, false, true, 5 * second, steps(shuffleStores)},
+	{"storm", 3, 5, false, true, 5 * second, steps(storm)},
+	{"storm-five", 5, 4, true, true, 5 * second, steps(storm)},
+	{"rebuild", 3, 5, false, false, never, steps(rebuildFromCurrent, rebuildFromLaggard)},
+	{"rebuild-churn", 3, 3, true, true, never, steps(rebuildFromCurrent, rebuildFromLaggard)},
+	{"rebuild-live-pair", 3, 4, false, false, never, steps(rebuildBesideLivePair)},
+	{"relay-proofs", 3, 3, true, false, never, steps(crowd, reachOnlyRelay,
+		isolateRelayWithLeader, relayReachesOneFollower, stutter, relaySleepsThroughRecover)},
+	{"relay-links", 3, 3, true, false, never, steps(trustRelays,
+		loseFrontends, hideLeader, chain, cutRelay, blockUDP, lossyLeader)},
+	{"stock-crowd", 3, 3, false, false, never, steps(crowd, stutter, loseFrontends, wakeAlone)},
+	{"repair-handovers", 3, 4, false, false, 5 * second, steps(repairAmidHandovers)},
+	{sharedRacks, 3, 6, false, false, never, steps(loseRackAmidMoves)},
+	{"rebuild-suspended", 3, 3, false, false, never, steps(rebuildBesideSuspendedPair)},
+	{"ban-check", 3, 3, true, false, never, steps(serveWithoutCoordinator, handOverBesideDeadNode)},
+	{"deposed-store", 3, 3, false, false, never, steps(deposeBesideCoordinator)},
+	{"rolling-restart", 3, 3, true, false, never, steps(restartOneByOne, askReadyWhenCutOff)},
+	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack)},
+}
+
+// rollEverythingBack puts back every server together with its memory, which cannot be detected.
+func rollEverythingBack(l *lab) {
+	servers := without(l.machines, l.relay)
+	var disks, memories []string
+	each(servers, (*machine).pause)
+	for _, m := range servers {
+		disks = append(disks, l.copyOf(m.disk))
+		memories = append(memories, l.copyOf(m.memory))
+	}
+	each(servers, (*machine).resume)
+	l.settle()
+	l.operate(20*second, "range merge --key k1")
+	l.operate(20*second, "member handover")
+	l.hold(5*second, "the cluster goes on")
+	each(l.machines, (*machine).kill)
+	for i, m := range servers {
+		m.useDisk(disks[i])
+		m.memory = memories[i]
+	}
+	each(l.machines, (*machine).start)
+	l.hold(15*second, "everything was put back")
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Certificates is a certificate directory, as `meridian cert issue` writes it: ca.crt, tls.crt and
+// tls.key. A Kubernetes TLS secret has the same files. It is safe for concurrent use.
+//
+// Each TLS handshake reads tls.crt and tls.key again, so a renewal needs no restart. If they are
+// unusable at that moment, as they are halfway through a renewal, the last good pair is used. The
+// authorities in ca.crt are read only once.
+type Certificates struct {
+	dir         string
+	authorities *x509.CertPool
+	// current is the last pair that was whole and valid.
+	current   atomic.Pointer[tls.Certificate]
+	reloading sync.Mutex
+}
+
+// LoadCertificates opens a certificate directory. It fails unless the certificate is valid now, and
+// is signed by one of the directory's authorities.
+func LoadCertificates(dir string) (*Certificates, error) {
+	c := &Certificates{dir: dir, authorities: x509.NewCertPool()}
+	err := c.readAuthorities()
+	if err == nil {
+		err = c.readPair()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the certificate directory %s is unusable (%w): "+
+			"make one with `meridian cert issue --role gateway`", dir, err)
+	}
+	return c, nil
+}
+
+// CoordinatorTLS returns the configuration for WithTLS. It accepts only members and relays.
+func (c *Certificates) CoordinatorTLS() *tls.Config { return c.configFor("member", "relay") }
+
+// StorageNodeTLS returns the configuration for calling the replicas of a Route. It accepts only
+// storage nodes, so a relay that invents a route cannot pose as the node that the route names.
+func (c *Certificates) StorageNodeTLS() *tls.Config { return c.configFor("store") }
+
+// configFor accepts servers that have one of the roles. A certificate's role is its one
+// organizational unit.
+func (c *Certificates) configFor(roles ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		RootCAs:    c.authorities,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.latestPair(), nil
+		},
+		// This runs after crypto/tls has checked the signature and the host name.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			subject := state.PeerCertificates[0].Subject
+			units := subject.OrganizationalUnit
+			if len(units) == 1 && slices.Contains(roles, units[0]) {
+				return nil
+			}
+			return &tls.CertificateVerificationError{
+				UnverifiedCertificates: state.PeerCertificates,
+				Err: fmt.Errorf("%q has the role %v, and not one of %v: check the address",
+					subject.CommonName, units, roles),
+			}
+		},
+	}
+}
+
+// latestPair lets only one handshake at a time read the files, so a disk that hangs holds up that
+// handshake and no other.
+func (c *Certificates) latestPair() *tls.Certificate {
+	if c.reloading.TryLock() {
+		defer c.reloading.Unlock()
+		_ = c.readPair() // After an error, the previous pair stays in use.
+	}
+	return c.current.Load()
+}
+
+func (c *Certificates) readAuthorities() error {
+	encoded, err := os.ReadFile(filepath.Join(c.dir, "ca.crt"))
+	if err != nil {
+		return err
+	}
+	if !c.authorities.AppendCertsFromPEM(encoded) {
+		return errors.New("ca.crt holds no certificate")
+	}
+	return nil
+}
+
+// readPair replaces the current pair, if the one in the directory is valid.
+func (c *Certificates) readPair() error {
+	pair, err := tls.LoadX509KeyPair(
+		filepath.Join(c.dir, "tls.crt"), filepath.Join(c.dir, "tls.key"))
+	if err != nil {
+		return err
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(pair.Certificate...))
+	if err != nil {
+		return err
+	}
+	options := x509.VerifyOptions{
+		Roots:         c.authorities,
+		Intermediates: x509.NewCertPool(),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return err
+	}
+	c.current.Store(&pair)
+	return nil
+}

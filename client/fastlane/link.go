@@ -1,0 +1,177 @@
+package fastlane
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// Caller holds the settings and callbacks that all the links of one gateway, or of one frontend
+// that polls the members, have in common.
+type Caller struct {
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Frontend is the caller's own address if it is a frontend, and is empty for a gateway.
+	Frontend string
+	// MaxBackoff bounds the random pause before each new attempt to connect. Even the first pause
+	// is drawn from all of that range. Thousands of gateways lose a frontend together, and their
+	// handshakes must not all come just when the other frontends have taken on its load.
+	MaxBackoff time.Duration
+	// Ping sends a datagram from the socket on which the caller reads answers. If it is nil, the
+	// sessions use only their connections.
+	Ping func(datagram []byte, to netip.AddrPort)
+	// CheckCluster is given the cluster ID in each Welcome. An error refuses that frontend.
+	CheckCluster func(cluster uint64) error
+	// Receive takes the frames that come over a connection.
+	Receive func(*Link, Frame)
+	// Changed is called with nil when a session opens, and with the reason when one ends or fails
+	// to open.
+	Changed func(*Link, error)
+}
+
+// Link keeps a session with one frontend, and opens another whenever that ends.
+type Link struct {
+	Addr    string
+	caller  *Caller
+	close   context.CancelFunc
+	session atomic.Pointer[CallerSession]
+	failed  atomic.Bool
+}
+
+// CallerSession is the caller's end of one session, with what it has learned about the path.
+type CallerSession struct {
+	*Session
+	// To is where the session's datagrams are sent.
+	To netip.AddrPort
+	// LocalHost is the caller's own address on this session.
+	LocalHost string
+	// Path is used only by gateways, which guard it with their own lock.
+	Path Path
+	Transport
+	// unanswered counts the Check frames that have been sent since the last Roster came.
+	unanswered atomic.Int32
+	// pings is the serial of the last Ping, and ping is the buffer for it.
+	pings uint64
+	ping  Packet
+}
+
+// maxUnanswered is how many Check frames in a row may go unanswered before the session is ended.
+const maxUnanswered = 4
+
+// Link starts to connect, and goes on until the context ends or the link is closed.
+func (c *Caller) Link(ctx context.Context, addr string) *Link {
+	ctx, cancel := context.WithCancel(ctx)
+	l := &Link{Addr: addr, caller: c, close: cancel}
+	go l.keep(ctx)
+	return l
+}
+
+// Close ends the link.
+func (l *Link) Close() { l.close() }
+
+// Session returns the present session, or nil while the link is down.
+func (l *Link) Session() *CallerSession { return l.session.Load() }
+
+// Failed says whether the link is down after a failure. It is false during the first attempt.
+func (l *Link) Failed() bool { return l.failed.Load() }
+
+// keep opens one session after another, until the context ends.
+func (l *Link) keep(ctx context.Context) {
+	for failures := 0; ; failures = min(failures+1, 2) {
+		// The time for a handshake doubles from 1 s to 4 s. With a fixed limit, a frontend that is
+		// slowed by a storm of handshakes might finish none of them in time.
+		err := l.run(ctx, time.Second<<failures)
+		if l.session.Swap(nil) != nil {
+			failures = 0
+		}
+		l.failed.Store(true)
+		l.caller.Changed(l, err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rand.N(l.caller.MaxBackoff)):
+		}
+	}
+}
+
+// run opens one session, and reads its connection until it fails. It always returns an error.
+func (l *Link) run(ctx context.Context, handshakeTime time.Duration) error {
+	handshake, cancel := context.WithTimeout(ctx, handshakeTime)
+	defer cancel()
+	conn, err := l.caller.Dial(handshake, l.Addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	_ = conn.SetDeadline(time.Now().Add(handshakeTime))
+	began := time.Now()
+	session, cluster, err := open(conn, l.caller.Frontend)
+	if err == nil {
+		err = l.caller.CheckCluster(cluster)
+	}
+	if err != nil {
+		return err
+	}
+	_ = conn.SetDeadline(time.Time{})
+
+	current := &CallerSession{Session: session}
+	if l.caller.Frontend == "" {
+		current.minSilence = gatewaySilentAfter
+	}
+	current.Path.seed(time.Since(began))
+	current.To, _ = netip.ParseAddrPort(conn.RemoteAddr().String())
+	current.LocalHost, _, _ = net.SplitHostPort(conn.LocalAddr().String())
+	l.session.Store(current)
+	l.failed.Store(false)
+	current.sendPing(l.caller, new(Packet), 0)
+	l.caller.Changed(l, nil)
+	for {
+		f, err := session.Read()
+		if err != nil {
+			return err
+		}
+		if f.Kind == Roster {
+			current.unanswered.Store(0)
+		} else {
+			current.AnsweredByConnection()
+		}
+		l.caller.Receive(l, f)
+	}
+}
+
+// Check asks for the roster, and ends a session that has stopped answering. It also sends a Ping if
+// datagrams may be blocked. Call it periodically, from one goroutine at a time. A frontend passes
+// its own roster entry as the announcement, and a gateway passes nil.
+func (l *Link) Check(announcement []byte) {
+	current := l.Session()
+	if current == nil {
+		return
+	}
+	if current.unanswered.Add(1) > maxUnanswered {
+		current.End()
+		return
+	}
+	current.Send(Frame{Kind: Check, Body: announcement})
+	if current.NeedsPing() {
+		current.pings++
+		current.sendPing(l.caller, &current.ping, current.pings)
+	}
+}
+
+func (s *CallerSession) sendPing(c *Caller, p *Packet, serial uint64) {
+	if c.Ping != nil {
+		c.Ping(s.Seal(p, Frame{Kind: Ping, Serial: serial}), s.To)
+	}
+}
+
+// Open is like Session.Open, and also notes that datagrams get through.
+func (s *CallerSession) Open(p *Packet, f *Frame) bool {
+	if !s.Session.Open(p, f) {
+		return false
+	}
+	s.HeardDatagram()
+	return true
+}

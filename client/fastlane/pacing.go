@@ -1,0 +1,169 @@
+package fastlane
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerline/meridian/client/proof"
+)
+
+// Features is a set of bits for the optional parts of the protocol. It travels in the serial of the
+// Welcome, which older frontends leave zero and older gateways ignore.
+type Features uint64
+
+// FeaturePacing says that the frontend takes an Ask with a queueing delay, and answers it with an
+// interval.
+const FeaturePacing Features = 1 << 0
+
+// MaxInterval is the longest pause between two batches that a frontend may demand of a gateway.
+const MaxInterval = 250 * time.Millisecond
+
+// NoDelay stands for a queueing delay that is not known.
+const NoDelay = (1<<32 - 1) * time.Microsecond
+
+// Request is the body of an Ask or a Poll.
+type Request struct {
+	Count uint32
+	// Paced says that the gateway obeys intervals.
+	Paced bool
+	// Delay is how long the gateway's last batch and its answer spent in queues, or NoDelay.
+	Delay time.Duration
+	// Claims ask for proofs (see package proof). Their counts add up to Count. An Ask has one at
+	// most.
+	Claims []byte
+}
+
+// Request reads the body of an Ask, a Poll or a Detour, and reports whether it is well formed. For
+// a Detour, Count is the whole DetourWord.
+func (f Frame) Request() (Request, bool) {
+	if f.Kind == Ask && (len(f.Body) == 8 || len(f.Body) == 8+proof.ClaimSize) {
+		r := Request{Count: le.Uint32(f.Body), Paced: true, Delay: micros(f.Body[4:])}
+		r.Claims = f.Body[8:]
+		return r, len(r.Claims) == 0 || proof.AddsUp(r.Claims, r.Count)
+	}
+	if f.Kind != Ask && len(f.Body) > 4 {
+		r := Request{Count: le.Uint32(f.Body), Delay: NoDelay, Claims: f.Body[4:]}
+		count := r.Count
+		if f.Kind == Detour {
+			count, _, _ = SplitDetourWord(count)
+		}
+		return r, proof.AddsUp(r.Claims, count)
+	}
+	count, ok := f.Count()
+	return Request{Count: count, Delay: NoDelay}, ok
+}
+
+// Reply is the body of an Answer. Only the answer to a paced request has more than Last.
+type Reply struct {
+	Last uint64
+	// Interval is the least time from this batch to the gateway's next.
+	Interval time.Duration
+	// Held is how long the frontend had the batch, most of which is the wait for its quorum check.
+	Held time.Duration
+	// Proof is for a request that had a claim.
+	Proof []byte
+}
+
+// Append encodes the reply.
+func (r Reply) Append(b []byte, paced bool) []byte {
+	b = le.AppendUint64(b, r.Last)
+	if !paced {
+		return b
+	}
+	b = appendMicros(b, r.Interval)
+	b = appendMicros(b, r.Held)
+	return append(b, r.Proof...)
+}
+
+// Reply reads the body of an Answer.
+func (f Frame) Reply() (Reply, bool) {
+	if len(f.Body) < 16 {
+		last, ok := f.Number()
+		return Reply{Last: last}, ok
+	}
+	interval := min(micros(f.Body[8:]), MaxInterval)
+	held := micros(f.Body[12:])
+	return Reply{Last: le.Uint64(f.Body), Interval: interval, Held: held, Proof: f.Body[16:]}, true
+}
+
+func micros(b []byte) time.Duration { return time.Duration(le.Uint32(b)) * time.Microsecond }
+
+func appendMicros(b []byte, d time.Duration) []byte {
+	return le.AppendUint32(b, uint32(min(max(d.Microseconds(), 0), 1<<32-1)))
+}
+
+// AppendAsk encodes the body of an Ask, in the form that this session's frontend understands.
+func (s *CallerSession) AppendAsk(b []byte, count uint32) []byte {
+	b = le.AppendUint32(b, count)
+	if s.Features&FeaturePacing == 0 {
+		return b
+	}
+	return appendMicros(b, s.Path.Report())
+}
+
+// The minimum round trip is remembered for one to two windows. Each lasts for at least pathWindow,
+// and for at least windowSamples round trips. A path that has really become longer looks congested
+// for that long.
+const (
+	pathWindow    = time.Second
+	windowSamples = 8
+)
+
+// Path measures the queueing delay between a gateway and one frontend, as LEDBAT does: whatever a
+// round trip takes beyond the recent minimum was spent in a queue. That finds queues which the
+// frontend cannot see, in its network card or in a tunnel. It is not safe for concurrent use.
+type Path struct {
+	// least holds the least round trips of the present window and of the one before.
+	least    [2]time.Duration
+	windowAt time.Duration
+	samples  int
+	latest   time.Duration
+	// unreported says that no Ask has carried the delay of the latest round trip yet.
+	unreported bool
+}
+
+// seed takes the round trip of the handshake as a first minimum, because the first batches may all
+// meet a queue.
+func (p *Path) seed(took time.Duration) { p.least[1] = took }
+
+// Measure takes a round trip, less the time for which the frontend held the batch.
+func (p *Path) Measure(now, took time.Duration) {
+	p.latest = max(took, 1)
+	p.unreported = true
+	p.samples++
+	if p.windowAt == 0 {
+		p.least[0] = p.latest
+		p.least[1] = cmp.Or(p.least[1], p.latest)
+		p.windowAt = now
+	} else if now-p.windowAt > pathWindow && p.samples > windowSamples {
+		p.samples = 0
+		p.least = [2]time.Duration{p.latest, p.least[0]}
+		p.windowAt = now
+	}
+	p.least[0] = min(p.least[0], p.latest)
+}
+
+// Delay is the queueing delay of the latest round trip. A long path seldom achieves its minimum
+// even when it is idle, so only what exceeds 1.25 times the minimum counts.
+func (p *Path) Delay() time.Duration {
+	least := min(p.least[0], p.least[1])
+	return max(p.latest-least-least/4, 0)
+}
+
+// Report returns Delay once for each measured round trip, and NoDelay otherwise. Retries have no
+// new measurement, and they are most of the messages just when the queue is longest. If they
+// repeated an old figure, they would outweigh the fresh ones.
+func (p *Path) Report() time.Duration {
+	if !p.unreported {
+		return NoDelay
+	}
+	p.unreported = false
+	return p.Delay()
+}
+
+// Gap is the least time from sending the latest batch to sending the next. It adds the queueing
+// delay, so that the interval counts from when the batch left the queue. Gateways that once asked
+// together then come back as evenly spaced as they were served, as with TCP's ACK clock.
+func (p *Path) Gap(interval time.Duration) time.Duration {
+	return interval + min(p.Delay(), interval)
+}

@@ -1,0 +1,41 @@
+package fastlane
+
+import (
+	"bytes"
+	"errors"
+	"io"
+)
+
+// ErrTLSRequired means that a caller without TLS has reached a port that demands it.
+var ErrTLSRequired = errors.New(
+	"the cluster uses mutual TLS, and this caller does not: give it a certificate directory")
+
+const (
+	// A port that cannot serve a caller refuses it in plaintext HTTP, whatever the caller spoke.
+	httpRefusalStart = "HTTP/"
+	maxRefusalBytes  = 1 << 10
+	// demandsTLS is in that refusal if the port has TLS and the caller has not.
+	demandsTLS = "this cluster uses mutual TLS"
+)
+
+// DemandsTLS says whether a plaintext HTTP answer is that of a port which demands TLS.
+func DemandsTLS(answer []byte) bool { return bytes.Contains(answer, []byte(demandsTLS)) }
+
+// IsHTTPRefusal says whether the first five bytes from a port begin an HTTP answer. No frame begins
+// like that, because its third byte is the version.
+func IsHTTPRefusal(start []byte) bool { return string(start) == httpRefusalStart }
+
+// explainRefusal is for a caller whose Hello got no Welcome. It returns ErrTLSRequired if that is
+// the reason, and otherwise the given error. It reads the rest of an HTTP answer, until the port
+// closes the connection or the handshake's deadline passes.
+func (s *Session) explainRefusal(failure error) error {
+	start, _ := s.reader.Peek(min(s.reader.Buffered(), len(httpRefusalStart)))
+	if stateOf(s.conn) != nil || !IsHTTPRefusal(start) {
+		return failure
+	}
+	answer, _ := io.ReadAll(io.LimitReader(s.reader, maxRefusalBytes))
+	if DemandsTLS(answer) {
+		return ErrTLSRequired
+	}
+	return failure
+}

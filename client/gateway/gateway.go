@@ -1,0 +1,331 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+// ReviewEvery is how often the owner must call Review.
+const ReviewEvery = time.Second
+
+// policy leaves the time of each retry to the hedger, through SetTimeout. So MinRetry only caps how
+// far one stall can raise the queue's estimate of the round trip.
+var policy = batch.Policy{
+	Capacity:   1 << 17,
+	InFlight:   1,
+	MinRetry:   12 * time.Millisecond,
+	Stride:     10 * time.Millisecond,
+	FineStride: 1250 * time.Microsecond,
+	Paced:      true,
+}
+
+// Network is the I/O that a Gateway's owner does for it. No method may block, or call the Gateway.
+type Network interface {
+	// Connect keeps a session with a frontend until Disconnect. The owner reports each change of
+	// that session with Gateway.Up or Gateway.Down.
+	Connect(*Frontend)
+	Disconnect(*Frontend)
+	// Ask sends a batch, which may be lost.
+	Ask(*Frontend, batch.Batch)
+	// SuspectLoss says that datagrams to a frontend may have been blocked since some time. The next
+	// retry to it should therefore go over TCP as well.
+	SuspectLoss(f *Frontend, since time.Duration)
+	// Check asks for the roster, which also keeps the session alive.
+	Check(*Frontend)
+}
+
+// Config describes a gateway.
+type Config struct {
+	Network Network
+	// Seeds are the addresses to start from. If Pinned, no others are used, and the first is
+	// preferred.
+	Seeds  []string
+	Pinned bool
+	// RandomSeed must differ between gateways, or they would all move together.
+	RandomSeed uint64
+	// MinRetry, if set, is the least time before any retry. Tests use it to rule retries out.
+	MinRetry time.Duration
+}
+
+// Stats are totals since the gateway began.
+type Stats struct {
+	// Batches counts first attempts. Retries and Races count the extra messages of each kind.
+	Batches, Retries, Races uint64
+	// Moves counts the changes of the current frontend.
+	Moves uint64
+}
+
+// Gateway holds the requests of one client, each of which is a T. It is not safe for concurrent
+// use. Call Tick after every other method, and at the time that Tick returns.
+type Gateway[T any] struct {
+	config Config
+	queue  *batch.Queue[T]
+	hedger hedger
+	choice choice
+	stats  Stats
+
+	// floors holds, for each open batch, the highest timestamp that had been received before it was
+	// sent. An answer that is not above that would break P1. It may be below highest, because
+	// answers can overtake each other.
+	floors  [batch.Window]timestamp.Timestamp
+	highest timestamp.Timestamp
+	// retries counts the retries since the last answer. askedAt is when the last first attempt was
+	// sent.
+	retries int
+	askedAt time.Duration
+	// triedConnection says that the current frontend has had the retry that also goes over TCP.
+	triedConnection bool
+	// extraSentAt is when the last retry or race left.
+	extraSentAt time.Duration
+}
+
+// New starts to connect to the seeds.
+func New[T any](config Config) *Gateway[T] {
+	g := &Gateway[T]{config: config, queue: batch.New[T](policy), hedger: newHedger()}
+	random := rand.New(rand.NewPCG(config.RandomSeed, 0))
+	g.choice.random = random
+	g.choice.roster = newRoster(config.Seeds, config.Pinned)
+	g.choice.sessions = newSessions(config.Network, &g.choice.roster, random)
+	g.choice.sessions.connectSeedsAndMembers(0)
+	return g
+}
+
+// Add queues a request, and returns its position. It reports false if too many are waiting.
+func (g *Gateway[T]) Add(now time.Duration, who T) (uint64, bool) {
+	return g.queue.Add(now, 1, who)
+}
+
+// AddMany is Add for 1 to timestamp.MaxCount consecutive timestamps. Answer gives such a request
+// the last of them.
+func (g *Gateway[T]) AddMany(now time.Duration, count uint32, who T) (uint64, bool) {
+	return g.queue.Add(now, count, who)
+}
+
+// Remove withdraws a request, and reports whether it was still waiting.
+func (g *Gateway[T]) Remove(position uint64) bool { return g.queue.Remove(position) }
+
+// RemoveAll withdraws every request.
+func (g *Gateway[T]) RemoveAll(removed func(who *T)) { g.queue.Expire(1<<62, removed) }
+
+// Tick sends the batches and retries that are due. If mustWake is true, call it again at wakeAt.
+func (g *Gateway[T]) Tick(now time.Duration) (wakeAt time.Duration, mustWake bool) {
+	for {
+		b, due := g.queue.Next(now)
+		if !due {
+			return g.queue.WakeAt()
+		}
+		g.floors[b.Serial%batch.Window] = g.highest
+		g.retries = b.Retries
+		if b.Retries == 0 {
+			g.ask(now, b)
+		} else {
+			g.retry(now, b)
+		}
+		timeout := g.hedger.timeout(now, g.retries, now-g.askedAt, g.choice.waits.recent)
+		g.queue.SetTimeout(max(timeout, g.config.MinRetry))
+	}
+}
+
+// ask sends a first attempt to the current frontend, and perhaps races another against it.
+func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
+	g.askedAt = now
+	g.triedConnection = false
+	if g.choice.current == nil {
+		return
+	}
+	g.stats.Batches++
+	g.choice.batches++
+	g.hedger.earn()
+	g.send(now, g.choice.current, b)
+	rival := g.choice.startRace(now, b.Serial, g.hedger.tokens)
+	if rival != nil {
+		g.stats.Races++
+		g.extraSentAt = now
+		g.hedger.spend()
+		g.send(now, rival, b)
+	}
+}
+
+// retry sends a late batch to the frontend whose turn it is.
+func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
+	if now-g.askedAt > stalledAfter {
+		g.choice.sessions.widen(now)
+	}
+	standby := g.choice.current
+	// If two standbys have not answered either, and an election would be over by now, all our
+	// datagrams may be blocked. The current frontend then gets one retry that also goes over TCP.
+	mayBeBlocked := b.Retries > 2 && now-g.askedAt >= connectionAfter
+	if standby != nil && mayBeBlocked && !g.triedConnection {
+		g.triedConnection = true
+		g.config.Network.SuspectLoss(standby, g.askedAt)
+	} else {
+		standby = g.choice.standby(b.Retries)
+	}
+	if standby != nil {
+		g.stats.Retries++
+		g.extraSentAt = now
+		g.hedger.spend()
+		g.send(now, standby, b)
+	}
+}
+
+func (g *Gateway[T]) send(now time.Duration, to *Frontend, b batch.Batch) {
+	lost := to.sent.note(now, b)
+	if lost && to == g.choice.current {
+		g.hedger.lossyUntil = now + lossMemory
+	}
+	g.config.Network.Ask(to, b)
+}
+
+// Answer is a frontend's answer to a batch.
+type Answer struct {
+	Serial uint64
+	// Last is the last of the batch's timestamps.
+	Last timestamp.Timestamp
+	// Interval is the least time to the next batch, and Held is how long the frontend had this
+	// one. Older frontends leave both zero.
+	Interval, Held time.Duration
+}
+
+// Outcome is what came of an answer.
+type Outcome struct {
+	// RoundTrip is zero for a duplicate, and for an answer that is too late to be recognised.
+	RoundTrip time.Duration
+	// Wait is that of the oldest request that was served, and Retries were sent meanwhile.
+	Wait    time.Duration
+	Retries int
+	// WentBack says that the timestamps are not above one received before, and must not be used.
+	WentBack bool
+	// More says that another answer may have arrived already. If it is false, the owner can save
+	// the system call that would look for one.
+	More bool
+}
+
+// Awaits says whether an answer to a batch would serve any request.
+func (g *Gateway[T]) Awaits(serial uint64) bool { return g.queue.IsOpen(serial) }
+
+// Answer takes an answer, and calls give for each of its requests that still waits. The owner must
+// check Outcome.WentBack before it lets anyone use those timestamps.
+func (g *Gateway[T]) Answer(
+	now time.Duration, from *Frontend, answer Answer, give func(who *T, ts timestamp.Timestamp),
+) Outcome {
+	outcome := Outcome{Retries: g.retries, More: true}
+	useful := g.queue.IsOpen(answer.Serial)
+	sent, known := from.sent.take(answer.Serial)
+	if known {
+		outcome.RoundTrip = max(now-sent.at, 1)
+		g.learn(now, from, sent, answer, useful)
+	}
+	if !useful {
+		return outcome
+	}
+	g.retries = 0
+	count := timestamp.Timestamp(g.queue.Count(answer.Serial))
+	outcome.WentBack = answer.Last < g.floors[answer.Serial%batch.Window]+count
+	if !outcome.WentBack {
+		g.highest = max(g.highest, answer.Last)
+	}
+	outcome.Wait = g.queue.Answer(now, answer.Serial, answer.Last, give)
+	_, awaitingAnswer := g.queue.RetryAt()
+	outcome.More = awaitingAnswer || now < g.extraSentAt+maxHedgeDelay
+	return outcome
+}
+
+// learn takes what an answer shows about its frontend. An answer is useful if it serves some
+// request. If it does not, another frontend has answered first.
+func (g *Gateway[T]) learn(
+	now time.Duration, from *Frontend, sent sentBatch, answer Answer, useful bool,
+) {
+	c := &g.choice
+	roundTrip := now - sent.at
+	// A request first waits for its batch to be sent, for up to the longer of the round trip and
+	// the interval, and then for a round trip. The cost by which frontends are compared is half of
+	// that longest wait, so without pacing it is just the round trip.
+	cost := max((roundTrip+max(roundTrip, answer.Interval))/2, 1)
+	if from == c.current && !sent.retry {
+		g.hedger.notePause(roundTrip, !useful)
+		// A hedge was needless if this answer came first after all. It also counts as needless if
+		// the frontend is saturated, because it then only moved load to another that probably is
+		// too.
+		g.hedger.measure(roundTrip, useful || answer.Interval > 0)
+		if answer.Interval > 0 {
+			g.hedger.pacedUntil = now + pacedMemory
+		}
+		c.waits.measure(cost, roundTrip-answer.Held)
+		c.waits.held.note(now, min(answer.Held, roundTrip))
+	}
+	c.race.record(from, sent.serial, cost)
+	c.settleRace(now)
+	switch {
+	case from == c.current && useful:
+		c.answeredInTime()
+	case from == c.failedOverFrom && sent.at <= c.failedOverAt:
+		c.failBack()
+	case from != c.current && useful && sent.retry && g.retries > 0:
+		c.overtakenBy(now, from)
+	}
+}
+
+// Pace sets the least time from the last batch to the next. Call it after each answer from a
+// frontend that offers pacing. It is ignored for a standby, which gets only retries and races.
+func (g *Gateway[T]) Pace(by *Frontend, gap time.Duration) {
+	if by == g.choice.current {
+		g.queue.Pace(gap)
+		g.queue.SetLeastHeld(g.choice.waits.held.least())
+	}
+}
+
+// Up says that a session has opened.
+func (g *Gateway[T]) Up(f *Frontend) {
+	f.state = up
+	f.everUp = true
+	g.choice.roster.rank()
+	if g.choice.current == nil {
+		g.choice.moveTo(f)
+		g.queue.Restart()
+	}
+	g.choice.takeFirstChoice()
+}
+
+// Down says that a session has ended, or could not be opened.
+func (g *Gateway[T]) Down(now time.Duration, f *Frontend) {
+	f.state = failed
+	g.choice.roster.rank()
+	wasCurrent := f == g.choice.current
+	g.choice.sessionEnded(now, f)
+	if wasCurrent {
+		g.queue.Restart() // Whatever was sent on that session will not be answered.
+	}
+}
+
+// TakeRoster takes a frontend's list of all frontends.
+func (g *Gateway[T]) TakeRoster(now time.Duration, listings []Listing) {
+	c := &g.choice
+	namesLeader := c.roster.merge(now, listings)
+	if namesLeader && c.current != nil && (c.balanceDue || !c.madeFirstChoice) {
+		c.balanceDue = false
+		c.balance(now)
+		c.maintainSessions(now)
+	}
+}
+
+// Review does the periodic work: it opens and closes sessions, and keeps them alive. The owner
+// calls it every ReviewEvery, starting at a random time.
+func (g *Gateway[T]) Review(now time.Duration) {
+	_, waiting := g.queue.RetryAt()
+	g.choice.sessions.stalled = waiting && g.retries > 0 && now-g.askedAt > stalledAfter
+	g.choice.review(now)
+}
+
+// Current is the frontend that batches go to, or nil while no session is up.
+func (g *Gateway[T]) Current() *Frontend { return g.choice.current }
+
+// Stats returns the totals.
+func (g *Gateway[T]) Stats() Stats {
+	stats := g.stats
+	stats.Moves = g.choice.moves
+	return stats
+}

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Any member or relay answers a lookup of a route. It passes the lookup to the leader, and holds it
+// through an election. So the Router need not track the leader, but it must still cope with a
+// frontend that is itself slow or dead, and with a bad link to it. Waiting for a timeout would cost
+// seconds. Instead a late lookup is also sent to the next address (a hedged request), and the first
+// answer wins.
+
+const (
+	// minHedgeDelay is the least wait before a hedge. With three hedges, a lookup is still
+	// answered within 100 ms.
+	minHedgeDelay = 15 * time.Millisecond
+	// Where answers usually take longer, a hedge still leaves after maxHedgeDelay, since the leader
+	// may have become slow only lately. Such early hedges add load, so a token bucket limits them:
+	// each lookup earns one token, and each early hedge costs earlyHedgeCost.
+	maxHedgeDelay  = 25 * time.Millisecond
+	earlyHedgeCost = 10
+	maxTokens      = 128 * earlyHedgeCost
+	// At most maxPendingPerAddr lookups of one key wait at one address. Each has a connection of
+	// its own, which helps when the earlier ones are waiting for TCP to retransmit.
+	maxPendingPerAddr = 3
+	// lookupTimeout is above the 2 s for which a frontend holds a lookup while there is no leader.
+	lookupTimeout = 4 * time.Second
+	// connectTimeout keeps dials to an unreachable host from using up its connections for minutes.
+	connectTimeout = 2 * time.Second
+	// leaderRetryInterval is how often a Router that goes through a follower tries the leader.
+	leaderRetryInterval = time.Second
+	// A relay that invents routes answers faster than any member, and so would win every lookup.
+	// For distrustFor after a relay's route has proved stale, relays' answers are therefore held
+	// back for memberHeadStart.
+	distrustFor     = time.Second
+	memberHeadStart = 100 * time.Millisecond
+)
+
+// lookupOrder is what a Router has learned from its lookups about whom to ask, and when to hedge.
+type lookupOrder struct {
+	mu sync.Mutex
+	// first is the address that gave the last answer.
+	first string
+	// leader is where first passed that lookup on to. It is empty if first is the leader.
+	leader        string
+	leaderTriedAt time.Time
+	// distrustedAt is when a relay's route last proved stale.
+	distrustedAt time.Time
+	// usualWait is an EWMA of how long answers take. Hedges wait twice as long, so they stop when
+	// the leader itself is overloaded.
+	usualWait time.Duration
+	// spent is how many tokens the bucket for early hedges is short of full.
+	spent int
+}
+
+// plan returns the addresses in the order in which to ask them, and the wait before each hedge.
+func (p *lookupOrder) plan(known []string) (order []string, hedgeDelay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.leader != "" && time.Since(p.leaderTriedAt) > leaderRetryInterval {
+		p.leaderTriedAt = time.Now()
+		order = append(order, p.leader)
+	}
+	for _, addr := range append([]string{p.first}, known...) {
+		if !slices.Contains(order, addr) {
+			order = append(order, addr)
+		}
+	}
+	p.spent = max(p.spent-1, 0)
+	hedgeDelay = max(minHedgeDelay, 2*p.usualWait)
+	cost := earlyHedgeCost * (len(order) - 1)
+	if hedgeDelay > maxHedgeDelay && p.spent+cost <= maxTokens {
+		p.spent += cost
+		hedgeDelay = maxHedgeDelay
+	}
+	return order, hedgeDelay
+}
+
+// learn takes the answer that won a lookup.
+func (p *lookupOrder) learn(answer lookupResult) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.first = answer.addr
+	p.leader = answer.leader
+	// A lookup that was held through an election says little about the next one, so the sample is
+	// capped.
+	sample := min(answer.took, 2*max(p.usualWait, minHedgeDelay))
+	p.usualWait += (sample - p.usualWait) / 16
+}
+
+func (p *lookupOrder) distrustRelays() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.distrustedAt = time.Now()
+}
+
+func (p *lookupOrder) distrustsRelays() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.distrustedAt) < distrustFor
+}
+
+// namedLeader returns the last known leader, or else the address that is asked first.
+func (p *lookupOrder) namedLeader() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.leader != "" {
+		return p.leader
+	}
+	return p.first
+}
+
+type lookupResult struct {
+	addr, leader string
+	route        *Route
+	took         time.Duration
+	err          error
+}
+
+// fetch asks one address after another, without giving up on the earlier ones, and returns the
+// first route that comes. It moves on when the hedge delay has passed, or when a lookup fails.
+func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	key = slices.Clone(key) // The losing lookups outlive this call.
+	order, hedgeDelay := r.lookupOrder.plan(r.addrs())
+	results := make(chan lookupResult)
+	pending := map[string]int{}
+	next := time.NewTimer(0)
+	defer next.Stop()
+	var pause time.Duration
+	var lastErr error
+	trustedSeeds := slices.Clone(r.seeds)
+	mismatches := mismatches{seeds: r.seeds}
+	for turn := 0; ; {
+		select {
+		case <-next.C:
+			addr := order[turn%len(order)]
+			turn++
+			if pending[addr] < maxPendingPerAddr {
+				pending[addr]++
+				go r.lookUp(ctx, addr, key, results)
+			}
+			next.Reset(max(hedgeDelay, pause))
+		case result := <-results:
+			if result.err == nil {
+				r.lookupOrder.learn(result)
+				r.everAnswered.Store(true)
+				return result.route, nil
+			}
+			err := mismatches.note(result.addr, result.err)
+			if err != nil && !r.everAnswered.Load() {
+				return nil, err
+			}
+			var untrusted *tls.CertificateVerificationError
+			if errors.As(result.err, &untrusted) {
+				// One bad certificate may be an impostor's, and must not fail the lookup. If every
+				// seed has one, the configuration is wrong, and retrying would only hide that.
+				isIt := func(seed string) bool { return seed == result.addr }
+				trustedSeeds = slices.DeleteFunc(trustedSeeds, isIt)
+			}
+			if len(trustedSeeds) == 0 || errors.Is(result.err, errForbidden) {
+				return nil, result.err
+			}
+			lastErr = result.err
+			pending[result.addr]--
+			for _, addr := range append(r.addrs(), result.leader) {
+				if addr != "" && !slices.Contains(order, addr) {
+					order = append(order, addr)
+				}
+			}
+			next.Reset(jitter(pause))
+			pause = nextPause(pause)
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no route: %w (last: %v)", ctx.Err(), lastErr)
+		}
+	}
+}
+
+// lookUp makes one of fetch's lookups, and reports its result.
+func (r *Router) lookUp(ctx context.Context, addr string, key []byte, results chan<- lookupResult) {
+	began := time.Now()
+	result := lookupResult{addr: addr}
+	result.route, result.leader, result.err = r.ask(ctx, addr, key)
+	result.took = time.Since(began)
+	isRelayed := result.err == nil && result.route.relayed
+	if isRelayed && len(r.addrs()) > 1 && r.lookupOrder.distrustsRelays() {
+		select {
+		case <-time.After(memberHeadStart):
+		case <-ctx.Done():
+		}
+	}
+	select {
+	case results <- result:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// A Router may answer from its cache for days, and meanwhile every member that it was started with
+// may be replaced. So it keeps one long poll open, which a member answers when the members change.
+
+const (
+	// membersTimeout is longer than the 20 s for which a member holds the poll.
+	membersTimeout = 25 * time.Second
+	// membersPause follows a poll that brought nothing new, or a round in which every address
+	// failed.
+	membersPause    = 250 * time.Millisecond
+	maxMembersBytes = 8 << 10
+)
+
+// addrs returns the members' latest known addresses, and then the seeds that are not among them.
+func (r *Router) addrs() []string {
+	addrs := slices.Clone(*r.members.Load())
+	for _, seed := range r.seeds {
+		if !slices.Contains(addrs, seed) {
+			addrs = append(addrs, seed)
+		}
+	}
+	return addrs
+}
+
+// watchMembers keeps the list of members current until ctx ends.
+func (r *Router) watchMembers(ctx context.Context) {
+	addr := r.seeds[0]
+	untried := r.seeds[1:]
+	for ctx.Err() == nil {
+		known := *r.members.Load()
+		switch members := r.pollMembers(ctx, addr, known); {
+		case members == nil:
+			// This address has failed, so the next one is tried.
+			if len(untried) == 0 {
+				sleep(ctx, membersPause)
+				// A seed may be a relay, which lists no members but has named the leader.
+				untried = append(r.addrs(), r.lookupOrder.namedLeader())
+			}
+			addr = untried[0]
+			untried = untried[1:]
+		case slices.Equal(members, known):
+			untried = slices.Clone(known)
+			sleep(ctx, membersPause)
+		default:
+			// One change of members is often followed by another, so the next poll starts at once.
+			r.members.Store(&members)
+			untried = slices.Clone(members)
+			if !slices.Contains(members, addr) {
+				addr = members[0]
+			}
+		}
+	}
+}
+
+// pollMembers waits until the members differ from the known ones, or the poll times out at the
+// server. It returns nil if the process at addr gives no list, or is a relay and so is not trusted.
+func (r *Router) pollMembers(ctx context.Context, addr string, known []string) []string {
+	ctx, cancel := context.WithTimeout(ctx, membersTimeout)
+	defer cancel()
+	query := url.Values{"known": {strings.Join(known, ",")}}
+	target := r.scheme + "://" + addr + "/route/v1/members?" + query.Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err != nil {
+		return nil
+	}
+	answer, err := r.http.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(answer.Body, maxMembersBytes))
+	if err != nil || answer.StatusCode != http.StatusOK || fastlane.MustProve(answer.TLS) {
+		return nil
+	}
+	members, _ := parseAddrs(strings.Split(string(body), ","))
+	return members
+}

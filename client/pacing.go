@@ -1,0 +1,23 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
+)
+
+// obeyPacing takes the interval that a busy frontend demands between batches, and measures the
+// queueing delay that the next batch will report. The frontend sets its interval from those
+// reports, so that requests wait in the gateways and not in its socket. journal/pacing.md has the
+// design.
+func (c *Client) obeyPacing(
+	now time.Duration, from *gateway.Frontend, reply fastlane.Reply, roundTrip time.Duration,
+) {
+	session := sessionOf(from)
+	if session == nil || roundTrip == 0 || session.Features&fastlane.FeaturePacing == 0 {
+		return
+	}
+	session.Path.Measure(now, roundTrip-reply.Held)
+	c.gateway.Pace(from, session.Path.Gap(reply.Interval))
+}

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// InitPath is the route that founds a cluster.
+const InitPath = "/api/init"
+
+// Founded is the outcome of `meridian init`.
+type Founded struct {
+	// Existed means that the cluster had been founded before, so nothing was changed.
+	Existed bool   `json:"existed"`
+	Cluster uint64 `json:"cluster,string"`
+	Peers   string `json:"peers"`
+}
+
+// FinalizePath is the route that finalizes an upgrade.
+const FinalizePath = "/api/upgrade/finalize"
+
+// Finalized is the outcome of `meridian upgrade finalize`: the group's format level before and
+// after it.
+type Finalized struct {
+	PreviousLevel int `json:"previous_format_level"`
+	Level         int `json:"format_level"`
+}
+
+// Preference names the member that should lead while it is healthy. Empty means that none should.
+type Preference struct {
+	Member string `json:"member"`
+}
+
+// Handover names the member that should lead. Empty leaves the choice to the leader.
+type Handover struct {
+	To string `json:"to"`
+}
+
+// Recover is the request of `meridian recover`. The member that gets it starts a new generation.
+type Recover struct {
+	DryRun bool `json:"dry_run"`
+	// Members and Nodes are addresses to ask, in addition to all those in the members' logs.
+	Members []string `json:"members"`
+	Nodes   []string `json:"nodes"`
+	// Ignored are certificate names or addresses of storage nodes whose answers are to be ignored.
+	Ignored []string `json:"ignored,omitempty"`
+	// GivenUp are nodes that the operator confirms were given up by `meridian range recover`. It is
+	// needed if only one certificate reports that, since that certificate might be stolen.
+	GivenUp []rangemap.NodeID `json:"given_up,omitempty"`
+}
+
+// Revoke names one certificate by its serial number. Without a serial number, it names every
+// certificate with that role and name.
+type Revoke struct {
+	Serial string     `json:"serial,omitempty"`
+	Role   trust.Role `json:"role,omitempty"`
+	Name   string     `json:"name,omitempty"`
+}
+
+// Revocation checks the request, and returns what it revokes.
+func (r Revoke) Revocation() (trust.Revocation, error) {
+	if r.Serial != "" {
+		return trust.RevocationOfSerial(r.Serial)
+	}
+	return trust.RevocationOfHolder(trust.Caller{Role: r.Role, Name: r.Name})
+}

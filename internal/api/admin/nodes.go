@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// Node is a storage node.
+type Node struct {
+	ID     rangemap.NodeID   `json:"id"`
+	Addr   string            `json:"addr"`
+	Labels map[string]string `json:"labels"`
+	// State is "up", or the worst thing that is wrong with the node. Intent is the state that the
+	// operator has asked for, such as draining.
+	State            planner.Cause      `json:"state"`
+	Intent           rangemap.State     `json:"intent"`
+	MaintenanceUntil time.Time          `json:"maintenance_until,omitzero"`
+	Silence          time.Duration      `json:"silence_ns"`
+	Version          string             `json:"version"`
+	Stats            rangemap.NodeStats `json:"stats"`
+	Totals           rangemap.Totals    `json:"totals"`
+}
+
+// Rack names the node's rack, as ZONE/RACK if it has a zone, and is empty if it has no such label.
+func (n Node) Rack() string { return availability.RackOf(n.Labels) }
+
+// ExplainedNode is a node, with the reasons why replicas do or do not move to or from it.
+type ExplainedNode struct {
+	Node
+	Explanation
+	// WaitsFor are the nodes that have yet to verify its disk, and Unheard those it does not hear.
+	WaitsFor []uint64 `json:"waits_for,omitempty"`
+	Unheard  []uint64 `json:"unheard,omitempty"`
+}
+
+// DefaultMaintenance is how long maintenance lasts if it is started through PD's API, which has no
+// way to give a time. `meridian maintenance start` has the same default.
+const DefaultMaintenance = time.Hour
+
+// NodeAction names the nodes to drain, undrain, maintain or remove. The action is atomic: it
+// applies to all of them, or is refused for all.
+type NodeAction struct {
+	Nodes []rangemap.NodeID `json:"nodes"`
+	// For is how long maintenance lasts. Zero ends it.
+	For time.Duration `json:"for_ns,omitempty"`
+}
+
+// GivenUp is the outcome of removing nodes.
+type GivenUp struct {
+	Nodes []rangemap.NodeID `json:"nodes"`
+	// MayReturn lists those Nodes without which some range has no majority. Such a node is taken
+	// back if it is started again with its disk.
+	MayReturn []rangemap.NodeID `json:"may_return,omitempty"`
+}

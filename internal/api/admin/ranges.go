@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// PurgeRequest names the routes to forget, in exactly one of three ways.
+type PurgeRequest struct {
+	Range rangemap.RangeID `json:"range,omitempty"`
+	Key   *keytext.Key     `json:"key,omitempty"`
+	All   bool             `json:"all,omitempty"`
+}
+
+// MaxRanges is the most ranges in one answer. To get the next page, start at the last one's end.
+const MaxRanges = 10_000
+
+// Range is a range whose bounds are written in the key syntax. Start and End shadow the fields of
+// the embedded range, so those are empty after decoding JSON.
+type Range struct {
+	rangemap.Range
+	Start keytext.Key `json:"start"`
+	End   keytext.Key `json:"end"`
+}
+
+// RangeOf copies a range, so that it can be used after the range map's lock is released.
+func RangeOf(r *rangemap.Range) Range {
+	kept := r.Clone()
+	return Range{kept, kept.Start, kept.End}
+}
+
+// ExplainedRange is a range, where it lives, and why it does or does not move.
+type ExplainedRange struct {
+	Range
+	Homes map[rangemap.NodeID]Home `json:"homes"`
+	Explanation
+	Availability availability.Availability `json:"availability"`
+	// Rejection says why a recent report of this range was rejected, if one was.
+	Rejection string `json:"rejection,omitempty"`
+}
+
+// Home is the storage node that holds a replica.
+type Home struct {
+	Addr   string            `json:"addr"`
+	Labels map[string]string `json:"labels"`
+	State  planner.Cause     `json:"state"`
+}
+
+// RangeRecovery answers one attempt of `meridian range recover`. The caller repeats its request
+// until Done is set.
+type RangeRecovery struct {
+	Lost  []rangemap.NodeID `json:"lost_nodes"`
+	Spans []DeadSpan        `json:"spans"`
+	// GaveUp says that this attempt has given the Lost nodes up for good, and done nothing else.
+	GaveUp bool `json:"gave_up"`
+	// Rebuilt says that this attempt has made new ranges of the Spans.
+	Rebuilt bool `json:"rebuilt"`
+	Done    bool `json:"done"`
+}
+
+// DeadSpan is a span of keys that has no majority, and may have lost its last writes.
+type DeadSpan struct {
+	Start keytext.Key `json:"start"`
+	End   keytext.Key `json:"end"`
+	// Node and Range name the best surviving replica, and are 0 if the keys begin empty.
+	Node    rangemap.NodeID  `json:"node"`
+	Range   rangemap.RangeID `json:"range"`
+	Learner bool             `json:"learner"`
+	// Behind means that this replica is known to have lagged.
+	Behind bool `json:"behind"`
+	// TotalLoss means that there is no evidence that any current replica is left.
+	TotalLoss bool `json:"total_loss"`
+}
+
+// Takeover is a new leader's progress in bringing its range map up to date. A range is fresh once
+// it has been reported or confirmed in this term. Unlike a census, a Takeover costs the same
+// however many ranges there are.
+type Takeover struct {
+	Ranges      int `json:"ranges"`
+	FreshRanges int `json:"fresh_ranges"`
+	// Reports counts the ranges that were reported in full in this term.
+	Reports uint64 `json:"reports"`
+	// Complete means that enough ranges are fresh for balancing to run. CompleteFor is how long
+	// that has been so.
+	Complete    bool          `json:"complete"`
+	CompleteFor time.Duration `json:"complete_for_ns"`
+	LeadingFor  time.Duration `json:"leading_for_ns"`
+	// Warming counts the members that have just started, and are still loading their routes.
+	Warming int `json:"warming_members"`
+}

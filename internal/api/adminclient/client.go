@@ -1,0 +1,142 @@
+// Package adminclient calls a cluster's admin API. It finds a member that answers, and retries a
+// call across a change of leader wherever repeating the call can do no harm.
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// findTimeout bounds the search for a member that answers.
+	findTimeout = 5 * time.Second
+	// leaderGrace is how long we wait for a member that knows a leader, once one that knows none
+	// has answered.
+	leaderGrace = 300 * time.Millisecond
+	// repeatFor is how long a call is retried across changes of leader. It outlasts the few
+	// elections in a row that can happen before the members' failure detector backs off.
+	repeatFor = 5 * time.Second
+)
+
+// Client calls the API of a cluster. An error that comes from the cluster is an *httpjson.Error.
+type Client struct {
+	addrs     []string
+	transport *http.Transport
+}
+
+// New returns a client of the members at addrs, any of which may be down.
+func New(addrs []string, dialer port.Dialer) *Client {
+	dialer.Expect = []trust.Role{trust.Member}
+	return &Client{addrs, dialer.HTTP()}
+}
+
+// Get reads a path into answer. It retries across a change of leader.
+func (c *Client) Get(ctx context.Context, path string, answer any) error {
+	return ThroughLeaderChanges(ctx, func() error {
+		return c.call(ctx, http.MethodGet, path, nil, answer)
+	})
+}
+
+// idempotentActions set a state, so doing one twice has the same effect as doing it once.
+var idempotentActions = []string{
+	"/api/backup", "/api/drain", "/api/maintenance", "/api/pause", "/api/prefer", "/api/resume",
+	"/api/ranges/recover", "/api/revoke", "/api/rules", "/api/settings", "/api/undrain",
+}
+
+// Post sends an action. After a change of leader, it sends the action again only if the action is
+// idempotent, or is known not to have begun. Either of request and answer may be nil.
+func (c *Client) Post(ctx context.Context, path string, request, answer any) error {
+	post := func() error { return c.call(ctx, http.MethodPost, path, request, answer) }
+	handover, _ := request.(admin.Handover)
+	if handover.To != "" || slices.Contains(idempotentActions, path) {
+		return ThroughLeaderChanges(ctx, post)
+	}
+	return repeatWhile(ctx,
+		func(err error) bool { return httpjson.CodeOf(err) == httpjson.CodeNotBegun }, post)
+}
+
+// ThroughLeaderChanges retries calls for as long as they fail because the leader is changing. A
+// call that failed in that way may still have taken effect, so calls must be safe to repeat.
+func ThroughLeaderChanges(ctx context.Context, calls func() error) error {
+	metChange := func(err error) bool {
+		code := httpjson.CodeOf(err)
+		mayHaveBegun := httpjson.StatusOf(err) == http.StatusBadGateway ||
+			code == httpjson.CodeNoTakeover
+		return mayHaveBegun || code == httpjson.CodeNotBegun
+	}
+	return repeatWhile(ctx, metChange, calls)
+}
+
+func repeatWhile(ctx context.Context, isTransient func(error) bool, call func() error) error {
+	err := call()
+	deadline := time.Now().Add(repeatFor)
+	for isTransient(err) && time.Now().Before(deadline) && machine.Sleep(ctx, httpjson.LeaderPoll) {
+		err = call()
+	}
+	return err
+}
+
+func (c *Client) call(ctx context.Context, method, path string, request, answer any) error {
+	addr, err := c.find(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, httpjson.AnswerTimeout+2*httpjson.LeaderTimeout)
+	defer cancel()
+	return httpjson.Call(ctx, c.transport, method, addr, path, request, answer)
+}
+
+// find returns the address of a member to call, and prefers one that knows a leader. It asks all
+// members at once, so that a frozen one costs no time.
+func (c *Client) find(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, findTimeout)
+	defer cancel()
+	type reply struct {
+		addr   string
+		status member.Status
+		err    error
+	}
+	replies := make(chan reply, len(c.addrs))
+	for _, addr := range c.addrs {
+		go func() {
+			r := reply{addr: addr}
+			r.err = httpjson.Call(ctx, c.transport, http.MethodGet, addr,
+				"/api/status", nil, &r.status)
+			replies <- r
+		}()
+	}
+	var leaderless string
+	var failures []string
+	for range c.addrs {
+		switch r := <-replies; {
+		case r.err == nil && r.status.Leader != "":
+			return r.addr, nil
+		case r.err == nil:
+			leaderless = cmp.Or(leaderless, r.addr)
+			time.AfterFunc(leaderGrace, cancel)
+		case len(c.addrs) == len(failures)+1 && httpjson.StatusOf(r.err) == http.StatusBadRequest:
+			// Every address has failed, and the last for a reason that retrying cannot fix, such
+			// as a missing --certs.
+			return "", r.err
+		default:
+			failures = append(failures, r.err.Error())
+		}
+	}
+	if leaderless == "" {
+		slices.Sort(failures)
+		return "", httpjson.Errorf(http.StatusServiceUnavailable,
+			"%s: check --addr, and that the members are running", strings.Join(failures, "; "))
+	}
+	return leaderless, nil
+}

@@ -1,0 +1,49 @@
+package adminclient
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+func TestACallIsRepeatedOnlyWhereThatDoesNoHarm(t *testing.T) {
+	slowSuccessor := httpjson.AsRefusal(member.ErrNoTakeover)
+	for name, c := range map[string]struct {
+		path    string
+		request any
+		failure error
+		calls   int32
+	}{
+		"a move that reached no leader":  {"/api/moves", nil, httpjson.ErrLeaderMoved, 3},
+		"a move that may have been made": {"/api/moves", nil, member.ErrNotLeader, 1},
+		"a pause that may have begun":    {"/api/pause", nil, member.ErrNotLeader, 3},
+		"a pause without a majority":     {"/api/pause", nil, httpjson.ErrNoLeader, 1},
+		"a slow handover to one member": {"/api/handover",
+			admin.Handover{To: "b"}, slowSuccessor, 3},
+		"a slow handover to any member": {"/api/handover", admin.Handover{}, slowSuccessor, 1},
+	} {
+		var calls atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if router.IsAction(r) && calls.Add(1) < 3 {
+				httpjson.WriteError(w, c.failure)
+				return
+			}
+			httpjson.WriteJSON(w, http.StatusOK, member.Status{})
+		}))
+		addr := server.Listener.Addr().String()
+		client := New([]string{addr}, port.Dialer{Machine: machine.Real()})
+		err := client.Post(t.Context(), c.path, c.request, nil)
+		server.Close()
+		if calls.Load() != c.calls || (err == nil) != (c.calls == 3) {
+			t.Errorf("%s was sent %d times, and ended with %v", name, calls.Load(), err)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package adminserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/health"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+// readyTimeout is less than the 1 s that Kubernetes gives a probe by default.
+const readyTimeout = 800 * time.Millisecond
+
+// serveAlive is the liveness probe. It shows only that the process answers.
+func serveAlive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
+
+func (s *Server) status(*http.Request) (any, error) { return s.health.Status(), nil }
+
+func (s *Server) overview(r *http.Request) (any, error) {
+	return s.health.Overview(r.Context()), nil
+}
+
+// serveReady is the readiness probe. It succeeds only once the member counts towards a majority,
+// because a rolling restart then goes on to stop the next member.
+func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
+	if why := s.whyNotReady(r.Context()); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+// whyNotReady returns "" if the member is ready.
+func (s *Server) whyNotReady(ctx context.Context) string {
+	own := s.member.Status()
+	switch {
+	case own.DiskState != leadership.Verified:
+		return "catching up: " + own.Waiting
+	case own.Stopping:
+		return "it is stopping"
+	case own.Sick:
+		return "its disk is not keeping up"
+	case own.Leader == "":
+		return "it knows no leader"
+	}
+	// Only the leader knows whether it hears this member, and whether it counts its vote.
+	leader := health.Status{Status: own}
+	if own.Leader != own.Name {
+		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+		defer cancel()
+		leader = health.Status{}
+		err := httpjson.Call(ctx, s.peers, http.MethodGet, own.LeaderAddr,
+			"/api/status", nil, &leader)
+		if err != nil {
+			return fmt.Sprintf("it does not reach the leader: %v", err)
+		}
+	}
+	switch self, listed := leader.Member(own.Name); {
+	case leader.Leader != leader.Name:
+		return "it knows no leader"
+	case !listed:
+		return "it is not a member of the group"
+	case self.Learner:
+		return "it is a learner, and has no vote"
+	case !self.Up:
+		return "the leader does not hear it"
+	}
+	return ""
+}
+
+func (s *Server) handover(r *http.Request) (any, error) {
+	request, err := httpjson.Decode[admin.Handover](r)
+	if err != nil {
+		return nil, err
+	}
+	err = s.member.Handover(r.Context(), request.To)
+	return s.health.Status(), httpjson.AsRefusal(err)
+}
+
+func (s *Server) finalizeUpgrade(r *http.Request) (any, error) {
+	previous := s.member.State().ActiveFormatLevel()
+	term, err := s.member.Term()
+	if err == nil {
+		err = term.RaiseFormatLevel(r.Context())
+	}
+	level := s.member.State().ActiveFormatLevel()
+	return admin.Finalized{PreviousLevel: previous, Level: level}, httpjson.AsRefusal(err)
+}
+
+func (s *Server) addMember(r *http.Request) (any, error) {
+	member, err := httpjson.Decode[leadership.Member](r)
+	if err != nil {
+		return nil, err
+	}
+	term, err := s.member.Term()
+	if err == nil {
+		err = term.AddMember(r.Context(), member.Name, member.Addr)
+	}
+	return s.health.Status(), httpjson.AsRefusal(err)
+}
+
+func (s *Server) removeMember(r *http.Request) (any, error) {
+	err := s.removeMemberNamed(r.Context(), r.PathValue("name"))
+	return s.health.Status(), err
+}
+
+func (s *Server) removeMemberNamed(ctx context.Context, name string) error {
+	term, err := s.member.Term()
+	if err == nil {
+		err = term.RemoveMember(ctx, name)
+	}
+	return httpjson.AsRefusal(err)
+}

@@ -1,0 +1,178 @@
+package adminserver
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+)
+
+func pause(p *planner.Policy, _ struct{}) error {
+	p.Paused = true
+	return nil
+}
+
+func resume(p *planner.Policy, _ struct{}) error {
+	p.Paused = false
+	return nil
+}
+
+// changing makes a handler that decodes a Request, applies it to the policy with edit, and commits
+// the result. It answers with one part of the new policy.
+func changing[Request, Part any](
+	edit func(*planner.Policy, Request) error, part func(planner.Policy) Part,
+) router.LeaderAnswer {
+	return func(r *http.Request, leader *placement.Leader) (any, error) {
+		request, err := httpjson.Decode[Request](r)
+		if err != nil {
+			return nil, err
+		}
+		var edited Part
+		err = leader.ChangePolicy(r.Context(), func(p *planner.Policy) error {
+			err := edit(p, request)
+			edited = part(*p)
+			return err
+		})
+		return edited, err
+	}
+}
+
+func pauseOf(p planner.Policy) map[string]bool { return map[string]bool{"paused": p.Paused} }
+
+func rulesOf(p planner.Policy) (rules []admin.Rule) {
+	for _, r := range p.Rules {
+		rules = append(rules, admin.Rule{Rule: r, Start: r.Start, End: r.End})
+	}
+	slices.SortFunc(rules, func(a, b admin.Rule) int { return strings.Compare(a.Name, b.Name) })
+	return rules
+}
+
+func putRule(p *planner.Policy, r admin.Rule) error {
+	if len(r.End) > 0 && string(r.Start) >= string(r.End) {
+		return httpjson.Errorf(http.StatusBadRequest,
+			"%s holds no keys: the start must be before the end", keytext.Span(r.Start, r.End))
+	}
+	p.Rules = p.Rules.With(r.Planned())
+	return nil
+}
+
+// removeRule deletes the rule that has r's name. It ignores r's other fields.
+func removeRule(p *planner.Policy, r admin.Rule) error {
+	others := p.Rules.Without(r.Name)
+	if len(others) == len(p.Rules) {
+		return httpjson.Errorf(http.StatusNotFound, "there is no rule %q: see `meridian rule list`",
+			r.Name)
+	}
+	p.Rules = others
+	return nil
+}
+
+// settingField ties a setting's name to its field in planner.Settings. value is a *time.Duration,
+// or an *int64 that counts bytes.
+type settingField struct {
+	name    string
+	value   any
+	meaning string
+}
+
+func settingFieldsOf(s *planner.Settings) []settingField {
+	return []settingField{
+		{"repair_wait", &s.RepairWait, "how long a replica may be away before it is replaced"},
+		{"rack_wait", &s.RackWait, "the same wait, when most of the replica's rack is silent"},
+		{"split_bytes", &s.SplitBytes, "a range larger than this is split"},
+		{"merge_bytes", &s.MergeBytes, "cold neighbours smaller than this are merged; 0: never"},
+		{"source.bytes_per_s", &s.Source.BytesPerS,
+			"copy rate out of one node; 0: no limit, here and below"},
+		{"source.bytes_in_flight", &s.Source.BytesInFlight,
+			"total size of unfinished copies out of one node"},
+		{"target.bytes_per_s", &s.Target.BytesPerS, "copy rate into one node"},
+		{"target.bytes_in_flight", &s.Target.BytesInFlight,
+			"total size of unfinished copies into one node"},
+		{"rack.bytes_per_s", &s.Rack.BytesPerS, "copy rate into, and out of, one rack"},
+		{"rack.bytes_in_flight", &s.Rack.BytesInFlight,
+			"total size of unfinished copies into, and out of, one rack"},
+		{"cluster.bytes_per_s", &s.Cluster.BytesPerS, "copy rate of the whole cluster"},
+		{"cluster.bytes_in_flight", &s.Cluster.BytesInFlight,
+			"total size of all unfinished copies"},
+	}
+}
+
+// String writes the exact value, without rounding, so that what is shown can be set again.
+func (k settingField) String() string {
+	bytes, ok := k.value.(*int64)
+	if !ok {
+		return fmt.Sprint(k.value)
+	}
+	n := *bytes
+	units := []string{"", "kB", "MB", "GB", "TB"}
+	for n != 0 && n%1000 == 0 && len(units) > 1 {
+		n /= 1000
+		units = units[1:]
+	}
+	return fmt.Sprintf("%d%s", n, units[0])
+}
+
+func (k settingField) set(text string) error {
+	switch value := k.value.(type) {
+	case *time.Duration:
+		parsed, err := time.ParseDuration(text)
+		if err != nil {
+			return httpjson.Errorf(http.StatusBadRequest,
+				"%s cannot be %q: give a time such as 90s or 5m", k.name, text)
+		}
+		*value = parsed
+	case *int64:
+		parsed, err := humanize.ParseBytes(text)
+		// The planner adds these up over as many as 1,000 nodes, and the sum must not overflow.
+		if err != nil || parsed > math.MaxInt64>>10 {
+			return httpjson.Errorf(http.StatusBadRequest,
+				"%s cannot be %q: give a size from 0 up, such as 40MB or 1GiB", k.name, text)
+		}
+		*value = int64(parsed)
+	}
+	return nil
+}
+
+func settingsOf(p planner.Policy) (settings []admin.Setting) {
+	defaults := settingFieldsOf(new(planner.DefaultSettings()))
+	for i, k := range settingFieldsOf(&p.Settings) {
+		settings = append(settings, admin.Setting{
+			Name:    k.name,
+			Value:   k.String(),
+			Default: defaults[i].String(),
+			Meaning: k.meaning,
+		})
+	}
+	return settings
+}
+
+// putSettings sets values by name. The value "default" restores a setting's default.
+func putSettings(p *planner.Policy, values map[string]string) error {
+	fields := settingFieldsOf(&p.Settings)
+	defaults := settingFieldsOf(new(planner.DefaultSettings()))
+	for name, value := range values {
+		i := slices.IndexFunc(fields, func(k settingField) bool { return k.name == name })
+		if i < 0 {
+			return httpjson.Errorf(http.StatusBadRequest,
+				"there is no setting %q: see `meridian settings`", name)
+		}
+		if value == "default" {
+			value = defaults[i].String()
+		}
+		if err := fields[i].set(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package adminserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
+)
+
+// found asks this member to found a new cluster. It returns before that cluster has a leader.
+func (s *Server) found(r *http.Request) (any, error) {
+	err := s.member.Found(r.Context())
+	if errors.Is(err, leadership.ErrFounded) {
+		return admin.Founded{Existed: true}, nil
+	}
+	return admin.Founded{}, httpjson.AsRefusal(err)
+}
+
+// recoveryInfo tells another member's `meridian recover`, or a `meridian restore`, what this
+// member has on its disk.
+func (s *Server) recoveryInfo(r *http.Request) (any, error) {
+	return s.member.RecoveryInfo(r.Context())
+}
+
+// backup answers with the leader's state. The quorum check shows that this member still led after
+// the call began, so the state holds everything that was committed before the call.
+func (s *Server) backup(r *http.Request) (any, error) {
+	term, err := s.member.Term()
+	if err != nil {
+		return nil, err
+	}
+	return member.WithoutSecret(s.member.State()), term.Confirm(r.Context())
+}
+
+// recoverGroup is `meridian recover`. Like a round of Paxos, it has two phases. First this member
+// collects the survivors' state, picks a new generation, and has every survivor promise it on disk,
+// which ends the old group. Then it reads their state again, now that it can no longer change, and
+// starts the new group from the best log. A dry run stops before the promise.
+func (s *Server) recoverGroup(r *http.Request) (any, error) {
+	request, err := httpjson.Decode[admin.Recover](r)
+	if err != nil {
+		return nil, err
+	}
+	self := s.member.Status().Addr
+	members := append(request.Members, self)
+	survey := recovery.Ask(r.Context(), s.dialer, members, request.Nodes, request.Ignored)
+	survey.GivenUp = request.GivenUp
+	if r.Context().Err() != nil || survey.Members[self] == nil {
+		return nil, httpjson.Errorf(http.StatusConflict,
+			"%s could not finish collecting the state of the members and storage nodes, "+
+				"so nothing was changed: check its network, and try again%s",
+			self, survey.WhoIsSlow())
+	}
+	plan, err := survey.Recovery()
+	if err != nil || request.DryRun {
+		return plan, httpjson.AsRefusal(err)
+	}
+	listed, _ := plan.State.Members.Find(leadership.IDOf(s.member.Status().Name))
+	if listed.Addr != self {
+		return nil, httpjson.Errorf(http.StatusConflict,
+			"%s has been removed from the group: run the command with the --addr of one of %s",
+			self, plan.State.Members)
+	}
+	surveyed := survey.Members[self].Status.Generation
+	// The promise ends the old group. From here on we must finish even if the operator's command is
+	// interrupted, so the context no longer follows the request's.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), promiseTimeout)
+	defer cancel()
+	err = s.member.Promise(ctx, plan.Cluster, surveyed, plan.Generation,
+		survey.Survivors(plan.Cluster))
+	if err != nil {
+		return nil, httpjson.AsRefusal(err)
+	}
+	plan, err = s.awaitPromises(ctx, survey, plan)
+	if err == nil {
+		err = s.member.Recover(ctx, plan.State, plan.Term)
+	}
+	if err != nil && !errors.Is(err, leadership.ErrOvertaken) {
+		return nil, fmt.Errorf("the old group has been ended, but the new one has not begun: %v; "+
+			"fix that or stop the member, and run `meridian recover` again%s",
+			err, survey.WhoIsSlow())
+	}
+	return plan, httpjson.AsRefusal(err)
+}
+
+const (
+	// promiseTimeout bounds a recovery from the promise to the start of the new group.
+	promiseTimeout   = 15 * time.Second
+	promisePollEvery = 50 * time.Millisecond
+)
+
+// awaitPromises polls the survivors until each has promised the generation of the first plan. It
+// returns a plan made from what they hold after promising.
+func (s *Server) awaitPromises(
+	ctx context.Context, survey recovery.Survey, first recovery.Plan,
+) (recovery.Plan, error) {
+	var pending error
+	for ; ; time.Sleep(promisePollEvery) {
+		again := survey.AskAgain(ctx, s.dialer)
+		if ctx.Err() != nil {
+			return recovery.Plan{}, cmp.Or(pending, ctx.Err())
+		}
+		plan, err := again.Promised(survey, first.Cluster, first.Generation)
+		if !errors.Is(err, recovery.ErrNotPromised) {
+			return plan, err
+		}
+		pending = err
+	}
+}

@@ -1,0 +1,86 @@
+package adminserver
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/revocation"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// maxRevokedNameBytes is the longest common name that RFC 5280 allows.
+const maxRevokedNameBytes = 64
+
+// revoke adds a revocation to the log. Repeating it returns the first record, and changes nothing.
+func (s *Server) revoke(r *http.Request) (any, error) {
+	request, err := httpjson.Decode[admin.Revoke](r)
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := request.Revocation()
+	if err != nil {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	if len(request.Name) > maxRevokedNameBytes {
+		return nil, httpjson.Errorf(http.StatusBadRequest,
+			"a name has at most %d bytes", maxRevokedNameBytes)
+	}
+	if s.dialer.Identity == nil {
+		return nil, httpjson.Errorf(http.StatusConflict,
+			"this cluster runs without TLS, so nobody needs a certificate: start it with --certs")
+	}
+	// All members may share this certificate. If so, revoking it would cut every member off from
+	// the others.
+	if revoked.Covers(s.dialer.Identity.Certificate()) {
+		return nil, httpjson.Errorf(http.StatusConflict, "the leader, %s, uses this certificate: "+
+			"issue it a new one first, or run `meridian member handover`", s.member.Status().Name)
+	}
+	term, err := s.member.Term()
+	if err != nil {
+		return nil, err
+	}
+	record := revocation.Record{
+		Revoked: revoked,
+		By:      router.CallerOf(r).String(),
+		At:      s.dialer.Machine.Wall().UTC(),
+	}
+	if request.Serial != "" && request.Name != "" {
+		record.Holder = trust.Caller{Role: request.Role, Name: request.Name}.String()
+	}
+	key := revocation.RecordPrefix + string(revoked)
+	if earlier := s.member.State().Records[key]; earlier != nil {
+		return json.RawMessage(earlier), term.Confirm(r.Context())
+	}
+	encoded, _ := json.Marshal(record) // It is a plain struct.
+	return record, term.Commit(r.Context(), map[string][]byte{key: encoded})
+}
+
+// revoked lists the revocations in the log, and any others that this member remembers from before a
+// recovery. Only those in the log say who made them, and when.
+func (s *Server) revoked(r *http.Request) (any, error) {
+	term, err := s.member.Term()
+	if err != nil {
+		return nil, err
+	}
+	records := map[trust.Revocation]revocation.Record{}
+	for _, revoked := range s.dialer.Identity.Revoked() {
+		records[revoked] = revocation.Record{Revoked: revoked}
+	}
+	for _, encoded := range s.member.Records(revocation.RecordPrefix) {
+		var record revocation.Record
+		if err := json.Unmarshal(encoded, &record); err != nil {
+			return nil, err
+		}
+		records[record.Revoked] = record
+	}
+	list := []revocation.Record{}
+	for _, revoked := range slices.Sorted(maps.Keys(records)) {
+		list = append(list, records[revoked])
+	}
+	return list, term.Confirm(r.Context())
+}

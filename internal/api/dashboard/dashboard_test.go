@@ -1,0 +1,122 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// rangeMapOf has ranges that are read once a second, but for the last, which is read a million
+// times.
+func rangeMapOf(t testing.TB, ranges int) *rangemap.Map {
+	rangeMap := rangemap.New()
+	rangeMap.PutNode(rangemap.NodeRecord{ID: 1}, 0)
+	for i := range ranges {
+		r := rangemap.Range{
+			ID:       rangemap.RangeID(i + 1),
+			Replicas: []rangemap.Replica{{ID: 1, Node: 1}},
+			Load:     rangemap.Load{ReadKeys: 1e6},
+		}
+		if i > 0 {
+			r.Start = fmt.Appendf(nil, "%08d", i)
+		}
+		if i < ranges-1 {
+			r.End = fmt.Appendf(nil, "%08d", i+1)
+			r.Load.ReadKeys = 1
+		}
+		r.Fresh = true // A range map counts only the load of fresh ranges.
+		if err := rangeMap.Report(r); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return rangeMap
+}
+
+func leading(rangeMap *rangemap.Map) *History {
+	return &History{Sources: Sources{
+		Inspect: func(_ context.Context, look Look) error { return look(rangeMap, nil, 0) },
+		Sweep: func(_ context.Context, visit func(*rangemap.Range) bool) error {
+			var r rangemap.Range
+			for r = range rangeMap.Scan(nil, nil) {
+				visit(&r)
+			}
+			return nil
+		},
+	}}
+}
+
+func TestHeatCountsEachRangeOnceInItsOwnRow(t *testing.T) {
+	for _, ranges := range []int{1, 7, heatRows, 1003} {
+		heat, _ := leading(rangeMapOf(t, ranges)).measure(t.Context())
+		var sum int64
+		for _, load := range heat.Loads {
+			sum += load
+		}
+		if sum != 1e6+int64(ranges-1) || len(heat.Loads) != min(ranges, heatRows) ||
+			heat.Loads[len(heat.Loads)-1] < 1e6 {
+			t.Errorf("of %d ranges: %v", ranges, heat.Loads)
+		}
+	}
+}
+
+func BenchmarkHeat(b *testing.B) {
+	history := leading(rangeMapOf(b, 640_000))
+	for b.Loop() {
+		history.measure(b.Context())
+	}
+}
+
+func TestHistoryAddsUpTheFrontendsAndForgets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		h := &History{Sources: Sources{
+			Now:    func() time.Duration { return time.Since(began) },
+			Status: func() leadership.Status { return leadership.Status{Leader: "a"} },
+			Frontends: func() []fastlane.Frontend {
+				return []fastlane.Frontend{
+					{Timestamps: 100, WorstWaitMicros: 500},
+					{Timestamps: 20, WorstWaitMicros: 3000},
+				}
+			},
+			Inspect: func(context.Context, Look) error { return leadership.ErrNotLeader },
+			AskLeader: func(context.Context) (Digest, error) {
+				return Digest{
+					Backlog{ToRepair: 4},
+					Heat{Serial: uint32(time.Since(began) / time.Minute), Loads: []int64{1}},
+				}, nil
+			},
+		}}
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour+time.Second/2)
+		defer stop()
+		h.Record(ctx)
+		all := h.After(0)
+		last := all.Moments[len(all.Moments)-1]
+		if last.TimestampsPerS != 120 || last.SlowestMs != 3 || last.Leader != "a" ||
+			last.ToRepair != 4 {
+			t.Errorf("the last moment is %+v", last)
+		}
+		counts := []int{len(all.Moments), len(all.Heat), len(h.After(all.Now - 3).Moments)}
+		if !slices.Equal(counts, []int{600, 10, 3}) {
+			t.Errorf("moments, columns, and moments of the last 3 s: %v", counts)
+		}
+	})
+}
+
+func TestThePageMayLoadOnlyItsOwnFiles(t *testing.T) {
+	page := httptest.NewRecorder()
+	Page(page, httptest.NewRequest(http.MethodGet, "/", nil))
+	if !strings.Contains(page.Body.String(), "<title>Meridian") ||
+		!strings.Contains(page.Header().Get("Content-Security-Policy"), "default-src 'self'") {
+		t.Errorf("%d %v\n%s", page.Code, page.Header(), page.Body)
+	}
+}

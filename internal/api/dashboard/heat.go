@@ -1,0 +1,76 @@
+package dashboard
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+const (
+	heatRows      = 80
+	maxLabelBytes = 128
+	// The heat map is measured every heatEvery. In a large cluster it is measured less often, so
+	// that it reads at most rangesPerS ranges a second on average.
+	heatEvery  = 2 * time.Second
+	rangesPerS = 50_000
+)
+
+// Heat is one column of the heat map: the load on all keys at one time, in rows that each hold
+// equally many ranges.
+type Heat struct {
+	// Serial tells one measurement from another, whichever member made it.
+	Serial uint32 `json:"serial"`
+	// Loads has each row's keys read and written a second, and FirstKeys has each row's first key.
+	Loads     []int64  `json:"loads"`
+	FirstKeys [][]byte `json:"first_keys"`
+}
+
+func (h *History) keepMeasuring(ctx context.Context) {
+	var due time.Duration
+	every(ctx, heatEvery, func() {
+		if h.Now() < due {
+			return
+		}
+		heat, ranges := h.measure(ctx)
+		due = h.Now() + time.Duration(ranges)*time.Second/rangesPerS - heatEvery
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.measured = heat
+	})
+}
+
+// measure returns an empty Heat unless the member leads throughout, and the number of ranges stays
+// about the same.
+func (h *History) measure(ctx context.Context) (heat Heat, ranges int) {
+	err := h.Inspect(ctx, func(rangeMap *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
+		ranges = rangeMap.Len()
+		return nil
+	})
+	if err != nil || ranges == 0 {
+		return Heat{}, 0
+	}
+	heat.Serial = rand.Uint32()
+	// Ranges that appear during the sweep spill into the last row. More than 0.1% of them would
+	// make that row look hot, so the measurement is then dropped.
+	rows := min(heatRows, ranges)
+	seen := 0
+	most := ranges + ranges/1000
+	err = h.Sweep(ctx, func(r *rangemap.Range) bool {
+		if len(heat.Loads) <= min(seen*rows/ranges, rows-1) {
+			heat.Loads = append(heat.Loads, 0)
+			heat.FirstKeys = append(heat.FirstKeys,
+				bytes.Clone(r.Start[:min(len(r.Start), maxLabelBytes)]))
+		}
+		heat.Loads[len(heat.Loads)-1] += r.Load.ReadKeys + r.Load.WriteKeys
+		seen++
+		return seen <= most
+	})
+	if err != nil || seen > most {
+		return Heat{}, 0
+	}
+	return heat, ranges
+}

@@ -1,0 +1,145 @@
+// The time-series charts. They share one time window and one cursor.
+
+import { byID, millis, short, whole } from "./dom.js";
+import { colour, heatColour } from "./theme.js";
+
+const font = "11px Inter, system-ui, sans-serif";
+const clock = new Intl.DateTimeFormat("en", { timeStyle: "medium", hourCycle: "h23" });
+
+// shown is the time window, in Unix seconds.
+export const shown = { from: 0, to: 1 };
+
+// chart makes a uPlot chart in the element with this ID, and keeps it the size of that element.
+function chart(id, { lines, format, left = {}, hooks, y }) {
+  const box = byID(id);
+  const axis = {
+    font,
+    stroke: () => colour("quiet"),
+    ticks: { show: false },
+    grid: { stroke: () => colour("line"), width: 1 },
+  };
+  const plot = new uPlot(
+    {
+      width: box.clientWidth,
+      height: box.clientHeight,
+      padding: [lines.length > 1 ? 14 : 8, 4, 0, 0],
+      hooks,
+      legend: { show: lines.length > 1 },
+      cursor: { y: false, drag: { x: false }, points: { show: false }, sync: { key: "time" } },
+      scales: {
+        x: { range: () => [shown.from, shown.to] },
+        y: y ?? { range: (_, least, most) => [0, (most || 1) * 1.15] },
+      },
+      axes: [
+        {
+          ...axis,
+          grid: { show: false },
+          size: 22,
+          gap: 6,
+          space: 80,
+          values: (_, ticks) => ticks.map(t => clock.format(t * 1000)),
+        },
+        { ...axis, size: 54, space: 32, values: (_, ticks) => ticks.map(format), ...left },
+      ],
+      series: [
+        {},
+        ...lines.map(({ label, tone, filled }) => ({
+          label,
+          width: 1.75,
+          points: { show: false },
+          stroke: () => colour(tone),
+          fill: filled && (() => colour(tone) + "22"),
+          value: (u, value, series) => format(value ?? u.data[series]?.at(-1) ?? 0),
+        })),
+      ],
+    },
+    [[], ...lines.map(() => [])],
+    box,
+  );
+  new ResizeObserver(() =>
+    plot.setSize({ width: box.clientWidth, height: box.clientHeight }),
+  ).observe(box);
+  return plot;
+}
+
+const rate = chart("rate", { format: short, lines: [{ tone: "accent", filled: true }] });
+const wait = chart("wait", { format: millis, lines: [{ tone: "second", filled: true }] });
+const backlog = chart("backlog", {
+  format: short,
+  left: {
+    incrs: [1, 2, 5]
+      .flatMap(n => [0, 1, 2, 3, 4, 5, 6].map(e => n * 10 ** e))
+      .sort((a, b) => a - b),
+  },
+  lines: [
+    { label: "ranges to repair", tone: "bad", filled: true },
+    { label: "moves", tone: "accent" },
+  ],
+});
+
+// Each column of the heat map is one measurement. Its rows hold equally many ranges, with the first
+// keys at the top.
+let columns = [];
+let firstKeys = [];
+const keyAt = fraction =>
+  firstKeys[Math.min(firstKeys.length - 1, Math.floor(fraction * firstKeys.length))] || "(start)";
+
+function drawHeat({ ctx, bbox, valToPos }) {
+  // An even load must not look hot, so the top of the scale is at least six times the mean.
+  const top = ({ loads }) =>
+    Math.max(...loads, (6 * loads.reduce((sum, load) => sum + load)) / loads.length);
+  const hottest = Math.max(1, ...columns.map(top));
+  ctx.save();
+  ctx.beginPath();
+  ctx.roundRect(bbox.left, bbox.top, bbox.width, bbox.height, 6);
+  ctx.clip();
+  ctx.fillStyle = colour("heat0");
+  ctx.fill();
+  columns.forEach(({ at, loads }, i) => {
+    const [left, right] = [at, columns[i + 1]?.at ?? shown.to].map(t =>
+      Math.round(valToPos(t, "x", true)),
+    );
+    const edge = row => Math.round(bbox.top + (bbox.height * row) / loads.length);
+    loads.forEach((load, row) => {
+      ctx.fillStyle = heatColour(Math.sqrt(load / hottest));
+      if (load > 0) ctx.fillRect(left, edge(row), right - left, edge(row + 1) - edge(row));
+    });
+  });
+  ctx.restore();
+}
+
+function describeCellUnderCursor(plot) {
+  const fraction = plot.cursor.top / plot.over.clientHeight;
+  const loads =
+    plot.over.matches(":hover") &&
+    columns.findLast(({ at }) => at <= plot.posToVal(plot.cursor.left, "x"))?.loads;
+  byID("spot").textContent = loads
+    ? `from ${keyAt(fraction)}: ${whole(loads[Math.floor(fraction * loads.length)] ?? 0)} keys/s`
+    : "";
+}
+
+const heat = chart("heat", {
+  lines: [{ tone: "accent" }],
+  y: { range: [0, 1], dir: -1 },
+  format: fraction => keyAt(fraction).slice(0, 12),
+  left: { size: 88, grid: { show: false }, splits: () => [0.02, 0.25, 0.5, 0.75, 0.98] },
+  hooks: { draw: [drawHeat], setCursor: [describeCellUnderCursor] },
+});
+
+export function drawCharts(history) {
+  const times = history.moments.map(moment => moment.at);
+  const series = (...names) => [
+    times,
+    ...names.map(name => history.moments.map(moment => moment[name] ?? null)),
+  ];
+  shown.to = times.at(-1) ?? Date.now() / 1000;
+  shown.from = Math.min(times[0] ?? shown.to, shown.to - 60);
+  rate.setData(series("timestamps_per_s"));
+  wait.setData(series("slowest_ms"));
+  backlog.setData(series("to_repair", "moves"));
+  columns = history.heat;
+  firstKeys = history.first_keys ?? [];
+  heat.setData([times, times.map(() => null)]);
+  // The scale never changes, so uPlot would not otherwise redraw the labels of the keys.
+  heat.redraw(false, true);
+}

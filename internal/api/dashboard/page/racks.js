@@ -1,0 +1,106 @@
+// The map of racks and storage nodes.
+
+import { buttonsFor } from "./buttons.js";
+import { byID, bytes, facts, keep, make, percent, plural, short, whole } from "./dom.js";
+import { heatColour } from "./theme.js";
+
+// With more nodes than this, tiles have no text. Clicking one shows its details below the map.
+const mostLabelled = 18;
+
+let nodes = [];
+let chosen = new Set();
+
+const fullness = node => node.used_bytes / Math.max(1, node.capacity_bytes);
+
+function toneOf(node) {
+  if (node.silent) return "bad";
+  return node.trouble ? "warn" : "";
+}
+
+export function choose(ids) {
+  chosen = new Set(ids);
+  drawRacks(nodes);
+}
+
+function nodeTile({ id }) {
+  const [buttons, setTargets] = buttonsFor(`node ${id}`);
+  const size = make("span.quiet");
+  const state = make("span.quiet.state");
+  const tile = make("div", make("b", `node ${id}`), size, state, buttons);
+  tile.tabIndex = 0;
+  tile.onclick = () => choose(chosen.size === 1 && chosen.has(id) ? [] : [id]);
+  tile.onkeydown = event => event.key === "Enter" && event.target === tile && tile.click();
+  return [
+    tile,
+    node => {
+      tile.className = `node ${toneOf(node)} ${chosen.has(id) ? "chosen" : ""}`;
+      const activity = node.trouble ?? `${short(node.keys_per_s)} keys/s`;
+      tile.title = `node ${id}: ${percent(fullness(node))} full, ${activity}`;
+      tile.style.setProperty("--full", percent(fullness(node)));
+      tile.style.setProperty("--heat", heatColour(node.heat));
+      if (nodes.length > mostLabelled) return;
+      size.replaceChildren(
+        `${percent(fullness(node))} full`,
+        make("br"),
+        plural(node.replicas, "replica"),
+      );
+      state.textContent =
+        node.trouble ??
+        (node.copies_in ? `${node.copies_in} copying in` : `leads ${whole(node.leaders)}`);
+      setTargets([node.addr]);
+    },
+  ];
+}
+
+function rackBox([name]) {
+  const [buttons, setTargets] = buttonsFor(`rack ${name}`);
+  const tiles = make("div.nodes");
+  return [
+    make("div.rack", make("div.row", make("b", name || "no rack"), buttons), tiles),
+    ([, held]) => {
+      keep(tiles, held, node => node.id, nodeTile);
+      setTargets(held.map(node => node.addr));
+    },
+  ];
+}
+
+const [chosenButtons, setChosenTargets] = buttonsFor("the chosen node");
+const chosenFacts = make("dl");
+byID("node").append(chosenFacts, chosenButtons);
+
+function drawChosen(node) {
+  byID("node").hidden = !node;
+  if (!node) return;
+  chosenFacts.replaceChildren(
+    ...facts({
+      [`node ${node.id}`]: node.addr,
+      state: node.trouble ?? "up",
+      disk: `${bytes(node.used_bytes)} of ${bytes(node.capacity_bytes)}`,
+      replicas: whole(node.replicas),
+      leads: whole(node.leaders),
+      "keys/s": short(node.keys_per_s),
+      "copies in, out": `${node.copies_in}, ${node.copies_out}`,
+    }),
+  );
+  setChosenTargets([node.addr]);
+}
+
+export function drawRacks(latest) {
+  nodes = latest;
+  // Heat is relative to the mean load. An evenly loaded cluster is in the middle of the scale, and
+  // a node with three times the mean is at the top.
+  const mean = nodes.reduce((sum, node) => sum + node.keys_per_s, 0) / nodes.length;
+  for (const node of nodes) node.heat = 0.15 + (0.85 * node.keys_per_s) / Math.max(1, 3 * mean);
+  const racks = [...Map.groupBy(nodes, node => node.rack)].sort(([a], [b]) =>
+    a.localeCompare(b, "en", { numeric: true }),
+  );
+  byID("racks").classList.toggle("many", nodes.length > mostLabelled);
+  byID("racks").style.setProperty(
+    "--tile",
+    nodes.length > 400 ? "9px" : nodes.length > 80 ? "14px" : "26px",
+  );
+  keep(byID("racks"), racks, ([name]) => name, rackBox);
+  drawChosen(chosen.size === 1 && nodes.find(node => chosen.has(node.id)));
+}
+
+addEventListener("themed", () => drawRacks(nodes));

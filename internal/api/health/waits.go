@@ -1,0 +1,198 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// A member or storage node that has rebooted cannot tell whether its disk is current or was
+// restored from a snapshot, so it may need others to verify the disk. If one of those never
+// returns, only an operator can end the wait. This file works out who waits for whom, and which
+// command ends it.
+
+// Wait is one member or storage node that cannot vote until others have verified its disk.
+type Wait struct {
+	// Who and For are written as in "member a" and "node 4".
+	Who string   `json:"who"`
+	For []string `json:"for"`
+	// Command ends the wait, and should be run only if the silent ones are gone for good. It is
+	// empty if nothing has to be given up: all those in For are running, or a leader can verify the
+	// disk.
+	Command string `json:"command"`
+}
+
+// NodeWait is the Wait of a storage node.
+type NodeWait struct {
+	Node rangemap.NodeID   `json:"node"`
+	For  []rangemap.NodeID `json:"for"`
+	// Silent are the nodes in For that the coordinator does not hear either.
+	Silent []rangemap.NodeID `json:"silent"`
+	// Replicas is how many of the node's replicas are out of use meanwhile.
+	Replicas int `json:"replicas"`
+}
+
+func nodeWaits(nodes availability.Nodes) []NodeWait {
+	waits := []NodeWait{}
+	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		evidence := nodes[id].Evidence
+		if nodes[id].State != availability.Waiting {
+			continue
+		}
+		wait := NodeWait{Node: id, Replicas: len(evidence.Waiting), Silent: []rangemap.NodeID{}}
+		for _, number := range evidence.WaitsFor {
+			awaited := rangemap.NodeID(number)
+			wait.For = append(wait.For, awaited)
+			if nodes[awaited].State == planner.Silent {
+				wait.Silent = append(wait.Silent, awaited)
+			}
+		}
+		waits = append(waits, wait)
+	}
+	return waits
+}
+
+func (o *Overview) listWaits() []Wait {
+	waits := []Wait{}
+	for _, m := range o.Members {
+		if m.waits() {
+			awaited := prefixed("member ", m.Status.WaitingFor)
+			waits = append(waits, Wait{"member " + m.Name, awaited, o.recoverCommand()})
+		}
+	}
+	if o.Census == nil {
+		return waits
+	}
+	for _, w := range o.Census.Waits {
+		wait := Wait{Who: fmt.Sprint("node ", w.Node), For: prefixed("node ", w.For)}
+		if len(w.Silent) > 0 {
+			wait.Command = removeCommand(o.Census.awaitedSilent())
+		}
+		waits = append(waits, wait)
+	}
+	return waits
+}
+
+func prefixed[T any](prefix string, things []T) []string {
+	texts := []string{}
+	for _, thing := range things {
+		texts = append(texts, prefix+fmt.Sprint(thing))
+	}
+	return texts
+}
+
+func (m Member) waits() bool { return m.Status != nil && m.Status.DiskState != leadership.Verified }
+
+// recoverCommand returns the `meridian recover` command for this group, or "" if it is not called
+// for. It is called for only if nobody leads and the running members cannot change that: either a
+// member that they wait for does not answer, or a majority of voters have lost their disks.
+func (o *Overview) recoverCommand() string {
+	var addrs, awaited, silent []string
+	lost := 0
+	for _, m := range o.Members {
+		if m.Status == nil {
+			silent = append(silent, m.Name)
+			continue
+		}
+		addrs = append(addrs, m.Addr)
+		awaited = append(awaited, m.Status.WaitingFor...)
+		if m.Status.DiskState == leadership.Stale && !m.Learner {
+			lost++
+		}
+	}
+	awaitsSilent := slices.ContainsFunc(awaited, func(name string) bool {
+		return slices.Contains(silent, name)
+	})
+	_, need := o.votes()
+	stuck := awaitsSilent || lost >= need
+	if o.Leader != "" || o.Cluster == 0 || !stuck {
+		return ""
+	}
+	return "meridian recover --addr " + strings.Join(addrs, ",")
+}
+
+// awaitedSilent lists every silent node that any node waits for.
+func (c *Census) awaitedSilent() (silent []rangemap.NodeID) {
+	for _, w := range c.Waits {
+		silent = append(silent, w.Silent...)
+	}
+	slices.Sort(silent)
+	return slices.Compact(silent)
+}
+
+func removeCommand(ids []rangemap.NodeID) string {
+	return "meridian node remove " + strings.Join(prefixed("", ids), " ")
+}
+
+func memberWaiting(o *Overview, _ time.Time) string {
+	var texts []string
+	for _, m := range o.Members {
+		if !m.waits() {
+			continue
+		}
+		why := cmp.Or(m.Status.Waiting, "it is catching up")
+		text := fmt.Sprintf("member %s does not vote: %s", m.Name, why)
+		if awaited := m.Status.WaitingFor; len(awaited) > 0 && o.Leader == "" && o.Cluster != 0 {
+			text = fmt.Sprintf("member %s waits for %s, and does not vote: %s",
+				m.Name, words.List("member", awaited), why)
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, "; ")
+}
+
+func memberWaitingRemedy(o *Overview) string {
+	if command := o.recoverCommand(); command != "" {
+		return "start the missing members, with their data; only if that data is lost for good, " +
+			"end the wait with `" + command + "`"
+	}
+	return "a member that has restarted votes again once it has caught up: " +
+		"start every member; if this lasts, act on the reason given in the warning"
+}
+
+// nodesWaiting writes one clause for each set of nodes that wait for the same peers.
+func nodesWaiting(o *Overview, _ time.Time) string {
+	if o.Census == nil {
+		return ""
+	}
+	var order []string
+	waiters := map[string][]rangemap.NodeID{}
+	for _, w := range o.Census.Waits {
+		awaited := words.List("node", w.For)
+		if waiters[awaited] == nil {
+			order = append(order, awaited)
+		}
+		waiters[awaited] = append(waiters[awaited], w.Node)
+	}
+	var texts []string
+	for _, awaited := range order[:min(len(order), words.MaxListed)] {
+		verbs := "wait for %s to verify their disks"
+		if len(waiters[awaited]) == 1 {
+			verbs = "waits for %s to verify its disk"
+		}
+		texts = append(texts, words.List("node", waiters[awaited])+" "+fmt.Sprintf(verbs, awaited))
+	}
+	if len(order) > words.MaxListed {
+		texts = append(texts, "`meridian status --json` lists the other waits")
+	}
+	return strings.Join(texts, "; ")
+}
+
+func nodesWaitingRemedy(o *Overview) string {
+	silent := o.Census.awaitedSilent()
+	if len(silent) == 0 {
+		return "this ends as soon as those nodes reach each other; " +
+			"if it lasts, check the network between them"
+	}
+	return fmt.Sprintf("start %s, with the same data; only if that data is lost for good, "+
+		"end the wait with `%s`", words.List("node", silent), removeCommand(silent))
+}

@@ -1,0 +1,356 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+)
+
+const (
+	// maxSkew is how far a member's wall clock may be from the leader's without a warning.
+	maxSkew = 5 * time.Second
+	// certificateWarningTime is how long before a certificate expires the warning begins.
+	certificateWarningTime = 14 * 24 * time.Hour
+)
+
+// Warning is something that is wrong, and what to do about it.
+type Warning struct {
+	Code string `json:"code"`
+	// Verdict is the best verdict that a cluster with this warning can get.
+	Verdict Verdict `json:"verdict"`
+	Text    string  `json:"text"`
+	Remedy  string  `json:"remedy"`
+}
+
+// A check returns the text of its warning, or "" if there is nothing to warn of.
+type check func(o *Overview, now time.Time) string
+
+// warnings declares every warning, the most serious first: the first one that is raised sets the
+// verdict. The codes are a public interface. An empty remedy is in writtenRemedies.
+var warnings = []struct {
+	code    string
+	verdict Verdict
+	check   check
+	remedy  string
+}{
+	{"not-founded", Unavailable, notFounded,
+		"if this is a new cluster, start every member and run `meridian init`; if it is an old " +
+			"one whose members have all lost their disks, do not run init: " +
+			"stop the members and run `meridian restore`"},
+	{"no-leader", Unavailable, noLeader,
+		"start the members that are down, with their data, and fix the network between them; " +
+			"only if a majority is lost for good, run `meridian recover`; if every member is, " +
+			"run `meridian restore`"},
+	{"no-leader-in-reach", Unknown, noLeaderInReach,
+		"run `meridian status` with the --addr of each other member; start those that are down, " +
+			"and fix the network"},
+	{"ranges-without-majority", Impaired, rangesUnavailable,
+		"bring back the storage nodes that the other warnings name, with their data; " +
+			"`meridian range list --state unavailable` shows the ranges; " +
+			"only if the nodes' disks are lost for good, see `meridian range recover --dry-run`"},
+	{"ranges-unknown", Unknown, rangesUnknown,
+		"this passes within seconds of a failover; if it lasts, treat it as an outage: " +
+			"`meridian range list --state unknown` shows the ranges; " +
+			"only if their nodes' disks are lost for good, see `meridian range recover --dry-run`"},
+	{"no-census", Unknown, noCensus,
+		"ask again in a moment; if this lasts, see the leader's log"},
+
+	{"writes-ahead", Degraded, writesAhead,
+		"if this follows a recover or restore, reads may miss those writes: take a backup, stop " +
+			"the members, and restore that backup with every storage node running; " +
+			"otherwise a client has written with a timestamp that it made up"},
+	{"member-down", Degraded,
+		ofMembers(func(m Member, _ time.Time) bool { return m.Status == nil }, "no answer from %s"),
+		"if it is down, start it with the same command line, and otherwise check the network; " +
+			"while a member leads, a restarted one catches up by itself, " +
+			"even from an empty directory"},
+	{"member-cut-off", Degraded,
+		ofMembers(func(m Member, _ time.Time) bool { return m.CutOff },
+			"the leader does not hear %s"),
+		"check the network between the members, for TCP and UDP, and that their --peers agree"},
+	{"members-apart", Degraded, membersApart,
+		"check the network between those members, for TCP and UDP"},
+	{"member-waiting", Degraded, memberWaiting, ""},
+	{"member-sick", Degraded,
+		ofMembers(func(m Member, _ time.Time) bool {
+			return m.Status != nil && m.Status.Sick && !m.Status.Stopping
+		}, "the disk of %s hangs or is full"),
+		"free or replace the disk; the member stays out of elections until then"},
+	{"member-learning", Degraded,
+		ofMembers(func(m Member, _ time.Time) bool { return m.Learner }, "no vote for %s"),
+		"a member that is new or was silent gets its vote once it runs and has caught up; " +
+			"until then it cannot make up for the loss of another"},
+
+	{"nodes-waiting", Degraded, nodesWaiting, ""},
+	{"nodes-apart", Degraded, nodesApart,
+		"check the network between the storage nodes, both ways; " +
+			"`meridian node show ID` lists the peers that a node does not hear"},
+	{"nodes-silent", Degraded, ofNodes(planner.Silent, "nothing heard from %s"),
+		"start it, or fix its network; otherwise its replicas are replaced, in ranges that still " +
+			"have a majority, after repair_wait (see `meridian settings`), " +
+			"or at once after `meridian node remove ID`"},
+	{"nodes-contested", Degraded, nodesContested,
+		"this clears soon after a node has moved; if it lasts, stop the process that runs on " +
+			"a copy of the node's directory, or that advertises its address"},
+	{"nodes-lost", Degraded, ofNodes(planner.Lost, "the data of %s is considered lost"),
+		"if it was started on the wrong directory, start it on the right one; " +
+			"otherwise its replicas are replaced, and it is then removed"},
+	{"ranges-short", Degraded, rangesShort,
+		"`meridian explain` shows the progress of the repair, or what it waits for"},
+	{"ranges-blocked", Degraded,
+		ofRanges(func(c *Census) int { return c.Progress.Blocked },
+			"must move, but no node has both the room and the labels"),
+		"add storage nodes, or loosen the rule; " +
+			"`meridian explain range ID` says why each node cannot take a replica"},
+	{"disks-full", Degraded, ofNodes(planner.DiskFull, "little disk space is left on %s"),
+		"add storage nodes; replicas leave a full disk as soon as another has room"},
+	{"nodes-slow", Degraded, ofNodes(planner.Slow, "slow disk or processor on %s"),
+		"check the machine; range leaders leave it by themselves, " +
+			"and `meridian drain ID` empties it"},
+	{"nodes-flapping", Degraded,
+		ofNodes(planner.Flapping, "contact with %s is lost again and again"),
+		"check its network and its log; " +
+			"range leaders stay away until it has been steady for a while"},
+	{"nodes-copy-slowly", Degraded,
+		ofNodes(planner.SlowCopies, "copies to or from %s are far slower than between other nodes"),
+		"check its network, its disk and the copy rate that it was started with; " +
+			"meanwhile it gets only the replicas that no other node can take"},
+	{"moves-stalled", Degraded,
+		ofRanges(func(c *Census) int { return c.Progress.Stalled },
+			"with a move that makes no progress"),
+		"`meridian moves` lists them, and `meridian explain range ID` says why; " +
+			"a stalled copy is given up and tried elsewhere by itself"},
+	{"ranges-unreported", Degraded, rangesUnreported,
+		"this passes within seconds of a failover; if it lasts, " +
+			"check that the storage nodes run and reach the leader"},
+	{"ranges-misplaced", Degraded,
+		ofRanges(func(c *Census) int { return c.Progress.Misplaced },
+			"must move to meet a rule or a drain"),
+		"nothing, as long as `meridian moves` shows progress; if it shows none, " +
+			"`meridian explain` says why"},
+	{"paused", Degraded, paused,
+		"run `meridian resume`"},
+	{"nodes-in-maintenance", Degraded,
+		ofNodes(planner.InMaintenance, "maintenance holds back repair for %s"),
+		"run `meridian maintenance end ID` when the work is done"},
+
+	{"relays-lost", Degraded, relaysLost,
+		"start it again, or fix its network; gateways use the other frontends meanwhile, " +
+			"and a relay that is gone for good is forgotten after 15 minutes"},
+	{"links-degraded", Degraded, linksDegraded,
+		"check that machine's processor and network, for TCP and UDP; meanwhile quorum checks " +
+			"are routed around a bad link, and leadership moves off a slow member"},
+	{"frontends-overloaded", Degraded, frontendsOverloaded,
+		"give those machines more cores or a faster network, or start more relays with " +
+			"`meridian relay`: the wait falls in proportion (docs/sizing.md)"},
+	{"clock-skew", Degraded,
+		ofMembers(clockIsOff,
+			"the clock of %s is more than "+maxSkew.String()+" from the leader's"),
+		"run NTP or chrony on every member; timestamps stay in order meanwhile"},
+	{"certificate-expiring", Degraded,
+		ofMembers(certificateIsOld, "the certificate of %s expires within two weeks"),
+		"run `meridian cert issue` into the same directory; no restart is needed"},
+}
+
+// writtenRemedies are the remedies that name members or nodes, and so have to be computed.
+var writtenRemedies = map[string]func(*Overview) string{
+	"member-waiting": memberWaitingRemedy,
+	"nodes-waiting":  nodesWaitingRemedy,
+}
+
+func (o *Overview) warnings(now time.Time) []Warning {
+	raised := []Warning{}
+	for _, w := range warnings {
+		text := w.check(o, now)
+		if text == "" {
+			continue
+		}
+		remedy := w.remedy
+		if write := writtenRemedies[w.code]; write != nil {
+			remedy = write(o)
+		}
+		raised = append(raised, Warning{w.code, w.verdict, text, remedy})
+	}
+	return raised
+}
+
+func notFounded(o *Overview, _ time.Time) string {
+	if o.Timestamps != availability.Unavailable || o.Cluster != 0 {
+		return ""
+	}
+	return fmt.Sprintf("the group has not formed: founding it needs all %d members",
+		len(o.Members))
+}
+
+func noLeader(o *Overview, _ time.Time) string {
+	have, need := o.votes()
+	switch {
+	case o.Timestamps != availability.Unavailable:
+		return ""
+	case o.Cluster == 0:
+		return "" // See notFounded.
+	case have < need:
+		return fmt.Sprintf("there is no majority: it takes %d members, and %d can vote", need, have)
+	}
+	return "enough members run, but they have elected no leader: an election is under way, " +
+		"or they cannot reach each other"
+}
+
+func noLeaderInReach(o *Overview, _ time.Time) string {
+	if o.Timestamps != availability.Unknown {
+		return ""
+	}
+	return "none of the members that answer leads, but one of the others may"
+}
+
+// membersApart names followers that do not hear each other. The leader's own links do not show
+// that, but it would matter in the next election.
+func membersApart(o *Overview, _ time.Time) string {
+	var texts []string
+	for _, m := range o.Members {
+		for _, other := range o.Members {
+			if m.votes() && other.votes() && !m.hears(other) {
+				texts = append(texts, fmt.Sprintf("member %s does not hear %s", m.Name, other.Name))
+			}
+		}
+	}
+	return strings.Join(texts, "; ")
+}
+
+func rangesUnavailable(o *Overview, _ time.Time) string {
+	if o.Keys != availability.Unavailable {
+		return ""
+	}
+	return words.Count(o.Census.Unavailable, "range") + " cannot be read or written: " +
+		"too many replicas are stopped, waiting, or cut off from each other"
+}
+
+func rangesUnknown(o *Overview, _ time.Time) string {
+	c := o.Census
+	if c == nil || c.Stores == 0 {
+		return ""
+	}
+	var texts []string
+	if unknown := c.Unknown - c.Unchecked; unknown > 0 {
+		texts = append(texts, words.Count(unknown, "range")+" may or may not be served: "+
+			"no range leader has recently reported that a majority follows it")
+	}
+	if c.Gaps > 0 {
+		texts = append(texts, "no range is known for "+words.Count(c.Gaps, "span")+" of keys")
+	}
+	return strings.Join(texts, "; ")
+}
+
+func nodesContested(o *Overview, _ time.Time) string {
+	if o.Census == nil {
+		return ""
+	}
+	contested := slices.Sorted(maps.Keys(o.Census.Refused))
+	return about("node", contested, "another process was recently denied the ID or address of %s")
+}
+
+func nodesApart(o *Overview, _ time.Time) string {
+	if o.Census == nil {
+		return ""
+	}
+	return about("node", o.Census.Apart, "the coordinator hears %s, but some storage nodes do not")
+}
+
+func clockIsOff(m Member, _ time.Time) bool {
+	return max(m.SkewMillis, -m.SkewMillis) > maxSkew.Milliseconds()
+}
+
+func certificateIsOld(m Member, now time.Time) bool {
+	return m.Status != nil && !m.Status.CertificateExpires.IsZero() &&
+		m.Status.CertificateExpires.Sub(now) < certificateWarningTime
+}
+
+func noCensus(o *Overview, _ time.Time) string {
+	if o.censusErr == nil {
+		return ""
+	}
+	return fmt.Sprintf("the leader did not report the state of the data: %v", o.censusErr)
+}
+
+func writesAhead(o *Overview, _ time.Time) string {
+	if o.Census == nil {
+		return ""
+	}
+	return about("node", o.Census.Ahead,
+		"writes on %s have timestamps above any that the cluster has issued")
+}
+
+func rangesShort(o *Overview, _ time.Time) string {
+	if o.Census == nil || o.Census.Short == 0 {
+		return ""
+	}
+	text := words.Count(o.Census.Short, "range") +
+		" with a replica that is missing, behind or out of touch"
+	if left := o.Census.Progress; left.BytesLeft > 0 {
+		text += fmt.Sprintf(", and %s to copy", words.Size(left.BytesLeft))
+	}
+	return text
+}
+
+func rangesUnreported(o *Overview, _ time.Time) string {
+	if o.Census == nil || o.Census.Stores == 0 || o.Census.Unreported == 0 {
+		return ""
+	}
+	return fmt.Sprintf("this leader has accepted no report yet from %s, so nothing is planned "+
+		"for them",
+		words.Count(o.Census.Unreported, "range"))
+}
+
+func paused(o *Overview, _ time.Time) string {
+	if o.Census == nil || !o.Census.Paused {
+		return ""
+	}
+	return "planning is paused: nothing is repaired or balanced"
+}
+
+// ofMembers makes a check that names, in format, the members for which ails is true.
+func ofMembers(ails func(Member, time.Time) bool, format string) check {
+	return func(o *Overview, now time.Time) string {
+		var names []string
+		for _, m := range o.Members {
+			if ails(m, now) {
+				names = append(names, m.Name)
+			}
+		}
+		return about("member", names, format)
+	}
+}
+
+// ofNodes makes a check that names, in format, the storage nodes in a state.
+func ofNodes(state planner.Cause, format string) check {
+	return func(o *Overview, _ time.Time) string {
+		if o.Census == nil {
+			return ""
+		}
+		return about("node", o.Census.Ailing[state], format)
+	}
+}
+
+// ofRanges makes a check that gives a number of ranges, followed by predicate.
+func ofRanges(count func(*Census) int, predicate string) check {
+	return func(o *Overview, _ time.Time) string {
+		if o.Census == nil || count(o.Census) == 0 {
+			return ""
+		}
+		return words.Count(count(o.Census), "range") + " " + predicate
+	}
+}
+
+// about puts a list of subjects into format. It returns "" if there are none.
+func about[T any](noun string, subjects []T, format string) string {
+	if len(subjects) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, words.List(noun, subjects))
+}

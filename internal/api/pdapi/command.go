@@ -1,0 +1,65 @@
+package pdapi
+
+import (
+	"github.com/pingcap/kvproto/pkg/eraftpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+)
+
+// commandOf translates one step of a move into the message that PD sends to a range's leader.
+func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
+	out := &pdpb.RegionHeartbeatResponse{
+		RegionId:    uint64(c.Range),
+		RegionEpoch: &metapb.RegionEpoch{Version: c.Epoch.Version, ConfVer: c.Epoch.ConfVer},
+		TargetPeer:  pdext.PeerOf(c.LeaderReplica),
+	}
+	peer := pdext.PeerOf(c.Replica)
+	switch c.Kind {
+	case planner.AddLearner:
+		out.ChangePeer = &pdpb.ChangePeer{
+			Peer:       peer,
+			ChangeType: eraftpb.ConfChangeType_AddLearnerNode,
+		}
+		pdext.SetCopyRate(out, uint64(c.BytesPerS))
+		pdext.LimitCopyBytes(out, uint64(c.MaxBytes))
+	case planner.Promote:
+		peer.Role = metapb.PeerRole_Voter
+		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_AddNode}
+		if c.Replaces != 0 {
+			leaves := &pdpb.ChangePeer{
+				Peer:       pdext.PeerOf(c.Replaced),
+				ChangeType: eraftpb.ConfChangeType_RemoveNode,
+			}
+			// Promote and remove in one change, by Raft's joint consensus.
+			out.ChangePeerV2 = &pdpb.ChangePeerV2{
+				Changes: []*pdpb.ChangePeer{out.ChangePeer, leaves},
+			}
+			out.ChangePeer = nil
+		}
+	case planner.Remove:
+		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_RemoveNode}
+	case planner.Transfer:
+		out.TransferLeader = &pdpb.TransferLeader{Peer: peer}
+	case planner.Merge:
+		out.Merge = &pdpb.Merge{Target: pdext.RegionOf(c.Target)}
+	case planner.Split:
+		switch {
+		case len(c.Key) > 0:
+			out.SplitRegion = &pdpb.SplitRegion{
+				Policy: pdpb.CheckPolicy_USEKEY,
+				Keys:   [][]byte{c.Key},
+			}
+		case c.Reason.Cause == planner.Hot:
+			// PD's protocol cannot ask for a split by load. The reference storage node takes SCAN
+			// to mean that. TiKV takes it to mean a more exact split by bytes, which does no harm.
+			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_SCAN}
+		default:
+			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_APPROXIMATE}
+		}
+	}
+	return out
+}

@@ -1,0 +1,326 @@
+package pdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// hopsKey counts how often a call has been forwarded. It is a key of gRPC metadata, or an HTTP
+	// header.
+	hopsKey = "meridian-passed-on"
+	// maxHops allows one member between the first process and the leader. So a call can go around a
+	// broken link, but cannot loop.
+	maxHops = 2
+
+	queryRegion = "/pdpb.PD/QueryRegion"
+)
+
+// answeredAnywhere lists the calls that any member answers itself, without forwarding.
+var answeredAnywhere = []string{
+	"/pdpb.PD/GetMembers", "/pdpb.PD/GetClusterInfo", "/pdpb.PD/Tso",
+	"/grpc.health.v1.Health/Check", "/grpc.health.v1.Health/Watch", "/grpc.health.v1.Health/List",
+	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
+	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+}
+
+// repeatable lists the calls that may be sent again when their outcome is unknown. Most are reads.
+// Repeating a call that allocates IDs only leaves some IDs unused, and raising the safe point is
+// idempotent.
+var repeatable = []string{
+	"/pdpb.PD/GetRegion", "/pdpb.PD/GetPrevRegion", "/pdpb.PD/GetRegionByID", queryRegion,
+	"/pdpb.PD/ScanRegions", "/pdpb.PD/BatchScanRegions", "/pdpb.PD/GetStore",
+	"/pdpb.PD/GetAllStores", "/pdpb.PD/IsBootstrapped", "/pdpb.PD/GetGCSafePoint",
+	"/pdpb.PD/GetOperator", "/pdpb.PD/AllocID", "/pdpb.PD/AskBatchSplit", "/pdpb.PD/AskSplit",
+	"/meta_storagepb.MetaStorage/Get", "/etcdserverpb.KV/Range", "/etcdserverpb.Cluster/MemberList",
+	"/pdpb.PD/GetMembers", "/pdpb.PD/UpdateGCSafePoint",
+}
+
+// Group is what a process knows of the members.
+type Group struct {
+	// Members returns the members' addresses. They include this process if it is a member, so a
+	// call that waits for a leader is answered here if this member is elected.
+	Members func() []string
+	// Leader returns the address of the member that is believed to lead, or "".
+	Leader  func() string
+	Cluster func() uint64
+	// Leads says whether this process is the leader.
+	Leads func() bool
+}
+
+// Forwarder passes calls to the leader, directly or through a member that can reach it. A member
+// forwards a call on behalf of its caller. A relay is not trusted to do that, so its forwarded
+// calls have only a relay's rights.
+type Forwarder struct {
+	dialer port.Dialer
+	group  Group
+	paths  pathFinder
+	http   *http.Transport
+
+	mu sync.Mutex
+	// conns has separate connections for each caller's identity, so that one caller cannot use up
+	// the HTTP/2 streams of another.
+	conns map[connKey]*grpc.ClientConn
+}
+
+type connKey struct {
+	addr   string
+	caller trust.Caller
+}
+
+// NewForwarder returns a Forwarder whose dialer must accept only members.
+func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
+	f := &Forwarder{dialer: dialer, group: group, conns: map[connKey]*grpc.ClientConn{}}
+	f.paths.members = group.Members
+	f.paths.probe = f.probe
+	f.http = dialer.HTTP()
+	f.http.MaxIdleConnsPerHost = maxIdleRouteConns
+	return f
+}
+
+// conn returns the connection to a member for one caller. Whenever it has to open one, it closes
+// those to former members.
+func (f *Forwarder) conn(addr string, caller trust.Caller) (*grpc.ClientConn, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	key := connKey{addr, caller}
+	if conn := f.conns[key]; conn != nil {
+		return conn, nil
+	}
+	members := f.group.Members()
+	for old, conn := range f.conns {
+		if !slices.Contains(members, old.addr) {
+			delete(f.conns, old)
+			go conn.Close() // Close blocks for 5 s if the member is cut off.
+		}
+	}
+	conn, err := f.dialer.GRPC(addr)
+	if err == nil {
+		f.conns[key] = conn
+	}
+	return conn, err
+}
+
+// Close releases the connections to the members.
+func (f *Forwarder) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, conn := range f.conns {
+		go conn.Close()
+	}
+	f.http.CloseIdleConnections()
+}
+
+// probe tests the path through one member, with the cheapest call that the leader answers only
+// after a quorum check. A member that forwards the call sets hopsKey in its answer.
+func (f *Forwarder) probe(ctx context.Context, addr string) (probeResult, error) {
+	conn, err := f.conn(addr, f.dialer.Identity.Self())
+	if err != nil {
+		return probeResult{}, err
+	}
+	var header metadata.MD
+	request := &pdpb.IsBootstrappedRequest{
+		Header: &pdpb.RequestHeader{ClusterId: f.group.Cluster()},
+	}
+	ctx = metadata.AppendToOutgoingContext(ctx, hopsKey, "1")
+	answer, err := pdpb.NewPDClient(conn).IsBootstrapped(ctx, request, grpc.Header(&header))
+	if err != nil {
+		return probeResult{}, err
+	}
+	fence, _ := pdext.FenceOf(answer.Header)
+	return probeResult{addr: addr, fence: fence, direct: len(header.Get(hopsKey)) == 0}, nil
+}
+
+// toLeader runs call with the address of the next member on the way to the leader. hops is how
+// often the call has been forwarded already. call returns true once it has the leader's answer.
+//
+// Only the first process searches for a path and retries. If later ones did too, their retries
+// would multiply.
+func (f *Forwarder) toLeader(
+	ctx context.Context, hops int, mayRepeat bool, call func(context.Context, string) bool,
+) error {
+	if hops == 0 {
+		return f.paths.do(ctx, mayRepeat, call)
+	}
+	leader := f.group.Leader()
+	if hops >= maxHops || leader == "" || !call(ctx, leader) {
+		return placement.ErrNotLeader
+	}
+	return nil
+}
+
+// hopsOf reads the value of hopsKey. It comes from the network, so it is clamped.
+func hopsOf(values []string) int {
+	if len(values) == 0 {
+		return 0
+	}
+	hops, _ := strconv.Atoi(values[0])
+	return min(max(hops, 1), maxHops)
+}
+
+func hopsFrom(ctx context.Context) int {
+	return hopsOf(metadata.ValueFromIncomingContext(ctx, hopsKey))
+}
+
+// onward returns the connection and the context with which to forward the call of ctx.
+func (f *Forwarder) onward(
+	ctx context.Context, addr string,
+) (*grpc.ClientConn, context.Context, error) {
+	caller := trust.CallerFrom(ctx)
+	conn, err := f.conn(addr, caller)
+	ctx = metadata.AppendToOutgoingContext(ctx, hopsKey, strconv.Itoa(hopsFrom(ctx)+1))
+	return conn, port.OnBehalfOf(ctx, caller), err
+}
+
+// isFromLeader says whether the outcome of a call is the leader's answer, as opposed to a failure
+// on the way. The leader itself returns Unavailable only for a range that has not reported yet.
+func isFromLeader(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable:
+		return strings.Contains(err.Error(), placement.ErrUnreported.Error())
+	case codes.Canceled, codes.DeadlineExceeded:
+		return false
+	}
+	return true
+}
+
+// invoke forwards a unary call. It need not know the type of the answer: decoding into an Empty
+// keeps every field as an unknown one, and encoding writes those out again.
+func (f *Forwarder) invoke(ctx context.Context, method string, request any) (any, error) {
+	answer := new(emptypb.Empty)
+	var outcome error
+	call := func(ctx context.Context, addr string) bool {
+		conn, ctx, err := f.onward(ctx, addr)
+		if err != nil {
+			return false
+		}
+		outcome = conn.Invoke(ctx, method, request, answer)
+		return isFromLeader(outcome)
+	}
+	err := f.toLeader(ctx, hopsFrom(ctx), slices.Contains(repeatable, method), call)
+	if err != nil {
+		return nil, statusOf(err)
+	}
+	return answer, outcome
+}
+
+// Options returns the interceptors with which a member's gRPC server forwards the calls that need
+// the leader, unless the member leads.
+func (f *Forwarder) Options() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(f.interceptUnary),
+		grpc.ChainStreamInterceptor(f.interceptStream),
+	}
+}
+
+func (f *Forwarder) interceptUnary(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (any, error) {
+	method := info.FullMethod
+	list, isList := request.(*etcdpb.MemberListRequest)
+	if slices.Contains(answeredAnywhere, method) || (isList && !list.Linearizable) {
+		return handle(ctx, request)
+	}
+	if f.group.Leads() {
+		// If we lose leadership during a repeatable call, forward it instead of failing it.
+		answer, err := handle(ctx, request)
+		if isFromLeader(err) || f.group.Leads() || !slices.Contains(repeatable, method) {
+			return answer, err
+		}
+	}
+	_ = grpc.SetHeader(ctx, metadata.Pairs(hopsKey, "1")) // It fails only if the call has ended.
+	return f.invoke(ctx, method, request)
+}
+
+func (f *Forwarder) interceptStream(
+	server any, call grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	if f.group.Leads() || slices.Contains(answeredAnywhere, info.FullMethod) {
+		return handle(server, call)
+	}
+	return f.passOn(info.FullMethod, call)
+}
+
+// passOn forwards a call of any kind, unary or streaming.
+func (f *Forwarder) passOn(method string, call grpc.ServerStream) error {
+	if !slices.Contains(repeatable, method) {
+		return f.splice(method, call)
+	}
+	// Forward each request as a call of its own. The requests on a QueryRegion stream are
+	// independent, so that stream can then outlive a leader.
+	for {
+		request := new(emptypb.Empty)
+		if err := call.RecvMsg(request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		answer, err := f.invoke(call.Context(), method, request)
+		if err == nil {
+			err = call.SendMsg(answer)
+		}
+		if err != nil || method != queryRegion {
+			return err
+		}
+	}
+}
+
+// splice forwards a call that cannot be repeated, by copying its messages in both directions.
+func (f *Forwarder) splice(method string, call grpc.ServerStream) error {
+	var outcome error
+	both := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	copyBothWays := func(ctx context.Context, addr string) bool {
+		conn, ctx, err := f.onward(ctx, addr)
+		if err != nil {
+			return false
+		}
+		onward, err := conn.NewStream(ctx, both, method)
+		if err != nil {
+			return false
+		}
+		go func() {
+			_ = copyMessages(onward, call) // Any error also ends the other direction.
+			_ = onward.CloseSend()
+		}()
+		outcome = copyMessages(call, onward)
+		return isFromLeader(outcome)
+	}
+	err := f.toLeader(call.Context(), hopsFrom(call.Context()), false, copyBothWays)
+	if err != nil {
+		return statusOf(err)
+	}
+	return outcome
+}
+
+func copyMessages(to interface{ SendMsg(any) error }, from interface{ RecvMsg(any) error }) error {
+	for {
+		message := new(emptypb.Empty)
+		if err := from.RecvMsg(message); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := to.SendMsg(message); err != nil {
+			return err
+		}
+	}
+}

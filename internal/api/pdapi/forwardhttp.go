@@ -1,0 +1,65 @@
+package pdapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerline/meridian/internal/placement"
+)
+
+const (
+	// leaderHeader tells client.Router the leader's address, so that its next lookup saves a hop.
+	leaderHeader = "Meridian-Leader"
+	// maxIdleRouteConns is how many idle connections to each member are kept. It is large because
+	// an HTTP/1 connection carries only one lookup at a time.
+	maxIdleRouteConns = 256
+	maxRouteBytes     = 1 << 20
+)
+
+// Routes serves route lookups at placement.RoutePattern, by forwarding them to the leader. A member
+// passes local, which answers and returns true if the member leads. A relay passes nil.
+func (f *Forwarder) Routes(local func(http.ResponseWriter, *http.Request) bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if local != nil && local(w, r) {
+			return
+		}
+		hops := hopsOf(r.Header.Values(hopsKey))
+		var answer *http.Response
+		var body []byte
+		err := f.toLeader(r.Context(), hops, true, func(ctx context.Context, addr string) bool {
+			var err error
+			answer, body, err = f.get(ctx, "http://"+addr+r.URL.RequestURI(), hops+1)
+			if err != nil {
+				return false
+			}
+			isUnreported := strings.Contains(string(body), placement.ErrUnreported.Error())
+			return answer.StatusCode != http.StatusServiceUnavailable || isUnreported
+		})
+		w.Header().Set(leaderHeader, f.group.Leader())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Content-Type", answer.Header.Get("Content-Type"))
+		w.WriteHeader(answer.StatusCode)
+		_, _ = w.Write(body)
+	})
+}
+
+func (f *Forwarder) get(ctx context.Context, url string, hops int) (*http.Response, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	request.Header.Set(hopsKey, strconv.Itoa(hops))
+	answer, err := f.http.RoundTrip(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(answer.Body, maxRouteBytes))
+	return answer, body, err
+}

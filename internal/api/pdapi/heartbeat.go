@@ -1,0 +1,206 @@
+package pdapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// maxSplitCount is how many regions one split may add.
+	maxSplitCount = 1 << 14
+	// linger keeps a stream open after the store's last report. Reports are processed
+	// asynchronously, so a rejection may still have to be sent.
+	linger = 100 * time.Millisecond
+)
+
+// RegionHeartbeat receives a store's reports of its ranges. It sends the store commands, and the
+// reasons why any reports were rejected. The stream ends with the leader's term.
+func (p *Placement) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error {
+	l, err := p.Service.Leader(stream.Context())
+	if err != nil {
+		return statusOf(err)
+	}
+	session := l.OpenSession(trust.CallerFrom(stream.Context()))
+	// Recv and Send block, and only the handler's return interrupts them. So they run in goroutines
+	// of their own, and the handler returns as soon as the term ends.
+	ended := make(chan error, 2)
+	go func() { ended <- receiveReports(stream, l, session) }()
+	go func() { ended <- sendMessages(stream, l, session) }()
+	defer session.Close()
+	select {
+	case err = <-ended:
+		return err
+	case <-session.Done():
+		return statusOf(session.Err())
+	}
+}
+
+// receiveReports feeds a stream's messages to the session. Besides reports, a message may carry
+// answers to the leader's questions, or a digest. Package pdext describes both.
+func receiveReports(
+	stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, session *placement.Session,
+) error {
+	for first := true; ; first = false {
+		message, err := stream.Recv()
+		if err == io.EOF {
+			time.Sleep(linger)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := checkClusterID(l.ClusterID(), message.Header); err != nil {
+			return err
+		}
+		if err := checkFields(message); err != nil {
+			session.Reject(rangemap.RangeID(message.Region.GetId()), err)
+			continue
+		}
+		isFresh := knewFence(l, message.Header)
+		if first && !isFresh {
+			session.TellFence()
+		}
+		node, answers, err := pdext.AnswersOf(message)
+		if node != 0 {
+			err = session.Answer(node, answers)
+		}
+		if err != nil {
+			session.Reject(0, err)
+		}
+		node, digest, err := pdext.DigestOf(message)
+		// A digest counts only if the node made it after storing this leader's fence (promise P5).
+		known, _ := pdext.KnownFence(message.Header)
+		var needsChecks bool
+		if isFresh && pdext.IsUnchecked(message.Header) {
+			needsChecks = !session.TakesUnchecked()
+		}
+		if digest != nil && known == l.Fence() && !needsChecks {
+			err = session.ConfirmDigest(node, digest)
+		}
+		if err != nil {
+			session.Reject(0, err)
+		}
+		err = pdext.Unpack(message, func(r rangemap.Range) {
+			r.Fresh = isFresh && !needsChecks
+			session.Report(r)
+		})
+		if err != nil {
+			session.Reject(0, err)
+		}
+	}
+}
+
+func sendMessages(
+	stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, session *placement.Session,
+) error {
+	for {
+		message, err := session.Next()
+		if err != nil {
+			return statusOf(err)
+		}
+		out := &pdpb.RegionHeartbeatResponse{RegionId: uint64(message.Range)}
+		if message.Command != nil {
+			out = commandOf(message.Command)
+		}
+		if len(message.CorroborationRequests) > 0 {
+			pdext.SetCorroborationRequests(out, message.CorroborationRequests)
+		}
+		if message.Differing != nil {
+			pdext.SetDiffering(out, *message.Differing)
+		}
+		if message.DemandsChecks {
+			pdext.DemandChecks(out)
+		}
+		out.Header = headerOf(l, message.Rejected)
+		if err := stream.Send(out); err != nil {
+			return err
+		}
+	}
+}
+
+// AskBatchSplit gives a store the IDs for the regions that a split will add, and for their peers.
+func (p *Placement) AskBatchSplit(
+	ctx context.Context, r *pdpb.AskBatchSplitRequest,
+) (out *pdpb.AskBatchSplitResponse, err error) {
+	out = new(pdpb.AskBatchSplitResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		if r.SplitCount == 0 || r.SplitCount > maxSplitCount {
+			return l.Confirmed(ctx,
+				fmt.Errorf("%w: a split adds 1 to %d regions, not %d",
+					placement.ErrInvalid, maxSplitCount, r.SplitCount))
+		}
+		parent := pdext.RangeOf(r.Region)
+		if err := l.MaySplit(trust.CallerFrom(ctx), parent); err != nil {
+			return l.Confirmed(ctx, err)
+		}
+		next, err := l.AllocIDs(ctx, uint64(r.SplitCount)*uint64(1+len(parent.Replicas)))
+		if err != nil {
+			return err
+		}
+		for range r.SplitCount {
+			ids := &pdpb.SplitID{NewRegionId: next}
+			for next++; len(ids.NewPeerIds) < len(parent.Replicas); next++ {
+				ids.NewPeerIds = append(ids.NewPeerIds, next)
+			}
+			out.Ids = append(out.Ids, ids)
+		}
+		return nil
+	})
+	return out, err
+}
+
+// ReportBatchSplit takes the regions that a split has left.
+func (p *Placement) ReportBatchSplit(
+	ctx context.Context, r *pdpb.ReportBatchSplitRequest,
+) (*pdpb.ReportBatchSplitResponse, error) {
+	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		if len(r.Regions) > maxSplitCount+1 {
+			return l.Confirmed(ctx,
+				fmt.Errorf("%w: a split adds at most %d regions",
+					placement.ErrInvalid, maxSplitCount))
+		}
+		var parts []rangemap.Range
+		for _, region := range r.Regions {
+			parts = append(parts, pdext.RangeOf(region))
+		}
+		return l.LearnSplit(ctx, parts)
+	})
+	return &pdpb.ReportBatchSplitResponse{Header: header}, err
+}
+
+// AskSplit is the older form of AskBatchSplit.
+func (p *Placement) AskSplit(
+	ctx context.Context, r *pdpb.AskSplitRequest,
+) (*pdpb.AskSplitResponse, error) {
+	batch, err := p.AskBatchSplit(ctx, &pdpb.AskBatchSplitRequest{
+		Header:     r.Header,
+		Region:     r.Region,
+		SplitCount: 1,
+	})
+	out := &pdpb.AskSplitResponse{Header: batch.Header}
+	for _, ids := range batch.Ids {
+		out.NewRegionId = ids.NewRegionId
+		out.NewPeerIds = ids.NewPeerIds
+	}
+	return out, err
+}
+
+// ReportSplit is the older form of ReportBatchSplit.
+func (p *Placement) ReportSplit(
+	ctx context.Context, r *pdpb.ReportSplitRequest,
+) (*pdpb.ReportSplitResponse, error) {
+	batch, err := p.ReportBatchSplit(ctx, &pdpb.ReportBatchSplitRequest{
+		Header:  r.Header,
+		Regions: []*metapb.Region{r.Left, r.Right},
+	})
+	return &pdpb.ReportSplitResponse{Header: batch.Header}, err
+}

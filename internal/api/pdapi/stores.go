@@ -1,0 +1,211 @@
+package pdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// slowScore is where, on TiKV's scale of 1 to 100, a store counts as slow.
+const slowScore = 80
+
+// IsBootstrapped says whether the cluster has its first store and region.
+func (p *Placement) IsBootstrapped(
+	ctx context.Context, r *pdpb.IsBootstrappedRequest,
+) (out *pdpb.IsBootstrappedResponse, err error) {
+	out = new(pdpb.IsBootstrappedResponse)
+	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) error {
+		out.Bootstrapped = l.Bootstrapped()
+		return l.Confirm(ctx)
+	})
+	return out, err
+}
+
+// Bootstrap takes the first store and region, once.
+func (p *Placement) Bootstrap(
+	ctx context.Context, r *pdpb.BootstrapRequest,
+) (*pdpb.BootstrapResponse, error) {
+	header, err := p.answer(ctx, r.Header, func(l *placement.Leader) error {
+		return l.Bootstrap(ctx, joinerOf(ctx, r.Store), pdext.RangeOf(r.Region))
+	})
+	return &pdpb.BootstrapResponse{Header: header}, err
+}
+
+// PutStore registers a store, and grants it an incarnation if it asks for one.
+func (p *Placement) PutStore(
+	ctx context.Context, r *pdpb.PutStoreRequest,
+) (out *pdpb.PutStoreResponse, err error) {
+	out = new(pdpb.PutStoreResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		joiner := joinerOf(ctx, r.Store)
+		joiner.Claim = pdext.ClaimOf(r)
+		grant, err := l.Register(ctx, joiner)
+		if err == nil && joiner.Claim.AsksForGrant() {
+			pdext.SetGrant(out, grant)
+		}
+		return err
+	})
+	return out, err
+}
+
+func joinerOf(ctx context.Context, store *metapb.Store) placement.Joiner {
+	j := placement.Joiner{
+		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
+		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
+		Corroborates: pdext.Corroborates(store),
+	}
+	for _, label := range store.GetLabels() {
+		if j.Labels == nil {
+			j.Labels = map[string]string{}
+		}
+		j.Labels[label.GetKey()] = label.GetValue()
+	}
+	return j
+}
+
+// GetStore returns one store.
+func (p *Placement) GetStore(
+	ctx context.Context, r *pdpb.GetStoreRequest,
+) (out *pdpb.GetStoreResponse, err error) {
+	out = new(pdpb.GetStoreResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		node, err := l.Node(ctx, rangemap.NodeID(r.StoreId))
+		if errors.Is(err, placement.ErrNotFound) {
+			// PD would say "invalid store ID, not found", at which client-go gives the store up for
+			// good. It retries after any other error, and that is what we want. A store that is
+			// really gone keeps its record here, so an unknown store is one that has yet to
+			// register, as it may have to after a restore.
+			return fmt.Errorf("store %d has not registered yet: try again", r.StoreId)
+		} else if err != nil {
+			return err
+		}
+		stats := node.Stats
+		out.Store = storeOf(node)
+		out.XXX_unrecognized = pdext.AppendHolding(out.XXX_unrecognized, node.Holding)
+		out.Stats = &pdpb.StoreStats{
+			StoreId:            r.StoreId,
+			Capacity:           uint64(stats.CapacityBytes),
+			UsedSize:           uint64(stats.UsedBytes),
+			Available:          uint64(max(stats.CapacityBytes-stats.UsedBytes, 0)),
+			RegionCount:        uint32(stats.Replicas),
+			SendingSnapCount:   uint32(stats.CopiesOut),
+			ReceivingSnapCount: uint32(stats.CopiesIn),
+		}
+		return nil
+	})
+	return out, err
+}
+
+// GetAllStores lists the stores.
+func (p *Placement) GetAllStores(
+	ctx context.Context, r *pdpb.GetAllStoresRequest,
+) (out *pdpb.GetAllStoresResponse, err error) {
+	out = new(pdpb.GetAllStoresResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		nodes, err := l.Nodes(ctx)
+		for _, node := range nodes {
+			if node.State != rangemap.Removed || !r.ExcludeTombstoneStores {
+				out.Stores = append(out.Stores, storeOf(node))
+			}
+		}
+		return err
+	})
+	return out, err
+}
+
+func storeOf(node placement.Node) *metapb.Store {
+	store := &metapb.Store{
+		Id:                  uint64(node.ID),
+		Address:             node.Addr,
+		Version:             node.Version,
+		PhysicallyDestroyed: node.Lost,
+		LastHeartbeat:       time.Now().Add(-node.Silence).UnixNano(),
+	}
+	pdext.SetHolder(store, node.Holder)
+	store.State, store.NodeState = StatesOf(node.NodeRecord)
+	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
+		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})
+	}
+	return store
+}
+
+// StatesOf is a node's state in both of PD's forms.
+func StatesOf(node rangemap.NodeRecord) (metapb.StoreState, metapb.NodeState) {
+	switch {
+	case node.State == rangemap.Removed:
+		return metapb.StoreState_Tombstone, metapb.NodeState_Removed
+	case node.State == rangemap.Draining || node.Lost:
+		return metapb.StoreState_Offline, metapb.NodeState_Removing
+	}
+	return metapb.StoreState_Up, metapb.NodeState_Serving
+}
+
+// StoreHeartbeat takes a store's statistics. The answer's header tells the store our fence.
+func (p *Placement) StoreHeartbeat(
+	ctx context.Context, r *pdpb.StoreHeartbeatRequest,
+) (out *pdpb.StoreHeartbeatResponse, err error) {
+	out = new(pdpb.StoreHeartbeatResponse)
+	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		holding, err := l.HeartbeatStamp(ctx,
+			rangemap.NodeID(r.Stats.GetStoreId()), pdext.StampOf(r))
+		out.XXX_unrecognized = pdext.AppendHolding(out.XXX_unrecognized, holding)
+		if err != nil {
+			return l.Confirmed(ctx, err)
+		}
+		extras := pdext.NodeOf(r.Stats)
+		seen := placement.Highest{Timestamp: extras.HighestTimestamp, ID: extras.HighestID}
+		state, err := l.Heartbeat(ctx, rangemap.NodeID(r.Stats.GetStoreId()),
+			statsOf(r.Stats, extras), seen, knewFence(l, r.Header))
+		_, out.State = StatesOf(rangemap.NodeRecord{State: state})
+		if err != nil {
+			return err
+		}
+		out.ClusterVersion = p.clusterVersion.of(l)
+		lists, digest := pdext.ServingOf(r.Stats)
+		return l.HeartbeatServing(rangemap.NodeID(r.Stats.GetStoreId()), lists, digest)
+	})
+	return out, err
+}
+
+func statsOf(s *pdpb.StoreStats, extras pdext.Node) rangemap.NodeStats {
+	signed := func(n uint64) int64 { return int64(min(n, math.MaxInt64)) }
+	used := s.GetUsedSize()
+	if free := s.GetAvailable(); free > 0 && free <= s.GetCapacity() {
+		// Other files on the disk take space too, so go by what is free.
+		used = max(used, s.GetCapacity()-free)
+	}
+	return rangemap.NodeStats{
+		CapacityBytes:       signed(s.GetCapacity()),
+		UsedBytes:           signed(used),
+		Replicas:            int(s.GetRegionCount()),
+		Latency:             extras.Latency,
+		Slow:                s.GetSlowScore() >= slowScore,
+		CopyBytesPerS:       signed(extras.CopyBytesPerS),
+		CopiesIn:            int(s.GetReceivingSnapCount()),
+		CopiesOut:           int(s.GetSendingSnapCount()),
+		DetectsDownReplicas: extras.DetectsDownReplicas,
+	}
+}
+
+// ReportMinResolvedTS is accepted and ignored. Only follower reads would use it, but stores log an
+// error each time that it fails.
+func (p *Placement) ReportMinResolvedTS(
+	ctx context.Context, r *pdpb.ReportMinResolvedTsRequest,
+) (*pdpb.ReportMinResolvedTsResponse, error) {
+	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		return l.Confirm(ctx)
+	})
+	return &pdpb.ReportMinResolvedTsResponse{Header: header}, err
+}

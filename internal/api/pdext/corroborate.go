@@ -1,0 +1,133 @@
+package pdext
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// One faulty or hostile node must not be able to change a route. So before the coordinator accepts
+// a report that would, it asks the nodes of the other replicas about it. A node that can answer
+// says so when it registers. Requests and answers travel on the node's report stream. The node
+// begins that stream with an empty list of answers, which tells the coordinator whose stream it is.
+const (
+	corroboratesField protowire.Number = 7101 + iota
+	questionNumbersField
+	questionRangesField
+	answersField
+)
+
+// CorroborationRequest asks a node how a range that another node has reported compares with its own
+// replicas.
+type CorroborationRequest struct {
+	Number uint64
+	Range  rangemap.Range
+}
+
+// Verdict is a node's finding about a reported range.
+type Verdict uint64
+
+const (
+	// Contradicts means that the report would displace one of the node's replicas. The report may
+	// be false, or the replica may not have applied the change yet.
+	Contradicts Verdict = iota
+	// Holds means that one of the node's replicas has exactly this descriptor, term and leader.
+	Holds
+	// Unaffected means that the node has no replica that the report would displace.
+	Unaffected
+)
+
+// Answer is a node's verdict on the request with the same number.
+type Answer struct {
+	Number  uint64
+	Verdict Verdict
+}
+
+// AddCorroborates says, in a node's description, that it answers corroboration requests. It must
+// follow SetJoin.
+func AddCorroborates(store *metapb.Store) {
+	store.XXX_unrecognized = append(store.XXX_unrecognized, field(corroboratesField)...)
+}
+
+// Corroborates says whether a node answers corroboration requests.
+func Corroborates(store *metapb.Store) bool {
+	return store != nil && read(store.XXX_unrecognized, corroboratesField)
+}
+
+// SetCorroborationRequests makes a message to a node carry requests instead of a command.
+func SetCorroborationRequests(
+	message *pdpb.RegionHeartbeatResponse, requests []CorroborationRequest,
+) {
+	var numbers []uint64
+	var ranges []byte
+	for _, q := range requests {
+		numbers = append(numbers, q.Number)
+		ranges = q.Range.Append(ranges)
+	}
+	encoded := field(questionNumbersField, numbers...)
+	encoded = protowire.AppendTag(encoded, questionRangesField, protowire.BytesType)
+	message.XXX_unrecognized = protowire.AppendBytes(encoded, ranges)
+}
+
+// CorroborationRequestsOf returns the requests in a message to a node, up to the first that is
+// malformed.
+func CorroborationRequestsOf(
+	message *pdpb.RegionHeartbeatResponse,
+) (requests []CorroborationRequest) {
+	body, _ := find(message.XXX_unrecognized, questionNumbersField)
+	numbers := uvarints(body)
+	ranges, _ := find(message.XXX_unrecognized, questionRangesField)
+	_ = rangemap.Decode(ranges, func(r rangemap.Range) {
+		if len(requests) < len(numbers) {
+			requests = append(requests, CorroborationRequest{numbers[len(requests)], r.Clone()})
+		}
+	})
+	return requests
+}
+
+// PackAnswers puts a node's answers in a pack that has no reports.
+func PackAnswers(
+	h *pdpb.RequestHeader, node uint64, answers []Answer,
+) *pdpb.RegionHeartbeatRequest {
+	numbers := []uint64{node}
+	for _, a := range answers {
+		numbers = append(numbers, a.Number, uint64(a.Verdict))
+	}
+	message := Pack(h, nil)
+	message.XXX_unrecognized = append(message.XXX_unrecognized, field(answersField, numbers...)...)
+	return message
+}
+
+// AnswersOf returns the answers in a message from a node, and that node. The node is 0 if the
+// message is not from PackAnswers.
+func AnswersOf(message *pdpb.RegionHeartbeatRequest) (node rangemap.NodeID, _ []Answer, _ error) {
+	body, ok := find(message.XXX_unrecognized, answersField)
+	if !ok {
+		return 0, nil, nil
+	}
+	numbers := uvarints(body)
+	if len(numbers)%2 != 1 {
+		return 0, nil, fmt.Errorf("%w: a list of answers is cut short", rangemap.ErrMalformed)
+	}
+	var answers []Answer
+	for i := 1; i < len(numbers); i += 2 {
+		answers = append(answers, Answer{numbers[i], Verdict(numbers[i+1])})
+	}
+	return rangemap.NodeID(numbers[0]), answers, nil
+}
+
+func uvarints(body []byte) (numbers []uint64) {
+	for {
+		n, size := binary.Uvarint(body)
+		if size <= 0 {
+			return numbers
+		}
+		numbers = append(numbers, n)
+		body = body[size:]
+	}
+}

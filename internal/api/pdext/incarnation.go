@@ -1,0 +1,153 @@
+package pdext
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+// Each start of a storage node's process is an incarnation, which the coordinator grants through
+// its log. That exposes a disk that was cloned or rolled back. Package incarnation has the rules.
+const (
+	claimField protowire.Number = 7301 + iota
+	grantField
+	holdingField
+	stampField
+)
+
+// Claim is what a process says about itself in PutStore. It is zero from a node that does not
+// implement incarnations, such as TiKV.
+type Claim struct {
+	// Incarnation is the one that the process holds. If only its Run is set, the process is asking
+	// for a new incarnation, whose number must be higher than Above.
+	Incarnation incarnation.Incarnation
+	Above       uint64
+	// End is set only when the process shuts down cleanly, and numbers its last write. Stamp is the
+	// last stamp that it made.
+	End   uint64
+	Stamp incarnation.Stamp
+}
+
+// AsksForGrant says whether the claim comes from a process that is starting.
+func (c Claim) AsksForGrant() bool { return c.Incarnation.Run != 0 && c.Incarnation.Number == 0 }
+
+// SetClaim adds a claim to a registration.
+func SetClaim(r *pdpb.PutStoreRequest, c Claim) {
+	i := c.Incarnation
+	numbers := field(claimField, i.Generation, i.Number, i.Run, c.Above, c.End)
+	r.XXX_unrecognized = appendStamp(numbers, c.Stamp)
+}
+
+// ClaimOf returns a registration's claim.
+func ClaimOf(r *pdpb.PutStoreRequest) (c Claim) {
+	i := &c.Incarnation
+	read(r.XXX_unrecognized, claimField, &i.Generation, &i.Number, &i.Run, &c.Above, &c.End)
+	c.Stamp = findStamp(r.XXX_unrecognized)
+	return c
+}
+
+// SetGrant adds a grant to the answer to a registration.
+func SetGrant(r *pdpb.PutStoreResponse, g incarnation.Grant) {
+	i := g.Incarnation
+	r.XXX_unrecognized = field(grantField, i.Generation, i.Number, i.Run,
+		g.PreviousRun, g.PreviousEnd, g.InheritedRun, g.InheritedEnd)
+}
+
+// GrantOf returns the grant in an answer, or false if the answer came from PD.
+func GrantOf(r *pdpb.PutStoreResponse) (g incarnation.Grant, ok bool) {
+	i := &g.Incarnation
+	ok = read(r.XXX_unrecognized, grantField, &i.Generation, &i.Number, &i.Run,
+		&g.PreviousRun, &g.PreviousEnd, &g.InheritedRun, &g.InheritedEnd)
+	return g, ok
+}
+
+// SetStamp adds a node's latest stamp to its heartbeat.
+func SetStamp(r *pdpb.StoreHeartbeatRequest, s incarnation.Stamp) {
+	r.XXX_unrecognized = appendStamp(r.XXX_unrecognized, s)
+}
+
+// StampOf returns a heartbeat's stamp, which is zero if it has none.
+func StampOf(r *pdpb.StoreHeartbeatRequest) incarnation.Stamp {
+	return findStamp(r.XXX_unrecognized)
+}
+
+// Holding is what the coordinator remembers about a node's latest process. It is zero from PD.
+type Holding struct {
+	// Incarnation is the latest that was granted, and Stamp is the latest that was received.
+	Incarnation incarnation.Incarnation
+	Stamp       incarnation.Stamp
+}
+
+// AppendHolding adds a Holding to the unknown fields of an answer to GetStore or StoreHeartbeat.
+func AppendHolding(unknown []byte, h Holding) []byte {
+	i := h.Incarnation
+	unknown = append(unknown, field(holdingField, i.Generation, i.Number, i.Run)...)
+	return appendStamp(unknown, h.Stamp)
+}
+
+// HoldingIn reads the unknown fields of an answer to GetStore or StoreHeartbeat.
+func HoldingIn(unknown []byte) (h Holding) {
+	i := &h.Incarnation
+	read(unknown, holdingField, &i.Generation, &i.Number, &i.Run)
+	h.Stamp = findStamp(unknown)
+	return h
+}
+
+func appendStamp(unknown []byte, s incarnation.Stamp) []byte {
+	unknown = protowire.AppendTag(unknown, stampField, protowire.BytesType)
+	return protowire.AppendBytes(unknown, s.Append(nil))
+}
+
+func findStamp(unknown []byte) incarnation.Stamp {
+	body, _ := find(unknown, stampField)
+	stamp, _, _ := incarnation.ReadStamp(body) // One that is missing or cut short reads as zero.
+	return stamp
+}
+
+// ProbeMagic begins a connection on which a storage process sends its ProbeReply, and then hangs
+// up. The coordinator probes an address to learn whether an earlier incarnation still runs there.
+const ProbeMagic = "MRID"
+
+// probeTimeout bounds how long a hung process can delay the one that starts in its place.
+const probeTimeout = time.Second
+
+// ProbeReply identifies the process that answers at an address. It is zero if none does.
+type ProbeReply struct {
+	Run uint64
+	// Node is zero while the process holds no incarnation.
+	Node uint64
+}
+
+// AnswerProbe serves a connection that began with ProbeMagic.
+func AnswerProbe(conn net.Conn, self ProbeReply) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(probeTimeout))
+	_ = binary.Write(conn, binary.BigEndian, self)
+}
+
+// Probe finds out which process answers at an address, if any.
+func Probe(ctx context.Context, dialer port.Dialer, addr string) (found ProbeReply) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := dialer.Dial(ctx, addr)
+	if err != nil {
+		return ProbeReply{}
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	_, err = io.WriteString(conn, ProbeMagic)
+	if err == nil {
+		err = binary.Read(conn, binary.BigEndian, &found)
+	}
+	if err != nil {
+		return ProbeReply{}
+	}
+	return found
+}

@@ -1,0 +1,210 @@
+// Package pdext is what storage nodes and the coordinator say to each other beyond PD's protocol.
+// It travels in protobuf fields whose numbers PD does not know and so ignores, which lets the same
+// storage nodes run under PD. The generated types keep such fields in XXX_unrecognized.
+//
+// A fence is a leader's generation and term. A storage node sends a heartbeat twice a second, and
+// every answer and command carries the coordinator's fence. When a node sees a higher fence, it
+// stores that fence, sends a heartbeat at once, and confirms all the ranges that it leads with one
+// digest, marked with that fence. If it has to open a second stream to the same leader, it reports
+// every range in full. Otherwise a range reports when it changes, and only rarely if it does not.
+//
+// Most setters here replace a message's unknown fields, and the others append to them. So the order
+// of calls matters, and a setter that appends says which one it must follow.
+//
+// docs/extensions.proto describes every field, for those who write another storage node.
+package pdext
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+// These are the numbers of the extra fields. Most hold a list of uvarints. Values may be added at
+// the end of a list, since readers ignore the extra ones. Any other change needs a new number.
+const (
+	fenceField protowire.Number = 7001 + iota
+	nodeField
+	copyRateField
+	packField
+	joinField
+	holderField
+	copyBytesField
+)
+
+// LayoutLabel is the key of a label that a reference storage node gives itself. Its value names the
+// synthetic layout of ranges that the node was first started with.
+const LayoutLabel = "layout"
+
+// SetFence adds the leader's fence to an answer or a command.
+func SetFence(h *pdpb.ResponseHeader, f leadership.Fence) {
+	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
+}
+
+// FenceOf returns the fence of an answer or a command, or false if it came from PD.
+func FenceOf(h *pdpb.ResponseHeader) (f leadership.Fence, ok bool) {
+	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
+	return f, ok
+}
+
+// SetKnownFence adds the highest fence that the node had stored before it read the state that it
+// now reports. A leader counts a report as fresh only if this is its own fence (promise P5). A node
+// that knows no fence yet sets the zero Fence.
+func SetKnownFence(h *pdpb.RequestHeader, f leadership.Fence) {
+	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
+}
+
+// KnownFence returns the fence of a report or a heartbeat, or false if its node knows nothing of
+// fences.
+func KnownFence(h *pdpb.RequestHeader) (f leadership.Fence, ok bool) {
+	ok = h != nil && read(h.XXX_unrecognized, fenceField, &f.Generation, &f.Term)
+	return f, ok
+}
+
+// Join is what a storage node adds to its description in PutStore and Bootstrap.
+type Join struct {
+	// Replaces is the node that had this address until its disk was lost, or 0. That node then
+	// counts as lost, unless it returns.
+	Replaces uint64
+	// IDFloor is the highest ID that the node has chosen by itself. The coordinator allocates only
+	// above it.
+	IDFloor uint64
+}
+
+// SetJoin adds a node's extras to its description.
+func SetJoin(store *metapb.Store, j Join) {
+	store.XXX_unrecognized = field(joinField, j.Replaces, j.IDFloor)
+}
+
+// JoinOf returns a description's extras, which are zero if it has none.
+func JoinOf(store *metapb.Store) (j Join) {
+	if store != nil {
+		read(store.XXX_unrecognized, joinField, &j.Replaces, &j.IDFloor)
+	}
+	return j
+}
+
+// SetHolder adds, to the coordinator's description of a node, the name of the certificate that may
+// speak for it.
+func SetHolder(store *metapb.Store, name string) {
+	if name != "" {
+		store.XXX_unrecognized = protowire.AppendString(
+			protowire.AppendTag(nil, holderField, protowire.BytesType), name)
+	}
+}
+
+// HolderOf returns the name that SetHolder added. It is "" without TLS, and under PD.
+func HolderOf(store *metapb.Store) string {
+	if store == nil {
+		return ""
+	}
+	name, _ := find(store.XXX_unrecognized, holderField)
+	return string(name)
+}
+
+// Node is what a storage node adds to its heartbeat. Copies in flight and slowness go in PD's own
+// fields.
+type Node struct {
+	// Latency is the recent p99 of foreground requests, or 0 if there were none.
+	Latency time.Duration
+	// CopyBytesPerS is how fast the node can send copies, and also receive them. It counts the
+	// sizes that ranges report, which in the lab may exceed the bytes really stored.
+	CopyBytesPerS uint64
+	// HighestTimestamp and HighestID are the highest that the node has seen. Everything that the
+	// coordinator issues should be above them.
+	HighestTimestamp, HighestID uint64
+	// DetectsDownReplicas means that the node reports a dead replica within seconds, even in a
+	// range that is idle.
+	DetectsDownReplicas bool
+}
+
+// SetNode adds a node's extras to its heartbeat.
+func SetNode(stats *pdpb.StoreStats, n Node) {
+	var detectsDown uint64
+	if n.DetectsDownReplicas {
+		detectsDown = 1
+	}
+	stats.XXX_unrecognized = field(nodeField, uint64(n.Latency), n.CopyBytesPerS,
+		n.HighestTimestamp, n.HighestID, detectsDown)
+}
+
+// NodeOf returns a heartbeat's extras, which are zero if it has none.
+func NodeOf(stats *pdpb.StoreStats) (n Node) {
+	var latency, detectsDown uint64
+	if stats != nil {
+		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.HighestTimestamp,
+			&n.HighestID, &detectsDown)
+	}
+	n.Latency = time.Duration(latency)
+	n.DetectsDownReplicas = detectsDown != 0
+	return n
+}
+
+// SetCopyRate limits the rate of the copy that an add-learner command begins. The command may be
+// sent again for a learner that already exists, to change the rate of its copy.
+func SetCopyRate(command *pdpb.RegionHeartbeatResponse, bytesPerS uint64) {
+	command.XXX_unrecognized = field(copyRateField, bytesPerS)
+}
+
+// LimitCopyBytes must follow SetCopyRate. It gives the size that the coordinator has reserved for
+// the copy. A range that has grown beyond that refuses the command, and reports its new size.
+func LimitCopyBytes(command *pdpb.RegionHeartbeatResponse, bytes uint64) {
+	command.XXX_unrecognized = append(command.XXX_unrecognized, field(copyBytesField, bytes)...)
+}
+
+// Outgrown says whether a range of this size exceeds the limit that LimitCopyBytes has set.
+func Outgrown(command *pdpb.RegionHeartbeatResponse, bytes uint64) bool {
+	var limit uint64
+	return read(command.XXX_unrecognized, copyBytesField, &limit) && bytes > limit
+}
+
+// CopyRateOf returns a command's copy rate, or 0 if only the node's own limit applies.
+func CopyRateOf(command *pdpb.RegionHeartbeatResponse) (bytesPerS uint64) {
+	read(command.XXX_unrecognized, copyRateField, &bytesPerS)
+	return bytesPerS
+}
+
+// field encodes a length-delimited protobuf field that holds a list of uvarints.
+func field(number protowire.Number, values ...uint64) []byte {
+	var body []byte
+	for _, value := range values {
+		body = binary.AppendUvarint(body, value)
+	}
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
+}
+
+// read decodes a field's uvarints into values, and says whether the field is present. If the field
+// is shorter, the remaining values are left as they are.
+func read(unknown []byte, number protowire.Number, values ...*uint64) bool {
+	body, ok := find(unknown, number)
+	for _, value := range values {
+		n, size := binary.Uvarint(body)
+		if size <= 0 {
+			break
+		}
+		*value = n
+		body = body[size:]
+	}
+	return ok
+}
+
+// find returns the body of the first length-delimited field with a number.
+func find(unknown []byte, want protowire.Number) ([]byte, bool) {
+	for len(unknown) > 0 {
+		number, kind, size := protowire.ConsumeField(unknown)
+		if size < 0 {
+			break
+		}
+		if number == want && kind == protowire.BytesType {
+			body, _ := protowire.ConsumeBytes(unknown[protowire.SizeTag(number):])
+			return body, true
+		}
+		unknown = unknown[size:]
+	}
+	return nil, false
+}

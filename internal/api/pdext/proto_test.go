@@ -1,0 +1,178 @@
+package pdext
+
+import (
+	"encoding/binary"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// documentedFields returns "Message.number" for each field in the .proto file.
+func documentedFields(t *testing.T) (fields []string) {
+	text, err := os.ReadFile("../../../docs/extensions.proto")
+	if err != nil {
+		t.Fatal(err)
+	}
+	declaration := regexp.MustCompile(`(?m)^message (\w+) \{|^  \w[\w ]+ = (\d+);`)
+	var message string
+	for _, match := range declaration.FindAllStringSubmatch(string(text), -1) {
+		if match[1] != "" {
+			message = match[1]
+		} else {
+			fields = append(fields, message+"."+match[2])
+		}
+	}
+	return slices.Sorted(slices.Values(fields))
+}
+
+// extendedMessages has every extension set, each by the function that ships.
+func extendedMessages() []any {
+	request := new(pdpb.RequestHeader)
+	response := new(pdpb.ResponseHeader)
+	SetKnownFence(request, leadership.Fence{})
+	MarkUnchecked(request)
+	SetFence(response, leadership.Fence{})
+	joining := new(metapb.Store)
+	held := new(metapb.Store)
+	SetJoin(joining, Join{})
+	AddCorroborates(joining)
+	SetHolder(held, "name")
+	claim := new(pdpb.PutStoreRequest)
+	grant := new(pdpb.PutStoreResponse)
+	SetClaim(claim, Claim{})
+	SetGrant(grant, incarnation.Grant{})
+	heartbeat := new(pdpb.StoreHeartbeatRequest)
+	stats := new(pdpb.StoreStats)
+	SetStamp(heartbeat, incarnation.Stamp{})
+	SetNode(stats, Node{})
+	SetServing(stats, Serving{}, 0)
+	var command, questions, differing, demand pdpb.RegionHeartbeatResponse
+	SetCopyRate(&command, 1)
+	LimitCopyBytes(&command, 1)
+	SetCorroborationRequests(&questions, nil)
+	SetDiffering(&differing, rangemap.BucketSet{})
+	DemandChecks(&demand)
+	holding := AppendHolding(nil, Holding{})
+	return []any{
+		request,
+		response,
+		joining,
+		held,
+		claim,
+		grant,
+		heartbeat,
+		stats,
+		&command,
+		&questions,
+		&differing,
+		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
+		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: holding},
+		PackAnswers(nil, 1, nil),
+		PackDigest(nil, 1, new(rangemap.Digest)),
+		&demand,
+	}
+}
+
+// declaredFields counts the package's constants whose names end in Field.
+func declaredFields(t *testing.T) (count int) {
+	names, _ := filepath.Glob("*.go")
+	for _, name := range names {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ast.Inspect(file, func(node ast.Node) bool {
+			spec, ok := node.(*ast.ValueSpec)
+			if ok && strings.HasSuffix(spec.Names[0].Name, "Field") {
+				count++
+			}
+			return true
+		})
+	}
+	return count
+}
+
+func TestTheProtoFileHasEveryFieldAndNoOther(t *testing.T) {
+	sent := map[string]bool{}
+	numbers := map[protowire.Number]bool{}
+	for _, message := range extendedMessages() {
+		value := reflect.ValueOf(message).Elem()
+		for rest := value.FieldByName("XXX_unrecognized").Bytes(); len(rest) > 0; {
+			number, kind, size := protowire.ConsumeField(rest)
+			if size < 0 || kind != protowire.BytesType {
+				t.Fatalf("field %d of %T is not length-delimited", number, message)
+			}
+			sent[fmt.Sprintf("%s.%d", value.Type().Name(), number)] = true
+			numbers[number] = true
+			rest = rest[size:]
+		}
+	}
+	if declared := declaredFields(t); declared != len(numbers) {
+		t.Errorf("extendedMessages sets %d fields, and the package declares %d",
+			len(numbers), declared)
+	}
+	inCode := slices.Sorted(maps.Keys(sent))
+	if documented := documentedFields(t); !slices.Equal(inCode, documented) {
+		t.Errorf("the code sends\n%v\nand docs/extensions.proto has\n%v", inCode, documented)
+	}
+}
+
+// The expected bytes are built from the words of the .proto file, as another node would build them.
+func TestRangesAreEncodedAndHashedAsDocumented(t *testing.T) {
+	r := rangemap.Range{
+		ID:     9,
+		Epoch:  rangemap.Epoch{Version: 2, ConfVer: 3},
+		Term:   4,
+		Leader: 5,
+		Bytes:  96_000_000,
+		Start:  []byte("a"),
+		End:    []byte("b"),
+		Load:   rangemap.Load{ReadBytes: 10, WriteBytes: 11, ReadKeys: 12, WriteKeys: 13},
+		Replicas: []rangemap.Replica{
+			{ID: 6, Node: 5},
+			{ID: 7, Node: 8, Learner: true, DownSeconds: 20},
+		},
+	}
+	varints := func(numbers ...uint64) (b []byte) {
+		for _, n := range numbers {
+			b = binary.AppendUvarint(b, n)
+		}
+		return b
+	}
+	encoded := varints(9, 2, 3, 4, 5, 96_000_000, 10, 11, 12, 13, 1, 'a', 1, 'b', 2, 6,
+		5, 0, 7, 8, 20<<2|1)
+	if got := r.Append(nil); !slices.Equal(got, encoded) {
+		t.Errorf("the range is encoded as %v, and not %v", got, encoded)
+	}
+	const bucket = 9 * 0x9E3779B97F4A7C15 % (1 << 64) >> 56
+	want := rangemap.Digest{
+		DownSeconds: map[rangemap.NodeID]uint16{8: 20},
+		Learners:    []rangemap.Learner{{Range: 9, Node: 8}},
+	}
+	want.Sums[bucket] = xxhash.Sum64(varints(9, 2, 3, 4, 5, 45<<21, 1, 'a', 1, 'b', 6,
+		5, 0, 7, 8, 1<<2|1))
+	var digest rangemap.Digest
+	digest.Add(&r)
+	_, got, err := DigestOf(PackDigest(nil, 1, &digest))
+	if err != nil || !reflect.DeepEqual(*got, want) {
+		t.Errorf("the digest is %+v (%v)", got, err)
+	}
+}

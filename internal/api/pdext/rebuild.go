@@ -1,0 +1,86 @@
+package pdext
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// These are the calls with which `meridian range recover` rebuilds ranges that have lost a
+// majority. Each is an HTTP PUT of JSON to a storage node, and only a member may make it. To seal a
+// replica is to stop it for good, so that its contents can no longer change. Package rebuild has
+// the protocol.
+const (
+	SurveyPath  = "/api/rebuild/survey"
+	RebuildPath = "/api/rebuild/orders"
+)
+
+// Span is the keys from Start up to End. An empty End is the end of all keys.
+type Span struct{ Start, End []byte }
+
+// Ballot addresses a call to one node, on behalf of one attempt.
+type Ballot struct {
+	Cluster, Node uint64
+	// Number orders attempts, as in Paxos: a node refuses any below the highest that it has stored.
+	// A survey with the number 0 only reads.
+	Number uint64
+}
+
+// Survey asks a node for its replicas that are sealed, have no majority without the Lost nodes, or
+// overlap the Spans.
+type Survey struct {
+	Ballot
+	// Lost are nodes that the receiver must refuse to talk to from now on, unless the survey only
+	// reads.
+	Lost  []rangemap.NodeID
+	Spans []Span
+	// Seal has the node first stop, for good, every replica that overlaps these spans.
+	Seal []Span
+}
+
+// Findings answers a Survey.
+type Findings struct {
+	Replicas []Survivor
+	// NewlySealed counts the replicas that this survey has sealed.
+	NewlySealed int
+	// HeardAgo says, for each lost node that this process has heard from, how long ago that last
+	// was. The process has run for Uptime, and an earlier process may have heard any node until
+	// then.
+	HeardAgo map[rangemap.NodeID]time.Duration
+}
+
+// Survivor is a replica on a node that is not lost.
+type Survivor struct {
+	Span
+	Node    rangemap.NodeID
+	Range   rangemap.RangeID
+	Version uint64
+	// LastTerm and LastIndex name the last entry of its log.
+	LastTerm, LastIndex uint64
+	Learner             bool
+	// Stranded means that the range, as this replica knows it, has no majority without the lost
+	// nodes.
+	Stranded bool
+	Sealed   bool
+	// Serving means that it leads, and that a majority of surviving replicas follows it.
+	Serving bool
+}
+
+// Orders tells a node to turn sealed replicas into new ranges.
+type Orders struct {
+	Ballot
+	Orders []Order
+}
+
+// Order replaces one sealed replica by the given ranges, and deletes its other keys. If Source is
+// 0, the ranges begin empty.
+type Order struct {
+	Source rangemap.RangeID
+	Ranges []NewRange
+}
+
+// NewRange is a range whose only replica is on the node that makes it.
+type NewRange struct {
+	Span
+	ID, ReplicaID, Version uint64
+}

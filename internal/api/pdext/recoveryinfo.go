@@ -1,0 +1,31 @@
+package pdext
+
+import (
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// RecoveryInfoPath is where a storage node serves its RecoveryInfo over HTTP. That needs no
+// coordinator. Members serve their own equivalent at the same path.
+const RecoveryInfoPath = "/api/memory"
+
+// RecoveryInfo is everything that a storage node knows which `meridian recover` and `meridian
+// restore` can use.
+type RecoveryInfo struct {
+	// Cluster is zero if the node has never joined one.
+	Cluster uint64           `json:"cluster,string"`
+	Fence   leadership.Fence `json:"fence"`
+	// Node is the storage node's own ID, or zero if it has none yet.
+	Node uint64 `json:"node,omitempty"`
+	// Timestamp and ID are the highest on its disk.
+	Timestamp  uint64 `json:"timestamp,string"`
+	ID         uint64 `json:"id"`
+	WallMillis int64  `json:"wall_ms"`
+	// Leader is the address of a leader of its cluster that it can reach now, if there is one.
+	Leader string `json:"leader,omitempty"`
+	// Nodes are the addresses of the storage nodes that it has heard of, some perhaps newer than
+	// any backup.
+	Nodes []string `json:"nodes,omitempty"`
+	// Banned are the nodes that `meridian range recover` has told it to give up.
+	Banned []rangemap.NodeID `json:"banned,omitempty"`
+}

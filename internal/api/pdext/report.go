@@ -1,0 +1,111 @@
+package pdext
+
+import (
+	"math"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// PackSize is how many reports a node should put in one pack.
+const PackSize = 256
+
+// Pack puts many of one node's reports in one message. PD cannot read it, so a node may send packs
+// only once it has seen a fence. The header's known fence applies to all the reports, and their own
+// headers are ignored.
+func Pack(
+	header *pdpb.RequestHeader, reports []*pdpb.RegionHeartbeatRequest,
+) *pdpb.RegionHeartbeatRequest {
+	var body []byte
+	for _, report := range reports {
+		r := RangeOfReport(report)
+		body = r.Append(body)
+	}
+	packed := protowire.AppendBytes(protowire.AppendTag(nil, packField, protowire.BytesType), body)
+	return &pdpb.RegionHeartbeatRequest{Header: header, XXX_unrecognized: packed}
+}
+
+// Unpack calls visit for each report in a message, packed or plain. The range's slices are valid
+// only during that call.
+func Unpack(message *pdpb.RegionHeartbeatRequest, visit func(rangemap.Range)) error {
+	if body, ok := find(message.XXX_unrecognized, packField); ok {
+		return rangemap.Decode(body, visit)
+	}
+	visit(RangeOfReport(message))
+	return nil
+}
+
+// RangeOfReport reads a plain report. PD's traffic figures are totals over the report's interval,
+// and are converted to rates per second.
+func RangeOfReport(report *pdpb.RegionHeartbeatRequest) rangemap.Range {
+	r := RangeOf(report.Region)
+	r.Term = report.Term
+	r.Leader = rangemap.NodeID(report.Leader.GetStoreId())
+	r.Bytes = int64(min(report.ApproximateSize, math.MaxInt64))
+	seconds := uint64(1)
+	from := report.Interval.GetStartTimestamp()
+	to := report.Interval.GetEndTimestamp()
+	if from < to {
+		seconds = to - from
+	}
+	rate := func(total uint64) int64 { return int64(min(total/seconds, math.MaxInt64)) }
+	r.Load = rangemap.Load{
+		ReadBytes: rate(report.BytesRead), WriteBytes: rate(report.BytesWritten),
+		ReadKeys: rate(report.KeysRead), WriteKeys: rate(report.KeysWritten),
+	}
+	for i := range r.Replicas[:min(len(r.Replicas), rangemap.MaxReplicas)] {
+		replica := &r.Replicas[i]
+		for _, down := range report.DownPeers {
+			if down.GetPeer().GetId() == replica.ID {
+				replica.DownSeconds = uint16(min(max(down.GetDownSeconds(), 1), math.MaxUint16))
+			}
+		}
+		for _, pending := range report.PendingPeers {
+			replica.Pending = replica.Pending || pending.GetId() == replica.ID
+		}
+	}
+	return r
+}
+
+// RangeOf translates PD's description of a range.
+func RangeOf(region *metapb.Region) rangemap.Range {
+	epoch := region.GetRegionEpoch()
+	r := rangemap.Range{
+		ID: rangemap.RangeID(region.GetId()), Start: region.GetStartKey(), End: region.GetEndKey(),
+		Epoch:    rangemap.Epoch{Version: epoch.GetVersion(), ConfVer: epoch.GetConfVer()},
+		Replicas: make([]rangemap.Replica, len(region.GetPeers())),
+	}
+	for i, peer := range region.GetPeers() {
+		r.Replicas[i] = rangemap.Replica{
+			ID:      peer.GetId(),
+			Node:    rangemap.NodeID(peer.GetStoreId()),
+			Learner: peer.GetRole() == metapb.PeerRole_Learner,
+		}
+	}
+	return r
+}
+
+// RegionOf describes a range in PD's terms. It shares the range's keys.
+func RegionOf(r rangemap.Range) *metapb.Region {
+	region := &metapb.Region{
+		Id: uint64(r.ID), StartKey: r.Start, EndKey: r.End,
+		RegionEpoch: &metapb.RegionEpoch{Version: r.Epoch.Version, ConfVer: r.Epoch.ConfVer},
+		Peers:       make([]*metapb.Peer, len(r.Replicas)),
+	}
+	for i, replica := range r.Replicas {
+		region.Peers[i] = PeerOf(replica)
+	}
+	return region
+}
+
+// PeerOf describes a replica in PD's terms.
+func PeerOf(replica rangemap.Replica) *metapb.Peer {
+	peer := &metapb.Peer{Id: replica.ID, StoreId: uint64(replica.Node)}
+	if replica.Learner {
+		peer.Role = metapb.PeerRole_Learner
+	}
+	return peer
+}

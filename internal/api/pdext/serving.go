@@ -1,0 +1,95 @@
+package pdext
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	servingDigestField protowire.Number = 7201
+	servingListsField  protowire.Number = 7202
+
+	// QuorumWindow is how old a follower's answer may be and still count towards listing its range
+	// as served.
+	QuorumWindow = 3 * time.Second
+	// maxServingIDs bounds each list. It is 40 times the replicas of a node at the design's size.
+	maxServingIDs = 1 << 18
+)
+
+// Serving is what a storage node can tell of whether its ranges serve clients. It is evidence for
+// `meridian status` and for alerts, and no decision about data rests on it. Each list is sorted.
+type Serving struct {
+	// Served are the ranges that the node leads, and that a majority has followed within
+	// QuorumWindow.
+	Served []uint64
+	// Waiting are the ranges in which the node takes no part until its disk has been verified.
+	Waiting []uint64
+	// WaitsFor are the nodes that have yet to verify its disk.
+	WaitsFor []uint64
+	// Unheard are the nodes that it shares a range with, and hears nothing from.
+	Unheard []uint64
+}
+
+func (s *Serving) lists() []*[]uint64 {
+	return []*[]uint64{&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard}
+}
+
+// SetServing adds s to a heartbeat, and returns its digest. It must follow SetNode. The lists are
+// sorted and delta-encoded. They take a few kB and seldom change, so only the digest is sent if it
+// equals knownDigest, that of the lists which the coordinator already has.
+func SetServing(stats *pdpb.StoreStats, s Serving, knownDigest uint64) (digest uint64) {
+	var body []byte
+	for _, list := range s.lists() {
+		slices.Sort(*list)
+		body = binary.AppendUvarint(body, uint64(len(*list)))
+		var previous uint64
+		for _, id := range *list {
+			body = binary.AppendUvarint(body, id-previous)
+			previous = id
+		}
+	}
+	hash := fnv.New64a()
+	hash.Write(body)
+	digest = hash.Sum64() | 1 // Zero means that there is none.
+	extras := append(stats.XXX_unrecognized, field(servingDigestField, digest)...)
+	if digest != knownDigest {
+		extras = protowire.AppendTag(extras, servingListsField, protowire.BytesType)
+		extras = protowire.AppendBytes(extras, body)
+	}
+	stats.XXX_unrecognized = extras
+	return digest
+}
+
+// ServingOf reads a heartbeat. The digest is 0 if the node does not implement Serving, as TiKV does
+// not. The lists are nil if they were left out, or are malformed.
+func ServingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
+	if stats == nil {
+		return nil, 0
+	}
+	read(stats.XXX_unrecognized, servingDigestField, &digest)
+	body, _ := find(stats.XXX_unrecognized, servingListsField)
+	lists = new(Serving)
+	for _, list := range lists.lists() {
+		count, size := binary.Uvarint(body)
+		if size <= 0 || count > maxServingIDs {
+			return nil, digest
+		}
+		body = body[size:]
+		var id uint64
+		for range count {
+			step, size := binary.Uvarint(body)
+			if size <= 0 || id+step < id {
+				return nil, digest
+			}
+			body = body[size:]
+			id += step
+			*list = append(*list, id)
+		}
+	}
+	return lists, digest
+}

@@ -1,0 +1,31 @@
+package pdext
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+)
+
+func TestServingListsAreSentOnlyWhenTheyChange(t *testing.T) {
+	sent := Serving{Served: []uint64{900, 7, 1 << 40}, WaitsFor: []uint64{3}}
+	var first, second pdpb.StoreStats
+	SetNode(&first, Node{HighestID: 5})
+	digest := SetServing(&first, sent, 0)
+	got, gotDigest := ServingOf(&first)
+	want := &Serving{Served: []uint64{7, 900, 1 << 40}, WaitsFor: []uint64{3}}
+	if !reflect.DeepEqual(got, want) || gotDigest != digest || NodeOf(&first).HighestID != 5 {
+		t.Errorf("the first heartbeat gave %+v with digest %d", got, gotDigest)
+	}
+	SetServing(&second, sent, digest)
+	got, gotDigest = ServingOf(&second)
+	if got != nil || gotDigest != digest {
+		t.Errorf("the second heartbeat gave %+v with digest %d", got, gotDigest)
+	}
+	for size := range len(first.XXX_unrecognized) {
+		cut, _ := ServingOf(&pdpb.StoreStats{XXX_unrecognized: first.XXX_unrecognized[:size]})
+		if cut != nil {
+			t.Errorf("a heartbeat cut at %d bytes gave %+v", size, cut)
+		}
+	}
+}

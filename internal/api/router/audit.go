@@ -1,0 +1,62 @@
+package router
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+)
+
+const (
+	maxRequestBytes = 1 << 20
+	maxAuditedBytes = 2 << 10
+)
+
+// audited runs the handler. It logs an action before running it, so that a crash cannot hide one.
+func (do Answer) audited(r *http.Request) (any, error) {
+	if !IsAction(r) {
+		return do(r)
+	}
+	body, err := readBody(r)
+	if err != nil {
+		return nil, err
+	}
+	audit(r, "admin action",
+		"request", string(bytes.TrimSpace(body[:min(len(body), maxAuditedBytes)])))
+	value, err := do(r)
+	if err != nil {
+		audit(r, "admin action failed", "why", err)
+	}
+	return value, err
+}
+
+func IsAction(r *http.Request) bool {
+	return r.Method != http.MethodGet && r.Method != http.MethodHead
+}
+
+// audit logs who made a request, from where, and what it was.
+func audit(r *http.Request, message string, details ...any) {
+	who := []any{
+		"who", CallerOf(r).String(), "from", originOf(r),
+		"what", r.Method + " " + r.URL.RequestURI(),
+	}
+	// Call the log handler directly, which skips the check of the level: --log-level must not be
+	// able to switch the audit log off.
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
+	record.Add(append(who, details...)...)
+	slog.Default().Handler().Handle(r.Context(), record)
+}
+
+// readBody returns the request's body, and leaves it to be read again.
+func readBody(r *http.Request) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxRequestBytes))
+	if err != nil {
+		return nil, httpjson.Errorf(http.StatusBadRequest,
+			"cannot read the request (%v): send at most %d bytes", err, maxRequestBytes)
+	}
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return body, nil
+}

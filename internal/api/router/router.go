@@ -1,0 +1,95 @@
+// Package router does what every route of a member's HTTP API has in common.
+//
+// Each path is one line in a table of routes, which says who may call it and whether only the
+// leader may answer. Access control, forwarding to the leader, the audit log and the defence
+// against cross-site request forgery (CSRF) all follow from that line, so a handler cannot forget
+// them.
+package router
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// The sets of roles that routes are opened to. Without TLS, every caller has every role.
+var (
+	Everyone = trust.Roles
+	Readers  = []trust.Role{trust.Admin, trust.Gateway, trust.Store, trust.Member}
+	Admins   = []trust.Role{trust.Admin}
+)
+
+// Router makes the handlers of one member's routes.
+type Router struct {
+	member    *member.Member
+	placement *placement.Service
+	dialer    port.Dialer
+	// peers reaches the other members.
+	peers *http.Transport
+}
+
+// New returns a router that forwards requests to the leader through peers.
+func New(
+	member *member.Member, placement *placement.Service, dialer port.Dialer,
+	peers *http.Transport,
+) *Router {
+	return &Router{member: member, placement: placement, dialer: dialer, peers: peers}
+}
+
+// NewRoute returns the route for a pattern, which callers with one of the roles may use.
+func NewRoute(pattern string, roles []trust.Role, handler http.Handler) Route {
+	return Route{Pattern: pattern, roles: roles, handler: handler}
+}
+
+// Route is one path of the API.
+type Route struct {
+	// Pattern is as http.ServeMux takes it, and includes the method. A request with any method but
+	// GET or HEAD is an action, and is written to the audit log.
+	Pattern string
+	roles   []trust.Role
+	handler http.Handler
+}
+
+// Guard returns the route's handler, behind the checks of the caller's role, the request's origin
+// and its query parameters.
+func (rt *Router) Guard(route Route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Frame-Options", "DENY")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		caller := CallerOf(r)
+		err := rt.checkOrigin(r)
+		if !caller.Is(route.roles...) {
+			err = httpjson.Errorf(http.StatusForbidden,
+				"%s may not do this: use a certificate with the role %s", caller, route.roles[0])
+		}
+		if err != nil {
+			refusals.Do(func() { audit(r, "admin action denied", "why", err) })
+			httpjson.WriteError(w, err)
+			return
+		}
+		if err := checkParameters(route.Pattern, r); err != nil {
+			httpjson.WriteError(w, err)
+			return
+		}
+		route.handler.ServeHTTP(w, r)
+	})
+}
+
+// Answer is a handler that returns a value to be sent as JSON. It audits actions.
+type Answer func(*http.Request) (any, error)
+
+func (do Answer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), httpjson.AnswerTimeout)
+	defer cancel()
+	value, err := do.audited(r.WithContext(ctx))
+	if err != nil {
+		httpjson.WriteError(w, err)
+		return
+	}
+	httpjson.WriteJSON(w, http.StatusOK, value)
+}

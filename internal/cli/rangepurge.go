@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+)
+
+type rangePurgeCmd struct {
+	rangeChoice
+	All bool `help:"Forget every route. Keys have none until their ranges have reported again."`
+	yesFlag
+	operatorFlags
+}
+
+func (rangePurgeCmd) Help() string {
+	return `Use it when a faulty or hostile storage node has reported a false range with a high epoch.
+That route replaces the true ones, and the true ranges' reports are then rejected as outdated.
+Stop that node first, or it may report the false range again.
+
+Every member forgets the route, and the storage nodes report their ranges again. No data is touched.
+
+    meridian range purge 9000
+    meridian range purge --key account/1042
+    meridian range purge --all`
+}
+
+func (c rangePurgeCmd) Run(ctx context.Context) error {
+	request := admin.PurgeRequest{Range: c.ID, Key: c.Key, All: c.All}
+	var what string
+	switch {
+	case c.All && c.ID == 0 && c.Key == nil:
+		what = "every route"
+	case !c.All && c.ID != 0 && c.Key == nil:
+		what = fmt.Sprintf("the route of range %d", c.ID)
+	case !c.All && c.ID == 0 && c.Key != nil:
+		what = fmt.Sprintf("the route to the key %q", c.Key)
+	default:
+		return BadInput(errors.New("give a range's ID, --key or --all: see `meridian range list`"))
+	}
+	if err := c.confirm(ctx, "Forget %s?", what); err != nil {
+		return err
+	}
+	return act(ctx, c.operatorFlags, "/api/ranges/purge", request,
+		say("Purged %s. The storage nodes are reporting again.", what))
+}

@@ -1,0 +1,191 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/rebuild"
+)
+
+const (
+	rangeRecoverPath = "/api/ranges/recover"
+	// recoverEvery is the pause between attempts, each of which asks every storage node.
+	recoverEvery = time.Second
+	// recoverTimeout is how long the attempts may go on without rebuilding anything. It has room
+	// for a change of leader and a storage node's restart.
+	recoverTimeout = 2 * time.Minute
+)
+
+type rangeRecoverCmd struct {
+	Nodes           []rangemap.NodeID `arg:"" optional:"" name:"node" help:"The nodes whose disks are lost. By default, all that are silent."`
+	DryRun          bool              `help:"Only list what would be rebuilt."`
+	AcceptTotalLoss bool              `help:"Go on even if some keys may have no current replica left."`
+	yesFlag
+	operatorFlags
+}
+
+func (rangeRecoverCmd) Help() string {
+	return `This command can lose acknowledged writes. Use it only if the nodes' disks are lost for
+good. If a node can come back with its disk, bring it back instead: that loses nothing. Nodes that
+are only cut off or suspended stop serving the keys before those are rebuilt.
+
+Each span of keys that has no majority becomes a new range, made from its best surviving replica.
+That replica may lack the last acknowledged writes, so check those spans afterwards. The lost nodes
+can never return. Every other storage node must answer, since it may hold a better replica. If the
+command is interrupted, run it again.
+
+If some keys may have no up-to-date replica left, the command changes nothing, unless you add
+--accept-total-loss. Those keys then begin empty, or from an outdated replica if there is one.
+Switch their machines off first: if all replicas of a range still run and hear each other, nothing
+can stop them from serving.
+
+    meridian range recover --dry-run
+    meridian range recover 4 7`
+}
+
+func (c rangeRecoverCmd) Run(ctx context.Context) error {
+	request := rebuild.Request{Nodes: c.Nodes, DryRun: true, AcceptTotalLoss: c.AcceptTotalLoss}
+	var plan admin.RangeRecovery
+	if err := c.api.Post(ctx, rangeRecoverPath, request, &plan); err != nil {
+		return err
+	}
+	if c.DryRun || plan.Done {
+		return present(c.operatorFlags, plan, printRecoveryPlan)
+	}
+	if !c.JSON {
+		printRecoveryPlan(plan)
+	}
+	if slices.ContainsFunc(plan.Spans, isTotalLoss) && !c.AcceptTotalLoss {
+		return Refused(errors.New("nothing was changed, since some keys may have no current " +
+			"replica: bring back one of their nodes, or add --accept-total-loss"))
+	}
+	err := c.confirm(ctx, "Give up %s for good, and rebuild %s?",
+		lostNodes(plan), words.Count(len(plan.Spans), "span"))
+	if err != nil {
+		return err
+	}
+	request.Nodes = plan.Lost
+	request.DryRun = false
+	result, err := c.rebuild(ctx, request, plan)
+	if err != nil {
+		// Do not wrap the cause with %w. Its exit code could mean "nothing was changed", which may
+		// no longer be true.
+		return fmt.Errorf("the recovery is not finished, so run the command again: %v", err)
+	}
+	return present(c.operatorFlags, result, func(result admin.RangeRecovery) {
+		printRecovered(result, len(plan.Spans))
+	})
+}
+
+// rebuild repeats the request until the leader says that it is done. It returns every span that any
+// answer has listed, and not only those marked as rebuilt, because an attempt whose answer was lost
+// may have rebuilt some.
+func (c rangeRecoverCmd) rebuild(
+	ctx context.Context, request rebuild.Request, plan admin.RangeRecovery,
+) (admin.RangeRecovery, error) {
+	result := admin.RangeRecovery{Lost: plan.Lost, Spans: plan.Spans, Rebuilt: true, Done: true}
+	listed := map[string]bool{}
+	for _, span := range plan.Spans {
+		listed[keytext.Span(span.Start, span.End)] = true
+	}
+	for progressedAt := time.Now(); ; time.Sleep(recoverEvery) {
+		var answer admin.RangeRecovery
+		err := c.api.Post(ctx, rangeRecoverPath, request, &answer)
+		for _, span := range answer.Spans {
+			if name := keytext.Span(span.Start, span.End); !listed[name] {
+				listed[name] = true
+				result.Spans = append(result.Spans, span)
+			}
+		}
+		switch {
+		case ctx.Err() != nil:
+			return result, errors.New("it was interrupted")
+		case answer.Done:
+			return result, nil
+		case answer.Rebuilt && len(answer.Spans) > 0:
+			progressedAt = time.Now()
+		case time.Since(progressedAt) > recoverTimeout && err != nil:
+			return result, err
+		case time.Since(progressedAt) > recoverTimeout:
+			return result, errors.New("some keys still have no route: see `meridian status`")
+		}
+		if answer.GaveUp {
+			fmt.Fprintf(os.Stderr, "Gave up %s for good. Rebuilding the keys.\n", lostNodes(answer))
+		}
+	}
+}
+
+func isTotalLoss(span admin.DeadSpan) bool { return span.TotalLoss }
+
+func lostNodes(plan admin.RangeRecovery) string {
+	if len(plan.Lost) == 0 {
+		return "the removed nodes"
+	}
+	return words.List("node", plan.Lost)
+}
+
+func printRecoveryPlan(plan admin.RangeRecovery) {
+	switch {
+	case plan.Done:
+		fmt.Println("No range needs it: every key has a majority of replicas that are not lost.")
+		return
+	case len(plan.Spans) == 0:
+		fmt.Println(
+			"No keys need rebuilding, but an earlier run was interrupted before it had cleaned up.")
+		return
+	}
+	fmt.Printf("Without %s, these keys have no majority:\n\n", lostNodes(plan))
+	printDeadSpans(plan.Spans)
+	fmt.Println("\nA transaction that wrote to these keys may be left half done.")
+	fmt.Println("A lost node that is only cut off or suspended is given up too, with the writes " +
+		"that it alone has.")
+	if slices.ContainsFunc(plan.Spans, isTotalLoss) {
+		fmt.Println("Keys that may have no current replica need --accept-total-loss. Switch\n" +
+			"their machines off first: if all replicas of a range still run and hear each\n" +
+			"other, they go on serving beside the new range.")
+	}
+}
+
+func printDeadSpans(spans []admin.DeadSpan) {
+	t := newTable("KEYS", "REBUILT FROM", "WHAT IS LOST")
+	defer t.Flush()
+	for _, span := range spans {
+		source := fmt.Sprintf("range %d on node %d", span.Range, span.Node)
+		loss := "perhaps the last writes"
+		switch {
+		case span.Node == 0:
+			source = "nothing"
+			loss = "ALL DATA: the keys begin empty"
+		case span.TotalLoss:
+			loss = "ALL WRITES since that replica left its range, if it has left"
+		case span.Behind:
+			loss = "all writes since that replica fell behind"
+		}
+		if span.Learner {
+			source += ", a learner"
+		}
+		t.row(keytext.Span(span.Start, span.End), source, loss)
+	}
+}
+
+// printRecovered reports success. The first planned spans were shown before the command began, so
+// it lists only the others.
+func printRecovered(result admin.RangeRecovery, planned int) {
+	if unplanned := result.Spans[planned:]; len(unplanned) > 0 {
+		fmt.Println("These keys turned out to need it too:")
+		printDeadSpans(unplanned)
+	}
+	fmt.Printf("Rebuilt %s, and every key has a route.\n", words.Count(len(result.Spans), "span"))
+	fmt.Println(
+		"Each new range has only one replica: " +
+			"`meridian status` shows when the others have been added.")
+	fmt.Println("Check the keys above against your own records, and take a `meridian backup`.")
+}

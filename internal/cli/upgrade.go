@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/ledgerline/meridian/internal/api/admin"
+)
+
+type upgradeCmd struct {
+	Finalize upgradeFinalizeCmd `cmd:"" help:"Let the members use the new version's formats. It cannot be undone."`
+}
+
+func (upgradeCmd) Help() string {
+	return `To upgrade, restart the members one at a time with the new version. They keep to the old
+version's formats, so any of them can be rolled back in the same way. Once you are sure that you
+will not roll back, finalize the upgrade. That is refused unless every member is up and runs a
+version that reads the new formats.
+
+    meridian status
+    meridian backup /backups/meridian-before-finalizing
+    meridian upgrade finalize`
+}
+
+type upgradeFinalizeCmd struct {
+	operatorFlags
+	yesFlag
+}
+
+func (c upgradeFinalizeCmd) Run(ctx context.Context) error {
+	err := c.confirm(ctx, "After this, no member can be rolled back to an earlier format. Go on?")
+	if err != nil {
+		return err
+	}
+	return act(ctx, c.operatorFlags, admin.FinalizePath, nil, func(f admin.Finalized) {
+		if f.Level == f.PreviousLevel {
+			fmt.Printf("Format level %d was active already, and no member reads a newer one.\n",
+				f.Level)
+			return
+		}
+		fmt.Printf("Format level %d is now active. Versions that lack it can no longer run as "+
+			"members.\n", f.Level)
+	})
+}

@@ -1,0 +1,277 @@
+package leadership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft's followers stand for election after a random timeout, which must be many round trips long
+// or they would split the vote. Gateways would wait for all of that. So here Raft's followers are
+// never ticked, and this file starts their campaigns instead. Once the leader is suspected, the
+// members stand in an order that all of them know: the fittest first, and then by name. Each waits
+// only long enough to hear the pre-votes of those before it, so the first try usually wins.
+//
+// Nothing here bears on safety, since Raft still decides who gets a vote.
+
+// Fitness orders the members that could lead, best first.
+type Fitness uint8
+
+const (
+	// Fit is the usual state.
+	Fit Fitness = iota
+	// Unsettled means that the process has started, or been paused, within unsettledFor.
+	Unsettled
+	// LatelySlow means that the disk was slow within sickFor, but that its last write was not.
+	LatelySlow
+	// Sick means that the disk is slow, hung or full, or that the process is shutting down.
+	Sick
+)
+
+func (n *Node) fitness() Fitness {
+	switch {
+	case n.retiring || n.writes.stuckFor(n.Now) > slowWrite:
+		return Sick
+	case n.Now < n.writes.sickUntil && n.writes.lastTook > slowWrite:
+		return Sick
+	case n.Now < n.writes.sickUntil:
+		return LatelySlow
+	case n.Now < n.unsettledUntil:
+		return Unsettled
+	}
+	return Fit
+}
+
+const (
+	// A leader is suspected once its heartbeats have been missing for twice the longest silence
+	// that it has lately come back from, but within these bounds.
+	minLeaderTimeout = 120 * time.Millisecond
+	maxLeaderTimeout = 240 * time.Millisecond
+	// The longest silence is forgotten gradually: by 1 ms in every forgetSilence ms.
+	forgetSilence = 1000
+
+	// turnLength is the part of a candidate's turn that does not depend on the network.
+	turnLength = 8 * time.Millisecond
+	// A member waits for headStart and two round trips for each member that should stand before it.
+	headStart = 3 * time.Millisecond
+	// A Sick member waits for sickDelay more, which gives every healthy member several tries first.
+	sickDelay = 250 * time.Millisecond
+	// maxDoublings bounds the exponential backoff of a candidate whose voters have slow disks.
+	maxDoublings = 7
+	// maxYields is how often in one term this member stands back for a better one. Without a bound,
+	// a better member that cannot win, and keeps asking, would block every election.
+	maxYields = 2
+)
+
+// election is a follower's view of its leader, and its part in electing the next one.
+type election struct {
+	// leader is the ID of the name of the last leader, which was last heard at heardLeader.
+	leader         ID
+	heardLeader    time.Duration
+	longestSilence time.Duration
+
+	// suspecting says that this member has no leader that it trusts. It stands at campaignAt.
+	suspecting bool
+	campaignAt time.Duration
+	// inLine says that this member has yet to stand against the leader that it suspects.
+	inLine bool
+	// doublings counts the terms that have passed without a leader, of which term is the latest.
+	doublings int
+	term      uint64
+	// yielded is set once a better member has asked for our pre-vote. We then ignore the pre-votes
+	// that we get ourselves, so that the two do not split the vote.
+	yielded bool
+	yields  int
+	// early is a request for our pre-vote that Raft ignored, because we still trusted the leader.
+	// If we come to suspect the leader a moment later, it is answered after all.
+	early   *pb.Message
+	earlyAt time.Duration
+}
+
+// stepElection looks at a Raft message for what it says about leaders and candidates, and then
+// passes it to Raft.
+func (n *Node) stepElection(p *peer, m *pb.Message) {
+	e := &n.election
+	switch m.GetType() {
+	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
+		if m.GetTerm() >= n.hardState.Term {
+			n.hearLeader(p)
+		}
+	case pb.MsgPreVote:
+		if !e.suspecting && n.leading == nil {
+			e.early = m
+			e.earlyAt = n.Now
+		} else if e.yields < maxYields && (n.outranks(p, m) || n.cameFirst(p, m)) {
+			e.yielded = true
+			e.yields++
+			e.campaignAt = max(e.campaignAt, n.Now+n.turn())
+		} else if e.inLine && n.compareLog(m) < 0 && n.fitness() < LatelySlow {
+			// The member whose turn it is cannot win our vote, so there is no use in waiting for
+			// it.
+			e.campaignAt = n.Now
+		}
+	case pb.MsgPreVoteResp:
+		if !m.GetReject() && (e.yielded || n.tooSoonToElect(p)) {
+			return
+		}
+	case pb.MsgVote:
+		// The candidate already has a majority of pre-votes. If a late heartbeat of the old leader
+		// has come in since, Raft would ignore this request, and the term would be wasted.
+		if m.GetTerm() > n.hardState.Term && n.leading == nil && n.admitted(p) {
+			_ = n.raft.ForgetLeader() // It has no way to fail.
+		}
+	case pb.MsgTimeoutNow:
+		if n.retiring {
+			return
+		}
+	}
+	n.stepRaft(m)
+}
+
+// hearLeader ends any suspicion, and remembers how long the leader was silent.
+func (n *Node) hearLeader(p *peer) {
+	e := &n.election
+	var longest time.Duration
+	silence := n.Now - e.heardLeader
+	if e.leader == p.ID() && silence < maxLeaderTimeout && !p.last.Idle {
+		longest = max(silence, e.longestSilence-silence/forgetSilence)
+	}
+	*e = election{
+		leader:         p.ID(),
+		heardLeader:    n.Now,
+		longestSilence: longest,
+		early:          e.early,
+		earlyAt:        e.earlyAt,
+	}
+}
+
+// LinkDown reports that a member's connection has closed, and last is the last header that came on
+// it. That is how a crash looks, so a leader is suspected without waiting for a timeout. If only
+// the connection failed, the others still hear the leader, and refuse our pre-vote.
+func (n *Node) LinkDown(t Time, last Header) {
+	n.advanceTime(t)
+	p := n.peer(last.From.ID())
+	if p != nil && n.raft != nil && p.last.Incarnation == last.Incarnation {
+		p.excused = -upWithin
+		p.closedUntil = n.Now + tickEvery
+		if p.ID() == n.election.leader && !n.election.suspecting {
+			n.suspect()
+		}
+	}
+	n.react()
+}
+
+// watchLeader suspects a leader that is silent or slow, and campaigns when it is this member's
+// turn.
+func (n *Node) watchLeader() {
+	e := &n.election
+	n.noteFalseAlarm()
+	if n.leading != nil {
+		return
+	}
+	timeout := min(max(2*e.longestSilence, minLeaderTimeout), maxLeaderTimeout)
+	if n.idle() {
+		timeout += 2 * idleTickEvery
+	}
+	ignoresPolls := n.leaderIgnoresPolls()
+	alone := n.majority() == 1 && e.leader == 0
+	if !e.suspecting && (ignoresPolls || n.Now-e.heardLeader > timeout || alone) {
+		n.suspect()
+	}
+	// A member that is waiting for its disk does not stand. Either the write is a vote for another
+	// member, or the disk is too slow for a leader.
+	if e.suspecting && n.Now >= e.campaignAt && n.writes.last() == nil && !n.retiring {
+		e.yielded = false
+		e.campaignAt = n.Now + 2*n.turn() + n.jitter(2*n.turn())
+		e.inLine = false
+		_ = n.raft.Campaign() // It only fails to start, for a learner.
+	}
+}
+
+// suspect stops trusting the leader, and takes this member's place in the line of candidates.
+func (n *Node) suspect() {
+	e := &n.election
+	e.suspecting = true
+	e.campaignAt = n.Now
+	e.inLine = true
+	for _, p := range n.otherVoters() {
+		if p.ID() != e.leader && n.up(p) && n.admitted(p) && n.standsBefore(p) {
+			e.campaignAt += headStart + 2*p.minRoundTrip()
+		}
+	}
+	if n.fitness() == Sick {
+		e.campaignAt += sickDelay
+	}
+	_ = n.raft.ForgetLeader() // It has no way to fail.
+	if early := e.early; early != nil && n.Now-e.earlyAt < maxSlack {
+		if p := n.peerWithVoterID(ID(early.GetFrom())); p != nil {
+			n.stepElection(p, early)
+		}
+	}
+	e.early = nil
+}
+
+// awaitElection puts this member's next campaign off, to leave time for the election that it has
+// just begun or voted in.
+func (n *Node) awaitElection() {
+	e := &n.election
+	if n.leading != nil || n.raft.BasicStatus().Lead != 0 {
+		return
+	}
+	if e.term != n.hardState.Term {
+		e.term = n.hardState.Term
+		e.doublings = min(e.doublings+1, maxDoublings)
+		e.yields = 0
+	}
+	e.inLine = false
+	// Only the allowance for the voters' disks doubles with each failed term, since we cannot
+	// measure those. The allowances for the network and for our own disk are measured.
+	wait := turnLength<<e.doublings + 3*n.turn() + 3*min(n.writes.lastTook, slowWrite)
+	e.suspecting = true
+	e.campaignAt = n.Now + wait + n.jitter(wait/2)
+}
+
+// turn is long enough for a member's pre-vote to reach us, and for its vote to follow. The last
+// leader may be suspected because it is slow, so its round trip counts only if there is no majority
+// without it.
+func (n *Node) turn() time.Duration {
+	voters := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool { return !n.up(p) })
+	if len(voters) >= n.majority() {
+		voters = slices.DeleteFunc(voters, func(p *peer) bool {
+			return p.ID() == n.election.leader
+		})
+	}
+	var slowest time.Duration
+	for _, p := range voters {
+		slowest = max(slowest, p.roundTrip)
+	}
+	return turnLength + min(2*slowest, maxLeaderTimeout)
+}
+
+// standsBefore says whether a peer comes before this member in the line of candidates.
+func (n *Node) standsBefore(p *peer) bool {
+	return cmp.Or(cmp.Compare(p.last.Fitness, n.fitness()), cmp.Compare(p.Name, n.self.Name)) < 0
+}
+
+// outranks says whether a pre-candidate should win rather than this member.
+func (n *Node) outranks(p *peer, preVote *pb.Message) bool {
+	byLog := n.compareLog(preVote)
+	return preVote.GetTerm() > n.hardState.Term && (byLog > 0 || (byLog == 0 && n.standsBefore(p)))
+}
+
+// cameFirst says that a pre-candidate which is fit to lead has asked before this member has stood.
+// It is about to get our pre-vote, so standing as well could only split the term.
+func (n *Node) cameFirst(p *peer, preVote *pb.Message) bool {
+	canWin := preVote.GetTerm() > n.hardState.Term && n.compareLog(preVote) >= 0
+	return n.election.inLine && canWin && p.last.Fitness < LatelySlow
+}
+
+// compareLog is positive if a pre-candidate's log is better than ours, and negative if it is worse.
+func (n *Node) compareLog(preVote *pb.Message) int {
+	last := n.log.lastIndex()
+	lastTerm, _ := n.log.Term(last)
+	return cmp.Or(cmp.Compare(preVote.GetLogTerm(), lastTerm),
+		cmp.Compare(preVote.GetIndex(), last))
+}

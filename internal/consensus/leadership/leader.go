@@ -1,0 +1,349 @@
+package leadership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+const (
+	// leaseDuration is how long a leader goes on granting after it last heard from a majority.
+	// Safety rests on the quorum check and not on the lease, and no successor waits for the lease
+	// to end, so it can be generous.
+	leaseDuration = 500 * time.Millisecond
+
+	// A leader that has heard no majority for isolatedAfter stops its heartbeats. Its followers may
+	// still hear it, and would otherwise never replace it.
+	isolatedAfter = 100 * time.Millisecond
+	// maxUncommitted is the number of uncommitted entries at which the leader stops proposing
+	// ceilings. They would otherwise pile up behind followers whose disks hang.
+	maxUncommitted = 32
+)
+
+// leaderState is all that belongs to one term as leader. It is dropped as a whole when the term
+// ends, so that nothing can leak into a later term.
+type leaderState struct {
+	term      uint64
+	electedAt time.Duration
+	// oracle is nil until this term's first ceiling has been committed.
+	oracle *oracle.Oracle
+	// proposed says that this term has proposed a ceiling, the latest at proposedAt.
+	proposed   bool
+	proposedAt time.Duration
+	// changeAt is the index of the last change of members that was proposed.
+	changeAt uint64
+	// firstWalls are the first of the two readings of each wall clock that startingWalls takes. All
+	// were made before firstWallsAt.
+	firstWalls   map[ID]int64
+	firstWallsAt time.Duration
+	// idle is set once nothing has needed quick ticks for idleAfter. busyAt is when something last
+	// did, and issued is the oracle's last timestamp as of the last tick.
+	idle   bool
+	busyAt time.Duration
+	issued timestamp.Timestamp
+	// Until slowUntil, a follower's last answer may date from when the leader was idle, and so be
+	// older than usual without any fault.
+	slowUntil time.Duration
+}
+
+// followRole creates or drops the leaderState when Raft's role or term has changed.
+func (n *Node) followRole() {
+	status := n.raft.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	if n.leading != nil && (!leads || n.leading.term != status.GetTerm()) {
+		n.leading = nil
+		n.election.heardLeader = n.Now
+		n.awaitElection()
+	}
+	if leads && n.leading == nil {
+		n.leading = &leaderState{term: status.GetTerm(), electedAt: n.Now}
+		n.election = election{}
+	}
+}
+
+// openTerm proposes the term's first ceiling. It waits until Raft's empty entry for this term has
+// been applied, since only then does the state hold every ceiling that earlier leaders committed.
+func (n *Node) openTerm() {
+	r := n.leading
+	if r == nil || r.proposed || n.state.IndexTerm != r.term {
+		return
+	}
+	walls, ready := n.startingWalls()
+	if !ready {
+		return
+	}
+	n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.majority())
+	n.proposeCeiling(oracle.FirstCeiling(n.state.Ceiling, n.clock.Millis(n.Now)))
+}
+
+func (n *Node) proposeCeiling(ceiling timestamp.Timestamp) {
+	command := Command{Ceiling: ceiling, ClockMillis: n.clock.Millis(n.Now)}
+	if n.raft.Propose(encode(command)) == nil {
+		n.leading.proposed = true
+		n.leading.proposedAt = n.Now
+	}
+}
+
+// applyOwn acts on a committed command that this member proposed in its present term. The term's
+// first ceiling creates the oracle, which starts above the ceiling that was in force before.
+func (n *Node) applyOwn(c Command, before State) {
+	if c.ID != 0 {
+		n.ready.Applied = append(n.ready.Applied, c.ID)
+	}
+	if c.Ceiling == 0 {
+		return
+	}
+	if n.leading.oracle == nil {
+		n.leading.oracle = oracle.New(before.Ceiling, n.state.Ceiling)
+		n.nextTick = n.Now // Followers name a leader only once they know that it serves.
+	}
+	n.leading.oracle.Raise(n.state.Ceiling)
+}
+
+// updateIdleness lets the leader tick slowly while nobody asks for timestamps, and no handover or
+// change of members is under way.
+func (n *Node) updateIdleness() {
+	r := n.leading
+	settled := n.serving() && !n.changingMembers() && n.raft.BasicStatus().LeadTransferee == 0
+	if !settled || !n.fitToLead() || r.oracle.Issued() != r.issued {
+		r.busyAt = n.Now
+	}
+	if n.serving() {
+		r.issued = r.oracle.Issued()
+	}
+	if r.idle {
+		r.slowUntil = n.Now + isolatedAfter
+	}
+	r.idle = n.Now-r.busyAt > idleAfter
+}
+
+// heardLately says whether a follower has answered one of the last few heartbeats.
+func (n *Node) heardLately(p *peer) bool {
+	if n.leading.idle || n.Now < n.leading.slowUntil {
+		return n.silence(p) < isolatedAfter+idleTickEvery
+	}
+	return n.silence(p) < isolatedAfter
+}
+
+// leaderTick is the leader's work at each tick. It steers the group's clock, raises the ceiling,
+// updates the list of members, and hands over if it is sick.
+func (n *Node) leaderTick() {
+	n.drainRaft()
+	if !n.serving() {
+		return
+	}
+	n.clock.Steer(n.Now,
+		slices.Collect(maps.Values(n.wallClocks(n.Now-leaseDuration))), n.majority())
+	ceiling, due := n.leading.oracle.Wanted(n.clock.Millis(n.Now), n.Now-n.leading.proposedAt)
+	if n.leading.idle {
+		due = n.Now-n.leading.proposedAt >= idleRaiseEvery
+	}
+	// When the group's clock catches up after a pause, it can jump past the ceiling. A new ceiling
+	// is then due at once, unless one is already on its way.
+	overtaken := n.clock.Millis(n.Now) > n.state.Ceiling.Millis()
+	due = due || (overtaken && n.log.lastIndex() == n.state.Index)
+	if due && !n.changingMembers() && n.log.lastIndex()-n.state.Index < maxUncommitted {
+		n.proposeCeiling(ceiling)
+	}
+	n.reconcileMembers()
+	n.handOverIfSick()
+}
+
+// handOverIfSick transfers leadership away from a member whose disk is slow, or that is stopping. A
+// leader with a slow disk stays if the healthy members are no majority without it, since the
+// election would then wait for a slow disk too.
+func (n *Node) handOverIfSick() {
+	if n.fitness() != Sick || n.raft.BasicStatus().LeadTransferee != 0 {
+		return
+	}
+	successors := n.successors()
+	if !n.retiring {
+		successors = slices.DeleteFunc(successors, func(p *peer) bool {
+			return p.last.Fitness == Sick
+		})
+	}
+	if len(successors) >= n.majority() || (n.retiring && len(successors) > 0) {
+		n.raft.TransferLeader(uint64(successors[0].last.Voter))
+	}
+}
+
+// successors are the voters that could take over now: the fittest first, and among equals the one
+// that has most of the log.
+func (n *Node) successors() []*peer {
+	successors := slices.DeleteFunc(n.otherVoters(), func(p *peer) bool {
+		return !n.heardLately(p) || !n.admitted(p)
+	})
+	slices.SortStableFunc(successors, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(a.last.Fitness, b.last.Fitness),
+			cmp.Compare(n.matched(b.last.Voter), n.matched(a.last.Voter)))
+	})
+	return successors
+}
+
+// matched is the last index up to which Raft knows a voter's log to match the leader's.
+func (n *Node) matched(voter ID) (index uint64) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if ID(id) == voter {
+			index = p.Match
+		}
+	})
+	return index
+}
+
+// Handover asks the named member to take over, or the best successor if the name is empty. This
+// member goes on serving until the successor has been elected.
+func (n *Node) Handover(t Time, name string) error {
+	n.advanceTime(t)
+	if n.leading == nil {
+		return ErrNotLeader
+	}
+	for _, p := range n.successors() {
+		if name == "" || name == p.Name {
+			n.raft.TransferLeader(uint64(p.last.Voter))
+			n.react()
+			return nil
+		}
+	}
+	if name == "" {
+		return errors.New("no other member is up and can vote: see `meridian status`")
+	}
+	return fmt.Errorf("%s is not a follower that is up and can vote: see `meridian status`", name)
+}
+
+// Retire prepares the member to stop. It hands leadership over if it can, and never stands for
+// election again.
+func (n *Node) Retire(t Time) {
+	n.advanceTime(t)
+	n.retiring = true
+	if n.leading != nil {
+		n.handOverIfSick()
+	}
+	for _, p := range n.otherVoters() {
+		n.ping(p)
+	}
+	n.react()
+}
+
+// ErrBusy says that a proposal can be tried again shortly.
+var ErrBusy = errors.New(
+	"the leader is handing over, changing members, or has too much uncommitted: try again")
+
+// Propose adds a command to the log, if this member still serves in that term. The command reserves
+// the IDs up to ids, and stores the records. Once it has been applied, commandID appears in
+// Ready.Applied.
+func (n *Node) Propose(t Time, term, commandID, ids uint64, records map[string][]byte) error {
+	n.advanceTime(t)
+	if !n.serving() || n.leading.term != term {
+		return ErrNotLeader
+	}
+	defer n.react()
+	if n.changingMembers() ||
+		n.raft.Propose(encode(Command{ID: commandID, IDs: ids, Records: records})) != nil {
+		return ErrBusy
+	}
+	return nil
+}
+
+// serving says whether this member is the leader, and has committed its term's first ceiling.
+func (n *Node) serving() bool { return n.leading != nil && n.leading.oracle != nil }
+
+func (n *Node) leased() bool { return n.serving() && n.Now < n.leaseEnd() }
+
+// leads says whether this member serves, holds its lease, and has lately heard from a majority.
+func (n *Node) leads() bool { return n.leased() && n.fitToLead() }
+
+// leaderPeer is the leader that this member follows. It is nil if that leader is suspected to have
+// failed, or does not serve yet.
+func (n *Node) leaderPeer() *peer {
+	p := n.peer(n.election.leader)
+	if p == nil || n.election.suspecting || p.last.ClockMillis == 0 {
+		return nil
+	}
+	return p
+}
+
+// leaseEnd is when the lease runs out, or zero if there is none. The lease counts from when this
+// member sent the messages that a majority has answered, and not from when the answers came, which
+// may have been delayed.
+func (n *Node) leaseEnd() time.Duration {
+	moments := []time.Duration{n.Now}
+	for _, p := range n.otherVoters() {
+		if p.confirmedTerm == n.leading.term {
+			moments = append(moments, p.confirmed)
+		}
+	}
+	if len(moments) < n.majority() || n.writes.stuckFor(n.Now) > hungWrite || n.behindAfterPause() {
+		return 0
+	}
+	slices.Sort(moments)
+	return moments[len(moments)-n.majority()] + leaseDuration
+}
+
+// behindAfterPause holds timestamps back for a moment after the whole group was paused, until the
+// group's clock and the ceiling have caught up with real time. The timestamps would be in order
+// anyway. But transactions time their locks by the physical part of timestamps, so a lock taken
+// with one from before the pause would expire at once.
+func (n *Node) behindAfterPause() bool {
+	const catchUpTime = time.Second
+	if n.wokeAt == 0 || n.Now-n.wokeAt > catchUpTime {
+		return false
+	}
+	return n.clock.Millis(n.Now)+n.clock.SkippedMillis() > n.state.Ceiling.Millis()
+}
+
+// fitToLead says whether the leader has lately heard from a majority, and its disk does not hang.
+func (n *Node) fitToLead() bool {
+	heard := 1
+	for _, p := range n.otherVoters() {
+		if n.heardLately(p) && n.admitted(p) {
+			heard++
+		}
+	}
+	return heard >= n.majority() && n.writes.stuckFor(n.Now) <= hungWrite
+}
+
+// wallClocks returns the readings of the voters' wall clocks, in Unix milliseconds, that are known
+// to have been made after a moment on this member's monotonic clock.
+func (n *Node) wallClocks(after time.Duration) map[ID]int64 {
+	walls := map[ID]int64{n.id: n.WallMillis}
+	for _, p := range n.otherVoters() {
+		if p.wallAfter != 0 && p.wallAfter >= after {
+			walls[p.ID()] = p.wallMillis
+		}
+	}
+	return walls
+}
+
+// startingWalls collects wall clocks for a leader that has never been told the group's time, as
+// after a restart of the whole group. Such a leader believes a majority of the wall clocks at once.
+// So it reads each clock twice and takes the earlier reading. Otherwise clocks that were far ahead
+// one after another, but never together, could pass for a majority.
+func (n *Node) startingWalls() (walls []int64, ready bool) {
+	r := n.leading
+	if n.clock.Running() {
+		return nil, true
+	}
+	if r.firstWalls == nil {
+		r.firstWalls = n.wallClocks(n.Now - leaseDuration)
+		r.firstWallsAt = n.Now
+	}
+	for id, second := range n.wallClocks(r.firstWallsAt + 1) {
+		if first, ok := r.firstWalls[id]; ok {
+			walls = append(walls, min(first, second))
+		}
+	}
+	if len(walls) < n.majority() && n.Now-r.firstWallsAt > leaseDuration {
+		r.firstWalls = nil
+	}
+	waitedEnough := len(walls) == len(r.firstWalls) || n.Now-r.firstWallsAt > pingEvery
+	return walls, len(walls) >= n.majority() && waitedEnough
+}

@@ -1,0 +1,232 @@
+package leadership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Members change one at a time, without Raft's joint consensus. Any majority from before a change
+// then shares a member with any majority from after it. So a quorum check needs only the one list
+// of voters that the leader has applied.
+
+// knownToClientsAfter outlasts the 30 s after which the etcd client inside client-go asks again who
+// the members are.
+const knownToClientsAfter = 35 * time.Second
+
+// knownToClients says whether every running client must have heard of a member by now. That holds
+// for a founder, and for any other member once this process has known it for long enough.
+func (n *Node) knownToClients(m Member) bool {
+	since := n.startedAt
+	if p := n.peer(m.ID()); p != nil {
+		since = p.metAt
+	}
+	lists := n.state.Lists
+	hasFirstList := len(lists) > 0 && len(lists) <= keptLists
+	isFounder := hasFirstList && strings.Contains(","+lists[0]+",", ","+Members{m}.String()+",")
+	return isFounder || n.Now-since >= knownToClientsAfter
+}
+
+// AddMember adds a learner, which becomes a voter by itself once it has started and caught up.
+func (n *Node) AddMember(t Time, commandID uint64, name, addr string) error {
+	n.advanceTime(t)
+	defer n.react()
+	if n.replacingVoter() {
+		return ErrBusy
+	}
+	members, err := n.state.Members.with(Member{Name: name, Addr: addr, Learner: true})
+	if err != nil {
+		return err
+	}
+	if old, used := n.state.formerAddr(name); used && old != addr {
+		return fmt.Errorf("there has been a member %s at %s, "+
+			"which may still run and pass for this one: choose another name", name, old)
+	}
+	return n.changeMembers(Command{ID: commandID, Members: members})
+}
+
+// FormerMembers are the names that were in an earlier list of members, and are not in this one.
+func (s State) FormerMembers() []string {
+	var former []string
+	for _, list := range s.Lists {
+		members, _ := ParseMembers(list)
+		for _, m := range members {
+			_, listed := s.Members.Find(m.ID())
+			if !listed && !slices.Contains(former, m.Name) {
+				former = append(former, m.Name)
+			}
+		}
+	}
+	return former
+}
+
+func (s State) formerAddr(name string) (string, bool) {
+	for _, list := range s.Lists {
+		members, _ := ParseMembers(list)
+		if m, listed := members.Find(IDOf(name)); listed {
+			return m.Addr, true
+		}
+	}
+	return "", false
+}
+
+// RemoveMember removes any member but the leader. It refuses if a majority of the remaining voters
+// would not be up.
+func (n *Node) RemoveMember(t Time, commandID uint64, name string) error {
+	n.advanceTime(t)
+	defer n.react()
+	if !n.serving() {
+		return ErrNotLeader
+	}
+	if _, listed := n.state.Members.Find(IDOf(name)); !listed {
+		return fmt.Errorf("%s is not a member: the group is %s", name, n.state.Members)
+	}
+	if n.replacingVoter() {
+		return ErrBusy
+	}
+	if name == n.self.Name {
+		return fmt.Errorf("%s leads: hand leadership over first", name)
+	}
+	members := slices.DeleteFunc(slices.Clone(n.state.Members), func(m Member) bool {
+		return m.Name == name
+	})
+	staying := slices.DeleteFunc(n.successors(), func(p *peer) bool { return p.Name == name })
+	if voters := len(members.Voters()); 1+len(staying) < majorityOf(voters) {
+		return fmt.Errorf(
+			"without %s, only %d of %d voters would be up: revive or remove the others first",
+			name, 1+len(staying), voters)
+	}
+	return n.changeMembers(Command{ID: commandID, Members: members})
+}
+
+// demoteAfter is how long a voter of three is silent before the other two take its vote away. It
+// outlasts an ordinary restart, and leaves slack below the 15 s that docs/promises.md gives.
+const demoteAfter = 10 * time.Second
+
+// reconcileMembers proposes the next change that the leader makes without an operator, if one is
+// due: it admits a fresh voter ID, promotes a learner that has caught up, or demotes a silent
+// voter.
+func (n *Node) reconcileMembers() {
+	for i, m := range n.state.Members {
+		next := n.nextEntry(m)
+		if next == m || (n.replacingVoter() && !m.Returning) {
+			continue
+		}
+		members := slices.Clone(n.state.Members)
+		members[i] = next
+		// If Raft is busy, the next tick tries again.
+		_ = n.changeMembers(Command{Members: members})
+		return
+	}
+}
+
+// nextEntry is a member's entry in the list as it should be after one more change.
+//
+// A voter's ID is replaced in two changes, since each may add or remove only one voter. The first
+// removes the old ID, and lists the new one as a learner that is Returning. The second makes it a
+// voter. That comes before any other change, and whether or not the new process still runs, so that
+// the group is never short of more than one voter.
+func (n *Node) nextEntry(m Member) Member {
+	if m.Name == n.self.Name {
+		return m
+	}
+	p := n.meet(m)
+	asksForAdmission := n.up(p) && p.last.DiskState != Verified && p.last.Voter != m.Voter
+	caughtUp := n.up(p) && n.admitted(p) && n.matched(m.Voter) >= n.state.Index
+	switch {
+	case m.Returning || (m.Learner && caughtUp):
+		return Member{Name: m.Name, Addr: m.Addr, Voter: m.Voter}
+	case asksForAdmission && m.Learner:
+		m.Voter = p.last.Voter
+	case asksForAdmission && len(n.state.Members.Voters()) >= 3:
+		m.Voter = p.last.Voter
+		m.Learner = true
+		m.Returning = true
+	case !m.Learner && n.shouldDemote(p):
+		m.Learner = true
+		m.Demoted = true
+	}
+	return m
+}
+
+func (n *Node) replacingVoter() bool {
+	return slices.ContainsFunc(n.state.Members, func(m Member) bool { return m.Returning })
+}
+
+// shouldDemote says whether the group is better off without a voter that neither of the other two
+// hears.
+//
+// While the silent member has its vote, a regrouping needs it, since it may have committed entries
+// with either of the others. So the group would stop if one of those rebooted. Once it is a
+// learner, every majority has both of the others, and they can regroup without it. That is safe
+// only because at most one of their two disks may be old. In a group of five, two may be, so such a
+// group never demotes.
+func (n *Node) shouldDemote(silent *peer) bool {
+	if !n.longSilent(silent) || len(n.state.Members.Voters()) != 3 || len(n.state.Members) > 4 {
+		return false
+	}
+	return slices.ContainsFunc(n.successors(), func(p *peer) bool {
+		return slices.Contains(p.last.Unheard, silent.ID())
+	})
+}
+
+// longSilent says whether a peer has not been heard for demoteAfter. Unlike silence, it counts this
+// process's own pauses too, or a busy machine would put the demotion off for as long as it is busy.
+// After such a pause the peer still gets upWithin to be heard.
+func (n *Node) longSilent(p *peer) bool {
+	return !n.up(p) && n.Now-max(p.heardAt, p.metAt) > demoteAfter
+}
+
+// changingMembers says whether the leader has proposed a change of members, and not yet applied it.
+//
+// The leader proposes nothing else meanwhile. Raft would commit such an entry by the old list,
+// perhaps on the leader and on the very member that loses its vote. If the leader's disk were then
+// put back, the two remaining voters could regroup without the entry, although only one disk was
+// old.
+func (n *Node) changingMembers() bool { return n.leading.changeAt > n.state.Index }
+
+// changeMembers proposes a list that differs from the present one in one member. Raft is told only
+// that the entry is a change, so that it allows one at a time; reconfigure tells it the rest.
+func (n *Node) changeMembers(c Command) error {
+	if !n.serving() {
+		return ErrNotLeader
+	}
+	if n.changingMembers() {
+		return ErrBusy
+	}
+	err := n.raft.ProposeConfChange(&pb.ConfChange{Context: encode(c)})
+	if err != nil {
+		return ErrBusy
+	}
+	leading := n.leading
+	n.drainRaft()
+	leading.changeAt = n.log.lastIndex()
+	return nil
+}
+
+// reconfigure gives Raft the difference between two lists of members.
+func (n *Node) reconfigure(before, after Members) {
+	apply := func(kind pb.ConfChangeType, voter ID) {
+		n.raft.ApplyConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(voter))})
+	}
+	for _, was := range before {
+		is, _ := after.Find(was.ID())
+		if was.Voter != 0 && is.Voter != was.Voter {
+			apply(pb.ConfChangeRemoveNode, was.Voter)
+		}
+	}
+	for _, is := range after {
+		was, _ := before.Find(is.ID())
+		switch {
+		case is.Voter == 0 || is == was:
+			// Raft does not know of this member, or knows it as it is.
+		case is.Learner:
+			apply(pb.ConfChangeAddLearnerNode, is.Voter)
+		default:
+			apply(pb.ConfChangeAddNode, is.Voter)
+		}
+	}
+}

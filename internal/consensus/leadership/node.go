@@ -1,0 +1,261 @@
+package leadership
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+// ErrNotLeader is returned by a member that does not lead. PD's clients look for these exact words.
+var ErrNotLeader = errors.New("not leader")
+
+// Config is a member's command line.
+type Config struct {
+	Name  string
+	Peers Members
+	// Seed is the source of all of the node's randomness. It must differ at every start, since
+	// voter IDs and stamps are drawn from it.
+	Seed uint64
+	// Release is the program's version, and MaxFormatLevel the newest format that it reads.
+	Release        string
+	MaxFormatLevel int
+}
+
+// Time is a reading of both of the host's clocks.
+type Time struct {
+	// Now is the monotonic clock. WallMillis is the wall clock, in Unix milliseconds.
+	Now        time.Duration
+	WallMillis int64
+}
+
+// Ready is what the shell must do after an event, in the order of the fields.
+type Ready struct {
+	// ServingState must be visible to frontends before any message leaves. Otherwise this member
+	// could vote in a new term while its poll replies still name the old one, and so help a deposed
+	// leader through a quorum check.
+	ServingState *ServingState
+	// Write, if set, must be made durable. No other write is asked for until Stored is called.
+	Write    *Write
+	Messages []Message
+	// Applied are the IDs of the commands that this member proposed in its present term as leader,
+	// and that have now been committed and applied.
+	Applied []uint64
+	// Err says why this member must stop for good.
+	Err error
+}
+
+// Node is the state machine of one member. It is not safe for concurrent use.
+type Node struct {
+	config Config
+	self   Member
+	id     ID
+	// list is --peers as text.
+	list   string
+	random *rand.Rand
+	// incarnation is a random number that names this start of the process. Messages addressed to
+	// another incarnation are not acted on, since they were meant for a process that may have
+	// remembered more. A rejoining process draws a new incarnation with each fresh voter ID.
+	incarnation uint64
+	Time
+
+	diskState DiskState
+	// Exactly one of rejoin and raft is set. Until the disk is Verified, raft is nil, so the member
+	// can neither vote nor acknowledge entries.
+	rejoin    *rejoin
+	raft      *raft.RawNode
+	log       memoryLog
+	state     State
+	hardState HardState
+	writes    writeQueue
+
+	peers    []*peer
+	election election
+	detector detector
+	// leading is nil unless Raft has made this member the leader.
+	leading *leaderState
+	// clock is the group's clock, which the physical part of timestamps follows.
+	clock oracle.Clock
+
+	startedAt, nextTick time.Duration
+	// unsettledUntil is unsettledFor after the start, or after the last pause of this process.
+	unsettledUntil time.Duration
+	// wokeAt is when the last long pause ended, or zero.
+	wokeAt time.Duration
+	// retiring says that the process is about to stop, and so will not stand for election.
+	retiring bool
+	// listUnknownSince is when the member, though caught up, first did not find its --peers in the
+	// log. It is zero at all other times.
+	listUnknownSince time.Duration
+	// firstRefused and lastRefused are the ends of the latest unbroken series of messages in which
+	// a leader has told this member to stop.
+	firstRefused, lastRefused time.Duration
+
+	ready        Ready
+	servingState *ServingState
+}
+
+const (
+	tickEvery = 10 * time.Millisecond
+	// A group that has handed out no timestamp for idleAfter ticks only every idleTickEvery, to
+	// save CPU. The first request after that polls the leader, and so finds a failure as fast as
+	// ever.
+	idleAfter     = time.Second
+	idleTickEvery = 100 * time.Millisecond
+	// idleRaiseEvery is how often an idle leader raises the ceiling, which runs 3 s ahead of the
+	// clock.
+	idleRaiseEvery = time.Second
+	// After quorumTicks a leader that has heard no majority steps down (Raft's CheckQuorum), and a
+	// handover that has not completed is given up.
+	quorumTicks = 40
+	// A gap in the monotonic clock of over longPause may be a jump of that clock and not a pause.
+	// It is left out of the group's clock until a majority of the wall clocks confirms it.
+	longPause = 200 * time.Millisecond
+	// unsettledFor is how long a member that has started or paused lets steadier ones win
+	// elections.
+	unsettledFor = 5 * time.Second
+)
+
+// New starts a member from its disk. The diskState comes from Log.DiskState. If it is Verified, the
+// shell must have synced the log, and moved the rollback marker to its stamp.
+func New(t Time, config Config, log Log, diskState DiskState) (*Node, error) {
+	self, listed := config.Peers.Find(IDOf(config.Name))
+	if !listed {
+		return nil, fmt.Errorf("--name %s is not in --peers %s: list every member, this one too",
+			config.Name, config.Peers)
+	}
+	config.MaxFormatLevel = max(config.MaxFormatLevel, firstFormatLevel)
+	if err := log.Last().CheckFormat(config.MaxFormatLevel); err != nil {
+		return nil, fmt.Errorf("the log of member %s %w", config.Name, err)
+	}
+	n := &Node{
+		config:         config,
+		self:           self,
+		id:             self.ID(),
+		Time:           t,
+		diskState:      diskState,
+		random:         rand.New(rand.NewPCG(config.Seed, uint64(self.ID()))),
+		startedAt:      t.Now,
+		unsettledUntil: t.Now + unsettledFor,
+		hardState:      log.HardState,
+		list:           config.Peers.String(),
+	}
+	n.incarnation = n.drawID()
+	n.detector = newDetector(t.Now)
+	if log.founded() {
+		n.state = log.StateAt(log.Commit)
+		err := checkAddrs(config.Peers, log.Last())
+		if err != nil {
+			return nil, err
+		}
+	}
+	if log.Promised > n.state.Generation {
+		// A recovery has ended the generation of this log, so the log's state no longer counts.
+		n.state = State{Cluster: log.Base.Cluster, Generation: log.Promised, Members: n.members()}
+	}
+	if diskState == Verified {
+		n.startRaft(log)
+	} else {
+		n.startRejoin(log)
+	}
+	n.Tick(t)
+	return n, nil
+}
+
+// Tick lets time pass. Call it at the time that Wake returns, or earlier.
+func (n *Node) Tick(t Time) {
+	n.advanceTime(t)
+	if n.Now >= n.nextTick {
+		n.nextTick = n.Now + tickEvery
+		if n.leading != nil {
+			n.updateIdleness()
+		}
+		if n.idle() {
+			n.nextTick = n.Now + idleTickEvery
+		}
+		if n.leading != nil {
+			n.raft.Tick() // Followers are never ticked: election.go keeps their timers.
+			n.leaderTick()
+		}
+		n.pingPeers()
+		n.checkPeersFlag()
+	}
+	n.react()
+}
+
+// idle says whether the leader, as far as this member knows, ticks only every idleTickEvery.
+func (n *Node) idle() bool {
+	if n.leading != nil {
+		return n.leading.idle
+	}
+	leader := n.leaderPeer()
+	return leader != nil && leader.last.Idle
+}
+
+// Wake is the time on the monotonic clock at which Tick is next needed.
+func (n *Node) Wake() time.Duration {
+	wake := n.nextTick
+	if e := n.election; e.suspecting && e.campaignAt > n.Now {
+		wake = min(wake, e.campaignAt)
+	}
+	if n.detector.isTiming() && !n.election.suspecting && n.raft != nil && n.leading == nil {
+		wake = min(wake, n.detector.lookedAt+probeEvery)
+	}
+	return wake
+}
+
+// advanceTime sets the node's time. If this process has overslept its tick, it could not hear its
+// peers meanwhile, so that pause is not counted as their silence.
+func (n *Node) advanceTime(t Time) {
+	if pause := t.Now - max(n.Now, n.nextTick); pause > tickEvery {
+		n.election.heardLeader += pause
+		for _, p := range n.peers {
+			p.excused += pause
+		}
+		if pause > maxSlack {
+			n.unsettledUntil = t.Now + unsettledFor
+		}
+		if pause > longPause {
+			n.clock.Skip(pause)
+			n.wokeAt = t.Now
+		}
+	}
+	n.Time = t
+}
+
+// react takes every step that the last event has made possible. Each event ends with it.
+func (n *Node) react() {
+	if (n.raft == nil) == (n.rejoin == nil) {
+		panic("a member must either be rejoining or have a Raft node, and never both")
+	}
+	if n.raft == nil {
+		n.regroup()
+		return
+	}
+	n.drainRaft()
+	n.watchLeader()
+	n.openTerm()
+	n.drainRaft()
+}
+
+// Ready returns what the events since the last call ask of the shell.
+func (n *Node) Ready() Ready {
+	ready := n.ready
+	n.ready = Ready{Err: ready.Err}
+	ready.Write = n.nextWrite()
+	ready.ServingState = n.currentServingState()
+	return ready
+}
+
+// State is what the entries that this member has applied add up to.
+func (n *Node) State() State { return n.state }
+
+func (n *Node) majority() int { return majorityOf(len(n.state.Members.Voters())) }
+
+func (n *Node) jitter(upTo time.Duration) time.Duration {
+	return time.Duration(n.random.Int64N(int64(upTo)))
+}

@@ -1,0 +1,464 @@
+package leadership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Message goes from one member to another. It may be lost, delayed or duplicated. One without a
+// Raft message is called a ping.
+type Message struct {
+	Header
+	To ID `json:"to"`
+	// ToAddr is for the shell, and does not travel.
+	ToAddr string `json:"-"`
+	// ToIncarnation and Echo repeat the Incarnation and Sent of the last Header that was heard from
+	// the recipient, EchoAge ago. They prove to the recipient that this message was made after that
+	// one, without any comparison of two machines' clocks.
+	ToIncarnation uint64        `json:"to_incarnation,omitempty"`
+	Echo          time.Duration `json:"echo,omitempty"`
+	EchoAge       time.Duration `json:"echo_age,omitempty"`
+
+	Raft *pb.Message `json:"raft,omitempty"`
+	// WantsReply asks for a ping in return, at once. A process that is new to the sender shows by
+	// that that it is at the member's address, and a leader that it is alive.
+	WantsReply bool `json:"hello,omitempty"`
+	// WantsLog asks for Evidence.
+	WantsLog bool      `json:"wants_log,omitempty"`
+	Evidence *Evidence `json:"evidence,omitempty"`
+	// Resign asks the recipient to give up its voter ID, and Proposal to regroup (regroup.go).
+	Resign   bool      `json:"resign,omitempty"`
+	Proposal *Proposal `json:"proposal,omitempty"`
+	// Admission is a committed state that lists the recipient's fresh voter ID.
+	Admission *State `json:"admission,omitempty"`
+	// Superseded is the recipient's voter ID, if the log has replaced it.
+	Superseded ID `json:"superseded,omitempty"`
+	// Reject answers a message whose sender is not of this group, and is itself never answered.
+	// Refusal, if set, is why the recipient must stop.
+	Reject  bool   `json:"rebuff,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Header is what a member says about itself in every message.
+type Header struct {
+	From        Member `json:"from"`
+	Incarnation uint64 `json:"incarnation"`
+	// Sent is the time on the sender's monotonic clock.
+	Sent       time.Duration `json:"sent"`
+	Cluster    uint64        `json:"cluster,omitempty"`
+	Generation uint64        `json:"generation,omitempty"`
+	Term       uint64        `json:"term,omitempty"`
+	DiskState  DiskState     `json:"standing"`
+	Fitness    Fitness       `json:"fitness,omitempty"`
+	WallMillis int64         `json:"wall_ms"`
+	// ClockMillis is the group's clock, from a leader that is serving.
+	ClockMillis int64 `json:"clock_ms,omitempty"`
+	// Leads says that the sender serves, and has lately heard from a majority.
+	Leads bool `json:"leads,omitempty"`
+	// Idle says that the sender leads, and ticks only every idleTickEvery.
+	Idle bool `json:"idle,omitempty"`
+	// Voter is the voter ID that the sender holds or, while it is rejoining, asks for.
+	Voter ID `json:"voter"`
+	// Applied is the position of the sender's state in the log.
+	Applied Position `json:"applied"`
+	// Accepted is the ID of the proposal to regroup that the sender has accepted, and
+	// AcceptedDurably says that its disk has that proposal's term.
+	Accepted        ID   `json:"accepted,omitempty"`
+	AcceptedDurably bool `json:"accepted_durably,omitempty"`
+	// Recovering says that the sender has begun a recovery, and waits for promises of its
+	// generation.
+	Recovering bool `json:"recovering,omitempty"`
+	// Unheard are the members, by the IDs of their names, that the sender has not heard for
+	// demoteAfter.
+	Unheard []ID `json:"unheard,omitempty"`
+	// List is --peers, from a member that has no group yet.
+	List string `json:"list,omitempty"`
+	// FormatLevel is that of the sender's state, and MaxFormatLevel the newest that it reads.
+	FormatLevel    int `json:"level,omitempty"`
+	MaxFormatLevel int `json:"max_level,omitempty"`
+}
+
+const (
+	pingEvery = 50 * time.Millisecond
+	// A peer that has been silent for upWithin is shown as down, and not waited for.
+	upWithin = 300 * time.Millisecond
+	// maxPeers bounds the table of peers. That also holds senders which this member's log does not
+	// list, since the log may lag.
+	maxPeers = 4 * MaxMembers
+)
+
+// peer is what this member knows of another.
+type peer struct {
+	Member
+	metAt time.Duration
+	// last is the newest header from the peer, which came at heardAt. It is zero until the peer is
+	// heard. excused is how long this process has been paused since, which is not counted as the
+	// peer's silence.
+	last             Header
+	heardAt, excused time.Duration
+	// since is when the incarnation in last was first heard.
+	since           time.Duration
+	pingedAt        time.Duration
+	askedToResignAt time.Duration
+	// roundTrip is a moving average (EWMA), and samples is a ring of the latest measurements.
+	roundTrip time.Duration
+	samples   [8]time.Duration
+	sampled   int
+	sentAt    time.Duration
+	// At some time after confirmed, the peer was verified and knew no term above confirmedTerm. The
+	// leader's lease rests on this.
+	confirmed     time.Duration
+	confirmedTerm uint64
+	// wallMillis is a reading of the peer's wall clock, made after wallAfter on our monotonic
+	// clock. That bound is kept because a late message may carry a time that has since been
+	// corrected.
+	wallMillis int64
+	wallAfter  time.Duration
+	// The peer's messages are ignored until closedUntil, just after its connection has closed. A
+	// datagram that it sent before it died could otherwise make it seem alive again.
+	closedUntil time.Duration
+	// mismatch is why the process at this address is not of our group, if it is not.
+	mismatch error
+}
+
+func (p *peer) measure(roundTrip time.Duration) {
+	p.roundTrip += (roundTrip - p.roundTrip) / 8
+	p.samples[p.sampled%len(p.samples)] = roundTrip
+	p.sampled++
+}
+
+// minRoundTrip is the least of the last few round trips, and so leaves out pauses and queues.
+func (p *peer) minRoundTrip() time.Duration {
+	return slices.Min(p.samples[:min(max(p.sampled, 1), len(p.samples))])
+}
+
+// silence is how long this process has been listening without hearing the peer.
+func (n *Node) silence(p *peer) time.Duration {
+	if p == nil || p.last.Incarnation == 0 {
+		return 1 << 62
+	}
+	return n.Now - p.heardAt - p.excused
+}
+
+func (n *Node) up(p *peer) bool { return n.silence(p) < upWithin }
+
+// members are the group as far as this member knows.
+func (n *Node) members() Members {
+	if n.state.Cluster == 0 {
+		return n.config.Peers
+	}
+	return n.state.Members
+}
+
+func (n *Node) peer(id ID) *peer {
+	for _, p := range n.peers {
+		if p.ID() == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// peerWithVoterID finds the verified process that holds a Raft ID, or returns nil.
+func (n *Node) peerWithVoterID(voter ID) *peer {
+	for _, p := range n.peers {
+		if p.last.DiskState == Verified && p.last.Voter == voter {
+			return p
+		}
+	}
+	return nil
+}
+
+// admitted says whether the process at a member's address holds the voter ID that the log lists.
+func (n *Node) admitted(p *peer) bool {
+	m, _ := n.state.Members.Find(p.ID())
+	return p.last.DiskState == Verified && p.last.Voter == m.Voter
+}
+
+// meet returns a member's entry in the table of peers, which it adds if there is none.
+func (n *Node) meet(m Member) *peer {
+	p := n.peer(m.ID())
+	if p == nil {
+		p = new(peer)
+		n.peers = append(n.peers[max(len(n.peers)+1-maxPeers, 0):], p)
+	}
+	if p.Addr != m.Addr {
+		*p = peer{Member: m, metAt: n.Now, pingedAt: n.Now - pingEvery}
+	}
+	return p
+}
+
+// otherVoters returns the peers of all voters but this member, whether they have been heard or not.
+func (n *Node) otherVoters() []*peer {
+	var voters []*peer
+	for _, m := range n.members() {
+		if !m.Learner && m.Name != n.self.Name {
+			voters = append(voters, n.meet(m))
+		}
+	}
+	return voters
+}
+
+func (n *Node) pingPeers() {
+	wanted := n.members()
+	if n.rejoin != nil {
+		wanted = slices.Concat(wanted, n.rejoin.wanted)
+	}
+	for _, m := range wanted {
+		if m.Name != n.self.Name {
+			n.meet(m)
+		}
+	}
+	for _, p := range n.peers {
+		if _, listed := wanted.Find(p.ID()); (listed || n.up(p)) && n.pingIsDue(p) {
+			n.ping(p)
+		}
+	}
+}
+
+// pingIsDue says whether to ping a peer now. An idle group sends no pings that would say no more
+// than Raft's heartbeats and their answers do.
+func (n *Node) pingIsDue(p *peer) bool {
+	if n.idle() && n.admitted(p) {
+		return n.Now-p.sentAt >= idleTickEvery && p.ID() != n.election.leader
+	}
+	return n.Now-p.pingedAt >= pingEvery
+}
+
+func (n *Node) ping(p *peer) {
+	p.pingedAt = n.Now
+	n.send(p, Message{
+		WantsLog:   n.lacksEvidence(p),
+		Proposal:   n.proposalFor(p),
+		Admission:  n.admissionFor(p),
+		Superseded: n.supersededID(p),
+	})
+}
+
+// pingAll tells every peer within reach of a change in this member, without waiting for a tick.
+func (n *Node) pingAll() {
+	for _, p := range n.peers {
+		if n.up(p) {
+			n.ping(p)
+		}
+	}
+}
+
+// send fills in a message's header and address, and queues it.
+func (n *Node) send(p *peer, m Message) {
+	m.Header = Header{
+		From: n.self, Incarnation: n.incarnation, Sent: n.Now, WallMillis: n.WallMillis,
+		Cluster: n.state.Cluster, Generation: n.state.Generation, Term: n.hardState.Term,
+		DiskState: n.diskState, Fitness: n.fitness(), Leads: n.leads(),
+		Voter: n.voterID(), Applied: n.state.position(),
+	}
+	m.FormatLevel = n.state.FormatLevel
+	m.MaxFormatLevel = n.config.MaxFormatLevel
+	m.Recovering = n.rejoin != nil && n.rejoin.recovering
+	if n.rejoin != nil && n.rejoin.accepted != nil {
+		m.Accepted = n.rejoin.accepted.ID
+		m.AcceptedDurably = n.writes.last() == nil
+	}
+	for _, other := range n.peers {
+		if n.longSilent(other) {
+			m.Unheard = append(m.Unheard, other.ID())
+		}
+	}
+	if n.state.Cluster == 0 {
+		m.List = n.list
+	}
+	if n.serving() {
+		m.ClockMillis = n.clock.Millis(n.Now)
+		m.Idle = n.leading.idle
+	}
+	p.sentAt = n.Now
+	m.To = p.ID()
+	m.ToAddr = p.Addr
+	m.ToIncarnation = p.last.Incarnation
+	m.Echo = p.last.Sent
+	m.EchoAge = n.Now - p.heardAt
+	n.ready.Messages = append(n.ready.Messages, m)
+}
+
+// Step takes a message from another member.
+func (n *Node) Step(t Time, m Message) {
+	n.advanceTime(t)
+	answersUs := m.ToIncarnation == n.incarnation
+	if answersUs && m.Refusal != "" {
+		n.hearRefusal(m.Refusal)
+	}
+	if !n.acceptsSender(m) || m.Reject {
+		return
+	}
+	if err := m.checkFormat(n.config.MaxFormatLevel); err != nil {
+		n.ready.Err = err
+		return
+	}
+	p := n.meet(m.From)
+	if n.Now < p.closedUntil {
+		return
+	}
+	if m.Incarnation != p.last.Incarnation && (!answersUs || m.Echo < p.since) {
+		// A new process takes the place of the one that we know only if it has answered a message
+		// that we have sent to the member's address since we met that one. A copy on another
+		// machine cannot do that, and nor can a delayed message of an earlier process.
+		n.send(&peer{Member: p.Member, last: m.Header, heardAt: n.Now}, Message{WantsReply: true})
+		return
+	}
+	// A message that another has overtaken must not replace what that one said.
+	latest := m.Incarnation != p.last.Incarnation || m.Sent >= p.last.Sent
+	if latest {
+		n.hear(p, m.Header)
+	}
+	if answersUs {
+		p.measure(max(n.Now-m.Echo-m.EchoAge, 0))
+		p.wallMillis = m.WallMillis
+		p.wallAfter = m.Echo
+		if latest && n.admitted(p) {
+			p.confirmed = m.Echo
+			p.confirmedTerm = m.Term
+		}
+		// A message that has waited in a buffer, while this process was paused, tells the wrong
+		// time.
+		recent := n.Now-m.Echo < time.Second
+		if recent && m.ClockMillis != 0 && m.Term >= n.hardState.Term && n.leading == nil {
+			n.clock.Follow(n.Now, m.ClockMillis)
+		}
+		if latest {
+			n.stepRejoin(p, m)
+		}
+		if m.WantsReply {
+			n.ping(p)
+		}
+		if m.Raft != nil && n.raft != nil && ID(m.Raft.GetTo()) == n.hardState.Voter {
+			n.stepElection(p, m.Raft)
+		}
+	}
+	n.react()
+}
+
+// hearRefusal stops this member, but only once refusals have gone on for two leases. A single one
+// may come from a deposed leader, which does not know that we have been added.
+func (n *Node) hearRefusal(why string) {
+	if n.Now-n.lastRefused > upWithin {
+		n.firstRefused = n.Now
+	}
+	n.lastRefused = n.Now
+	if n.Now-n.firstRefused > 2*leaseDuration {
+		n.ready.Err = errors.New(why)
+	}
+}
+
+// hear records a peer's newest header. If the peer is another process than before, it drops what
+// belonged to the earlier one.
+func (n *Node) hear(p *peer, h Header) {
+	before := p.last
+	p.last = h
+	p.heardAt = n.Now
+	p.excused = 0
+	p.mismatch = nil
+	if before.Incarnation == h.Incarnation && before.DiskState == h.DiskState {
+		return
+	}
+	if n.rejoin != nil {
+		delete(n.rejoin.evidence, p.ID())
+	}
+	if before.Incarnation == h.Incarnation {
+		return
+	}
+	p.since = n.Now
+	// Replies that wait for our disk answer what the peer's earlier process asked.
+	for _, w := range n.writes.pending() {
+		w.held = slices.DeleteFunc(w.held, func(m *pb.Message) bool {
+			return ID(m.GetTo()) == before.Voter
+		})
+	}
+	n.ping(p)
+}
+
+// knowsMembers says whether this member's list is sure enough to turn a sender away. That holds for
+// a leader, except during a change of members: its slow disk may have kept it from applying a
+// change that others have applied.
+func (n *Node) knowsMembers() bool { return n.leased() && !n.changingMembers() }
+
+// acceptsSender says whether a message comes from a member of this group and generation. If it does
+// not, the sender is told so. It may also turn out that this member is the one that does not
+// belong, and then it resigns or stops.
+func (n *Node) acceptsSender(m Message) bool {
+	known, listed := n.members().Find(m.From.ID())
+	bothInClusters := m.Cluster != 0 && n.state.Cluster != 0
+	misaddressed := m.To != n.id || m.From.Name == n.self.Name ||
+		(listed && known.Addr != m.From.Addr)
+	// A mismatch does not show which of the two is wrong. A refusal is a leader's word that the
+	// sender is.
+	var mismatch, refusal error
+	switch {
+	case bothInClusters && m.Cluster != n.state.Cluster:
+		mismatch = fmt.Errorf("data directory belongs to cluster %d, but %s is of cluster %d: "+
+			"check --peers, or start with an empty directory",
+			n.state.Cluster, m.From.Addr, m.Cluster)
+	case (bothInClusters && m.Generation > n.state.Generation) || n.owesFirstPromise(m):
+		n.leaveGeneration(m.Cluster, m.Generation)
+		return false
+	case bothInClusters && m.Generation < n.state.Generation:
+		// The rejection below tells the sender of the later generation.
+	case bothInClusters && n.sharesFence(m):
+		n.reject(m, nil)
+		n.stopForSharedFence(m.From)
+		return false
+	case bothInClusters && n.isRival(m):
+		n.resign(Stale)
+		return false
+	case m.List != "" && m.List != n.list && !n.knowsOfCluster():
+		// Members that are to found a cluster must have the same --peers. If a cluster exists, two
+		// empty members may rightly differ, as a wiped one and a newly added one do, and a
+		// regrouping may need both. Its log then judges each list (checkList).
+		mismatch = fmt.Errorf("peer lists disagree: this member has %s, but %s has %s: "+
+			"give every member the same --peers", n.config.Peers, m.From.Name, m.List)
+	case m.List != "" && n.knowsMembers() && checkList(m.List, n.state) != nil:
+		refusal = checkList(m.List, n.state)
+	case !listed && n.knowsMembers() && m.Term <= n.hardState.Term:
+		refusal = fmt.Errorf("%s is not a member of %s: if it was removed, stop it; "+
+			"to add it, use `meridian member add`", m.From.Name, n.state.Members)
+	case misaddressed:
+		// It is rejected below, with no reason that would make either side stop.
+	default:
+		return true
+	}
+	if !m.Reject {
+		n.reject(m, refusal)
+	}
+	n.noteMismatch(m.From.Addr, mismatch)
+	return false
+}
+
+// reject answers a message that was not accepted. With a refusal, it tells the sender to stop.
+func (n *Node) reject(m Message, refusal error) {
+	reply := Message{Reject: true}
+	if refusal != nil {
+		reply.Refusal = refusal.Error()
+	}
+	n.send(&peer{Member: m.From, last: m.Header}, reply)
+}
+
+// noteMismatch records why the process at an address is not of our group. If that goes for a
+// majority of the voters, this member is the odd one out, and stops.
+func (n *Node) noteMismatch(addr string, mismatch error) {
+	mismatches := 0
+	for _, p := range n.otherVoters() {
+		if p.Addr == addr && mismatch != nil {
+			p.mismatch = mismatch
+		}
+		if p.mismatch == nil {
+			continue
+		}
+		mismatches++
+		if mismatches >= majorityOf(len(n.members().Voters())) {
+			n.ready.Err = p.mismatch
+		}
+	}
+}

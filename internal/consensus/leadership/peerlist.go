@@ -1,0 +1,79 @@
+package leadership
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The log says who the members are, so --peers is needed only to find the others at first. But a
+// --peers that the group has never had means that the operator has mixed up two clusters or two
+// directories, and a regrouping relies on it (neededWith). So such a member stops, and says why.
+
+// checkList fails unless a --peers, given as text, is one that the group has had.
+func checkList(list string, state State) error {
+	if state.knowsList(list) {
+		return nil
+	}
+	return errListsDisagree(list, state)
+}
+
+// knowsList accepts a --peers that the group has had, and also the one that it will have once the
+// member that is being replaced has gone.
+func (s State) knowsList(list string) bool {
+	if slices.Contains(s.Lists, list) {
+		return true
+	}
+	for i := range s.Members {
+		without := slices.Delete(slices.Clone(s.Members), i, i+1)
+		if len(without) >= 3 && without.String() == list {
+			return true
+		}
+	}
+	return false
+}
+
+// checkAddrs refuses a --peers that no later change of members can explain, since a name keeps its
+// address for good. Any other list may come from changes that this member has yet to hear of.
+func checkAddrs(peers Members, state State) error {
+	for _, m := range peers {
+		addr, known := state.formerAddr(m.Name)
+		if known && addr != m.Addr {
+			return errListsDisagree(peers.String(), state)
+		}
+	}
+	return nil
+}
+
+func errListsDisagree(list string, state State) error {
+	return fmt.Errorf("peer lists disagree: --peers is %s, but cluster %d is %s: "+
+		"correct --peers and --data, or use `meridian member add`",
+		list, state.Cluster, state.Members)
+}
+
+// checkPeersFlag stops a member that has caught up with a leader, and still finds no trace of its
+// --peers in the log. It waits for two leases first, because that leader may have been deposed, and
+// so not know of the latest changes of members.
+func (n *Node) checkPeersFlag() {
+	caughtUp := n.raft != nil && n.state.IndexTerm == n.hardState.Term &&
+		(n.leads() || n.leaderPeer() != nil)
+	if !caughtUp || n.state.knowsList(n.list) {
+		n.listUnknownSince = 0
+		return
+	}
+	if n.listUnknownSince == 0 {
+		n.listUnknownSince = n.Now
+	}
+	if n.Now-n.listUnknownSince > 2*leaseDuration && n.state.Index >= n.peerApplied() {
+		n.ready.Err = errListsDisagree(n.list, n.state)
+	}
+}
+
+// peerApplied is the highest index that a member within reach has applied.
+func (n *Node) peerApplied() (index uint64) {
+	for _, p := range n.peers {
+		if n.up(p) {
+			index = max(index, p.last.Applied.Index)
+		}
+	}
+	return index
+}

@@ -1,0 +1,189 @@
+package leadership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+// This file is the quorum check, which keeps a deposed leader from handing out timestamps. A
+// frontend polls every member, each answers from its ServingState with a PollReply, and a
+// QuorumTally decides whether the leader's grant may be used. The package's comment says why that
+// is safe. Package quorum sends the polls, and repeats those that are lost.
+
+// Fence names one leadership, and orders it among all others: it is a fencing token. An election
+// raises Term. A recovery or a restore raises Generation, which outranks every term.
+type Fence struct {
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"`
+}
+
+// Compare returns -1, 0 or 1.
+func (f Fence) Compare(g Fence) int {
+	return cmp.Or(cmp.Compare(f.Generation, g.Generation), cmp.Compare(f.Term, g.Term))
+}
+
+// Before says whether f belongs to an earlier leader than g.
+func (f Fence) Before(g Fence) bool { return f.Compare(g) < 0 }
+
+func (f Fence) String() string { return fmt.Sprintf("%d.%d", f.Generation, f.Term) }
+
+// Voters is a list of voter IDs, ended by a zero unless it is full. It is an array so that a
+// PollReply can be copied without an allocation.
+type Voters [MaxMembers]ID
+
+// Len is the number of voters.
+func (v *Voters) Len() int {
+	if i := slices.Index(v[:], 0); i >= 0 {
+		return i
+	}
+	return len(v)
+}
+
+// NeedsOnly says whether the leader and this follower are a majority by themselves.
+func (v *Voters) NeedsOnly(leader, follower ID) bool {
+	voters := v[:v.Len()]
+	return len(voters) == 1 ||
+		(majorityOf(len(voters)) == 2 && follower != leader && slices.Contains(voters, follower))
+}
+
+// PollReply is a member's answer to a frontend's poll. It names the highest term that the member
+// knows. The leader's reply also grants the timestamps that were asked for.
+type PollReply struct {
+	// From is the member's voter ID. It is zero if the reply must not be counted, as while the
+	// member is rejoining.
+	From    ID
+	Cluster uint64
+	Fence   Fence
+
+	// Granted says that the member leads, and has set the timestamps aside. Last and Voters mean
+	// something only if it is set.
+	Granted bool
+	// Last is the last timestamp of the grant.
+	Last timestamp.Timestamp
+	// Voters are the leader's voters. A majority of them must support the grant.
+	Voters Voters
+}
+
+// ServingState is all that is needed to answer polls. It is immutable, and the Node makes a new one
+// at each change, so any thread may use it without waiting for the Node.
+type ServingState struct {
+	reply PollReply
+	// oracle is nil unless the member leads, and has committed its term's first ceiling.
+	oracle   *oracle.Oracle
+	clock    oracle.Clock
+	leaseEnd time.Duration
+}
+
+// Fence is the highest generation and term that the member knows.
+func (s *ServingState) Fence() Fence { return s.reply.Fence }
+
+// Leads says whether the member has begun to serve as leader. Its lease may have lapsed since.
+func (s *ServingState) Leads() bool { return s.oracle != nil }
+
+// HoldsLease says whether the member leads, as far as it can tell without asking the others. A
+// leader that was paused can be wrong about that, so the answer is only good as a hint.
+func (s *ServingState) HoldsLease(now time.Duration) bool {
+	return s.oracle != nil && now < s.leaseEnd
+}
+
+// ReplyToPoll answers a frontend that asks for count timestamps. With a count of zero, the frontend
+// only wants to confirm who leads.
+//
+// Both the ServingState and now must have been read after the poll arrived. A term that was read
+// earlier could predate an election that the poll must reveal.
+func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
+	v := s.reply
+	v.Granted = s.HoldsLease(now) && count <= timestamp.MaxCount
+	if v.Granted && count > 0 {
+		v.Last, v.Granted = s.oracle.Take(count, s.clock.Millis(now))
+	}
+	return v
+}
+
+// currentServingState returns the same pointer as before if nothing has changed. A member that is
+// rejoining, or must stop, gets the zero value, whose replies count for nothing.
+func (n *Node) currentServingState() *ServingState {
+	var s ServingState
+	if n.diskState == Verified && n.ready.Err == nil {
+		s.reply = PollReply{
+			From:    n.hardState.Voter,
+			Cluster: n.state.Cluster,
+			Fence:   Fence{n.state.Generation, n.hardState.Term},
+		}
+	}
+	if n.serving() && n.ready.Err == nil {
+		s.oracle = n.leading.oracle
+		s.clock = n.clock
+		s.leaseEnd = n.leaseEnd()
+		s.reply.Voters[0] = n.hardState.Voter
+		for _, m := range n.state.Members {
+			if !m.Learner && m.Voter != n.hardState.Voter {
+				s.reply.Voters[s.reply.Voters.Len()] = m.Voter
+			}
+		}
+	}
+	if n.servingState == nil || *n.servingState != s {
+		n.servingState = new(s)
+	}
+	return n.servingState
+}
+
+// QuorumTally counts the replies to one poll. The poll must have left after all the requests in its
+// batch arrived. Any leader that answered a client before then had been elected by a majority, so
+// at least one member of every other majority would report that leader's term.
+type QuorumTally struct {
+	grant PollReply
+	count int
+	heard [2 * MaxMembers]reportedFence
+}
+
+// reportedFence is what one reply says about the latest term.
+type reportedFence struct {
+	from    ID
+	cluster uint64
+	fence   Fence
+}
+
+// Reset forgets the replies, to count those to another poll.
+func (t *QuorumTally) Reset() {
+	t.grant.Granted = false
+	t.count = 0
+}
+
+// Add counts a reply. It returns the grant and true once a majority of the grant's voters has
+// reported no term above the grant's. Of two grants, the one with the later fence is kept.
+func (t *QuorumTally) Add(v *PollReply) (*PollReply, bool) {
+	if v.From == 0 || t.count == len(t.heard) {
+		return nil, false
+	}
+	t.heard[t.count] = reportedFence{v.From, v.Cluster, v.Fence}
+	t.count++
+	if v.Granted && (!t.grant.Granted || v.Fence.Compare(t.grant.Fence) > 0) {
+		t.grant = *v
+	}
+	if !t.grant.Granted {
+		return nil, false
+	}
+	voters := t.grant.Voters.Len()
+	supporters := 0
+	for _, id := range t.grant.Voters[:voters] {
+		if slices.ContainsFunc(t.heard[:t.count], func(w reportedFence) bool {
+			return w.from == id && w.supports(&t.grant)
+		}) {
+			supporters++
+		}
+	}
+	return &t.grant, supporters >= majorityOf(voters)
+}
+
+// supports accepts an earlier term too: a member that has yet to hear of the leader has not voted
+// for a successor either.
+func (w reportedFence) supports(grant *PollReply) bool {
+	return w.cluster == grant.Cluster && w.fence.Generation == grant.Fence.Generation &&
+		w.fence.Term <= grant.Fence.Term
+}

@@ -1,0 +1,267 @@
+package leadership
+
+import (
+	"encoding/json"
+	"io"
+	"log"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// The log is compacted every compactEvery entries, on disk and in memory. The last keptEntries
+	// stay in memory, so that a follower that lags a little needs no snapshot.
+	compactEvery = 1024
+	keptEntries  = 256
+	// maxHeld bounds the replies that wait for a stuck disk. Beyond it, Raft is given only
+	// heartbeats.
+	maxHeld = 1024
+
+	// A write that takes over slowWrite keeps a member from leading for sickFor, if another can
+	// lead. One that takes over hungWrite ends a leader's lease.
+	slowWrite = 400 * time.Millisecond
+	hungWrite = 3 * time.Second
+	sickFor   = 10 * time.Second
+)
+
+// writeQueue has at most one write in flight, and gathers all later changes into the next (group
+// commit). Only the messages that depend on a write wait for it, so a slow disk does not slow
+// timestamps.
+type writeQueue struct {
+	next, inFlight *pendingWrite
+	inFlightSince  time.Duration
+	// lastTook is how long the last finished write took.
+	lastTook  time.Duration
+	sickUntil time.Duration
+	// baseIndex is the index of the state that the log on disk starts from.
+	baseIndex uint64
+}
+
+type pendingWrite struct {
+	Write
+	// held may be delivered only once the write is durable.
+	held []*pb.Message
+	// adopts says that the write stores an adopted log, so that finishAdoption must follow it.
+	adopts bool
+}
+
+// schedule makes sure that there will be another write, and returns it so that the caller can add
+// to it. Every write stores the node's HardState as it is when the write starts.
+func (d *writeQueue) schedule() *pendingWrite {
+	if d.next == nil {
+		d.next = new(pendingWrite)
+	}
+	return d.next
+}
+
+// last is the write that a message must wait for, or nil if the disk is up to date.
+func (d *writeQueue) last() *pendingWrite {
+	if d.next != nil {
+		return d.next
+	}
+	return d.inFlight
+}
+
+// pending lists the writes that have yet to reach the disk.
+func (d *writeQueue) pending() []*pendingWrite {
+	writes := []*pendingWrite{d.inFlight, d.next}
+	return slices.DeleteFunc(writes, func(w *pendingWrite) bool { return w == nil })
+}
+
+// stuckFor is how long the write in flight has taken so far.
+func (d *writeQueue) stuckFor(now time.Duration) time.Duration {
+	if d.inFlight == nil {
+		return 0
+	}
+	return now - d.inFlightSince
+}
+
+// nextWrite starts the scheduled write, unless one is in flight.
+func (n *Node) nextWrite() *Write {
+	d := &n.writes
+	if d.inFlight != nil || d.next == nil {
+		return nil
+	}
+	d.inFlight = d.next
+	d.next = nil
+	d.inFlightSince = n.Now
+	n.hardState.Stamp = n.random.Uint64()
+	d.inFlight.HardState = n.hardState
+	return &d.inFlight.Write
+}
+
+// Stored reports that the write in flight is synced, and that the rollback marker has been moved.
+func (n *Node) Stored(t Time) {
+	n.advanceTime(t)
+	d := &n.writes
+	done := d.inFlight
+	d.lastTook = d.stuckFor(n.Now)
+	d.inFlight = nil
+	if d.lastTook > slowWrite {
+		d.sickUntil = n.Now + sickFor
+	}
+	if done.adopts {
+		n.finishAdoption()
+	} else if n.rejoin != nil {
+		n.pingAll() // A proposer may be waiting for this write.
+	}
+	n.deliver(done.held)
+	n.react()
+}
+
+// startRaft makes this process the Raft node whose last state is l.
+func (n *Node) startRaft(l Log) {
+	if n.diskState != Verified {
+		panic("a member whose disk is not verified must have no Raft node")
+	}
+	n.state = l.Base
+	n.hardState = l.HardState
+	n.writes.baseIndex = l.Base.Index
+	n.log = newMemoryLog(l, &n.state)
+	var err error
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(l.Voter),
+		Storage:                   n.log,
+		Applied:                   l.Base.Index,
+		HeartbeatTick:             1,
+		ElectionTick:              quorumTicks,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             256 << 10,
+		MaxInflightMsgs:           64,
+		MaxUncommittedEntriesSize: 8 << 20,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	must(err)
+	n.election = election{heardLeader: n.Now}
+	n.drainRaft()
+}
+
+func (n *Node) stepRaft(m *pb.Message) {
+	if w := n.writes.last(); w != nil && len(w.held) > maxHeld && m.GetType() != pb.MsgHeartbeat {
+		return
+	}
+	_ = n.raft.Step(m) // It refuses only what a removed member sends.
+}
+
+// drainRaft carries out all that Raft has ready, and compacts the log when that is due.
+func (n *Node) drainRaft() {
+	for n.raft.HasReady() {
+		ready := n.raft.Ready()
+		if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+			changed := hard.GetTerm() != n.hardState.Term || ID(hard.GetVote()) != n.hardState.Vote
+			n.hardState.Term = hard.GetTerm()
+			n.hardState.Vote = ID(hard.GetVote())
+			n.hardState.Commit = hard.GetCommit()
+			if changed {
+				n.writes.schedule()
+				n.awaitElection()
+			}
+		}
+		n.followRole()
+		for _, m := range ready.Messages {
+			n.route(m)
+		}
+	}
+	if n.state.Index >= n.writes.baseIndex+compactEvery {
+		n.rebase()
+		if first, _ := n.log.FirstIndex(); first+keptEntries < n.state.Index {
+			must(n.log.Compact(n.state.Index - keptEntries))
+		}
+	}
+}
+
+// route takes one of Raft's messages. With AsyncStorageWrites, its requests to store and to apply
+// entries are messages too.
+func (n *Node) route(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgStorageAppend:
+		n.store(m)
+		n.deliverAfterWrite(m.GetResponses())
+	case pb.MsgStorageApply:
+		for _, e := range m.GetEntries() {
+			n.apply(e)
+		}
+		n.deliver(m.GetResponses())
+	case pb.MsgVote:
+		// Raft would ask for votes before its own term is on the disk. But a candidate could then
+		// win, crash, forget the term, and win the same term again.
+		n.deliverAfterWrite([]*pb.Message{m})
+	default:
+		n.deliver([]*pb.Message{m})
+	}
+}
+
+func (n *Node) store(m *pb.Message) {
+	if snapshot := m.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
+		var state State
+		must(json.Unmarshal(snapshot.GetData(), &state))
+		must(n.log.ApplySnapshot(snapshot))
+		n.state = state
+		n.rebase()
+	}
+	if entries := m.GetEntries(); len(entries) > 0 {
+		must(n.log.Append(entries))
+		w := n.writes.schedule()
+		w.Entries = append(w.Entries, entries...)
+	}
+}
+
+// rebase has the next write replace the whole log on disk with the applied state and the entries
+// after it.
+func (n *Node) rebase() {
+	w := n.writes.schedule()
+	w.Base = new(n.state)
+	w.Entries = n.log.unapplied()
+	n.writes.baseIndex = n.state.Index
+}
+
+// deliverAfterWrite holds messages back until every change so far is durable.
+func (n *Node) deliverAfterWrite(messages []*pb.Message) {
+	if w := n.writes.last(); w != nil {
+		w.held = append(w.held, messages...)
+	} else {
+		n.deliver(messages)
+	}
+}
+
+func (n *Node) deliver(messages []*pb.Message) {
+	for _, m := range messages {
+		if ID(m.GetTo()) == n.hardState.Voter {
+			_ = n.raft.Step(m) // As in stepRaft.
+			continue
+		}
+		// A leader that cannot serve falls silent, so that its followers replace it.
+		if p := n.peerWithVoterID(ID(m.GetTo())); p != nil && (n.leading == nil || n.fitToLead()) {
+			n.send(p, Message{Raft: m})
+		}
+		switch m.GetType() {
+		case pb.MsgVote:
+			n.awaitElection()
+		case pb.MsgSnap:
+			// If it is lost, the next probe finds out.
+			n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+		}
+	}
+}
+
+func (n *Node) apply(e *pb.Entry) {
+	command, change := decodeEntry(e)
+	before := n.state
+	n.state = before.after(e.GetIndex(), e.GetTerm(), command)
+	if change != nil {
+		n.reconfigure(before.Members, n.state.Members)
+		// Store the commit index at once. A regrouping after a power cut would otherwise take the
+		// change for uncommitted, and wait for a member that has been removed.
+		n.writes.schedule()
+	}
+	if n.leading != nil && n.leading.term == e.GetTerm() {
+		n.applyOwn(command, before)
+	}
+}

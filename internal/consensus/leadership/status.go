@@ -1,0 +1,142 @@
+package leadership
+
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+// Status is one member's view of its group.
+type Status struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	// Leader is empty if there is none, if it is suspected, or if it is this member and has no
+	// lease.
+	Leader     string    `json:"leader"`
+	LeaderAddr string    `json:"leader_addr"`
+	Cluster    uint64    `json:"cluster,string"`
+	Generation uint64    `json:"generation"`
+	Term       uint64    `json:"term"`
+	DiskState  DiskState `json:"standing"`
+	// Waiting says why a rejoining member takes no part yet, and what would help.
+	Waiting string `json:"waiting,omitempty"`
+	// WaitingFor names the members without which it cannot go on, if that is the reason.
+	WaitingFor []string `json:"waiting_for,omitempty"`
+	// Sick says that the member will not lead. Unless it is Stopping, its disk is the reason.
+	Sick     bool `json:"sick"`
+	Stopping bool `json:"stopping,omitempty"`
+	// Applied is the index of the last entry that the member has applied.
+	Applied uint64              `json:"applied"`
+	Ceiling timestamp.Timestamp `json:"ceiling,string"`
+	Members []MemberStatus      `json:"members"`
+	// Version is the release that the member runs, and MaxFormatLevel the newest format that it
+	// reads. FormatLevel is the one that the group uses, or zero if the member has no group yet.
+	Version        string `json:"version"`
+	MaxFormatLevel int    `json:"max_format_level"`
+	FormatLevel    int    `json:"format_level"`
+}
+
+// MemberStatus is what was last heard from a member.
+type MemberStatus struct {
+	ID      ID     `json:"id"`
+	Name    string `json:"name"`
+	Addr    string `json:"addr"`
+	Learner bool   `json:"learner"`
+	// Demoted says that it is a learner only because it was silent, and votes again when it is
+	// back.
+	Demoted   bool      `json:"demoted,omitempty"`
+	Up        bool      `json:"up"`
+	DiskState DiskState `json:"standing"`
+	Sick      bool      `json:"sick"`
+	// KnownToClients says that it has been a member for long enough for every client to have heard
+	// of it.
+	KnownToClients bool `json:"familiar"`
+	// SkewMillis is how far its wall clock is ahead of this member's.
+	SkewMillis      int64   `json:"skew_ms"`
+	RoundTripMillis float64 `json:"round_trip_ms"`
+}
+
+// RemovalStrandsClients says whether it is too early to remove a member. It is while that member is
+// up and some other is too new for every client to have heard of it: a client that knows only
+// members that have gone is cut off for good.
+func (s Status) RemovalStrandsClients(name string) bool {
+	leaving, _ := s.Member(name)
+	return leaving.Up && slices.ContainsFunc(s.Members, func(m MemberStatus) bool {
+		return !m.KnownToClients && m.Name != name
+	})
+}
+
+// Peers is the list of members.
+func (s Status) Peers() (peers Members) {
+	for _, m := range s.Members {
+		peers = append(peers, Member{Name: m.Name, Addr: m.Addr, Learner: m.Learner})
+	}
+	return peers
+}
+
+// Member looks a member up by name.
+func (s Status) Member(name string) (MemberStatus, bool) {
+	i := slices.IndexFunc(s.Members, func(m MemberStatus) bool { return m.Name == name })
+	if i >= 0 {
+		return s.Members[i], true
+	}
+	return MemberStatus{}, false
+}
+
+// Status describes the group.
+func (n *Node) Status() Status {
+	s := Status{
+		Name:       n.self.Name,
+		Addr:       n.self.Addr,
+		Cluster:    n.state.Cluster,
+		Generation: n.state.Generation,
+		Term:       n.hardState.Term,
+		DiskState:  n.diskState,
+		Sick:       n.fitness() >= LatelySlow,
+		Stopping:   n.retiring,
+		Applied:    n.state.Index,
+		Ceiling:    n.state.Ceiling,
+	}
+	s.Version = n.config.Release
+	s.MaxFormatLevel = n.config.MaxFormatLevel
+	if n.state.Index != 0 {
+		s.FormatLevel = n.state.ActiveFormatLevel()
+	}
+	if n.rejoin != nil {
+		s.Waiting = n.rejoin.waiting
+		s.WaitingFor = n.rejoin.waitingFor
+	}
+	if n.leads() {
+		s.Leader = n.self.Name
+		s.LeaderAddr = n.self.Addr
+	} else if p := n.leaderPeer(); p != nil {
+		s.Leader = p.Name
+		s.LeaderAddr = p.Addr
+	}
+	for _, m := range n.members() {
+		ms := MemberStatus{
+			ID:             m.ID(),
+			Name:           m.Name,
+			Addr:           m.Addr,
+			Learner:        m.Learner,
+			KnownToClients: n.knownToClients(m),
+		}
+		ms.Demoted = m.Demoted
+		p := n.peer(m.ID())
+		if m.Name == n.self.Name {
+			ms.Up = true
+			ms.DiskState = n.diskState
+			ms.Sick = s.Sick
+		} else if n.up(p) {
+			ms.Up = true
+			ms.DiskState = p.last.DiskState
+			ms.Sick = p.last.Fitness >= LatelySlow
+			ms.SkewMillis = p.last.WallMillis + (n.Now - p.heardAt).Milliseconds() - n.WallMillis
+			ms.RoundTripMillis = p.roundTrip.Seconds() * 1000
+		} else if p != nil && p.mismatch != nil && n.rejoin != nil {
+			s.Waiting = p.mismatch.Error()
+		}
+		s.Members = append(s.Members, ms)
+	}
+	return s
+}

@@ -1,0 +1,293 @@
+package linkmap
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+const (
+	// baseMargin is the least gain that is worth a handover.
+	baseMargin = 2 * time.Millisecond
+	// Below minLoad timestamps a second, the group counts as idle, and no member is judged better
+	// than the leader.
+	minLoad = 20
+
+	// A member takes over once it has enoughEvidence, which is measured in time. Its evidence grows
+	// in real time while it is better than the leader. It shrinks at a quarter of that rate while
+	// there is no difference, so that a fault which comes and goes adds up too. It shrinks at twice
+	// that rate while the member is worse, so that noise does not add up.
+	enoughEvidence = 300 * time.Millisecond
+	// A member needs up to evidenceIfWorse more, in proportion to how much of the last worseMemory
+	// it was worse than the leader.
+	evidenceIfWorse = 3 * time.Second
+	worseMemory     = 5 * time.Second
+	// A new leader judges nothing for settleTime, because reports from before and during the change
+	// of leader are still arriving.
+	settleTime = 400 * time.Millisecond
+
+	// A handover has helped if no member then looks better for helpedAfter without a break. After
+	// forgivenAfter without a break, a margin that was raised goes back to baseMargin. Otherwise it
+	// halves every marginHalfLife.
+	helpedAfter    = 3 * time.Second
+	forgivenAfter  = 10 * time.Second
+	marginHalfLife = 10 * time.Minute
+
+	// Each automatic handover adds handoverCost to a leaky bucket that drains in real time, and
+	// none is made while that holds over maxHandoverDebt. This allows a burst of six, and then one
+	// every 20 s.
+	handoverCost    = 20 * time.Second
+	maxHandoverDebt = 5 * handoverCost
+
+	// Leadership returns to the preferred member once that has been well for returnAfter. The time
+	// doubles whenever it loses leadership, and halves again every marginHalfLife.
+	returnAfter    = 2 * time.Second
+	maxReturnAfter = 10 * time.Minute
+)
+
+// Group is what a member's consensus knows.
+type Group struct {
+	// Self and Leader are names. Leader is empty while none is known.
+	Self, Leader string
+	Fence        leadership.Fence
+	Members      Members
+	// Preferred names the member that the operator wants to lead, if any.
+	Preferred string
+}
+
+// decaying is a duration that halves every marginHalfLife.
+type decaying struct{ value, setAt time.Duration }
+
+func (f decaying) at(now time.Duration) time.Duration {
+	return f.value >> ((now - f.setAt) / marginHalfLife)
+}
+
+// judge is the hysteresis on handovers. Every member updates the first three fields from the
+// handovers that are announced, so that a new leader goes on where the last one stopped.
+type judge struct {
+	margin, returnAfter decaying
+	// handoversPaidAt is when the bucket will be empty.
+	handoversPaidAt time.Duration
+
+	reviewedAt time.Duration
+	thisTerm   thisTerm
+}
+
+// thisTerm is what the leader has seen in its own term.
+type thisTerm struct {
+	candidates map[string]candidate
+	// calm is for how long no member has looked better, and preferredWell for how long the
+	// preferred member has been fit to lead. helped says that calm has once reached helpedAfter.
+	calm, preferredWell time.Duration
+	helped              bool
+}
+
+// Observe takes the state of the group. Call it whenever the leader or the members change.
+func (m *Map) Observe(now time.Duration, group Group) {
+	m.group = group
+	previous := m.history.leader
+	if !m.history.observe(now, group) {
+		return
+	}
+	m.judge.thisTerm = thisTerm{}
+	if previous == group.Preferred && previous != "" && group.Leader != previous {
+		doubled := 2 * max(m.judge.returnAfter.at(now), returnAfter)
+		m.judge.returnAfter = decaying{min(doubled, maxReturnAfter), now}
+	}
+}
+
+// Review says whether this member should now hand leadership over. Call it after each report of the
+// member's own frontend. A handover that it returns has been announced.
+func (m *Map) Review(now time.Duration) (Handover, bool) {
+	m.forget(now)
+	j := &m.judge
+	step := min(now-j.reviewedAt, IdleEvery)
+	j.reviewedAt = now
+	leader, known := m.group.Members.named(m.group.Leader)
+	if !known || leader.Name != m.group.Self || now-m.history.changedAt < settleTime {
+		return Handover{}, false
+	}
+	weighted, load := m.weighFrontends(now, leader.Addr)
+	var handover Handover
+	if load >= minLoad {
+		// If this member has paused, the length of the pause must not count as evidence.
+		step = min(step, BusyEvery*5/4)
+		handover = m.betterMember(now, step, leader, weighted)
+	} else {
+		j.noteCalm(step, true)
+	}
+	if handover.To == "" {
+		handover = m.preferredMember(now, step, leader)
+	}
+	if handover.To == "" || j.handoversPaidAt-now > maxHandoverDebt {
+		return Handover{}, false
+	}
+	handover.Automatic = true
+	handover.Margin = max(handover.Margin, j.margin.at(now))
+	j.thisTerm.candidates = nil
+	j.thisTerm.preferredWell = 0
+	return m.Announce(now, handover), true
+}
+
+// canLead says whether a member is fit, and by its own report reaches a majority.
+func (m *Map) canLead(now time.Duration, member Member) bool {
+	f := m.frontends[member.Addr]
+	if !member.Voter || !member.Fit || f == nil || now-f.heardAt >= freshFor {
+		return false
+	}
+	return m.checkCost(f, member.Addr, linkCost) < unreachable
+}
+
+// candidate is the leader's record of another member.
+type candidate struct {
+	evidence time.Duration
+	// worse is the fraction of the last few seconds for which it was worse than the leader.
+	worse float64
+}
+
+// note adds a step of time to the record, and says whether the member should take over.
+func (c *candidate) note(step time.Duration, better, worse bool) (convinced bool) {
+	share := float64(step) / float64(worseMemory)
+	c.worse -= share * c.worse
+	switch {
+	case better:
+		c.evidence += step
+	case worse:
+		c.evidence = max(c.evidence-2*step, 0)
+		c.worse += share
+	default:
+		c.evidence = max(c.evidence-step/4, 0)
+	}
+	needed := enoughEvidence + time.Duration(c.worse*float64(evidenceIfWorse))
+	c.evidence = min(c.evidence, needed)
+	// Reports come a little early or late, and the last must not be missed by a hair.
+	return better && c.evidence >= needed-BusyEvery/4
+}
+
+// betterMember adds a step of time to each member's evidence. It returns a handover to the best
+// member that has enough, or one with an empty To.
+func (m *Map) betterMember(
+	now, step time.Duration, leader Member, weighted []weightedFrontend,
+) (best Handover) {
+	j := &m.judge
+	margin := max(j.margin.at(now), baseMargin)
+	candidates := map[string]candidate{}
+	calm := true
+	var bestGain float64
+	for _, member := range m.group.Members {
+		if member == leader || !m.canLead(now, member) {
+			continue
+		}
+		c := m.compareWithLeader(weighted, leader, member, margin)
+		reason, lostGateways := m.lostGateways(leader, member)
+		calm = calm && !lostGateways &&
+			!m.compareWithLeader(weighted, leader, member, baseMargin).better()
+		better := c.better() || (lostGateways && margin == baseMargin && !c.worse())
+		record := j.thisTerm.candidates[member.Name]
+		convinced := record.note(step, better, c.worse())
+		candidates[member.Name] = record
+		if !convinced || (best.To != "" && c.gain-c.loss <= bestGain) {
+			continue
+		}
+		if c.better() {
+			reason = c.explain(leader, member, len(weighted))
+		}
+		best = Handover{To: member.Name, Reason: reason}
+		bestGain = c.gain - c.loss
+	}
+	j.thisTerm.candidates = candidates
+	j.noteCalm(step, calm)
+	if best.To != "" && !j.thisTerm.helped && m.history.wasAutomatic() {
+		best.Margin = min(4*margin, 2*unreachable)
+	}
+	return best
+}
+
+// compareWithLeader compares a member with the leader. The operator may have preferred a leader
+// that is far away on purpose, so against that one only the excess over the usual round trips
+// counts.
+func (m *Map) compareWithLeader(
+	weighted []weightedFrontend, leader, member Member, margin time.Duration,
+) comparison {
+	c := m.compare(weighted, leader.Addr, member.Addr, margin, linkCost)
+	if leader.Name == m.group.Preferred && c.better() {
+		return m.compare(weighted, leader.Addr, member.Addr, margin, excessCost)
+	}
+	return c
+}
+
+// lostGateways says whether most gateways have gone silent to the leader, but not to another
+// member.
+func (m *Map) lostGateways(leader, member Member) (reason string, lost bool) {
+	here := m.frontends[leader.Addr]
+	there := m.frontends[member.Addr]
+	if here == nil || there == nil {
+		return "", false
+	}
+	silent := here.Gateways.Silent
+	heardOnlyThere := there.Gateways.Heard - here.Gateways.Heard
+	mostAreHeardThere := 2*heardOnlyThere > silent && 2*there.Gateways.Silent < silent
+	if silent <= here.Gateways.Heard || !mostAreHeardThere {
+		return "", false
+	}
+	return fmt.Sprintf(
+		"the gateways on %d of %d hosts had gone silent to %s, while %s heard %d hosts",
+		silent, silent+here.Gateways.Heard, leader.Name, member.Name, there.Gateways.Heard), true
+}
+
+func (j *judge) noteCalm(step time.Duration, calm bool) {
+	t := &j.thisTerm
+	t.calm += step
+	if !calm {
+		t.calm = 0
+	}
+	t.helped = t.helped || t.calm >= helpedAfter
+	if t.calm >= forgivenAfter {
+		j.margin = decaying{}
+	}
+}
+
+// preferredMember returns a handover to the operator's preferred leader once that has been well for
+// long enough, or one with an empty To.
+func (m *Map) preferredMember(now, step time.Duration, leader Member) Handover {
+	t := &m.judge.thisTerm
+	preferred, listed := m.group.Members.named(m.group.Preferred)
+	if !listed || preferred == leader || !m.wellEnoughToReturnTo(now, preferred) {
+		t.preferredWell = 0
+		return Handover{}
+	}
+	t.preferredWell += step
+	if t.preferredWell < max(m.judge.returnAfter.at(now), returnAfter) {
+		return Handover{}
+	}
+	reason := preferred.Name + " is the preferred leader, and is healthy"
+	return Handover{To: preferred.Name, Reason: reason}
+}
+
+// wellEnoughToReturnTo says that the preferred member would not be replaced as soon as it led.
+func (m *Map) wellEnoughToReturnTo(now time.Duration, preferred Member) bool {
+	if !m.canLead(now, preferred) {
+		return false
+	}
+	asIfItLed, _ := m.weighFrontends(now, preferred.Addr)
+	for _, other := range m.group.Members {
+		if other == preferred || !m.canLead(now, other) {
+			continue
+		}
+		_, lostGateways := m.lostGateways(preferred, other)
+		if lostGateways || m.compareWithLeader(asIfItLed, preferred, other, baseMargin).better() {
+			return false
+		}
+	}
+	return true
+}
+
+// adopt takes a handover that this member or another has announced.
+func (m *Map) adopt(now time.Duration, handover Handover) {
+	isNew := m.history.adopt(now, handover)
+	if isNew && handover.Automatic {
+		m.judge.margin = decaying{handover.Margin, now}
+		m.judge.handoversPaidAt = max(m.judge.handoversPaidAt, now) + handoverCost
+	}
+}

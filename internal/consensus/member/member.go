@@ -1,0 +1,417 @@
+// Package member runs one member of the coordinator group on a real machine. It is the shell around
+// a leadership.Node, which makes every decision.
+//
+// One goroutine, the loop, owns the Node. It feeds it events, and after each carries out the Node's
+// Ready. The loop never waits for a disk or a peer: a second goroutine writes the log (disk.go),
+// and each peer has a goroutine that sends to it (peers.go). After each event the loop publishes an
+// immutable view of the Node, which other goroutines read without a lock. Frontends answer polls
+// from that view, so a timestamp never passes through the loop.
+//
+// The rest of the leader, such as placement, acts through a [Term], which stops working when the
+// leadership that it stands for ends.
+package member
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/linkmap"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/frontend"
+	"github.com/ledgerline/meridian/internal/version"
+)
+
+// ErrNotLeader is the answer of a member that does not lead, or cannot show that it does.
+var ErrNotLeader = leadership.ErrNotLeader
+
+// Status is one member's view of its group.
+type Status = leadership.Status
+
+// Config is a member's command line.
+type Config struct {
+	Machine   *machine.Machine
+	Identity  *trust.Identity
+	Name, Dir string
+	// Listen is the address of the member's open port.
+	Listen net.Addr
+	Peers  leadership.Members
+}
+
+const (
+	// holdTimeout is how long the frontend holds a request while it finds no leader. It outlasts a
+	// failover. After that the request is refused, so that a client which is connected to a cut-off
+	// member tries another.
+	holdTimeout = 700 * time.Millisecond
+	// retryWrite is the pause after a failed write. To the node, a disk that keeps failing looks
+	// like one that hangs.
+	retryWrite        = 100 * time.Millisecond
+	housekeepingEvery = 500 * time.Millisecond
+)
+
+// Member is a running member. It is safe for concurrent use.
+type Member struct {
+	config   Config
+	frontend *frontend.Frontend
+	disk     *disk
+
+	// events are run by the member's loop. Only the loop touches the fields from node to seen.
+	events   chan func(leadership.Time)
+	node     *leadership.Node
+	outboxes map[string]*outbox
+	// pendingCommands has, by command ID, where to report the outcome of each proposal.
+	pendingCommands map[uint64]chan<- error
+	lastCommandID   uint64
+	writes          chan *leadership.Write
+	// seen has the serial numbers of recent messages, by the sender's incarnation, so that the
+	// second copy of a message can be dropped.
+	seen map[uint64]*fastlane.ReplayWindow
+	// overdue wakes the loop when the frontend's polls are unanswered.
+	overdue chan struct{}
+
+	servingState atomic.Pointer[leadership.ServingState]
+	published    atomic.Pointer[published]
+	links        links
+
+	stop    context.CancelFunc
+	stopped chan struct{}
+	err     error
+	closing sync.Once
+}
+
+// published is what the loop last showed to other goroutines.
+type published struct {
+	state  leadership.State
+	status Status
+	term   *Term
+	// next is closed when the leader, the term, the disk state or the list of members changes.
+	next chan struct{}
+}
+
+// Start opens the data directory and joins the group. Peers' connections come through ServePeers,
+// and gateways' through the Frontend.
+func Start(config Config) (_ *Member, err error) {
+	m := &Member{
+		config:          config,
+		events:          make(chan func(leadership.Time), 1024),
+		writes:          make(chan *leadership.Write, 1),
+		outboxes:        map[string]*outbox{},
+		pendingCommands: map[uint64]chan<- error{},
+		stopped:         make(chan struct{}),
+	}
+	m.seen = map[uint64]*fastlane.ReplayWindow{}
+	m.overdue = make(chan struct{}, 1)
+	m.disk, err = openDisk(config.Machine, config.Dir, config.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			m.disk.close()
+		}
+	}()
+	diskState, err := m.disk.state()
+	if err != nil {
+		return nil, err
+	}
+	nodeConfig := leadership.Config{
+		Name:           config.Name,
+		Peers:          config.Peers,
+		Seed:           rand.Uint64(),
+		Release:        version.Release,
+		MaxFormatLevel: version.MaxFormatLevel,
+	}
+	m.node, err = leadership.New(m.time(), nodeConfig, m.disk.log, diskState)
+	if err != nil {
+		return nil, err
+	}
+	m.servingState.Store(new(leadership.ServingState))
+	m.published.Store(&published{
+		state:  m.node.State(),
+		status: m.node.Status(),
+		next:   make(chan struct{}),
+	})
+	m.frontend, err = frontend.Open(frontend.Config{
+		Machine:  config.Machine,
+		Identity: config.Identity,
+		Listen:   config.Listen,
+		Addr:     m.Status().Addr,
+		Member:   m,
+		Hold:     holdTimeout,
+		Issuer:   m.issuer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	slog.Info("member started", "name", config.Name, "addr", m.Status().Addr,
+		"disk", diskState.String())
+	ctx, stop := context.WithCancel(context.Background())
+	m.stop = stop
+	go m.run(ctx)
+	go m.store(ctx)
+	if config.Identity != nil {
+		go m.keepSecret(ctx)
+	}
+	return m, nil
+}
+
+func (m *Member) time() leadership.Time {
+	return leadership.Time{
+		Now:        m.config.Machine.Now(),
+		WallMillis: m.config.Machine.Wall().UnixMilli(),
+	}
+}
+
+// do runs an event on the loop, unless that has stopped.
+func (m *Member) do(event func(leadership.Time)) {
+	select {
+	case m.events <- event:
+	case <-m.stopped:
+	}
+}
+
+// run is the member's loop.
+func (m *Member) run(ctx context.Context) {
+	defer close(m.stopped)
+	defer m.publish(new(leadership.ServingState), nil)
+	timer := time.NewTimer(0)
+	housekeeping := time.NewTicker(housekeepingEvery)
+	defer housekeeping.Stop()
+	var waiting string
+	for m.err == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case event := <-m.events:
+			event(m.time())
+		case <-m.overdue:
+			m.node.ObservePolls(m.time(), m.frontend.Polls())
+		case <-timer.C:
+			// Messages that have already arrived come first, or a late tick would take their
+			// senders for silent.
+			for range len(m.events) {
+				(<-m.events)(m.time())
+			}
+			m.node.ObservePolls(m.time(), m.frontend.Polls())
+			m.node.Tick(m.time())
+		case <-housekeeping.C:
+			m.closeIdleOutboxes()
+			if why := m.Status().Waiting; why != waiting && why != "" {
+				slog.Warn("this member takes no part yet", "why", why)
+			}
+			waiting = m.Status().Waiting
+		}
+		ready := m.node.Ready()
+		m.publish(ready.ServingState, ready.Applied)
+		if ready.Write != nil {
+			m.writes <- ready.Write
+		}
+		for _, message := range ready.Messages {
+			m.send(ctx, message)
+		}
+		m.err = ready.Err
+		timer.Reset(m.node.Wake() - m.config.Machine.Now())
+	}
+}
+
+// store is the only goroutine that waits for the disk. It repeats a failed write until it succeeds,
+// and keeps the directory locked until its last write has returned.
+func (m *Member) store(ctx context.Context) {
+	defer m.disk.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case w := <-m.writes:
+			var err error
+			m.disk.log, err = m.disk.log.After(*w)
+			if err != nil {
+				panic(err) // The node has broken its own log.
+			}
+			for failures := 0; ; failures++ {
+				err = m.disk.sync(w)
+				if err == nil || ctx.Err() != nil {
+					break
+				}
+				if failures%100 == 0 {
+					slog.Error(
+						"cannot write to the disk, so this member will not lead until it can",
+						"why", err)
+				}
+				time.Sleep(retryWrite)
+			}
+			if err == nil {
+				m.do(m.node.Stored)
+			}
+		}
+	}
+}
+
+// publish shows the node's state to other goroutines. It begins or ends the Term if leadership has
+// changed, and wakes those that wait for a command or for a change.
+func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
+	m.servingState.Store(serving)
+	old := m.published.Load()
+	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
+	if v.term != nil && (!serving.Leads() || serving.Fence() != v.term.fence) {
+		v.term = nil
+	}
+	ended := old.term != nil && v.term == nil
+	if v.term == nil && serving.Leads() {
+		v.term = newTerm(m, serving.Fence(), v.state.IDs)
+	}
+	changed := v.term != old.term || v.status.Leader != old.status.Leader ||
+		v.status.DiskState != old.status.DiskState ||
+		!slices.Equal(v.state.Members, old.state.Members)
+	if changed {
+		v.next = make(chan struct{})
+	}
+	m.published.Store(v)
+	for _, commandID := range applied {
+		m.finishCommand(commandID, nil)
+	}
+	if ended {
+		close(old.term.done)
+		for commandID := range m.pendingCommands {
+			m.finishCommand(commandID, ErrNotLeader)
+		}
+	}
+	if changed {
+		close(old.next)
+		// The link map records when the leader changed, so it is shown the new state at once.
+		go m.withLinks(func(*linkmap.Map, leadership.Time) {})
+	}
+	logChange(old.status, v.status)
+}
+
+func logChange(was, is Status) {
+	switch {
+	case is.Generation > was.Generation && was.Generation != 0:
+		slog.Warn("the group has been recovered or restored, so this member gives up its own log",
+			"generation", is.Generation)
+	case is.DiskState != was.DiskState && is.DiskState == leadership.Verified:
+		slog.Info("caught up with the group", "cluster", is.Cluster, "term", is.Term)
+	case is.Leader != was.Leader && is.Leader == "":
+		slog.Warn("no leader", "was", was.Leader, "term", is.Term)
+	case is.Leader != was.Leader:
+		slog.Info("new leader", "leader", is.Leader, "term", is.Term)
+	}
+	switch {
+	case is.Stopping && !was.Stopping:
+		slog.Info("this member will not lead: it is stopping")
+	case is.Sick && !was.Sick:
+		slog.Warn("this member will not lead: its disk is slow, hung or full")
+	case was.Sick && !is.Sick:
+		slog.Info("this member may lead again: its disk keeps up")
+	}
+}
+
+// Retire prepares the member to stop. It waits until another member leads, unless no other could.
+func (m *Member) Retire(ctx context.Context) {
+	m.announce("", m.config.Name+" was being stopped")
+	m.do(m.node.Retire)
+	_ = m.await(ctx, func(v *published) bool {
+		s := v.status
+		up := 0
+		for _, peer := range s.Members {
+			if peer.Up && !peer.Learner && peer.DiskState == leadership.Verified {
+				up++
+			}
+		}
+		handedOver := s.Leader != "" && s.Leader != s.Name
+		return handedOver || up < 2
+	})
+}
+
+// Close stops the member at once.
+func (m *Member) Close() {
+	m.closing.Do(func() {
+		m.stop()
+		<-m.stopped
+		m.frontend.Close()
+	})
+}
+
+// Stopped is closed when the member has stopped. If it did so by itself, Err says why.
+func (m *Member) Stopped() <-chan struct{} { return m.stopped }
+
+// Err is why the member has stopped by itself. It may be called only once Stopped is closed.
+func (m *Member) Err() error { return m.err }
+
+// Frontend is the part of this member that gateways talk to.
+func (m *Member) Frontend() *frontend.Frontend { return m.frontend }
+
+// PollsOverdue is called by the frontend when the leader is late with an answer. It wakes the
+// failure detector.
+func (m *Member) PollsOverdue() {
+	select {
+	case m.overdue <- struct{}{}:
+	default: // The loop has been told already.
+	}
+}
+
+// ServingState is what the frontend answers polls from.
+func (m *Member) ServingState() *leadership.ServingState { return m.servingState.Load() }
+
+// Status is this member's view of the group. The caller must not change it.
+func (m *Member) Status() Status { return m.published.Load().status }
+
+// ClusterID is zero until the group has formed.
+func (m *Member) ClusterID() uint64 { return m.published.Load().state.Cluster }
+
+// State is the log as applied here, which on a follower may lag. It must not be changed by the
+// caller.
+func (m *Member) State() leadership.State { return m.published.Load().state }
+
+// Addrs are those of all members.
+func (m *Member) Addrs() []string { return m.Status().Peers().Addrs() }
+
+// AwaitOtherAddrs waits until the members' addresses differ from these.
+func (m *Member) AwaitOtherAddrs(ctx context.Context, addrs []string) error {
+	return m.await(ctx, func(*published) bool { return !slices.Equal(m.Addrs(), addrs) })
+}
+
+// Records returns copies of the records whose keys have a prefix, as applied on this member.
+func (m *Member) Records(prefix string) map[string][]byte {
+	records := map[string][]byte{}
+	for key, value := range m.State().Records {
+		if strings.HasPrefix(key, prefix) {
+			records[key] = slices.Clone(value)
+		}
+	}
+	return records
+}
+
+// AwaitLeader returns the status once it names a leader, or as it is when the context ends.
+func (m *Member) AwaitLeader(ctx context.Context) Status {
+	status := m.Status()
+	_ = m.await(ctx, func(v *published) bool { status = v.status; return status.Leader != "" })
+	return status
+}
+
+// await waits until the published state meets a condition. It looks again only when published.next
+// is closed, so the condition must depend on nothing else.
+func (m *Member) await(ctx context.Context, reached func(*published) bool) error {
+	for {
+		v := m.published.Load()
+		if reached(v) {
+			return nil
+		}
+		select {
+		case <-v.next:
+		case <-m.stopped:
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

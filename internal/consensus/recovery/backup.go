@@ -1,0 +1,69 @@
+// Package recovery plans a new generation of a group that has lost its majority (`meridian
+// recover`) or all of its members (`meridian restore`). It changes nothing itself.
+//
+// The best log that is left, or the backup, may lack the latest entries. Going on from its ceiling
+// and its IDs would repeat timestamps and IDs. So a recovery first makes a [Survey]: it asks every
+// member and storage node that it can find for the highest timestamp, ID and generation that it
+// knows, and for its wall clock. From those it makes a [Plan], with floors that the new generation
+// starts above. Timestamps that only read-only transactions used are stored nowhere, so their upper
+// bound comes from the wall clocks. This is the one place where the order of timestamps rests on
+// clocks, and the plan tells the operator so.
+//
+// promise.go keeps two recoveries that run at once from both succeeding. nodes.go, lone.go and
+// banned.go bound the harm of a storage node that lies. docs/recovery.md is the operator's guide.
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/version"
+)
+
+// A backup is this line, and then the state as JSON.
+const (
+	// A backup is one line, backupHeading, and then the state as JSON.
+	backupPrefix  = "meridian backup, format "
+	backupHeading = backupPrefix + "%d, sha256 %x\n"
+	backupFormat  = 1
+	// MaxBackupBytes is several times the size of a state with as many storage nodes and rules as a
+	// cluster may have.
+	MaxBackupBytes = 256 << 20
+)
+
+// EncodeBackup returns the content of a backup file.
+func EncodeBackup(state leadership.State) []byte {
+	body, _ := json.Marshal(state) // It is a plain struct.
+	return append(fmt.Appendf(nil, backupHeading, backupFormat, sha256.Sum256(body)), body...)
+}
+
+// DecodeBackup checks and reads a backup file. Its errors are worded to follow the file's name.
+func DecodeBackup(file []byte) (state leadership.State, err error) {
+	var format int
+	heading, body, _ := bytes.Cut(file, []byte("\n"))
+	if _, err := fmt.Sscanf(
+		string(heading[:min(len(heading), 64)]), backupPrefix+"%d", &format,
+	); err != nil {
+		return state, errors.New(
+			"is not a backup of Meridian: give a file written by `meridian backup`")
+	}
+	if format > backupFormat {
+		return state, fmt.Errorf(
+			"has format %d, and this version reads up to %d: run a newer meridian",
+			format, backupFormat)
+	}
+	intact := bytes.HasPrefix(file,
+		fmt.Appendf(nil, backupHeading, backupFormat, sha256.Sum256(body)))
+	if !intact || json.Unmarshal(body, &state) != nil || state.Cluster == 0 {
+		return leadership.State{}, errors.New(
+			"is truncated or damaged: copy it again, or use an earlier backup")
+	}
+	if err := state.CheckFormat(version.MaxFormatLevel); err != nil {
+		return leadership.State{}, err
+	}
+	return state, nil
+}

@@ -1,0 +1,120 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+// A recovery must start above every timestamp that a storage node holds, and timestamps can never
+// be taken back. So a storage node that claims a write in the far future could push the cluster's
+// time there for good. This file bounds how far the thief of a storage node's certificate can do
+// that. The thief can answer at any number of addresses, so under TLS all the nodes with one
+// certificate count as one clock. The thief can also store an invented timestamp on the honest
+// replicas of a range that it leads, so several nodes that agree on a write prove nothing. Without
+// TLS anyone is an admin anyway, and the bounds only guard against accidents.
+
+const (
+	// loneMillis is how far one storage node's word alone may move the floor for time, without TLS.
+	loneMillis = 3600 * 1000
+	// securedMillis is how far storage nodes may move the floor under TLS. If a true write is
+	// further ahead of the wall clocks, those are too far behind for the floor to be safe anyway.
+	securedMillis = 60 * 1000
+)
+
+// nodeClocks returns one wall clock for each certificate, or without TLS for each storage node.
+func (s Survey) nodeClocks() (walls []int64) {
+	byHolder := map[string][]int64{}
+	for addr, n := range s.Nodes {
+		if n != nil {
+			holder := cmp.Or(s.Holders[addr], addr)
+			byHolder[holder] = append(byHolder[holder], n.WallMillis)
+		}
+	}
+	for _, clocks := range byHolder {
+		walls = append(walls, agreedMillis(clocks))
+	}
+	return walls
+}
+
+// checkTwoClocks fails if, under TLS, there are only two wall clocks and they disagree. The later
+// would be believed, so one certificate alone could decide the time.
+func (s Survey) checkTwoClocks(walls []int64) error {
+	if len(s.Holders) == 0 || len(walls) != 2 {
+		return nil
+	}
+	earlier := slices.Min(walls)
+	later := slices.Max(walls)
+	if later <= earlier+securedMillis {
+		return nil
+	}
+	addrs := slices.Sorted(maps.Keys(s.Holders))
+	return fmt.Errorf("this machine's clock and that of the storage nodes at %s disagree, "+
+		"one saying %s and the other %s: set the one that is wrong, "+
+		"or start nodes that have other certificates%s",
+		list(addrs), formatMillis(earlier), formatMillis(later), s.ifItLies(addrs...))
+}
+
+func formatMillis(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339) }
+
+// checkWrites fails if storage nodes claim writes that are too far ahead of knownMillis.
+func (s Survey) checkWrites(cluster uint64, knownMillis int64) error {
+	if len(s.Holders) == 0 {
+		return s.checkLoneTimestamp(cluster, knownMillis)
+	}
+	var ahead []string
+	var highestMillis int64
+	for _, addr := range slices.Sorted(maps.Keys(s.Holders)) {
+		n := s.Nodes[addr]
+		millis := timestamp.Timestamp(n.Timestamp).Millis()
+		absurd := millis >= knownMillis+absurdMillis // The plan leaves that out, and says so.
+		if n.Cluster == cluster && millis > knownMillis+securedMillis && !absurd {
+			ahead = append(ahead, addr)
+			highestMillis = max(highestMillis, millis)
+		}
+	}
+	if len(ahead) == 0 {
+		return nil
+	}
+	return fmt.Errorf("each storage node at %s claims a write that no clock and no log "+
+		"comes near, "+
+		"the latest at %s: if that time is right, set the clocks, and otherwise stop those nodes "+
+		"until this command has run%s",
+		list(ahead), formatMillis(highestMillis), s.ifItLies(ahead...))
+}
+
+// checkLoneTimestamp fails if one storage node claims a write far ahead of knownMillis and of every
+// other node's writes. If the claim is false, believing it moves time ahead for good. If it is
+// true, leaving it out makes timestamps go back. Nothing in the survey tells which. But a true
+// write has a second replica, so the operator can settle it by starting that one, or by stopping
+// this one.
+func (s Survey) checkLoneTimestamp(cluster uint64, knownMillis int64) error {
+	var highestAddr string
+	highestMillis := knownMillis
+	secondMillis := knownMillis
+	for addr, n := range s.Nodes {
+		if n == nil || n.Cluster != cluster {
+			continue
+		}
+		millis := timestamp.Timestamp(n.Timestamp).Millis()
+		if millis >= knownMillis+absurdMillis {
+			continue // The plan leaves such a claim out, and says so.
+		}
+		secondMillis = max(secondMillis, min(millis, highestMillis))
+		if millis > highestMillis {
+			highestAddr = addr
+			highestMillis = millis
+		}
+	}
+	if highestMillis-secondMillis <= loneMillis {
+		return nil
+	}
+	return fmt.Errorf("the storage node at %s claims a write at %s, which no clock and no other "+
+		"node comes near: if that time is right, set the clocks or start the nodes that share "+
+		"its ranges, and otherwise stop that node",
+		highestAddr, formatMillis(highestMillis))
+}

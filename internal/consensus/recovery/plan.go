@@ -1,0 +1,342 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/version"
+)
+
+const (
+	// marginMillis is added to the best estimate of the old group's clock. It covers the 3 s by
+	// which a timestamp can be ahead of that clock, and the error of the estimate.
+	marginMillis = 10_000
+	// The floor for IDs grows by idsPerMilli for each millisecond since idEpochMillis, the start of
+	// 2026. That is faster than a group can hand IDs out.
+	idsPerMilli   = 1000
+	idEpochMillis = 1_767_225_600_000
+	// A single clock or stored timestamp that is absurdMillis ahead of the rest is not believed,
+	// since timestamps can never be taken back.
+	absurdMillis = 365 * 24 * 3600 * 1000
+	// idsBeyondLog is more IDs than can have been allocated since any log, even after a storage
+	// node's report has moved the allocator as far as it may.
+	idsBeyondLog = 2 * rangemap.MaxLearnedID
+)
+
+// Plan is a new generation, and what it rests on.
+type Plan struct {
+	Cluster    uint64 `json:"cluster,string"`
+	Generation uint64 `json:"generation"`
+	// Source is where the state comes from, and SourceTime when it was last current.
+	Source     string    `json:"source"`
+	SourceTime time.Time `json:"source_time"`
+	// Every new timestamp is above Timestamp, and every new ID above ID.
+	Timestamp timestamp.Timestamp `json:"timestamp_floor,string"`
+	ID        uint64              `json:"id_floor"`
+	// Members, Nodes and Clocks count those that answered.
+	Members int `json:"members_heard"`
+	Nodes   int `json:"nodes_heard"`
+	Clocks  int `json:"clocks_heard"`
+	// Caveats are what cannot be guaranteed.
+	Caveats []string `json:"caveats"`
+
+	// State starts the generation, in a term above Term.
+	State leadership.State `json:"-"`
+	Term  uint64           `json:"-"`
+	// knownGeneration is the latest that anyone has heard of.
+	knownGeneration uint64
+}
+
+// Recovery plans to carry on from the best log among the members that answered.
+func (s Survey) Recovery() (Plan, error) {
+	var best *leadership.RecoveryInfo
+	for _, m := range s.Members {
+		if m == nil || m.Log.Empty() {
+			continue
+		}
+		if best != nil && m.Log.Base.Cluster != best.Log.Base.Cluster {
+			return Plan{}, fmt.Errorf(
+				"%s is of cluster %d, and %s of cluster %d: stop the one that does not belong",
+				m.Status.Addr, m.Log.Base.Cluster, best.Status.Addr, best.Log.Base.Cluster)
+		}
+		if err := m.Log.Last().CheckFormat(version.MaxFormatLevel); err != nil {
+			return Plan{}, fmt.Errorf("the log of member %s %w", m.Status.Name, err)
+		}
+		if best == nil || leadership.CompareLogs(m.Log, best.Log) > 0 {
+			best = m
+		}
+	}
+	if best == nil {
+		return Plan{}, errors.New(
+			"no member that answers has a log: start one that has, or use `meridian restore`")
+	}
+	return s.plan(best.Log.Last(), "the log of member "+best.Status.Name)
+}
+
+// Restoration plans to start again from a backup, with these members. wallMillis is the clock of
+// the caller's machine.
+func (s Survey) Restoration(
+	backup leadership.State, members leadership.Members, wallMillis int64,
+) (Plan, error) {
+	for addr, m := range s.Members {
+		switch {
+		case m == nil || m.Status.Cluster == 0:
+			// It is silent, or has no group, so it is not in the way.
+		case m.Status.Cluster == backup.Cluster && m.Status.Leader != "":
+			return Plan{}, fmt.Errorf("the cluster runs, at %s: "+
+				"a member joins it with an empty directory, and needs no backup", addr)
+		case m.Status.Cluster == backup.Cluster:
+			return Plan{}, fmt.Errorf("member %s survives at %s: use `meridian recover`, "+
+				"or stop it and move its directory aside", m.Status.Name, addr)
+		case slices.Contains(members.Addrs(), addr):
+			return Plan{}, fmt.Errorf("the backup is of cluster %d, but %s is of cluster %d: "+
+				"check the file, or stop that member and move its directory aside",
+				backup.Cluster, addr, m.Status.Cluster)
+		}
+	}
+	backup.Members = members
+	backup.Lists = []string{members.String()}
+	return s.plan(backup, "the backup", wallMillis)
+}
+
+// checkDead fails if the cluster has a leader or can elect one, and so needs no recovery. A cluster
+// of zero stands for any.
+func (s Survey) checkDead(cluster uint64) error {
+	const alive = "the group is alive: %s reaches a leader at %s; repair the network, " +
+		"or stop the group's members first"
+	for addr, n := range s.Nodes {
+		if n != nil && n.Leader != "" && (cluster == 0 || n.Cluster == cluster) {
+			// It is quoted and cut short, since the node may lie.
+			leader := fmt.Sprintf("%.80q", n.Leader)
+			return fmt.Errorf(alive+"%s", "the storage node at "+addr, leader, s.ifItLies(addr))
+		}
+	}
+	for _, m := range s.Members {
+		if m == nil || (cluster != 0 && m.Status.Cluster != cluster) {
+			continue
+		}
+		if m.Status.Leader != "" {
+			return fmt.Errorf(alive, "member "+m.Status.Name, m.Status.LeaderAddr)
+		}
+		voters := m.Log.Last().Members.Voters().Addrs()
+		verified := slices.DeleteFunc(slices.Clone(voters), func(addr string) bool {
+			voter := s.Members[addr]
+			// An old log may list a few voters that have long been a minority. So a voter with a
+			// later log is not counted here, but by its own list when its turn comes.
+			return voter == nil || voter.Status.DiskState != leadership.Verified ||
+				leadership.CompareLogs(voter.Log, m.Log) > 0
+		})
+		if len(verified) > len(voters)/2 {
+			return fmt.Errorf("%s have verified disks and are a majority, "+
+				"so they can elect a leader: repair their network or disks",
+				strings.Join(verified, ", "))
+		}
+	}
+	return nil
+}
+
+// evidence is the highest generation, term, ID and time that the members and storage nodes of one
+// cluster remember, and their wall clocks.
+type evidence struct {
+	generation, term, id uint64
+	// clockMillis is a time that the old group's clock is known to have reached.
+	clockMillis int64
+	walls       []int64
+}
+
+func (e *evidence) addState(s leadership.State) {
+	e.generation = max(e.generation, s.Generation)
+	e.id = max(e.id, s.IDs)
+	e.clockMillis = max(e.clockMillis, s.ClockMillis, s.Ceiling.Millis()+1-marginMillis)
+}
+
+// plan works out the floors, and the state that the new generation starts from.
+func (s Survey) plan(state leadership.State, source string, walls ...int64) (Plan, error) {
+	if err := s.checkDead(state.Cluster); err != nil {
+		return Plan{}, err
+	}
+	p := Plan{
+		Cluster:    state.Cluster,
+		Source:     source,
+		SourceTime: time.UnixMilli(state.ClockMillis).UTC(),
+	}
+	e := evidence{walls: walls}
+	e.addState(state)
+	s.weighMembers(&p, &e)
+	if err := s.weighNodes(&p, &e); err != nil {
+		return Plan{}, err
+	}
+	clockMillis := max(e.clockMillis, p.weighClocks(e.walls))
+	floorMillis := clockMillis + marginMillis
+
+	p.knownGeneration = e.generation
+	p.Generation = nextGeneration(e.generation, clockMillis, s.Nonce)
+	p.Term = e.term
+	p.Timestamp = timestamp.At(floorMillis)
+	p.ID = idFloor(e.id, state.ClockMillis, floorMillis)
+	// The group's clock starts only marginMillis below the ceiling. Until it gets there, the
+	// physical part of timestamps stands still, and so do the lifetimes of transactions' locks.
+	state.Generation = p.Generation
+	state.Ceiling = p.Timestamp
+	state.ClockMillis = clockMillis
+	state.IDs = p.ID
+	p.State = state
+	if err := s.keepBans(&p); err != nil {
+		return Plan{}, err
+	}
+	if err := s.reserveNodeIDs(&p); err != nil {
+		return Plan{}, err
+	}
+	s.noteOmissions(&p)
+	p.caveat("Changes to rules, settings, members, revoked certificates and storage nodes' states "+
+		"after %s are lost. Ranges and data are not affected.",
+		p.SourceTime.Format(time.RFC3339))
+	return p, nil
+}
+
+// idFloor is above the IDs of every earlier generation, even one that nobody here has heard of.
+//
+// For that it must depend on the time alone. If it were the log's highest ID plus a margin, then
+// each recovery would add a margin, and a later restore from an older backup would start lower than
+// they did. Only if the known IDs have already passed the floor for this time is it worked out from
+// them instead.
+func idFloor(known uint64, knownAtMillis, floorMillis int64) uint64 {
+	byTime := idsPerMilli * uint64(max(floorMillis-idEpochMillis, 0))
+	if known < byTime {
+		return byTime
+	}
+	return known + idsPerMilli*uint64(floorMillis-knownAtMillis)
+}
+
+// weighMembers adds what the members have said to the evidence.
+func (s Survey) weighMembers(p *Plan, e *evidence) {
+	var silent []string
+	for _, addr := range slices.Sorted(maps.Keys(s.Members)) {
+		m := s.Members[addr]
+		if m == nil {
+			silent = append(silent, addr)
+			continue
+		}
+		e.walls = append(e.walls, m.WallMillis)
+		p.Members++
+		if m.Log.Base.Cluster == p.Cluster {
+			e.addState(m.Log.Last())
+			e.generation = max(e.generation, m.Status.Generation)
+			e.term = max(e.term, m.Log.Term)
+			e.clockMillis = max(e.clockMillis, m.ClockMillis)
+		}
+	}
+	if len(silent) > 0 {
+		p.caveat("No answer from the members at %s. If a majority of the old group is only cut "+
+			"off, it goes on serving the clients that can reach "+
+			"only it, and the two groups' timestamps are then out of order. "+
+			"Make sure that they are stopped.", list(silent))
+	}
+}
+
+// weighNodes adds what the storage nodes have said to the evidence, as far as it can be believed.
+// It fails if the only nodes that have answered are of another cluster.
+func (s Survey) weighNodes(p *Plan, e *evidence) (foreign error) {
+	e.walls = append(e.walls, s.nodeClocks()...)
+	if err := s.checkTwoClocks(e.walls); err != nil {
+		return err
+	}
+	knownMillis := max(e.clockMillis, agreedMillis(e.walls))
+	if err := s.checkWrites(p.Cluster, knownMillis); err != nil {
+		return err
+	}
+	believableMillis := knownMillis + absurdMillis
+	believableID := e.id + idsBeyondLog
+	var silent, absurd []string
+	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
+		n := s.Nodes[addr]
+		if n != nil && n.Cluster != p.Cluster && n.Cluster != 0 {
+			foreign = fmt.Errorf("%s is of cluster %d, but the storage node at %s is of cluster "+
+				"%d: check that it is the right one%s",
+				p.Source, p.Cluster, addr, n.Cluster, s.ifItLies(addr))
+		}
+		if n == nil || n.Cluster != p.Cluster {
+			silent = append(silent, addr)
+			continue
+		}
+		p.Nodes++
+		// Generations are derived from the time, so one from the far future is a node's invention.
+		// The node's term is not needed, since a later generation outranks every term.
+		if n.Fence.Generation/generationsPerSecond < uint64(believableMillis/1000) {
+			e.generation = max(e.generation, n.Fence.Generation)
+		}
+		// The timestamp and the ID are judged separately. A lying node can plant either on honest
+		// replicas, and their other figure is still needed.
+		millis := timestamp.Timestamp(n.Timestamp).Millis()
+		if millis < believableMillis {
+			e.clockMillis = max(e.clockMillis, millis)
+		}
+		if n.ID < believableID {
+			e.id = max(e.id, n.ID)
+		}
+		if millis >= believableMillis || n.ID >= believableID {
+			absurd = append(absurd, addr)
+		}
+	}
+	if len(silent) > 0 {
+		p.caveat("No answer from the storage nodes at %s. If only they hold the latest writes, "+
+			"nothing but the wall clocks keeps new timestamps above those. "+
+			"Start them first if you can, and check --certs.", list(silent))
+	}
+	if len(absurd) > 0 {
+		p.caveat("The storage nodes at %s hold a timestamp or an ID that no coordinator can have "+
+			"given, so that was left out.", list(absurd))
+	}
+	if p.Nodes > 0 {
+		return nil // An address may have passed to another cluster's node.
+	}
+	return foreign
+}
+
+// weighClocks returns the time that the wall clocks agree on, and adds the caveats about relying on
+// it.
+func (p *Plan) weighClocks(walls []int64) int64 {
+	p.Clocks = len(walls)
+	agreed := agreedMillis(walls)
+	if spread := slices.Max(walls) - slices.Min(walls); spread > marginMillis/2 {
+		p.caveat("The wall clocks are up to %d s apart. The one believed says %s: "+
+			"if that is wrong, set them first.",
+			spread/1000, time.UnixMilli(agreed).UTC().Format(time.RFC3339))
+	}
+	p.caveat("Timestamps that only read-only transactions used are stored nowhere, "+
+		"so their upper bound comes from the wall clocks. "+
+		"New timestamps are above them unless most of those clocks (%d asked) are several "+
+		"seconds behind the old group's time.", len(walls))
+	return agreed
+}
+
+// agreedMillis is the median. Of two in the middle it takes the later, since a floor that is too
+// high is safe, unless the later is absurdly far ahead.
+func agreedMillis(walls []int64) int64 {
+	slices.Sort(walls)
+	earlier := walls[(len(walls)-1)/2]
+	later := walls[len(walls)/2]
+	if later-earlier > absurdMillis {
+		return earlier
+	}
+	return later
+}
+
+func (p *Plan) caveat(format string, args ...any) {
+	p.Caveats = append(p.Caveats, fmt.Sprintf(format, args...))
+}
+
+func list(addrs []string) string {
+	const most = 8
+	if len(addrs) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(addrs[:most], ", "), len(addrs)-most)
+	}
+	return strings.Join(addrs, ", ")
+}

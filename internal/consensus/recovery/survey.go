@@ -1,0 +1,167 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// askTimeout is how long one answer may take. A storage node first looks for a leader itself,
+	// and may have to wait for a frozen member.
+	askTimeout        = 4 * time.Second
+	maxConcurrentAsks = 1024
+	// staleLeaderWait outlasts the time for which a group that has just died still names a leader.
+	staleLeaderWait = time.Second
+)
+
+// Survey is what the members and storage nodes have said, by address. One that was asked and did
+// not answer has a nil entry.
+type Survey struct {
+	Members map[string]*leadership.RecoveryInfo
+	Nodes   map[string]*pdext.RecoveryInfo
+	// Holders has the name in each storage node's certificate. It is empty without TLS.
+	Holders map[string]string
+	// Nonce is random, and makes the generation that is planned from this survey unique.
+	Nonce uint64
+	// Ignored are the certificate names and addresses of storage nodes that the operator distrusts.
+	// They count as silent.
+	Ignored []string
+	// GivenUp are nodes that the operator knows a `meridian range recover` to have given up.
+	GivenUp []rangemap.NodeID
+	// truncated are the certificates that named more addresses than were asked.
+	truncated []string
+}
+
+// Ask surveys these members and storage nodes, and all others that they know of. If the group seems
+// to be alive, it waits for a moment and asks once more, since it may have only just died.
+func Ask(ctx context.Context, dialer port.Dialer, members, nodes, ignored []string) Survey {
+	s := askOnce(ctx, dialer, members, nodes, Survey{Ignored: ignored})
+	if s.checkDead(0) == nil {
+		return s
+	}
+	time.Sleep(staleLeaderWait)
+	earlier := s
+	earlier.Members = nil
+	second := askOnce(ctx, dialer, members, nodes, earlier)
+	if ctx.Err() != nil {
+		return s // The first survey shows who has used up the time.
+	}
+	return second
+}
+
+// AskAgain surveys afresh, without waiting a second time for those that were silent.
+func (s Survey) AskAgain(ctx context.Context, dialer port.Dialer) Survey {
+	return askOnce(ctx, dialer, slices.Collect(maps.Keys(s.Members)), nil, s)
+}
+
+// askOnce makes one survey. It follows storage nodes' referrals only if no earlier survey has.
+func askOnce(
+	ctx context.Context, dialer port.Dialer, members, nodes []string, earlier Survey,
+) Survey {
+	s := Survey{Nonce: rand.Uint64(), Ignored: earlier.Ignored, truncated: earlier.truncated}
+	s.GivenUp = earlier.GivenUp
+	s.Members = askMembers(ctx, dialer, members, earlier.Members)
+	for _, m := range s.Members {
+		if m != nil {
+			nodes = slices.Concat(nodes, placement.NodeAddrs(m.Log.Last().Records))
+		}
+	}
+	s.Nodes = map[string]*pdext.RecoveryInfo{}
+	s.Holders = map[string]string{}
+	for addr, memory := range earlier.Nodes {
+		if memory == nil {
+			s.Nodes[addr] = nil
+		}
+	}
+	rounds := referralRounds
+	if earlier.Nodes != nil {
+		rounds = 0
+	}
+	s.askNodes(ctx, dialer, slices.AppendSeq(slices.Clone(nodes), maps.Keys(earlier.Nodes)), rounds)
+	return s
+}
+
+// askMembers asks in rounds: first the given addresses, and then those that the last round's
+// answers have newly named. It skips members that did not answer the earlier survey.
+func askMembers(
+	ctx context.Context,
+	dialer port.Dialer,
+	addrs []string,
+	earlier map[string]*leadership.RecoveryInfo,
+) map[string]*leadership.RecoveryInfo {
+	dialer.Expect = []trust.Role{trust.Member}
+	transport := dialer.HTTP()
+	transport.DisableKeepAlives = true
+	answers := map[string]*leadership.RecoveryInfo{}
+	asked := map[string]bool{}
+	for addr, memory := range earlier {
+		if memory == nil {
+			answers[addr] = nil
+			asked[addr] = true
+		}
+	}
+	for len(addrs) > 0 {
+		var round sync.WaitGroup
+		var mu sync.Mutex
+		var next []string
+		for _, addr := range addrs {
+			if asked[addr] {
+				continue
+			}
+			asked[addr] = true
+			round.Go(func() {
+				m := ask[leadership.RecoveryInfo](ctx, transport, addr, unmetered)
+				mu.Lock()
+				defer mu.Unlock()
+				answers[addr] = m
+				if m != nil {
+					next = append(next, m.Status.Peers().Addrs()...)
+					next = append(next, m.Log.Last().Members.Addrs()...)
+				}
+			})
+		}
+		round.Wait()
+		addrs = next
+	}
+	return answers
+}
+
+func unmetered(body io.Reader) io.Reader { return body }
+
+// ask fetches what a member or a storage node knows, and returns nil if there is no answer. It
+// reads the answer through meter, which may limit its size.
+func ask[Memory any](
+	ctx context.Context, via http.RoundTripper, addr string, meter func(io.Reader) io.Reader,
+) (memory *Memory) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
+		"http://"+addr+pdext.RecoveryInfoPath, nil)
+	if err != nil {
+		return nil
+	}
+	response, err := via.RoundTrip(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	body := io.LimitReader(meter(response.Body), MaxBackupBytes)
+	if response.StatusCode != http.StatusOK || json.NewDecoder(body).Decode(&memory) != nil {
+		return nil
+	}
+	return memory
+}

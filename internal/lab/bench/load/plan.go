@@ -1,0 +1,147 @@
+// Package load is the load generator. It plays the gateways: it asks a running group for timestamps
+// through real clients, and checks that every answer is unique and in order (promise P1).
+//
+// The load is an open loop. Requests fall due on a schedule that does not wait for answers, and
+// each is timed from when it was due. A slow server therefore cannot hide its delays by slowing the
+// load down (coordinated omission).
+//
+// The gateways are divided among worker processes. Each worker sums up what it sees in ticks of
+// 100 ms. One merge turns streams of ticks into a Result, whether they come from the workers of
+// this machine or from files that several machines saved. The workers check order, against the
+// highest timestamp that anyone has received (highest.go). The merge checks uniqueness (seen.go).
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"time"
+)
+
+// The clients that a gateway can use.
+const (
+	OwnClient   = "meridian"
+	StockClient = "pd"
+)
+
+// Plan is a load on one machine.
+type Plan struct {
+	Addrs    []string
+	Certs    string // A directory made by `meridian cert`, or "" for plaintext.
+	Client   string // OwnClient if empty.
+	Gateways int
+	Rate     float64       // Requests a second, over all gateways.
+	Skew     float64       // The nth gateway's share goes as 1/n^Skew: 0 is even, 1 is Zipf's law.
+	Burst    float64       // How many times the rate rises for 50 ms in every 250; 0 is steady.
+	Duration time.Duration // Zero runs until the context ends, and keeps no timeline.
+
+	// StartAt is when measuring begins, the same on every machine of a run. Zero means once
+	// connected.
+	StartAt time.Time
+	// PassOn is the UDP address on which other machines' gateways pass us their timestamps, and
+	// PassTo lists theirs.
+	PassOn string
+	PassTo []string
+	// Save names a file for the ticks, to Merge with those of other machines.
+	Save string
+
+	// Worker is a command line that calls Work. If it is empty, the gateways run in this process,
+	// which is enough for a light load.
+	Worker []string
+	// Machines, if set, are the machines on which the workers run, in round-robin order.
+	Machines []Machine `json:"-"`
+	// SpareCores are left without a worker, for other work of this process.
+	SpareCores int
+	// Watch, if set, is told of each 100 ms as it ends.
+	Watch func(Moment) `json:"-"`
+
+	dial dialFunc // Tests bring their own gateways.
+}
+
+// Machine calls a function that starts a process, so that the process belongs to that machine.
+type Machine interface {
+	Do(start func() error) error
+}
+
+const (
+	maxGateways = 1 << 20
+	maxRate     = 1e9
+
+	// warmUp lets connections, pools and stacks grow. Its answers are checked but not timed.
+	warmUp = time.Second
+)
+
+// Check says what is wrong with the plan, in terms of the flags of `meridian-lab bench timestamps`.
+func (p Plan) Check() error {
+	switch {
+	case p.Gateways < 1 || p.Gateways > maxGateways:
+		return fmt.Errorf("--gateways must be between 1 and %d", maxGateways)
+	case !(p.Rate > 0 && p.Rate <= maxRate):
+		return errors.New("--rate must be a positive number of requests a second, such as 1.5e6")
+	case !(p.Skew >= 0 && p.Skew <= 4):
+		return errors.New("--skew must be between 0 (even) and 4; 1 is Zipf's law")
+	case p.Burst != 0 && !(p.Burst >= 1 && p.Burst <= 100):
+		return errors.New("--burst must be between 1 (steady) and 100")
+	case p.Duration < 0:
+		return errors.New("--duration must not be negative")
+	case (p.PassOn != "" || len(p.PassTo) > 0) && (p.PassOn == "" || p.StartAt.IsZero()):
+		return errors.New(
+			"passing timestamps between machines needs --pass-on, and the same --start-at on each")
+	}
+	return nil
+}
+
+// workers returns how many processes share the gateways. Each process has GOMAXPROCS=1 and its own
+// heap, so that gateways delay each other nearly as little as they would on separate machines.
+func (p Plan) workers() int {
+	const (
+		ratePerWorker     = 10_000
+		gatewaysPerWorker = 250
+	)
+	if len(p.Worker) == 0 {
+		return 1
+	}
+	cores := runtime.GOMAXPROCS(0)
+	if cores >= 8 {
+		cores-- // Leave one core for the merge, so that it never delays a worker.
+	}
+	cores = max(cores-p.SpareCores, 1)
+	wanted := max(int(p.Rate/ratePerWorker), p.Gateways/gatewaysPerWorker)
+	// A process may open only so many files, and a stock client has a connection to every member.
+	needed := max(p.Gateways/(8*gatewaysPerWorker)+1, len(p.Machines))
+	return min(max(min(wanted, cores), needed), p.Gateways)
+}
+
+// share is one worker's part of a plan.
+type share struct {
+	Plan      Plan
+	Index, Of int
+	// Cores is set for a worker that has a core to itself, and then never sleeps.
+	Cores []int
+}
+
+// rates returns the requests a second of each of the share's gateways. Gateways are assigned to
+// workers round-robin, so that the busiest ones go to different workers.
+func (s share) rates() []float64 {
+	var rates []float64
+	var total float64
+	for n := range s.Plan.Gateways {
+		weight := math.Pow(float64(n+1), -s.Plan.Skew)
+		total += weight
+		if n%s.Of == s.Index {
+			rates = append(rates, weight)
+		}
+	}
+	for i := range rates {
+		rates[i] *= s.Plan.Rate / total
+	}
+	return rates
+}
+
+// length is how long requests keep falling due, rounded up to whole ticks.
+func (p Plan) length() time.Duration {
+	const forever = 100 * 365 * 24 * time.Hour
+	return (cmp.Or(p.Duration, forever) + tickLength - 1).Truncate(tickLength)
+}

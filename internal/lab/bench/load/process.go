@@ -1,0 +1,213 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The parent talks to a worker's process through its standard input (JSON) and output (gob):
+//
+//  1. The parent sends the worker's share of the plan.
+//  2. The worker connects its gateways and sends one tick, which is empty or says why it could not
+//     connect.
+//  3. The parent sends the time to start at.
+//  4. The worker sends a tick every 100 ms.
+//
+// A worker stops when its input ends, so it cannot outlive its parent for long.
+
+// maxUnsentTicks is how many ticks may wait for a parent that is busy. After that the worker
+// blocks, which shows as lag.
+const maxUnsentTicks = 600
+
+// Work is the main function of a worker's process, which Run starts with Plan.Worker.
+func Work() error {
+	shared, err := mapHighest(os.NewFile(3, "highest"))
+	if err != nil {
+		return fmt.Errorf("this command is for `meridian-lab bench` to start: %w", err)
+	}
+	defer runtime.KeepAlive(makeCollectionsRare())
+	// A worker has only one processor. A blocking write would keep it from the gateways for up to
+	// 10 ms, until Go's runtime took it back.
+	if err := unix.SetNonblock(unix.Stdout, true); err != nil {
+		return err
+	}
+	return work(os.Stdin, os.NewFile(uintptr(unix.Stdout), "ticks"), shared, nil)
+}
+
+// makeCollectionsRare lets the heap grow to 1 GiB between garbage collections, or to one core's
+// share of a quarter of the machine's memory if that is less. A collection delays all of a worker's
+// gateways at once, by 200 ms with the stock client, which would not happen on machines of their
+// own. The ballast is never touched, so it takes no physical memory.
+func makeCollectionsRare() (ballast []byte) {
+	const growth = 5
+	var info unix.Sysinfo_t
+	unix.Sysinfo(&info)
+	heapBytes := min(1<<30, uint64(info.Totalram)*uint64(info.Unit)/4/uint64(runtime.NumCPU()))
+	debug.SetGCPercent(100 * (growth - 1))
+	ballast = make([]byte, heapBytes/growth)
+	runtime.GC()
+	return ballast
+}
+
+func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
+	input := json.NewDecoder(in)
+	reports := gob.NewEncoder(out)
+	var s share
+	if err := input.Decode(&s); err != nil {
+		return err
+	}
+	s.Plan.dial = dial
+	if s.Cores != nil {
+		if err := reserveCores(s.Cores); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	starts := make(chan time.Time, 1)
+	go func() {
+		defer cancel()
+		var start time.Time
+		if input.Decode(&start) == nil {
+			starts <- start
+			io.Copy(io.Discard, in)
+		}
+	}()
+
+	w, err := connect(ctx, s, shared)
+	if err != nil {
+		return reports.Encode(&tick{Counts: Counts{FirstError: err.Error()}})
+	}
+	defer w.close()
+	if err := reports.Encode(&tick{}); err != nil {
+		return err
+	}
+	ticks := make(chan *tick, maxUnsentTicks)
+	go func() {
+		defer close(ticks)
+		select {
+		case start := <-starts:
+			err = w.run(ctx, start, func(t *tick) { ticks <- t })
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}()
+	for t := range ticks {
+		if reports.Encode(t) != nil {
+			cancel()
+		}
+		select {
+		case w.spare <- t:
+		default:
+		}
+	}
+	return err
+}
+
+// child is the parent's end of a worker.
+type child struct {
+	input io.WriteCloser
+	ticks *gob.Decoder
+	// wait says why the ticks ended. It is called once they have, or after abort.
+	wait  func() error
+	abort func()
+}
+
+func (c *child) send(what any) error { return json.NewEncoder(c.input).Encode(what) }
+
+// next returns the worker's next tick, or io.EOF after the last tick of a worker that ended without
+// an error.
+func (c *child) next() (*tick, error) {
+	t := new(tick)
+	if err := c.ticks.Decode(t); err != nil {
+		if !errors.Is(err, io.EOF) {
+			c.abort()
+		}
+		if why := c.wait(); why != nil {
+			return nil, why
+		}
+		return nil, err
+	}
+	return t, nil
+}
+
+// startWorker starts the process of the plan's ith worker, on its machine if the plan has any.
+func startWorker(plan Plan, i int, shared *highest) (worker *child, err error) {
+	if len(plan.Machines) == 0 {
+		return startProcess(plan.Worker, shared)
+	}
+	err = plan.Machines[i%len(plan.Machines)].Do(func() error {
+		worker, err = startProcess(plan.Worker, shared)
+		return err
+	})
+	return worker, err
+}
+
+func startProcess(command []string, shared *highest) (*child, error) {
+	cmd := exec.Command(command[0], command[1:]...)
+	var stderr bytes.Buffer
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	cmd.ExtraFiles = []*os.File{shared.file}
+	cmd.Stderr = &stderr
+	// Ctrl-C goes to the parent, which ends the run in order.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	ticks, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot start a worker: %w", err)
+	}
+	wait := func() error {
+		if err := cmd.Wait(); err != nil {
+			return fmt.Errorf("a worker ended with %w: %s",
+				err, strings.TrimSpace(stderr.String()))
+		}
+		return nil
+	}
+	return &child{
+		input,
+		gob.NewDecoder(bufio.NewReaderSize(ticks, 64<<10)),
+		sync.OnceValue(wait),
+		func() { cmd.Process.Kill() },
+	}, nil
+}
+
+// startHere runs a worker in this process.
+func startHere(shared *highest, dial dialFunc) *child {
+	in, input := io.Pipe()
+	ticks, out := io.Pipe()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- work(in, out, shared, dial)
+		in.Close()
+		out.Close()
+	}()
+	abort := func() {
+		input.Close()
+		ticks.Close()
+	}
+	return &child{
+		input, gob.NewDecoder(ticks), sync.OnceValue(func() error { return <-ended }), abort,
+	}
+}

@@ -1,0 +1,167 @@
+package load
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+const tickLength = 100 * time.Millisecond
+
+// tick is what some gateways saw in 100 ms. An answer belongs to the tick in which it came.
+type tick struct {
+	At       time.Time // When the tick began.
+	Draining bool      // No more requests fall due; late answers are awaited.
+
+	// Waits run from when a request was due to its answer, and Lags to when it was handed to its
+	// client.
+	Waits, Lags durations
+	Worst       time.Duration // The longest of Waits, unrounded.
+	Overdue     int64         // Requests that waited through the whole tick.
+	// Timestamps holds every answer, delta-encoded: each slice is a sequence of varints, and each
+	// varint is the difference from the timestamp before it.
+	Timestamps [][]byte
+	last       uint64 // The timestamp that was last appended to Timestamps.
+	Sent       Sent
+
+	Counts
+}
+
+// Sent counts the messages that Meridian's own client sent: FirstAttempts, and as Extras all the
+// others. The JSON keys are part of the format of a saved run.
+type Sent struct {
+	FirstAttempts int64 `json:"questions,omitempty"`
+	Extras        int64 `json:"retries_and_races,omitempty"`
+}
+
+// Add adds more.
+func (s *Sent) Add(more Sent) {
+	s.FirstAttempts += more.FirstAttempts
+	s.Extras += more.Extras
+}
+
+// Counts are what can simply be added up.
+type Counts struct {
+	Answered int64 `json:"answered"`
+	// Errors counts failed attempts. The request is tried again, and its wait goes on.
+	Errors int64 `json:"errors"`
+	// Unanswered counts requests still waiting when the run gave up. Their waits until then are
+	// counted.
+	Unanswered int64 `json:"unanswered"`
+	Violations int64 `json:"violations"`
+	// Passed counts the timestamps that gateways on other machines passed to ours.
+	Passed int64 `json:"passed_between_machines"`
+
+	FirstError     string `json:"first_error,omitempty"`
+	FirstViolation string `json:"first_violation,omitempty"`
+}
+
+func (c *Counts) add(more Counts) {
+	c.Answered += more.Answered
+	c.Errors += more.Errors
+	c.Unanswered += more.Unanswered
+	c.Violations += more.Violations
+	c.Passed += more.Passed
+	if c.FirstError == "" {
+		c.FirstError = more.FirstError
+	}
+	if c.FirstViolation == "" {
+		c.FirstViolation = more.FirstViolation
+	}
+}
+
+func (c *Counts) violate(format string, args ...any) {
+	c.Violations++
+	if c.FirstViolation == "" {
+		c.FirstViolation = fmt.Sprintf(format, args...)
+	}
+}
+
+// durations is a collection of durations in microseconds. A worker only appends them to List, as
+// varints, because copying a histogram at each tick delayed its gateways. The merge then counts
+// them into a histogram that is accurate to 1%, which is kept in Counted.
+type durations struct {
+	List    []byte
+	Counted *hdrhistogram.Snapshot
+}
+
+const longestRecorded = time.Hour
+
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, longestRecorded.Microseconds(), 2)
+}
+
+func (d *durations) add(one time.Duration) {
+	d.List = binary.AppendVarint(d.List, min(max(one, 0), longestRecorded).Microseconds())
+}
+
+func (d *durations) countInto(h *hdrhistogram.Histogram) error {
+	for micros := range varints(d.List) {
+		h.RecordValue(micros)
+	}
+	if c := d.Counted; c != nil {
+		if c.HighestTrackableValue != h.HighestTrackableValue() ||
+			c.SignificantFigures != h.SignificantFigures() || c.Validate() != nil {
+			return errors.New("a histogram is damaged, or was saved by another version")
+		}
+		h.Merge(hdrhistogram.Import(c))
+	}
+	return nil
+}
+
+func percentileMs(h *hdrhistogram.Histogram, percent float64) float64 {
+	return float64(h.ValueAtPercentile(percent)) / 1000
+}
+
+func ms(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// reset empties a worker's tick, but keeps its memory for reuse. In a virtual machine, the first
+// touch of a new page can take longer than a request does.
+func (t *tick) reset() *tick {
+	steps := append(t.Timestamps, nil)[:1]
+	steps[0] = steps[0][:0]
+	*t = tick{
+		Waits:      durations{List: t.Waits.List[:0]},
+		Lags:       durations{List: t.Lags.List[:0]},
+		Timestamps: steps,
+	}
+	return t
+}
+
+func (t *tick) waited(d time.Duration) {
+	t.Waits.add(d)
+	t.Worst = max(t.Worst, d)
+}
+
+func (t *tick) saw(ts uint64) {
+	t.Timestamps[0] = binary.AppendVarint(t.Timestamps[0], int64(ts-t.last))
+	t.last = ts
+}
+
+func (t *tick) timestamps(yield func(uint64) bool) {
+	for _, steps := range t.Timestamps {
+		var ts uint64
+		for step := range varints(steps) {
+			ts += uint64(step)
+			if !yield(ts) {
+				return
+			}
+		}
+	}
+}
+
+func varints(b []byte) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for rest := b; ; {
+			value, n := binary.Varint(rest)
+			if n <= 0 || !yield(value) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}

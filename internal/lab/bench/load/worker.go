@@ -1,0 +1,350 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/internal/lab/stock"
+)
+
+const (
+	// maxWaiting is the most requests that may be waiting at once. Further ones are sent late. None
+	// is dropped, and each is still timed from when it was due.
+	maxWaiting = 1 << 20
+	// maxSendsInARow is the most requests that are handed to clients before the clients get a turn
+	// to read their answers.
+	maxSendsInARow = 1024
+	// Waking for every request would cost more than the request, so a busy worker sleeps at least
+	// minSleep. This is part of every wait, and shows as lag.
+	minSleep = 20 * time.Microsecond
+	// maxSleep is how late a worker may notice a failed request, or the end of its context.
+	maxSleep = 2 * time.Millisecond
+	// drainTimeout is how long answers are awaited after the last request fell due.
+	drainTimeout = 10 * time.Second
+	// stopDrainTimeout replaces drainTimeout when a run is interrupted, since a person is then
+	// waiting for it to end.
+	stopDrainTimeout = time.Second
+
+	dialTimeout = 10 * time.Second
+	maxDialing  = 16
+)
+
+// worker drives a share of the gateways. Its times are measured from start, and so are negative
+// during the warm-up.
+type worker struct {
+	share    share
+	gateways []gateway
+	highest  *highest
+	spare    chan *tick // Ticks that have been sent, to be used again.
+
+	// scheduleMu guards schedule and end. The schedule is nil except while run is running.
+	scheduleMu sync.Mutex
+	schedule   *schedule
+	end        time.Duration
+
+	mu    sync.Mutex // Never held while calling a gateway, which may answer at once.
+	start time.Time
+	// requests is indexed by tag. Each entry is either listed in free, or in flight at its client,
+	// or listed in failed.
+	requests []request
+	free     []uint32
+	failed   []uint32
+	current  *tick // The tick that is being filled.
+	// recent counts the waiting requests that fell due since the current tick began, at
+	// tickBeganAt. All other waiting requests have waited through the whole tick.
+	recent      int
+	tickBeganAt time.Duration
+	alarms      int64 // How many of stock.Alarms have been counted as violations.
+	// sent is what the clients had sent by the last tick. Only run uses it.
+	sent Sent
+}
+
+type request struct {
+	due time.Duration
+	// floor is the highest timestamp that anyone had received when the latest attempt was sent.
+	floor   uint64
+	gateway int32
+	state   requestState
+}
+
+type requestState uint8
+
+const (
+	unused requestState = iota
+	inFlight
+	toRetry
+)
+
+// connect gives each of the share's gateways its client.
+func connect(ctx context.Context, s share, h *highest) (*worker, error) {
+	w := &worker{
+		share:    s,
+		gateways: make([]gateway, len(s.rates())),
+		highest:  h,
+		current:  new(tick).reset(),
+		spare:    make(chan *tick, 2),
+		alarms:   stock.Alarms(),
+	}
+	dial := s.Plan.dial
+	if dial == nil {
+		var err error
+		dial, err = dialer(s.Plan)
+		if err != nil {
+			return nil, err
+		}
+	}
+	dialing, ctx := errgroup.WithContext(ctx)
+	dialing.SetLimit(maxDialing)
+	for i := range w.gateways {
+		dialing.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			w.gateways[i], err = dial(ctx, s.Plan.Addrs, w)
+			return err
+		})
+	}
+	if err := dialing.Wait(); err != nil {
+		w.close()
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *worker) close() {
+	for _, g := range w.gateways {
+		if g != nil {
+			g.close()
+		}
+	}
+}
+
+// run plays the schedule, with time zero at start, and emits every tick.
+func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) error {
+	timer, err := newPreciseTimer(w.share.Cores != nil)
+	if err != nil {
+		return err
+	}
+	defer timer.close()
+	w.mu.Lock()
+	// Convert start to a monotonic time, so that a later step of the wall clock has no effect.
+	w.start = time.Now().Add(time.Until(start))
+	w.mu.Unlock()
+
+	w.scheduleMu.Lock()
+	defer w.scheduleMu.Unlock()
+	w.schedule = newSchedule(w.share.rates(), max(-warmUp, time.Since(w.start)))
+	w.end = w.share.Plan.length()
+	w.schedule.burst = w.share.Plan.Burst
+	defer func() { w.schedule = nil }()
+	schedule := w.schedule
+	giveUp := w.end + drainTimeout
+	var (
+		began   time.Duration = 0
+		retryAt time.Duration = -warmUp
+	)
+	for {
+		now := time.Since(w.start)
+		if ctx.Err() != nil && began+tickLength < w.end {
+			if now < 0 {
+				return ctx.Err()
+			}
+			w.end = began + tickLength
+			giveUp = w.end + stopDrainTimeout
+		}
+		w.sendDue(now)
+		if now >= retryAt {
+			// The pause between retries grows by 2 µs for each failed request. Otherwise a client
+			// that refuses every request at once would keep this core busy with retries.
+			retryAt = now + time.Millisecond + time.Duration(w.retry())*2*time.Microsecond
+		}
+		if now >= began+tickLength {
+			allSent := began+tickLength >= w.end && schedule.next() >= w.end
+			last := began+tickLength >= giveUp || (allSent && w.waiting() == 0)
+			if last {
+				w.abandon(schedule, w.end, now)
+			}
+			tick := w.endTick(start.Add(began), began >= w.end)
+			tick.Sent = w.takeSent()
+			emit(tick)
+			began += tickLength
+			if last {
+				return nil
+			}
+		}
+		pause := maxSleep
+		if next := schedule.next(); next < w.end {
+			pause = min(max(next-time.Since(w.start), minSleep), maxSleep)
+		}
+		w.scheduleMu.Unlock()
+		err := timer.sleep(pause)
+		w.scheduleMu.Lock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// takeSent returns what the clients have sent since the last call.
+func (w *worker) takeSent() Sent {
+	before := w.sent
+	w.sent = Sent{}
+	for _, g := range w.gateways {
+		if own, ok := g.(*ownGateway); ok {
+			stats := own.client.Stats()
+			w.sent.Add(Sent{int64(stats.Batches), int64(stats.Retries + stats.Races)})
+		}
+	}
+	return Sent{w.sent.FirstAttempts - before.FirstAttempts, w.sent.Extras - before.Extras}
+}
+
+func (w *worker) sendDue(now time.Duration) {
+	for range maxSendsInARow {
+		if w.schedule.next() >= min(now, w.end) || w.waiting() >= maxWaiting {
+			return
+		}
+		w.send(w.addRequest(w.schedule.take()))
+	}
+}
+
+// sendOverdue is called between answers, and sends the requests that have fallen due. A burst of
+// answers takes milliseconds to handle. Without this, a request that fell due in that time would
+// miss its gateway's next batch, only because the gateways share a thread here.
+func (w *worker) sendOverdue() {
+	if w.scheduleMu.TryLock() {
+		defer w.scheduleMu.Unlock()
+		if w.schedule != nil {
+			w.sendDue(time.Since(w.start))
+		}
+	}
+}
+
+func (w *worker) waiting() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.requests) - len(w.free)
+}
+
+// addRequest records a request that has fallen due, and returns its tag.
+func (w *worker) addRequest(due time.Duration, gateway int) (tag uint32) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if last := len(w.free) - 1; last >= 0 {
+		tag = w.free[last]
+		w.free = w.free[:last]
+	} else {
+		tag = uint32(len(w.requests))
+		w.requests = append(w.requests, request{})
+	}
+	w.requests[tag] = request{due: due, gateway: int32(gateway)}
+	if due >= w.tickBeganAt {
+		w.recent++
+	}
+	if due >= 0 {
+		w.current.Lags.add(time.Since(w.start) - due)
+	}
+	return tag
+}
+
+func (w *worker) send(tag uint32) {
+	w.mu.Lock()
+	r := &w.requests[tag]
+	r.floor = w.highest.Load()
+	r.state = inFlight
+	g := w.gateways[r.gateway]
+	w.mu.Unlock()
+	if err := g.request(uint64(tag)); err != nil {
+		w.answer(uint64(tag), 0, err)
+	}
+}
+
+func (w *worker) retry() int {
+	w.mu.Lock()
+	failed := w.failed
+	w.failed = nil
+	w.mu.Unlock()
+	for _, tag := range failed {
+		w.send(tag)
+	}
+	return len(failed)
+}
+
+// answer takes a client's answer to the request with this tag.
+func (w *worker) answer(tag, ts uint64, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if tag >= uint64(len(w.requests)) || w.requests[tag].state != inFlight {
+		w.current.violate("a client answered a request that was not waiting, with %d", ts)
+		return
+	}
+	r := &w.requests[tag]
+	if err != nil {
+		w.current.Errors++
+		if w.current.FirstError == "" {
+			w.current.FirstError = err.Error()
+		}
+		r.state = toRetry
+		w.failed = append(w.failed, uint32(tag))
+		return
+	}
+	if ts <= r.floor {
+		w.current.violate("timestamp %d answered a request sent after %d had been received",
+			ts, r.floor)
+	}
+	w.highest.raise(ts)
+	w.current.saw(ts)
+	if r.due >= 0 {
+		w.current.Answered++
+		w.current.waited(time.Since(w.start) - r.due)
+	}
+	if r.due >= w.tickBeganAt {
+		w.recent--
+	}
+	r.state = unused
+	w.free = append(w.free, uint32(tag))
+}
+
+// abandon ends a run that has requests left. It counts each as unanswered, with its wait so far,
+// whether or not it was sent.
+func (w *worker) abandon(schedule *schedule, end, now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.requests {
+		if r.state != unused {
+			w.current.Unanswered++
+			w.current.waited(now - r.due)
+		}
+	}
+	for schedule.next() < end {
+		due, _ := schedule.take()
+		w.current.Unanswered++
+		w.current.waited(now - due)
+	}
+}
+
+// endTick returns the current tick, which began at the given time, and starts the next one.
+func (w *worker) endTick(at time.Time, draining bool) *tick {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for ; w.alarms < stock.Alarms(); w.alarms++ {
+		w.current.violate("a stock client saw a timestamp go back")
+	}
+	t := w.current
+	select {
+	case w.current = <-w.spare:
+	default:
+		w.current = new(tick)
+	}
+	w.current.reset()
+	t.At = at
+	t.Draining = draining
+	t.Overdue = int64(len(w.requests) - len(w.free) - w.recent)
+	w.recent = 0
+	w.tickBeganAt = time.Since(w.start)
+	return t
+}

@@ -1,0 +1,394 @@
+package drill
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// operate runs a command as the cluster's admin.
+func operate(t *testing.T, c *cluster.Cluster, args ...string) string {
+	t.Helper()
+	return mustRun(t, append(args, "--certs="+c.Certs(trust.Admin))...)
+}
+
+func planOf(t *testing.T, printed string) (plan recovery.Plan) {
+	labtest.Must(t, json.Unmarshal([]byte(printed), &plan))
+	return plan
+}
+
+func backUp(t *testing.T, c *cluster.Cluster) (file string) {
+	file = filepath.Join(t.TempDir(), "backup")
+	operate(t, c, "backup", file, "--addr", c.AddrFlag())
+	return file
+}
+
+func wipe(t *testing.T, members ...*cluster.Node) {
+	for _, n := range members {
+		n.Kill()
+	}
+	for _, n := range members {
+		labtest.Must(t, n.Wipe())
+	}
+}
+
+func restore(
+	t *testing.T, c *cluster.Cluster, file string, n *cluster.Node, flags ...string,
+) recovery.Plan {
+	return planOf(t,
+		operate(t, c,
+			append([]string{
+				"restore", file, "--name", n.Name, "--data", n.DataDir(), "--yes", "--json",
+			}, flags...)...))
+}
+
+// swap uses a new stock client to check that a key has one value, and to give it another. It splits
+// the key's range too.
+func swap(t *testing.T, c *cluster.Cluster, key, was, next string) {
+	t.Helper()
+	ctx := labtest.Context(t)
+	txns, err := stock.Txn(ctx, c.Addrs(), "") // With TLS it would set that for the whole process.
+	labtest.Must(t, err)
+	defer txns.Close()
+	labtest.Await(t, func() error {
+		txn, err := txns.Begin()
+		if err != nil {
+			return err
+		}
+		found, err := txn.BatchGet(ctx, [][]byte{[]byte(key)})
+		if err != nil {
+			return err
+		}
+		if got := string(found[key].Value); got != was && got != next {
+			t.Fatalf("%s is %q, want %q", key, got, was)
+		}
+		labtest.Must(t, txn.Set([]byte(key), []byte(next)))
+		return txn.Commit(ctx)
+	})
+	_, err = txns.SplitRegions(ctx, [][]byte{[]byte(key + next)}, false, nil)
+	labtest.Must(t, err)
+}
+
+func allocID(t *testing.T, c *cluster.Cluster) (id uint64) {
+	labtest.Await(t, func() error {
+		leader := labtest.Leader(t, c)
+		status, _ := c.Status(t.Context(), leader)
+		conn, err := c.GRPC(leader)
+		labtest.Must(t, err)
+		defer conn.Close()
+		answer, err := pdpb.NewPDClient(conn).AllocID(t.Context(),
+			&pdpb.AllocIDRequest{Header: &pdpb.RequestHeader{ClusterId: status.Cluster}})
+		id = answer.GetId()
+		if id == 0 {
+			return fmt.Errorf("no ID: %v %v", answer, err)
+		}
+		return nil
+	})
+	return id
+}
+
+func awaitNodes(t *testing.T, c *cluster.Cluster, want int) {
+	labtest.Await(t, func() error {
+		var overview struct{ Stores int }
+		err := c.Get(t.Context(), labtest.Leader(t, c), "/api/overview", &overview)
+		if err != nil || overview.Stores != want {
+			return fmt.Errorf("%d storage nodes are known (%v)", overview.Stores, err)
+		}
+		return nil
+	})
+}
+
+// This is issue 2576 of tikv/pd. The backup is an hour old, and the cluster's wall clocks are an
+// hour behind, so only the storage nodes' data shows which timestamps have been used.
+func TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock(t *testing.T) {
+	t.Parallel()
+	c := labtest.New(t, cluster.Config{Stores: 3, Ranges: 10, Faulty: true})
+	setWalls := func(skew time.Duration) {
+		for _, n := range c.Members {
+			n.Kill()
+		}
+		for _, n := range c.Nodes() {
+			n.Host.SetWall(skew)
+		}
+	}
+	setWalls(-time.Hour)
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	awaitNodes(t, c, 3)
+	file := backUp(t, c)
+	setWalls(0)
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	swap(t, c, "key", "", "after the backup")
+	traffic := startTraffic(t, ownClient(t, c))
+	oldID := allocID(t, c)
+	swap(t, c, "key", "after the backup", "last")
+
+	setWalls(-time.Hour)
+	wipe(t, c.Members...)
+	for _, n := range c.Stores { // They cannot join now, and must answer from their disks.
+		n.Kill()
+		labtest.Must(t, n.Start())
+	}
+	labtest.Await(t, func() error {
+		if plan := restore(t, c, file, c.Members[1], "--dry-run"); plan.Nodes != 3 {
+			return fmt.Errorf("the plan is %+v", plan)
+		}
+		return nil
+	})
+	restore(t, c, file, c.Members[1])
+	labtest.Must(t, c.Start(labtest.Context(t)))
+
+	traffic.expectUnnoticed()
+	swap(t, c, "key", "last", "restored")
+	if id := allocID(t, c); id <= oldID {
+		t.Errorf("ID %d was given after %d", id, oldID)
+	}
+}
+
+func TestStatusWarnsOfWritesThatARestoreDidNotHearOf(t *testing.T) {
+	t.Parallel()
+	c := labtest.New(t, cluster.Config{Members: 1, Stores: 1, Faulty: true})
+	member := c.Members[0]
+	node := c.Stores[0]
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	swap(t, c, "key", "", "now")
+	file := backUp(t, c)
+	member.Kill()
+	member.Host.SetWall(time.Hour)
+	labtest.Must(t, member.Start())
+	swap(t, c, "key", "now", "in an hour")
+
+	node.Kill()
+	wipe(t, member)
+	member.Host.SetWall(0)
+	restore(t, c, file, member)
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	labtest.Await(t, func() error {
+		printed, err := labtest.Run(t, "status", "--addr", member.Addr)
+		if !strings.Contains(printed, "above any that the cluster has issued") {
+			return fmt.Errorf("no warning (%v) in %s", err, printed)
+		}
+		return nil
+	})
+
+	file = backUp(t, c) // The warning's remedy.
+	wipe(t, member)
+	restore(t, c, file, member)
+	labtest.Must(t, member.Start())
+	swap(t, c, "key", "in an hour", "later")
+}
+
+func TestOneBackupRestoredTwiceRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	file := backUp(t, c)
+	traffic := startTraffic(t, stockClient(t, c))
+	var generation, highestID uint64
+	for _, on := range [][]*cluster.Node{c.Members[2:], c.Members} {
+		highestID = allocID(t, c)
+		wipe(t, c.Members...)
+		for _, n := range on {
+			plan := restore(t, c, file, n)
+			if plan.Generation <= generation || plan.ID <= highestID {
+				t.Fatalf("after generation %d and ID %d comes %+v", generation, highestID, plan)
+			}
+		}
+		labtest.Must(t, c.Start(labtest.Context(t)))
+		traffic.awaitService()
+		status := labtest.Status(t, c, labtest.Leader(t, c))
+		generation = status.Generation
+	}
+}
+
+func TestABackupOlderThanEveryStorageNodeIsRestored(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{})
+	file := backUp(t, c)
+	node, err := c.Add(cluster.Store)
+	labtest.Must(t, err)
+	labtest.Must(t, node.Start())
+	swap(t, c, "key", "", "old")
+	wipe(t, c.Members...)
+	restore(t, c, file, c.Members[0], "--stores", node.Addr)
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	swap(t, c, "key", "old", "new")
+}
+
+func TestARestoredGroupDoesNotRouteToTheRangeThatItBeganWith(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, Ranges: 2})
+	ctx := labtest.Context(t)
+	swap(t, c, "key", "", "old")
+	file := backUp(t, c)
+	wipe(t, c.Members...)
+	restore(t, c, file, c.Members[0])
+	c.Stores[0].Kill()
+	labtest.Must(t, c.Members[0].Start())
+	conn, err := c.GRPC(labtest.Leader(t, c))
+	labtest.Must(t, err)
+	defer conn.Close()
+	status := labtest.Status(t, c, c.Members[0])
+	var answer *pdpb.GetRegionResponse
+	labtest.Await(t, func() (err error) {
+		answer, err = pdpb.NewPDClient(conn).GetRegion(ctx,
+			&pdpb.GetRegionRequest{Header: &pdpb.RequestHeader{ClusterId: status.Cluster}})
+		return err
+	})
+	if answer.Region != nil {
+		t.Fatalf("before any report, it gives out %v", answer.Region)
+	}
+}
+
+func TestStorageNodesOutlastAGroupThatWasStartedEmptyByMistake(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	swap(t, c, "key", "", "old")
+	file := backUp(t, c)
+	wipe(t, c.Members...)
+	labtest.Must(t, c.Members[0].Start())
+	labtest.Must(t, c.Init(labtest.Context(t)))
+	labtest.Await(t, func() error {
+		log := c.Stores[0].LogTail(5)
+		if !strings.Contains(log, "of cluster") && c.Stores[0].Running() {
+			return fmt.Errorf("the storage node has not met the new cluster: %s", log)
+		}
+		return nil
+	})
+	labtest.Must(t, c.Stores[0].Crash())
+	wipe(t, c.Members...)
+	restore(t, c, file, c.Members[0])
+	labtest.Must(t, c.Members[0].Start())
+	swap(t, c, "key", "old", "new")
+}
+
+func TestAGroupIsRecoveredFromItsStalestMember(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, Faulty: true})
+	awaitNodes(t, c, 3)
+	survivor := c.Members[0]
+	lost := c.Members[1:]
+	labtest.Must(t, survivor.Reboot())
+	traffic := startTraffic(t, stockClient(t, c))
+	swap(t, c, "key", "", "unknown to the survivor")
+	oldID := allocID(t, c)
+	recovering := []string{"recover", "--addr", c.AddrFlag()}
+	mustFail(t, "the group is alive", append(recovering, "--yes")...)
+
+	wipe(t, lost[0])
+	lost[1].Kill()
+	// The skew is under a year, so that only the comparison with the other clocks can show that it
+	// is wrong.
+	survivor.Host.SetWall(200 * 24 * time.Hour)
+	labtest.Must(t, survivor.Start())
+	labtest.Await(t, func() error {
+		status, err := c.Status(t.Context(), survivor)
+		if !strings.Contains(status.Waiting, "`meridian recover`") {
+			return fmt.Errorf("it waits with %q (%v)", status.Waiting, err)
+		}
+		return nil
+	})
+	mustFail(t, "Not guaranteed", recovering...)
+	plan := planOf(t, mustRun(t, append(recovering, "--yes", "--json")...))
+	if plan.Nodes != 3 || plan.ID <= oldID {
+		t.Errorf("after ID %d comes %+v", oldID, plan)
+	}
+	traffic.awaitService()
+	swap(t, c, "key", "unknown to the survivor", "recovered")
+	if ts, err := stockClient(t, c)(labtest.Context(t)); err != nil ||
+		time.Until(client.Timestamp(ts).Time()) > time.Hour {
+		t.Errorf("one wall clock was believed: it is %v (%v)", client.Timestamp(ts).Time(), err)
+	}
+
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	awaitVoters(t, c, c.Members...)
+	survivor.Kill()
+	traffic.awaitService()
+}
+
+func TestASecuredGroupIsRecoveredByAnAdminOnly(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true})
+	awaitNodes(t, c, 1)
+	awaitVoters(t, c, c.Members...)
+	mustFail(t, "role admin", "backup", filepath.Join(t.TempDir(), "backup"),
+		"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Gateway))
+	wipe(t, c.Members[1:]...)
+	mustFail(t, "role admin", "recover", "--yes", "--addr", c.AddrFlag(),
+		"--certs", c.Certs(trust.Gateway))
+	plan := planOf(t,
+		operate(t, c, "recover", "--yes", "--json", "--addr", c.AddrFlag(),
+			"--stores", c.Stores[0].Addr))
+	if plan.Nodes != 1 {
+		t.Errorf("the storage node was not heard: %+v", plan)
+	}
+	startTraffic(t, stockClient(t, c))
+}
+
+func TestAnOldMajorityThatIsStillAliveIsFenced(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Relays: 1, Faulty: true})
+	survivor := c.Members[0]
+	old := c.Members[1:]
+	// The relay reaches both sides throughout, and must never go back to the old one.
+	traffic := startTraffic(t, ownClientAt(t, []string{c.Relays[0].Addr}, client.Pinned()))
+	cluster.Partition([]*cluster.Node{survivor}, old)
+	plan := planOf(t, mustRun(t, "recover", "--addr", survivor.Addr, "--yes", "--json"))
+	if !strings.Contains(plan.Caveats[0], "only cut off") {
+		t.Errorf("no warning in %q", plan.Caveats)
+	}
+	traffic.awaitService()
+
+	c.Heal()
+	awaitVoters(t, c, c.Members...)
+	for _, n := range old {
+		if status, err := c.Status(t.Context(), n); status.Generation != plan.Generation {
+			t.Errorf("%s is of generation %d (%v)", n.Name, status.Generation, err)
+		}
+	}
+	traffic.expectUnnoticed()
+}
+
+func TestABadRestoreIsRefusedBeforeAnythingIsTouched(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1})
+	other := labtest.Start(t, cluster.Config{Members: 1})
+	good, err := os.ReadFile(backUp(t, c))
+	labtest.Must(t, err)
+	foreign, err := os.ReadFile(backUp(t, other))
+	labtest.Must(t, err)
+	other.Close()
+	file := filepath.Join(t.TempDir(), "backup")
+	dir := filepath.Join(t.TempDir(), "data")
+	for saying, content := range map[string][]byte{
+		"truncated":            good[:len(good)-1],
+		"not a backup":         []byte("SQLite format 3"),
+		"run a newer meridian": bytes.Replace(good, []byte("format 1"), []byte("format 2"), 1),
+		"the backup is of":     foreign,
+		"the cluster runs":     good,
+	} {
+		labtest.Must(t, os.WriteFile(file, content, 0o600))
+		mustFail(t, saying, "restore", file, "--name", "a", "--data", dir,
+			"--peers", "a="+c.Members[0].Addr, "--yes")
+	}
+	labtest.Must(t, os.WriteFile(file, good, 0o600))
+	c.Members[0].Kill()
+	mustFail(t, "is not empty", "restore", file, "--name", "a",
+		"--data", c.Members[0].DataDir(), "--yes")
+	mustFail(t, "nothing was changed", "restore", file, "--name", "a", "--data", dir)
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the directory was made")
+	}
+}

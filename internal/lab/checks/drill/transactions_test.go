@@ -1,0 +1,184 @@
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/rawkv"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+func TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10})
+	ctx := labtest.Context(t)
+	txns, err := stock.Txn(ctx, c.Addrs(), "")
+	labtest.Must(t, err)
+	defer txns.Close()
+	raw, err := rawkv.NewClient(ctx, c.Addrs(), config.Security{})
+	labtest.Must(t, err)
+	defer raw.Close()
+
+	keys := [][]byte{
+		{0},
+		[]byte("a"),
+		[]byte("a\x00"),
+		[]byte("k00000005"),
+		[]byte("k00000005/x"),
+		[]byte("user:0000000001"),
+		{0xff, 0xff},
+	}
+	labtest.Await(t, func() error { // The storage nodes may not have registered yet.
+		txn, err := txns.Begin()
+		for _, key := range keys {
+			if err == nil {
+				err = errors.Join(txn.Set(key, []byte("txn")), raw.Put(ctx, key, []byte("raw")))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return txn.Commit(ctx)
+	})
+	_, err = txns.SplitRegions(ctx, [][]byte{keys[2], keys[4], keys[5]}, false, nil)
+	labtest.Must(t, err)
+	labtest.Leader(t, c).Kill()
+	c.Stores[0].Kill()
+
+	var got, want []string
+	labtest.Await(t, func() error {
+		ts, err := txns.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		got = nil
+		it, err := txns.GetSnapshot(ts).Iter(nil, nil)
+		for ; err == nil && it.Valid(); err = it.Next() {
+			value, err := raw.Get(ctx, it.Key())
+			got = append(got, fmt.Sprintf("%q %s %s %v", it.Key(), it.Value(), value, err))
+		}
+		return err
+	})
+	for _, key := range keys {
+		want = append(want, fmt.Sprintf("%q txn raw <nil>", key))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("read %v\nwant %v", got, want)
+	}
+}
+
+func TestTheBankRunsWithAGatewaysCertificate(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true})
+	printed, err := labtest.Run(t, "bench", "bank", "--addr", c.AddrFlag(),
+		"--certs", c.Certs(trust.Gateway), "--duration", "3s", "--accounts", "40", "--json")
+	labtest.Must(t, err)
+	var report struct{ Commits, Violations *int }
+	labtest.Must(t, json.Unmarshal([]byte(printed), &report))
+	if report.Commits == nil || *report.Commits == 0 || report.Violations == nil ||
+		*report.Violations != 0 {
+		t.Error(printed)
+	}
+}
+
+func TestEtcdsClientLearnsOfEveryMemberFromOne(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{})
+	conn, err := c.Dialer().GRPC(c.Members[0].Addr)
+	labtest.Must(t, err)
+	defer conn.Close()
+	list, err := etcdpb.NewClusterClient(conn).MemberList(labtest.Context(t),
+		new(etcdpb.MemberListRequest))
+	if err != nil || len(list.Members) != 3 ||
+		list.Members[2].ClientURLs[0] != "http://"+c.Members[2].Addr {
+		t.Error(list, err)
+	}
+}
+
+// client-go never again uses a node that the coordinator has once called unknown.
+func TestAClientThatCameBeforeTheLastNodeStillUsesIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.New(t, cluster.Config{Stores: 3, Ranges: 10})
+	ctx := labtest.Context(t)
+	late := c.Stores[2]
+	for _, n := range append(slices.Clone(c.Members), c.Stores[0]) {
+		labtest.Must(t, n.Start())
+	}
+	labtest.Must(t, c.Init(ctx))
+	labtest.Await(t, func() error { // The first range's leader is then the one that bootstraps.
+		_, err := labtest.Run(t, "node", "show", "1", "--addr", c.AddrFlag())
+		return err
+	})
+	labtest.Must(t, c.Stores[1].Start())
+	raw, err := rawkv.NewClient(ctx, c.Addrs(), config.Security{})
+	labtest.Must(t, err)
+	defer raw.Close()
+	put := func() error { return raw.Put(ctx, []byte("a"), []byte("v")) }
+	early, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for early.Err() == nil && raw.Put(early, []byte("a"), []byte("v")) != nil {
+	}
+
+	labtest.Must(t, late.Start())
+	labtest.Await(t, put)
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "range", "transfer", "4", "--to", "3", "--addr", c.AddrFlag())
+		return err
+	})
+	labtest.Must(t, put())
+}
+
+// The span has ten ranges, and a replica that was down for the deletion must not bring keys back.
+func TestOneCallDropsATableThatSpansRanges(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10})
+	ctx := labtest.Context(t)
+	txns, err := stock.Txn(ctx, c.Addrs(), "")
+	labtest.Must(t, err)
+	defer txns.Close()
+	const rows = 2000
+	labtest.Await(t, func() error {
+		txn, err := txns.Begin()
+		if err != nil {
+			return err
+		}
+		err = errors.Join(txn.Set([]byte("j"), []byte("v")), txn.Set([]byte("l"), []byte("v")))
+		for i := range rows {
+			err = errors.Join(err, txn.Set(fmt.Appendf(nil, "k%08d/%d", i%10, i), []byte("row")))
+		}
+		return errors.Join(err, txn.Commit(ctx))
+	})
+	c.Stores[0].Kill()
+	labtest.Await(t, func() error {
+		_, err := txns.DeleteRange(ctx, []byte("k"), []byte("l"), 4)
+		return err
+	})
+	labtest.Must(t, c.Stores[0].Start())
+	c.Stores[1].Kill()
+
+	var left []string
+	labtest.Await(t, func() error {
+		ts, err := txns.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		left = nil
+		it, err := txns.GetSnapshot(ts).Iter(nil, nil)
+		for ; err == nil && it.Valid(); err = it.Next() {
+			left = append(left, string(it.Key()))
+		}
+		return err
+	})
+	if !slices.Equal(left, []string{"j", "l"}) {
+		t.Errorf("%d keys are left: %.200q", len(left), left[:min(len(left), 10)])
+	}
+}

@@ -1,0 +1,202 @@
+package register
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	pd "github.com/tikv/pd/client"
+	"google.golang.org/grpc"
+
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+const callTimeout = time.Second
+
+// route is a cached way to one replica of a register's range. It is dropped when the replica
+// refuses a request, or fails too many.
+type route struct {
+	node    tikvpb.TikvClient
+	context *kvrpcpb.Context
+	// failuresLeft is how many more calls may go unanswered before the route is dropped.
+	failuresLeft int
+}
+
+// nodes is the connections that the clients share.
+type nodes struct {
+	routes pd.Client
+	dialer port.Dialer
+
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn
+}
+
+// lookUp returns a route to the range's leader or, one time in four, to any replica. That tests
+// that a replica which does not lead refuses the request.
+func (n *nodes) lookUp(ctx context.Context, key []byte, random *rand.Rand) (*route, error) {
+	found, err := n.routes.GetRegion(ctx, key)
+	if err != nil || found == nil || len(found.Meta.GetPeers()) == 0 {
+		return nil, errors.Join(err, errors.New("no route"))
+	}
+	replica := found.Leader
+	if replica.GetStoreId() == 0 || random.IntN(4) == 0 {
+		replica = found.Meta.Peers[random.IntN(len(found.Meta.Peers))]
+	}
+	node, err := n.routes.GetStore(ctx, replica.StoreId)
+	if err != nil || node == nil {
+		return nil, errors.Join(err, errors.New("no such node"))
+	}
+	conn, err := n.dial(node.Address)
+	return &route{
+		node: tikvpb.NewTikvClient(conn),
+		context: &kvrpcpb.Context{
+			RegionId:    found.Meta.Id,
+			RegionEpoch: found.Meta.RegionEpoch,
+			Peer:        replica,
+		},
+	}, err
+}
+
+func (n *nodes) dial(addr string) (*grpc.ClientConn, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if conn := n.conns[addr]; conn != nil {
+		return conn, nil
+	}
+	conn, err := n.dialer.GRPC(addr)
+	if err == nil {
+		n.conns[addr] = conn
+	}
+	return conn, err
+}
+
+func (n *nodes) close() {
+	for _, conn := range n.conns {
+		conn.Close()
+	}
+}
+
+// client sends each operation once, and never retries it. Every second client is sticky: it only
+// reads, and keeps calling a node that has stopped answering. A sticky client is therefore still
+// waiting at a frozen leader when that wakes, which is when a stale read can happen.
+type client struct {
+	nodes  *nodes
+	keys   [][]byte
+	random *rand.Rand
+	sticky bool
+
+	routes []*route // By register, like seen.
+	seen   []value
+	// written is the last value that this client wrote. Clients start at different values and step
+	// by the number of clients, so no two writes have the same value.
+	written value
+}
+
+func newClient(number int, nodes *nodes, keys [][]byte, random *rand.Rand) *client {
+	return &client{
+		nodes: nodes, keys: keys, random: random, sticky: number%2 == 1,
+		routes: make([]*route, len(keys)), seen: make([]value, len(keys)), written: value(number),
+	}
+}
+
+// operate performs a random operation on a random register. The result happened is false if the
+// operation need not be in the history: it was refused, or it was a read that got no answer.
+func (c *client) operate(
+	ctx context.Context, began time.Time,
+) (register int, op operation, happened bool) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	register = c.random.IntN(len(c.keys))
+	if c.routes[register] == nil {
+		route, err := c.nodes.lookUp(ctx, c.keys[register], c.random)
+		if err != nil {
+			return register, op, false
+		}
+		c.routes[register] = route
+		if c.sticky {
+			route.failuresLeft = 3
+		}
+	}
+	route := c.routes[register]
+	if !c.sticky {
+		op.kind = kind(c.random.IntN(int(kinds)))
+	}
+	if op.kind != get {
+		c.written += clients
+		op.write = c.written
+		op.expect = c.seen[register]
+	}
+
+	op.call = time.Since(began)
+	refusal, err := c.send(ctx, route, c.keys[register], &op)
+	op.done = time.Since(began)
+	op.unknown = err != nil
+	if err != nil {
+		route.failuresLeft--
+	}
+	if refusal != nil || route.failuresLeft < 0 {
+		c.routes[register] = nil
+	}
+	if refusal == nil && err == nil {
+		c.seen[register] = op.after()
+	}
+	return register, op, refusal == nil && (err == nil || op.kind != get)
+}
+
+func (c *client) send(
+	ctx context.Context, via *route, key []byte, op *operation,
+) (*errorpb.Error, error) {
+	switch {
+	case op.kind == put:
+		reply, err := via.node.RawPut(ctx, &kvrpcpb.RawPutRequest{
+			Context: via.context,
+			Key:     key,
+			Value:   op.write.bytes(),
+		})
+		return reply.GetRegionError(), err
+	case op.kind == swap:
+		reply, err := via.node.RawCompareAndSwap(ctx, &kvrpcpb.RawCASRequest{
+			Context: via.context, Key: key, Value: op.write.bytes(),
+			PreviousValue: op.expect.bytes(), PreviousNotExist: op.expect == empty,
+		})
+		op.read = parse(reply.GetPreviousValue())
+		return reply.GetRegionError(), err
+	case c.random.IntN(2) == 0:
+		reply, err := via.node.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: via.context, Key: key})
+		op.read = parse(reply.GetValue())
+		return reply.GetRegionError(), err
+	}
+	// Half of the reads are backward scans. Their start key may lie outside the range, so the node
+	// cannot detect a stale route from the key, and must detect it from the epoch.
+	reply, err := via.node.RawScan(ctx, &kvrpcpb.RawScanRequest{
+		Context:  via.context,
+		Reverse:  true,
+		StartKey: append(bytes.Clone(key), 0),
+		EndKey:   key,
+		Limit:    1,
+	})
+	for _, pair := range reply.GetKvs() {
+		op.read = parse(pair.Value)
+	}
+	return reply.GetRegionError(), err
+}
+
+func (v value) bytes() []byte { return strconv.AppendInt(nil, int64(v), 10) }
+
+func parse(stored []byte) value {
+	if len(stored) == 0 {
+		return empty
+	}
+	n, err := strconv.ParseInt(string(stored), 10, 64)
+	if err != nil {
+		return garbled
+	}
+	return value(n)
+}

@@ -1,0 +1,217 @@
+package safety
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/internal/lab/checks/history"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+func startThief(t *testing.T, c *cluster.Cluster, lie hostile.Lie) *hostile.Relay {
+	thief := guest(t, c, trust.Relay, "thief")
+	at, err := c.Listen(thief.Identity)
+	labtest.Must(t, err)
+	target := hostile.Target{
+		Cluster: guestHeader(t, c).ClusterId, Leader: labtest.Leader(t, c).Addr, Members: c.Addrs(),
+	}
+	return hostile.StartRelay(t.Context(), at, thief, target, lie)
+}
+
+// dialOnly returns a client that uses only these addresses, and prefers the first.
+func dialOnly(
+	t *testing.T, c *cluster.Cluster, addrs []string, options ...client.Option,
+) *client.Client {
+	config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS()
+	options = append(options, client.Pinned(), client.WithTLS(config))
+	gateway, err := client.Dial(labtest.Context(t), addrs, options...)
+	labtest.Must(t, err)
+	t.Cleanup(func() { gateway.Close() })
+	return gateway
+}
+
+// awaitPasses waits until the group has its secret, so that a member gives each new client a pass.
+func awaitPasses(t *testing.T, c *cluster.Cluster) {
+	for _, n := range c.Members {
+		labtest.Await(t, func() error {
+			conn, err := c.Dialer().Dial(t.Context(), n.Addr)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			if pass, err := fastlane.FetchPass(conn); len(pass) == 0 {
+				return fmt.Errorf("%s gives no pass: %v", n.Name, err)
+			}
+			return nil
+		})
+	}
+}
+
+// record checks every timestamp that its clients get.
+type record struct {
+	t *testing.T
+	*history.History
+}
+
+func newRecord(t *testing.T) record {
+	r := record{t, history.New(io.Discard)}
+	t.Cleanup(func() {
+		for _, problem := range r.Summary().Problems {
+			t.Error(problem)
+		}
+	})
+	return r
+}
+
+func (r record) take(gateway *client.Client) {
+	call := r.Begin(history.Client{})
+	ts, err := gateway.Timestamp(labtest.Context(r.t))
+	if err != nil {
+		r.t.Errorf("a request failed: %v", err)
+		return
+	}
+	call.Timestamps(uint64(ts), 1)
+}
+
+func TestALyingRelayIsLeftAndReported(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
+	awaitPasses(t, c)
+
+	// As a control, a gateway is left with nothing but a thief that tells the truth.
+	control := dialOnly(t, c, []string{startThief(t, c, hostile.Truth).Addr, c.Relays[0].Addr})
+	c.Relays[0].Kill()
+	newRecord(t).take(control)
+	if control.Stats().Refusals > 0 {
+		t.Fatal("the truth was refused")
+	}
+
+	direct := dialOnly(t, c, c.Addrs())
+	for name, lie := range hostile.Lies {
+		t.Run(name, func(t *testing.T) {
+			thief := startThief(t, c, lie)
+			var first atomic.Pointer[client.Observation]
+			victim := dialOnly(t, c, []string{thief.Addr, c.Members[0].Addr},
+				client.WithObserver(func(o client.Observation) {
+					if o.Frontend == thief.Addr {
+						first.CompareAndSwap(nil, &o)
+					}
+				}))
+			record := newRecord(t)
+			for ctx := labtest.Context(t); first.Load() == nil; time.Sleep(5 * time.Millisecond) {
+				labtest.Must(t, ctx.Err())
+				record.take(victim)
+				record.take(direct)
+			}
+			record.take(direct)
+			record.take(victim)
+			if err := first.Load().Err; !errors.Is(err, client.ErrBadProof) {
+				t.Errorf("the gateway took it, with the error %v", err)
+			}
+		})
+	}
+}
+
+func TestARelayCannotGiveAGatewayItsOwnPass(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	awaitPasses(t, c)
+	thief := startThief(t, c, func(*hostile.Relay, proof.Claim) *fastlane.Reply { return nil })
+	config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS()
+	labtest.Await(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.Dial(ctx, []string{thief.Addr}, client.Pinned(), client.WithTLS(config))
+		if err == nil {
+			t.Fatal("the gateway has a session, and so a key that the thief knows")
+		}
+		if !strings.Contains(err.Error(), "is no member") {
+			return err
+		}
+		return nil
+	})
+}
+
+// More gateways ask at once than fit into a poll, and none of them ever calls a member.
+func TestGatewaysThatReachOnlyARelayGetProvenTimestamps(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1, Faulty: true})
+	relay := []string{c.Relays[0].Addr}
+	var refusals atomic.Pointer[error]
+	observer := client.WithObserver(func(o client.Observation) {
+		if errors.Is(o.Err, client.ErrBadProof) {
+			refusals.Store(&o.Err)
+		}
+	})
+	gateways := []*client.Client{dialOnly(t, c, relay, observer, client.WithoutDatagrams())}
+	for range 2 * proof.MaxClaims {
+		gateways = append(gateways, dialOnly(t, c, relay, observer))
+	}
+	record := newRecord(t)
+	// during makes a fault while every gateway asks, and returns when each has been served after
+	// it.
+	during := func(fault func()) {
+		var made atomic.Bool
+		var asking sync.WaitGroup
+		for _, gateway := range gateways {
+			for range 2 {
+				asking.Go(func() {
+					for !made.Load() && !t.Failed() {
+						record.take(gateway)
+						time.Sleep(10 * time.Millisecond)
+					}
+					record.take(gateway)
+				})
+			}
+		}
+		defer asking.Wait()
+		defer made.Store(true)
+		fault()
+	}
+	during(func() { cluster.Partition(c.Relays, []*cluster.Node{labtest.Leader(t, c)}) })
+	during(c.Heal)
+	leader := labtest.Leader(t, c)
+	during(leader.Kill)
+	survivors := cluster.Except(c.Members, leader)
+	during(func() {
+		survivors[0].Kill()
+		labtest.Await(t, func() error {
+			_, err := labtest.Run(t, "recover", "--yes",
+				"--addr", survivors[1].Addr, "--certs", c.Certs(trust.Admin))
+			return err
+		})
+	})
+	if err := refusals.Load(); err != nil {
+		t.Errorf("an honest relay was accused: %v", *err)
+	}
+}
+
+func TestABackupLacksTheSecretOfThePasses(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	awaitPasses(t, c)
+	file := filepath.Join(t.TempDir(), "backup")
+	_, err := labtest.Run(t, "backup", file,
+		"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+	labtest.Must(t, err)
+	content, err := os.ReadFile(file)
+	labtest.Must(t, err)
+	if strings.Contains(string(content), "proof/") {
+		t.Errorf("the backup is %s", content)
+	}
+}

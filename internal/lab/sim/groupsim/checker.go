@@ -1,0 +1,226 @@
+package groupsim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+const (
+	// maxDrift is how far a timestamp may be ahead of the true time.
+	maxDrift = 5 * time.Second
+	// maxViolations are enough to see what went wrong first.
+	maxViolations = 5
+)
+
+// checker sees all that happens in the world, and checks it against the promises.
+type checker struct {
+	violations []string
+
+	answers    int
+	answeredAt map[string]time.Duration
+	highest    timestamp.Timestamp
+	given      map[timestamp.Timestamp]bool
+
+	// newest is the highest term in which anyone has served, and leaders says who served in each.
+	newest  leadership.Fence
+	cluster uint64
+	formed  uint64
+	leaders map[leadership.Fence]process
+	// log has the state after each index, as the first member to apply it had it. ceiling is the
+	// highest in any of them.
+	log     map[position]summary
+	ceiling timestamp.Timestamp
+	// confirmedIDs is the highest reservation of IDs that a leader has confirmed. Each reservation
+	// uses its own value as its command ID.
+	confirmedIDs uint64
+	members      leadership.Members
+	membersAt    position
+	// margin is how far a recovery or a restore has put time ahead on purpose, at marginAt.
+	// Timestamps then stand still until the clock gets there. The checker allows twice that long.
+	margin, marginAt time.Duration
+}
+
+type process struct {
+	name string
+	life int
+}
+
+type position struct{ generation, index uint64 }
+
+func (p position) before(q position) bool {
+	return p.generation < q.generation || (p.generation == q.generation && p.index < q.index)
+}
+
+type summary struct {
+	term, ids uint64
+	ceiling   timestamp.Timestamp
+}
+
+func newChecker() checker {
+	return checker{
+		answeredAt: map[string]time.Duration{},
+		given:      map[timestamp.Timestamp]bool{},
+		leaders:    map[leadership.Fence]process{},
+		log:        map[position]summary{},
+	}
+}
+
+// request remembers what was true when it was sent.
+type request struct {
+	count   uint32
+	sent    time.Duration
+	highest timestamp.Timestamp
+	newest  leadership.Fence
+}
+
+func (w *World) newRequest() request {
+	return request{
+		count:   1 + w.random.Uint32N(3),
+		sent:    w.now,
+		highest: w.checker.highest,
+		newest:  w.checker.newest,
+	}
+}
+
+// receive checks the timestamps that a client has got.
+func (w *World) receive(
+	frontend string, r request, last timestamp.Timestamp, fence leadership.Fence,
+) {
+	c := &w.checker
+	first := last - timestamp.Timestamp(r.count) + 1
+	if first <= r.highest {
+		w.violatef("P1: frontend %s gave %d after %d had been received", frontend, first, r.highest)
+	}
+	for t := first; t <= last; t++ {
+		if c.given[t] {
+			w.violatef("P1: frontend %s gave %d a second time", frontend, t)
+		}
+		c.given[t] = true
+	}
+	if fence.Compare(r.newest) < 0 {
+		w.violatef("P2: frontend %s answered from term %d after term %d had begun",
+			frontend, fence.Term, r.newest.Term)
+	}
+	if last >= c.ceiling {
+		w.violatef("frontend %s gave %d, above the committed ceiling %d", frontend, last, c.ceiling)
+	}
+	c.highest = max(c.highest, last)
+	if w.Drift() > maxDrift+max(c.margin-(w.now-c.marginAt)/2, 0) {
+		w.violatef("frontend %s gave a timestamp %v ahead of the true time", frontend, w.Drift())
+	}
+	c.answers++
+	c.answeredAt[frontend] = r.sent
+}
+
+// observe checks a member's state after each event: all members agree on each entry, each term has
+// one leader, and a new leader has all that was confirmed.
+func (w *World) observe(m *Member, applied []uint64) {
+	c := &w.checker
+	state := m.node.State()
+	if m.serving.ReplyToPoll(0, 0).From == 0 {
+		return
+	}
+	m.damaged = false
+	if state.IndexTerm == state.RegroupTerm && !m.serving.Leads() {
+		// This is the state that a regrouping starts from. Like the tail of a Raft log, it may
+		// still be replaced, until a leader commits an entry after it. Every later state adds up
+		// this one too.
+		return
+	}
+	outlived := state.Generation == c.newest.Generation && state.RegroupTerm < c.formed
+	if outlived && len(w.displaced) > 0 && !m.serving.Leads() {
+		// A second copy and a member that took no part in a regrouping may still commit an empty
+		// entry under their old voter IDs. That does no harm if they never serve.
+		return
+	}
+	at := position{state.Generation, state.Index}
+	now := summary{state.IndexTerm, state.IDs, state.Ceiling}
+	if before, known := c.log[at]; known && before != now {
+		w.violatef("P7: %s has %+v at index %d, where another had %+v",
+			m.name, now, state.Index, before)
+	}
+	c.log[at] = now
+	c.ceiling = max(c.ceiling, state.Ceiling)
+	if c.membersAt.before(at) {
+		c.members = state.Members
+		c.membersAt = at
+	}
+	for _, commandID := range applied {
+		c.confirmedIDs = max(c.confirmedIDs, commandID)
+	}
+	if !m.serving.Leads() {
+		return
+	}
+	fence := m.serving.Fence()
+	self := process{m.name, m.life}
+	if leader, known := c.leaders[fence]; known && leader != self {
+		w.violatef("P7: %v and %v both lead in term %d", leader, self, fence.Term)
+	}
+	c.leaders[fence] = self
+	c.cluster = state.Cluster
+	if fence.Compare(c.newest) > 0 {
+		w.tracef("%s leads in term %d", m.name, fence.Term)
+		c.formed = state.RegroupTerm
+		c.newest = fence
+		if state.IDs < c.confirmedIDs {
+			w.violatef("P7: %s leads with IDs up to %d, after %d were confirmed",
+				m.name, state.IDs, c.confirmedIDs)
+		}
+	}
+}
+
+// observeExit counts it as a violation if a member of the group stops without a good reason.
+func (w *World) observeExit(m *Member, why error) {
+	if m.isTooOld(why) {
+		return
+	}
+	if m.mislisted && strings.Contains(why.Error(), "peer lists disagree") {
+		return
+	}
+	told := m.dismissed && strings.Contains(why.Error(), "is not a member")
+	if w.isMember(m) && !told {
+		w.violatef("%s stopped: %v", m.name, why)
+	}
+}
+
+// isTooOld says whether a member refuses to run because of a format level that it really lacks:
+// another member must have a release that reads a higher one, or have had one.
+func (m *Member) isTooOld(why error) bool {
+	return m.MaxFormatLevel != 0 && m.MaxFormatLevel < m.world.newestFormatLevel &&
+		strings.Contains(why.Error(), "run the newer version")
+}
+
+func (w *World) isMember(m *Member) bool {
+	_, listed := w.checker.members.Find(m.listed().ID())
+	return listed || w.checker.members == nil
+}
+
+func (w *World) violatef(format string, args ...any) {
+	if len(w.checker.violations) < maxViolations {
+		w.tracef("VIOLATION "+format, args...)
+		w.checker.violations = append(w.checker.violations,
+			fmt.Sprintf("at %v: %s", w.now, fmt.Sprintf(format, args...)))
+	}
+}
+
+// Violations are the first few broken promises.
+func (w *World) Violations() []string { return w.checker.violations }
+
+// Answers counts the requests that have been answered.
+func (w *World) Answers() int { return w.checker.answers }
+
+// Drift is how far the highest timestamp is ahead of the true time.
+func (w *World) Drift() time.Duration {
+	return time.Duration(w.checker.highest.Millis()-epochMillis)*time.Millisecond - w.now
+}
+
+// Serves waits until the relay has answered a request sent from now on, and reports whether it did
+// within the limit.
+func (w *World) Serves(limit time.Duration) bool {
+	start := w.now
+	return w.RunUntil(limit, func() bool { return w.checker.answeredAt[w.relay.name] > start })
+}

@@ -1,0 +1,138 @@
+package groupsim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestEachMissingSafeguardIsCaught(t *testing.T) {
+	const leadership = "internal/consensus/leadership/"
+	noLease := []mutant.Edit{{
+		File: leadership + "quorumcheck.go",
+		Old:  "now < s.leaseEnd",
+		New:  "true",
+	}}
+	noQuorumCheck := []mutant.Edit{{
+		File: leadership + "quorumcheck.go",
+		Old:  "supporters >= majorityOf(voters)",
+		New:  "supporters >= 0",
+	}}
+	for name, c := range map[string]struct {
+		edits    []mutant.Edit
+		by, says string
+	}{
+		"starting below the old ceiling": {
+			[]mutant.Edit{{
+				File: leadership + "leader.go",
+				Old:  "oracle.New(before.Ceiling,",
+				New:  "oracle.New(0*before.Ceiling,",
+			}},
+			"TestStorms",
+			"P1",
+		},
+		"serving above the durable ceiling": {
+			[]mutant.Edit{{
+				File: leadership + "leader.go",
+				Old:  "		n.proposeCeiling(ceiling)\n",
+				New:  "n.proposeCeiling(ceiling); n.leading.oracle.Raise(ceiling)\n",
+			}},
+			"TestSlowOrHungFollowerDisks",
+			"above the committed ceiling",
+		},
+		"skipping the lease": {noLease, "TestALeaderWhoseDiskHangsLosesItsLease",
+			"a frontend answers"},
+		"skipping the quorum check":             {noQuorumCheck, "TestALeaderThatWakes", "P1"},
+		"skipping the quorum check, in a storm": {noQuorumCheck, "TestStorms", "P"},
+		"prefetching in a frontend": {
+			[]mutant.Edit{
+				{
+					File: "client/batch/queue.go",
+					Old:  "	next.to = q.unsent\n",
+					New:  "next.to = q.unsent; next.Count += 100\n",
+				},
+				{
+					File: "client/batch/queue.go",
+					Old:  "q.head); position < sent.to;",
+					New:  "q.head); position < q.tail && next+3 <= last;",
+				},
+			},
+			"TestStorms", "P1",
+		},
+		"voting with an old disk": {
+			[]mutant.Edit{{
+				File: leadership + "rejoin.go",
+				Old:  "case !hasMarker:\n\t\treturn Unverified",
+				New:  "case !hasMarker && l.Voter != 0:\n\t\treturn Verified",
+			}},
+			"TestStorms",
+			"P",
+		},
+		"ignoring the rollback marker": {
+			[]mutant.Edit{{
+				File: leadership + "rejoin.go",
+				Old:  "case marker != l.Stamp && marker != l.PreviousStamp:",
+				New:  "case false:",
+			}},
+			"TestAnOldDiskDoesNotElect",
+			"a frontend answers",
+		},
+		"giving a name to two machines, and checking quorums by name": {
+			[]mutant.Edit{
+				{
+					File: leadership + "membership.go",
+					Old:  "used && old != addr",
+					New:  "used && false",
+				},
+				{
+					File: leadership + "peerlist.go",
+					Old:  "known && addr != m.Addr",
+					New:  "known && addr == \"\"",
+				},
+				{
+					File: leadership + "quorumcheck.go",
+					Old:  "From:    n.hardState.Voter,",
+					New:  "From: n.id,",
+				},
+				{
+					File: leadership + "quorumcheck.go",
+					Old:  "Voters[0] = n.hardState.Voter",
+					New:  "Voters[0] = n.id",
+				},
+				{
+					File: leadership + "quorumcheck.go",
+					Old:  "Len()] = m.Voter",
+					New:  "Len()] = m.ID()",
+				},
+			},
+			"TestARemovedMemberCannotAnswerPolls", "P1",
+		},
+		"counting a restored disk as evidence": {
+			[]mutant.Edit{{
+				File: leadership + "regroup.go",
+				Old:  " && e.last.Generation == other.last.Generation",
+				New:  "",
+			}},
+			"TestARestoredDiskIsNoEvidence",
+			"a frontend answers",
+		},
+		"admitting with any state": {
+			[]mutant.Edit{{
+				File: leadership + "rejoin.go",
+				Old:  "listed && m.Voter == voter && !m.Returning",
+				New:  "listed && m.Name != \"\"",
+			}},
+			"TestADeposedLeaderAdmitsNobody",
+			"caught up to the past",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			output := mutant.Caught(t, "./internal/lab/sim/groupsim", c.by, c.edits...)
+			if !strings.Contains(output, c.says) {
+				t.Errorf("it fails, but not with %q:\n%s", c.says, output)
+			}
+		})
+	}
+}

@@ -1,0 +1,141 @@
+package groupsim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
+)
+
+// This file stands in for `meridian recover` in package admin, and for `meridian restore`. The
+// decisions are those of the shipped package recovery, and rest only on the survey's answers.
+
+const (
+	recoveryMargin   = 10 * time.Second
+	promiseTimeout   = 15 * time.Second
+	promisePollEvery = 50 * time.Millisecond
+)
+
+// newSurvey has three storage nodes that were never written to. They know the last leader's fence
+// and have right wall clocks, and so give the lowest floors that a plan can have.
+func (w *World) newSurvey() recovery.Survey {
+	survey := recovery.Survey{
+		Members: map[string]*leadership.RecoveryInfo{},
+		Nodes:   map[string]*pdext.RecoveryInfo{},
+		Nonce:   w.random.Uint64(),
+	}
+	for _, addr := range []string{"x:1", "y:1", "z:1"} {
+		survey.Nodes[addr] = &pdext.RecoveryInfo{
+			Cluster:    w.checker.cluster,
+			Fence:      w.checker.newest,
+			WallMillis: epochMillis + w.now.Milliseconds(),
+		}
+	}
+	return survey
+}
+
+// survey asks each member at a moment of its own, as the real one does. It skips those that gave no
+// earlier answer. It ends without a result if the asking process does.
+func (w *World) survey(asker *Member, earlier recovery.Survey, then func(recovery.Survey)) {
+	survey := w.newSurvey()
+	span := 4*w.Latency + w.upTo(10*time.Millisecond)
+	for _, m := range w.Members {
+		addr := m.listed().Addr
+		survey.Members[addr] = nil
+		if earlier.Members != nil && earlier.Members[addr] == nil {
+			continue
+		}
+		asker.after(w.upTo(span), func() {
+			if w.cuts[[2]*host{&asker.host, &m.host}] || w.cuts[[2]*host{&m.host, &asker.host}] {
+				return
+			}
+			m.Do(func(n *leadership.Node, t leadership.Time) {
+				survey.Members[addr] = new(n.RecoveryInfo(t))
+			})
+		})
+	}
+	asker.after(span+2*time.Millisecond, func() { then(survey) })
+}
+
+// recoveryRun is one run of `meridian recover`.
+type recoveryRun struct {
+	asked *Member
+	// onPromise, if set, is called when the asked member has promised the plan's generation.
+	onPromise func(recovery.Survey, recovery.Plan)
+	// onEnd, if set, is called with the outcome, unless the asked member's process ends first.
+	onEnd func(error)
+}
+
+func (r recoveryRun) begin() {
+	w := r.asked.world
+	w.tracef("recover at %s", r.asked.name)
+	w.survey(r.asked, recovery.Survey{}, r.promise)
+}
+
+func (r recoveryRun) promise(survey recovery.Survey) {
+	self := r.asked.listed()
+	plan, err := survey.Recovery()
+	listed, _ := plan.State.Members.Find(self.ID())
+	if err == nil && (survey.Members[self.Addr] == nil || listed.Addr != self.Addr) {
+		err = errors.New("the asked member is not one of the group")
+	}
+	if err != nil {
+		r.end(err)
+		return
+	}
+	surveyed := survey.Members[self.Addr].Status.Generation
+	r.asked.Do(func(n *leadership.Node, t leadership.Time) {
+		err = n.Promise(t, plan.Cluster, surveyed, plan.Generation, survey.Survivors(plan.Cluster))
+	})
+	if err != nil {
+		r.end(err)
+		return
+	}
+	w := r.asked.world
+	w.tracef("%s promises generation %d", r.asked.name, plan.Generation)
+	w.checker.margin = recoveryMargin
+	w.checker.marginAt = w.now
+	if r.onPromise != nil {
+		r.onPromise(survey, plan)
+	}
+	r.awaitPromises(survey, plan, w.now+promiseTimeout)
+}
+
+func (r recoveryRun) awaitPromises(survey recovery.Survey, first recovery.Plan, end time.Duration) {
+	w := r.asked.world
+	w.survey(r.asked, survey, func(again recovery.Survey) {
+		plan, err := again.Promised(survey, first.Cluster, first.Generation)
+		if errors.Is(err, recovery.ErrNotPromised) && w.now < end {
+			r.asked.after(promisePollEvery, func() { r.awaitPromises(survey, first, end) })
+			return
+		}
+		if err == nil {
+			r.asked.Do(func(n *leadership.Node, t leadership.Time) {
+				err = n.Recover(t, plan.State, plan.Term)
+			})
+		}
+		r.end(err)
+	})
+}
+
+func (r recoveryRun) end(err error) {
+	r.asked.world.tracef("recover at %s ends: %v", r.asked.name, err)
+	if r.onEnd != nil {
+		r.onEnd(err)
+	}
+}
+
+// restore writes a backup to a stopped member's disk, while no member of the cluster runs.
+func (w *World) restore(m *Member, backup leadership.State) {
+	plan, err := w.newSurvey().Restoration(backup, m.peers, m.time().WallMillis)
+	if err != nil {
+		w.violatef("restore on %s is refused: %v", m.name, err)
+		return
+	}
+	w.tracef("restore generation %d on %s", plan.Generation, m.name)
+	w.checker.margin = recoveryMargin
+	w.checker.marginAt = w.now
+	m.PutBackDisk(leadership.Founding(plan.State))
+}

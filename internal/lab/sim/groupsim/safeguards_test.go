@@ -1,0 +1,189 @@
+package groupsim
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+// safeguard is one rule of rejoining, regrouping or recovery, and the test that fails without it.
+// In the replacement, SAME is the old text, and OFF is true only in the run for this safeguard.
+type safeguard struct {
+	name, caughtBy   string
+	file, old, after string
+}
+
+const (
+	byStorms = "TestHardStorms"
+
+	regroupGo    = "leadership/regroup.go"
+	rejoinGo     = "leadership/rejoin.go"
+	generationGo = "leadership/generation.go"
+	membershipGo = "leadership/membership.go"
+	promiseGo    = "recovery/promise.go"
+)
+
+var safeguards = []safeguard{
+	{"not-highest-term", "TestRegroupingsThatOnlyOneMember", regroupGo,
+		"state.IndexTerm = max(state.IndexTerm, e.Log.Term)", "if !OFF { SAME }"},
+	{"vote-before-disk", byStorms, "leadership/raft.go",
+		"n.deliverAfterWrite([]*pb.Message{m})",
+		"if OFF { n.deliver([]*pb.Message{m}) } else { SAME }"},
+	{"keep-old-evidence", "TestALogThatAnEarlierProcess", "leadership/peer.go",
+		"delete(n.rejoin.evidence, p.ID())", "if !OFF { SAME }"},
+	{"keep-held-replies", "TestRepliesThatWaitedForADisk", "leadership/peer.go",
+		"ID(m.GetTo()) == before.Voter", "SAME && !OFF"},
+	{"any-incarnation", "TestAProcessAnswersNoMessage", "leadership/peer.go",
+		"answersUs := m.ToIncarnation == n.incarnation", "SAME || (OFF && m.ToIncarnation != 0)"},
+	{"only-committed-voters", "TestAVoterWhosePromotion", regroupGo,
+		"best := n.bestEvidence()\n",
+		"SAME if OFF { best.last.Members = best.committed.Members }\n"},
+	{"open-before-applied", byStorms, "leadership/leader.go",
+		"n.state.IndexTerm != r.term", "(SAME && !OFF)"},
+
+	{"term-not-stored", "TestRegroupingsThatOnlyOneMember", regroupGo,
+		"n.hardState.Term = max(n.hardState.Term, proposal.Term)", "if !OFF { SAME }"},
+	{"term-not-awaited", "TestRegroupingsThatOnlyOneMember", regroupGo,
+		"len(stored) >= majorityOf(len(voters))", "(SAME || OFF)"},
+	{"term-before-regrouping", "TestVoterIDsThatOutlive", "leadership/state.go",
+		"func (p Position) compare(q Position) int {",
+		"SAME if OFF { q.RegroupTerm = p.RegroupTerm }"},
+	{"lone-voter-regroups", "TestLearnersCannotVerify", regroupGo,
+		"best.fewestVoters() > 1", "SAME || OFF"},
+	{"learners-not-asked", "TestADiskFromJustAfter", regroupGo,
+		"2*majorityOf(best.fewestVoters()) < size", "SAME && !OFF"},
+	{"peers-not-asked", "TestADiskFromBeforeTheGroupGrew", regroupGo,
+		"everyone = everyone.union(e.Peers)", "if !OFF { SAME }"},
+	{"marker-from-before-the-id", "TestAMarkerDoesNotVerify", rejoinGo,
+		"marker != l.Stamp && l.NewVoter", "SAME && !OFF"},
+	{"marker-two-behind", "TestCrashesBeforeTheMarkerMoves", rejoinGo,
+		"l.Stamp = marker\n", "if !OFF { SAME }\n"},
+	{"propose-behind-a-change", "TestNothingIsCommittedBehind", "leadership/leader.go",
+		"if n.changingMembers() ||", "if (n.changingMembers() && !OFF) ||"},
+	{"promotion-carried-over", "TestARegroupingDoesNotComplete", regroupGo,
+		"!m.Learner && before.Learner", "SAME && !OFF"},
+	{"participants-not-asked", "TestARegroupingThatWasAbandoned", regroupGo,
+		"best.last.IndexTerm == best.last.RegroupTerm", "SAME && !OFF"},
+
+	{"accept-twice", "TestAFreshVoterID", regroupGo,
+		"if r.accepted != nil || self", "if (r.accepted != nil && !OFF) || self"},
+	{"accept-before-resigning", byStorms, regroupGo,
+		"n.voterID() || n.writes.last() != nil", "n.voterID() || (n.writes.last() != nil && !OFF)"},
+	{"not-unanimous", byStorms, regroupGo,
+		"if unanimous &&", "if (unanimous || OFF) &&"},
+	{"never-resign", byStorms, rejoinGo,
+		"askedToResign := m.Resign", "SAME && !OFF"},
+	{"removed-never-asks", "TestAGroupComesBackIfAMemberReboots", regroupGo,
+		"ownTurn || first < 0", "ownTurn || (first < 0 && !OFF)"},
+	{"elect-by-the-best-log", "TestAGroupComesBackIfOnlyARebooted", regroupGo,
+		"slices.ContainsFunc(verified, n.canWin)", "(SAME || OFF)"},
+	{"elect-with-a-shorter-log", "TestAGroupComesBackIfTheMemberThatKnows", regroupGo,
+		"e.Log.end().compare(own.Log.end()) > 0", "SAME && !OFF"},
+	{"lists-always-compared", "TestEmptyMembersWithDifferentListsRegroup", "leadership/peer.go",
+		"!n.knowsOfCluster()", "(SAME || (OFF && n.state.Cluster == 0))"},
+	{"lists-never-compared", "TestEmptyMembersWithDifferentListsFound", "leadership/peer.go",
+		"m.List != n.list", "SAME && !OFF"},
+	{"never-superseded", byStorms, rejoinGo,
+		"m.Superseded == n.hardState.Voter", "(SAME && !OFF)"},
+	{"superseded-by-the-past", byStorms, rejoinGo,
+		"n.state.position().compare(p.last.Applied) <= 0", "SAME && !OFF"},
+	{"outdated-admission", "TestAnAcceptorIgnores", rejoinGo,
+		"state.RegroupTerm < accepted.Term", "SAME && !OFF"},
+	{"admit-while-returning", byStorms, rejoinGo,
+		"!m.Returning", "(SAME || OFF)"},
+	{"copy-takes-the-place", "TestACopyThatCanOnly", "leadership/peer.go",
+		"(!answersUs || m.Echo < p.since)", "SAME && !OFF"},
+	{"lost-majority-regroups", "TestAMajorityWithoutState", regroupGo,
+		"len(lost) < majorityOf(len(voters))", "SAME || OFF"},
+	{"demote-in-five", "TestAGroupOfFiveDemotes", membershipGo,
+		"len(n.state.Members.Voters()) != 3 || len(n.state.Members) > 4", "((SAME) && !OFF)"},
+	{"demote-on-one-word", "TestAMemberThatOnlyTheLeader", membershipGo,
+		"slices.Contains(p.last.Unheard, silent.ID())", "SAME || OFF"},
+	{"believe-a-jump", "TestOneMonotonicClockJumps", "leadership/node.go",
+		"n.clock.Skip(pause)", "if !OFF { SAME }"},
+
+	{"found-without-the-others", "TestInitWritesNothing", "leadership/founding.go",
+		"len(silent) > 0", "SAME && !OFF"},
+	{"founding-not-copied", byStorms, "leadership/founding.go",
+		"return !slices.ContainsFunc(members, lacks)", "SAME || OFF"},
+	{"evidence-before-disk", "TestAFoundingSurvives", rejoinGo,
+		"n.rejoin == nil || !n.rejoin.adopting", "SAME || OFF"},
+	{"rival-founding-founded", "TestAFoundingThatLost", regroupGo,
+		"if r.own.founded() ||", "SAME (OFF && !r.own.Empty()) ||"},
+
+	{"finalize-without-learners", "TestFinalizingWaits", "leadership/format.go",
+		"if reads[m.Name] < newest {", "if reads[m.Name] < newest && !(OFF && m.Learner) {"},
+	{"finalize-without-the-silent", "TestFinalizingWaits", "leadership/format.go",
+		"case !n.up(p):", "case p == nil || (!n.up(p) && !OFF):"},
+	{"start-on-a-newer-log", "TestARollbackThatRaces", "leadership/node.go",
+		"CheckFormat(config.MaxFormatLevel); err != nil", "SAME && !OFF"},
+	{"store-a-newer-entry", "TestARollbackThatRaces", "leadership/format.go",
+		"m.Raft.GetType() == pb.MsgApp", "SAME && !OFF"},
+	{"adopt-a-newer-log", "TestARollbackThatRaces", "leadership/peer.go",
+		"m.checkFormat(n.config.MaxFormatLevel); err != nil", "SAME && !(OFF && n.rejoin != nil)"},
+
+	{"promises-not-awaited", "TestOfTwoRecoveries", promiseGo,
+		"case !survives(was, cluster)", "SAME || OFF"},
+	{"promise-not-durable", "TestAPromiseOutlasts", promiseGo,
+		"!is.Stored", "(SAME && !OFF)"},
+	{"empty-need-not-promise", "TestEmptyMembersThatRecover", promiseGo,
+		"m.Status.Cluster == 0", "(SAME && !OFF)"},
+	{"promise-not-stored", "TestAPromiseOutlasts", generationGo,
+		"n.hardState.Promised = later", "if !OFF { SAME }"},
+	{"promise-after-another", "TestAMemberThatHasPromised", generationGo,
+		"n.state.Generation != surveyed", "(SAME && !OFF)"},
+	{"recover-when-overtaken", "TestAMemberThatHasPromised", generationGo,
+		"r == nil || !r.recovering || r.adopting || s.Generation != n.state.Generation",
+		"r == nil || r.adopting || ((!r.recovering || s.Generation != n.state.Generation) " +
+			"&& !OFF)"},
+	{"same-generation-twice", byStorms, promiseGo,
+		"second := max(", "if OFF { nonce = 0 }; SAME"},
+	{"rival-leads-on", "TestAnOnlyVoterStops", generationGo,
+		"n.rejoin != nil || len(voters) != 1", "OFF || SAME"},
+	{"alive-by-an-old-list", "TestAnOldListOfVoters", "recovery/plan.go",
+		"leadership.CompareLogs(voter.Log, m.Log) > 0", "(SAME && !OFF)"},
+	{"id-floor-adds-up", byStorms, "recovery/plan.go",
+		"known < byTime", "SAME && !OFF"},
+}
+
+// Building is most of the cost of a mutant, so all of these share one build.
+func TestEachMissingRuleIsCaught(t *testing.T) {
+	edits := []mutant.Edit{{
+		File: "internal/consensus/leadership/doc.go",
+		Old:  "\npackage leadership",
+		New:  "\npackage leadership\nimport \"os\"\nvar Without = os.Getenv(\"WITHOUT\")",
+	}}
+	for _, s := range safeguards {
+		off := fmt.Sprintf("(Without == %q)", s.name)
+		if !strings.HasPrefix(s.file, "leadership/") {
+			off = fmt.Sprintf("(leadership.Without == %q)", s.name)
+		}
+		after := strings.NewReplacer("OFF", off, "SAME", s.old).Replace(s.after)
+		edits = append(edits, mutant.Edit{
+			File: "internal/consensus/" + s.file,
+			Old:  s.old,
+			New:  after,
+		})
+	}
+	binary := mutant.TestBinary(t, "./internal/lab/sim/groupsim", edits...)
+	complaint := regexp.MustCompile(`_test.go:\d+: (.*)`)
+	for _, s := range safeguards {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			args := []string{"-test.run", s.caughtBy, "-failed-seeds=1"}
+			run := exec.CommandContext(t.Context(), binary, args...)
+			run.Env = append(os.Environ(), "WITHOUT="+s.name, "GOMAXPROCS=1")
+			output, _ := run.CombinedOutput()
+			found := complaint.FindSubmatch(output)
+			if found == nil || strings.Contains(string(found[1]), "in no seed") {
+				t.Fatalf("%s does not catch it:\n%s", s.caughtBy, output)
+			}
+			t.Logf("%s", found[1])
+		})
+	}
+}

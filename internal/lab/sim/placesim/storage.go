@@ -1,0 +1,295 @@
+package placesim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// This file has what the storage nodes do: they carry out steps, elect leaders, and send copies.
+
+const (
+	// noticeAfter is how long a range's leader takes to report a replica as down. It is also the
+	// longest that an election takes.
+	noticeAfter = 3 * time.Second
+	// measureFor is how long a range's leader takes to notice a load.
+	measureFor = 5 * time.Second
+)
+
+// applyStep carries out a step from the coordinator of this term, as a storage node would. It
+// ignores a step that is for another leader or epoch, or whose term is behind the node's fence, and
+// it refuses one that the range has no majority for.
+func (w *World) applyStep(step planner.Step, term uint64) {
+	r := w.ranges[step.Range-1]
+	if r == nil || r.leader == nil || r.leader.ID != step.Leader || r.leader.link.fence > term ||
+		r.epoch != step.Epoch {
+		return
+	}
+	if step.Kind == planner.AddLearner && r.bytes-r.grownBytes > step.MaxBytes {
+		w.sendReport(r)
+		return
+	}
+	after, changes := w.replicasAfter(r, step)
+	if !hasMajority(r.replicas, replica.healthy) || !hasMajority(after, replica.healthy) {
+		w.report.RefusedByNodes++
+		return
+	}
+	if changes {
+		w.noteMove(r, step)
+		w.change(r, func() {
+			r.replicas = after
+			r.epoch.ConfVer++
+		})
+	}
+	switch step.Kind {
+	case planner.AddLearner:
+		w.beginCopy(r, w.nodes[step.Node-1], step.BytesPerS, term)
+	case planner.Transfer:
+		if to := r.on(w.nodes[step.Node-1]); to != nil && to.healthy() && to.node != r.leader {
+			w.noteMove(r, step)
+			w.setLeader(r, to.node)
+		}
+	case planner.Split:
+		w.noteMove(r, step)
+		w.split(r, step.Key)
+	case planner.Merge:
+		w.merge(r, step)
+	}
+}
+
+// replicasAfter returns a range's replicas as a step would leave them, and whether that is a
+// change.
+func (w *World) replicasAfter(r *keyRange, step planner.Step) (_ []replica, changes bool) {
+	i := slices.IndexFunc(r.replicas, func(r replica) bool { return r.node.ID == step.Node })
+	after := slices.Clone(r.replicas)
+	switch {
+	case step.Kind == planner.AddLearner && i < 0:
+		return append(after, replica{node: w.nodes[step.Node-1], learner: true, behind: true}), true
+	case step.Kind == planner.Promote && i >= 0 && after[i].learner:
+		after[i].learner = false
+		return slices.DeleteFunc(after, func(r replica) bool {
+			return r.node.ID == step.Replaces
+		}), true
+	case step.Kind == planner.Remove && i >= 0 && after[i].node != r.leader:
+		return slices.Delete(after, i, i+1), true
+	}
+	return after, false
+}
+
+// change edits a range, keeps its nodes' sums right, and reports it.
+func (w *World) change(r *keyRange, edit func()) {
+	r.addToTotals(-1)
+	edit()
+	r.addToTotals(+1)
+	w.sendReport(r)
+}
+
+func (w *World) setLeader(r *keyRange, n *node) {
+	w.remeasure(r)
+	w.change(r, func() {
+		r.leader = n
+		r.term++
+	})
+}
+
+// remeasure has a range report no load until its leader has had time to measure it.
+func (w *World) remeasure(r *keyRange) {
+	if r.reads+r.writes+r.writeBytesPerS > 0 {
+		r.measuredAt = w.now + measureFor
+		w.after(measureFor, func() { w.sendReport(r) })
+	}
+}
+
+// split divides a range at key, or in the middle if key is nil. Each half gets 40% to 60% of the
+// load, unless all of that is on one key.
+func (w *World) split(r *keyRange, key []byte) {
+	if r.end-r.start < 2 {
+		return
+	}
+	right := *r
+	share := 0.4 + 0.2*w.random.Float64()
+	right.id = rangemap.RangeID(len(w.ranges) + 1)
+	right.start = r.start + (r.end-r.start)/2
+	right.replicas = slices.Clone(r.replicas)
+	if key != nil {
+		right.start = binary.BigEndian.Uint64(key)
+	}
+	right.epoch.Version = r.epoch.Version + 1
+	right.freshIn = 0
+	right.oneKey = false
+	right.bytes = r.bytes / 2
+	right.reads = int64(share * float64(r.reads))
+	right.writes = int64(share * float64(r.writes))
+	if r.oneKey {
+		right.reads = 0
+		right.writes = 0
+	}
+	w.ranges = append(w.ranges, &right)
+	right.grownBytes = r.grownBytes / 2
+	r.grownBytes -= right.grownBytes
+	if i := slices.Index(w.written, r); i >= 0 && r.writtenAnywhere {
+		right.writeBytesPerS /= 2
+		r.writeBytesPerS -= right.writeBytesPerS
+		w.written = append(w.written, &right)
+	} else if i >= 0 {
+		r.writeBytesPerS = 0 // Appends all go to the right half.
+		w.written[i] = &right
+	}
+	w.remeasure(r)
+	w.remeasure(&right)
+	w.change(r, func() {
+		r.end = right.start
+		r.epoch = right.epoch
+		r.bytes -= right.bytes
+		r.reads -= right.reads
+		r.writes -= right.writes
+	})
+	right.addToTotals(+1)
+	w.sendReport(&right)
+}
+
+func (w *World) merge(r *keyRange, step planner.Step) {
+	into := w.ranges[step.Into-1]
+	if into == nil || into.leader == nil {
+		return
+	}
+	adjacent := into.start == r.end || into.end == r.start
+	sameNodes := len(into.replicas) == len(r.replicas) &&
+		!slices.ContainsFunc(r.replicas, func(r replica) bool { return into.on(r.node) == nil })
+	if !adjacent || !sameNodes {
+		return
+	}
+	w.noteMove(r, step)
+	r.addToTotals(-1)
+	w.ranges[r.id-1] = nil
+	w.change(into, func() {
+		into.start = min(into.start, r.start)
+		into.end = max(into.end, r.end)
+		into.epoch.Version = max(into.epoch.Version, r.epoch.Version) + 1
+		into.bytes += r.bytes
+		into.reads += r.reads
+		into.writes += r.writes
+	})
+}
+
+// disturb has every range on some nodes react to their death or return.
+func (w *World) disturb(nodes []*node) {
+	affected := map[*node]bool{}
+	for _, n := range nodes {
+		affected[n] = true
+	}
+	for _, r := range w.ranges {
+		if r != nil &&
+			slices.ContainsFunc(r.replicas, func(r replica) bool { return affected[r.node] }) {
+			w.electAndReport(r)
+		}
+	}
+}
+
+// electAndReport has a range react to a change in its replicas' health. It loses its leader if that
+// has failed or has no majority, elects one if it can, and reports once it has noticed.
+func (w *World) electAndReport(r *keyRange) {
+	if r.leader != nil && (!r.on(r.leader).healthy() || !hasMajority(r.replicas, replica.healthy)) {
+		w.change(r, func() { r.leader = nil })
+	}
+	w.after(noticeAfter, func() { w.sendReport(r) })
+	w.after(w.randomUpTo(noticeAfter), func() {
+		if r.leader == nil && w.ranges[r.id-1] != nil && hasMajority(r.replicas, replica.healthy) {
+			voters := slices.DeleteFunc(slices.Clone(r.replicas), func(r replica) bool {
+				return r.learner || !r.healthy()
+			})
+			w.setLeader(r, voters[w.random.IntN(len(voters))].node)
+		}
+	})
+}
+
+// A copying is a range's data on its way from the leader to a learner. If the leader changes, the
+// copy stops, and starts again once the new leader has been told a rate.
+type copying struct {
+	r                         *keyRange
+	from, to                  *node
+	bytes, left               int64
+	limitBytesPerS, bytesPerS int64
+	// firstBytesPerS is the limit that the copy began with. lentIn is the term of the coordinator
+	// that last changed the limit. When the sender loses that coordinator, a higher limit falls
+	// back to the first.
+	firstBytesPerS int64
+	lentIn         uint64
+	// backlog is what has been written to the range since the copy began.
+	backlog int64
+}
+
+// A flow sums the copies that cross a node, a rack or the cluster in one direction.
+type flow struct {
+	copies           int
+	bytes, bytesPerS int64
+}
+
+// beginCopy starts a copy to a learner that is behind, or changes the rate of the one that is
+// running.
+func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
+	if !r.on(to).behind {
+		return
+	}
+	for _, c := range w.copies {
+		if c.r == r && c.to == to && c.from == r.leader {
+			c.limitBytesPerS = bytesPerS
+			c.lentIn = r.leader.link.fence
+			return
+		}
+	}
+	if to.link.fence > term {
+		// The target has already told a later coordinator how many copies it is receiving, so it
+		// accepts no more on an earlier one's orders.
+		return
+	}
+	w.copies = append(w.copies, &copying{
+		r: r, from: r.leader, to: to, bytes: r.bytes, left: r.bytes,
+		limitBytesPerS: bytesPerS, firstBytesPerS: bytesPerS,
+	})
+	for _, f := range w.flowsOf(w.copies[len(w.copies)-1]) {
+		f.copies++
+		f.bytes += r.bytes
+	}
+}
+
+func (w *World) flowsOf(c *copying) [5]*flow {
+	return [...]*flow{&c.from.out, &c.to.in, &c.from.rack.out, &c.to.rack.in, &w.cluster}
+}
+
+// advanceCopies runs the copies for one tick. Each runs at its limit, or at its equal share of the
+// slower of its two links if that is less.
+func (w *World) advanceCopies() {
+	w.copies = slices.DeleteFunc(w.copies, func(c *copying) bool {
+		learner := c.r.on(c.to)
+		w.followWrites(c)
+		over := c.left <= 0 || learner == nil || c.r.leader != c.from || c.to.dead
+		var rate int64
+		if !over && !c.to.stalled {
+			rate = min(w.linkBytesPerS(c.from)/int64(c.from.out.copies),
+				w.linkBytesPerS(c.to)/int64(c.to.in.copies))
+			if c.limitBytesPerS > 0 {
+				rate = min(rate, c.limitBytesPerS)
+			}
+		}
+		for _, f := range w.flowsOf(c) {
+			f.bytesPerS += rate - c.bytesPerS
+			if over {
+				f.copies--
+				f.bytes -= c.bytes
+			}
+		}
+		if c.left <= 0 && learner != nil {
+			w.change(c.r, func() { learner.behind = false })
+		}
+		moved := min(c.left, rate/int64(time.Second/tick))
+		c.bytesPerS = rate
+		c.left -= moved
+		w.report.CopiedBytes += moved
+		return over
+	})
+	w.judgeBudgets()
+}

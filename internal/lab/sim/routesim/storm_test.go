@@ -1,0 +1,106 @@
+package routesim
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+const stepsPerSeed = 1000
+
+var seeds = flag.Uint64("seeds", 400, "how many seeds the storm runs")
+
+func TestStormGivesOutNoOlderRoute(t *testing.T) {
+	t.Parallel()
+	reached := map[string]int{}
+	for seed := range *seeds {
+		w := newWorld(seed, reached)
+		for range stepsPerSeed {
+			w.step()
+		}
+		w.settle()
+		if w.failure != nil {
+			t.Fatalf("seed %d: %v", seed, w.failure)
+		}
+	}
+	for _, state := range []string{
+		"a restart on a full disk",
+		"a restart on an old or cloned disk",
+		"a restart on a torn or lost file",
+		"a recovery from an old log",
+		"a refusal by a leader that is not up to date",
+		"an answer by a leader that is not up to date",
+		"an answer from what was synced",
+		"a page from before a purge",
+		"a leader that dies between committing a purge and applying it",
+	} {
+		t.Logf("%7d times: %s", reached[state], state)
+		if reached[state] == 0 {
+			t.Errorf("no seed reached %s", state)
+		}
+	}
+}
+
+func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
+	t.Parallel()
+	const (
+		copies     = "routesync/copy.go"
+		terms      = "routesync/term.go"
+		tombstones = "rangemap/tombstone.go"
+	)
+	for name, edit := range map[string]mutant.Edit{
+		"any page covers":  {File: copies, Old: "if head.Last {", New: "if true {"},
+		"any stamp covers": {File: copies, Old: " && have.Stamp >= p.Stamp", New: ""},
+		"cursors outlive a start": {
+			File: copies, Old: "from.Incarnation != c.incarnation ||", New: "",
+		},
+		"cursors outlive a purge": {
+			File: copies,
+			Old:  "|| from.Purges != c.purge.Number",
+			New:  "",
+		},
+		"purged routes return":       {File: copies, Old: "return head, ErrBeforePurge", New: ""},
+		"a missed purge is ignored":  {File: copies, Old: "c.Map.Forget(nil, nil)", New: ""},
+		"the log's purge is ignored": {File: terms, Old: "c.Apply(purge)", New: ""},
+		"no watermark is awaited": {
+			File: terms, Old: "return stamp == 0 ||", New: "return true ||",
+		},
+		"a recovery loses none": {
+			File: terms, Old: "|| recovered}", New: "|| (recovered && false)}",
+		},
+		"a loss is not passed on": {File: terms, Old: ", Lost: t.lost}", New: "}"},
+		"a lack is not passed on": {File: terms, Old: "{own}, t.lacking...)", New: "{}, own)"},
+		"gaps count as reported": {
+			File: terms, Old: "t.copy.Map.AllFresh()",
+			New: "t.copy.Map.FreshLen() == t.copy.Map.Len()",
+		},
+		"floors are not synced": {
+			File: tombstones, Old: "t.tile(p).floor = version", New: "continue",
+		},
+		"IDs are not synced": {
+			File: tombstones, Old: "m.evicted.add(r.ID, r.Epoch)", New: "return",
+		},
+		"any version skips a run": {
+			File: "routesync/origin.go", Old: ">= r.origin.Stamp", New: "> 0",
+		},
+		"a run keeps its first origin": {
+			File: "routesync/origin.go",
+			Old:  "max(last.origin.Stamp, origin.Stamp)",
+			New:  "last.origin.Stamp",
+		},
+		"versions outlive a purge":  {File: copies, Old: "c.versions = nil", New: ""},
+		"a vector outlives a purge": {File: copies, Old: "reader = Vector{}", New: ""},
+		"a refused route is ignored": {
+			File: "rangemap/report.go",
+			Old:  "for the rest.\n\t\tm.learnTombstone(&r)",
+			New:  "for the rest.",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			edit.File = "internal/placement/" + edit.File
+			mutant.Caught(t, "./internal/lab/sim/routesim", "TestScript|TestStorm", edit)
+		})
+	}
+}

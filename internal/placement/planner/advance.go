@@ -1,0 +1,240 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// Nothing acknowledges a step. A move keeps only its goal, and each time that its range is
+// reviewed, the next step is worked out from the range's latest report. A lost step is therefore
+// sent again, and a step that took effect is not. Moving a replica takes these steps:
+//
+//	AddLearner → (the copy runs) → Promote → Transfer, if the old replica leads → Remove
+//
+// Where the extra voter between Promote and Remove would be a risk, the two are made as one change.
+// See voterToSwapOut.
+
+const (
+	// A step that shows no effect is sent again after firstResend, by when its report should have
+	// come. The wait then doubles each time, up to maxResend (exponential backoff).
+	firstResend = 1500 * time.Millisecond
+	maxResend   = 8 * time.Second
+	// learnerSettlesWithin is long enough for a transfer of leadership, and for the new leader's
+	// first two reports.
+	learnerSettlesWithin = 5 * time.Second
+)
+
+// advance sends a move's next step, if that is due and safe. It ends the move if it is done, or if
+// it has run out of time. Every step that the planner returns passes through here.
+func (p *Planner) advance(r *rangemap.Range, t *task) {
+	m := t.move
+	replica, inRange := r.On(m.To)
+	awaitsPromotion := (!inRange && !m.added) || replica.Learner
+	if m.Kind == AddLearner && !m.abandoned && awaitsPromotion {
+		p.superviseCopy(r, t)
+	}
+	step, done := p.nextStep(r, m)
+	if done {
+		if t.needsCopy() && !m.abandoned && hasReplicaOn(r, m.To) {
+			p.meter.finishedBytes += t.bytes
+		}
+		t.stalled = t.stalled && m.abandoned
+		t.endMove()
+		return
+	}
+	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
+		p.send(m, step)
+	}
+	if p.now >= m.deadline {
+		t.endMove()
+		p.backOffFrom(m.sent)
+		if m.Reason.Cause == TooLarge {
+			p.pins.extend(r.ID, p.now).unsplittable = true
+		}
+		t.need = onHold(Reason{Cause: Stuck}, stuckAfter)
+		t.stalled = true
+		return
+	}
+	p.project(r, m)
+	m.wakeAt = min(m.deadline, max(m.resendAt, p.now+firstResend))
+	if m.lateAt > p.now {
+		m.wakeAt = min(m.wakeAt, m.lateAt)
+	}
+}
+
+// nextStep works out from a range's report what its move should do next. A step without a Kind
+// means that the move must wait. done means that the move has reached its goal, or no longer can.
+func (p *Planner) nextStep(r *rangemap.Range, m *move) (step Step, done bool) {
+	step = Step{
+		Range:  r.ID,
+		Epoch:  r.Epoch,
+		Leader: r.Leader,
+		Kind:   m.Kind,
+		Node:   m.To,
+		Reason: m.Reason,
+	}
+	switch m.Kind {
+	case Split:
+		step.Key = m.Key
+		return step, r.Epoch.Version != m.version
+	case Merge:
+		into, ok := p.ranges.Range(m.Into)
+		step.Into = m.Into
+		return step, r.Epoch.Version != m.version || !ok || !p.commandable(&into) ||
+			!sameNodes(r, &into)
+	case Transfer:
+		to, ok := r.On(m.To)
+		return step, r.Leader != m.From || !ok || !p.healthy(to)
+	case AddLearner:
+		replica, ok := r.On(m.To)
+		m.added = m.added || ok
+		// Either our learner has been removed, or another learner got into the range first.
+		if !ok && (m.added || p.countVoters(r).learner != 0) {
+			return step, true
+		}
+		if !ok || replica.Learner {
+			return p.copyStep(r, m, step)
+		}
+		m.release()
+	}
+	return p.dropStep(r, m, step)
+}
+
+// copyStep takes a move as far as the promotion of its learner.
+func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done bool) {
+	learner, added := r.On(m.To)
+	// A new leader begins the copy again, from its own node. And a range that has outgrown its
+	// reservation refuses to start the copy.
+	needsReservation := m.reservation == nil || m.reservation.source.ID != r.Leader ||
+		(!added && r.Bytes > m.reservation.BytesInFlight)
+	switch {
+	case m.abandoned && !added:
+		// The command that adds the learner may still be on its way, or the report that it was
+		// carried out. So if one was sent, wait until the deadline for the learner to appear.
+		return Step{}, m.sent.Kind == "" || p.now >= m.deadline
+	case m.abandoned:
+		step.Kind = Remove
+		step.Reason = m.Reason
+		return step, false
+	case added && p.healthy(learner):
+		m.release()
+		return p.promoteStep(r, m, step), false
+	case !p.commandable(r), added && p.now < m.settlesAt:
+		return Step{}, false
+	case needsReservation:
+		if !p.reserve(r, m, added) {
+			p.abandon(m, OverBudget)
+			return p.copyStep(r, m, step)
+		}
+	}
+	// An adopted learner's copy may not be running, but waiting to be told a rate. Telling it one
+	// would then add a copy to the inherited ones, so wait until those are accounted for.
+	if added && m.reservation.uncertain() {
+		return Step{}, false
+	}
+	step.BytesPerS = p.throttledBytesPerS(r, m)
+	step.MaxBytes = m.reservation.BytesInFlight
+	m.withheld = 1 - float64(step.BytesPerS)/float64(max(m.BytesPerS, 1))
+	return step, false
+}
+
+// promoteStep gives a learner its vote. If the same change is to remove the leader's own replica,
+// it returns a transfer of leadership instead, and the promotion follows later.
+func (p *Planner) promoteStep(r *rangemap.Range, m *move, step Step) Step {
+	step.Kind = Promote
+	replaced := p.voterToSwapOut(r, m)
+	if replaced != r.Leader {
+		step.Replaces = replaced
+		return step
+	}
+	if next := p.bestNextLeader(r); next != nil {
+		step.Kind = Transfer
+		step.Node = next.ID
+		m.settlesAt = p.now + learnerSettlesWithin
+	}
+	return step
+}
+
+// voterToSwapOut returns the voter that must be removed in the same change as the learner is
+// promoted (joint consensus), or 0 if the two can be separate steps.
+//
+// Separate steps give the range an extra voter for a moment, which is a risk in two cases. If the
+// old voter is dead, two live voters of three become three of four, and the loss of the new one
+// would then stop the range for good. If the move is within one rack, that rack has two voters of
+// four, and its loss would stop the range. The second case applies only to our own storage nodes,
+// because they leave the joint configuration by themselves.
+func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
+	c := p.countVoters(r)
+	c.voters++
+	if !p.hasSurplus(r, c) {
+		return 0
+	}
+	leaver, _ := r.On(p.voterToRemove(r, m.From))
+	needsTheLearner := p.away(leaver) && !isMajority(c.healthy, c.voters)
+	sharesDomain := p.node(m.To).crowding([]*node{p.node(leaver.Node)}) > 0
+	failTogether := leaver.Node == m.From && sharesDomain &&
+		p.node(r.Leader).Stats.DetectsDownReplicas
+	if needsTheLearner || failTogether {
+		return leaver.Node
+	}
+	return 0
+}
+
+// dropStep is the last part of a move. It removes a voter if the range has one too many, after
+// taking the lead away from that voter.
+func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done bool) {
+	next, inRange := r.On(m.nextLeader)
+	nextCanLead := inRange && m.nextLeader != r.Leader && p.healthy(next)
+	alreadyRemoved := m.From != 0 && !hasReplicaOn(r, m.From)
+	if !p.hasSurplus(r, p.countVoters(r)) || alreadyRemoved {
+		// Nothing is left to remove. But if the new replica was meant to lead, it could not take
+		// over while it was a learner, so the lead went to another voter. Pass it on now.
+		transferIsDue := m.settlesAt != 0 && nextCanLead
+		if transferIsDue && !p.pins.wasMovedOff(r.ID, p.node(r.Leader)) {
+			p.pins.extend(r.ID, p.now).noteMovedOff(r.Leader)
+		}
+		step.Kind = Transfer
+		step.Node = m.nextLeader
+		return step, !transferIsDue
+	}
+	m.From = p.voterToRemove(r, m.From)
+	if m.From != r.Leader {
+		step.Kind = Remove
+		step.Node = m.From
+		return step, false
+	}
+	if !nextCanLead {
+		best := p.bestNextLeader(r)
+		if best == nil {
+			return Step{}, false
+		}
+		m.nextLeader = best.ID
+	}
+	step.Kind = Transfer
+	step.Node = m.nextLeader
+	return step, false
+}
+
+// send adds a step to this round's output, unless it repeats the last one and is not yet due to be
+// sent again.
+func (p *Planner) send(m *move, step Step) {
+	switch {
+	case !step.repeats(m.sent):
+		m.resendAfter = firstResend
+		if step.Kind != AddLearner {
+			m.deadline = p.now + stuckAfter
+		} else if m.added {
+			// The learner exists, so this step only sets the rate. No report shows whether that
+			// took effect, so it is repeated, slowly, for as long as the copy runs.
+			m.resendAfter = maxResend
+		}
+	case p.now < m.resendAt:
+		return
+	default:
+		m.resendAfter = min(2*m.resendAfter, maxResend)
+	}
+	m.sent = step
+	m.resendAt = p.now + m.resendAfter
+	p.steps = append(p.steps, step)
+}

@@ -1,0 +1,236 @@
+package planner
+
+import (
+	"math"
+	"slices"
+)
+
+// Copies must leave room for the foreground traffic on every node, on every rack's uplink, and in
+// the cluster as a whole. The obvious way is to measure the copy traffic, and to start copies while
+// it is below the limit. But reports are a second or more late, so that would overshoot whenever
+// many copies can start at once, which is just what happens when a node dies.
+//
+// So this is admission control by reservation. Before it starts, a copy reserves a rate and its
+// size from each of the five accounts that it crosses. The storage node is told that rate, and does
+// not exceed it. The sum of the reserved rates therefore bounds the real traffic at every moment,
+// however late commands and reports are. journal/budgets.md has the measurements.
+
+const (
+	// copySlots is how many copies a node sends at once, and how many it receives. Each gets that
+	// fraction of the node's rate. A copy keeps its rate until a report shows that it is done, so
+	// with fewer slots late reports would waste more of the budget. With more, each copy would be
+	// slower, and the last ones of a repair would take longer. The number does not grow with the
+	// budgets, so raising them cannot build up a backlog at a node.
+	copySlots = 4
+	// unbounded stands for no limit. It is low enough that a few can be added without overflow.
+	unbounded = math.MaxInt64 / 4
+)
+
+// An account is one budget, and what copies have reserved of it.
+type account struct {
+	limit, reserved Budget
+	// copies is the number of reservations.
+	copies int
+	// inherited is how many copies an earlier leader may have left running here, unknown to this
+	// one. It only falls, and is kept only for a node's accounts. See takeover.go.
+	inherited int
+	// assumed is what such inherited copies are taken to use.
+	assumed Budget
+}
+
+func (a *account) freeBytesPerS() int64 {
+	return a.limit.BytesPerS - a.reserved.BytesPerS - a.assumed.BytesPerS
+}
+
+// admits says whether there is room for a copy of this size. A range that is larger than the whole
+// budget is admitted when nothing else is in flight, or it could never move.
+func (a *account) admits(bytes int64) bool {
+	inFlight := a.reserved.BytesInFlight + a.assumed.BytesInFlight
+	return a.freeBytesPerS() > 0 && (inFlight == 0 || inFlight+bytes <= a.limit.BytesInFlight)
+}
+
+func (a *account) hasFreeSlot() bool { return a.copies+a.inherited < copySlots }
+
+// A reservation is one copy's part of the five accounts that it crosses: those of its source, its
+// target, their two racks and the cluster.
+type reservation struct {
+	Budget
+	source   *node
+	accounts [5]*account
+}
+
+// charge adds the reservation to its accounts if times is +1, and takes it out if times is -1.
+func (r *reservation) charge(times int) {
+	for _, a := range r.accounts {
+		a.copies += times
+		a.reserved.add(r.Budget, times)
+		assert(a.copies >= 0, "a reservation was released twice")
+	}
+}
+
+// uncertain says whether one of the accounts also carries inherited copies. What that account has
+// free is then only an estimate.
+func (r *reservation) uncertain() bool {
+	carriesInherited := func(a *account) bool { return a.assumed != Budget{} }
+	return slices.ContainsFunc(r.accounts[:], carriesInherited)
+}
+
+// budgets decides which copies may start, and at what rate. It has the cluster's account, and sets
+// the limits of the accounts that each node and each rack carries.
+type budgets struct {
+	// settings points to those in force.
+	settings *Settings
+	cluster  account
+}
+
+// offer returns what a new copy could reserve now, and whether there is room for it. It reserves
+// nothing.
+func (b *budgets) offer(source, target *node, bytes int64) (reservation, bool) {
+	return b.makeOffer(source, target, bytes, false)
+}
+
+// makeOffer is offer, but also serves a copy that is running already. Such a copy needs no free
+// slot. It is not charged for the inherited copies either, because it may be one of them.
+func (b *budgets) makeOffer(source, target *node, bytes int64, running bool) (reservation, bool) {
+	if !running && (!source.out.hasFreeSlot() || !target.in.hasFreeSlot()) {
+		return reservation{}, false
+	}
+	bytes = withHeadroom(bytes)
+	offer := reservation{
+		Budget: Budget{BytesPerS: b.slotBytesPerS(source, target), BytesInFlight: bytes},
+		source: source,
+		accounts: [...]*account{
+			&source.out, &target.in, &source.rack.out, &target.rack.in, &b.cluster,
+		},
+	}
+	free := offer.BytesPerS
+	for _, shared := range offer.accounts {
+		a := *shared
+		if running {
+			a.assumed = Budget{}
+		}
+		if !a.admits(bytes) {
+			return offer, false
+		}
+		offer.BytesPerS = min(offer.BytesPerS, a.limit.BytesPerS)
+		free = min(free, a.freeBytesPerS())
+	}
+	// A copy may have to keep its first rate to the end, so it is better to wait than to start at
+	// under half of a slot's rate.
+	if 2*free < offer.BytesPerS {
+		return offer, false
+	}
+	offer.BytesPerS = free
+	return offer, true
+}
+
+// slotBytesPerS is the highest rate at which a copy starts. It is zero if no budget bounds the
+// rate.
+func (b *budgets) slotBytesPerS(source, target *node) int64 {
+	s := b.settings
+	rate := min(
+		nodeBudget(s.Source, source).BytesPerS,
+		nodeBudget(s.Target, target).BytesPerS,
+		orUnbounded(s.Rack.BytesPerS),
+		orUnbounded(s.Cluster.BytesPerS))
+	if rate == unbounded {
+		return 0
+	}
+	return max(rate/copySlots, 1)
+}
+
+// intake is the rate, in bytes a second, at which the budgets let some nodes receive copies
+// together. A node may be listed more than once.
+func (b *budgets) intake(nodes []*node) (bytesPerS int64) {
+	s := b.settings
+	seen := map[*node]bool{}
+	byRack := map[*rack]int64{}
+	for _, n := range nodes {
+		if !seen[n] {
+			seen[n] = true
+			sum := byRack[n.rack] + nodeBudget(s.Target, n).BytesPerS
+			byRack[n.rack] = min(sum, orUnbounded(s.Rack.BytesPerS))
+		}
+	}
+	for _, rate := range byRack {
+		bytesPerS = min(bytesPerS+rate, orUnbounded(s.Cluster.BytesPerS))
+	}
+	return bytesPerS
+}
+
+// update sets the limit of every account from the settings, and what it assumes from the nodes'
+// counts of inherited copies.
+func (b *budgets) update(nodes *nodeTable) {
+	s := b.settings
+	for _, r := range nodes.racks {
+		for _, a := range [...]*account{&r.out, &r.in} {
+			a.limit = s.Rack.asLimit()
+			a.assumed = Budget{}
+		}
+	}
+	b.cluster.limit = s.Cluster.asLimit()
+	b.cluster.assumed = Budget{}
+	for _, n := range nodes.all {
+		b.assumeInherited(n)
+		if !n.gone() {
+			n.out.limit = nodeBudget(s.Source, n)
+			n.in.limit = nodeBudget(s.Target, n)
+		}
+	}
+}
+
+// assumeInherited charges a node's inherited copies to the accounts that they cross. Each is taken
+// to use a whole slot, and to be as large as a range can get before it is split.
+func (b *budgets) assumeInherited(n *node) {
+	n.out.assumed = Budget{}
+	n.in.assumed = Budget{}
+	if n.out.inherited+n.in.inherited == 0 {
+		return
+	}
+	each := Budget{
+		BytesPerS:     b.slotBytesPerS(n, n),
+		BytesInFlight: withHeadroom(b.settings.SplitBytes),
+	}
+	for _, a := range [...]*account{&n.out, &n.rack.out} {
+		a.assumed.add(each, n.out.inherited)
+	}
+	// Every copy has two ends, so the cluster counts only the receiving one.
+	for _, a := range [...]*account{&n.in, &n.rack.in, &b.cluster} {
+		a.assumed.add(each, n.in.inherited)
+	}
+}
+
+func (p *Planner) surveyBudgets() {
+	p.countInherited()
+	p.budgets.update(&p.nodes)
+}
+
+// withHeadroom is the size that is reserved for a range, which may grow between its report and the
+// start of its copy.
+func withHeadroom(bytes int64) int64 { return bytes + bytes/16 + megabyte }
+
+// nodeBudget turns a setting into one node's limit. The rate is no higher than the node says that
+// it can copy, because reserving more would only make its copies look late.
+func nodeBudget(b Budget, n *node) Budget {
+	if b.BytesPerS > 0 && n.Stats.CopyBytesPerS > 0 {
+		b.BytesPerS = min(b.BytesPerS, n.Stats.CopyBytesPerS)
+	}
+	return b.asLimit()
+}
+
+func (b *Budget) add(other Budget, times int) {
+	b.BytesPerS += int64(times) * other.BytesPerS
+	b.BytesInFlight += int64(times) * other.BytesInFlight
+}
+
+// asLimit turns a setting, in which zero means no bound, into a limit.
+func (b Budget) asLimit() Budget {
+	return Budget{BytesPerS: orUnbounded(b.BytesPerS), BytesInFlight: orUnbounded(b.BytesInFlight)}
+}
+
+func orUnbounded(bytes int64) int64 {
+	if bytes == 0 {
+		return unbounded
+	}
+	return min(bytes, unbounded)
+}

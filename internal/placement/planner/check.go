@@ -1,0 +1,240 @@
+package planner
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// This file has the dry runs by which an operator's change is refused before it does harm.
+
+// CheckPolicy returns an error if a policy must not be put into force. Only the rules that it
+// changes are checked against the present nodes. Otherwise an outage that made an old rule
+// impossible would prevent every change of the settings.
+func (p *Planner) CheckPolicy(next Policy) error {
+	if err := cmp.Or(next.Settings.Validate(), next.Rules.Validate()); err != nil {
+		return err
+	}
+	p.survey()
+	for _, r := range next.Rules.compile() {
+		unchanged := func(old Rule) bool {
+			return reflect.DeepEqual(old, r.Rule)
+		}
+		if slices.ContainsFunc(p.policy.Rules, unchanged) {
+			continue
+		}
+		eligible := p.eligibleNodes(r, nil)
+		if err := p.checkRoom(r, eligible); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(eligible, r.prefers) {
+			return refused("rule %q prefers leaders with the labels %v, "+
+				"which no node that it allows has: label some", r.Name, r.Leader)
+		}
+	}
+	return nil
+}
+
+// checkRoom returns an error if some nodes are too few, or too small, to hold a rule's ranges.
+func (p *Planner) checkRoom(r *rule, eligible []*node) error {
+	// A place can hold at most one replica of each range. It is a domain at the level of the rule's
+	// Spread or, without a Spread, a node. places has the usable bytes of each.
+	places := map[any]int64{}
+	unit := cmp.Or(r.Spread, "node")
+	for _, n := range eligible {
+		place := any(n.ID)
+		if r.level >= 0 {
+			place = n.domains[r.level]
+		}
+		places[place] += int64(roomyDisk * float64(n.Stats.CapacityBytes))
+	}
+	if len(places) < r.Replicas {
+		return refused("rule %q needs %d %ss for its replicas, and would have only %d: "+
+			"add nodes that it allows, or loosen it",
+			r.Name, r.Replicas, unit, len(places))
+	}
+	bytes := p.bytesUnder(r)
+	room := int64(0)
+	for _, capacity := range places {
+		room += min(capacity, bytes)
+	}
+	if needed := bytes * int64(r.Replicas); room < needed {
+		return refused("rule %q needs %.1f GB, and its nodes would have room for only %.1f GB: "+
+			"add nodes first",
+			r.Name, float64(needed)/gigabyte, float64(room)/gigabyte)
+	}
+	return nil
+}
+
+// bytesUnder is the total size of the ranges under a rule, counting one replica of each.
+func (p *Planner) bytesUnder(r *rule) (bytes int64) {
+	if r.Name == DefaultRule {
+		bytes = p.ranges.Bytes()
+		for _, override := range p.rules[1:] {
+			bytes -= p.bytesUnder(override)
+		}
+		return max(bytes, 0)
+	}
+	for each := range p.ranges.Scan(r.Start, r.End) {
+		bytes += each.Bytes
+	}
+	return bytes
+}
+
+// A Drain is what it takes to empty some nodes.
+type Drain struct {
+	Replicas int   `json:"replicas"`
+	Bytes    int64 `json:"bytes"`
+	// Time is the shortest time that the budgets allow.
+	Time time.Duration `json:"time_ns"`
+	// Crowds means that ranges would be left in fewer zones, racks or hosts than they are now.
+	Crowds bool `json:"crowds"`
+}
+
+// CheckDrain is the dry run of a drain. It refuses one that the other nodes cannot hold.
+func (p *Planner) CheckDrain(ids ...rangemap.NodeID) (Drain, error) {
+	p.survey()
+	var d Drain
+	for _, id := range ids {
+		n, err := p.findNode(id)
+		if err != nil {
+			return d, err
+		}
+		d.Replicas += n.Totals.Replicas
+		d.Bytes += n.Totals.Bytes
+	}
+	i := slices.IndexFunc(p.nodes.all, func(n *node) bool { return n.trouble == Unheard })
+	if i >= 0 {
+		return d, refused("%v: try again in a moment", p.reason(p.nodes.all[i]))
+	}
+	if d.Replicas == 0 {
+		return d, nil
+	}
+	var targets []*node
+	for _, r := range p.rules {
+		allowed := func(id rangemap.NodeID) bool {
+			return r.allows(p.node(id))
+		}
+		if !slices.ContainsFunc(ids, allowed) {
+			continue
+		}
+		eligible := p.eligibleNodes(r, ids)
+		if err := p.checkRoom(r, eligible); err != nil {
+			return d, err
+		}
+		d.Crowds = d.Crowds || r.penalty(r.idealPlacement(eligible)) > r.leastPenalty+1
+		targets = append(targets, p.likelyTargets(eligible, ids)...)
+	}
+	var room float64
+	for _, n := range p.eligibleNodes(&rule{level: -1}, ids) {
+		room += max(roomyDisk-p.fullness(n), 0) * float64(n.Stats.CapacityBytes)
+	}
+	for _, n := range p.nodes.all {
+		if n.State == rangemap.Draining && !slices.Contains(ids, n.ID) {
+			room -= float64(n.Totals.Bytes)
+		}
+	}
+	if room < float64(d.Bytes) {
+		return d, refused("the drain moves %.1f GB, "+
+			"and the other nodes have room for only %.1f GB: add nodes first",
+			float64(d.Bytes)/gigabyte, max(room, 0)/gigabyte)
+	}
+	d.Time = timeAt(d.Bytes, p.budgets.intake(targets))
+	return d, nil
+}
+
+// likelyTargets lists the eligible nodes that would suit a sample of the leaving nodes' ranges
+// best, for an estimate of a drain's time. With only as many racks as replicas, those are just the
+// nodes of the same rack, and the drain is slower for it.
+func (p *Planner) likelyTargets(
+	eligible []*node, leaving []rangemap.NodeID,
+) (targets []*node) {
+	for _, id := range leaving {
+		from := p.node(id)
+		for i := range min(from.Totals.Replicas, lookahead) {
+			r := p.ranges.RangeOn(from.Node, i)
+			staying := p.liveVoters(&r, id, nil)
+			others := slices.DeleteFunc(slices.Clone(eligible), func(n *node) bool {
+				return hasReplicaOn(&r, n.ID)
+			})
+			if len(others) == 0 {
+				continue
+			}
+			best := slices.MinFunc(others, func(a, b *node) int {
+				return a.crowding(staying) - b.crowding(staying)
+			})
+			isWorse := func(n *node) bool { return n.crowding(staying) > best.crowding(staying) }
+			targets = append(targets, slices.DeleteFunc(others, isWorse)...)
+		}
+	}
+	return targets
+}
+
+// timeAt is how long some bytes take at a rate, in whole seconds. It is 0 if the rate is unknown.
+func timeAt(bytes, bytesPerS int64) time.Duration {
+	if bytesPerS == 0 {
+		return 0
+	}
+	return time.Duration(min(float64(bytes)/float64(bytesPerS), 1e9)) * time.Second
+}
+
+// CheckMaintenance refuses maintenance for some nodes if a range would have no majority while they,
+// and all that are in maintenance already, were away.
+func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
+	p.survey()
+	for _, id := range ids {
+		n, err := p.findNode(id)
+		if err != nil {
+			return err
+		}
+		for i := range n.Totals.Replicas {
+			r := p.ranges.RangeOn(n.Node, i)
+			c := p.countVoters(&r)
+			for _, replica := range r.Replicas {
+				goesAway := p.node(replica.Node).Maintenance || slices.Contains(ids, replica.Node)
+				if !replica.Learner && p.healthy(replica) && goesAway {
+					c.healthy--
+				}
+			}
+			if !isMajority(c.healthy, c.voters) {
+				return refused("range %d would be left with %d healthy replicas of %d: "+
+					"end other maintenance, or let repair finish, first",
+					r.ID, c.healthy, c.voters)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckLoss refuses to give a node up if some range would have no majority without it. with lists
+// the nodes that are given up at the same time.
+//
+// It goes by the nodes' heartbeats, and not by the health in the range's report. A range whose
+// replicas are waiting for this very node has no leader, so its report is out of date.
+func (p *Planner) CheckLoss(id rangemap.NodeID, with ...rangemap.NodeID) error {
+	p.survey()
+	n, err := p.findNode(id)
+	if err != nil {
+		return err
+	}
+	for i := range n.Totals.Replicas {
+		r := p.ranges.RangeOn(n.Node, i)
+		left := 0
+		for _, replica := range r.Replicas {
+			other := p.node(replica.Node)
+			stays := other != n && !slices.Contains(with, other.ID)
+			if stays && !replica.Learner && other.Fresh && !other.overdue && !other.gone() {
+				left++
+			}
+		}
+		if voters := p.countVoters(&r).voters; !isMajority(left, voters) {
+			return refused("range %d would be left with %d replicas of %d: bring back another "+
+				"of its nodes first, or if their disks are lost, see `meridian range recover`",
+				r.ID, left, voters)
+		}
+	}
+	return nil
+}

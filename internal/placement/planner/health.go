@@ -1,0 +1,87 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+const (
+	// maxSilence is how long a node may go without a heartbeat and still count as present. TiKV
+	// sends one only every 10 s.
+	maxSilence = 15 * time.Second
+	// minOverdue is the shortest time without a heartbeat that can make a node overdue.
+	minOverdue = 2 * time.Second
+)
+
+// health is the planner's failure detector for one storage node. It has two thresholds. A node is
+// overdue after about three missed heartbeats, which only stops it from being given new work. It is
+// Silent after maxSilence, and then its replicas no longer count towards any majority.
+type health struct {
+	// trouble is the most serious thing that is wrong with the node. It is empty if the node is fit
+	// to take replicas and to lead.
+	trouble Cause
+	overdue bool
+	// returnedAt has the last two times at which the node stopped being Silent, the later one last.
+	returnedAt [2]time.Duration
+	// lastHeartbeatAt is the time of the latest heartbeat that a survey has seen, and
+	// heartbeatInterval how long after the one before it came.
+	lastHeartbeatAt, heartbeatInterval time.Duration
+	// backoffUntil is set when the node fails to take a replica or the lead. See backOffFrom.
+	backoffUntil time.Duration
+}
+
+func newHealth() health {
+	return health{trouble: Unheard, returnedAt: [2]time.Duration{longAgo, longAgo}}
+}
+
+// update judges a node by its record and its latest heartbeat.
+func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Duration) {
+	// The node may have come back during a failover. So however long earlier leaders saw it silent,
+	// it must also be silent for the whole threshold in this term.
+	silent := now-max(n.HeardAt, termStart) >= min(maxSilence, repairWait/2)
+	if h.trouble == Silent && !silent {
+		h.noteReturn(now)
+	}
+	if n.Fresh && n.HeardAt != h.lastHeartbeatAt {
+		h.heartbeatInterval = n.HeardAt - h.lastHeartbeatAt
+		h.lastHeartbeatAt = n.HeardAt
+	}
+	h.overdue = now-n.HeardAt > max(minOverdue, 3*h.heartbeatInterval)
+	returnedTwiceLately := now-h.returnedAt[0] < 2*repairWait
+	switch {
+	case n.State == rangemap.Removed:
+		h.trouble = Removed
+	case n.Lost:
+		h.trouble = Lost
+	case silent:
+		h.trouble = Silent
+	case !n.Fresh:
+		h.trouble = Unheard
+	case n.State == rangemap.Draining:
+		h.trouble = Draining
+	case n.Maintenance:
+		h.trouble = InMaintenance
+	case n.Stats.Slow:
+		h.trouble = Slow
+	case returnedTwiceLately:
+		h.trouble = Flapping
+	default:
+		h.trouble = ""
+	}
+}
+
+func (h *health) noteReturn(at time.Duration) {
+	h.returnedAt = [2]time.Duration{h.returnedAt[1], at}
+}
+
+// fit says whether the node may take replicas and lead ranges.
+func (h *health) fit() bool { return h.trouble == "" }
+
+// sick says whether the node works, but badly. It gets a replica only for a repair.
+func (h *health) sick() bool { return h.trouble == Slow || h.trouble == Flapping }
+
+// gone says whether the node's replicas must be taken to be out of reach.
+func (h *health) gone() bool {
+	return h.trouble == Silent || h.trouble == Lost || h.trouble == Removed
+}

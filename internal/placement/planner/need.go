@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// recheckAfter is how long a task is parked if only a change among the nodes is likely to help it.
+// Such a change wakes it at once, so this is just a backstop.
+const recheckAfter = time.Minute
+
+// A need is the next thing that should be done to a range. The zero need means nothing.
+type need struct {
+	// Move is what to do, though a copy may have no target yet.
+	Move
+	// hold, if it is set, is why nothing can be done now. The range is reviewed again after retry.
+	hold  Reason
+	retry time.Duration
+}
+
+func wants(kind Kind, why Reason, from, to rangemap.NodeID) need {
+	return need{Move: Move{Kind: kind, Reason: why, From: from, To: to}}
+}
+
+func onHold(why Reason, retry time.Duration) need { return need{hold: why, retry: retry} }
+
+func (n *need) exists() bool { return n.Kind != "" || n.hold.Cause != "" }
+
+// diagnose returns the most pressing need of a range. The order of its cases is the order of
+// precedence. request is an operator's, or nil, and sinceReport is the age of the range's report.
+func (p *Planner) diagnose(
+	r *rangemap.Range, c voterCounts, request *Move, sinceReport time.Duration,
+) need {
+	switch {
+	case !isMajority(c.live, c.voters):
+		return onHold(Reason{Cause: NoMajority}, recheckAfter)
+	case !p.commandable(r) && c.live < c.voters:
+		return onHold(Reason{Cause: Unreported}, recheckAfter)
+	case !p.commandable(r):
+		return need{}
+	case c.learner != 0:
+		return wants(AddLearner, Reason{Cause: Adopted, Node: c.learner}, 0, c.learner)
+	case request != nil && request.Kind == Merge:
+		return p.nextMergeNeed(r, request.Into, Requested)
+	case request != nil:
+		return need{Move: *request}
+	}
+	rule, ruleEnd := p.rules.span(r.Start)
+	// The lead leaves a troubled node before anything else is done. That takes only a moment, and
+	// any copy then comes from a fit node.
+	if leader := p.node(r.Leader); !leader.fit() && leader.trouble != Unheard {
+		if next := p.bestNextLeader(r); next != nil && next.fit() {
+			return wants(Transfer, p.reason(leader), 0, next.ID)
+		}
+	}
+	repair := p.repairNeed(r, c, sinceReport)
+	switch {
+	case p.hasSurplus(r, c):
+		return wants(Remove, Reason{Cause: TooManyReplicas}, 0, 0)
+	case straddles(r, ruleEnd):
+		split := wants(Split, Reason{Cause: RuleBoundary}, 0, 0)
+		split.Key = ruleEnd
+		return split
+	case p.tooLarge(r):
+		// This comes even before a repair, because a split takes only a moment, and the halves can
+		// then be copied in parallel.
+		return wants(Split, Reason{Cause: TooLarge}, 0, 0)
+	case repair.Kind != "":
+		return p.fromFastSender(r, repair)
+	case c.voters < rule.Replicas:
+		return p.fromFastSender(r, wants(AddLearner, Reason{Cause: TooFewReplicas}, 0, 0))
+	case repair.exists():
+		return repair
+	}
+	if placement := p.placementNeed(r, rule); placement.exists() {
+		return placement
+	}
+	return p.mergeNeed(r)
+}
+
+// hasSurplus says whether a range has more voters than its rule asks for. It is false while part of
+// the range is under another rule, which may ask for more.
+func (p *Planner) hasSurplus(r *rangemap.Range, c voterCounts) bool {
+	rule, ruleEnd := p.rules.span(r.Start)
+	return c.voters > rule.Replicas && !straddles(r, ruleEnd)
+}
+
+// straddles says whether a range goes on beyond the end of the rule under which it starts.
+func straddles(r *rangemap.Range, ruleEnd []byte) bool {
+	return len(ruleEnd) > 0 && rangemap.BeforeEnd(ruleEnd, r.End)
+}
+
+// placementNeed is for a range that has all its replicas. It returns a move if they are not where
+// the rule wants them, if one is on a draining node, or if they could be spread better. doc.go says
+// how to add a new kind of rule.
+func (p *Planner) placementNeed(r *rangemap.Range, rule *rule) need {
+	var buffer [rangemap.MaxReplicas]*node
+	voters := p.liveVoters(r, 0, buffer[:0])
+	for _, n := range voters {
+		switch {
+		case !rule.allows(n):
+			return wants(AddLearner, Reason{Cause: WrongLabels, Node: n.ID}, n.ID, 0)
+		case n.State == rangemap.Draining:
+			return wants(AddLearner, Reason{Cause: Draining, Node: n.ID}, n.ID, 0)
+		}
+	}
+	if !rule.prefers(p.node(r.Leader)) {
+		if next := p.bestNextLeader(r); next != nil && next.fit() && rule.prefers(next) {
+			return wants(Transfer, Reason{Cause: LeaderPreferred}, 0, next.ID)
+		}
+	}
+	penalty := rule.penalty(voters)
+	switch {
+	case penalty <= rule.leastPenalty || p.mergePartner(r.ID) != 0:
+		return need{}
+	case penalty > rule.leastPenalty+1:
+		return wants(AddLearner, Reason{Cause: Crowded}, 0, 0)
+	}
+	// A difference of exactly 1 means that no replica is on a node that should lead.
+	return wants(AddLearner, Reason{Cause: LeaderPreferred}, 0, 0)
+}
+
+// vacancies lists the nodes whose replica a copy could replace, the best choice first. A 0 means
+// that the copy replaces none. A range that is badly spread has several choices, since moving any
+// one of its replicas might help.
+func (p *Planner) vacancies(r *rangemap.Range, m *Move) (froms []rangemap.NodeID) {
+	if m.From != 0 || m.Reason.Cause == TooFewReplicas {
+		return []rangemap.NodeID{m.From}
+	}
+	froms = append(froms, p.voterToRemove(r, 0))
+	for _, replica := range r.Replicas {
+		if replica.Node != froms[0] {
+			froms = append(froms, replica.Node)
+		}
+	}
+	return froms
+}

@@ -1,0 +1,234 @@
+package planner
+
+import (
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+const (
+	surveyEvery = 500 * time.Millisecond
+	// maxReviews is how many ranges one round reviews from each of its three sources: reports,
+	// changed nodes and timers. The range map is locked meanwhile, so the rest wait for the next
+	// round.
+	maxReviews = 8 << 10
+	// longAgo stands for "never". It is half the lowest time, so subtracting it cannot overflow.
+	longAgo = time.Duration(math.MinInt64 / 2)
+)
+
+// Policy is all that operators decide, apart from the state of nodes.
+type Policy struct {
+	Settings Settings `json:"settings"`
+	Rules    Rules    `json:"rules"`
+	// Paused stops the planner from beginning any move that an operator did not ask for. Moves that
+	// are under way are finished.
+	Paused bool `json:"paused"`
+}
+
+// DefaultPolicy keeps three replicas of everything, as far apart as the labels allow.
+func DefaultPolicy() Policy {
+	return Policy{Settings: DefaultSettings(), Rules: Rules{{Name: DefaultRule, Replicas: 3}}}
+}
+
+// A Planner lasts for one term of the coordinator's leader. It learns what its predecessor began
+// from the storage nodes, and from a Handoff if there is one.
+//
+// It is not safe for concurrent use: the caller holds the range map's lock for every call. Nobody
+// else may call the map's TakeChanged, or the planner would miss those reports.
+type Planner struct {
+	ranges *rangemap.Map
+	policy Policy
+	rules  ruleSet
+	random *rand.Rand
+	// now is the time of the latest round, and surveyedAt that of the latest periodic survey.
+	now, surveyedAt time.Duration
+
+	// These describe the storage nodes, as of the last survey.
+	nodes nodeTable
+	means means
+
+	// These limit and measure the copies.
+	budgets  budgets
+	throttle clusterThrottle
+	meter    copyMeter
+	// copying has the moves that hold a reservation. One that has released it stays until the next
+	// call of retuneCopies.
+	copying map[rangemap.RangeID]*move
+
+	// These remember things about single ranges.
+	tasks    taskTable
+	evidence majorityEvidence
+	pins     pinTable
+	small    smallRanges
+	hotSpans hotSpans
+
+	history  moveHistory
+	takeover takeover
+
+	// steps collects what the current round will return.
+	steps []Step
+}
+
+// New returns the planner for a term that the range map has just begun. The policy must have passed
+// CheckPolicy.
+func New(ranges *rangemap.Map, policy Policy, seed uint64) *Planner {
+	p := &Planner{
+		ranges:     ranges,
+		policy:     policy,
+		rules:      policy.Rules.compile(),
+		random:     rand.New(rand.NewPCG(seed, 0)),
+		now:        ranges.TermStart(),
+		surveyedAt: longAgo,
+		nodes:      newNodeTable(),
+		throttle:   clusterThrottle{throttle: throttle{share: 1}, ramp: 1},
+		copying:    map[rangemap.RangeID]*move{},
+		tasks:      newTaskTable(),
+		evidence:   majorityEvidence{},
+		pins:       pinTable{byRange: map[rangemap.RangeID]*pin{}},
+		small:      smallRanges{since: map[rangemap.RangeID]smallSince{}},
+	}
+	p.budgets.settings = &p.policy.Settings
+	p.survey()
+	return p
+}
+
+// Policy returns the policy in force.
+func (p *Planner) Policy() Policy { return p.policy }
+
+// SetPolicy puts into force a policy that has passed CheckPolicy.
+func (p *Planner) SetPolicy(policy Policy) {
+	old := p.policy
+	p.policy = policy
+	p.rules = policy.Rules.compile()
+	p.survey()
+	p.surveyRules()
+	p.tasks.wakeParked(p.now)
+	sizesChanged := old.Settings.SplitBytes != policy.Settings.SplitBytes ||
+		old.Settings.MergeBytes != policy.Settings.MergeBytes
+	if sizesChanged || !reflect.DeepEqual(old.Rules, policy.Rules) {
+		p.nodes.reviewAllRanges()
+	}
+}
+
+// Plan runs one round, and returns the steps to send now. It should be called about ten times a
+// second. A step that has no effect is returned again later, so the caller may drop one that it
+// cannot send.
+func (p *Planner) Plan(now time.Duration) []Step {
+	elapsed := now - p.now
+	p.now = now
+	hasNewNodes := len(p.nodes.all) != len(p.ranges.Nodes())
+	surveyed := now-p.surveyedAt >= surveyEvery || hasNewNodes
+	if surveyed {
+		p.surveyedAt = now
+		p.survey()
+		p.meter.sample(now, p.tasks.counts.BytesLeft > 0 && p.globalHold().Cause == "")
+		p.surveyThrottles()
+	}
+	surveyed = p.followTakeover(surveyed)
+
+	p.reviewReported()
+	p.reviewChangedNodes()
+	p.reviewDue()
+	p.continueScan()
+
+	if !p.nodes.mostlySilent {
+		p.serveQueues()
+	}
+	if surveyed && p.globalHold().Cause == "" {
+		p.shareBacklogs()
+		p.relieveFullDisks()
+		if p.takeover.balanceReady && p.loadsAreKnown() {
+			p.relieveHeat()
+		}
+		if p.takeover.balanceReady {
+			p.balanceDisks()
+			p.balanceLeaders()
+		}
+	}
+	p.retuneCopies(elapsed)
+
+	steps := p.steps
+	p.steps = nil
+	return steps
+}
+
+// survey brings everything that is derived from the nodes up to date.
+func (p *Planner) survey() {
+	p.surveyNodes()
+	p.surveyCopyRates()
+	p.surveyBudgets()
+	p.pins.expire(p.now)
+	p.evidence.expire(p.now)
+}
+
+func (p *Planner) surveyNodes() {
+	if p.nodes.survey(p.ranges, p.now, p.policy.Settings.RepairWait) {
+		// A range that was on hold may have a target now, or may no longer need one.
+		p.surveyRules()
+		p.tasks.wakeParked(p.now)
+	}
+	if !p.takeover.balanceReady && p.knowsEnoughToBalance() {
+		p.takeover.balanceReady = true
+		p.takeover.balanceReadyAt = p.now
+	}
+	p.surveyMeans()
+}
+
+// globalHold says why the planner begins no move of its own accord. It returns the zero Reason if
+// nothing stops it.
+func (p *Planner) globalHold() Reason {
+	switch {
+	case p.nodes.mostlySilent:
+		return Reason{Cause: MostlySilent}
+	case p.policy.Paused:
+		return Reason{Cause: Paused}
+	}
+	return Reason{}
+}
+
+// reviewReported reviews the ranges that have reported since they were last reviewed.
+func (p *Planner) reviewReported() {
+	for _, id := range p.ranges.TakeChanged(maxReviews) {
+		p.review(id, true)
+	}
+}
+
+// reviewChangedNodes reviews the ranges of nodes whose health, state or labels have changed, which
+// can take several rounds. It goes from the end of a node's list towards the start. When a range
+// leaves the node meanwhile, the range map fills the hole with the list's last entry, so in this
+// direction a range may be reviewed twice, but none is missed.
+func (p *Planner) reviewChangedNodes() {
+	left := maxReviews
+	for _, n := range p.nodes.all {
+		n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
+		for ; n.unreviewed > 0 && left > 0; left-- {
+			n.unreviewed--
+			p.review(p.ranges.RangeOn(n.Node, n.unreviewed).ID, false)
+		}
+	}
+}
+
+// reviewDue reviews the parked tasks whose timers have run out, and then the ranges that have been
+// small for long enough to be merged.
+func (p *Planner) reviewDue() {
+	for range maxReviews {
+		if t, ok := p.tasks.parked.Min(); ok && t.wakeAt <= p.now {
+			p.review(t.id, false)
+		} else if id, ok := p.small.nextDue(p.now); ok {
+			p.review(id, false)
+		} else {
+			return
+		}
+	}
+}
+
+// assert stops the process if the planner's own bookkeeping is broken. It is only for conditions
+// that no report and no request can make false.
+func assert(condition bool, violation string) {
+	if !condition {
+		panic("planner: " + violation)
+	}
+}

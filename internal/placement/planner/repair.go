@@ -1,0 +1,166 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// This file decides when a replica that is away is replaced. Replacing it at once would copy a
+// node's whole disk for every reboot, and waiting too long leaves the range exposed to a second
+// failure. So the wait depends on how likely the replica is to return, and on how safe the
+// surviving replicas are.
+//
+// A survivor that is draining or flapping still has its data, so it alone is no reason to give up
+// early on a replica that may return. holdsUpDrain and flappingNeed handle those two cases.
+// journal/repair-that-finishes.md has the runs that led to these rules.
+
+// rackShowsAfter is how long a node must be silent before its rack's other nodes have shown, by
+// reporting or not, whether they went with it.
+const rackShowsAfter = 3 * time.Second
+
+// unreachableWaits times RepairWait is how long a node keeps its replicas if their leaders hear it
+// but the coordinator does not. It cannot keep them for ever, because the ranges that such a node
+// leads can be neither seen nor moved.
+const unreachableWaits = 10
+
+// repairNeed returns a copy that replaces a replica which has been away for long enough. If none
+// has, it returns a hold that lasts until the first of them will have.
+func (p *Planner) repairNeed(
+	r *rangemap.Range, c voterCounts, sinceReport time.Duration,
+) (soonest need) {
+	if c.live == c.voters {
+		return need{}
+	}
+	survivors := p.liveVoters(r, 0, nil)
+	isSlow := func(n *node) bool { return n.trouble == Slow }
+	hasSlowSurvivor := slices.ContainsFunc(survivors, isSlow)
+	var longestAway time.Duration
+	for _, replica := range r.Replicas {
+		if !p.away(replica) || p.provedLive(r, replica) {
+			continue
+		}
+		n := p.node(replica.Node)
+		// The range's leader and the coordinator each time the absence, and the longer one counts.
+		var away time.Duration
+		if replica.Down() {
+			away = time.Duration(replica.DownSeconds)*time.Second + sinceReport
+		}
+		if n.gone() || !n.Fresh {
+			away = max(away, p.now-n.HeardAt)
+		}
+		holdsUpDrain := p.holdsUpDrain(replica, survivors)
+		atRisk := hasSlowSurvivor || holdsUpDrain
+		leaderHearsIt := !replica.Down() && p.node(r.Leader).Stats.DetectsDownReplicas
+		wait, why := p.repairWaitFor(n, atRisk, leaderHearsIt)
+		if holdsUpDrain {
+			wait = min(wait, rackShowsAfter)
+			// The range's leader may count from before the node's last heartbeat. The wait would
+			// then end before holdsUpDrain can tell whether the node's rack went with it.
+			away = min(away, p.now-n.HeardAt)
+		}
+		counted := min(away, p.now-p.nodes.mostlySilentUntil)
+		if why != Unreachable {
+			longestAway = max(longestAway, counted)
+		}
+		left := wait - counted
+		switch {
+		case why == InMaintenance:
+			if !soonest.exists() {
+				soonest = onHold(Reason{Cause: why, Node: n.ID}, recheckAfter)
+			}
+		case left <= 0 && atRisk:
+			return wants(AddLearner, Reason{Cause: LastCopies, Node: n.ID, For: away}, n.ID, 0)
+		case left <= 0:
+			return wants(AddLearner, Reason{Cause: ReplicaLost, Node: n.ID, For: away}, n.ID, 0)
+		case !soonest.exists() || left < soonest.retry:
+			soonest = onHold(Reason{Cause: why, Node: n.ID, For: left}, left)
+		}
+	}
+	if longestAway == 0 {
+		return soonest
+	}
+	flapping := p.flappingNeed(survivors, c, longestAway)
+	if flapping.exists() {
+		return flapping
+	}
+	if flapping.retry > 0 {
+		soonest.retry = min(soonest.retry, flapping.retry)
+	}
+	return soonest
+}
+
+// repairWaitFor returns how long a replica on n may be away before it is replaced, and the reason
+// to show meanwhile. With InMaintenance the wait has no end. leaderHearsIt means that the range's
+// leader still hears the node, which has therefore lost only its way to the coordinator.
+func (p *Planner) repairWaitFor(n *node, atRisk, leaderHearsIt bool) (time.Duration, Cause) {
+	s := &p.policy.Settings
+	switch {
+	case !n.wanted():
+		return 0, MayReturn
+	case leaderHearsIt && !n.Maintenance:
+		return max(s.RackWait, unreachableWaits*s.RepairWait), Unreachable
+	case atRisk:
+		return s.RepairWait / 10, MayReturn
+	case n.Maintenance:
+		return 0, InMaintenance
+	case n.rack.silent:
+		return max(s.RackWait, s.RepairWait), RackSilent
+	}
+	return s.RepairWait, MayReturn
+}
+
+// holdsUpDrain says whether a replica's node was already down, and not together with its rack, when
+// the operator began to drain one of the survivors. The operator then wants the drain to go on
+// without that node. A node that goes down later, or with its rack, or that the range's leader
+// still hears, is waited for as if there were no drain.
+func (p *Planner) holdsUpDrain(replica rangemap.Replica, survivors []*node) bool {
+	n := p.node(replica.Node)
+	begunSince := func(s *node) bool {
+		return s.trouble == Draining && n.HeardAt <= s.drainingSince
+	}
+	if !replica.Down() || n.Maintenance || !slices.ContainsFunc(survivors, begunSince) {
+		return false
+	}
+	if p.now-n.HeardAt < rackShowsAfter {
+		return true
+	}
+	mates := 0
+	missing := 0
+	for _, mate := range p.nodes.all {
+		if mate.rack != n.rack || !mate.wanted() {
+			continue
+		}
+		mates++
+		// The nodes of a rack do not all come back in the same second.
+		wasSilentToo := mate.trouble == Silent || mate.returnedAt[1] > n.HeardAt
+		if wasSilentToo || mate.overdue || mate.HeardAt < n.HeardAt+rackShowsAfter/2 {
+			missing++
+		}
+	}
+	return mates <= 1 || 2*missing <= mates
+}
+
+// flappingNeed is for a range whose majority depends on a flapping node, because another replica
+// has been away for the given time, though it may return. After half of RepairWait, the flapping
+// node's replica is replaced, so that the range survives that node's next outage. Before then, the
+// result has only its retry set.
+func (p *Planner) flappingNeed(survivors []*node, c voterCounts, away time.Duration) need {
+	i := slices.IndexFunc(survivors, func(n *node) bool { return n.trouble == Flapping })
+	if i < 0 || c.spare() > 0 {
+		return need{}
+	}
+	flapping := survivors[i].ID
+	if left := p.policy.Settings.RepairWait/2 - away; left > 0 {
+		return need{retry: left}
+	}
+	return wants(AddLearner, Reason{Cause: Flapping, Node: flapping}, flapping, 0)
+}
+
+// allAwayMayReturn says whether every replica that is away is on a node that is expected back.
+func (p *Planner) allAwayMayReturn(r *rangemap.Range) bool {
+	return !slices.ContainsFunc(r.Replicas, func(replica rangemap.Replica) bool {
+		return p.away(replica) && !p.node(replica.Node).wanted()
+	})
+}

@@ -1,0 +1,184 @@
+package planner
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// This file has the placement rules. doc.go says how to add a new kind.
+
+const (
+	// DefaultRule names the rule for all keys that no other rule covers.
+	DefaultRule = "default"
+	maxRules    = 1024
+	maxReplicas = 9
+)
+
+// A Rule says where the replicas of a span of keys may live. Within what it allows, the planner
+// always spreads them over as many zones as it can, then racks, then hosts.
+type Rule struct {
+	Name string `json:"name"`
+	// Start is inclusive, and End exclusive or empty for the end of all keys. The default rule has
+	// neither.
+	Start    []byte `json:"start,omitempty"`
+	End      []byte `json:"end,omitempty"`
+	Replicas int    `json:"replicas"`
+	// Spread makes the spreading a hard constraint at one level. If it is "zone", "rack" or "host",
+	// no two replicas may ever share one of those, even when that holds up a repair.
+	Spread string `json:"spread,omitempty"`
+	// Require has the labels that every replica's node must have.
+	Require map[string]string `json:"require,omitempty"`
+	// Leader has the labels of the nodes that should lead, whenever one of them is fit to.
+	Leader map[string]string `json:"leader,omitempty"`
+}
+
+// Rules are the default rule and its overrides, which do not overlap.
+type Rules []Rule
+
+// With returns a copy of the rules with one added. It replaces any rule of the same name.
+func (rules Rules) With(rule Rule) Rules { return append(rules.Without(rule.Name), rule) }
+
+// Without returns a copy of the rules without the named one.
+func (rules Rules) Without(name string) Rules {
+	return slices.DeleteFunc(slices.Clone(rules), func(r Rule) bool { return r.Name == name })
+}
+
+// At returns the rule for a key, by a linear search. The planner itself uses a ruleSet.
+func (rules Rules) At(key []byte) (found Rule) {
+	for _, r := range rules {
+		if r.Name == DefaultRule {
+			found = r
+		} else if bytes.Compare(r.Start, key) <= 0 && rangemap.BeforeEnd(key, r.End) {
+			return r
+		}
+	}
+	return found
+}
+
+// Validate finds the mistakes in the rules that do not depend on which nodes exist.
+// Planner.CheckPolicy finds the others.
+func (rules Rules) Validate() error {
+	if len(rules) > maxRules {
+		return invalid("there are %d rules: keep to %d", len(rules), maxRules)
+	}
+	named := map[string]bool{}
+	for _, r := range rules {
+		switch {
+		case r.Name == "" || named[r.Name]:
+			return invalid("rule %q needs a name of its own", r.Name)
+		case r.Replicas < 1 || r.Replicas > maxReplicas:
+			return invalid("rule %q asks for %d replicas: give from 1 to %d",
+				r.Name, r.Replicas, maxReplicas)
+		case r.Spread != "" && !slices.Contains(levels[:], r.Spread):
+			return invalid("rule %q spreads over %q: give zone, rack or host", r.Name, r.Spread)
+		case r.Name == DefaultRule && len(r.Start)+len(r.End) > 0:
+			return invalid("the default rule covers all keys: " +
+				"give another name to a rule with a start or an end")
+		case len(r.Start) > rangemap.MaxKeyBytes || len(r.End) > rangemap.MaxKeyBytes:
+			return invalid("rule %q has a bound that is too long: keep to %d bytes",
+				r.Name, rangemap.MaxKeyBytes)
+		case !rangemap.BeforeEnd(r.Start, r.End):
+			return invalid("rule %q covers no keys: its start %q must be before its end %q",
+				r.Name, r.Start, r.End)
+		}
+		named[r.Name] = true
+	}
+	if !named[DefaultRule] {
+		return invalid("the default rule cannot be removed: change it instead")
+	}
+	overrides := rules.compile()[1:]
+	for i := 1; i < len(overrides); i++ {
+		a := overrides[i-1]
+		b := overrides[i]
+		if rangemap.BeforeEnd(b.Start, a.End) {
+			return invalid("rules %q and %q overlap: narrow one, or remove it", a.Name, b.Name)
+		}
+	}
+	return nil
+}
+
+// rule is a Rule with what the planner has derived from it.
+type rule struct {
+	Rule
+	// level is the index of Spread in levels, or -1 if Spread is empty.
+	level int
+	// leastPenalty is the penalty of the best placement that the present nodes allow. A range that
+	// has reached it needs no search for a better one.
+	leastPenalty int
+}
+
+// ruleSet is valid Rules, sorted for searching: the default, and then the overrides by key.
+type ruleSet []*rule
+
+func (rules Rules) compile() ruleSet {
+	compiled := make(ruleSet, len(rules))
+	for i, r := range rules {
+		compiled[i] = &rule{Rule: r, level: slices.Index(levels[:], r.Spread)}
+	}
+	slices.SortFunc(compiled, func(a, b *rule) int {
+		return cmp.Or(trueFirst(a.Name == DefaultRule, b.Name == DefaultRule),
+			bytes.Compare(a.Start, b.Start))
+	})
+	return compiled
+}
+
+// trueFirst compares two booleans for sorting, with true before false.
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// WantedReplicas is how many replicas the rules give to a key.
+func (p *Planner) WantedReplicas(key []byte) int { return p.rules.at(key).Replicas }
+
+// at returns the rule for a key.
+func (s ruleSet) at(key []byte) *rule {
+	r, _ := s.span(key)
+	return r
+}
+
+// span returns the rule for a key, and the next key at which another rule applies, if there is one.
+func (s ruleSet) span(key []byte) (_ *rule, end []byte) {
+	overrides := s[1:]
+	i := sort.Search(len(overrides), func(i int) bool {
+		return rangemap.BeforeEnd(key, overrides[i].End)
+	})
+	switch {
+	case i == len(overrides):
+		return s[0], nil
+	case bytes.Compare(key, overrides[i].Start) < 0:
+		return s[0], overrides[i].Start
+	}
+	return overrides[i], overrides[i].End
+}
+
+// allows says whether a node may hold a replica under this rule. Every hard constraint on a single
+// node belongs here. A rule with a Spread needs the node to have a label for that level.
+func (r *rule) allows(n *node) bool {
+	return hasLabels(n, r.Require) && (r.level < 0 || n.Labels[r.Spread] != "")
+}
+
+// prefers says whether a node should lead the rule's ranges. If the rule has no preference, it is
+// true of every node.
+func (r *rule) prefers(n *node) bool { return hasLabels(n, r.Leader) }
+
+func hasLabels(n *node, labels map[string]string) bool {
+	if len(labels) == 0 {
+		return true
+	}
+	for key, value := range labels {
+		if n.Labels[key] != value {
+			return false
+		}
+	}
+	return true
+}

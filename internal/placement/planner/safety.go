@@ -1,0 +1,84 @@
+package planner
+
+import "github.com/ledgerline/meridian/internal/placement/rangemap"
+
+// This file has the checks behind two of the promises in docs/promises.md: no step leaves a range
+// without a healthy majority (P4), and no step rests on stale information (P5).
+
+// voterCounts counts a range's voters.
+type voterCounts struct {
+	voters int
+	// live counts the voters that are in touch, and healthy those of them that have also caught up.
+	live, healthy int
+	// learner is the node of a replica that has no vote, if there is one.
+	learner rangemap.NodeID
+}
+
+func (p *Planner) countVoters(r *rangemap.Range) (c voterCounts) {
+	for _, replica := range r.Replicas {
+		if replica.Learner {
+			c.learner = replica.Node
+			continue
+		}
+		c.voters++
+		if !p.away(replica) || p.provedLive(r, replica) {
+			c.live++
+			if !replica.Pending {
+				c.healthy++
+			}
+		}
+	}
+	return c
+}
+
+// spare is how many more voters the range can lose and keep a majority. It is negative if the range
+// has lost its majority.
+func (c voterCounts) spare() int { return c.live - (c.voters/2 + 1) }
+
+// away says whether a replica is out of touch: either the range's leader reports it down, or the
+// coordinator has lost its node. A node that is merely Unheard in this term is not away, because
+// the range's fresh report says that the replica is up.
+func (p *Planner) away(replica rangemap.Replica) bool {
+	return replica.Down() || p.node(replica.Node).gone()
+}
+
+func (p *Planner) healthy(replica rangemap.Replica) bool {
+	return !replica.Pending && !p.away(replica)
+}
+
+// commandable is the freshness check (P5). The range must have been reported or confirmed in this
+// term, and its leader must still be there to receive a command.
+func (p *Planner) commandable(r *rangemap.Range) bool {
+	return r.Fresh && r.Leader != 0 && !p.node(r.Leader).gone()
+}
+
+func isMajority(healthy, voters int) bool { return healthy > voters/2 }
+
+// safe is the majority check (P4), which every step passes just before it is sent. The range must
+// have a healthy majority now, and must still have one after the step.
+func (p *Planner) safe(r *rangemap.Range, step Step) bool {
+	c := p.countVoters(r)
+	if !isMajority(c.healthy, c.voters) {
+		return false
+	}
+	replica, _ := r.On(step.Node)
+	switch {
+	case step.Kind == Promote, step.Kind == Transfer:
+		return p.healthy(replica)
+	case step.Kind == Remove && !replica.Learner && p.healthy(replica):
+		return isMajority(c.healthy-1, c.voters-1)
+	}
+	return true
+}
+
+// isStable says whether a range has just the replicas that its rule asks for, all healthy, and no
+// move under way. Only such a range is moved for a reason that is not its own, such as balance.
+func (p *Planner) isStable(r *rangemap.Range) bool {
+	t := p.tasks.byRange[r.ID]
+	if t != nil && (t.move != nil || t.request != nil || t.need.hold.Cause == Stuck) {
+		return false
+	}
+	c := p.countVoters(r)
+	allHealthyVoters := c.healthy == len(r.Replicas)
+	return p.commandable(r) && allHealthyVoters && c.voters == p.rules.at(r.Start).Replicas
+}

@@ -1,0 +1,131 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// A copy of a range that is being written chases a moving target. The leader must keep all the log
+// that is written meanwhile, and if it has to trim that log, the copy begins again, possibly for
+// ever. So such a copy is given a rate well above the writes. Every copy also has deadlines, so
+// that one which does not finish is noticed, and stops blocking the range's split.
+// journal/repair-that-finishes.md has the runs.
+
+const (
+	// A copy counts as stalled after twice the time that its rate implies, plus lateAfter. That
+	// allows for the command, the learner's catching up, and the report.
+	lateAfter = 15 * time.Second
+	// outpace is how many times faster than a range is written its copy should run. The log that
+	// the leader must keep meanwhile is then at most an eighth of the range.
+	outpace = 8
+	// maxGrowthInCopy is about how many bytes of log a storage node keeps for its copies.
+	maxGrowthInCopy = gigabyte
+	// lastResortStretch multiplies the time that is allowed for a copy to a node that copies
+	// slowly. Such a node is chosen only when no other can take the replica.
+	lastResortStretch = 16
+)
+
+// setDeadlines sets the timers of a copy that has just been given its rate. They start again only
+// if the source has changed. Otherwise a learner that keeps catching up and falling behind could
+// extend its move for ever.
+func (p *Planner) setDeadlines(r *rangemap.Range, m *move) {
+	if m.source == r.Leader && m.added {
+		m.deadline = m.copyDeadline
+		return
+	}
+	rate := float64(min(orUnbounded(m.BytesPerS), assumedBytesPerS))
+	takes := time.Duration(min(float64(r.Bytes)/rate, 1e7) * float64(time.Second))
+	m.source = r.Leader
+	m.lateAt = p.now + lateAfter + 2*takes
+	if p.copiesSlowly(p.node(m.To)) {
+		takes *= lastResortStretch
+	}
+	m.copyDeadline = p.now + stuckAfter + 3*takes
+	m.deadline = m.copyDeadline
+}
+
+// superviseCopy looks at a copy whose learner has yet to be promoted, and abandons it if it is not
+// worth waiting for.
+func (p *Planner) superviseCopy(r *rangemap.Range, t *task) {
+	m := t.move
+	target := p.node(m.To)
+	learner, added := r.On(m.To)
+	arrived := added && p.healthy(learner)
+	late := m.lateAt != 0 && p.now >= m.lateAt && !arrived
+	t.stalled = t.stalled || late
+	p.gradeCopy(r, m, arrived, late)
+	switch {
+	// A learner that is still waiting for its data may be reported as down. So that report does not
+	// count here, and only the silence of its node does.
+	case p.now >= m.deadline || target.gone() || !target.wanted():
+		p.abandon(m, Stuck)
+	case p.tooLarge(r) && (late || (!arrived && hasOutgrownCopy(r, m))):
+		// The range must split, which would spoil the copy. The split waits for a copy that is on
+		// time, but not for this one.
+		p.abandon(m, TooLarge)
+	case !added || arrived:
+		// Only a copy that is running can be too slow.
+	case p.copiesSlowly(target) && p.hasFasterTarget(r, m):
+		p.abandon(m, SlowCopies)
+	case m.Reason.Cause.urgent() && p.fasterSender(r) != nil:
+		p.abandon(m, SlowCopies)
+		m.Reason.Node = r.Leader
+	}
+}
+
+// hasOutgrownCopy says whether a range has grown by more during its copy than the leader keeps of
+// its log. The copy will then have to begin again.
+func hasOutgrownCopy(r *rangemap.Range, m *move) bool {
+	return r.Bytes > m.Bytes+maxGrowthInCopy
+}
+
+// tooLarge says whether a range must be split for its size.
+func (p *Planner) tooLarge(r *rangemap.Range) bool {
+	return r.Bytes > p.policy.Settings.SplitBytes && !p.pins.of(r.ID).unsplittable
+}
+
+// extendDeadlines gives a copy back the time that the throttle has cost it.
+func (m *move) extendDeadlines(lost time.Duration) {
+	m.lateAt += lost
+	m.copyDeadline += lost
+	m.deadline += lost
+}
+
+func (p *Planner) lacksReplicas(r *rangemap.Range) bool {
+	return p.countVoters(r).live < p.rules.at(r.Start).Replicas
+}
+
+// neededBytesPerS is the rate at which a range's copy stays well ahead of its writes.
+func neededBytesPerS(r *rangemap.Range) int64 {
+	return outpace * min(r.Load.WriteBytes, unbounded/outpace)
+}
+
+// lendIdleBudget raises a running copy's rate by what its accounts have free. It is called after
+// the queues have been served, so no waiting copy could have used that. Without it, a repair would
+// end with a few copies that each used one slot's rate while the rest stood idle. A repair takes
+// all that is free, and other copies only what they need to outpace their writes.
+//
+// A storage node returns to the first rate when it loses this coordinator, so a successor may still
+// count each inherited copy as one slot.
+func (p *Planner) lendIdleBudget(r *rangemap.Range, m *move) {
+	reserved := m.reservation
+	if reserved.uncertain() {
+		return
+	}
+	extra := neededBytesPerS(r) - reserved.BytesPerS
+	if cause := m.Reason.Cause; cause.urgent() || (cause == Adopted && p.lacksReplicas(r)) {
+		extra = unbounded
+	}
+	for _, a := range reserved.accounts {
+		extra = min(extra, a.freeBytesPerS())
+	}
+	// A small gain is not worth a command.
+	if extra <= reserved.BytesPerS/4 {
+		return
+	}
+	reserved.charge(-1)
+	reserved.BytesPerS += extra
+	reserved.charge(+1)
+	m.BytesPerS = reserved.BytesPerS
+}

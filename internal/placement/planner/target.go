@@ -1,0 +1,214 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// These are fractions of a disk. A node takes new replicas up to roomyDisk, and sheds them above
+// FullDisk. The gap between the two is hysteresis. A repair may fill it up to urgentDisk.
+const (
+	roomyDisk  = 0.85
+	FullDisk   = 0.90
+	urgentDisk = 0.95
+)
+
+// A vacancy is the place of one replica in a range, for which a node is sought.
+type vacancy struct {
+	*rangemap.Range
+	rule *rule
+	// staying are the live voters that the new one joins.
+	staying []*node
+	// maxCrowding is the most that the new replica may add to the range's penalty. needsPreferred
+	// means that it must be on a node that should lead. Together they keep a move that could wait
+	// from making the placement worse.
+	maxCrowding    int
+	needsPreferred bool
+	// urgent is set for a repair, which makes do with a worse node than other moves would.
+	urgent bool
+	// optional is set for balance and heat, which can do without the move.
+	optional bool
+}
+
+// vacancy describes the place of from's replica, or of an additional replica if from is 0. The
+// cause of the move decides how good the new place must be.
+func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) vacancy {
+	v := vacancy{
+		Range:   r,
+		rule:    p.rules.at(r.Start),
+		staying: p.liveVoters(r, from, nil),
+		urgent:  cause.urgent(),
+	}
+	if cause == Flapping {
+		// The replica that is away is expected back, so the new one keeps apart from it too.
+		for _, replica := range r.Replicas {
+			if !replica.Learner && replica.Node != from && p.away(replica) {
+				v.staying = append(v.staying, p.node(replica.Node))
+			}
+		}
+	}
+	v.optional = cause == DiskBalance || cause == Hot
+	switch {
+	case v.urgent || cause == Draining || cause == WrongLabels:
+		v.maxCrowding = math.MaxInt
+	case cause == Crowded:
+		v.maxCrowding = p.node(from).crowding(v.staying) - 1
+	default:
+		v.maxCrowding = p.node(from).crowding(v.staying)
+		v.needsPreferred = cause == LeaderPreferred ||
+			(v.rule.prefers(p.node(from)) && !slices.ContainsFunc(v.staying, v.rule.prefers))
+	}
+	return v
+}
+
+// liveVoters appends to nodes those of a range's live voters, leaving out the node but.
+func (p *Planner) liveVoters(r *rangemap.Range, but rangemap.NodeID, nodes []*node) []*node {
+	for _, replica := range r.Replicas {
+		live := !p.away(replica) || p.provedLive(r, replica)
+		if !replica.Learner && replica.Node != but && live {
+			nodes = append(nodes, p.node(replica.Node))
+		}
+	}
+	return nodes
+}
+
+// refusal says why a node cannot fill a vacancy, or returns the zero Reason if it can. It does not
+// look at the budgets. Every hard constraint on a new replica's node is checked here.
+func (p *Planner) refusal(v *vacancy, n *node) Reason {
+	refuse := func(cause Cause) Reason { return Reason{Cause: cause, Node: n.ID} }
+	limit := roomyDisk
+	if v.urgent {
+		limit = urgentDisk
+	}
+	switch {
+	case hasReplicaOn(v.Range, n.ID):
+		return refuse(HasReplica)
+	case !n.fit() && !(v.urgent && n.sick()):
+		return p.reason(n)
+	case p.oneStandInTooMany(v.Range, n):
+		return refuse(StandIn)
+	case n.overdue:
+		return refuse(Overdue)
+	case p.now < n.backoffUntil && !v.urgent:
+		return refuse(RecentlyFailed)
+	case v.optional && p.copiesSlowly(n):
+		return refuse(SlowCopies)
+	case v.optional && len(v.staying) > 0 && p.wouldUndoTransfer(v, n):
+		return refuse(Busy)
+	case !v.rule.allows(n) || (v.needsPreferred && !v.rule.prefers(n)):
+		return refuse(WrongLabels)
+	case p.fullness(n)+n.diskShare(v.Bytes) > limit:
+		return refuse(DiskFull)
+	}
+	for _, other := range v.staying {
+		if v.rule.level >= 0 && n.shares(v.rule.level, other) {
+			return Reason{Cause: SameDomain, Node: other.ID}
+		}
+	}
+	if n.crowding(v.staying) > v.maxCrowding {
+		return refuse(Crowded)
+	}
+	return Reason{}
+}
+
+// findTarget picks the node for a vacancy. Among the nodes that give the range the lowest penalty,
+// it returns the emptiest one whose budgets have room.
+//
+// If all of those are busy, it returns nil with exists set. The caller should then wait, because
+// settling for a worse node would mean copying the range a second time later. exists is false if
+// there is no node to wait for.
+func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
+	source := p.node(v.Leader)
+	bestScore := math.MaxInt
+	lacksPreferred := !slices.ContainsFunc(v.staying, v.rule.prefers)
+	for _, n := range p.nodes.all {
+		score := n.crowding(v.staying)
+		if lacksPreferred && !v.rule.prefers(n) {
+			score++
+		}
+		if p.isLastChoice(n) {
+			score += pairPenalty[0] << 8 // This outweighs any crowding.
+		}
+		if score > bestScore {
+			continue
+		}
+		if score == bestScore && target != nil && p.diskUse(n) >= p.diskUse(target) {
+			continue
+		}
+		refusal := p.refusal(v, n).Cause
+		// A node whose heartbeat is late will soon be either heard or Silent, so it is waited for.
+		late := refusal == Unheard || refusal == Overdue
+		worthWaitingFor := late && n.wanted() && v.rule.allows(n)
+		if refusal != "" && !worthWaitingFor {
+			continue
+		}
+		if score < bestScore {
+			bestScore = score
+			target = nil
+		}
+		if _, ok := p.budgets.offer(source, n, v.Bytes); ok && refusal == "" {
+			target = n
+		}
+	}
+	return target, bestScore < math.MaxInt
+}
+
+// voterToRemove picks the voter that a range can best do without. meant is the one that the move
+// set out to replace, or 0. A voter that is away is removed in preference to that one, unless meant
+// is flapping and all that are away are expected back (see flappingNeed).
+func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangemap.NodeID {
+	if p.node(meant).trouble == Flapping && hasReplicaOn(r, meant) && p.allAwayMayReturn(r) {
+		return meant
+	}
+	rule := p.rules.at(r.Start)
+	unwanted := func(n *node) bool { return !n.wanted() || !rule.allows(n) }
+	missed := func(each rangemap.Replica) bool { return p.away(each) && !p.provedLive(r, each) }
+	shedStandIn := p.roomForStandIns(r) < 0
+	voters := slices.DeleteFunc(slices.Clone(r.Replicas), func(r rangemap.Replica) bool {
+		return r.Learner
+	})
+	return slices.MinFunc(voters, func(a, b rangemap.Replica) int {
+		m := p.node(a.Node)
+		n := p.node(b.Node)
+		order := cmp.Or(trueFirst(missed(a), missed(b)), trueFirst(m.ID == meant, n.ID == meant))
+		if order != 0 {
+			return order
+		}
+		return cmp.Or(
+			trueFirst(shedStandIn && m.standIn, shedStandIn && n.standIn),
+			trueFirst(unwanted(m), unwanted(n)),
+			cmp.Compare(rule.penalty(p.liveVoters(r, m.ID, nil)),
+				rule.penalty(p.liveVoters(r, n.ID, nil))),
+			trueFirst(m.Fresh, n.Fresh), // Disk use is known only for a node that has been heard.
+			cmp.Compare(p.diskUse(n), p.diskUse(m)),
+			trueFirst(m.ID != r.Leader, n.ID != r.Leader))
+	}).Node
+}
+
+// bestNextLeader picks the healthy follower that is best suited to lead a range, or returns nil.
+func (p *Planner) bestNextLeader(r *rangemap.Range) (best *node) {
+	rule := p.rules.at(r.Start)
+	// The criteria are in order of importance.
+	isBetter := func(a, b *node) bool {
+		return cmp.Or(
+			trueFirst(a.fit(), b.fit()),
+			trueFirst(p.now >= a.backoffUntil, p.now >= b.backoffUntil),
+			trueFirst(rule.prefers(a), rule.prefers(b)),
+			trueFirst(!p.pins.wasMovedOff(r.ID, a), !p.pins.wasMovedOff(r.ID, b)),
+			trueFirst(!a.overdue, !b.overdue),
+			cmp.Compare(a.leaders(), b.leaders())) < 0
+	}
+	for _, replica := range r.Replicas {
+		n := p.node(replica.Node)
+		if replica.Learner || n.ID == r.Leader || !n.Fresh || !p.healthy(replica) {
+			continue
+		}
+		if best == nil || isBetter(n, best) {
+			best = n
+		}
+	}
+	return best
+}

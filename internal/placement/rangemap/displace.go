@@ -1,0 +1,92 @@
+package rangemap
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// This file has the read-only questions with which package placement decides whether to believe a
+// report, before it lets the report change the map.
+
+// SameRoute says whether two descriptions agree in everything but size, load, health and freshness.
+// If r names no Raft term, the terms are taken to agree.
+func (r *Range) SameRoute(other *Range) bool {
+	sameReplica := func(a Replica) bool {
+		b, ok := other.On(a.Node)
+		return ok && a.ID == b.ID && a.Learner == b.Learner
+	}
+	return r.ID == other.ID && r.Epoch == other.Epoch && r.Leader == other.Leader &&
+		(r.Term == other.Term || r.Term == 0) &&
+		bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End) &&
+		len(r.Replicas) == len(other.Replicas) &&
+		!slices.ContainsFunc(r.Replicas, func(a Replica) bool { return !sameReplica(a) })
+}
+
+// Overlaps says whether two ranges have a key in common.
+func (r *Range) Overlaps(other *Range) bool {
+	return r.EndsAfter(other.Start) && other.EndsAfter(r.Start)
+}
+
+// Displaced returns the routes that a report would replace, without changing anything. It returns
+// an error if the report is stale, or would replace more than limit routes.
+func (m *Map) Displaced(r *Range, limit int) (displaced []Range, err error) {
+	if old, known := m.Range(r.ID); known {
+		if err := r.checkAge(&old); err != nil {
+			return nil, err
+		}
+		displaced = append(displaced, old)
+		if bytes.Equal(old.Start, r.Start) && bytes.Equal(old.End, r.End) {
+			return displaced, nil
+		}
+	}
+	for p, ok := m.tiling.seek(r.Start), true; ok; p, ok = m.tiling.nextBefore(p, r.End) {
+		t := m.tiling.tile(p)
+		if err := m.mayReplace(r, t); err != nil {
+			return nil, err
+		}
+		if t.slot != 0 && m.slot(t.slot).id != r.ID {
+			displaced = append(displaced, m.rangeAt(t.slot))
+		}
+		if len(displaced) > limit {
+			return nil, fmt.Errorf("%w: range %d would replace over %d ranges: "+
+				"if it really has, see `meridian range purge --help`", ErrMalformed, r.ID, limit)
+		}
+	}
+	return displaced, nil
+}
+
+// HasGap says whether some key in [start, end) has no route.
+func (m *Map) HasGap(start, end []byte) bool {
+	return m.hasGap(start, end, func(uint64) bool { return true })
+}
+
+// HasLaterGap is like HasGap, but ignores the gaps that the cluster's first range, at version 1,
+// has left. Those occur only while a new cluster's ranges report for the first time.
+func (m *Map) HasLaterGap(start, end []byte) bool {
+	return m.hasGap(start, end, func(floor uint64) bool { return floor != 1 })
+}
+
+func (m *Map) hasGap(start, end []byte, counts func(floor uint64) bool) bool {
+	if m.Gaps() == 0 {
+		return false
+	}
+	for p, ok := m.tiling.seek(start), true; ok; p, ok = m.tiling.nextBefore(p, end) {
+		if t := m.tiling.tile(p); t.slot == 0 && counts(t.floor) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkAge refuses a report that is older than the route of the same range.
+func (r *Range) checkAge(old *Range) error {
+	if r.Epoch.Version < old.Epoch.Version || r.Epoch.ConfVer < old.Epoch.ConfVer {
+		return fmt.Errorf("%w: range %d is at epoch %v, not %v", ErrStale, r.ID, old.Epoch, r.Epoch)
+	}
+	if r.Term != 0 && r.Term < old.Term {
+		return fmt.Errorf("%w: range %d is in Raft term %d, not %d",
+			ErrStale, r.ID, old.Term, r.Term)
+	}
+	return nil
+}

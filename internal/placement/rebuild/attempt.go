@@ -1,0 +1,477 @@
+package rebuild
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+const (
+	// minSilence is how long a node must be unheard to be named as lost, as for `node remove`.
+	minSilence = 10 * time.Second
+	// versionLeap puts a new range's epoch version above any that the lost replicas may have
+	// reached without reporting it. Clients may have learned such a version, and keep whichever
+	// route has the higher one.
+	versionLeap = 100_000
+
+	// maxVersion leaves room to add versionLeap. maxReplicas is 30 times what a node has at full
+	// size.
+	maxVersion  = 1 << 62
+	maxReplicas = 200_000
+
+	maxSurveys       = 8
+	surveyTimeout    = 5 * time.Second
+	maxFindingsBytes = 64 << 20
+	maxRefusalBytes  = 300
+)
+
+// ErrUnsettled ends an attempt that another may well complete.
+var ErrUnsettled = errors.New("the rebuild must be tried again")
+
+// Coordinator is the part of a *placement.Leader that an attempt uses.
+type Coordinator interface {
+	ClusterID() uint64
+	Nodes(ctx context.Context) ([]placement.Node, error)
+	Sweep(start, end []byte, visit func(*rangemap.Range) bool)
+	WantedReplicas(key []byte) int
+	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
+	GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error
+}
+
+// Request is what the operator asks for.
+type Request struct {
+	// Nodes are lost, besides those that the coordinator already lists as lost or removed. For a
+	// dry run, none means all that are silent.
+	Nodes  []rangemap.NodeID `json:"nodes"`
+	DryRun bool              `json:"dry_run"`
+	// AcceptTotalLoss allows parts whose TotalLoss is set.
+	AcceptTotalLoss bool `json:"accept_total_loss"`
+}
+
+// Outcome is what one attempt found and did.
+type Outcome struct {
+	// Lost leaves out the nodes that have been removed.
+	Lost  []rangemap.NodeID
+	Parts []Part
+	// GaveUp says that the attempt has given nodes up for good, and done nothing else.
+	GaveUp bool
+	// Rebuilt says that the Parts are new ranges now.
+	Rebuilt bool
+	// Done says that nothing was left to do.
+	Done bool
+}
+
+type attempt struct {
+	coordinator Coordinator
+	stores      http.RoundTripper
+	// ballot is 0 while the attempt only reads, and sealing is set once every node has
+	// banned the lost ones.
+	ballot  uint64
+	sealing bool
+	// named are the nodes that the operator calls lost.
+	named []rangemap.NodeID
+
+	// The rest is as of the last survey.
+	lost, live  []placement.Node
+	findings    []pdext.Findings
+	suspects    []pdext.Span
+	staleRoutes bool
+	plan        plan
+}
+
+// Attempt takes a rebuild one stage further. The caller repeats it until it is Done.
+func Attempt(
+	ctx context.Context, c Coordinator, stores http.RoundTripper, request Request,
+) (outcome Outcome, err error) {
+	a := &attempt{coordinator: c, stores: stores, named: request.Nodes}
+	if request.DryRun && len(a.named) == 0 {
+		if err := a.nameSilentNodes(ctx); err != nil {
+			return outcome, err
+		}
+	}
+	outcome, err = a.settle(ctx)
+	nothingToOrder := len(a.plan.parts)+len(a.plan.unused) == 0
+	if err != nil || request.DryRun || nothingToOrder {
+		return outcome, err
+	}
+	if err := a.checkTotalLoss(request, placement.ErrRefused); err != nil {
+		return outcome, err
+	}
+	outcome, err = a.act(ctx, request)
+	if errors.Is(err, placement.ErrRefused) && a.ballot != 0 {
+		// A refusal would claim that nothing has changed.
+		err = fmt.Errorf("%w: %v", ErrUnsettled, err)
+	}
+	return outcome, err
+}
+
+// act does the steps that cannot be undone. If it is the first to give some node up, it stops once
+// that node is banned, so that the operator hears of this before the longer part begins.
+func (a *attempt) act(ctx context.Context, request Request) (outcome Outcome, err error) {
+	isFirst := slices.ContainsFunc(a.lost, func(n placement.Node) bool { return !isGone(n) })
+	givenUp := idsOf(a.lost)
+	if err := a.coordinator.GiveUpForGood(ctx, givenUp...); err != nil {
+		return outcome, err
+	}
+	a.ballot, err = a.coordinator.AllocIDs(ctx, 1)
+	if err != nil {
+		return outcome, err
+	}
+	outcome, err = a.settle(ctx)
+	if err != nil || isFirst {
+		outcome.GaveUp = err == nil
+		return outcome, err
+	}
+	a.sealing = true
+	outcome, err = a.settle(ctx)
+	if err != nil {
+		return outcome, err
+	}
+	if !slices.Equal(idsOf(a.lost), givenUp) {
+		// An empty node has taken another's place meanwhile. The displaced one was not surveyed,
+		// and may yet be taken back, so it would pass its ban check.
+		return outcome, fmt.Errorf("%w: another node has been lost meanwhile", ErrUnsettled)
+	}
+	if err := a.checkTotalLoss(request, ErrUnsettled); err != nil {
+		return outcome, err
+	}
+	err = a.giveOrders(ctx)
+	outcome.Rebuilt = err == nil
+	return outcome, err
+}
+
+func (a *attempt) nameSilentNodes(ctx context.Context) error {
+	nodes, err := a.coordinator.Nodes(ctx)
+	for _, n := range nodes {
+		if n.Silence >= minSilence {
+			a.named = append(a.named, n.ID)
+		}
+	}
+	return err
+}
+
+// settle repeats the survey until nothing changes. The answers to one survey can make more keys
+// suspect, about which all nodes must then be asked. When sealing, the last survey must also have
+// found every replica of the dead spans sealed already.
+func (a *attempt) settle(ctx context.Context) (Outcome, error) {
+	var seal, asked []pdext.Span
+	for range maxSurveys {
+		if err := a.sortNodes(ctx); err != nil {
+			return Outcome{}, err
+		}
+		if err := a.survey(ctx, seal); err != nil {
+			return Outcome{}, err
+		}
+		asked = a.suspects
+		var replicas []pdext.Survivor
+		newlySealed := 0
+		for _, found := range a.findings {
+			replicas = append(replicas, found.Replicas...)
+			newlySealed += found.NewlySealed
+		}
+		suspects := a.findSuspects(replicas)
+		if !sameSpans(suspects, a.suspects) {
+			a.suspects = suspects
+			continue
+		}
+		a.plan = makePlan(a.suspects, a.routesOf(a.suspects), replicas)
+		dead := a.plan.deadSpans()
+		if !a.sealing || (newlySealed == 0 && sameSpans(dead, seal)) {
+			return a.outcome()
+		}
+		seal = dead
+	}
+	return Outcome{}, fmt.Errorf("%w: the ranges keep changing, last on the nodes %v",
+		ErrUnsettled, a.changingNodes(asked))
+}
+
+// changingNodes lists those that the last survey has sealed more on, or found more suspects on.
+func (a *attempt) changingNodes(asked []pdext.Span) (nodes []rangemap.NodeID) {
+	for i, found := range a.findings {
+		suspects := union(append(stuckSpans(found.Replicas), asked...))
+		if found.NewlySealed != 0 || !sameSpans(suspects, asked) {
+			nodes = append(nodes, a.live[i].ID)
+		}
+	}
+	return nodes
+}
+
+func stuckSpans(replicas []pdext.Survivor) (spans []pdext.Span) {
+	for _, r := range replicas {
+		if r.Stranded || r.Sealed {
+			spans = append(spans, r.Span)
+		}
+	}
+	return spans
+}
+
+func (a *attempt) sortNodes(ctx context.Context) error {
+	nodes, err := a.coordinator.Nodes(ctx)
+	if err != nil {
+		return err
+	}
+	a.lost = nil
+	a.live = nil
+	for _, n := range nodes {
+		gone := isGone(n)
+		switch {
+		case !gone && !slices.Contains(a.named, n.ID):
+			a.live = append(a.live, n)
+		case !gone && n.Silence < minSilence:
+			return fmt.Errorf("%w: node %d was heard %v ago: if it is lost, stop it and wait %v",
+				placement.ErrRefused, n.ID, n.Silence.Round(time.Second), minSilence)
+		default:
+			a.lost = append(a.lost, n)
+		}
+	}
+	for _, id := range a.named {
+		if !slices.Contains(idsOf(a.lost), id) {
+			return fmt.Errorf("node %d %w: see `meridian node list`", id, placement.ErrNotFound)
+		}
+	}
+	if len(a.live) == 0 {
+		return fmt.Errorf("%w: no storage node is left: start one", placement.ErrRefused)
+	}
+	return nil
+}
+
+func isGone(n placement.Node) bool { return n.Lost || n.State == rangemap.Removed }
+
+func idsOf(nodes []placement.Node) (ids []rangemap.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids
+}
+
+func (a *attempt) survey(ctx context.Context, seal []pdext.Span) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	lost := idsOf(a.lost)
+	a.findings = make([]pdext.Findings, len(a.live))
+	var calls errgroup.Group
+	for i, n := range a.live {
+		calls.Go(func() error {
+			survey := pdext.Survey{Lost: lost, Spans: a.suspects, Seal: seal}
+			survey.Ballot = a.ballotFor(n)
+			if err := a.call(ctx, n, pdext.SurveyPath, survey, &a.findings[i]); err != nil {
+				return noSurveyError(n, err)
+			}
+			return checkReplicas(n.ID, a.findings[i].Replicas)
+		})
+	}
+	return calls.Wait()
+}
+
+// checkReplicas attributes the replicas to the node that listed them, whatever they claim, and
+// refuses a list that no honest node could have. Replicas that overlap would cost the plan time and
+// memory in the square of their number.
+func checkReplicas(node rangemap.NodeID, replicas []pdext.Survivor) error {
+	byStart := func(a, b pdext.Survivor) int { return bytes.Compare(a.Start, b.Start) }
+	slices.SortFunc(replicas, byStart)
+	for i := range replicas {
+		r := &replicas[i]
+		r.Node = node
+		overlaps := i > 0 && rangemap.BeforeEnd(r.Start, replicas[i-1].End)
+		if overlaps || !rangemap.BeforeEnd(r.Start, r.End) || r.Version > maxVersion ||
+			i >= maxReplicas {
+			return fmt.Errorf("%w: node %d lists replicas that no node can hold: stop it and name "+
+				"it as lost too, or revoke its certificate", placement.ErrRefused, node)
+		}
+	}
+	return nil
+}
+
+// findSuspects adds the keys that have no route, a stranded route, or a stranded or sealed replica.
+func (a *attempt) findSuspects(replicas []pdext.Survivor) []pdext.Span {
+	var spans []pdext.Span
+	lost := idsOf(a.lost)
+	var routedUpTo []byte
+	routedToTheEnd := false
+	a.coordinator.Sweep(nil, nil, func(r *rangemap.Range) bool {
+		if bytes.Compare(routedUpTo, r.Start) < 0 {
+			spans = append(spans, spanOf(&rangemap.Range{Start: routedUpTo, End: r.Start}))
+		}
+		if isStranded(r, lost) {
+			spans = append(spans, spanOf(r))
+		}
+		routedUpTo = append(routedUpTo[:0], r.End...)
+		routedToTheEnd = len(r.End) == 0
+		return true
+	})
+	if !routedToTheEnd {
+		spans = append(spans, pdext.Span{Start: routedUpTo})
+	}
+	a.staleRoutes = len(spans) > 0
+	return union(slices.Concat(spans, stuckSpans(replicas), a.suspects))
+}
+
+func spanOf(r *rangemap.Range) pdext.Span {
+	return pdext.Span{Start: slices.Clone(r.Start), End: slices.Clone(r.End)}
+}
+
+func isStranded(r *rangemap.Range, lost []rangemap.NodeID) bool {
+	margin := 0
+	for _, replica := range r.Replicas {
+		switch {
+		case replica.Learner:
+			// It has no vote.
+		case slices.Contains(lost, replica.Node):
+			margin--
+		default:
+			margin++
+		}
+	}
+	return margin <= 0
+}
+
+func (a *attempt) routesOf(spans []pdext.Span) (routes []route) {
+	lost := idsOf(a.lost)
+	for _, span := range spans {
+		a.coordinator.Sweep(span.Start, span.End, func(r *rangemap.Range) bool {
+			next := route{Span: spanOf(r), version: r.Epoch.Version, stranded: isStranded(r, lost)}
+			for _, replica := range r.Replicas {
+				if !slices.Contains(lost, replica.Node) {
+					next.survivors = append(next.survivors, replica.Node)
+				} else {
+					next.lost++
+				}
+				if replica.Down() || replica.Pending {
+					next.behind = append(next.behind, replica.Node)
+				}
+			}
+			routes = append(routes, next)
+			return true
+		})
+	}
+	for i := range routes {
+		routes[i].wanted = a.coordinator.WantedReplicas(routes[i].Start)
+	}
+	return routes
+}
+
+// outcome sums up the last survey. It fails if a live node has lately heard one that the operator
+// calls lost.
+func (a *attempt) outcome() (Outcome, error) {
+	o := Outcome{Parts: a.plan.parts}
+	o.Done = len(a.plan.parts)+len(a.plan.unused) == 0 && !a.staleRoutes
+	for _, n := range a.lost {
+		if n.State != rangemap.Removed {
+			o.Lost = append(o.Lost, n.ID)
+		}
+		for i, found := range a.findings {
+			if ago, heard := found.HeardAgo[n.ID]; heard && ago < minSilence && !isGone(n) {
+				return o, fmt.Errorf("%w: node %d heard node %d %v ago: it is not lost, "+
+					"so mend its way "+
+					"to the coordinator, or stop it", placement.ErrRefused, a.live[i].ID, n.ID,
+					ago.Round(time.Second))
+			}
+		}
+	}
+	return o, nil
+}
+
+func (a *attempt) checkTotalLoss(request Request, kind error) error {
+	isTotal := func(part Part) bool { return part.TotalLoss }
+	if request.AcceptTotalLoss || !slices.ContainsFunc(a.plan.parts, isTotal) {
+		return nil
+	}
+	return fmt.Errorf("%w: some keys may have no current replica left: bring back one of their "+
+		"nodes, or add --accept-total-loss", kind)
+}
+
+func (a *attempt) giveOrders(ctx context.Context) error {
+	nextID, err := a.coordinator.AllocIDs(ctx, 2*uint64(len(a.plan.parts))+1)
+	if err != nil {
+		return err
+	}
+	orders := map[rangemap.NodeID][]pdext.Order{}
+	for _, r := range a.plan.unused {
+		orders[r.Node] = append(orders[r.Node], pdext.Order{Source: r.Range})
+	}
+	made := map[*pdext.Survivor][]pdext.NewRange{}
+	for i, part := range a.plan.parts {
+		r := pdext.NewRange{Span: part.Span, ID: nextID, ReplicaID: nextID + 1}
+		r.Version = part.version + versionLeap
+		nextID += 2
+		if part.Source != nil {
+			made[part.Source] = append(made[part.Source], r)
+			continue
+		}
+		node := a.live[i%len(a.live)].ID
+		orders[node] = append(orders[node], pdext.Order{Ranges: []pdext.NewRange{r}})
+	}
+	for source, ranges := range made {
+		order := pdext.Order{Source: source.Range, Ranges: ranges}
+		orders[source.Node] = append(orders[source.Node], order)
+	}
+	var calls errgroup.Group
+	for _, n := range a.live {
+		if len(orders[n.ID]) == 0 {
+			continue
+		}
+		calls.Go(func() error {
+			request := pdext.Orders{Ballot: a.ballotFor(n), Orders: orders[n.ID]}
+			if err := a.call(ctx, n, pdext.RebuildPath, request, new(struct{})); err != nil {
+				return fmt.Errorf("%w: node %d did not finish: %v", ErrUnsettled, n.ID, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func (a *attempt) ballotFor(n placement.Node) pdext.Ballot {
+	return pdext.Ballot{Cluster: a.coordinator.ClusterID(), Node: uint64(n.ID), Number: a.ballot}
+}
+
+func (a *attempt) call(
+	ctx context.Context, n placement.Node, path string, request, answer any,
+) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	url := "http://" + n.Addr + path
+	put, err := http.NewRequestWithContext(ctx, http.MethodPut, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	put.Close = true // A kept connection could outlive the process at its other end.
+	response, err := a.stores.RoundTrip(put)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		refusal, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes))
+		return fmt.Errorf("%q", bytes.TrimSpace(refusal))
+	}
+	return json.NewDecoder(io.LimitReader(response.Body, maxFindingsBytes)).Decode(answer)
+}
+
+// noSurveyError refuses an attempt because a node that does not count as lost has not answered. A
+// node that has only just died cannot be named as lost yet, so the error says how long to wait.
+func noSurveyError(n placement.Node, cause error) error {
+	remedy := "bring it back, or name it as lost too"
+	if n.Silence < minSilence {
+		wait := (minSilence - n.Silence).Truncate(time.Second) + time.Second
+		remedy = fmt.Sprintf("bring it back or, if its disk is lost, wait %v and run the command "+
+			"again, adding it to any nodes that you named; a node can count as lost only after "+
+			"%v of silence", wait, minSilence)
+	}
+	return fmt.Errorf("%w: node %d may hold a better replica, and gave no survey (%v): %s",
+		placement.ErrRefused, n.ID, cause, remedy)
+}

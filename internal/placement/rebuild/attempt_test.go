@@ -1,0 +1,97 @@
+package rebuild
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// scene is a coordinator and its storage nodes. The only range is on nodes 1 to 3, of which 2 and 3
+// were given up long ago. Node 66 has no replica, and answers each survey with lie.
+type scene struct {
+	lie    pdext.Findings
+	nextID uint64
+}
+
+func (s *scene) ClusterID() uint64 { return 1 }
+
+func (s *scene) Nodes(context.Context) (nodes []placement.Node, _ error) {
+	for _, id := range []rangemap.NodeID{1, 2, 3, 66} {
+		record := rangemap.NodeRecord{
+			ID:   id,
+			Addr: fmt.Sprint("node", id),
+			Lost: id == 2 || id == 3,
+		}
+		nodes = append(nodes, placement.Node{NodeRecord: record})
+	}
+	return nodes, nil
+}
+
+func (s *scene) Sweep(_, _ []byte, visit func(*rangemap.Range) bool) {
+	visit(&rangemap.Range{ID: 7, Replicas: []rangemap.Replica{{Node: 1}, {Node: 2}, {Node: 3}}})
+}
+
+func (s *scene) AllocIDs(_ context.Context, count uint64) (uint64, error) {
+	s.nextID += count
+	return 100 + s.nextID - count, nil
+}
+
+func (s *scene) WantedReplicas([]byte) int { return 3 }
+
+func (s *scene) GiveUpForGood(context.Context, ...rangemap.NodeID) error { return nil }
+
+func (s *scene) RoundTrip(request *http.Request) (*http.Response, error) {
+	found := s.lie
+	if request.URL.Host == "node1" {
+		found = pdext.Findings{Replicas: []pdext.Survivor{sealed(1, "-", 7, 1, 2, 50)}}
+	}
+	recorder := httptest.NewRecorder()
+	err := json.NewEncoder(recorder).Encode(found)
+	return recorder.Result(), err
+}
+
+// The command repeats an attempt until it is done. It must get past a liar, or say
+// which node it is, so that the operator can revoke it.
+func TestANodeThatHoldsUpARebuildIsNamed(t *testing.T) {
+	for name, lie := range map[string]pdext.Findings{
+		"it knows nothing": {},
+		"it always hears a lost node": {
+			HeardAgo: map[rangemap.NodeID]time.Duration{2: -time.Hour},
+		},
+		"it always has more to seal": {NewlySealed: 1},
+	} {
+		s := &scene{lie: lie}
+		outcome, err := Attempt(t.Context(), s, s, Request{})
+		outcome.Parts = nil
+		said := fmt.Sprintf("%+v %v", outcome, err)
+		if !outcome.Rebuilt && !strings.Contains(said, "66") {
+			t.Errorf("%s: nothing is rebuilt, and nobody is named: %s", name, said)
+		}
+	}
+}
+
+// An honest node's replicas never overlap. The liar's answer has about 1.5 MB, and what it costs
+// the coordinator's leader grows with the square of that.
+func TestOneSurveyCannotFillTheCoordinatorsMemory(t *testing.T) {
+	s := &scene{}
+	for i := range 10_000 {
+		s.lie.Replicas = append(s.lie.Replicas, pdext.Survivor{Span: span(fmt.Sprintf("%06d-", i))})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _ = Attempt(t.Context(), s, s, Request{DryRun: true})
+	runtime.ReadMemStats(&after)
+	if megabytes := (after.TotalAlloc - before.TotalAlloc) >> 20; megabytes > 200 {
+		t.Errorf("a dry run allocated %d MB", megabytes)
+	}
+}

@@ -1,0 +1,48 @@
+// Package rebuild is `meridian range recover`: it gives keys that have lost a majority of their
+// replicas to new ranges, made from the best replicas that are left.
+//
+// # The problem
+//
+// Raft cannot go on without a majority, and forcing a survivor to do so is unsafe in three ways.
+// The lost nodes may only be cut off, and still serve. Survivors disagree about their range,
+// because each may be behind a split, a merge or a change of replicas. And a run that is
+// interrupted, or two runs at once, could give the same keys to two nodes.
+//
+// # The protocol
+//
+// The coordinator's leader makes one attempt for each request, and keeps no state between them.
+// Every node that is not lost must answer every call.
+//
+//  1. Give the lost nodes up in the coordinator's log, so that it never confirms them again.
+//  2. Have every other node ban them on its disk, so that it never answers them again. If they run
+//     at all, their ranges now fail the ban check (store/bancheck.go), and take no new request.
+//  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
+//     majority. Seal every replica that overlaps one, so that it never votes or changes again.
+//     Repeat this until a survey finds the same spans, and nothing more to seal.
+//  4. Choose the best sealed replica for each key (plan.go). Its node applies the rest of its log,
+//     and in one write replaces it by a new range, with a new ID and itself as the only voter.
+//  5. Once a later attempt finds its keys served, delete each sealed replica that was not chosen.
+//
+// The new ranges report like any other, and the planner gives them their other replicas.
+//
+// # Why no key has two groups
+//
+// An old group has only sealed replicas, which take no request, and lost ones. A lost leader
+// answers a request only if, after that request arrived, it has heard from all the nodes of its
+// range, or been confirmed by the coordinator. The survivor refuses the first, and the coordinator
+// the second. No clock is involved, so this also stops nodes that were suspended with their clocks.
+//
+// None of that depends on the spans being judged rightly. If a range that could have recovered is
+// taken for dead, its surviving majority is sealed too, and the best of their logs has every
+// committed write.
+//
+// Two new groups are ruled out as in the first phase of Paxos. Each attempt has a ballot from the
+// ID allocator, and a node that has answered a survey refuses orders under lower ballots. So each
+// attempt sees every range that an earlier one has made, or will ever make.
+//
+// A group with no survivor is the exception. If all its nodes are cut off together, they see only
+// an outage of the coordinator, through which they must serve. Wherever the routes leave that
+// possible, the operator must switch those machines off and set Request.AcceptTotalLoss.
+//
+// journal/range-recover.md has the options that were rejected.
+package rebuild

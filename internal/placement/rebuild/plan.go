@@ -1,0 +1,234 @@
+package rebuild
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// route is the coordinator's last record of the range that had some keys.
+type route struct {
+	pdext.Span
+	version uint64
+	// survivors are its nodes that are not lost, and behind those that were down or lagging.
+	survivors, behind []rangemap.NodeID
+	// stranded means that the route has no majority of voters without the lost nodes.
+	stranded bool
+	// lost counts its replicas on lost nodes, and wanted is how many its rule asks for.
+	lost, wanted int
+}
+
+// Part is a span of keys that must be rebuilt, all of which come from one replica.
+type Part struct {
+	pdext.Span
+	// Source is nil if no replica is left, so that the keys begin empty.
+	Source *pdext.Survivor
+	// TotalLoss means that nothing shows that a current replica is left. A Source may then be one
+	// that the range had already given up, and lack any number of writes.
+	TotalLoss bool
+	// Behind means that the Source is known to have lagged, and so probably lacks writes.
+	Behind bool
+	// version is the highest that these keys are known to have had.
+	version uint64
+}
+
+// plan is what an attempt concludes from the routes and one survey.
+type plan struct {
+	parts []Part
+	// unused are the sealed replicas whose keys are all served by other ranges.
+	unused []*pdext.Survivor
+}
+
+// cell is a span within which no route or replica begins or ends.
+type cell struct {
+	pdext.Span
+	route    *route
+	replicas []*pdext.Survivor
+	// suspect says that the survey has asked every node about these keys.
+	suspect bool
+}
+
+// makePlan decides which of the suspect keys must be rebuilt, and from which replicas. The suspect
+// spans are in order, and do not overlap.
+func makePlan(suspects []pdext.Span, routes []route, replicas []pdext.Survivor) (p plan) {
+	needed := map[*pdext.Survivor]bool{}
+	for _, c := range cutIntoCells(suspects, routes, replicas) {
+		if c.suspect && c.isServed() {
+			continue
+		}
+		for _, r := range c.replicas {
+			needed[r] = true
+		}
+		if c.suspect && c.isStranded() {
+			p.add(c.part())
+		}
+	}
+	for i := range replicas {
+		if r := &replicas[i]; r.Sealed && !needed[r] {
+			p.unused = append(p.unused, r)
+		}
+	}
+	return p
+}
+
+// add joins a part to the last one, if it continues that from the same replica.
+func (p *plan) add(next Part) {
+	if len(p.parts) > 0 {
+		last := &p.parts[len(p.parts)-1]
+		alike := last.Source == next.Source && last.TotalLoss == next.TotalLoss &&
+			last.Behind == next.Behind
+		if alike && bytes.Equal(last.End, next.Start) {
+			last.End = next.End
+			last.version = max(last.version, next.version)
+			return
+		}
+	}
+	p.parts = append(p.parts, next)
+}
+
+func (p *plan) deadSpans() (spans []pdext.Span) {
+	for _, part := range p.parts {
+		spans = append(spans, part.Span)
+	}
+	return union(spans)
+}
+
+// believed returns the replicas whose word counts. If any node that the route names has these keys,
+// it leaves out all other nodes. Otherwise any node with a stolen certificate could offer a better
+// replica, and have the true one deleted.
+func (c *cell) believed() []*pdext.Survivor {
+	if c.route == nil {
+		return c.replicas
+	}
+	named := slices.DeleteFunc(slices.Clone(c.replicas), func(r *pdext.Survivor) bool {
+		return !slices.Contains(c.route.survivors, r.Node)
+	})
+	if len(named) == 0 {
+		return c.replicas
+	}
+	return named
+}
+
+func (c *cell) isServed() bool {
+	return slices.ContainsFunc(c.believed(), func(r *pdext.Survivor) bool { return r.Serving })
+}
+
+// isStranded says whether the keys can never have a majority again. It is false for keys that
+// merely wait for an election or a report.
+func (c *cell) isStranded() bool {
+	if c.route != nil && c.route.stranded {
+		return true
+	}
+	isStuck := func(r *pdext.Survivor) bool { return r.Stranded || r.Sealed }
+	return len(c.replicas) == 0 || slices.ContainsFunc(c.believed(), isStuck)
+}
+
+// part chooses the best replica. Each split or merge raises the version, so the highest version
+// shows which range had the keys last. Among that range's replicas the best log wins, as in a Raft
+// election, even if its replica is a learner or has applied less.
+func (c *cell) part() Part {
+	part := Part{Span: c.Span, TotalLoss: true}
+	if c.route != nil {
+		part.version = c.route.version
+	}
+	believed := c.believed()
+	if len(believed) == 0 {
+		return part
+	}
+	latest := slices.MaxFunc(believed, func(a, b *pdext.Survivor) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Range, b.Range))
+	})
+	part.version = max(part.version, latest.Version)
+	part.Source = latest
+	for _, r := range believed {
+		if r.Range == latest.Range && compareLogs(r, part.Source) > 0 {
+			part.Source = r
+		}
+	}
+	if c.route != nil {
+		// If the lost replicas are enough for the rule, the range may have shed the others
+		// unreported.
+		part.TotalLoss = !slices.Contains(c.route.survivors, part.Source.Node) ||
+			c.route.lost >= c.route.wanted
+		part.Behind = slices.Contains(c.route.behind, part.Source.Node) ||
+			latest.Version < c.route.version
+	}
+	return part
+}
+
+func compareLogs(a, b *pdext.Survivor) int {
+	return cmp.Or(
+		cmp.Compare(a.LastTerm, b.LastTerm),
+		cmp.Compare(a.LastIndex, b.LastIndex),
+		cmp.Compare(b.Node, a.Node),
+	)
+}
+
+// cutIntoCells divides all keys at every bound.
+func cutIntoCells(suspects []pdext.Span, routes []route, replicas []pdext.Survivor) []cell {
+	bounds := [][]byte{nil}
+	for _, s := range suspects {
+		bounds = append(bounds, s.Start, s.End)
+	}
+	for _, r := range routes {
+		bounds = append(bounds, r.Start, r.End)
+	}
+	for _, r := range replicas {
+		bounds = append(bounds, r.Start, r.End)
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	bounds = slices.CompactFunc(bounds, bytes.Equal)
+	cells := make([]cell, len(bounds))
+	for i := range cells {
+		cells[i].Start = bounds[i]
+		if i+1 < len(bounds) {
+			cells[i].End = bounds[i+1]
+		}
+	}
+	within := func(s pdext.Span, visit func(*cell)) {
+		i, _ := slices.BinarySearchFunc(bounds, s.Start, bytes.Compare)
+		for ; i < len(cells) && rangemap.BeforeEnd(bounds[i], s.End); i++ {
+			visit(&cells[i])
+		}
+	}
+	for _, s := range suspects {
+		within(s, func(c *cell) { c.suspect = true })
+	}
+	for i := range routes {
+		within(routes[i].Span, func(c *cell) { c.route = &routes[i] })
+	}
+	for i := range replicas {
+		within(replicas[i].Span, func(c *cell) { c.replicas = append(c.replicas, &replicas[i]) })
+	}
+	return cells
+}
+
+// union returns the same keys as spans that are in order, and neither overlap nor touch.
+func union(spans []pdext.Span) (joined []pdext.Span) {
+	byStart := func(a, b pdext.Span) int { return bytes.Compare(a.Start, b.Start) }
+	for _, s := range slices.SortedFunc(slices.Values(spans), byStart) {
+		if len(joined) == 0 {
+			joined = append(joined, s)
+			continue
+		}
+		last := &joined[len(joined)-1]
+		switch {
+		case len(last.End) == 0:
+			// It has all later keys already.
+		case bytes.Compare(s.Start, last.End) > 0:
+			joined = append(joined, s)
+		case rangemap.BeforeEnd(last.End, s.End):
+			last.End = s.End
+		}
+	}
+	return joined
+}
+
+func sameSpans(a, b []pdext.Span) bool {
+	return slices.EqualFunc(a, b, func(a, b pdext.Span) bool {
+		return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End)
+	})
+}

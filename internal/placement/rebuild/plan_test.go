@@ -1,0 +1,121 @@
+package rebuild
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// span reads "a-m", where either bound may be empty.
+func span(text string) pdext.Span {
+	start, end, _ := strings.Cut(text, "-")
+	return pdext.Span{Start: []byte(start), End: []byte(end)}
+}
+
+func strandedRoute(keys string, survivors ...rangemap.NodeID) route {
+	return route{Span: span(keys), survivors: survivors, stranded: true, lost: 2, wanted: 3}
+}
+
+// sealed is a replica of a range at a version, whose log ends at a term and an index.
+func sealed(node rangemap.NodeID, keys string, id, version, term, index uint64) pdext.Survivor {
+	return pdext.Survivor{
+		Span: span(keys), Node: node, Range: rangemap.RangeID(id), Version: version,
+		LastTerm: term, LastIndex: index, Stranded: true, Sealed: true,
+	}
+}
+
+func serving(node rangemap.NodeID, keys string) pdext.Survivor {
+	return pdext.Survivor{Span: span(keys), Node: node, Range: 99, Version: 99, Serving: true}
+}
+
+func TestThePlanTakesEachKeyFromItsBestSurvivor(t *testing.T) {
+	for name, c := range map[string]struct {
+		routes   []route
+		replicas []pdext.Survivor
+		want     string
+	}{
+		"a later term beats a longer log": {
+			[]route{strandedRoute("-", 1, 2)},
+			[]pdext.Survivor{sealed(1, "-", 7, 1, 2, 50), sealed(2, "-", 7, 1, 3, 40)},
+			"-:2",
+		},
+		"one has applied a split, and the other has the longer log": {
+			[]route{strandedRoute("-m", 1, 2), strandedRoute("m-", 1, 2)},
+			[]pdext.Survivor{
+				sealed(1, "-", 7, 1, 2, 50),
+				sealed(2, "-m", 7, 2, 2, 40), sealed(2, "m-", 8, 2, 1, 1),
+			},
+			"-m:1 m-:2",
+		},
+		"one is behind a merge": {
+			[]route{strandedRoute("-", 1, 2)},
+			[]pdext.Survivor{
+				sealed(1, "-m", 7, 2, 2, 10), sealed(1, "m-", 8, 2, 9, 90),
+				sealed(2, "-", 7, 3, 2, 11),
+			},
+			"-:2",
+		},
+		"keys that were split off are served elsewhere": {
+			[]route{strandedRoute("-m", 1), {Span: span("m-"), survivors: []rangemap.NodeID{4, 5}}},
+			[]pdext.Survivor{sealed(1, "-", 7, 1, 2, 50), serving(4, "m-")},
+			"-m:1",
+		},
+		"an earlier run has rebuilt one half": {
+			[]route{strandedRoute("-", 1, 2)},
+			[]pdext.Survivor{
+				serving(1, "-m"), sealed(2, "-m", 7, 2, 2, 40), sealed(2, "m-", 8, 2, 1, 1),
+			},
+			"m-:2 unused:7",
+		},
+		"a node that the route does not name claims to be better, and to serve": {
+			[]route{strandedRoute("-", 1)},
+			[]pdext.Survivor{
+				sealed(1, "-", 7, 1, 2, 50), sealed(6, "-m", 7, 9, 9, 99), serving(6, "m-"),
+			},
+			"-:1",
+		},
+		"only a replica that had left is there, for half of the keys": {
+			[]route{strandedRoute("-")},
+			[]pdext.Survivor{sealed(1, "-m", 7, 1, 2, 50)},
+			"-m:1! m-:0!",
+		},
+		"the route's only survivor is a learner that never got its copy": {
+			[]route{strandedRoute("-", 2)},
+			[]pdext.Survivor{sealed(1, "-", 7, 1, 2, 50)},
+			"-:1!",
+		},
+		"the range may have shed its survivor unreported": {
+			[]route{{survivors: []rangemap.NodeID{1}, stranded: true, lost: 3, wanted: 3}},
+			[]pdext.Survivor{sealed(1, "-", 7, 1, 2, 50)},
+			"-:1!",
+		},
+		"no route shows that the survivor is current": {
+			nil, []pdext.Survivor{sealed(1, "-", 7, 1, 2, 50)}, "-:1!",
+		},
+		"a range without a route is about to elect a leader": {
+			nil,
+			[]pdext.Survivor{{Node: 1, Range: 7}},
+			"",
+		},
+	} {
+		p := makePlan([]pdext.Span{{}}, c.routes, c.replicas)
+		var got []string
+		for _, part := range p.parts {
+			var node rangemap.NodeID
+			if part.Source != nil {
+				node = part.Source.Node
+			}
+			total := map[bool]string{true: "!"}[part.TotalLoss]
+			got = append(got, fmt.Sprintf("%s-%s:%d%s", part.Start, part.End, node, total))
+		}
+		for _, r := range p.unused {
+			got = append(got, fmt.Sprint("unused:", r.Range))
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: the plan is %q, and not %q", name, got, c.want)
+		}
+	}
+}

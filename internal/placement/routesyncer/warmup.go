@@ -1,0 +1,132 @@
+package routesyncer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/routesync"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// A member votes as soon as it starts, because timestamps need no routes. But it takes seconds to
+// load 640,000 routes, and while it does so it is warming up. If the leader fails meanwhile,
+// lookups must not wait for that. So a leader does not wait for the acknowledgement of a follower
+// that is warming up, and a leader that is itself far behind hands over to a member that has the
+// routes.
+
+// CoversPath is where a member's HTTP server must put ServeCovers.
+const CoversPath = "/mirror/v3/covers"
+
+const (
+	// warmingHeader marks the refusal of a pull by a member that is still loading its routes.
+	warmingHeader = "Meridian-Warming"
+	// majorityGrace is how long a leader waits for a true majority, before it counts the members
+	// that are warming up as if they had saved the routes.
+	majorityGrace = 20 * time.Millisecond
+	// handoverGrace is how long a leader that is not up to date has to catch up, before it looks
+	// for a member to hand over to.
+	handoverGrace = 20 * time.Millisecond
+	// Fewer than manyRanges are loaded or copied within a few tens of milliseconds, which is not
+	// worth any special treatment.
+	manyRanges = 20_000
+	// digestGrace is how long a storage node's digest waits for a leader that is not up to date. It
+	// waits longer only while the leader is loading its file.
+	digestGrace = 250 * time.Millisecond
+)
+
+// Warming counts the members, this one included, that are known to be loading their routes.
+func (s *Syncer) Warming() (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		if p.warming {
+			count++
+		}
+	}
+	if s.warming {
+		count++
+	}
+	return count
+}
+
+// ServeCovers answers a leader that lacks some positions. It answers 200 if this member covers
+// them, and has so many routes that a handover is faster than pulling them.
+func (s *Syncer) ServeCovers(w http.ResponseWriter, r *http.Request) {
+	var positions []routesync.Position
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, pageBytes)).Decode(&positions)
+	if err != nil || !trust.CallerFrom(r.Context()).Is(trust.Member) {
+		http.Error(w, "only members may ask, with a list of positions", http.StatusForbidden)
+		return
+	}
+	s.mu.Lock()
+	covers := len(s.copy.Coverage().Lacks(positions)) == 0 && s.copy.Map.Len() >= manyRanges
+	ready := covers && s.group.ClusterID != 0
+	s.mu.Unlock()
+	if !ready {
+		http.Error(w, "this member is no better placed", http.StatusServiceUnavailable)
+	}
+}
+
+// BetterLeader returns the address of a voter that has many routes which this leader lacks, or "".
+func (t *Term) BetterLeader(ctx context.Context) string {
+	s := t.syncer
+	var lacking []routesync.Position
+	settled := func() bool {
+		lacking = t.core.Lacking()
+		return len(lacking) == 0 || t.core.Lost()
+	}
+	if s.awaitFor(ctx, handoverGrace, settled) {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	defer cancel()
+	body, _ := json.Marshal(lacking) // Nothing in a Position can fail to encode.
+	group := s.currentGroup()
+	answers := make(chan string, len(group.Votes))
+	for addr, votes := range group.Votes {
+		go func() {
+			if votes && addr != group.Self && s.covers(ctx, addr, body) {
+				answers <- addr
+			} else {
+				answers <- ""
+			}
+		}()
+	}
+	for range group.Votes {
+		if addr := <-answers; addr != "" && !s.awaitFor(ctx, 0, settled) {
+			return addr
+		}
+	}
+	return ""
+}
+
+func (s *Syncer) covers(ctx context.Context, addr string, body []byte) bool {
+	url := "http://" + addr + CoversPath
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return false
+	}
+	answer, err := s.client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	return answer.StatusCode == http.StatusOK && s.dialer.Machine.Hears(addr)
+}
+
+// AwaitRoutes returns once the map has the routes that it is about to get from its file or from the
+// other members. A digest that was compared before then would differ everywhere, and so have every
+// range reported again.
+func (t *Term) AwaitRoutes(ctx context.Context) error {
+	select {
+	case <-t.opened:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(digestGrace):
+		return t.syncer.await(ctx, func() bool { return t.syncer.group.ClusterID != 0 })
+	}
+}

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// This file has what a new leader does so that it can answer and plan within milliseconds, without
+// every range reporting again. journal/takeover.md has the measurements.
+
+// ConfirmDigest takes a digest that a node made after it had stored this leader's fence, and tells
+// the node which buckets to report in full. See rangemap/confirm.go.
+func (s *Session) ConfirmDigest(node rangemap.NodeID, digest *rangemap.Digest) error {
+	l := s.leader
+	if err := l.routes.AwaitRoutes(s.ctx); err != nil {
+		return err
+	}
+	return s.asNode(node, func(m *rangemap.Map) error {
+		differing, err := m.ConfirmDigest(node, digest, l.now())
+		if err != nil {
+			return err
+		}
+		l.sessions.add(node, s)
+		s.send(Message{Differing: &differing})
+		return nil
+	})
+}
+
+// TakesUnchecked says whether a range may count as fresh although its leader has not confirmed its
+// own leadership with a quorum in this term.
+//
+// Such a leader may have been deposed a moment ago, so its route may be older than one that was
+// already given out. That is harmless if the range map has every route that was given out, because
+// the newer route wins. Otherwise the answer is false, and the node is told, once, to make those
+// quorum checks.
+func (s *Session) TakesUnchecked() bool {
+	if s.leaderIsUpToDate || s.demandedChecks {
+		return s.leaderIsUpToDate
+	}
+	if s.leader.routes.AwaitRoutes(s.ctx) != nil {
+		return false
+	}
+	s.leaderIsUpToDate = s.leader.routes.UpToDate()
+	if s.leaderIsUpToDate {
+		return true
+	}
+	s.demandedChecks = s.send(Message{DemandsChecks: true})
+	if !s.demandedChecks {
+		s.end(ErrReportAgain)
+	}
+	return false
+}
+
+// handOverIfCold gives leadership to a member that has the routes, if this one would need seconds
+// to get them. A handover delays timestamps by only a few milliseconds.
+func (l *Leader) handOverIfCold() {
+	if addr := l.routes.BetterLeader(l.ctx); addr != "" {
+		slog.Info("handing over, as this member has yet to load its routes", "to", addr)
+		if err := l.member.HandOverTo(l.ctx, addr); err != nil && l.ctx.Err() == nil {
+			slog.Warn("cannot hand over, so routes wait until they have loaded", "error", err)
+		}
+	}
+}
+
+// Warming counts the members that are known to be loading their routes.
+func (l *Leader) Warming() int { return l.syncer.Warming() }
+
+// AwaitLeading returns this member's Leader once it leads under a later fence than known.
+func (s *Service) AwaitLeading(ctx context.Context, known leadership.Fence) (*Leader, error) {
+	for {
+		s.mu.Lock()
+		leader := s.leader
+		leaderChanged := s.leaderChanged
+		s.mu.Unlock()
+		if leader != nil && leader.ctx.Err() == nil && known.Before(leader.fence) {
+			return leader, nil
+		}
+		select {
+		case <-leaderChanged:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+func digestOf(term uint64, reports ...*pdpb.RegionHeartbeatRequest) *pdpb.RegionHeartbeatRequest {
+	var digest rangemap.Digest
+	for _, each := range reports {
+		digest.Add(new(pdext.RangeOfReport(each)))
+	}
+	return pdext.PackDigest(knowing(term), 1, &digest)
+}
+
+// freshAfter sends digests, and returns which ranges are fresh once one has been answered.
+func (m *member) freshAfter(digests ...*pdpb.RegionHeartbeatRequest) (fresh []rangemap.RangeID) {
+	stream := m.send(digests...)
+	for answered := false; !answered; {
+		message, err := stream.Recv()
+		labtest.Must(m.t, err)
+		_, answered = pdext.DifferingOf(message)
+	}
+	look := func(v *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
+		for r := range v.Scan(nil, nil) {
+			if r.Fresh {
+				fresh = append(fresh, r.ID)
+			}
+		}
+		want(m.t, "the count of fresh ranges", v.FreshLen(), len(fresh))
+		return nil
+	}
+	labtest.Must(m.t, m.leader().Inspect(m.ctx, look))
+	return fresh
+}
+
+func TestADigestConfirmsOnlyWhatIsUnchangedAndUnderTheFence(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	b := g.members[1]
+	down := func(r *pdpb.RegionHeartbeatRequest) *pdpb.RegionHeartbeatRequest {
+		r.DownPeers = []*pdpb.PeerStats{{Peer: r.Region.Peers[2], DownSeconds: 5}}
+		return r
+	}
+	a.tell(report(100, "", "g", 2, 1), report(200, "g", "p", 2, 1))
+	// Only its health changes, and a follower must have kept that for the range to be confirmed.
+	before := []*pdpb.RegionHeartbeatRequest{
+		down(report(100, "", "g", 2, 1)), report(200, "g", "p", 2, 1), report(300, "p", "", 2, 1),
+	}
+	a.tell(before...)
+	b.lead()
+	a.resign()
+	b.route("a")
+
+	now := digestOf(2, before[0], down(report(200, "g", "p", 2, 1)), before[2])
+	want(t, "fresh ranges", b.freshAfter(digestOf(1, before...), now), []rangemap.RangeID{100, 300})
+
+	split := report(300, "p", "", 3, 1)
+	split.Header = knowing(1)
+	b.tell(split)
+	want(t, "fresh ranges after a stale report", b.freshAfter(now), []rangemap.RangeID{100})
+}
+
+func TestRemovedRulesOfDigestsAreCaught(t *testing.T) {
+	for name, edit := range map[string]mutant.Edit{
+		"any fence will do": {
+			File: "api/pdapi/heartbeat.go",
+			Old:  "known == l.Fence()",
+			New:  "known.Term > 0",
+		},
+		"later changes are confirmed too": {
+			File: "placement/rangemap/confirm.go",
+			Old:  "s.stamp <= b.confirmedAt",
+			New:  "b.confirmedAt > 0",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			edit.File = "internal/" + edit.File
+			mutant.Caught(t, "./internal/placement", "TestADigestConfirmsOnly", edit)
+		})
+	}
+}

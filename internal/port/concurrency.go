@@ -1,0 +1,62 @@
+package port
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// concurrencyLimits says how many calls of a method one identity may run at once. Its further calls
+// wait. The first three methods build an answer that is far larger than the request, and do so
+// before the meter can charge it. The others queue for a lock that is held through a write to the
+// log, where every other identity would wait behind them.
+var concurrencyLimits = map[string]int{
+	"/pdpb.PD/ScanRegions":      64,
+	"/pdpb.PD/BatchScanRegions": 64,
+	"/pdpb.PD/GetAllStores":     64,
+
+	"/pdpb.PD/Bootstrap":     4,
+	"/pdpb.PD/PutStore":      4,
+	"/pdpb.PD/AskBatchSplit": 16,
+}
+
+// acquireMethodSlot waits until the caller may run a method. The caller must then call done.
+func acquireMethodSlot(ctx context.Context, method string) (done func(), err error) {
+	limit := concurrencyLimits[method]
+	m := meterFrom(ctx)
+	if limit == 0 || m == nil || m.Role == "" {
+		return func() {}, nil
+	}
+	// A member's account carries the calls of everyone for whom it passes calls on.
+	return AcquireSlot(ctx, method+" "+trust.CallerFrom(ctx).String(), limit)
+}
+
+// AcquireSlot waits until the identity behind a gRPC call is doing some kind of work fewer than
+// limit times. The caller must then call done. It fails if the call or its connection has ended.
+func AcquireSlot(ctx context.Context, work string, limit int) (done func(), err error) {
+	m := meterFrom(ctx)
+	if m == nil || m.accounted == nil {
+		return func() {}, nil
+	}
+	found, known := m.accounted.account.semaphores.Load(work)
+	if !known {
+		found, _ = m.accounted.account.semaphores.LoadOrStore(work, make(chan struct{}, limit))
+	}
+	turns := found.(chan struct{})
+	select {
+	case turns <- struct{}{}:
+		// The call has a slot.
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	// grpc-go ends the calls of a closed connection only when its reader next runs. Until then,
+	// their answers would pile up without being charged to anyone.
+	if m.accounted.isReleased() {
+		<-turns
+		return nil, status.Error(codes.Unavailable, "the connection has been closed")
+	}
+	return func() { <-turns }, nil
+}

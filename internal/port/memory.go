@@ -1,0 +1,193 @@
+package port
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// A caller can make a server hold memory by sending requests that it never ends, or by never
+// reading the answers. A bound on each message does not stop that, because streams and connections
+// multiply it. So each protocol charges what it holds to the connection, and through that to the
+// caller's identity. A caller that goes over a limit loses a connection. Pausing the connection
+// instead could deadlock, because HTTP/2 interleaves unfinished messages.
+
+// freeBytes of each connection's requests, and as many of its answers, are not charged to its
+// identity. They cover a few open streams, so a fleet that shares one certificate is bounded only
+// by the number of connections.
+const freeBytes = 64 << 10
+
+// memoryKind says what memory is held for. The kinds have separate limits, because an honest caller
+// decides how much it sends at once, but cannot know how large the answers will be.
+type memoryKind int
+
+const (
+	requests memoryKind = iota
+	answers
+	memoryKinds
+)
+
+// memoryLimit bounds one kind of memory. Without TLS, only connBytes applies.
+type memoryLimit struct{ connBytes, identityBytes int64 }
+
+func memoryLimitsOf(server trust.Role) [memoryKinds]memoryLimit {
+	if server == trust.Member || server == trust.Relay {
+		return [memoryKinds]memoryLimit{
+			requests: {connBytes: 4 * maxMessageBytes, identityBytes: 256 << 20},
+			answers:  {connBytes: 256 << 20, identityBytes: 256 << 20},
+		}
+	}
+	// A storage node's messages carry the data itself. It builds up to 256 MiB of large replies at
+	// once, and one honest caller may have asked for them all.
+	return [memoryKinds]memoryLimit{
+		requests: {connBytes: 8 * maxMessageBytes, identityBytes: 256 << 20},
+		answers:  {connBytes: 384 << 20, identityBytes: 384 << 20},
+	}
+}
+
+// overLimitLogs keeps a caller that reconnects from filling the log.
+var overLimitLogs = rate.Sometimes{First: 10, Interval: time.Second}
+
+// Charge adds the bytes of a request to a connection that a port accepted, or gives them back if
+// they are negative. It may close this connection, or another of the same identity. For any other
+// connection it does nothing. Closing a connection gives back all that it holds.
+func Charge(conn net.Conn, bytes int) { accountedConnOf(conn).charge(requests, int64(bytes)) }
+
+// ChargeCall is Charge for the connection of a gRPC call, and for answers that are not yet being
+// sent.
+func ChargeCall(ctx context.Context, requestBytes, answerBytes int) {
+	if m := meterFrom(ctx); m != nil {
+		m.accounted.charge(requests, int64(requestBytes))
+		m.accounted.charge(answers, int64(answerBytes))
+	}
+}
+
+func accountedConnOf(conn net.Conn) *accountedConn {
+	for {
+		switch c := conn.(type) {
+		case *accountedConn:
+			return c
+		case interface{ NetConn() net.Conn }:
+			conn = c.NetConn()
+		default:
+			return nil
+		}
+	}
+}
+
+func (c *accountedConn) charge(k memoryKind, bytes int64) {
+	if c == nil || bytes == 0 {
+		return
+	}
+	c.chargeMu.Lock()
+	held, heldByIdentity := c.chargeLocked(k, bytes)
+	c.chargeMu.Unlock()
+	role := c.account.owner.Role
+	switch limit := c.table.memory[k]; {
+	case bytes < 0:
+		// Giving memory back cannot break a limit.
+	case role == trust.Member || role == trust.Admin:
+		// These are trusted with the whole cluster, and a backup or a copy of the routes may be of
+		// any size.
+	case held > limit.connBytes:
+		c.closeForMemory(held)
+	case heldByIdentity > limit.identityBytes && role != "":
+		c.table.closeLargest(c.account, k)
+	}
+}
+
+// chargeLocked returns zero for the identity unless the charge changed what that holds.
+func (c *accountedConn) chargeLocked(k memoryKind, bytes int64) (held, heldByIdentity int64) {
+	if c.released {
+		return 0, 0
+	}
+	held = c.heldBytes[k].Add(bytes)
+	if more := max(held, freeBytes) - max(held-bytes, freeBytes); more != 0 {
+		heldByIdentity = c.account.heldBytes[k].Add(more)
+	}
+	return held, heldByIdentity
+}
+
+func (c *accountedConn) releaseAll() {
+	c.chargeMu.Lock()
+	defer c.chargeMu.Unlock()
+	for k := range memoryKinds {
+		c.chargeLocked(k, -c.heldBytes[k].Load())
+	}
+	c.released = true
+}
+
+func (c *accountedConn) isReleased() bool {
+	c.chargeMu.Lock()
+	defer c.chargeMu.Unlock()
+	return c.released
+}
+
+// closeLargest closes connections until the identity is within its limit. It takes the largest
+// first, which spares the modest connections of a certificate that is shared with a greedy caller.
+func (s *connTable) closeLargest(a *account, k memoryKind) {
+	for {
+		largest, held := s.forgetLargest(a, k)
+		if largest == nil {
+			return
+		}
+		largest.closeForMemory(held)
+	}
+}
+
+// forgetLargest returns nil if the identity is within its limit. It chooses a connection and gives
+// back its memory in one step. Otherwise several charges that arrive together would all choose the
+// same connection, and only one of them would be paid for.
+func (s *connTable) forgetLargest(
+	a *account, k memoryKind,
+) (largest *accountedConn, heldByIdentity int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	heldByIdentity = a.heldBytes[k].Load()
+	if s.open == nil || heldByIdentity <= s.memory[k].identityBytes {
+		return nil, 0
+	}
+	for place := a.conns.Front(); place != nil; place = place.Next() {
+		conn := place.Value.(*accountedConn)
+		if largest == nil || conn.heldBytes[k].Load() > largest.heldBytes[k].Load() {
+			largest = conn
+		}
+	}
+	if largest != nil {
+		s.forget(largest)
+	}
+	return largest, heldByIdentity
+}
+
+func (c *accountedConn) closeForMemory(bytes int64) {
+	owner := c.account.owner
+	overLimitLogs.Do(func() {
+		slog.Warn("closed a connection whose caller holds too much memory",
+			"who", owner.String(), "from", c.RemoteAddr().String(), "bytes", bytes)
+	})
+	c.Close()
+}
+
+// machineBytes is the memory of this machine, or of this container if that has less.
+func machineBytes() uint64 {
+	bytes := uint64(math.MaxUint64)
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) == nil && info.Totalram > 0 {
+		bytes = uint64(info.Totalram) * uint64(info.Unit)
+	}
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		bytes = min(bytes, limit)
+	}
+	return bytes
+}

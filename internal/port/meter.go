@@ -1,0 +1,272 @@
+package port
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"reflect"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// streamBytes stands for a stream's goroutine and its state in grpc-go, and frameBytes for the
+	// entry of one DATA frame in a stream's queue.
+	streamBytes = 12 << 10
+	frameBytes  = 64
+
+	frameHeaderBytes = 9
+	// A gRPC message opens with a byte that says if it is compressed, and four for its length.
+	messagePrefixBytes = 5
+)
+
+// meter is the connection that grpc-go sees. It works out how much memory grpc-go holds for it.
+//
+// grpc-go has no such bound of its own. It returns a connection's flow-control window as soon as
+// bytes arrive, widens a stream's window to whatever length a message declares, and queues any
+// answer whether or not the client reads. So the meter counts each stream's bytes as their frames
+// pass, and interceptors tell it what the call has consumed and produced. It copies only headers
+// and lengths. The messages of a bypassed timestamp stream never reach it.
+type meter struct {
+	net.Conn
+	trust.Caller
+	accounted *accountedConn
+	// Each scanner belongs to the one goroutine of grpc-go that reads, or writes.
+	in, out frameScanner
+	values  sync.Map
+
+	mu      sync.Mutex
+	streams map[uint32]*meteredStream
+	lastID  uint32
+}
+
+// meteredStream is charged until its handler has returned and it has ended on the wire.
+type meteredStream struct {
+	id                    uint32
+	running, ended        bool
+	headerBytes           int64
+	dataBytes, dataFrames int64
+	// inUseBytes is the part of dataBytes that the handler received last, and may still be using.
+	inUseBytes  int64
+	answerBytes int64
+
+	// unreceived has the lengths of the messages that have begun to arrive, and that the handler
+	// has not received. It stops at a padded frame, which no gRPC client sends, and the rest of
+	// that stream stays charged.
+	unreceived []uint32
+	padded     bool
+	messages   prefixScanner
+
+	chargedRequest, chargedAnswer int64
+}
+
+func newMeter(conn net.Conn) *meter {
+	return &meter{
+		Conn:      conn,
+		Caller:    trust.CallerOf(conn),
+		accounted: accountedConnOf(conn),
+		in:        frameScanner{frames: prefixScanner{skip: len(http2.ClientPreface)}},
+		streams:   map[uint32]*meteredStream{},
+	}
+}
+
+func meterFrom(ctx context.Context) *meter {
+	if p, ok := peer.FromContext(ctx); ok {
+		m, _ := p.AuthInfo.(*meter)
+		return m
+	}
+	return nil
+}
+
+// ConnValues is where a gRPC handler keeps what should last as long as the call's connection.
+func ConnValues(ctx context.Context) *sync.Map {
+	if m := meterFrom(ctx); m != nil {
+		return &m.values
+	}
+	return new(sync.Map)
+}
+
+func (m *meter) Read(b []byte) (int, error) {
+	n, err := m.Conn.Read(b)
+	m.in.scan(b[:n], m.arrived, m.dataArrived)
+	return n, err
+}
+
+func (m *meter) Write(b []byte) (int, error) {
+	m.out.scan(b, m.leaving, func(uint32, []byte) {})
+	return m.Conn.Write(b)
+}
+
+func (m *meter) arrived(f http2.FrameHeader) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if f.Type == http2.FrameHeaders && f.StreamID > m.lastID {
+		m.lastID = f.StreamID
+		m.streams[f.StreamID] = &meteredStream{id: f.StreamID}
+	}
+	s := m.streams[f.StreamID]
+	if s == nil {
+		return
+	}
+	switch f.Type {
+	case http2.FrameHeaders, http2.FrameContinuation:
+		s.headerBytes += int64(f.Length)
+	case http2.FrameData:
+		s.dataBytes += int64(f.Length)
+		s.dataFrames++
+		s.padded = s.padded || f.Flags.Has(http2.FlagDataPadded)
+	case http2.FrameRSTStream:
+		s.ended = true
+	}
+	m.charge(s)
+}
+
+func (m *meter) dataArrived(id uint32, data []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.streams[id]
+	for s != nil && !s.padded && len(data) > 0 {
+		var prefix []byte
+		_, prefix, data = s.messages.next(data, messagePrefixBytes)
+		if prefix != nil {
+			length := binary.BigEndian.Uint32(prefix[1:])
+			s.messages.skip = int(length)
+			s.unreceived = append(s.unreceived, length)
+		}
+	}
+}
+
+func (m *meter) leaving(f http2.FrameHeader) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.streams[f.StreamID]
+	if s == nil {
+		return
+	}
+	isTrailers := f.Type == http2.FrameHeaders && f.Flags.Has(http2.FlagHeadersEndStream)
+	if isTrailers || f.Type == http2.FrameRSTStream {
+		s.ended = true
+	} else if f.Type == http2.FrameData {
+		s.answerBytes -= int64(f.Length)
+	}
+	m.charge(s)
+}
+
+// charge brings the connection's account up to date with a stream. The caller holds m.mu.
+func (m *meter) charge(s *meteredStream) {
+	request := streamBytes + s.headerBytes + s.dataBytes + frameBytes*s.dataFrames
+	answer := max(s.answerBytes, 0)
+	if s.ended && !s.running {
+		request = 0
+		answer = 0
+		delete(m.streams, s.id)
+	}
+	m.accounted.charge(requests, request-s.chargedRequest)
+	m.accounted.charge(answers, answer-s.chargedAnswer)
+	s.chargedRequest = request
+	s.chargedAnswer = answer
+}
+
+// received lets go of the message before the one that the handler has now been given.
+func (s *meteredStream) received() {
+	if len(s.unreceived) == 0 {
+		return
+	}
+	if s.dataBytes > 0 {
+		s.dataFrames = s.dataFrames * (s.dataBytes - s.inUseBytes) / s.dataBytes
+	}
+	s.dataBytes -= s.inUseBytes
+	s.inUseBytes = messagePrefixBytes + int64(s.unreceived[0])
+	if len(s.unreceived) == 1 {
+		s.unreceived = s.unreceived[:0] // A stream that keeps up then allocates nothing.
+	} else {
+		s.unreceived = s.unreceived[1:]
+	}
+}
+
+// streamIDField finds the ID in grpc-go's stream, which does not export it. If an upgrade moves it,
+// TestGRPCKeepsAStreamsIDWhereTheMeterReadsIt fails.
+var streamIDField atomic.Pointer[[]int]
+
+func streamID(ctx context.Context) uint32 {
+	stream := reflect.ValueOf(grpc.ServerTransportStreamFromContext(ctx)).Elem()
+	if streamIDField.Load() == nil {
+		field, _ := stream.Type().FieldByName("id")
+		streamIDField.Store(&field.Index)
+	}
+	return uint32(stream.FieldByIndex(*streamIDField.Load()).Uint())
+}
+
+// meteredCall is a call whose handler is running. Its stream is nil if that has already ended.
+type meteredCall struct {
+	meter  *meter
+	stream *meteredStream
+}
+
+// beginCall is called before a handler. The caller must end the call when the handler has returned.
+func beginCall(ctx context.Context) meteredCall {
+	m := meterFrom(ctx)
+	if m == nil {
+		return meteredCall{}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.streams[streamID(ctx)]
+	if s != nil {
+		s.running = true
+	}
+	return meteredCall{m, s}
+}
+
+func (c meteredCall) update(change func(*meteredStream)) {
+	if c.stream == nil {
+		return
+	}
+	c.meter.mu.Lock()
+	defer c.meter.mu.Unlock()
+	change(c.stream)
+	c.meter.charge(c.stream)
+}
+
+func (c meteredCall) end() { c.update(func(s *meteredStream) { s.running = false }) }
+
+// answer charges a message until its frames have left.
+func (c meteredCall) answer(message any) {
+	bytes := messagePrefixBytes
+	switch message := message.(type) {
+	case interface{ Size() int }:
+		bytes += message.Size()
+	case proto.Message:
+		bytes += proto.Size(message)
+	}
+	c.update(func(s *meteredStream) { s.answerBytes += int64(bytes) })
+}
+
+// meteredServerStream is what the handler of a streaming call is given.
+type meteredServerStream struct {
+	grpc.ServerStream
+	call meteredCall
+	ctx  context.Context
+}
+
+func (s *meteredServerStream) Context() context.Context { return s.ctx }
+
+func (s *meteredServerStream) RecvMsg(message any) error {
+	err := s.ServerStream.RecvMsg(message)
+	if err == nil {
+		s.call.update((*meteredStream).received)
+	}
+	return err
+}
+
+func (s *meteredServerStream) SendMsg(message any) error {
+	s.call.answer(message)
+	return s.ServerStream.SendMsg(message)
+}

@@ -1,0 +1,101 @@
+package coordinatorcmd
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/api/metrics"
+	"github.com/ledgerline/meridian/internal/api/pdapi"
+	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/program"
+	"github.com/ledgerline/meridian/internal/revocation"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/frontend"
+)
+
+// relayHold is how long a relay keeps a request while no member leads. It is just under a stock
+// client's deadline of 3 s, so that a shorter outage gives that client no error.
+const relayHold = 2500 * time.Millisecond
+
+type relayCmd struct {
+	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for gateways and HTTP, over TCP and UDP."`
+	Advertise string `placeholder:"HOST:PORT" help:"How gateways reach this relay, if not at --listen."`
+	cli.AddrFlag
+	stockFlags
+	program.ServerFlags
+}
+
+func (*relayCmd) Help() string {
+	return `A relay keeps no state. It announces itself, and gateways move to it within seconds: for more capacity, start more. Gateways prefer a relay on their own machine. Members send stock PD clients to the relays, where they do not notice a failover; with TLS, only if they were given --trust-relays.
+
+Example:
+
+	meridian relay --listen 127.0.0.1:2390 --addr 127.0.0.1:2379,127.0.0.1:2380,127.0.0.1:2381`
+}
+
+func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
+	p, id, err := c.OpenPort(c.Listen, trust.Relay)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	addr := cmp.Or(c.Advertise, p.Addr().String())
+	if err := cli.CheckAddr("--advertise", addr); err != nil {
+		return cli.BadInput(err)
+	}
+	machine.PaceCollector()
+	d, err := frontend.Open(frontend.Config{
+		Machine:  m,
+		Identity: id,
+		Listen:   p.Addr(),
+		Addr:     addr,
+		Seeds:    c.Addr,
+		Hold:     relayHold,
+	})
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	revocation.Open(m, id, "").FollowMembers(ctx, c.Addr)
+
+	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
+	group := pdapi.GroupOfRelay(d, c.Addr)
+	forwarder := pdapi.NewForwarder(dialer, group)
+	defer forwarder.Close()
+	relay := &pdapi.Relay{Frontend: d, Dialer: dialer, Forwarder: forwarder}
+	relay.Steering = pdapi.NewSteering(pdapi.SteeringConfig{
+		Frontend: d, Dialer: dialer, Members: group.Members, IsRelay: true, Off: c.NoSteering,
+		Addr: func() string { return addr }, TrustsRelays: c.TrustRelays,
+	})
+	mux := metrics.NewMux(id, metrics.Frontend(d))
+	mux.Handle(pdapi.ConditionPattern, relay.Condition())
+	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)
+	mux.Handle(placement.RoutePattern, forwarder.Routes(nil))
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if relay.Ready(r.Context()) {
+			io.WriteString(w, "ok\n")
+		} else {
+			http.Error(w, frontend.ErrNoLeader.Error(), http.StatusServiceUnavailable)
+		}
+	})
+
+	go relay.Run(ctx)
+	go d.Serve(p.Magic(fastlane.Magic))
+	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))
+	go relay.Server().Serve(pdapi.Listener(p.GRPC(), !c.NoBypass))
+	go port.NewHTTPServer(mux).Serve(p.HTTP())
+	go p.Serve()
+	slog.Info("relay started", "addr", addr)
+	<-ctx.Done()
+	d.Leave()
+	relay.Leave()
+	return p.Close()
+}

@@ -1,0 +1,121 @@
+package coordinatorcmd
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/api/adminserver"
+	"github.com/ledgerline/meridian/internal/api/pdapi"
+	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/program"
+	"github.com/ledgerline/meridian/internal/revocation"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// retireTime bounds the handover at SIGTERM.
+const retireTime = 2 * time.Second
+
+type serveCmd struct {
+	Name    string `required:"" placeholder:"NAME" help:"This member's name in --peers."`
+	Data    string `required:"" placeholder:"DIR" help:"Where the member keeps its log."`
+	Listen  string `required:"" placeholder:"HOST:PORT" help:"The one port for clients, peers and HTTP, over TCP and UDP."`
+	Peers   string `required:"" placeholder:"NAME=HOST:PORT,..." help:"Every member, this one too, as others reach it."`
+	Buttons string `hidden:"" help:"Where the dashboard's buttons call. Only meridian-lab dev sets it."`
+	stockFlags
+	program.ServerFlags
+}
+
+func (*serveCmd) Help() string {
+	return `The same command line serves for the first start and for every restart. It never founds a cluster: start all members of a new one, and then run 'meridian init' once.
+
+Example:
+
+	meridian serve --name a --data /var/lib/meridian --listen 127.0.0.1:2379 \
+	    --peers a=127.0.0.1:2379,b=127.0.0.1:2380,c=127.0.0.1:2381`
+}
+
+func (c *serveCmd) Run(ctx context.Context, m *machine.Machine) error {
+	peers, err := leadership.ParseMembers(c.Peers)
+	if err != nil {
+		return cli.BadInput(fmt.Errorf("--peers: %w", err))
+	}
+	p, id, err := c.OpenPort(c.Listen, trust.Member)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	machine.PaceCollector()
+	self, err := member.Start(member.Config{
+		Machine: m, Identity: id, Name: c.Name, Dir: c.Data, Listen: p.Addr(), Peers: peers,
+	})
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+
+	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
+	placing := placement.New(placement.MemberOf(self), dialer, c.Data)
+	// Placement goes on while the member hands over, so that the successor finds its routes here.
+	placingCtx, stopPlacing := context.WithCancel(context.Background())
+	defer stopPlacing()
+	go placing.Run(placingCtx)
+
+	forwarder := pdapi.NewForwarder(dialer, pdapi.GroupOfMember(self))
+	defer forwarder.Close()
+	rpc := port.NewGRPCServer(id, append(forwarder.Options(), pdapi.RefuseUnsupported())...)
+	pd := &pdapi.Server{
+		PDServer: &pdapi.Placement{Service: placing},
+		Member:   self,
+		Scheme:   id.Scheme(),
+	}
+	pd.Etcd = &pdapi.Etcd{Service: placing}
+	pd.Steering = pdapi.NewSteering(pdapi.SteeringConfig{
+		Leader:   func() string { return self.Status().LeaderAddr },
+		Frontend: self.Frontend(), Dialer: dialer, Members: self.Addrs, Off: c.NoSteering,
+		Addr: func() string { return self.Status().Addr }, TrustsRelays: c.TrustRelays,
+	})
+	pd.Register(rpc)
+	mux := http.NewServeMux()
+	mux.Handle(pdapi.ConditionPattern, pd.Condition())
+	placing.Handle(mux)
+	mux.Handle(placement.RoutePattern, forwarder.Routes(placing.ServeRoute))
+	api := adminserver.New(self, placing, dialer)
+	api.Buttons = c.Buttons
+	api.KeptFromRelays = pd.KeptFromRelays
+	api.Handle(mux)
+	revoked := revocation.Open(m, id, c.Data)
+	revoked.Handle(mux, self.Addrs)
+	revoked.FollowMembers(ctx, peers.Addrs())
+	go revoked.FollowLog(ctx, self.Records)
+	go api.Run(ctx)
+	go pd.AnnounceMembers(ctx)
+	go pd.Run(ctx)
+
+	go self.ServePeers(p.Magic(member.PeerMagic))
+	go self.Frontend().Serve(p.Magic(fastlane.Magic))
+	go rpc.Serve(pdapi.Listener(p.GRPC(), !c.NoBypass))
+	go port.NewHTTPServer(mux).Serve(p.HTTP())
+	go p.Serve()
+
+	select {
+	case <-self.Stopped():
+		pd.Leave() // A member that has been removed is still a frontend.
+		return self.Err()
+	case <-ctx.Done():
+	}
+	slog.Info("stopping")
+	retiring, cancel := context.WithTimeout(context.Background(), retireTime)
+	defer cancel()
+	self.Retire(retiring)
+	pd.Leave()
+	return p.Close()
+}

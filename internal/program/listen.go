@@ -1,0 +1,51 @@
+package program
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// ServerFlags are taken by every command that listens.
+type ServerFlags struct {
+	cli.CertsFlag
+	Insecure  bool       `help:"Allow listening beyond loopback without TLS."`
+	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at debug, info, warn or error."`
+	LogFormat string     `default:"text" placeholder:"FORMAT" enum:"text,json" help:"Log as text or json."`
+}
+
+func (f ServerFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// OpenPort starts the log, and opens the one port, of a server that acts in the given role.
+func (f ServerFlags) OpenPort(addr string, role trust.Role) (*port.Port, *trust.Identity, error) {
+	slog.SetDefault(f.logger())
+	if err := cli.CheckAddr("--listen", addr); err != nil {
+		return nil, nil, cli.BadInput(err)
+	}
+	id, err := f.Identity()
+	if err != nil {
+		return nil, nil, err
+	}
+	if self := id.Self(); !self.Is(role) {
+		return nil, nil, cli.BadInput(fmt.Errorf(
+			"the certificate in %s has the role %s: make one with `meridian cert issue --role %s`",
+			f.Certs, self.Role, role))
+	}
+	if id == nil && !f.Insecure && !port.IsLoopback(addr) {
+		return nil, nil, cli.BadInput(fmt.Errorf("%s can be reached from other machines, "+
+			"and anyone there could change the cluster: "+
+			"add --certs DIR (see `meridian cert --help`), or accept that with --insecure", addr))
+	}
+	p, err := port.Listen(addr, id)
+	return p, id, err
+}

@@ -1,0 +1,124 @@
+// Package storecmd is the command line of `meridian-store`, the reference storage node.
+package storecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/metrics"
+	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/program"
+	"github.com/ledgerline/meridian/internal/revocation"
+	"github.com/ledgerline/meridian/internal/store"
+	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const defaultCapacityBytes = 1_000_000_000_000
+
+type storeCmd struct {
+	Data      string `required:"" placeholder:"DIR" help:"Where to keep the replicas."`
+	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for clients and other storage nodes."`
+	Advertise string `placeholder:"HOST:PORT" help:"Where others reach this node, if not at --listen."`
+	cli.AddrFlag
+	Labels        map[string]string `mapsep:"," placeholder:"rack=r1,..." help:"Where the node is: its zone, rack and host."`
+	CapacityBytes uint64            `placeholder:"N" help:"Declared bytes that fit here (default: 1 TB, or twice the layout's share)."`
+	CopyBytesPerS uint64            `default:"100000000" name:"copy-bytes-per-s" placeholder:"N" help:"The most declared bytes a second that it can copy in or out."`
+	program.ServerFlags
+	program.VersionFlag
+
+	Layout      string `group:"Laying out a cluster" placeholder:"INDEX/NODES/RACKS/RANGES" help:"Begin with this node's share of a ready-made cluster."`
+	RangeBytes  uint64 `group:"Laying out a cluster" default:"96000000" placeholder:"N" help:"The mean size that a range declares."`
+	FillerBytes uint32 `group:"Laying out a cluster" placeholder:"N" help:"Real bytes in each range."`
+}
+
+const description = `Run a storage node.
+
+The reference storage node paces its copies by each range's declared size. That is its real size,
+unless --layout made it larger, so that a small trial can behave like a large cluster.
+
+A node that comes back with an empty or an older directory joins as a new node, and the ranges of the
+old node are repaired.
+
+Examples:
+  meridian-store --data /var/lib/meridian --listen 127.0.0.1:20160 --labels rack=r1
+  meridian-store --data s7 --listen 127.0.0.1:20167 --layout 7/320/16/640000`
+
+// Program returns the program `meridian-store`.
+func Program() program.Program {
+	return program.Program{Name: "meridian-store", Description: description, Root: new(storeCmd)}
+}
+
+func (c *storeCmd) Run(ctx context.Context, m *machine.Machine) error {
+	machine.PaceCollector() // Otherwise large replies would leave as much garbage as they hold.
+	config, err := c.config(m)
+	if err != nil {
+		return cli.BadInput(err)
+	}
+	config.Port, config.Identity, err = c.OpenPort(c.Listen, trust.Store)
+	if err != nil {
+		return err
+	}
+	if host, number, _ := net.SplitHostPort(config.Addr); number == "0" {
+		_, number, _ = net.SplitHostPort(config.Port.Addr().String())
+		config.Addr = net.JoinHostPort(host, number)
+	}
+	config.Watch = func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler {
+		return metrics.NewMux(config.Identity, metrics.StorageNode(stats, config.Counts))
+	}
+	revocation.Open(m, config.Identity, c.Data).FollowMembers(ctx, c.Addr)
+	return store.Run(ctx, config)
+}
+
+func (c *storeCmd) config(m *machine.Machine) (store.Config, error) {
+	config := store.Config{
+		Machine:       m,
+		Dir:           c.Data,
+		Addr:          c.Listen,
+		Coordinators:  c.Addr,
+		Labels:        map[string]string{},
+		CapacityBytes: defaultCapacityBytes,
+		CopyBytesPerS: c.CopyBytesPerS,
+		Counts:        new(store.Counts),
+	}
+	flag := "--listen"
+	if c.Advertise != "" {
+		flag = "--advertise"
+		config.Addr = c.Advertise
+	}
+	if err := cli.CheckAddr(flag, config.Addr); err != nil {
+		return config, err
+	}
+	host, _, _ := net.SplitHostPort(config.Addr)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return config, fmt.Errorf("others cannot reach this node at %s: "+
+			"add --advertise HOST:PORT, with a name that stays its own", config.Addr)
+	}
+	if c.CopyBytesPerS == 0 {
+		return config, errors.New(
+			"--copy-bytes-per-s is 0, so no copy would ever end: give a rate, such as 100000000")
+	}
+	if c.Layout != "" {
+		l, err := layout.Parse(c.Layout)
+		if err != nil {
+			return config, err
+		}
+		l.RangeBytes = c.RangeBytes
+		l.FillerBytes = int(c.FillerBytes)
+		config.Layout = &l
+		config.Labels["rack"] = l.Rack()
+		config.CapacityBytes = max(config.CapacityBytes, 2*l.ShareBytes())
+	}
+	if c.CapacityBytes > 0 {
+		config.CapacityBytes = c.CapacityBytes
+	}
+	maps.Copy(config.Labels, c.Labels)
+	return config, nil
+}

@@ -1,0 +1,135 @@
+package revocation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+const (
+	// RecordPrefix is followed by a trust.Revocation in the key of a Record in the log.
+	RecordPrefix = "revoked/"
+	// fileName is in the data directory, once anything has been revoked.
+	fileName = "revoked.json"
+	// readLogEvery is how long a member may take to act on a record that it has applied.
+	readLogEvery = 200 * time.Millisecond
+)
+
+// Record is what the log holds of a revocation.
+type Record struct {
+	Revoked trust.Revocation `json:"revoked"`
+	// Holder is whose certificate a serial number belongs to, if the operator had it at hand.
+	Holder string    `json:"holder,omitempty"`
+	By     string    `json:"by,omitempty"`
+	At     time.Time `json:"at,omitzero"`
+}
+
+// List is the revocations that one process knows. Without TLS it does nothing.
+type List struct {
+	dialer port.Dialer
+	// path is empty in a relay, which has no disk.
+	path   string
+	saving sync.Mutex
+
+	mu sync.Mutex
+	// grew is closed, and replaced, when a revocation is added.
+	grew chan struct{}
+}
+
+// Open applies the revocations that are kept in dir, which is empty for a relay. Call it before the
+// port is served. A file that cannot be read is only logged, since the members have the list too.
+func Open(m *machine.Machine, id *trust.Identity, dir string) *List {
+	l := &List{
+		dialer: port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}},
+		grew:   make(chan struct{}),
+	}
+	if id == nil || dir == "" {
+		return l
+	}
+	l.path = filepath.Join(dir, fileName)
+	var kept []trust.Revocation
+	encoded, err := os.ReadFile(l.path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &kept)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("revoked certificates are accepted until a member answers",
+			"file", l.path, "why", err)
+	}
+	id.Revoke(kept...)
+	return l
+}
+
+// FollowLog applies the revocations in a member's own log, until ctx ends.
+func (l *List) FollowLog(ctx context.Context, records func(prefix string) map[string][]byte) {
+	for l.dialer.Identity != nil && machine.Sleep(ctx, readLogEvery) {
+		l.learn(Among(records(RecordPrefix)))
+	}
+}
+
+// Among returns the revocations in the records of a log or a backup.
+func Among(records map[string][]byte) (found []trust.Revocation) {
+	for key := range records {
+		if revoked, ok := strings.CutPrefix(key, RecordPrefix); ok {
+			found = append(found, trust.Revocation(revoked))
+		}
+	}
+	return found
+}
+
+func (l *List) learn(revocations []trust.Revocation) {
+	grew := l.dialer.Identity.Revoke(revocations...)
+	if !grew {
+		return
+	}
+	l.mu.Lock()
+	close(l.grew)
+	l.grew = make(chan struct{})
+	l.mu.Unlock()
+	if l.path != "" {
+		go l.save() // A hung disk must not keep the next revocation from taking effect.
+	}
+}
+
+func (l *List) save() {
+	l.saving.Lock()
+	defer l.saving.Unlock()
+	encoded, _ := json.Marshal(l.dialer.Identity.Revoked()) // It is a list of strings.
+	if err := replaceFile(l.path, encoded); err != nil {
+		slog.Warn("cannot keep the revoked certificates for the next start", "why", err)
+	}
+}
+
+func replaceFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"math"
+	"slices"
+)
+
+// A copy holds a range as it was at one index of its log, and the recipient needs every later entry
+// from the leader. If the leader trims those meanwhile, the copy is useless on arrival, and so is
+// the next one, for as long as the writes go on. So a leader keeps the backlog of a replica that it
+// is filling, beyond maxLogBytes.
+
+// maxBacklogBytes bounds the logs that one node keeps in memory for that purpose, all together. A
+// range of 256 MB that is written at 20 MB/s and copied at 10 MB/s needs 512 MB.
+const maxBacklogBytes = 1 << 30
+
+// backlogStart returns the index after which the log is needed by a replica that is being filled,
+// or the highest number if there is no such replica.
+func (n *node) backlogStart(r *replica) uint64 {
+	start := uint64(math.MaxUint64)
+	for id, f := range r.group.followers {
+		peer := r.Peer(id)
+		if f.needsAfter >= r.Base && peer != nil && n.alive(peer) && !f.down {
+			start = min(start, f.needsAfter)
+		}
+	}
+	return start
+}
+
+// followBacklog moves the start of a follower's backlog up to what it holds, and ends the backlog
+// once the follower has caught up.
+func (f *follower) followBacklog(r *replica, id, match uint64) {
+	if f.needsAfter == 0 || f.copying != nil {
+		return
+	}
+	f.needsAfter = max(f.needsAfter, match)
+	// A follower that is a second behind is not reported so, but at 40 MB/s it still needs more
+	// than an ordinary log, of which each trim takes the older half.
+	isInNewestQuarter := match+(r.Applied-r.Base)/4 >= r.Applied
+	if !slices.Contains(r.behind, id) && r.group.logBytes <= maxLogBytes && isInNewestQuarter {
+		f.needsAfter = 0
+	}
+}
+
+// hasRoomForBacklog is false only for the longest of the oversized logs, and only while they exceed
+// maxBacklogBytes together. So one range that no copy can keep up with does not spoil the others.
+func (n *node) hasRoomForBacklog(r *replica) bool {
+	total := 0
+	longest := 0
+	for other := range n.groups.awake {
+		if size := other.group.logBytes; size > maxLogBytes {
+			total += size
+			longest = max(longest, size)
+		}
+	}
+	return total <= maxBacklogBytes || r.group.logBytes < longest
+}
+
+// loanTicks is how long a loan outlasts the last accepted heartbeat, of which there are two a
+// second. A loan is idle budget that the coordinator has added to the rate of a running copy.
+const loanTicks = ticksPerSecond
+
+// tickLoans ends the loans of a node that may be cut off from a new coordinator.
+func (n *node) tickLoans() {
+	if n.connectivity.cutFor(n.now) == loanTicks {
+		n.revokeLoans()
+	}
+}
+
+// revokeLoans returns every copy to the rate at which it began. A new coordinator knows only that
+// rate, and would otherwise exceed the budget.
+func (n *node) revokeLoans() {
+	for r := range n.groups.awake {
+		for _, f := range r.group.followers {
+			if r.CopyBytesPerS > 0 && f.copyBytesPerS > r.CopyBytesPerS {
+				f.setCopyRate(r.CopyBytesPerS)
+			}
+		}
+	}
+}

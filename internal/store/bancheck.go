@@ -1,0 +1,307 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
+)
+
+// Raft lets a majority serve for as long as its nodes hear each other. But an operator may take two
+// nodes for lost that are only cut off or suspended, and have `meridian range recover` rebuild
+// their ranges from the third replica. No message need ever reach the two, so they must notice by
+// themselves. A lease cannot make them: a machine that is suspended together with its clocks wakes
+// with its lease intact.
+//
+// So a leader answers a request only after a ban check, which involves no clock. Before a rebuild
+// makes any range, the coordinator logs that the lost nodes are given up, and every other node bans
+// them and never answers them again. Either of these therefore shows that the range had not been
+// rebuilt when the request arrived:
+//
+//   - Every other node of the range has answered a probe that was sent after the request arrived.
+//     A rebuild has a survivor among those nodes, and the survivor would not have answered.
+//   - The coordinator has said that this node is not given up, in answer to a call that was made
+//     after the request arrived. It confirms each answer with a quorum. A rebuild seals the
+//     replicas on all nodes that it does not give up, and a sealed replica takes no request.
+//
+// The first is the usual way, and needs no coordinator. Probes travel while Raft does its own round
+// trip, and are answered outside the loop, so a peer's slow disk does not delay them. The second is
+// for when a node of the range is late or dead. journal/range-recover.md has what this costs, and
+// the designs that were rejected.
+
+const (
+	// lateProbe is how long a finished answer waits for probes before the coordinator is asked too.
+	// It is meant to exceed the difference between two round trips within a region, and was not
+	// tuned.
+	lateProbe = 5 * time.Millisecond
+	// probeAgain is how soon a probe that may have been lost is repeated.
+	probeAgain = 200 * time.Millisecond
+	// banCheckTimeout is how long an answer is held back before the client is told to try again.
+	banCheckTimeout = 2 * time.Second
+	// pausePerNode, times the number of storage nodes, is the least time between two of one node's
+	// calls. The whole cluster thus makes at most 20,000 calls a second, however many nodes are
+	// dead.
+	pausePerNode = 50 * time.Microsecond
+)
+
+// banCheck collects the evidence that this node has not been given up. It is safe for concurrent
+// use, apart from the field due.
+//
+// Each probe and each call has a serial number, and a request notes the last one used when it
+// arrives. An answer with a higher number is thus to something that was sent after that arrival.
+type banCheck struct {
+	send func(to uint64, m message)
+	// The serial numbers of this process lie above first. It is random, so that an answer which was
+	// meant for an earlier process does not count.
+	first  uint64
+	serial atomic.Uint64
+	// due is the nodes to be probed at the end of the turn. Only the loop uses it.
+	due map[uint64]bool
+	// callNow wakes the goroutine that calls the coordinator.
+	callNow chan struct{}
+
+	mu          sync.Mutex
+	peers       map[uint64]*evidence
+	coordinator evidence
+	// wantedAbove is the latest arrival for which the coordinator's word is wanted.
+	wantedAbove uint64
+}
+
+// evidence is how far one source has answered.
+type evidence struct {
+	serial uint64
+	// raised is closed when serial next rises. It is nil while nobody waits.
+	raised chan struct{}
+}
+
+func (e *evidence) raise(serial uint64) {
+	if serial <= e.serial {
+		return
+	}
+	e.serial = serial
+	if e.raised != nil {
+		close(e.raised)
+		e.raised = nil
+	}
+}
+
+func (e *evidence) covers(arrival uint64) bool { return e.serial > arrival }
+
+func (e *evidence) whenRaised() <-chan struct{} {
+	if e.raised == nil {
+		e.raised = make(chan struct{})
+	}
+	return e.raised
+}
+
+func newBanCheck(first uint64, send func(to uint64, m message)) *banCheck {
+	b := &banCheck{
+		send: send, first: first, due: map[uint64]bool{},
+		callNow: make(chan struct{}, 1), peers: map[uint64]*evidence{},
+	}
+	b.serial.Store(first)
+	return b
+}
+
+// pendingCheck is one request's ban check. Its zero value needs no evidence.
+type pendingCheck struct {
+	required bool
+	// arrival is the last serial number that had been used when the request arrived.
+	arrival uint64
+}
+
+// underPD says that the coordinator is PD, which rebuilds no range in this way.
+func (n *node) underPD() bool {
+	return n.fence == (leadership.Fence{}) && n.history.Current.Generation == 0
+}
+
+// beginBanCheck runs in the loop when a request for r arrives, so that the evidence is gathered
+// while the request is being served.
+func (n *node) beginBanCheck(r *replica) pendingCheck {
+	if n.underPD() {
+		return pendingCheck{}
+	}
+	check := pendingCheck{required: true, arrival: n.bans.serial.Load()}
+	for _, p := range r.Region.Peers {
+		if p != r.self {
+			n.bans.due[p.StoreId] = true
+		}
+	}
+	if !r.All(n.alive) {
+		n.bans.wantCoordinator(check.arrival)
+	}
+	return check
+}
+
+// cannotPassBanCheck says that r has a dead node, and that the coordinator has stopped answering as
+// well. A request is then refused at once, so that a write's outcome is not left unknown.
+func (n *node) cannotPassBanCheck(r *replica) bool {
+	return n.connectivity.cutFor(n.now) > connectedTicks && !n.underPD() && !r.All(n.alive)
+}
+
+// sendProbes sends each node one probe for all the requests of the turn.
+func (b *banCheck) sendProbes() {
+	for node := range b.due {
+		b.probe(node)
+	}
+	clear(b.due)
+}
+
+func (b *banCheck) probe(node uint64) {
+	b.send(node, message{Kind: kindProbe, Index: b.serial.Add(1)})
+}
+
+// noteProbed takes a node's answer to a probe.
+func (b *banCheck) noteProbed(from, serial uint64) {
+	if serial <= b.first || serial > b.serial.Load() {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.peer(from).raise(serial)
+}
+
+// peer needs b.mu to be held.
+func (b *banCheck) peer(node uint64) *evidence {
+	if b.peers[node] == nil {
+		b.peers[node] = new(evidence)
+	}
+	return b.peers[node]
+}
+
+func (b *banCheck) wantCoordinator(arrival uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.wantedAbove = max(b.wantedAbove, arrival)
+	signal(b.callNow)
+}
+
+// lacking is the evidence that a request still waits for: the first of its range's nodes that has
+// not answered, or else the coordinator.
+type lacking struct {
+	node                          uint64
+	nodeRaised, coordinatorRaised <-chan struct{}
+}
+
+func (b *banCheck) judge(arrival uint64, region *metapb.Region, self uint64) (_ lacking, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.coordinator.covers(arrival) {
+		return lacking{}, true
+	}
+	for _, p := range region.Peers {
+		if p.StoreId != self && !b.peer(p.StoreId).covers(arrival) {
+			nodeRaised := b.peer(p.StoreId).whenRaised()
+			return lacking{p.StoreId, nodeRaised, b.coordinator.whenRaised()}, false
+		}
+	}
+	return lacking{}, true
+}
+
+// passesBanCheck holds a finished answer back until the evidence is in. It runs in the client's
+// goroutine. region is the range as it was when the answer was made: by then the leader has applied
+// every change of replicas that was committed before the request arrived.
+func (n *node) passesBanCheck(ctx context.Context, check pendingCheck, region *metapb.Region) bool {
+	if !check.required {
+		return true
+	}
+	lacks, ok := n.bans.judge(check.arrival, region, n.id)
+	if ok {
+		return true
+	}
+	timer := time.NewTimer(lateProbe)
+	defer timer.Stop()
+	for waited := lateProbe; !ok; lacks, ok = n.bans.judge(check.arrival, region, n.id) {
+		select {
+		case <-lacks.nodeRaised:
+		case <-lacks.coordinatorRaised:
+		case <-timer.C:
+			if waited > banCheckTimeout {
+				return false
+			}
+			n.bans.wantCoordinator(check.arrival)
+			if waited > lateProbe {
+				n.bans.probe(lacks.node)
+			}
+			timer.Reset(probeAgain)
+			waited += probeAgain
+		case <-ctx.Done():
+			return false
+		case <-n.stopped:
+			return false
+		}
+	}
+	return true
+}
+
+// serveBanChecks calls the coordinator whenever a request wants its word. One call is in flight at
+// a time, and serves all the requests that arrived before it. If it fails, the requests that still
+// wait ask again.
+func (s *session) serveBanChecks(ctx context.Context) error {
+	n := s.node
+	b := n.bans
+	signal(b.callNow) // The last session's call may have been cut short.
+	for {
+		select {
+		case <-b.callNow:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		b.mu.Lock()
+		wanted := b.wantedAbove != 0 && !b.coordinator.covers(b.wantedAbove)
+		b.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		nextAt := n.Machine.Now() + pauseBetweenCalls(s.nodes())
+		serial := b.serial.Add(1)
+		if s.isNotGivenUp(ctx) {
+			b.mu.Lock()
+			b.coordinator.raise(serial)
+			b.mu.Unlock()
+		}
+		if pause := nextAt - n.Machine.Now(); pause > 0 {
+			machine.Sleep(ctx, pause)
+		}
+	}
+}
+
+// pauseBetweenCalls leaves out the nodes that are gone. The coordinator lists those for ever, so
+// counting them would slow a cluster more with every node that it has ever had.
+func pauseBetweenCalls(listed []*metapb.Store) (pause time.Duration) {
+	for _, node := range listed {
+		if !isGone(node) {
+			pause += pausePerNode
+		}
+	}
+	return pause
+}
+
+// isNotGivenUp asks the coordinator. A process that a later one has superseded counts as given up,
+// since a rebuild seals the replicas of the later one only.
+func (s *session) isNotGivenUp(ctx context.Context) bool {
+	n := s.node
+	answer, err := callPD(ctx, s.pd.GetStore, &pdpb.GetStoreRequest{
+		Header:  s.header(),
+		StoreId: n.id,
+	})
+	if err != nil || answer.Store == nil || isGone(answer.Store) {
+		return false
+	}
+	fence, _ := pdext.FenceOf(answer.Header)
+	holder := pdext.HoldingIn(answer.XXX_unrecognized).Incarnation
+	current := n.history.Current
+	return fence.Generation >= current.Generation && !holder.Supersedes(current)
+}
+
+// isGone says whether the coordinator lists a node as lost or removed.
+func isGone(node *metapb.Store) bool {
+	return node.State == metapb.StoreState_Tombstone || node.PhysicallyDestroyed
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// A node with a stolen certificate could report false routes. So the coordinator lets no report
+// change a route on its sender's word alone. It asks the nodes of the other replicas, which answer
+// here from what their own Raft logs have applied.
+
+// maxAnswers bounds the answers that wait to be sent. The coordinator asks again for those that are
+// dropped.
+const maxAnswers = 64 * pdext.PackSize
+
+func (n *node) answerCorroborationRequests(requests []pdext.CorroborationRequest) {
+	for _, q := range requests {
+		if len(n.reports.answers) < maxAnswers {
+			answer := pdext.Answer{Number: q.Number, Verdict: n.verdictOn(&q.Range)}
+			n.reports.answers = append(n.reports.answers, answer)
+		}
+	}
+	n.reports.wakeSender()
+}
+
+// verdictOn compares a range that another node has reported with the replicas here.
+func (n *node) verdictOn(claimed *rangemap.Range) pdext.Verdict {
+	affected := n.overlapping(claimed.Start, claimed.End)
+	if r := n.replicas[uint64(claimed.ID)]; r != nil {
+		own := pdext.RangeOf(r.Region)
+		own.Term = r.Term
+		own.Leader = rangemap.NodeID(r.Peer(r.Leader).GetStoreId())
+		if claimed.SameRoute(&own) {
+			return pdext.Holds
+		}
+		affected = append(affected, r)
+	}
+	verdict := pdext.Unaffected
+	for _, r := range affected {
+		if uint64(claimed.ID) != r.id() && claimed.Epoch.Version < versionOf(r.Region) {
+			continue // This replica's own report will replace the claim.
+		}
+		verdict = pdext.Contradicts
+		if r.leads() {
+			n.reports.add(r) // A report shows the coordinator that this range still lives.
+		}
+	}
+	return verdict
+}

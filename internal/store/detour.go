@@ -1,0 +1,116 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+)
+
+// This file finds the coordinator's leader, and a way to it. A node that cannot reach the leader
+// would be taken for dead and have its ranges copied. So it calls another member, which passes the
+// calls on in its name.
+
+const (
+	// lateHeartbeat is how long a heartbeat may go unanswered before the node looks for a detour.
+	lateHeartbeat = 250 * time.Millisecond
+	// directMargin is how much later than another member the leader may answer, and still be called
+	// directly.
+	directMargin = 250 * time.Millisecond
+	// detourReviewInterval is how often a node on a detour tries the leader again. Each change of
+	// path makes all its ranges report, so a flapping link must not cause many.
+	detourReviewInterval = 10 * time.Second
+)
+
+// leaderReply is one member's answer to the question who leads.
+type leaderReply struct {
+	by     string
+	answer *pdpb.GetMembersResponse
+	err    error
+}
+
+// findLeader asks all members at once and takes the first answer, so that a frozen member costs no
+// time.
+func (c *coordinator) findLeader(ctx context.Context) (*leaderConn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c.mu.Lock()
+	addrs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.seeds, c.members))))
+	c.mu.Unlock()
+	namings := make(chan leaderReply, len(addrs))
+	for _, addr := range addrs {
+		go func() { namings <- c.askWhoLeads(ctx, addr) }()
+	}
+	var first leaderReply
+	for range addrs {
+		first = <-namings
+		if first.err == nil {
+			return c.adopt(first.answer, c.pathTo(ctx, first))
+		}
+	}
+	return nil, first.err
+}
+
+func (c *coordinator) askWhoLeads(ctx context.Context, addr string) leaderReply {
+	var answer *pdpb.GetMembersResponse
+	pd, err := c.client(addr)
+	if err == nil {
+		answer, err = callPD(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
+	}
+	own := c.joined.Load()
+	theirs := answer.GetHeader().GetClusterId()
+	if err == nil && own != 0 && theirs != own {
+		err = fmt.Errorf("it is of cluster %d, and this node of cluster %d: "+
+			"stop it, and see `meridian restore --help`", theirs, own)
+	}
+	if err != nil || addrOf(answer.Leader) == "" || theirs == 0 {
+		return leaderReply{err: errors.Join(fmt.Errorf("%s knows no leader", addr), err)}
+	}
+	return leaderReply{by: addr, answer: answer}
+}
+
+// pathTo returns the leader's address if the leader answers there, and otherwise the address of the
+// member that named it. PD, which is known by having no fence, forwards no calls, so its leader is
+// always called directly.
+func (c *coordinator) pathTo(ctx context.Context, named leaderReply) string {
+	leader := addrOf(named.answer.Leader)
+	if _, fenced := pdext.FenceOf(named.answer.Header); !fenced || named.by == leader {
+		return leader
+	}
+	ctx, cancel := context.WithTimeout(ctx, directMargin)
+	defer cancel()
+	if c.askWhoLeads(ctx, leader).err != nil {
+		return named.by
+	}
+	return leader
+}
+
+// reviewPath ends the session once the leader is better reached another way.
+func (s *session) reviewPath(ctx context.Context) error {
+	for {
+		var due <-chan time.Time
+		if s.via != s.addr {
+			due = time.After(detourReviewInterval)
+		}
+		wasLate := false
+		select {
+		case <-s.reviewNow:
+			wasLate = true
+		case <-due:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		found, err := s.findLeader(ctx)
+		if err != nil || found.via == s.via {
+			continue
+		}
+		if wasLate || found.via == found.addr {
+			return fmt.Errorf("the leader is now reached at %s, and not at %s", found.via, s.via)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// commitAsLeader is a message that appends proposals to r's log in a new term, and commits them.
+func commitAsLeader(n *node, r *replica, proposals ...proposal) *raftpb.Message {
+	m := &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Index: new(r.Last), LogTerm: new(n.entryAt(r, r.Last).term),
+		Commit: new(r.Last + uint64(len(proposals))),
+	}
+	for i, p := range proposals {
+		entry := &raftpb.Entry{Term: new(r.Term + 9), Index: new(r.Last + 1 + uint64(i))}
+		entry.Data = p.encode()
+		m.Entries = append(m.Entries, entry)
+	}
+	return m
+}
+
+// Node 1 lies about the first range to both other nodes. The second range must not suffer.
+func TestLyingReplicaHarmsOnlyItsOwnRange(t *testing.T) {
+	for name, lie := range map[string]func(n *node, own, other *replica) *raftpb.Message{
+		"a commit beyond the log": func(_ *node, own, _ *replica) *raftpb.Message {
+			return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Commit: new(own.Last + 99)}
+		},
+		"entries with a gap": func(n *node, own, _ *replica) *raftpb.Message {
+			m := commitAsLeader(n, own, proposal{}, proposal{})
+			*m.Entries[0].Index += 5
+			return m
+		},
+		"an unknown command": func(n *node, own, _ *replica) *raftpb.Message {
+			unknown := proposal{Version: versionOf(own.Region), Write: []byte{99}}
+			return commitAsLeader(n, own, unknown)
+		},
+		"a merge with no freeze": func(n *node, own, other *replica) *raftpb.Message {
+			epoch := own.Region.RegionEpoch
+			merge := &rangedesc.Merge{Source: other.Region, Target: own.id(), Attempt: own.Last + 1}
+			return commitAsLeader(n, own,
+				proposal{
+					Change: &rangedesc.Change{Kind: rangedesc.Expect, Epoch: epoch, Merge: merge},
+				},
+				proposal{
+					Change: &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: epoch, Merge: merge},
+				})
+		},
+		"a split that reuses an ID": func(n *node, own, other *replica) *raftpb.Message {
+			piece := rangedesc.Piece{
+				Start:   keycodec.Encode([]byte("a")),
+				ID:      other.id(),
+				PeerIDs: []uint64{901, 902, 903},
+			}
+			return commitAsLeader(n, own, proposal{Change: &rangedesc.Change{
+				Kind: rangedesc.Split, Epoch: own.Region.RegionEpoch, Peer: own.PeerOn(1),
+				Pieces: []rangedesc.Piece{piece},
+			}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 2)
+			c.write(testKey(1), "", "a")
+			c.awaitQuiescence()
+			for _, victim := range c.hosts[1:] {
+				victim.inspect(func(n *node) {
+					n.peersMayLie = true
+					own := n.replicaAt(testKey(0))
+					other := n.replicaAt(testKey(1))
+					inner := lie(n, own, other)
+					inner.From = new(own.PeerOn(1).Id)
+					inner.To = new(own.self.Id)
+					inner.Term = new(own.Term + 9)
+					m := message{Kind: kindRaft, Range: own.id(), From: *inner.From, To: *inner.To}
+					m.ConfVer = own.Region.RegionEpoch.ConfVer
+					m.Body, _ = proto.Marshal(inner)
+					if decoded, err := decodeRaft(m); err == nil {
+						n.deliver(own.PeerOn(1), m, decoded)
+						n.advance(own)
+					}
+					if n.disk.err != nil || !n.hasReplica(other) {
+						t.Errorf("the node has failed (%v), or lost the other range", n.disk.err)
+					}
+				})
+			}
+			if !t.Failed() {
+				c.hosts[0].stop()
+				c.write(testKey(1), "a", "b")
+			}
+		})
+	}
+}
+
+// Node 1 leads the first range, and describes the second as if it had a part in that too.
+func TestRangeIsNotFrozenForAMergeThatDescribesItFalsely(t *testing.T) {
+	c := newCluster(t, 4, 2)
+	key := testKey(1)
+	c.lead(key, 2)
+	c.grow(key, c.hosts[3].id())
+	c.shrink(key, 1)
+	c.write(key, "", "a")
+	c.lead(testKey(0), 1)
+	forged := *c.routeTo(key).Region
+	forged.Peers = c.routeTo(testKey(0)).Region.Peers
+	c.hosts[0].inspect(func(n *node) {
+		own := n.replicaAt(testKey(0))
+		expect := offer{Source: &forged, TargetEpoch: own.Region.RegionEpoch}.change()
+		n.propose(own, proposal{Change: &expect}, nil)
+	})
+	c.await("the lie is applied", func() bool { return c.hosts[1].count((*replica).Expecting) > 0 })
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
+		c.hosts[1].inspect(func(n *node) {
+			if r := n.replicaAt(key); r.Frozen() || !r.IsAt(forged.RegionEpoch) {
+				t.Error("the second range took part in the merge")
+				end = time.Now()
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// A node that had stored this fence would never obey or report to a coordinator again.
+func TestPeerCannotRaiseANodesFence(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.hosts[1].inspect(func(n *node) {
+		r := n.replicaAt(testKey(0))
+		before := n.fence
+		m := message{Kind: kindOffer, Range: r.id(), From: r.PeerOn(1).Id, To: r.self.Id}
+		m.Body = encodeJSON(offer{Fence: leadership.Fence{Generation: 1 << 63}})
+		n.deliver(r.PeerOn(1), m, nil)
+		if n.fence.Generation > max(before.Generation, 1) {
+			t.Errorf("its fence is now %v", n.fence)
+		}
+	})
+}

@@ -1,0 +1,379 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// This file takes a process through one incarnation: the checks before it, the grant, the stamps,
+// and its end. Package incarnation explains the protocol.
+
+const (
+	currentDir  = "current"
+	setAsideDir = "set-aside"
+
+	// foundingGrace is how long the nodes of a new cluster wait for one to register, before they
+	// elect other leaders for its ranges. There is no hurry: until it does, they have no routes.
+	foundingGrace = 10 * time.Minute
+	// longSilence is six missed heartbeats, and as long as a link waits before it gives a node up.
+	longSilence = 3 * time.Second
+	// releaseTimeout bounds what an absent coordinator adds to a shutdown.
+	releaseTimeout = 2 * time.Second
+)
+
+var errOldDisk = incarnation.ErrOldDisk
+
+// superseded ends an incarnation that a later one has replaced. The process then joins again, since
+// the later one may have been a mistake that is already over.
+type superseded struct{ by incarnation.Incarnation }
+
+func (s superseded) Error() string {
+	return fmt.Sprintf("another process was started as this node, as incarnation %v", s.by)
+}
+
+// start is what a process has found out on its way to an incarnation.
+type start struct {
+	who identity
+	// isNew says that the disk was empty.
+	isNew   bool
+	history incarnation.History
+	// last is the latest incarnation that used the disk, or zero.
+	last incarnation.Incarnation
+	// markerEnd is where the rollback marker says that the last process on this machine left the
+	// disk. It is zero unless that process has died.
+	markerEnd incarnation.Position
+	// idFloor is set if this start is unverified. See diskState.idFloor.
+	idFloor uint64
+	// inherits says that the attestations which the last run collected in advance count for this
+	// start.
+	inherits bool
+}
+
+func markerName(who identity) string { return fmt.Sprintf("node-%x-%d", who.Cluster, who.Node) }
+
+// readHistory loads the disk's past, and compares it with the rollback marker in the machine's
+// memory. It fails with errOldDisk if the marker proves that the disk was rolled back.
+func (s *server) readHistory(d *disk, st *start) error {
+	st.history = incarnation.History{Secret: st.who.Secret, Ends: map[uint64]uint64{}}
+	d.each(keyRunEnd, func(run uint64, value []byte) error {
+		var end uint64
+		_, err := readNumbers(value, &end)
+		st.history.Ends[run] = end
+		return err
+	})
+	d.get(key(keyIncarnation), func(value []byte) error { return json.Unmarshal(value, &st.last) })
+	if st.last.Run != 0 {
+		st.history.Ends[st.last.Run] = d.writes
+	}
+	data, final, err := s.Machine.ReadStoreMarker(markerName(st.who))
+	err = errors.Join(err, d.err)
+	if err != nil {
+		return fatal{err}
+	}
+	stamp, rest, err := incarnation.ReadStamp(data)
+	if err != nil || len(rest) < 8 || stamp.Incarnation.Before(st.last) {
+		return nil // The machine has rebooted, or the disk has been used elsewhere since.
+	}
+	if err := st.history.Check(stamp, 0); errors.Is(err, errOldDisk) {
+		return fatal{fmt.Errorf("this machine has proof that %w", err)}
+	}
+	// At another address this may be a copy of the whole machine, whose original is still running.
+	if final && string(rest[8:]) == s.Addr {
+		st.markerEnd.Run = stamp.Incarnation.Run
+		st.markerEnd.Writes = binary.BigEndian.Uint64(rest)
+	}
+	return nil
+}
+
+// checkWithCoordinator compares the disk with the last stamp that the coordinator heard. That comes
+// before the grant, so that an old copy does not disturb the process which has the right disk.
+func (s *server) checkWithCoordinator(ctx context.Context, c *leaderConn, st *start) error {
+	holding, err := c.holding(ctx, st.who.Node)
+	if err != nil {
+		return err
+	}
+	err = st.history.Check(holding.Stamp, 0)
+	if errors.Is(err, errOldDisk) {
+		return fatal{fmt.Errorf("the coordinator has proof that %w", err)}
+	}
+	if err != nil && st.last.Run == 0 {
+		return fatal{
+			fmt.Errorf("%w: another directory has run as node %d", errOldDisk, st.who.Node),
+		}
+	}
+	return nil
+}
+
+// checkNotRunning fails while another process answers as this node at the address that the
+// coordinator lists. The coordinator asks there too, but it may be cut off from a node that serves.
+// Its grant would then make the peers fence that node, even for a disk that they go on to expose.
+func (s *server) checkNotRunning(ctx context.Context, nodes []*metapb.Store, id uint64) error {
+	for _, node := range nodes {
+		if node.Id != id || node.Address == s.Addr || node.State == metapb.StoreState_Tombstone {
+			continue
+		}
+		if pdext.Probe(ctx, s.dialer(trust.Store), node.Address).Node == id {
+			return fmt.Errorf("node %d is still running at %s, so this process waits: "+
+				"if it was started on a copy of that node's directory, stop it", id, node.Address)
+		}
+	}
+	return nil
+}
+
+// claim obtains an incarnation, and finds out whether this start continues the last one or is
+// unverified.
+func (s *server) claim(ctx context.Context, c *leaderConn, d *disk, st *start) error {
+	known := st.last
+	if known.Before(s.supersededBy) {
+		known = s.supersededBy
+	}
+	run := s.listener.Load().Run
+	request := pdext.Claim{Incarnation: incarnation.Incarnation{Run: run}, Above: known.Number}
+	grant, err := c.register(ctx, s.describe(st.who), request)
+	if err != nil {
+		return err
+	}
+	underPD := grant == (incarnation.Grant{})
+	first := st.isNew && (underPD || grant.Incarnation.Number == 1)
+	end := incarnation.Position{Run: st.last.Run, Writes: d.writes}
+	continues := grant.Continues(end, st.markerEnd)
+	var fresh []uint64
+	if underPD || !(first || continues) {
+		fresh, err = c.allocIDs(ctx, 1)
+		if err != nil {
+			return err
+		}
+	}
+	if underPD { // It grants nothing, but its IDs are in order too.
+		grant.Incarnation = incarnation.Incarnation{
+			Generation: known.Generation, Number: max(fresh[0], known.Number+1), Run: run,
+		}
+	}
+	if !known.Before(grant.Incarnation) {
+		return fmt.Errorf(
+			"%s leads a group that has been replaced by generation %d: stop its members",
+			c.addr, known.Generation)
+	}
+	st.history.Current = grant.Incarnation
+	switch {
+	case continues && grant.PreviousEnd != 0:
+		slog.Info("the record of a clean shutdown shows that the disk is current",
+			"node", st.who.Node)
+	case continues:
+		slog.Info("the machine's memory shows that the disk is current", "node", st.who.Node)
+	case !first:
+		slog.Info("the disk is unverified until other nodes have checked it against their records",
+			"node", st.who.Node)
+		st.idFloor = fresh[0]
+		st.inherits = !underPD && grant.Inherits(end, st.markerEnd)
+	}
+	return nil
+}
+
+// incarnate records the grant on the disk. For an unverified start it also discards all earlier
+// attestations, in the same write.
+func (n *node) incarnate(st *start) (err error) {
+	d := n.disk
+	n.history = st.history
+	if st.last.Run != 0 {
+		d.setNumbers(key(keyRunEnd, st.last.Run), &d.writes)
+	}
+	d.set(key(keyIncarnation), encodeJSON(n.history.Current))
+	if st.idFloor != 0 {
+		d.setNumbers(key(keyIDFloor), &st.idFloor)
+		var earlier []uint64
+		d.each(keyAttested, func(node uint64, _ []byte) error {
+			earlier = append(earlier, node)
+			return nil
+		})
+		for _, node := range earlier {
+			d.delete(key(keyAttested, node))
+		}
+	}
+	d.getNumbers(key(keyIDFloor), &n.diskState.idFloor)
+	d.each(keyAttested, func(node uint64, _ []byte) error {
+		n.diskState.attestedBy[node] = true
+		return nil
+	})
+	n.useAdvanceAttestations(st.inherits)
+	n.highestID = n.diskState.idFloor // A restored coordinator must allocate above it.
+	n.mayHavePromised = st.idFloor == 0
+	d.mustSync = true
+	if err := d.commit(); err != nil {
+		return err
+	}
+	n.marker, err = n.Machine.CreateStoreMarker(markerName(n.identity))
+	if err != nil {
+		return err
+	}
+	return n.stampDisk()
+}
+
+// stampDisk signs a stamp for the last synced write, and puts it in the rollback marker. It runs
+// after each such write, before anyone is told of it.
+func (n *node) stampDisk() error {
+	var writes uint64
+	if n.mayHavePromised {
+		writes = n.disk.writes
+	}
+	n.stamp = n.history.Secret.Sign(n.history.Current, writes)
+	marker := binary.BigEndian.AppendUint64(n.stamp.Append(nil), n.disk.writes)
+	return n.marker.Write(append(marker, n.Addr...))
+}
+
+// connect joins the mesh, with what this node remembers of the others. stop ends the incarnation.
+func (n *node) connect(isNew bool, stop func(why error)) {
+	config := link.Config{
+		Dialer:   n.dialer(trust.Store),
+		Cluster:  n.Cluster,
+		Node:     n.id,
+		Addr:     n.Addr,
+		History:  n.history,
+		Records:  map[uint64]incarnation.PeerRecord{},
+		Receive:  n.receive,
+		Stream:   n.receiveCopy,
+		HolderOf: n.coordinator.holderOf,
+		Sync: func(ctx context.Context) error {
+			return n.call(ctx, func() { n.disk.mustSync = true })
+		},
+		Attested: func(node uint64) {
+			_ = n.post(n.backgroundCtx, func() { n.noteAttestation(node) })
+		},
+		AttestedInAdvance: func(node, generation uint64) {
+			_ = n.post(n.backgroundCtx, func() { n.noteAdvanceAttestation(node, generation) })
+		},
+		Exposed:    stop,
+		Superseded: func(by incarnation.Incarnation) { stop(superseded{by}) },
+	}
+	if isNew && n.LaidOut != "" {
+		config.Grace = foundingGrace
+	}
+	n.disk.each(keyPeer, func(node uint64, value []byte) (err error) {
+		var m incarnation.PeerRecord
+		m.StartStamp, value, err = incarnation.ReadStamp(value)
+		if err == nil {
+			m.Last, value, err = incarnation.ReadStamp(value)
+		}
+		if err == nil && len(value) > 0 {
+			m.Barrier, _, err = incarnation.ReadStamp(value)
+		}
+		config.Records[node] = m
+		return err
+	})
+	n.mesh = link.New(n.backgroundCtx, config)
+	n.bans = newBanCheck(n.lastID, func(to uint64, m message) { n.mesh.Send(to, m.encode()) })
+	n.disk.each(keyBanned, func(node uint64, _ []byte) error {
+		n.mesh.Ban(node)
+		n.diskState.gone[node] = true
+		return nil
+	})
+	n.mesh.Wrote(n.stamp)
+	n.learnNodes(n.coordinator.nodes())
+	if !isNew {
+		n.presumeDead(n.coordinator.nodes())
+	}
+}
+
+// presumeDead lets a node that has just started hold elections at once, in place of leaders that
+// the coordinator has long stopped hearing. It compares only the coordinator's own times.
+func (n *node) presumeDead(nodes []*metapb.Store) {
+	var latest int64
+	for _, node := range nodes {
+		latest = max(latest, node.LastHeartbeat)
+	}
+	for _, node := range nodes {
+		if node.Id != n.id && time.Duration(latest-node.LastHeartbeat) > longSilence {
+			n.mesh.PresumeDead(node.Id)
+		}
+	}
+}
+
+func (n *node) savePeerRecord(node uint64, m incarnation.PeerRecord) {
+	n.disk.set(key(keyPeer, node), m.Barrier.Append(m.Last.Append(m.StartStamp.Append(nil))))
+}
+
+// checkHolding takes the coordinator's answer to a heartbeat. It ends the incarnation if a later
+// one has been granted, or if the coordinator remembers more writes than this process has told it
+// of.
+func (n *node) checkHolding(h pdext.Holding, told uint64) error {
+	if h.Incarnation.Supersedes(n.history.Current) {
+		return fatal{superseded{h.Incarnation}}
+	}
+	if err := n.history.Check(h.Stamp, told); errors.Is(err, errOldDisk) {
+		return fatal{fmt.Errorf("the coordinator has proof that %w", err)}
+	}
+	return nil
+}
+
+// confirmHolding returns nil if no later incarnation had been granted when it was called.
+func (n *node) confirmHolding(ctx context.Context) error {
+	holding, err := n.coordinator.leader().holding(ctx, n.id)
+	if err == nil && holding.Incarnation.Supersedes(n.history.Current) {
+		return superseded{holding.Incarnation}
+	}
+	return err
+}
+
+// release records a clean shutdown with the coordinator. The node must have made its last write.
+func (n *node) release() {
+	if n.disk.err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	claim := pdext.Claim{Incarnation: n.history.Current, End: n.disk.writes, Stamp: n.stamp}
+	err := n.coordinator.retry(ctx, n.Cluster, func(c *leaderConn) error {
+		if n.history.Current.Generation == 0 {
+			return nil // PD keeps no such record.
+		}
+		request := &pdpb.PutStoreRequest{Header: c.header(), Store: n.describe(n.identity)}
+		pdext.SetClaim(request, claim)
+		_, err := callPD(ctx, c.pd.PutStore, request)
+		return err
+	})
+	if err != nil {
+		slog.Warn("the clean shutdown was not recorded, so after a reboot other nodes must "+
+			"verify the disk", "node", n.id, "why", err)
+	}
+}
+
+// setAside moves an old disk's directory out of the way, beside any earlier ones. Only an operator
+// deletes them.
+func (s *server) setAside(why error) error {
+	fs := s.Machine.FS
+	parent := fs.PathJoin(s.Dir, setAsideDir)
+	if err := fs.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	earlier, err := fs.List(parent)
+	if err != nil {
+		return err
+	}
+	highest := 0
+	for _, name := range earlier {
+		number, _ := strconv.Atoi(name) // Other names cannot collide.
+		highest = max(highest, number)
+	}
+	to := fs.PathJoin(parent, strconv.Itoa(highest+1))
+	slog.Warn(
+		"joining again as a new, empty node; the old data is kept until an operator deletes it",
+		"why", why, "old_data", to)
+	if err := fs.Rename(fs.PathJoin(s.Dir, currentDir), to); err != nil {
+		return err
+	}
+	return errors.Join(s.Machine.SyncDir(parent), s.Machine.SyncDir(s.Dir))
+}

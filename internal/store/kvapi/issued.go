@@ -1,0 +1,161 @@
+package kvapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+)
+
+const (
+	// timestampSlack is how far a timestamp may be ahead of the node's estimate of the oracle's
+	// time. It covers a failover, after which the oracle starts above a ceiling 3 s ahead.
+	timestampSlack = 5 * time.Second
+	// driftRatio allows the oracle's clock to run faster than the node's by one part in so many.
+	driftRatio = 1000
+	// maxLockLife is how far in the future a lock may expire. client-go asks for 20 s at a time.
+	maxLockLife = 10 * time.Minute
+)
+
+var errInvented = errors.New("a timestamp, or the expiry of a lock, is in the future: " +
+	"take timestamps from the coordinator, and renew long locks with heartbeats")
+
+// Issued tells the timestamps that the oracle can have issued from invented ones. An invented one
+// that is stored blocks writes to its key until that time comes, and moves a later recovery there.
+//
+// Most timestamps pass by an estimate: the oracle's last answer, plus the time since. No clock
+// ever refuses one. That takes an answer to a request that left after the timestamp arrived,
+// which by P1 is above every honest timestamp. See journal/invented-timestamps.md.
+type Issued struct {
+	now  func() time.Duration
+	take func(context.Context) (uint64, error)
+
+	last atomic.Pointer[reading]
+	// asks counts the requests to the oracle that have been begun.
+	asks atomic.Uint64
+	// turn has room for the one caller that may ask the oracle, and guards failure.
+	turn    chan struct{}
+	failure error
+}
+
+// reading is the oracle's time, and the node's steady clock when it asked.
+type reading struct {
+	millis  int64
+	askedAt time.Duration
+}
+
+// NewIssued takes a steady clock, and a way to get a new timestamp that ends in bounded time.
+func NewIssued(now func() time.Duration, take func(context.Context) (uint64, error)) *Issued {
+	return &Issued{now: now, take: take, turn: make(chan struct{}, 1)}
+}
+
+// Check returns nil for a timestamp that may be stored. Any error but errInvented says that the
+// oracle could not be asked, and that the caller should try again.
+func (i *Issued) Check(ctx context.Context, ts uint64) error {
+	if ts == 0 || i.plausible(ts) {
+		return nil
+	}
+	err := i.Refresh(ctx)
+	switch {
+	case i.plausible(ts):
+		return nil
+	case err != nil:
+		return fmt.Errorf("the coordinator cannot be asked about a timestamp: %w", err)
+	}
+	return errInvented
+}
+
+func (i *Issued) plausible(ts uint64) bool {
+	last := i.last.Load()
+	if last == nil {
+		return false
+	}
+	elapsed := max(i.now()-last.askedAt, 0)
+	allowed := elapsed + elapsed/driftRatio + timestampSlack
+	return timestamp.Timestamp(ts).Millis() <= last.millis+allowed.Milliseconds()
+}
+
+// hasOutlived says whether a lock seems to have expired, and if so returns a time that the oracle
+// has really reached. The node's clock only decides when to ask, so it cannot end a live lock.
+func (i *Issued) hasOutlived(ctx context.Context, lock *kvrpcpb.LockInfo) (now uint64, _ bool) {
+	last := i.last.Load()
+	if last == nil {
+		return 0, false
+	}
+	isPast := func(millis int64) bool {
+		age := millis - timestamp.Timestamp(lock.LockVersion).Millis()
+		return age > 0 && uint64(age) > lock.LockTtl
+	}
+	if !isPast(last.millis + (i.now() - last.askedAt).Milliseconds()) {
+		return 0, false
+	}
+	if !isPast(last.millis) && i.Refresh(ctx) == nil {
+		last = i.last.Load()
+	}
+	return uint64(timestamp.At(last.millis)), true
+}
+
+// Refresh reads the oracle's time with a request that leaves after the call began. Callers share
+// such requests, so that a flood of invented timestamps keeps only one in flight.
+func (i *Issued) Refresh(ctx context.Context) error {
+	before := i.asks.Load()
+	select {
+	case i.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-i.turn }()
+	if i.asks.Load() > before {
+		return i.failure
+	}
+	i.asks.Add(1)
+	askedAt := i.now()
+	ts, err := i.take(context.WithoutCancel(ctx)) // Other callers wait for the same answer.
+	if err == nil {
+		i.last.Store(&reading{timestamp.Timestamp(ts).Millis(), askedAt})
+	}
+	i.failure = err
+	return err
+}
+
+// highestTimestamp is the latest time that a write could leave in a range, or 0 for none.
+func highestTimestamp(request any) uint64 {
+	switch r := request.(type) {
+	case *kvrpcpb.PrewriteRequest:
+		return max(r.StartVersion, r.MinCommitTs, renewedAt(r.StartVersion, r.LockTtl))
+	case *kvrpcpb.TxnHeartBeatRequest:
+		return max(r.StartVersion, r.MinCommitTs, renewedAt(r.StartVersion, r.AdviseLockTtl))
+	case *kvrpcpb.CommitRequest:
+		return max(r.StartVersion, r.CommitVersion)
+	case *kvrpcpb.BatchRollbackRequest:
+		return r.StartVersion
+	case *kvrpcpb.CheckTxnStatusRequest:
+		// CurrentTs is not stored, and neither is the timestamp that means "read the latest".
+		if r.CallerStartTs == math.MaxUint64 {
+			return r.LockTs
+		}
+		return max(r.LockTs, r.CallerStartTs)
+	case *kvrpcpb.ResolveLockRequest:
+		highest := max(r.StartVersion, r.CommitVersion)
+		for _, txn := range r.TxnInfos {
+			highest = max(highest, txn.Txn, txn.Status)
+		}
+		return highest
+	}
+	return 0
+}
+
+// renewedAt is the earliest time at which a lock may be given this time to live, which counts from
+// the start of its transaction.
+func renewedAt(startTS, ttlMillis uint64) uint64 {
+	const latestMillis = 1 << 45 // The sum below cannot overflow, and this is in the year 3084.
+	expiryMillis := timestamp.Timestamp(startTS).Millis() + int64(min(ttlMillis, latestMillis))
+	millis := min(expiryMillis-maxLockLife.Milliseconds(), latestMillis)
+	return uint64(timestamp.At(max(millis, 0)))
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"log/slog"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// A range of five must survive two bad disks. Suppose that a follower's disk is rolled back, and
+// that its leader's is lost. Then the only stamp that could expose the follower is gone, and the
+// follower and two others that lag are a majority which lacks a committed entry. The third member
+// of the old majority still has that entry, but never heard the follower acknowledge it.
+//
+// So after an unverified start, such a replica first asks every other voter for its term and its
+// last entry. It gives no vote in the highest of those terms, and never helps to elect a log that
+// is behind any of theirs. This is the recovery protocol of Viewstamped Replication.
+
+const (
+	// minRecoveryVoters is the fewest voters from before the unverified start with which a replica
+	// must ask. It is four, because that may be what an old disk remembers of a range that has
+	// since grown to five.
+	minRecoveryVoters  = 4
+	recoveryRetryTicks = ticksPerSecond / 2
+)
+
+// logRecovery is what the other voters of a range held after an unverified start. It is stored once
+// it is complete.
+type logRecovery struct {
+	// Floor is the diskState.idFloor of that start, and Replica is the ID of the replica that
+	// asked.
+	Floor, Replica uint64
+	// Answers is by node.
+	Answers map[uint64]voterState
+
+	askAt tick
+}
+
+// voterState is one voter's term and last entry, which are zero if its node has no such replica.
+type voterState struct{ Term, LastTerm, LastIndex uint64 }
+
+func (a *voterState) numbers() []*uint64 { return []*uint64{&a.Term, &a.LastTerm, &a.LastIndex} }
+
+// beginRecovery makes a replica that is being loaded or created abstain, unless it need not ask or
+// has already asked.
+func (n *node) beginRecovery(r *replica) {
+	oldVoters := 0
+	for _, p := range r.Region.Peers {
+		if rangedesc.Votes(p) && p.Id <= n.diskState.idFloor {
+			oldVoters++
+		}
+	}
+	if r.self.Id > n.diskState.idFloor || oldVoters < minRecoveryVoters {
+		return
+	}
+	r.recovery = new(logRecovery)
+	decode := func(data []byte) error { return json.Unmarshal(data, r.recovery) }
+	n.disk.get(key(keyRecovery, r.id()), decode)
+	if r.recovery.Floor != n.diskState.idFloor || r.recovery.Replica != r.self.Id {
+		r.recovery = &logRecovery{
+			Floor:   n.diskState.idFloor,
+			Replica: r.self.Id,
+			Answers: map[uint64]voterState{},
+		}
+		n.diskState.recovering[r] = true
+	}
+}
+
+// votersYetToReply returns the voters that have yet to answer r.
+func (n *node) votersYetToReply(r *replica) (voters []*metapb.Peer) {
+	for _, p := range r.Region.Peers {
+		_, answered := r.recovery.Answers[p.StoreId]
+		if p != r.self && rangedesc.Votes(p) && !answered && !n.diskState.gone[p.StoreId] {
+			voters = append(voters, p)
+		}
+	}
+	return voters
+}
+
+func (n *node) tickRecoveries() {
+	for r := range n.diskState.recovering {
+		voters := n.votersYetToReply(r)
+		switch {
+		case !n.hasReplica(r):
+			delete(n.diskState.recovering, r)
+		case len(n.diskState.awaited(r.Descriptor, n.id)) > 0:
+			// An answer counts only if it is given after every voter has fenced earlier processes.
+		case len(voters) == 0:
+			n.endRecovery(r)
+		case n.now >= r.recovery.askAt:
+			r.recovery.askAt = n.now + recoveryRetryTicks
+			for _, p := range voters {
+				question := r.message(kindRecoveryRequest, p.Id)
+				question.Index = r.recovery.Floor
+				n.send(p.StoreId, question)
+			}
+		}
+	}
+}
+
+// answerRecovery answers even for a replica that must abstain. After a power cut of the whole
+// cluster all of them must, and they would otherwise wait for each other for ever.
+func (n *node) answerRecovery(from *metapb.Peer, m message) {
+	var state voterState
+	if r := n.replicas[m.Range]; r != nil {
+		n.advance(r)
+		last := r.Last
+		// The voter that was asked may have left, and a learner have come in its place. A learner
+		// is never elected, so nobody could be if its uncommitted entries were required of a
+		// leader.
+		if r.self.Id != m.To && !rangedesc.Votes(r.self) {
+			last = r.Applied
+		}
+		state = voterState{r.Term, n.entryAt(r, last).term, last}
+	}
+	answer := message{
+		Kind:  kindRecoveryReply,
+		Range: m.Range,
+		From:  m.To,
+		To:    m.From,
+		Index: m.Index,
+	}
+	answer.Body = appendNumbers(nil, state.numbers()...)
+	n.send(from.StoreId, answer)
+}
+
+func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
+	var state voterState
+	_, err := readNumbers(m.Body, state.numbers()...)
+	if err == nil && n.diskState.recovering[r] && m.Index == r.recovery.Floor &&
+		r.PeerOn(from) != nil {
+		r.recovery.Answers[from] = state
+	}
+}
+
+// endRecovery lets r take part again. It records a vote for r itself in the highest term that it
+// was told of, because r may have voted in that term and forgotten it.
+func (n *node) endRecovery(r *replica) {
+	for _, state := range r.recovery.Answers {
+		if state.Term > r.Term {
+			r.Term = state.Term
+			r.Vote = raft.None
+			r.Leader = raft.None
+		}
+	}
+	r.Vote = cmp.Or(r.Vote, r.self.Id)
+	n.disk.saveProgress(r)
+	n.disk.set(key(keyRecovery, r.id()), encodeJSON(r.recovery))
+	n.disk.mustSync = true
+	delete(n.diskState.recovering, r)
+	n.groups.toWake[r] = true
+}
+
+// mayElect returns false for a message that would have r vote for a log, its own included, that is
+// behind one which a voter reported during the recovery.
+func (n *node) mayElect(r *replica, m *raftpb.Message) bool {
+	if r.recovery == nil {
+		return true
+	}
+	var last entryID
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		last = entryID{m.GetIndex(), m.GetLogTerm()}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		last = n.entryAt(r, r.Last)
+	default:
+		return true
+	}
+	for node, state := range r.recovery.Answers {
+		byTerm := cmp.Compare(last.term, state.LastTerm)
+		order := cmp.Or(byTerm, cmp.Compare(last.index, state.LastIndex))
+		if order < 0 && !n.diskState.gone[node] {
+			slog.Debug("withheld a vote from a log that may lack a forgotten entry", "node", n.id,
+				"range", r.id())
+			return false
+		}
+	}
+	return true
+}

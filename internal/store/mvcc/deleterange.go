@@ -1,0 +1,72 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+)
+
+// Raw and transactional keys are interleaved in one span of Pebble keys, so deleting one kind takes
+// a tombstone for each entry, and not one range tombstone.
+
+// deleteRange destroys the locks and all versions of a span of keys, outside any transaction. It
+// keeps rollback records, which must still refuse a late prewrite.
+func (a *access) deleteRange(req *kvrpcpb.DeleteRangeRequest) *kvrpcpb.DeleteRangeResponse {
+	var end []byte
+	if len(req.EndKey) > 0 {
+		end = keycodec.Encode(req.EndKey)
+	}
+	kinds := []byte{kindLock, kindVersion}
+	if req.NotifyOnly {
+		kinds = nil
+	}
+	if last, stopped := a.erase(keycodec.Encode(req.StartKey), end, kinds); stopped {
+		key, _ := keyAt(last)
+		a.rest = &kvrpcpb.DeleteRangeRequest{StartKey: req.StartKey, EndKey: append(key, 0)}
+	}
+	return new(kvrpcpb.DeleteRangeResponse)
+}
+
+func (a *access) rawDeleteRange(
+	req *kvrpcpb.RawDeleteRangeRequest,
+) *kvrpcpb.RawDeleteRangeResponse {
+	if last, stopped := a.erase(req.StartKey, req.EndKey, []byte{kindRaw}); stopped {
+		a.rest = &kvrpcpb.RawDeleteRangeRequest{StartKey: req.StartKey, EndKey: append(last, 0)}
+	}
+	return new(kvrpcpb.RawDeleteRangeResponse)
+}
+
+// erase removes the entries of some kinds between two positions. If the step fills up first, it
+// returns the position at which it stopped. It goes backwards, so that a key's oldest versions go
+// first, and stopping never uncovers a value that had been overwritten.
+func (a *access) erase(start, end, kinds []byte) (last []byte, stopped bool) {
+	a.touch(start)
+	if len(a.End) > 0 && (len(end) == 0 || bytes.Compare(end, a.End) > 0) {
+		a.touch(a.End) // To delete only this range's part, and report success, would be wrong.
+	}
+	if a.outside != nil || len(kinds) == 0 {
+		return nil, false
+	}
+	lower, upper := Span(start, end)
+	a.iterate(lower, upper, func(entries *pebble.Iterator) {
+		for ok := entries.Last(); ok; ok = entries.Prev() {
+			position, kind, err := parseKey(entries.Key())
+			a.fail(err)
+			if !slices.Contains(kinds, kind) {
+				continue
+			}
+			if a.stepIsFull() {
+				last = position
+				stopped = true
+				return
+			}
+			a.remove(bytes.Clone(entries.Key()))
+			a.load.Keys++
+		}
+	})
+	return last, stopped
+}

@@ -1,0 +1,69 @@
+package mvcc
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// A node can crash between two steps, so no step may uncover what a deletion or an overwrite hid.
+func TestNoStepUncoversAnOldValue(t *testing.T) {
+	key := bytes.Repeat([]byte("k"), MaxKeyBytes)
+	for _, request := range []Write{
+		&Garbage{SafePoint: latest, Keys: [][]byte{key}},
+		&kvrpcpb.DeleteRangeRequest{StartKey: key},
+	} {
+		db := openDB(t)
+		run := func(request any) Result {
+			result, err := do(db, new(Range), request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return result
+		}
+		const versions = 1000
+		for i := range uint64(versions) {
+			mutation := &kvrpcpb.Mutation{Key: key, Value: []byte("old")}
+			if i == versions-1 {
+				mutation.Op = kvrpcpb.Op_Del
+			}
+			start := 2*i + 1
+			run(&kvrpcpb.PrewriteRequest{
+				StartVersion: start, Mutations: []*kvrpcpb.Mutation{mutation},
+			})
+			run(&kvrpcpb.CommitRequest{
+				StartVersion: start, CommitVersion: start + 1, Keys: [][]byte{key},
+			})
+		}
+		steps := 0
+		for step := request; step != nil; steps++ {
+			step = run(step).Rest
+			got := run(&kvrpcpb.GetRequest{Key: key, Version: latest}).Reply.(*kvrpcpb.GetResponse)
+			if !got.NotFound {
+				t.Fatalf("%T: after step %d, a deleted key reads %q", request, steps, got.Value)
+			}
+		}
+		entries := 0
+		walk(db, nil, nil, func([]byte, int) bool { entries++; return true })
+		if steps < 2 || entries > 0 {
+			t.Errorf("%T: %d steps left %d entries", request, steps, entries)
+		}
+	}
+}
+
+// An earlier version could log such a command, and then crashed on it at every start.
+func TestAnOversizedCommandInTheLogHasNoEffect(t *testing.T) {
+	request := &kvrpcpb.PrewriteRequest{
+		PrimaryLock: make([]byte, 1<<20), Mutations: []*kvrpcpb.Mutation{{Key: []byte("k")}},
+	}
+	db := openDB(t)
+	result, err := do(db, new(Range), request)
+	if err != nil || result.TooLarge == nil {
+		t.Errorf("got %v, %v", result.TooLarge, err)
+	}
+	walk(db, nil, nil, func(key []byte, _ int) bool {
+		t.Errorf("%q was stored", key)
+		return false
+	})
+}

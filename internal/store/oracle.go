@@ -1,0 +1,47 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/machine"
+)
+
+// oracleInterval is how often a node reads the oracle's time. It is the longest that a jump of the
+// node's own steady clock goes uncorrected while the coordinator answers.
+const oracleInterval = 10 * time.Second
+
+// followOracle keeps a recent timestamp at hand, so that writes go on if the node is cut off.
+func (c *coordinator) followOracle(ctx context.Context) {
+	for {
+		pause := oracleInterval
+		if err := c.issued.Refresh(ctx); err != nil {
+			pause = maxRetryPause
+		}
+		if !machine.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// timestamp takes one timestamp with PD's own call, so that it works under PD too.
+func (c *coordinator) timestamp(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	leader := c.leader()
+	stream, err := leader.pd.Tso(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := stream.Send(&pdpb.TsoRequest{Header: leader.header(), Count: 1}); err != nil {
+		return 0, err
+	}
+	answer, err := stream.Recv()
+	if err != nil {
+		return 0, err
+	}
+	return uint64(timestamp.At(answer.Timestamp.GetPhysical())), nil
+}

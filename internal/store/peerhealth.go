@@ -1,0 +1,135 @@
+package store
+
+import (
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/link"
+)
+
+// Raft notices a dead node in each group separately, by its heartbeats. With thousands of ranges
+// on a node, most of them quiesced, that would be costly and slow. So failures are detected once
+// for each pair of nodes, from the pings on their link, and all their ranges share the verdict.
+
+const (
+	// The link's timeout is lengthened by extraPerReturn for each node that is heard again after it
+	// was taken for dead, and that extra decays by extraDecayPerTick. When many nodes come and go,
+	// the machines are overloaded, and elections would only make that worse.
+	extraPerReturn    = 250 * time.Millisecond
+	extraDecayPerTick = 20 * time.Millisecond
+	maxExtraTimeout   = 15 * time.Second
+)
+
+// peerHealth is the failure detector for other storage nodes. Its maps are by node ID, and its
+// times are readings of this node's steady clock.
+type peerHealth struct {
+	// shared counts the ranges that this node has in common with each other node. It holds no
+	// zeros.
+	shared map[uint64]int
+	// silent is the nodes that are taken for dead.
+	silent map[uint64]bool
+	// extraTimeout is added to the silence after which a node is taken for dead.
+	extraTimeout time.Duration
+	// checkedAt is the time of the last check, and so of the loop's last tick.
+	checkedAt time.Duration
+
+	// The rest comes from kindFollowing messages, which serving.go explains. heardAt is when each
+	// peer's last one came, and echoes is that peer's own clock reading in it.
+	heardAt map[uint64]time.Duration
+	echoes  map[uint64]uint64
+	// echoedAt is the latest of this node's clock readings that each peer has echoed.
+	echoedAt map[uint64]time.Duration
+}
+
+func newPeerHealth() peerHealth {
+	return peerHealth{
+		shared:   map[uint64]int{},
+		silent:   map[uint64]bool{},
+		heardAt:  map[uint64]time.Duration{},
+		echoes:   map[uint64]uint64{},
+		echoedAt: map[uint64]time.Duration{},
+	}
+}
+
+// addShared counts one more range in common with a node, and says whether it is the only one.
+func (h *peerHealth) addShared(node uint64) (isFirst bool) {
+	h.shared[node]++
+	return h.shared[node] == 1
+}
+
+func (h *peerHealth) removeShared(node uint64) {
+	h.shared[node]--
+	if h.shared[node] <= 0 {
+		delete(h.shared, node)
+	}
+}
+
+// findChanged returns the nodes that have died or returned since the last check. The caller passes
+// each of them to toggle.
+func (h *peerHealth) findChanged(mesh *link.Mesh, now time.Duration) map[uint64]bool {
+	changed := map[uint64]bool{}
+	// If this tick is late, this node was itself paused or starved, and could hear nobody
+	// meanwhile.
+	ownPause := now - h.checkedAt - tickInterval
+	h.extraTimeout = min(max(h.extraTimeout-extraDecayPerTick, ownPause, 0), maxExtraTimeout)
+	h.checkedAt = now
+	check := func(node uint64) {
+		extra := h.extraTimeout
+		if h.silent[node] {
+			extra = 0 // A longer timeout must not revive a node. Only a message from it does.
+		}
+		if _, silent := mesh.Silence(node, now-extra); silent != h.silent[node] {
+			changed[node] = true
+		}
+	}
+	for node := range h.shared {
+		check(node)
+	}
+	for node := range h.silent {
+		check(node)
+	}
+	return changed
+}
+
+// toggle takes a live node for dead, or a dead one for alive.
+func (h *peerHealth) toggle(node uint64) (hasReturned bool) {
+	if !h.silent[node] {
+		h.silent[node] = true
+		return false
+	}
+	delete(h.silent, node)
+	h.extraTimeout = min(h.extraTimeout+extraPerReturn, maxExtraTimeout)
+	return true
+}
+
+// alive says whether a replica's node is taken to be up. This node itself always is.
+func (n *node) alive(p *metapb.Peer) bool { return !n.peers.silent[p.StoreId] }
+
+// watch sends the pings, once a second. It keeps pinging a silent node even when no range is shared
+// with it any more, so that the node can be told on its return that it was taken for dead.
+func (n *node) watch() {
+	n.announceFollowing()
+	n.mesh.Watch(func(node uint64) bool {
+		isAskedToAttest := n.diskState.requestedUntil[node] != 0
+		return n.peers.shared[node] > 0 || n.peers.silent[node] || isAskedToAttest
+	})
+}
+
+// checkNodes notices the nodes that have died or returned, and has their ranges react.
+func (n *node) checkNodes() {
+	changed := n.peers.findChanged(n.mesh, n.Machine.Now())
+	for node := range changed {
+		if hasReturned := n.peers.toggle(node); hasReturned {
+			n.send(node, message{Kind: kindPresumedDead})
+		}
+	}
+	if len(changed) == 0 {
+		return
+	}
+	for _, r := range n.replicas {
+		if !r.All(func(p *metapb.Peer) bool { return !changed[p.StoreId] }) {
+			n.reviewQuiescence(r)
+		}
+	}
+}

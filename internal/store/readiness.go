@@ -1,0 +1,111 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A rolling restart waits for /readyz before it stops the next node, so an open port is not enough.
+// A node that has just started may still wait for its incarnation, or for other nodes to verify its
+// disk, and until then its replicas do not count towards a majority. Nor is it enough that a
+// replica names a leader: that name may come from the disk, and the range may have gone on since.
+//
+// So a follower must have heard from its leader in this process, and have applied what that leader
+// said was committed. The check sends nothing and wakes nothing. A restart wakes every replica once
+// in any case (node.load), and what a replica hears then is kept while it is quiesced.
+
+// leaderNews is what this process has heard from a replica's leader. It is not on the disk.
+type leaderNews struct {
+	// term is the term of the last leader that was heard, or 0 if none was.
+	term uint64
+	// committed is the highest commit index that a leader has told of.
+	committed uint64
+	// graceUntil is the tick until which the replica may be short of committed. In a busy range a
+	// follower is often an entry short, so one that had caught up is given lagTicks to do so again.
+	graceUntil tick
+}
+
+// note takes a leader's message. applied is the replica's applied index before that message.
+func (news *leaderNews) note(now tick, term, committed, applied uint64) {
+	if news.term != 0 && applied >= news.committed {
+		news.graceUntil = now + lagTicks
+	}
+	news.term = term
+	news.committed = max(news.committed, committed)
+}
+
+func (news *leaderNews) showsLag(now tick, applied uint64) bool {
+	return applied < news.committed && now >= news.graceUntil
+}
+
+// noteLeaderNews looks at a Raft message that r is about to be given. Raft caps the commit index in
+// a heartbeat at what the follower is known to have, so the leader puts the real one in m.Index.
+func (n *node) noteLeaderNews(r *replica, m message, inner *raftpb.Message) {
+	sentByLeader := inner.GetType() == raftpb.MsgApp || inner.GetType() == raftpb.MsgHeartbeat
+	if sentByLeader && inner.GetTerm() >= r.Term {
+		r.fromLeader.note(n.now, inner.GetTerm(), max(inner.GetCommit(), m.Index), r.Applied)
+	}
+}
+
+// hasCurrentLeader says whether this process has evidence for the leader that r names.
+func (n *node) hasCurrentLeader(r *replica) bool {
+	leader := r.leaderNode()
+	switch {
+	case leader == 0 || n.peers.silent[leader]:
+		return false
+	case r.leads():
+		// After a restart, a leader serves only once a majority has stored a new entry of its own.
+		return r.serves()
+	case r.mayStayQuiesced:
+		// Either the leader has said that this replica has its whole log, or the range was laid out
+		// by this process and has never woken. In that case only the leader's node can be heard.
+		_, isHeard := n.peers.heardAt[leader]
+		return isHeard
+	}
+	return r.fromLeader.term == r.Term
+}
+
+// serveReady answers GET /readyz.
+func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
+	err := s.ranges.with(func(n *node) error { return n.checkReady(r.Context()) })
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+// checkReady returns nil if every replica on this node may vote, has a current leader, and is not
+// known to be behind.
+func (n *node) checkReady(ctx context.Context) error {
+	var waiting, leaderless, behind, total int
+	err := n.call(ctx, func() {
+		total = len(n.replicas)
+		for _, r := range n.replicas {
+			switch {
+			case n.mustAbstain(r):
+				waiting++
+			case !n.hasCurrentLeader(r):
+				leaderless++
+			case r.fromLeader.showsLag(n.now, r.Applied):
+				behind++
+			}
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case waiting > 0:
+		return fmt.Errorf("%d of its %d replicas may not vote yet; `meridian status` says why",
+			waiting, total)
+	case leaderless > 0:
+		return fmt.Errorf("%d of its %d replicas have yet to hear from a leader, or to be "+
+			"confirmed as one", leaderless, total)
+	case behind > 0:
+		return fmt.Errorf("%d of its %d replicas are behind their leaders", behind, total)
+	}
+	return nil
+}

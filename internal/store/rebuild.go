@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+const (
+	// ordersPerTurn keeps a rebuild of thousands of ranges from stalling the node's other ranges.
+	ordersPerTurn = 16
+	// maxReplayBytes ends a replay long before its batch reaches Pebble's limit of 4 GiB.
+	maxReplayBytes = 1 << 30
+)
+
+// rebuild carries out the orders of `meridian range recover`, which turn sealed replicas into new
+// ranges. It replays all the logs before it makes any range, because the log of a merge's target
+// can write to the keys of its source. Each replay and each order is atomic, and can be repeated.
+func (n *node) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, error) {
+	if orders.Number == 0 {
+		return struct{}{}, errors.New("orders need a ballot")
+	}
+	for _, stage := range []func(pdext.Order) error{n.replayFor, n.carryOut} {
+		for some := range slices.Chunk(orders.Orders, ordersPerTurn) {
+			err := n.underBallot(ctx, orders.Ballot, func() (err error) {
+				for _, order := range some {
+					err = errors.Join(err, stage(order))
+				}
+				return err
+			})
+			if err != nil {
+				return struct{}{}, err
+			}
+		}
+	}
+	return struct{}{}, nil
+}
+
+// replayFor applies the writes in a sealed replica's log that it did not know to be committed. A
+// follower learns of a commit after the client does, so these may well have been acknowledged.
+func (n *node) replayFor(order pdext.Order) error {
+	r := n.replicas[uint64(order.Source)]
+	if r == nil || !r.sealed || len(order.Ranges) == 0 || r.Applied == r.Last {
+		return nil
+	}
+	entries := n.disk.loadLog(r)
+	if n.disk.err != nil {
+		return n.disk.err
+	}
+	current := r.Descriptor
+	for _, entry := range entries[r.Applied-r.Base:] {
+		err := n.catchPanic(func() error { return n.replay(r, &current, entry) })
+		if err != nil {
+			slog.Warn(
+				"could not replay the end of a surviving replica's log, so those writes are lost",
+				"node", n.id, "range", r.id(), "why", err)
+			break
+		}
+	}
+	r.Applied = r.Last
+	n.disk.saveProgress(r)
+	n.disk.mustSync = true
+	return nil
+}
+
+// replay applies one entry's write. A change of the descriptor is only tracked in current, to tell
+// which later writes are valid. The replica itself keeps all its keys, since the orders say who
+// gets them.
+func (n *node) replay(r *replica, current *rangedesc.Descriptor, entry *raftpb.Entry) error {
+	if len(entry.Data) == 0 {
+		return nil
+	}
+	p, err := proposalIn(entry)
+	if err != nil {
+		return err
+	}
+	if n.disk.batch.Len() > maxReplayBytes {
+		return errors.New("its writes are too large for one batch")
+	}
+	if p.Change != nil {
+		return n.followChange(r, current, *p.Change, entry.GetIndex())
+	}
+	if current.Frozen() || p.Version != versionOf(current.Region) {
+		return nil // Every replica refuses this write.
+	}
+	data := mvcc.Range{
+		Start:      current.Region.StartKey,
+		End:        current.Region.EndKey,
+		Watermarks: r.Watermarks,
+	}
+	if _, err := mvcc.Apply(n.disk.batch, &data, p.Write); err != nil {
+		return err
+	}
+	for _, owner := range n.overlapping(data.Start, data.End) {
+		owner.Watermarks = owner.Watermarks.Max(data.Watermarks)
+		n.disk.saveProgress(owner)
+	}
+	return nil
+}
+
+func (n *node) followChange(
+	r *replica, current *rangedesc.Descriptor, c rangedesc.Change, index uint64,
+) error {
+	descriptors, err := current.After(c, index)
+	if err != nil {
+		return nil // Every replica refuses this change.
+	}
+	if c.Kind == rangedesc.Absorb {
+		source := n.replicas[current.Merge.Source.Id]
+		if source == nil || !source.sealed || !current.Merge.Same(source.Merge) {
+			return fmt.Errorf("range %d is not here to be absorbed", current.Merge.Source.Id)
+		}
+		r.Watermarks = r.Watermarks.Max(source.Watermarks)
+	}
+	*current = descriptors[0]
+	return nil
+}
+
+// carryOut replaces a sealed replica, or nothing at all, by the order's ranges.
+func (n *node) carryOut(order pdext.Order) error {
+	source := n.replicas[uint64(order.Source)]
+	if order.Source != 0 && (source == nil || !source.sealed) {
+		return fmt.Errorf("this node has no sealed replica of range %d", order.Source)
+	}
+	descriptors, err := n.descriptorsFor(order, source)
+	if err != nil {
+		return err
+	}
+	var watermarks mvcc.Watermarks
+	if source != nil {
+		watermarks = source.Watermarks
+		n.dropWithTombstone(source)
+		n.deleteAllBut(source.Region, descriptors)
+	}
+	for _, s := range descriptors {
+		if source == nil {
+			n.disk.deleteData(s) // A crash may have left a copy's table without its replica.
+		} else {
+			s.Declared = source.Declared / uint64(len(descriptors))
+		}
+		created := n.create(s, initialProgress(s.Region.Peers[0].Id, watermarks))
+		n.reports.add(created)
+		slog.Warn("rebuilt a range", "node", n.id, "range", created.id(), "from", order.Source)
+	}
+	return nil
+}
+
+// descriptorsFor checks that the new ranges are in order, lie within the source, and displace
+// nothing.
+func (n *node) descriptorsFor(
+	order pdext.Order, source *replica,
+) (descriptors []rangedesc.Descriptor, _ error) {
+	for i, r := range order.Ranges {
+		s := rangedesc.Descriptor{Region: &metapb.Region{
+			Id: r.ID, StartKey: r.Start, EndKey: r.End,
+			RegionEpoch: &metapb.RegionEpoch{Version: r.Version, ConfVer: 1},
+			Peers:       []*metapb.Peer{{Id: r.ReplicaID, StoreId: n.id}},
+		}}
+		if err := s.Validate(); err != nil {
+			return nil, err
+		}
+		inOrder := i == 0 || !rangemap.BeforeEnd(r.Start, order.Ranges[i-1].End)
+		inside := source == nil || encloses(source.Region, s.Region)
+		isOther := func(other *replica) bool { return other != source }
+		displaces := slices.ContainsFunc(n.overlapping(r.Start, r.End), isOther)
+		if !inOrder || !inside || displaces || n.replicas[r.ID] != nil {
+			return nil, fmt.Errorf("the new range %d does not fit among this node's replicas", r.ID)
+		}
+		descriptors = append(descriptors, s)
+	}
+	return descriptors, nil
+}
+
+// deleteAllBut deletes a range's data, except for that of some ordered ranges within it.
+func (n *node) deleteAllBut(whole *metapb.Region, kept []rangedesc.Descriptor) {
+	deleteKeys := func(start, end []byte) {
+		n.disk.deleteData(
+			rangedesc.Descriptor{Region: &metapb.Region{StartKey: start, EndKey: end}})
+	}
+	from := whole.StartKey
+	for _, s := range kept {
+		if bytes.Compare(from, s.Region.StartKey) < 0 {
+			deleteKeys(from, s.Region.StartKey)
+		}
+		from = s.Region.EndKey
+	}
+	if len(kept) == 0 || !bytes.Equal(from, whole.EndKey) {
+		deleteKeys(from, whole.EndKey)
+	}
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// survivor is node 1, after nodes 2 and 3 have been lost.
+type survivor struct {
+	*host
+	ballot pdext.Ballot
+}
+
+func newSurvivor(t *testing.T, ranges int) *survivor {
+	c := newCluster(t, 3, ranges)
+	c.awaitQuiescence()
+	for _, node := range []uint64{2, 3} {
+		c.hostOf(node).stop()
+		c.giveUp(node)
+	}
+	s := &survivor{host: c.hostOf(1), ballot: pdext.Ballot{Cluster: testCluster, Node: 1}}
+	s.ballot.Number = c.newID()
+	return s
+}
+
+func (p *fakeCoordinator) giveUp(node uint64) {
+	defer p.locked()()
+	lost := *p.nodes[node]
+	lost.PhysicallyDestroyed = true
+	p.nodes[node] = &lost
+}
+
+func (h *host) survey(survey pdext.Survey) (found *pdext.Findings) {
+	h.must(h.running.Load().ranges.with(func(n *node) (err error) {
+		found, err = n.survey(h.t.Context(), survey)
+		return err
+	}))
+	return found
+}
+
+func (s *survivor) sealAll() *pdext.Findings {
+	lost := []rangemap.NodeID{2, 3}
+	return s.survey(pdext.Survey{Ballot: s.ballot, Lost: lost, Seal: []pdext.Span{{}}})
+}
+
+// rebuildEach makes one new range of each replica.
+func (s *survivor) rebuildEach(ballot pdext.Ballot, replicas []pdext.Survivor) error {
+	orders := pdext.Orders{Ballot: ballot}
+	for _, r := range replicas {
+		made := pdext.NewRange{Span: r.Span, ID: s.newID(), ReplicaID: s.newID(), Version: 1000}
+		order := pdext.Order{Source: r.Range, Ranges: []pdext.NewRange{made}}
+		orders.Orders = append(orders.Orders, order)
+	}
+	return s.running.Load().ranges.with(func(n *node) error {
+		_, err := n.rebuild(s.t.Context(), orders)
+		return err
+	})
+}
+
+// appendUnapplied adds entries to a replica's log, as a leader does just before it is lost.
+func appendUnapplied(n *node, r *replica, proposals ...proposal) {
+	n.dropGroup(r)
+	n.depose(r)
+	for _, p := range proposals {
+		r.Last++
+		entry := &raftpb.Entry{Index: new(r.Last), Term: new(r.Term), Data: p.encode()}
+		n.disk.saveEntry(r.id(), entry)
+	}
+	n.disk.saveProgress(r)
+}
+
+func withOwnRole(r *replica, own, next metapb.PeerRole) rangedesc.Descriptor {
+	region := *r.Region
+	region.Peers = nil
+	for _, p := range r.Region.Peers {
+		role := map[uint64]metapb.PeerRole{1: own, 2: next}[p.StoreId]
+		region.Peers = append(region.Peers, &metapb.Peer{Id: p.Id, StoreId: p.StoreId, Role: role})
+	}
+	return rangedesc.Descriptor{Region: &region}
+}
+
+func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
+	left := testKey(0)
+	right := testKey(1)
+	put := func(r *replica, key []byte, versionsLater uint64) proposal {
+		return proposal{Version: versionOf(r.Region) + versionsLater, Write: rawPut(key)}
+	}
+	cases := map[string]struct {
+		ranges  int
+		prepare func(n *node, r *replica)
+		written []byte
+	}{
+		"a learner": {1, func(n *node, r *replica) {
+			appendUnapplied(n, r, put(r, left, 0))
+			n.setDescriptor(r, withOwnRole(r, metapb.PeerRole_Learner, metapb.PeerRole_Voter))
+		}, left},
+		"in joint consensus": {1, func(n *node, r *replica) {
+			appendUnapplied(n, r, put(r, left, 0))
+			joint := withOwnRole(r, metapb.PeerRole_DemotingVoter, metapb.PeerRole_IncomingVoter)
+			n.setDescriptor(r, joint)
+		}, left},
+		"behind its own removal": {1, func(n *node, r *replica) {
+			removal := &rangedesc.Change{
+				Kind:  rangedesc.Remove,
+				Epoch: r.Region.RegionEpoch,
+				Peer:  r.self,
+			}
+			appendUnapplied(n, r, proposal{Change: removal}, put(r, left, 0))
+		}, left},
+		"behind a split that refused a write": {1, func(n *node, r *replica) {
+			cut := rangedesc.Piece{Start: right, ID: 900, PeerIDs: []uint64{901, 902, 903}}
+			split := &rangedesc.Change{Kind: rangedesc.Split, Epoch: r.Region.RegionEpoch}
+			split.Pieces = []rangedesc.Piece{cut}
+			appendUnapplied(n, r, proposal{Change: split}, put(r, right, 0), put(r, left, 1))
+		}, left},
+		"behind a merge": {2, func(n *node, target *replica) {
+			source := n.replicaAt(right)
+			merge := &rangedesc.Merge{Source: source.Region, Target: target.id(), Attempt: 1}
+			absorb := &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: target.Region.RegionEpoch}
+			absorb.Merge = merge
+			appendUnapplied(n, source)
+			appendUnapplied(n, target, proposal{Change: absorb}, put(target, right, 1))
+			n.setDescriptor(source, rangedesc.Descriptor{Region: source.Region, Merge: merge})
+			n.setDescriptor(target, rangedesc.Descriptor{Region: target.Region, Merge: merge})
+		}, right},
+	}
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			s := newSurvivor(t, c.ranges)
+			s.inspect(func(n *node) { c.prepare(n, n.replicaAt(left)) })
+			s.must(s.rebuildEach(s.ballot, s.sealAll().Replicas))
+			for _, key := range [][]byte{left, right} {
+				want := ""
+				if slices.Equal(key, c.written) {
+					want = "v"
+				}
+				s.expect(key, want)
+				s.write(key, want, "new")
+			}
+		})
+	}
+}
+
+func TestOrdersThatALaterSurveyHasOvertakenAreRefused(t *testing.T) {
+	s := newSurvivor(t, 1)
+	earlier := s.ballot
+	replicas := s.sealAll().Replicas
+	s.ballot.Number++
+	s.sealAll()
+	s.cutPower()
+	s.start()
+	err := s.rebuildEach(earlier, replicas)
+	if err == nil || !strings.Contains(err.Error(), "overtaken") {
+		t.Fatalf("the earlier orders got %v", err)
+	}
+	if found := s.sealAll(); found.NewlySealed != 0 {
+		t.Fatal("the seal did not outlast a power cut")
+	}
+	s.must(s.rebuildEach(s.ballot, replicas))
+	if s.rebuildEach(s.ballot, replicas) == nil {
+		t.Fatal("one replica was rebuilt twice")
+	}
+}
+
+// Node 2 runs on, and shares a range with node 1 that has no need of a rebuild. Were they to hear
+// each other again, node 2 would pass its ban check for the ranges that were rebuilt.
+func TestABannedNodeIsNotHeardAgainAfterARestart(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.giveUp(2)
+	survey := pdext.Survey{Lost: []rangemap.NodeID{2}}
+	survey.Ballot = pdext.Ballot{Cluster: testCluster, Node: 1, Number: c.newID()}
+	c.hostOf(1).survey(survey)
+	c.hostOf(1).stop()
+	c.hostOf(1).start()
+	c.await("node 1 has long been back, and neither it nor node 2 hears the other", func() bool {
+		var apart, apartToo bool
+		c.hostOf(1).inspect(func(n *node) {
+			_, heard := n.peers.heardAt[2]
+			apart = n.now > 5*ticksPerSecond && !heard && !n.peers.silent[3]
+		})
+		c.hostOf(2).inspect(func(n *node) { apartToo = n.peers.silent[1] })
+		return apart && apartToo
+	})
+}

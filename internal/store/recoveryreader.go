@@ -1,0 +1,87 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// recoveryReader tells `meridian recover` and `restore` the highest timestamp, ID and fence on this
+// disk. It reads the disk directly, because after a disaster there may be no coordinator to join,
+// and so no running node.
+type recoveryReader struct {
+	mu sync.Mutex
+	// db is nil unless it is open.
+	db *pebble.DB
+}
+
+func (m *recoveryReader) use(db *pebble.DB) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.db = db
+}
+
+func (m *recoveryReader) read() (found pdext.RecoveryInfo, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.db == nil {
+		return found, errors.New("the disk is not open yet: try again")
+	}
+	d := &disk{db: m.db, batch: m.db.NewIndexedBatch()}
+	defer d.batch.Close()
+	var who identity
+	d.get(key(keyIdentity), func(value []byte) error { return json.Unmarshal(value, &who) })
+	d.getNumbers(key(keyFence), &found.Fence.Generation, &found.Fence.Term)
+	found.Cluster = who.Cluster
+	found.ID = max(who.Node, who.HighestLaidOut)
+	found.Node = who.Node
+	d.each(keyDescriptor, func(id uint64, value []byte) error {
+		var p progress
+		d.getNumbers(key(keyProgress, id), p.numbers()...)
+		found.Timestamp = max(found.Timestamp, p.Watermarks.Newest, p.Watermarks.Horizon)
+		found.ID = max(found.ID, id)
+		s, err := decodeDescriptor(value)
+		for _, peer := range s.Region.GetPeers() {
+			found.ID = max(found.ID, peer.Id, peer.StoreId)
+		}
+		return err
+	})
+	d.each(keyBanned, func(node uint64, _ []byte) error {
+		found.Banned = append(found.Banned, rangemap.NodeID(node))
+		return nil
+	})
+	return found, d.err
+}
+
+func (s *server) serveMemory(w http.ResponseWriter, r *http.Request) {
+	if caller := trust.CallerFrom(r.Context()); !caller.Is(trust.Member, trust.Admin) {
+		http.Error(w, caller.String()+" may not do this: use a certificate with the role admin",
+			http.StatusForbidden)
+		return
+	}
+	found, err := s.recovery.read()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if leader, err := s.coordinator.findLeader(
+		r.Context(),
+	); err == nil && leader.cluster == found.Cluster {
+		found.Leader = leader.addr
+	}
+	for _, node := range s.coordinator.nodes() {
+		if node.State != metapb.StoreState_Tombstone {
+			found.Nodes = append(found.Nodes, node.Address)
+		}
+	}
+	found.WallMillis = s.Machine.Wall().UnixMilli()
+	_ = json.NewEncoder(w).Encode(found)
+}

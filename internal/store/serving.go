@@ -1,0 +1,143 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+)
+
+// A heartbeat shows only that a node reaches the coordinator. To tell an operator that a range is
+// served takes more: a leader that a majority still follows. A quiesced range sends no Raft
+// messages, so once a second each node lists, for each peer, the ranges in which it follows that
+// peer. The message leaves in the same write as the link's ping, and echoes the clock reading in
+// the peer's last such message. The echo shows that the link works both ways, and dates the list
+// by the leader's own clock.
+//
+// The same evidence keeps a deposed leader from reporting. See journal/status.md.
+
+// ack says that the replica on a node followed this leader in a term, at the time at or later.
+type ack struct {
+	node, term uint64
+	at         time.Duration
+}
+
+// noteAck keeps the latest ack from each node.
+func (r *replica) noteAck(node uint64, at time.Duration) {
+	for i, old := range r.acks {
+		if old.node == node && old.term == r.Term {
+			r.acks[i].at = max(old.at, at)
+			return
+		}
+	}
+	r.acks = slices.DeleteFunc(r.acks, func(old ack) bool {
+		return old.term != r.Term || r.PeerOn(old.node) == nil
+	})
+	r.acks = append(r.acks, ack{node, r.Term, at})
+}
+
+// location is the node of a replica, which never changes.
+type location struct{ replica, node uint64 }
+
+// leaderNode is 0 if no leader is known. It is cached because every replica is asked three times a
+// second, and walking their descriptors was a quarter of an idle node's CPU profile.
+func (r *replica) leaderNode() uint64 {
+	if r.leaderAt.replica != r.Leader || r.leaderAt.node == 0 {
+		r.leaderAt = location{r.Leader, r.Peer(r.Leader).GetStoreId()}
+	}
+	return r.leaderAt.node
+}
+
+// followedSince says whether a live majority that can store writes has followed r since a time.
+func (n *node) followedSince(r *replica, since time.Duration) bool {
+	return r.Majority(func(p *metapb.Peer) bool {
+		acked := r.ackedSince(p, since)
+		return p == r.self || (acked && n.alive(p) && !slices.Contains(r.behind, p.Id))
+	})
+}
+
+func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {
+	return slices.ContainsFunc(r.acks, func(a ack) bool {
+		return a.node == p.StoreId && a.term == r.Term && a.at >= since
+	})
+}
+
+// heardByMajority says whether a majority of r's nodes has lately shown that it hears this one, and
+// so has had no reason to elect another leader. That they count as alive does not show it, because
+// a node excuses their silence after a pause of its own. A node that has never echoed anything
+// needs no proof: a replica that has just started serves only once Raft has confirmed it.
+func (n *node) heardByMajority(r *replica) bool {
+	since := n.Machine.Now() - pdext.QuorumWindow
+	return r.Majority(func(p *metapb.Peer) bool {
+		echoed, known := n.peers.echoedAt[p.StoreId]
+		return n.alive(p) && (!known || echoed >= since || r.ackedSince(p, since))
+	})
+}
+
+// announceFollowing queues this node's lists, for the pings that are about to leave.
+func (n *node) announceFollowing() {
+	lists := make(map[uint64][]byte, len(n.peers.shared))
+	for id, r := range n.replicas {
+		leader := r.leaderNode()
+		if leader != 0 && leader != n.id && !n.mustAbstain(r) {
+			lists[leader] = appendNumbers(lists[leader], &id, &r.Term)
+		}
+	}
+	now := uint64(n.Machine.Now())
+	for node := range n.peers.shared {
+		m := message{
+			Kind:  kindFollowing,
+			Index: now,
+			Floor: n.peers.echoes[node],
+			Body:  lists[node],
+		}
+		n.mesh.SendWithPing(node, m.encode())
+	}
+}
+
+// noteFollowing takes a peer's list.
+func (n *node) noteFollowing(from uint64, m message) {
+	n.peers.echoes[from] = m.Index
+	n.peers.heardAt[from] = n.Machine.Now()
+	echoed := time.Duration(m.Floor)
+	if echoed <= 0 || echoed > n.Machine.Now() {
+		return // The peer has not heard from this node, or only before this machine rebooted.
+	}
+	n.peers.echoedAt[from] = max(n.peers.echoedAt[from], echoed)
+	for rest := m.Body; len(rest) > 0; {
+		var id, term uint64
+		var err error
+		rest, err = readNumbers(rest, &id, &term)
+		if err != nil {
+			return
+		}
+		r := n.replicas[id]
+		if r != nil && r.leaderNode() == n.id && r.Term == term {
+			r.noteAck(from, echoed)
+		}
+	}
+}
+
+// serving is the evidence for the next heartbeat.
+func (n *node) serving() pdext.Serving {
+	now := n.Machine.Now()
+	s := pdext.Serving{WaitsFor: n.awaitedNodes()}
+	for id, r := range n.replicas {
+		if n.mustAbstain(r) {
+			s.Waiting = append(s.Waiting, id)
+			continue
+		}
+		takesRequests := r.leaderNode() == n.id && r.serves() && !r.Frozen()
+		if takesRequests && n.followedSince(r, now-pdext.QuorumWindow) {
+			s.Served = append(s.Served, id)
+		}
+	}
+	for node := range n.peers.shared {
+		if _, silent := n.mesh.Silence(node, now); silent {
+			s.Unheard = append(s.Unheard, node)
+		}
+	}
+	return s
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+)
+
+// simMutation removes one safeguard. To save a build for each, all are compiled into one binary,
+// where MUTATED stands for a test of whether this is the one that is switched on.
+type simMutation struct {
+	name string
+	// damages is what may happen to disks. The fewer kinds, the sooner the harm is found.
+	damages string
+	// verdict is what the judge must say.
+	verdict string
+	edits   []mutant.Edit
+}
+
+func mutation(name, damages, verdict, file, old, replacement string) simMutation {
+	edit := mutant.Edit{File: file, Old: old, New: replacement}
+	return simMutation{name, damages, verdict, []mutant.Edit{edit}}
+}
+
+var simMutations = []simMutation{
+	// This is how a rolled-back node was once given its old vote by a copy.
+	// The coordinator remembered no stamps then, either.
+	{"a disk without replicas is trusted", "old-empty", lostWrite, []mutant.Edit{
+		{File: "store/sim_world_test.go", Old: "w.forgetful = ", New: "w.forgetful = MUTATED || "},
+		{File: "store/incarnate.go", Old: "	n.highestID = n.diskState.idFloor", New: `
+			if MUTATED {
+				replicas := 0
+				d.each(keyDescriptor, func(uint64, []byte) error { replicas++; return nil })
+				n.diskState.idFloor *= uint64(min(replicas, 1))
+			}
+			n.highestID = n.diskState.idFloor`},
+	}},
+	mutation("no replica waits for its peers", "old", lostWrite, "store/diskstate.go",
+		"d.idFloor == 0 || own == nil", "MUTATED || d.idFloor == 0 || own == nil"),
+	mutation("an unverified start keeps the earlier attestations", "old", lostWrite,
+		"store/incarnate.go",
+		"d.delete(key(keyAttested, node))", "if !MUTATED { d.delete(key(keyAttested, node)) }"),
+	mutation("a stamp proves nothing", "old", lostWrite, "incarnation/stamp.go",
+		"if remembered.Writes > end {", "if !MUTATED && remembered.Writes > end {"),
+	// This is how a hung node once lost writes, when it woke after its clone had started.
+	{"an earlier process is not fenced", "hung-clone", lostWrite, []mutant.Edit{
+		{File: "incarnation/stamp.go", Old: "if m.StartStamp.Incarnation.Supersedes(",
+			New: "if !MUTATED && m.StartStamp.Incarnation.Supersedes("},
+		{File: "incarnation/stamp.go", Old: "if s.Incarnation != m.StartStamp.Incarnation {",
+			New: "if s.Incarnation != m.StartStamp.Incarnation { if MUTATED { return true }"},
+		{File: "store/link/mesh.go", Old: "if fenced {", New: "if !MUTATED && fenced {"},
+		{File: "store/link/mesh.go", Old: "if addr != p.addr &&",
+			New: "if !MUTATED && addr != p.addr &&"},
+		{File: "store/link/mesh.go", Old: "if p.sendingTo != (incarnation.Incarnation{})",
+			New: "if !MUTATED && p.sendingTo != (incarnation.Incarnation{})"},
+		{File: "store/link/mesh.go", Old: "go p.inbound.Close()",
+			New: "if !MUTATED { go p.inbound.Close() }"},
+	}},
+	mutation("a voter of five recovers nothing", "two-old", lostWrite, "store/logrecovery.go",
+		"oldVoters < minRecoveryVoters {", "oldVoters < minRecoveryVoters || MUTATED {"),
+	mutation("a leader serves before it has applied", "none", lostWrite, "store/replica.go",
+		"r.Applied >= r.servesFrom", "(MUTATED || r.Applied >= r.servesFrom)"),
+	mutation("a read needs no majority", "none", lostWrite, "store/read.go",
+		"&& r.Majority(q.counts)", "&& (MUTATED || r.Majority(q.counts))"),
+	mutation("an entry is acknowledged before it is synced", "none", evicted, "store/disk.go",
+		"options = pebble.Sync", "if !MUTATED { options = pebble.Sync }"),
+	mutation("a command is applied at any epoch", "none", staleCommand, "store/command.go",
+		"	if pdext.Outgrown(",
+		"if MUTATED { s.change.Epoch = r.Region.RegionEpoch }\nif pdext.Outgrown("),
+	mutation("a deposed coordinator is obeyed", "none", staleCommand, "store/command.go",
+		"	if s.fence.Before(n.fence) {",
+		"if MUTATED { s.fence = n.fence }\nif s.fence.Before(n.fence) {"),
+}
+
+// mutantEdits compiles every mutation in, with -sim.mutant to switch one on.
+func mutantEdits() []mutant.Edit {
+	edits := []mutant.Edit{
+		{File: "internal/incarnation/incarnation.go", Old: "const MaxNumber",
+			New: "var SimMutant *string\nconst MaxNumber"},
+		{File: "internal/store/incarnate.go", Old: "var errOldDisk",
+			New: "func init() { incarnation.SimMutant = simMutant }\nvar errOldDisk"},
+	}
+	for _, m := range simMutations {
+		for _, edit := range m.edits {
+			chosen := "*simMutant"
+			switch path.Dir(edit.File) {
+			case "incarnation":
+				chosen = "*SimMutant"
+			case "store/link":
+				chosen = "*incarnation.SimMutant"
+			}
+			edit.File = "internal/" + edit.File
+			isOn := fmt.Sprintf("(%s == %q)", chosen, m.name)
+			edit.New = strings.ReplaceAll(edit.New, "MUTATED", isOn)
+			edits = append(edits, edit)
+		}
+	}
+	return edits
+}
+
+// Any change to the code changes what each seed does, so no seed is named here. Each mutant gets
+// many times the seeds that it needs on average, and stops at the first that catches it.
+func TestSimulatorCatchesMutants(t *testing.T) {
+	const maxSeeds = 2000
+	b := seeded.Build(t, "./internal/store", mutantEdits()...)
+	for _, m := range simMutations {
+		t.Run(m.name, func(t *testing.T) {
+			flags := []string{
+				"-sim.mutant=" + m.name,
+				"-sim.damages=" + m.damages,
+				fmt.Sprintf("-sim.clients-only=%t", m.verdict == lostWrite),
+			}
+			if m.damages == "two-old" {
+				flags = append(flags, "-sim.voters=5")
+			} else {
+				flags = append(flags, "-sim.voters=3")
+			}
+			caught := false
+			look := func(seed uint64, output string, _ error) bool {
+				caught = strings.Contains(output, m.verdict)
+				if caught {
+					t.Logf("caught by seed %d", seed)
+				}
+				return !caught
+			}
+			runSeeds(t, b, *simFirst, maxSeeds, flags, look)
+			if !caught {
+				t.Errorf("no seed ended with %q", m.verdict)
+			}
+		})
+	}
+}

@@ -1,0 +1,201 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// This file and rebuild.go are a storage node's part in `meridian range recover`, whose protocol
+// package rebuild explains. Here the node bans the lost nodes, seals replicas, and describes them.
+
+// maxRebuildRequestBytes is room for a span for each range of a full-size cluster.
+const maxRebuildRequestBytes = 128 << 20
+
+// forMembers serves a call that only the coordinator may make.
+func forMembers[Request, Answer any](
+	s *server, do func(*node, context.Context, Request) (Answer, error),
+) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if caller := trust.CallerFrom(r.Context()); !caller.Is(trust.Member) {
+			refusal := caller.String() + " may not do this: use `meridian range recover`"
+			http.Error(w, refusal, http.StatusForbidden)
+			return
+		}
+		var request Request
+		var answer Answer
+		body := http.MaxBytesReader(w, r.Body, maxRebuildRequestBytes)
+		err := json.NewDecoder(body).Decode(&request)
+		if err == nil {
+			err = s.ranges.with(func(n *node) (err error) {
+				answer, err = do(n, r.Context(), request)
+				return err
+			})
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}
+}
+
+// underBallot runs an event in the loop and waits for its turn to be committed, unless the ballot
+// is for another node or has been overtaken.
+func (n *node) underBallot(ctx context.Context, b pdext.Ballot, event func() error) error {
+	if b.Cluster != n.Cluster || b.Node != n.id {
+		return fmt.Errorf("this is node %d of cluster %d", n.id, n.Cluster)
+	}
+	refusal, err := await(ctx, n, func(finish func(error)) {
+		var highest uint64
+		n.disk.getNumbers(key(keyBallot), &highest)
+		if b.Number != 0 && b.Number < highest {
+			finish(errors.New("a later run of `meridian range recover` has overtaken this one"))
+			return
+		}
+		if b.Number > highest {
+			// A disk that forgets its ballot or its seals must count as old.
+			n.mayHavePromised = true
+			n.disk.setNumbers(key(keyBallot), &b.Number)
+			n.disk.mustSync = true
+		}
+		finish(event())
+	})
+	return errors.Join(err, refusal)
+}
+
+func (n *node) survey(ctx context.Context, s pdext.Survey) (*pdext.Findings, error) {
+	var listed []*metapb.Store
+	if s.Number != 0 {
+		var err error
+		listed, err = n.coordinator.leader().listNodes(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	found := new(pdext.Findings)
+	err := n.underBallot(ctx, s.Ballot, func() error {
+		if s.Number != 0 {
+			if err := n.ban(s.Lost, listed); err != nil {
+				return err
+			}
+			found.NewlySealed = n.sealSpans(s.Seal)
+		}
+		n.fillFindings(found, s)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// ban stops all messages to and from some nodes, for good. That makes their ranges fail the ban
+// check (bancheck.go). It accepts only nodes that the coordinator lists as lost or removed.
+func (n *node) ban(lost []rangemap.NodeID, listed []*metapb.Store) error {
+	n.learnNodes(listed)
+	for _, id := range lost {
+		node := uint64(id)
+		if node == n.id || !n.diskState.gone[node] {
+			return fmt.Errorf("the coordinator has not given up node %d", node)
+		}
+		n.mesh.Ban(node)
+		n.disk.set(key(keyBanned, node), nil)
+		n.disk.mustSync = true
+	}
+	return nil
+}
+
+// sealSpans returns how many replicas it has sealed.
+func (n *node) sealSpans(spans []pdext.Span) (count int) {
+	if len(spans) > 0 {
+		n.sealings++
+	}
+	for _, span := range spans {
+		for _, r := range n.overlapping(span.Start, span.End) {
+			for _, each := range n.withMergePartners(r) {
+				if !each.sealed {
+					n.seal(each)
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
+
+// withMergePartners adds the replicas that are merging with r. A target that ran on without its
+// source would meet an entry that it cannot apply.
+func (n *node) withMergePartners(r *replica) []*replica {
+	all := []*replica{r}
+	if r.Merge == nil {
+		return all
+	}
+	for _, id := range []uint64{r.Merge.Target, r.Merge.Source.Id} {
+		if partner := n.replicas[id]; partner != nil && partner != r {
+			all = append(all, partner)
+		}
+	}
+	return all
+}
+
+// seal takes r out of its Raft group for good. Its log and data stay as they are.
+func (n *node) seal(r *replica) {
+	slog.Warn("sealed a replica for `meridian range recover`", "node", n.id, "range", r.id())
+	r.sealed = true
+	n.dropGroup(r)
+	n.depose(r)
+	n.disk.set(key(keySealed, r.id()), nil)
+	n.disk.mustSync = true
+}
+
+func (n *node) fillFindings(found *pdext.Findings, s pdext.Survey) {
+	now := n.Machine.Now()
+	found.HeardAgo = map[rangemap.NodeID]time.Duration{}
+	lost := map[uint64]bool{}
+	for _, id := range s.Lost {
+		lost[uint64(id)] = true
+		if at, heard := n.peers.heardAt[uint64(id)]; heard {
+			found.HeardAgo[id] = now - at
+		}
+	}
+	asked := map[*replica]bool{}
+	for _, span := range slices.Concat(s.Spans, s.Seal) {
+		for _, r := range n.overlapping(span.Start, span.End) {
+			asked[r] = true
+		}
+	}
+	survives := func(p *metapb.Peer) bool { return !lost[p.StoreId] }
+	for _, r := range n.replicas {
+		stranded := !r.Majority(survives)
+		if !stranded && !r.sealed && !asked[r] {
+			continue
+		}
+		last := n.entryAt(r, r.Last)
+		serves := r.serves() && !n.mustAbstain(r) && n.followedSince(r, now-pdext.QuorumWindow)
+		found.Replicas = append(found.Replicas, pdext.Survivor{
+			Span:      pdext.Span{Start: r.Region.StartKey, End: r.Region.EndKey},
+			Node:      rangemap.NodeID(n.id),
+			Range:     rangemap.RangeID(r.id()),
+			Version:   versionOf(r.Region),
+			LastTerm:  last.term,
+			LastIndex: last.index,
+			Learner:   !rangedesc.Votes(r.self),
+			Stranded:  stranded,
+			Sealed:    r.sealed,
+			Serving:   serves && !stranded,
+		})
+	}
+}

@@ -1,0 +1,194 @@
+package trust
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// ErrRevoked is in the chain of an error that a revoked certificate caused.
+var ErrRevoked = errors.New("has been revoked")
+
+// maxSerialBits is the longest serial number that RFC 5280 allows.
+const maxSerialBits = 160
+
+// Revocation names the certificates that nobody may accept any more. It is either "serial/HEX",
+// for one certificate, or "ROLE/NAME", for every certificate of a holder, also future ones.
+//
+// A revocation is never taken back. Lists of them therefore merge by union, in any order, and an
+// old list from a lagging member or a backup cannot make a certificate valid again.
+type Revocation string
+
+// SerialOf returns a certificate's serial number in hexadecimal.
+func SerialOf(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
+
+// RevocationOfSerial accepts a serial number as SerialOf or OpenSSL prints it.
+func RevocationOfSerial(hex string) (Revocation, error) {
+	serial, ok := new(big.Int).SetString(strings.ReplaceAll(hex, ":", ""), 16)
+	if !ok || serial.Sign() <= 0 || serial.BitLen() > maxSerialBits {
+		return "", fmt.Errorf("%q is no serial number: take one from `meridian cert show`", hex)
+	}
+	return Revocation("serial/" + serial.Text(16)), nil
+}
+
+// RevocationOfHolder covers every certificate with a role and a name.
+func RevocationOfHolder(holder Caller) (Revocation, error) {
+	if !slices.Contains(Roles, holder.Role) || holder.Name == "" {
+		return "", fmt.Errorf("a holder has a name, and a role among %v", Roles)
+	}
+	return Revocation(string(holder.Role) + "/" + holder.Name), nil
+}
+
+func revocationsOf(cert *x509.Certificate) [2]Revocation {
+	holder := holderOf(cert)
+	return [2]Revocation{
+		Revocation("serial/" + SerialOf(cert)),
+		Revocation(string(holder.Role) + "/" + holder.Name),
+	}
+}
+
+// Covers says whether r revokes a certificate.
+func (r Revocation) Covers(cert *x509.Certificate) bool {
+	covering := revocationsOf(cert)
+	return slices.Contains(covering[:], r)
+}
+
+// ReadCertificate reads the certificate in a file or a certificate directory. It needs no key, and
+// does not check that the certificate is valid.
+func ReadCertificate(path string) (*x509.Certificate, Caller, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, CertFile)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, Caller{}, err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, Caller{}, fmt.Errorf("%s holds no certificate: give a %s", path, CertFile)
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil || cert.IsCA {
+		return nil, Caller{}, fmt.Errorf("%s is no holder's certificate: give a %s", path, CertFile)
+	}
+	return cert, holderOf(cert), nil
+}
+
+// CertificateOf returns the certificate of a connection's other end, or nil in plaintext.
+func CertificateOf(conn net.Conn) *x509.Certificate {
+	secured := TLSOf(conn)
+	if secured == nil {
+		return nil
+	}
+	certs := secured.ConnectionState().PeerCertificates
+	if len(certs) == 0 {
+		return nil
+	}
+	return certs[0]
+}
+
+// revoked is the revocations that a process knows, and the connections that a new one may end.
+type revoked struct {
+	mu    sync.Mutex
+	known map[Revocation]bool
+	open  map[io.Closer]*x509.Certificate
+}
+
+func (r *revoked) checkLocked(cert *x509.Certificate) error {
+	for _, revocation := range revocationsOf(cert) {
+		if r.known[revocation] {
+			return fmt.Errorf("the certificate of %s, with the serial number %s, %w",
+				holderOf(cert), SerialOf(cert), ErrRevoked)
+		}
+	}
+	return nil
+}
+
+func (r *revoked) check(cert *x509.Certificate) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checkLocked(cert)
+}
+
+// Track has conn closed when the certificate of its other end is revoked. It fails if that has
+// already happened, which covers a revocation that arrives during the handshake. If conn has
+// a method MarkRevoked, that is called before any of the certificate's connections is closed.
+func (id *Identity) Track(conn io.Closer, cert *x509.Certificate) error {
+	if id == nil {
+		return nil
+	}
+	r := &id.revoked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.checkLocked(cert); err != nil {
+		return err
+	}
+	r.open[conn] = cert
+	return nil
+}
+
+// Untrack must be called when a tracked connection is closed.
+func (id *Identity) Untrack(conn io.Closer) {
+	if id == nil {
+		return
+	}
+	id.revoked.mu.Lock()
+	defer id.revoked.mu.Unlock()
+	delete(id.revoked.open, conn)
+}
+
+// Revoke refuses these certificates from now on, and closes their connections. It reports whether
+// any of the revocations was new.
+func (id *Identity) Revoke(revocations ...Revocation) (grew bool) {
+	r := &id.revoked
+	r.mu.Lock()
+	before := len(r.known)
+	for _, revocation := range revocations {
+		r.known[revocation] = true
+	}
+	total := len(r.known)
+	if total == before {
+		r.mu.Unlock()
+		return false
+	}
+	var ended []io.Closer
+	for conn, cert := range r.open {
+		if r.checkLocked(cert) != nil {
+			ended = append(ended, conn)
+			if marked, ok := conn.(interface{ MarkRevoked() }); ok {
+				marked.MarkRevoked()
+			}
+		}
+	}
+	r.mu.Unlock()
+
+	for _, conn := range ended {
+		_ = conn.Close()
+	}
+	slog.Info("learned of revoked certificates", "revocations", total, "closed", len(ended))
+	if err := r.check(id.current.Load().cert.Leaf); err != nil {
+		slog.Error("others refuse this process until it is issued a new certificate", "why", err)
+	}
+	return true
+}
+
+// Revoked lists, in order, the revocations that this process knows.
+func (id *Identity) Revoked() []Revocation {
+	if id == nil {
+		return nil
+	}
+	id.revoked.mu.Lock()
+	defer id.revoked.mu.Unlock()
+	return slices.Sorted(maps.Keys(id.revoked.known))
+}

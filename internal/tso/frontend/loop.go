@@ -1,0 +1,372 @@
+package frontend
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/tso/udp"
+)
+
+// policy is how a loop polls. It retries soon and often, because a poll is cheap and the next one
+// may find the new leader. The times were chosen on loopback and on real machines
+// (journal/fast-lane.md, journal/pacing.md).
+var policy = batch.Policy{
+	Capacity: 1 << 16, InFlight: 2, Stride: 2 * time.Millisecond, FineStride: time.Millisecond,
+	MinRetry: time.Millisecond, MaxRetry: batch.MaxRetryGap, Backoff: 32,
+}
+
+// requester is where an answer goes: to a Waiter in this process, or to a gateway's session.
+type requester struct {
+	waiter  Waiter
+	session *session
+	serial  uint64
+	// from is zero if the request came over the session's connection.
+	from udp.Addr
+	// paced says that the gateway understands pacing, and wants an interval with its answer.
+	paced     bool
+	arrivedAt time.Duration
+}
+
+// loop is one core's share of a frontend: an event loop with its own sockets, its own sessions with
+// the members, and its own queue. Other goroutines touch only inbox, links, counters and progress,
+// apart from reading requestSocket to steal work, and sending single datagrams through ping.
+type loop struct {
+	frontend *Frontend
+	// onlyPolls marks the loop that a member keeps for other frontends' polls.
+	onlyPolls bool
+	// requestSocket is on the frontend's port, and takes batches and other frontends' polls.
+	// pollSocket sends this loop's polls to the members, and takes their replies.
+	requestSocket, pollSocket *udp.Socket
+	links                     atomic.Pointer[[]*fastlane.Link]
+	caller                    fastlane.Caller
+
+	waiter udp.Waiter
+	// fullBursts counts the reads in a row that filled a burst, and so probably left datagrams
+	// waiting.
+	fullBursts int
+	deferrals  deferrals
+	// early holds the batches of gateways that ask more often than they were told to.
+	early ring
+	// reports gathers the delays that gateways report. The pacer last took them at reportedAt.
+	reports    reports
+	reportedAt time.Duration
+	moderation udp.Moderation
+	// answered counts the datagrams that the present pass has sent to gateways.
+	answered int
+
+	// now is read again after each read from a socket or the inbox. That matters for safety: a
+	// member's reply to a poll must be based on a time after the poll arrived.
+	now     time.Duration
+	queue   *batch.Queue[requester]
+	prover  *prover
+	checker checker
+	// grant is the last one that was split among requests.
+	grant   leadership.PollReply
+	scratch [fastlane.MaxDatagram]byte
+
+	inbox    inbox
+	counters counters
+	// progress lets other loops steal from this one.
+	progress udp.Progress
+}
+
+// run makes passes until the inbox is closed. A pass waits, reads whatever is ready, starts the
+// polls that are due, and sends all that it has queued with one system call for each socket.
+func (l *loop) run() {
+	udp.TakeThread()
+	l.waiter = udp.NewWaiter(l.pollSocket, l.requestSocket, l.inbox.wakeup)
+	for {
+		l.wait()
+		replies, requests, events := l.waiter.Ready()
+		l.answered = 0
+		if replies {
+			l.readReplies()
+		}
+		read := 0
+		if requests {
+			read = l.readRequests(l)
+			l.noteRead(read)
+		}
+		read += l.stealWork(read)
+		if l.deferrals.waiting > 0 {
+			l.serveDeferred(read)
+		}
+		if events && !l.readInbox() {
+			l.queue.Expire(1<<62, l.refuse)
+			return
+		}
+		l.now = l.frontend.config.Machine.Now()
+		l.followLeader()
+		l.serveEarly()
+		l.queue.Expire(l.now-l.frontend.config.Hold, l.refuse)
+		for due, ok := l.queue.Next(l.now); ok; due, ok = l.queue.Next(l.now) {
+			l.poll(due)
+		}
+		l.pollForClaims()
+		l.tickChecks()
+		l.pollSocket.Flush()
+		l.requestSocket.Flush()
+		if replies || read > 0 {
+			l.waiter.Worked()
+		}
+		l.report(read)
+	}
+}
+
+// report tells the frontend what a pass cost, and what delays the gateways have had.
+func (l *loop) report(read int) {
+	if l.onlyPolls {
+		return
+	}
+	l.frontend.cost.NotePass(udp.Elapsed()-l.waiter.WokeAt(), read+l.answered)
+	if l.now-l.reportedAt > minRound/2 {
+		l.frontend.pacer.collect(l.now, &l.reports, l.moderation.NapUntil() > l.reportedAt)
+		l.reportedAt = l.now
+	}
+}
+
+// wait chooses how to wait. A loop that has deferred work does not block. Otherwise it naps off
+// peak, spins near the peak, and sleeps when it has had no work lately.
+func (l *loop) wait() {
+	napLeft := l.moderation.NapUntil() - l.now
+	switch {
+	case l.deferrals.waiting > 0:
+		l.waiter.Spin()
+	case napLeft > 0:
+		l.progress.Sleeps()
+		l.waiter.Nap(napLeft)
+	case l.waiter.MaySpin() && l.frontend.nearPeak.Load():
+		l.waiter.Spin()
+	default:
+		l.progress.Sleeps()
+		wakeAt, limited := l.wakeAt()
+		l.waiter.Sleep(wakeAt-l.now, limited)
+	}
+	l.progress.Looked(l.waiter.WokeAt())
+}
+
+// wakeAt is when the loop has something to do even if nothing arrives. limited is false if there is
+// no such time.
+func (l *loop) wakeAt() (at time.Duration, limited bool) {
+	at, limited = l.checksDueAt(l.claimsDueAt(l.queue.WakeAt()))
+	if earlyAt, waiting := l.earlyDueAt(); waiting && (!limited || earlyAt < at) {
+		return earlyAt, true
+	}
+	return at, limited
+}
+
+// noteRead takes the size of a read from the loop's own socket.
+func (l *loop) noteRead(read int) {
+	fe := l.frontend
+	mayNap := !l.onlyPolls && fe.steering.OffPeak() &&
+		fe.sessions.count.Load() > udp.MinSessionsToNap
+	l.moderation.NoteRead(l.now, read, mayNap)
+	l.fullBursts++
+	if read < udp.Burst {
+		l.fullBursts = 0
+	}
+	// Pacing shortens the queue, so a full backlog may never build up. A shorter one then counts,
+	// or gateways would be paced while another loop stood idle.
+	pacedAndBehind := l.fullBursts >= udp.Backlog/4 && fe.pacer.current() > 0
+	if l.fullBursts >= udp.Backlog || pacedAndBehind {
+		fe.steering.Widen(l.onlyPolls)
+	}
+}
+
+// stealWork reads one burst for a loop that has fallen behind or lost its core, and returns its
+// size. own is how many datagrams this loop has just read for itself.
+func (l *loop) stealWork(own int) (read int) {
+	if l.onlyPolls {
+		return 0
+	}
+	for _, other := range l.frontend.loops[:loopCount] {
+		if l.progress.ShouldStealFrom(&other.progress, l.waiter.WokeAt(), own) {
+			read = l.readRequests(other)
+			if read > 0 {
+				break
+			}
+		}
+	}
+	return read
+}
+
+// readRequests takes a burst from a loop's request socket, and returns its size.
+func (l *loop) readRequests(of *loop) int {
+	n := l.requestSocket.Receive(of.requestSocket)
+	l.now = l.frontend.config.Machine.Now()
+	var inSocket time.Duration
+	if n == udp.Burst {
+		inSocket = of.requestSocket.LastWaited()
+	}
+	of.progress.SetSocketDelay(inSocket)
+	for i := range n {
+		packet, f, ok := l.requestSocket.Received(i)
+		s := l.frontend.sessions.find(f.Session)
+		if !ok || s == nil || !s.Open(packet, &f) {
+			l.counters.refused.Add(1)
+			continue
+		}
+		from := l.requestSocket.Sender(i)
+		if f.Kind == fastlane.Ping {
+			l.requestSocket.Send(s.Session,
+				fastlane.Frame{Kind: fastlane.Pong, Serial: f.Serial}, from)
+			continue
+		}
+		if f.Kind == fastlane.Peer && s.fromMember && l.frontend.config.Member != nil {
+			l.frontend.config.Member.Deliver(f.Body)
+			continue
+		}
+		if f.Kind == fastlane.Report {
+			l.frontend.takeReport(s, l.now, f)
+			continue
+		}
+		request, err := s.check(f)
+		if err != nil || !s.admit(l.now, f, request.Count, true) {
+			l.counters.refused.Add(1)
+			continue
+		}
+		who := requester{session: s, serial: f.Serial, from: *from, arrivedAt: l.now}
+		who.paced = request.Paced
+		m := message{who, f.Kind, request.Count, request.Claims}
+		kept := l.triage(&m, request.Delay, inSocket)
+		if !kept {
+			l.counters.refused.Add(1)
+		}
+	}
+	return n
+}
+
+// triage serves a message, sets it aside for later, or drops it and returns false. A message is set
+// aside if its gateway ignores pacing, or if its identity floods the loop. reported is the queueing
+// delay that the gateway reported, and inSocket how long the burst had waited in the socket.
+func (l *loop) triage(m *message, reported, inSocket time.Duration) (kept bool) {
+	from := m.session.tenant
+	if m.kind == fastlane.Ask {
+		l.frontend.pacer.note(&l.reports, from, reported, inSocket)
+		interval := l.frontend.pacer.intervalFor(from)
+		if ahead := m.session.aheadBy(l.now, interval); ahead > 0 {
+			return ahead < earlyIntervals*interval && l.early.push(*m)
+		}
+	}
+	if l.deferrals.mustDefer(l.now, from, l.fullBursts >= udp.Backlog) {
+		return l.deferrals.push(*m)
+	}
+	l.serve(m)
+	return true
+}
+
+// serve queues a gateway's batch, makes the check for a detour, or answers a poll.
+func (l *loop) serve(m *message) {
+	if m.kind == fastlane.Ask {
+		l.addClaim(m.count, m.requester, m.claims)
+		return
+	}
+	if m.kind == fastlane.Detour {
+		l.serveDetour(m.count, &m.requester, m.claims)
+		return
+	}
+	body := l.frontend.answerPoll(m.session, l.now, m.count, m.claims, l.scratch[:0])
+	if body != nil {
+		f := fastlane.Frame{Kind: fastlane.PollReply, Serial: m.serial, Body: body}
+		l.requestSocket.Send(m.session.Session, f, &m.from)
+	}
+}
+
+func (l *loop) readInbox() (open bool) {
+	events, closed := l.inbox.take()
+	l.now = l.frontend.config.Machine.Now()
+	for i := range events {
+		if in := &events[i]; in.link != nil {
+			l.takeReply(in.link, in.kind, in.serial, in.reply, in.tags)
+		} else if in.kind == fastlane.Detour {
+			l.serveDetour(in.count, &in.requester, in.claims)
+		} else {
+			if s := in.requester.session; s != nil {
+				s.tenant.handedOff.Add(-1)
+			}
+			if in.requester.paced {
+				l.frontend.pacer.note(&l.reports, in.requester.session.tenant, in.delay, 0)
+			}
+			l.addClaim(in.count, in.requester, in.claims)
+		}
+	}
+	return !closed
+}
+
+func (l *loop) add(count uint32, who requester) {
+	if _, ok := l.queue.Add(l.now, count, who); !ok {
+		l.refuse(&who)
+	}
+}
+
+// refuse gives up on a request. A gateway is sent nothing, because its own timeout makes it ask
+// elsewhere.
+func (l *loop) refuse(who *requester) {
+	l.counters.refused.Add(1)
+	if who.waiter != nil {
+		who.waiter.Answer(0, leadership.Fence{}, ErrNoLeader)
+	}
+}
+
+// readReplies takes a burst of members' replies. Each belongs to the link whose session can
+// authenticate it.
+func (l *loop) readReplies() {
+	n := l.pollSocket.Receive(l.pollSocket)
+	l.now = l.frontend.config.Machine.Now()
+	for i := range n {
+		packet, f, ok := l.pollSocket.Received(i)
+		for _, link := range *l.links.Load() {
+			if session := link.Session(); ok && session != nil && session.Open(packet, &f) {
+				statement, tags := proof.SplitTags(f.Body)
+				if v, ok := parsePollReply(statement); ok && isReply(f.Kind) {
+					l.takeReply(link, f.Kind, f.Serial, &v, tags)
+				}
+				break
+			}
+		}
+	}
+}
+
+// settle answers the requests of a batch whose grant a majority has confirmed.
+func (l *loop) settle(serial uint64, grant *leadership.PollReply) {
+	l.grant = *grant
+	var answers uint64
+	waited := l.queue.Answer(l.now, serial, grant.Last,
+		func(who *requester, last timestamp.Timestamp) {
+			answers++
+			l.answer(who, last)
+		})
+	l.counters.record(answers, uint64(l.queue.Count(serial)), waited)
+	l.frontend.waits.Observe(waited.Seconds())
+}
+
+func (l *loop) answer(who *requester, last timestamp.Timestamp) {
+	if who.waiter != nil {
+		who.waiter.Answer(last, l.grant.Fence, nil)
+		return
+	}
+	l.answerGateway(who, last, nil)
+}
+
+// answerGateway answers by the way that the request came: as a datagram, or over the connection.
+func (l *loop) answerGateway(who *requester, last timestamp.Timestamp, proven []byte) {
+	reply := fastlane.Reply{
+		Last:     uint64(last),
+		Interval: l.frontend.pacer.intervalFor(who.session.tenant),
+		Held:     l.now - who.arrivedAt,
+		Proof:    proven,
+	}
+	body := reply.Append(l.scratch[:0], who.paced)
+	f := fastlane.Frame{Kind: fastlane.Answer, Serial: who.serial, Body: body}
+	if who.from.Family == 0 {
+		who.session.Send(f)
+	} else {
+		l.requestSocket.Send(who.session.Session, f, &who.from)
+		l.answered++
+	}
+}

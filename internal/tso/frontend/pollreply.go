@@ -1,0 +1,63 @@
+package frontend
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+var le = binary.LittleEndian
+
+// The body of a PollReply frame begins with four numbers of eight bytes: the member's voter ID, the
+// cluster, the generation and the term. A grant adds the last timestamp, and the IDs of one or more
+// voters.
+const replyHeaderSize = 32
+
+func appendPollReply(b []byte, v *leadership.PollReply) []byte {
+	for _, n := range [...]uint64{uint64(v.From), v.Cluster, v.Fence.Generation, v.Fence.Term} {
+		b = le.AppendUint64(b, n)
+	}
+	if v.Granted {
+		b = le.AppendUint64(b, uint64(v.Last))
+		for _, id := range v.Voters[:v.Voters.Len()] {
+			b = le.AppendUint64(b, uint64(id))
+		}
+	}
+	return b
+}
+
+func parsePollReply(b []byte) (v leadership.PollReply, ok bool) {
+	voters := (len(b)-replyHeaderSize)/8 - 1
+	hasGrant := voters >= 1 && voters <= leadership.MaxMembers
+	if len(b)%8 != 0 || (len(b) != replyHeaderSize && !hasGrant) {
+		return v, false
+	}
+	v.From = leadership.ID(le.Uint64(b))
+	v.Cluster = le.Uint64(b[8:])
+	v.Fence = leadership.Fence{Generation: le.Uint64(b[16:]), Term: le.Uint64(b[24:])}
+	if voters > 0 {
+		v.Granted = true
+		v.Last = timestamp.Timestamp(le.Uint64(b[replyHeaderSize:]))
+		for i := range voters {
+			id := leadership.ID(le.Uint64(b[replyHeaderSize+8+8*i:]))
+			if slices.Contains(v.Voters[:i], id) {
+				return leadership.PollReply{}, false // One voter would count twice.
+			}
+			v.Voters[i] = id
+		}
+	}
+	return v, true
+}
+
+// isCurrentGeneration records a reply's generation, and returns false if a later one has been seen.
+// A recovery or a restore starts a new generation. A majority of the old one may still be running,
+// and would confirm its own leader's grants.
+func (fe *Frontend) isCurrentGeneration(v *leadership.PollReply) bool {
+	known := fe.generation.Load()
+	for v.Fence.Generation > known && !fe.generation.CompareAndSwap(known, v.Fence.Generation) {
+		known = fe.generation.Load()
+	}
+	return v.Fence.Generation >= known
+}

@@ -1,0 +1,297 @@
+package frontend
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/tso/udp"
+)
+
+const (
+	// maxSessions is a power of two. Beyond it, callers are turned away and try another frontend.
+	maxSessions = 1 << 16
+	// A session ends after idleTime without a Check frame. Callers send one every few seconds.
+	idleTime = 15 * time.Second
+
+	// Each session has a rate limit (GCRA, a form of token bucket). These costs allow it 250,000
+	// messages or 100 Check frames a second, and it may run maxDebt ahead of that. Further
+	// datagrams are dropped, and its connection is read no faster. They are limits against abuse,
+	// far above what an honest caller sends. share.go has the limits on all the sessions of an
+	// identity together.
+	messageCost = 4 * time.Microsecond
+	checkCost   = 10 * time.Millisecond
+	maxDebt     = 50 * time.Millisecond
+	// A session may run earlyIntervals ahead of the pacing interval, which leaves room for retries
+	// and hedges.
+	earlyIntervals = 4
+)
+
+// session is the frontend's end of a session with a gateway, or with one loop of another frontend.
+type session struct {
+	*fastlane.Session
+	loop    *loop
+	tenant  *tenant
+	revoked *atomic.Bool
+	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
+	// it is empty.
+	frontend string
+	// fromMember says that the caller is a member, which may send Raft's messages.
+	fromMember bool
+	// source is the caller's certificate and host, and checkedAt is when it last checked in.
+	source    string
+	checkedAt atomic.Int64
+
+	mu      sync.Mutex
+	replays fastlane.ReplayWindow
+	// paidUntil is when the rate limit will have allowed all the messages that the session has
+	// sent.
+	paidUntil time.Duration
+	// Reports on links have serials and a rate limit of their own.
+	reportReplays    fastlane.ReplayWindow
+	reportsPaidUntil time.Duration
+	// pacedUntil is when the session would have sent all its batches, had it kept to its intervals.
+	pacedUntil atomic.Int64
+}
+
+// sessions finds a datagram's session without a lock. The low bits of an ID are its slot in the
+// table, and the rest is random.
+type sessions struct {
+	slots [maxSessions]atomic.Pointer[session]
+	count atomic.Int64
+	next  atomic.Uint64
+}
+
+func (t *sessions) find(id uint64) *session { return t.slots[id%maxSessions].Load() }
+
+func (t *sessions) add(s *session) bool {
+	var random [8]byte
+	rand.Read(random[:])
+	for range maxSessions {
+		slot := t.next.Add(1) % maxSessions
+		s.ID = le.Uint64(random[:])&^(maxSessions-1) | slot
+		if t.slots[slot].CompareAndSwap(nil, s) {
+			t.count.Add(1)
+			return true
+		}
+	}
+	return false
+}
+
+func (t *sessions) remove(s *session) {
+	t.slots[s.ID%maxSessions].Store(nil)
+	t.count.Add(-1)
+}
+
+// check decodes an Ask, a Poll or a Detour. Only a frontend may send the last two.
+func (s *session) check(f fastlane.Frame) (fastlane.Request, error) {
+	request, ok := f.Request()
+	isPoll := f.Kind == fastlane.Poll || f.Kind == fastlane.Detour
+	isAllowed := f.Kind == fastlane.Ask || (isPoll && s.frontend != "")
+	switch {
+	case !ok || !isAllowed:
+		return request, fmt.Errorf("unexpected frame of kind %d with %d bytes", f.Kind, len(f.Body))
+	case f.Kind == fastlane.Ask:
+		return request, CheckCount(request.Count)
+	}
+	return request, nil
+}
+
+// CheckCount says whether a client may ask for this many timestamps at once.
+func CheckCount(count uint32) error {
+	if count == 0 || count > timestamp.MaxCount {
+		return fmt.Errorf("a count of %d timestamps is out of range: ask for 1 to %d",
+			count, timestamp.MaxCount)
+	}
+	return nil
+}
+
+// admit refuses a replayed datagram, a message under a revoked certificate, and one beyond its
+// session's rate or its identity's share.
+func (s *session) admit(now time.Duration, f fastlane.Frame, count uint32, datagram bool) bool {
+	if s.revoked.Load() || (datagram && !s.admitDatagram(now, f.Serial)) {
+		return false
+	}
+	return f.Kind != fastlane.Ask || s.tenant.take(now, count) == 0
+}
+
+func (s *session) admitDatagram(now time.Duration, serial uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fresh := s.replays.Fresh(serial)
+	if !fresh || s.paidUntil-now > maxDebt {
+		return false
+	}
+	s.paidUntil = max(s.paidUntil, now) + messageCost
+	return true
+}
+
+// aheadBy charges an Ask to the session's pacing account (GCRA), and says how far beyond
+// earlyIntervals it has run ahead. Loops that race here may lose a charge, which does no harm.
+func (s *session) aheadBy(now, interval time.Duration) time.Duration {
+	if interval == 0 {
+		return 0
+	}
+	debt := max(time.Duration(s.pacedUntil.Load())-now, 0)
+	// Each Ask is charged only seven eighths of the interval, so that an obedient gateway slowly
+	// pays off its retries.
+	charged := min(debt+interval-interval/8, (2*earlyIntervals+1)*interval)
+	s.pacedUntil.Store(int64(now + charged))
+	return debt - earlyIntervals*interval
+}
+
+// answerPoll returns the body of this member's reply to another frontend's poll, or nil if it sends
+// none. The poll must have arrived before now.
+func (fe *Frontend) answerPoll(
+	s *session, now time.Duration, count uint32, claims, body []byte,
+) []byte {
+	if fe.config.Member == nil || !fe.config.Machine.Hears(s.frontend) {
+		return nil
+	}
+	state := fe.config.Member.ServingState()
+	if !state.Leads() && fe.watch.StartCheck(now) {
+		fe.probeLeader()
+	}
+	if state.Leads() && !s.tenant.mayPoll(now, count, 1) {
+		s.loop.counters.refused.Add(1)
+		return nil
+	}
+	return fe.appendReply(body, proof.Polled, new(state.ReplyToPoll(now, count)), claims)
+}
+
+// Serve takes sessions from the listener for fastlane.Magic, until that is closed.
+func (fe *Frontend) Serve(listener net.Listener) { port.Accept(listener, fe.serveSession) }
+
+func (fe *Frontend) serveSession(conn net.Conn) {
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(idleTime))
+	lane, frontend, err := fastlane.Accept(conn)
+	s := &session{Session: lane, frontend: reachable(frontend, conn), loop: fe.pickLoop()}
+	caller := trust.CallerOf(conn)
+	s.fromMember = frontend != "" && caller.Is(trust.Member)
+	owner := trust.OwnerOf(caller, conn.RemoteAddr())
+	if owner.Role == "" && s.frontend != "" {
+		owner.Host = s.frontend // Without TLS, this tells the frontends on one machine apart.
+	}
+	s.source = sourceOf(owner, conn)
+	s.checkedAt.Store(int64(fe.config.Machine.Now()))
+	s.revoked = port.Revoked(conn)
+	s.tenant = fe.tenants.join(owner)
+	defer s.tenant.leave()
+	switch cluster := fe.Cluster(); {
+	case err != nil:
+		// The handshake failed. The caller is told why below.
+	case frontend != "" && !caller.Is(trust.Member, trust.Relay):
+		err = fmt.Errorf("%s may not act as a frontend: that takes the role relay", caller)
+	case cluster == 0 || !fe.sessions.add(s):
+		// The cluster is not yet known, or the table is full. The caller will try again.
+		return
+	default:
+		defer fe.sessions.remove(s)
+		defer fe.roster.forget(s)
+		s.Features |= fastlane.FeaturePacing | fastlane.FeatureDetours
+		if fe.config.Identity != nil {
+			s.Features |= fastlane.FeatureProofs
+		}
+		if s.WantsPass {
+			s.Pass = fe.newPass()
+		}
+		s.Welcome(cluster)
+		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded()})
+		err = fe.readSession(s, conn)
+	}
+	if !errors.As(err, new(net.Error)) {
+		s.Refuse(err)
+	}
+}
+
+// readSession serves the frames that come over a session's connection, until that fails.
+func (fe *Frontend) readSession(s *session, conn net.Conn) error {
+	var scratch [fastlane.MaxDatagram]byte
+	var paidUntil time.Duration
+	for {
+		f, err := s.Read()
+		if err != nil {
+			return err
+		}
+		if debt := paidUntil - udp.Elapsed(); debt > maxDebt {
+			time.Sleep(debt - maxDebt/2)
+		}
+		paidUntil = max(paidUntil, udp.Elapsed()) + messageCost
+		now := fe.config.Machine.Now()
+		if f.Kind == fastlane.Report && s.frontend != "" {
+			fe.takeReport(s, now, f)
+			continue
+		}
+		if f.Kind == fastlane.Check {
+			s.checkedAt.Store(int64(now))
+			paidUntil += checkCost
+			_ = conn.SetDeadline(time.Now().Add(idleTime))
+			frontends, _ := fastlane.ParseFrontends(nil, f.Body)
+			isAnnouncement := s.frontend != "" && len(frontends) == 1
+			if isAnnouncement && fe.config.Machine.Hears(s.frontend) {
+				fe.noteAnnouncement(s, frontends[0], now)
+			}
+			reply := fastlane.Frame{Kind: fastlane.Roster}
+			if s.frontend == "" || len(f.Body) > 0 {
+				reply.Body = fe.roster.encoded()
+			}
+			s.SendInline(reply)
+			continue
+		}
+		request, err := s.check(f)
+		request.Claims = slices.Clone(request.Claims) // They may outlive the frame.
+		count := request.Count
+		switch {
+		case err != nil:
+			return err
+		case !s.admit(now, f, count, false):
+			s.loop.counters.refused.Add(1)
+		case f.Kind == fastlane.Ask:
+			time.Sleep(s.aheadBy(now, fe.pacer.intervalFor(s.tenant)))
+			s.handOff(requester{session: s, serial: f.Serial, arrivedAt: now}, request)
+		case f.Kind == fastlane.Detour:
+			who := requester{session: s, serial: f.Serial}
+			detour := event{kind: f.Kind, requester: who, count: count, claims: request.Claims}
+			fe.loops[len(fe.loops)-1].inbox.post(detour)
+		default:
+			if body := fe.answerPoll(s, now, count, request.Claims, scratch[:0]); body != nil {
+				s.Send(fastlane.Frame{Kind: fastlane.PollReply, Serial: f.Serial, Body: body})
+			}
+		}
+	}
+}
+
+// handOff passes an Ask from the session's connection to its loop.
+func (s *session) handOff(who requester, request fastlane.Request) {
+	who.paced = request.Paced
+	s.tenant.awaitRoom()
+	s.tenant.handedOff.Add(1)
+	posted := s.loop.inbox.post(event{
+		requester: who, count: request.Count, delay: request.Delay, claims: request.Claims,
+	})
+	if !posted {
+		s.tenant.handedOff.Add(-1)
+	}
+}
+
+// reachable completes the address of a frontend that listens on all interfaces with the one that it
+// called from.
+func reachable(addr string, conn net.Conn) string {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil || (host != "" && !net.ParseIP(host).IsUnspecified()) {
+		return addr
+	}
+	host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
+	return net.JoinHostPort(host, port)
+}

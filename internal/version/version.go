@@ -1,0 +1,31 @@
+// Package version says which release of Meridian a program was built from.
+package version
+
+import "runtime/debug"
+
+// Release is the version number, as in CHANGELOG.md.
+const Release = "0.1.0"
+
+// MaxFormatLevel is the newest format level that this release reads. The level covers what members
+// store and send to each other, and their backups. docs/upgrading.md says when to raise it.
+const MaxFormatLevel = 1
+
+// Commit returns the Git commit of the build, with "-modified" after it if the checkout had
+// uncommitted changes. It returns "unknown" if the program was not built from a Git checkout.
+func Commit() string {
+	commit := "unknown"
+	suffix := ""
+	build, ok := debug.ReadBuildInfo()
+	if !ok {
+		return commit
+	}
+	for _, setting := range build.Settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			commit = setting.Value
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			suffix = "-modified"
+		}
+	}
+	return commit + suffix
+}

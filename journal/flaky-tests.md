@@ -1,0 +1,100 @@
+# Tests that failed now and then
+
+**Summary.** A commit passed the whole suite and then failed one test in CI, and repeating tests
+rarely showed such a failure again. Pausing members at random and starving the tests of processors
+brought many out within minutes. Three were defects in the system, a fourth showed later, and most
+of the rest were tests that assumed that the leader stays put.
+
+## How they were found
+
+| method | what it found |
+|---|---|
+| Running the failed test 300 times on busy cores | Nothing. Its race needs two cores at once. |
+| Reading the failed run's log | One connection had been closed twice, which showed the race. |
+| Pausing each member for 30 to 280 ms, about once a second | Elections in mid-call, in five tests in the first run |
+| Two cores that were shared with a load average of 250 | The garbage collector's pacing, and many timeouts that mean nothing |
+| Reading the tests | Timers of the system that a test raced against, and a package that skipped itself |
+
+The pauses came from a temporary goroutine in `cluster.Node.Start` that sent SIGSTOP and SIGCONT.
+
+## The defects
+
+**The limit on unread answers leaked.** A port counts the answers that a caller has not read, and
+closes one of its connections when they exceed a limit. Answers that were counted at the same moment
+all chose the same connection to close, so only one connection's memory was freed. Each later answer
+freed only enough for itself, so the caller stayed over its limit for good. `port` now chooses a
+connection and gives its memory back in one step, and repeats that until the caller is within its
+limit.
+
+**An operator's command failed at an election although nothing had been done.** A follower passed it
+to a member that had just stopped leading, which answered that no member leads. That answer now has
+the code `not-begun`, and the client sends any action again after it. Its repeats had no pause, so
+they could all be over before a follower noticed that its leader was dead. They now last for 5 s.
+
+**A heap that grew suddenly was not collected.** `machine.PaceCollector` allowed a small heap 160 MB
+of garbage by setting a GOGC of up to 4,000%, and a cleanup corrected that after each collection. We
+infer that the cleanup ran late behind 16,000 goroutines, but took no trace. The 160 MB are now a
+ballast that nothing touches, so GOGC stays at or below about 100%. The table shows how much unread
+answers made a storage node grow on two starved cores. The test allows 2,500 MB.
+
+| | runs | median, MB | most, MB |
+|---|---|---|---|
+| a high GOGC | 7 | 1,443 | over 2,543 |
+| a ballast | 8 | 1,010 | 1,874 |
+
+A cap on GOGC would collect a small heap far more often, and a stale memory limit would make the
+collector run without a pause. Both would slow timestamps, so neither was tried. The ballast counts
+in the `go_memstats_heap` metrics, and not in the resident memory.
+
+**A storage node could call a stopped leader for good.** `TestRangesAreRebuiltFromTheirSurvivors`
+failed once in a whole run, and its log showed two nodes that dialled the stopped member for 100 s.
+Each search for the leader used to set the connection for all of the node's calls, even a search
+that was cancelled as the leader it had found stopped. The node's heartbeat session went on with the
+successor, so nothing noticed. Now only that session chooses the connection.
+
+## The tests
+
+A leader that is 20 ms late is replaced, and a call that cannot be repeated safely then fails, as
+[forwarding.md](forwarding.md) says. Stopping elections for the tests would have hidden the second
+defect, and waiting until any error went away would hide others. So `labtest.ThroughElections`
+repeats a call after that one error only. [replaced-tests.md](replaced-tests.md) lists each change.
+
+Torture has a control, which shows that its check for a greedy gateway can fail. That control had a
+sleep planted in the client, because without the limiter an honest gateway starved only now and
+then. We had blamed pacing. The gateway was in fact spared when it landed on another loop than the
+attack. The mutant now has one loop, and no sleep.
+
+| with one loop | rounds | honest gateway's median wait, ms |
+|---|---|---|
+| without the limiter | 10 | 643 to 797 |
+| with it | 7 | 0.3 to 5.5 |
+
+Two test doubles were at fault too. In `placement`, the node that played an honest one backed every
+claim, so a lie got in if that node was asked about it in time. The stand-in coordinator,
+`internal/lab/standin`, had no etcd service, and without one client-go refuses all reads after
+100 s.
+
+## On two cores
+
+Groups of the heaviest real-process tests ran once each, on two cores of their own, beside two or
+six busy threads. Of 26 groups, 24 passed, and one was still running when its 90 s were over. In the
+last, two torture runs spent their whole minute before the first fault, while the coordinator kept
+finding the storage nodes silent. We do not know why, and three more runs did not repeat it. The
+short torture had also passed twice without making a fault. Torture now always plays one round, and
+`make test` runs it alone.
+
+`make test` then ran once on two cores, on 6298aab, while the machine's other cores and its disk
+were busy. It took 40 minutes, and **two torture tests failed**; all other packages passed. In both,
+a range was not served at the end of a minute's wait, and one log shows storage nodes that kept
+falling silent. No answer was wrong. One of the two tests passed alone on those cores when the disk
+was quiet. That points at the shared disk, but does not prove it, so the failure is open.
+
+## What is left
+
+- When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had
+  made a storage node slow.
+- With about a tenth of a core, torture's cluster does not start within its minute, commands time
+  out, and a stopping relay exits before it has ended its streams. No limit was raised for that.
+- `TestOneSeed` in `internal/store` is always skipped, because it is the entry point of the
+  simulator's child processes. A child that skipped would print no result, which fails its parent.
+- `TestRandomFaults` draws a new seed in each run, so it can find a new defect in CI.
