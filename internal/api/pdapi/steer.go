@@ -133,8 +133,9 @@ type stockConn struct {
 	// discovers means that the client has looked for the leader here. So it follows GetMembers, and
 	// can be moved.
 	discovers bool
-	// isSeed says that the client was configured with this address, and was not sent here.
-	isSeed bool
+	// seededAt is when the client greeted this address as one that it was configured with, which it
+	// does only as it starts. It is zero if the client was sent here, or has connected again.
+	seededAt time.Time
 	// streams counts the timestamp streams that have not been ended.
 	streams int
 	// lostStream means that a stream has ended since the client last called GetMembers.
@@ -212,7 +213,9 @@ func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.G
 	}
 	conn := stockConnOf(ctx)
 	if !isDiscovery(ctx, r) {
-		conn.locked(func() { conn.isSeed = conn.isSeed || r.GetHeader() == nil })
+		if r.GetHeader() == nil {
+			conn.locked(func() { conn.seededAt = time.Now() })
+		}
 		return nil
 	}
 	addr := s.frontendFor(ctx, conn)
@@ -244,7 +247,7 @@ func (s *Steering) frontendFor(ctx context.Context, conn *stockConn) string {
 	var promised string
 	conn.locked(func() {
 		conn.discovers = true
-		isSeed = conn.isSeed
+		isSeed = !conn.seededAt.IsZero()
 		if conn.destination != "" {
 			conn.named = conn.destination
 			conn.namedAt = time.Now()
@@ -282,7 +285,9 @@ func (s *Steering) wouldKeep(isSeed bool) bool {
 func (s *Steering) assign(conn *stockConn, isSeed bool) string {
 	var last string
 	var isNew bool
+	var seededAt time.Time
 	conn.locked(func() {
+		seededAt = conn.seededAt
 		isNew = isSeed && conn.namedAt.IsZero()
 		if time.Since(conn.namedAt) < retryWindow {
 			last = conn.named
@@ -299,15 +304,13 @@ func (s *Steering) assign(conn *stockConn, isSeed bool) string {
 		return !isLeaving && s.mayReach(conn.host, addr)
 	}
 	serving := s.surveyor.survey(s.config.Addr(), mayUse)
-	if !isNew {
-		serving = prefer(serving, candidate.isSettled)
-	}
 	if len(serving) == 0 {
 		return ""
 	}
 	if isNew && s.count() == 0 {
 		serving = withLeader(serving, s.config.Leader(), mayUse)
 	}
+	serving = dialable(serving, s.config.Addr(), seededAt)
 	if !shortlist(serving)[0].isRelay && s.avoidsAny(conn.host) {
 		// The client's host has failed to reach some frontend, and only this member knows that.
 		// Another member might send it back there, so keep it here.
@@ -330,7 +333,7 @@ func withLeader(serving []candidate, leader string, mayUse func(addr string) boo
 	if isListed || leader == "" || !mayUse(leader) {
 		return serving
 	}
-	unknown := condition{WorstWait: surveyTimeout}
+	unknown := condition{WorstWait: surveyTimeout, Uptime: settledAfter}
 	return append(serving, candidate{addr: leader, isLeader: true, condition: unknown})
 }
 

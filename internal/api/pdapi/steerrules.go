@@ -36,6 +36,8 @@ type candidate struct {
 	addr              string
 	isRelay, isLeader bool
 	condition
+	// measuredAt is when its condition arrived, which may have been cached since.
+	measuredAt time.Time
 }
 
 // condition is a frontend's measurement of itself.
@@ -67,6 +69,23 @@ func (r *recentWaits) add(began, ended time.Time) (best, worst time.Duration) {
 }
 
 func (f candidate) isSettled() bool { return f.Uptime >= settledAfter }
+
+// dialable returns the frontends that a client without one can be expected to dial at once. Naming
+// any other would leave the client without timestamps until it asks again, and then move it twice.
+//
+// A client backs off only from an address at which it has failed. So a frontend qualifies if it is
+// settled, or was running already when the client started. clientStart is zero if that time is not
+// known. If none qualifies, as in a cluster's first seconds, the client stays at self, which it has
+// just reached.
+func dialable(serving []candidate, self string, clientStart time.Time) []candidate {
+	qualified := keep(serving, func(f candidate) bool {
+		return f.isSettled() || f.measuredAt.Add(-f.Uptime).Before(clientStart)
+	})
+	if len(qualified) > 0 {
+		return qualified
+	}
+	return prefer(serving, func(f candidate) bool { return f.addr == self })
+}
 
 // shouldYieldTo says whether a client of f would be clearly better off at other. It is never true
 // in both directions, and there is a band in which it is true in neither. That hysteresis keeps

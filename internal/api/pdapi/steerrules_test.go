@@ -90,6 +90,36 @@ func TestAYoungMemberAlsoWaitsForARelayToSettle(t *testing.T) {
 	}
 }
 
+func TestAClientIsSentOnlyWhereItCannotHaveFailedLately(t *testing.T) {
+	now := time.Now()
+	upFor := func(addr string, uptime time.Duration) candidate {
+		f := waiting(addr, time.Millisecond)
+		f.Uptime = uptime
+		f.measuredAt = now
+		return f
+	}
+	restarted := upFor("relay", time.Second)
+	old := []candidate{upFor("self", time.Hour), upFor("leader", time.Hour), restarted}
+	young := []candidate{upFor("self", 3*time.Second), upFor("leader", 3*time.Second), restarted}
+	members := []string{"self", "leader"}
+	for name, c := range map[string]struct {
+		among       []candidate
+		clientStart time.Time
+		want        []string
+	}{
+		"a client that is newer than the relay": {young, now, []string{"self", "leader", "relay"}},
+		"one that is older":                     {old, now.Add(-2 * time.Second), members},
+		"the same in a young cluster":           {young, now.Add(-2 * time.Second), members},
+		"one of unknown age":                    {old, time.Time{}, members},
+		"that too in a young cluster":           {young, time.Time{}, []string{"self"}},
+		"when nothing else serves":              {young[2:], time.Time{}, []string{"relay"}},
+	} {
+		if got := addrsOf(dialable(c.among, "self", c.clientStart)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestOneStallDoesNotMakeAFrontendSlow(t *testing.T) {
 	const stall = 100 * time.Millisecond
 	var waits recentWaits

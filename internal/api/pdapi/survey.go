@@ -53,8 +53,8 @@ type surveyor struct {
 
 type surveyResult struct {
 	condition
-	serves  bool
-	expires time.Time
+	serves              bool
+	measuredAt, expires time.Time
 }
 
 func newSurveyor(config SteeringConfig, streams *tsoStreams) *surveyor {
@@ -145,6 +145,7 @@ func (s *surveyor) survey(self string, wanted func(addr string) bool) []candidat
 	var serving []candidate
 	for i, f := range asked {
 		f.condition = results[i].condition
+		f.measuredAt = results[i].measuredAt
 		if results[i].serves {
 			serving = append(serving, f)
 		}
@@ -174,6 +175,7 @@ func (s *surveyor) refresh(addr string, isSelf bool) (result surveyResult) {
 		result.condition, result.serves = s.ask(ctx, addr)
 	}
 	now := time.Now()
+	result.measuredAt = now
 	result.expires = now.Add(failureTTL)
 	if result.serves {
 		result.expires = now.Add(answerTTL)

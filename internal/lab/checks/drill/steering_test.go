@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -133,6 +134,56 @@ func TestAStockClientReturnsToARestartedRelayAndThenMissesTheLeadersLoss(t *test
 	labtest.Must(t, c.Settle(labtest.Context(t)))
 	labtest.Leader(t, c).Kill()
 	traffic.expectUnnoticed()
+}
+
+// A stock client that has lost a relay may refuse to dial it for 3.6 s. It then asks a member that
+// it was configured with, and next the member that this one names. Neither may name the relay yet.
+func TestNoMemberSendsARunningClientToARelayThatHasJustRestarted(t *testing.T) {
+	t.Parallel()
+	const redialBackoff = 3600 * time.Millisecond
+	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 1})
+	connect := func() pdpb.PDClient {
+		conn, err := grpc.NewClient(c.Members[0].Addr,
+			grpc.WithTransportCredentials(insecure.NewCredentials()))
+		labtest.Must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return pdpb.NewPDClient(conn)
+	}
+	// A member takes a connection for that of a starting client until its first search, so each
+	// search below uses one that has had none.
+	seeded := make([]pdpb.PDClient, 20)
+	for i := range seeded {
+		seeded[i] = connect()
+		_, err := seeded[i].GetMembers(labtest.Context(t), new(pdpb.GetMembersRequest))
+		labtest.Must(t, err)
+	}
+	relay := c.Relays[0]
+	relay.Kill()
+	time.Sleep(time.Second) // The member's last measurement of the old process expires.
+	restarted := time.Now()
+	labtest.Must(t, relay.Start())
+
+	namesRelay := func(who string, client pdpb.PDClient) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		answer, _ := client.GetMembers(ctx, new(pdpb.GetMembersRequest))
+		named := answer.GetLeader().GetName() == relay.Addr
+		if uptime := time.Since(restarted); named && uptime < redialBackoff {
+			t.Errorf("%s is sent to the relay %v after its restart", who, uptime)
+		}
+		return named
+	}
+	sent := connect()
+	labtest.Await(t, func() error {
+		if len(seeded) > 0 {
+			namesRelay("a client that was configured with the member", seeded[0])
+			seeded = seeded[1:]
+		}
+		if !namesRelay("a client that was sent to the member", sent) {
+			return errors.New("the relay gets no clients")
+		}
+		return nil
+	})
 }
 
 func TestAStockClientLeavesARelayThatIsCutOffOrStopping(t *testing.T) {
