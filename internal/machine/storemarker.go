@@ -64,5 +64,9 @@ func (m *StoreMarker) Write(data []byte) error {
 	return err
 }
 
-// Close makes the marker final.
-func (m *StoreMarker) Close() error { return m.file.Close() }
+// Close makes the marker final, so no Write may be under way. It releases the lock explicitly,
+// because a child that this process is starting would otherwise hold it until its exec.
+func (m *StoreMarker) Close() error {
+	unlockErr := unix.Flock(int(m.file.Fd()), unix.LOCK_UN)
+	return errors.Join(unlockErr, m.file.Close())
+}

@@ -126,7 +126,8 @@ func (p *Port) Serve() {
 	go p.conns.closeIdle(p.closed)
 	for {
 		tcp, err := p.tcp.AcceptTCP()
-		if errors.Is(err, net.ErrClosed) {
+		// Close first shuts the socket down, which makes accept fail with EINVAL.
+		if errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.EINVAL) {
 			return
 		} else if err != nil {
 			p.logRejection(p.Addr(), err)
@@ -219,6 +220,12 @@ func (p *Port) logRejection(from net.Addr, err error) {
 func (p *Port) Close() (err error) {
 	p.closeOnce.Do(func() {
 		close(p.closed)
+		// If this process is starting a child, the child holds a copy of the socket between its
+		// fork and its exec. Closing our copy would then leave the address taken, whereas
+		// shutdown(2) stops the socket itself from listening.
+		if raw, err := p.tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+		}
 		err = p.tcp.Close()
 		p.conns.closeAll()
 	})

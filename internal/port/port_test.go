@@ -223,6 +223,22 @@ func TestIdleConnectionsAreClosed(t *testing.T) {
 	}
 }
 
+// A child process has such a copy between its fork and its exec.
+func TestAClosedPortIsFreeThoughItsSocketWasCopied(t *testing.T) {
+	p, addr := serve(t, nil)
+	copied, err := p.tcp.File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer copied.Close()
+	p.Close()
+	again, err := Listen(addr, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	again.Close()
+}
+
 func FuzzGarbageCostsOnlyItsConnection(f *testing.F) {
 	for _, seed := range []string{
 		"", "\x00", "garbage", "PRI * HTTP/9", "GET \x00\r\n\r\n", "\x16\x03\x01\xff\xff",
