@@ -24,9 +24,9 @@ release:
 # leaves room for the simulators on a machine with two cores. Torture runs alone, because on such a
 # machine its clusters starve beside a simulator.
 test: lint
-	go -C client test ./...
-	go test -p 4 -timeout 80m $$(go list ./... | grep -v /lab/checks/torture$$)
-	go test -timeout 80m ./internal/lab/checks/torture
+	go -C client test -count=1 ./...
+	go test -count=1 -p 4 -timeout 80m $$(go list ./... | grep -v /lab/checks/torture$$)
+	go test -count=1 -timeout 80m ./internal/lab/checks/torture
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l .); \
@@ -37,8 +37,8 @@ lint:
 
 # The race detector needs a C compiler too.
 race:
-	go -C client test -race -timeout 60m ./...
-	go test -race -p 2 -timeout 60m ./...
+	go -C client test -count=1 -race -timeout 60m ./...
+	go test -count=1 -race -p 2 -timeout 60m ./...
 
 # Every fuzzer under IN, for FUZZTIME each, JOBS at a time on two cores each. Read the counts: a low one says little.
 FUZZTIME = 15s
@@ -52,7 +52,7 @@ fuzz:
 
 # The dashboard, in Chromium.
 browser:
-	go test -tags browser -run Newcomer ./internal/lab/dev
+	go test -count=1 -tags browser -run Newcomer ./internal/lab/dev
 
 # The example client in Python, against the test vectors and a real cluster. It needs python3.
 python:
