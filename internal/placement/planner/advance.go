@@ -46,6 +46,11 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
 		p.send(m, step)
 	}
+	if p.now >= m.deadline && m.mayStillCopy(r) {
+		// The copy has been given up, but its learner could not be removed. Ending the move would
+		// release a reservation that is still in use.
+		m.deadline = p.now + maxResend
+	}
 	if p.now >= m.deadline {
 		t.endMove()
 		p.backOffFrom(m.sent)
@@ -61,6 +66,18 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 	if m.lateAt > p.now {
 		m.wakeAt = min(m.wakeAt, m.lateAt)
 	}
+}
+
+// mayStillCopy says whether the copy that a move has reserved for may be running. The range's
+// report cannot settle that, because a range that loses its majority stops its copy and reports no
+// more. It would keep its reservation for ever, so the source's heartbeats must also show a copy.
+func (m *move) mayStillCopy(r *rangemap.Range) bool {
+	learner, _ := r.On(m.To)
+	if m.reservation == nil || !learner.Learner || !learner.Pending {
+		return false
+	}
+	source := m.reservation.source
+	return source.ID == r.Leader && !source.gone() && source.Stats.CopiesOut > 0
 }
 
 // nextStep works out from a range's report what its move should do next. A step without a Kind
@@ -122,6 +139,11 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		return p.promoteStep(r, m, step), false
 	case !p.commandable(r), added && p.now < m.settlesAt:
 		return Step{}, false
+	case needsReservation && m.reservation != nil && p.tooLarge(r):
+		// The copy has yet to begin, or must begin again. A successor assumes that no copy is much
+		// larger than SplitBytes (see assumeInherited), so the range must be split first.
+		p.abandon(m, TooLarge)
+		return p.copyStep(r, m, step)
 	case needsReservation:
 		if !p.reserve(r, m, added) {
 			p.abandon(m, OverBudget)

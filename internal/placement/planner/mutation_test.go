@@ -31,6 +31,15 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 		{"inherited copies", "takeover.go", "p.now-p.ranges.TermStart() > inheritedCopyLifetime",
 			"true",
 			"TestBudgetsHoldJustAfterAFailover", "budget breaches"},
+		{"split before a new reservation", "advance.go", "m.reservation != nil && p.tooLarge(r)",
+			"false",
+			"TestRangeThatOutgrowsItsMoveIsSplitBeforeItIsCopied", "over split_bytes"},
+		{"reservation of an abandoned copy", "advance.go", "m.mayStillCopy(r)", "false",
+			"TestAbandonedCopyKeepsItsBudgetWhileItRuns", "budget breaches"},
+		{"release at an idle source", "advance.go", "&& source.Stats.CopiesOut > 0", "",
+			"TestRangeWithoutAMajorityGivesBackItsBudget", "still waits"},
+		{"release at a silent source", "advance.go", "r.Leader && !source.gone()", "r.Leader",
+			"TestRangeWithoutAMajorityGivesBackItsBudget", "still waits"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

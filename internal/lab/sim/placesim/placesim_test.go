@@ -143,7 +143,8 @@ func TestNoMajorityIsLeftAlone(t *testing.T) {
 // After any mix of faults and orders, once the faults end, the cluster heals and then stays still,
 // with nothing left reserved.
 func TestRandomScenarios(t *testing.T) {
-	all := []uint64{85, 144, 384, 411, 436, 700, 998, 1442} // Each of these once found a bug.
+	// Each of these once found a bug.
+	all := []uint64{85, 144, 384, 411, 436, 700, 998, 1442, 7104, 8551}
 	for i := range uint64(*seeds) {
 		all = append(all, *firstSeed+i)
 	}
