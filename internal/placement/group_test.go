@@ -263,6 +263,9 @@ func (g *group) Busy() bool { return false }
 func (g *group) LeaderAddr() string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.current == nil {
+		return ""
+	}
 	return g.current.addr
 }
 
