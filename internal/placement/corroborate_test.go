@@ -72,6 +72,11 @@ func (f *fleet) judges(node rangemap.NodeID, verdict func(rangemap.Range) pdext.
 	labtest.Must(f.t, session.Answer(node, nil))
 	go func() {
 		for message, err := session.Next(); err == nil; message, err = session.Next() {
+			// Next can still return a question after Close, but a node that has hung up would
+			// never receive it.
+			if session.Err() != nil {
+				return
+			}
 			for _, q := range message.CorroborationRequests {
 				session.Answer(node, []pdext.Answer{{Number: q.Number, Verdict: verdict(q.Range)}})
 			}
