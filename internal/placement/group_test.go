@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -58,8 +59,10 @@ type member struct {
 	addr    string
 	disk    *vfs.MemFS
 	bootDir string
-	// deaf members hear no other, and no other hears them.
+	// deaf members hear no other, and no other hears them. Only deafen sets it.
 	deaf atomic.Bool
+	// dialed is the set of connections that this member has made to the others.
+	dialed sync.Map
 	// full disks fail every write.
 	full, failedToWrite atomic.Bool
 	term                atomic.Pointer[term]
@@ -162,7 +165,7 @@ func (m *member) start() {
 		return nil
 	}))
 	host.Hears = func(addr string) bool { return !m.deaf.Load() }
-	host.Dial = m.dialOrProbe(host.Dial)
+	host.Dial = m.dialOrProbe(m.dialUnlessDeaf(host.Dial))
 	dialer := port.Dialer{Machine: host}
 	p, err := port.Listen(m.addr, nil)
 	labtest.Must(m.t, err)
@@ -188,7 +191,7 @@ func (m *member) start() {
 	tasks.Go(func() { web.Serve(webListener) })
 	tasks.Go(func() { p.Serve() })
 	tasks.Go(func() { m.service.Run(ctx) })
-	m.conn, err = dialer.GRPC(m.addr)
+	m.conn, err = port.Dialer{Machine: machine.Real()}.GRPC(m.addr)
 	labtest.Must(m.t, err)
 	m.pd = pdpb.NewPDClient(m.conn)
 	m.stop = sync.OnceFunc(func() {
@@ -201,6 +204,31 @@ func (m *member) start() {
 		p.Close()
 		tasks.Wait()
 	})
+}
+
+// deafen cuts m off from the other members. It also closes m's connections to them. Otherwise an
+// answer could wait in one of those, and be heard after the cut has healed.
+func (m *member) deafen() {
+	m.deaf.Store(true)
+	for conn := range m.dialed.Range {
+		conn.(net.Conn).Close()
+	}
+}
+
+func (m *member) dialUnlessDeaf(dial dialFunc) dialFunc {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		// The connection is noted before the check, so that a concurrent deafen cannot miss it.
+		m.dialed.Store(conn, nil)
+		if m.deaf.Load() {
+			conn.Close()
+			return nil, errors.New("the member is cut off")
+		}
+		return conn, nil
+	}
 }
 
 // losePower stops a member and drops what it had not synced. It keeps its rollback markers as they

@@ -190,7 +190,7 @@ func (m *member) leadThenFallBehind() {
 	m.lead()
 	m.tell(three()...)
 	m.resign()
-	m.deaf.Store(true)
+	m.deafen()
 }
 
 // client-go issue 1398. The new leader was cut off when the split was given out, so it must ask the
@@ -263,7 +263,7 @@ func TestRouteIsHeldBackUntilAMajorityHasIt(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]
 	a.tell(three()...)
-	a.deaf.Store(true)
+	a.deafen()
 	// The stream is in order, so once the second report is rejected the first is in the range map.
 	_, err := a.send(report(200, "g", "k", 4, 1), report(400, "g", "p", 2, 1)).Recv()
 	labtest.Must(t, err)
@@ -305,7 +305,7 @@ func TestFollowerThatFellFarBehindCatchesUp(t *testing.T) {
 	a := g.members[0]
 	b := g.members[1]
 	c := g.members[2]
-	c.deaf.Store(true)
+	c.deafen()
 	for version := range uint64(4) {
 		a.tell(many(3000, 2+version)...)
 	}
