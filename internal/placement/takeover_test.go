@@ -46,16 +46,21 @@ func TestADigestConfirmsOnlyWhatIsUnchangedAndUnderTheFence(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
+	c := g.members[2]
 	down := func(r *pdpb.RegionHeartbeatRequest) *pdpb.RegionHeartbeatRequest {
 		r.DownPeers = []*pdpb.PeerStats{{Peer: r.Region.Peers[2], DownSeconds: 5}}
 		return r
 	}
+	// A route is given out once either follower has it, and a member takes a change of health only
+	// while it follows, and only from the leader. With c cut off, b must be that follower.
+	c.deafen()
 	a.tell(report(100, "", "g", 2, 1), report(200, "g", "p", 2, 1))
 	// Only its health changes, and a follower must have kept that for the range to be confirmed.
 	before := []*pdpb.RegionHeartbeatRequest{
 		down(report(100, "", "g", 2, 1)), report(200, "g", "p", 2, 1), report(300, "p", "", 2, 1),
 	}
 	a.tell(before...)
+	c.deaf.Store(false)
 	b.lead()
 	a.resign()
 	b.route("a")
@@ -80,6 +85,11 @@ func TestRemovedRulesOfDigestsAreCaught(t *testing.T) {
 			File: "placement/rangemap/confirm.go",
 			Old:  "s.stamp <= b.confirmedAt",
 			New:  "b.confirmedAt > 0",
+		},
+		"followers drop changes of health": {
+			File: "placement/routesync/copy.go",
+			Old:  "learn = c.Map.LearnLatest",
+			New:  "learn = c.Map.Learn",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
