@@ -117,7 +117,7 @@ func (f *fleet) takes(r rangemap.Range) {
 // for a while.
 func (f *fleet) holdsBack(r rangemap.Range) {
 	f.t.Helper()
-	time.Sleep(700 * time.Millisecond)
+	f.clock.sleep(700 * time.Millisecond)
 	if f.has(r) {
 		f.t.Fatalf("range %d at %v got in", r.ID, r.Epoch)
 	}

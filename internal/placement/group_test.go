@@ -129,6 +129,14 @@ func (c *stallFreeClock) now() time.Duration {
 	return c.elapsed
 }
 
+// sleep returns once the process has run for a while, however long it stalls meanwhile.
+func (c *stallFreeClock) sleep(length time.Duration) {
+	until := c.now() + length
+	for c.now() < until {
+		time.Sleep(longestClockStep / 5)
+	}
+}
+
 func newEmptyGroup(t *testing.T) *group {
 	t.Parallel()
 	g := &group{t: t, ctx: labtest.Context(t), records: map[string][]byte{}}

@@ -206,9 +206,20 @@ func TestEpochNeverGoesBackInAnswersAfterFailoverToAStaleMember(t *testing.T) {
 	a.tell(report(200, "g", "k", 4, 1))
 	a.stop()
 	c.lead()
+	// A lookup that begins after the cut has healed may find that c has caught up already. This one
+	// begins before.
+	held := make(chan *pdpb.GetRegionResponse, 1)
+	go func() {
+		answer, _ := c.pd.GetRegion(g.ctx, &pdpb.GetRegionRequest{
+			Header:    header(),
+			RegionKey: []byte("h"),
+		})
+		held <- answer
+	}()
 	c.answersNothing(4)
 	c.deaf.Store(false)
 	want(t, "version", c.route("h").RegionEpoch.Version, 4)
+	want(t, "version for the held lookup", (<-held).GetRegion().GetRegionEpoch().GetVersion(), 4)
 }
 
 // Only a and b have the split. Then b loses its disk, and a dies before b has its routes again.
@@ -277,8 +288,12 @@ func TestRouteIsHeldBackUntilAMajorityHasIt(t *testing.T) {
 // that an answer will not come, so it gives one some time.
 func (m *member) answersNothing(unlessVersion uint64) {
 	m.t.Helper()
-	ctx, cancel := context.WithTimeout(m.ctx, 500*time.Millisecond)
+	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
+	go func() {
+		m.clock.sleep(500 * time.Millisecond)
+		cancel()
+	}()
 	answer, err := m.pd.GetRegion(ctx, &pdpb.GetRegionRequest{
 		Header:    header(),
 		RegionKey: []byte("h"),
