@@ -11,9 +11,8 @@ import (
 	"github.com/ledgerline/meridian/internal/tso/frontend"
 )
 
-// A member that voted in a term while its frontend still reported the one before would help a
-// deposed leader through a quorum check. The loop is held at the write, which precedes messages.
-func TestANewTermIsShownToFrontendsBeforeAnythingLeaves(t *testing.T) {
+// onlyVoter returns the node of a group of one, which has not stood for election yet.
+func onlyVoter(t *testing.T, now leadership.Time) *leadership.Node {
 	peers := leadership.Members{{Name: "a", Addr: "a:1", Voter: 1}}
 	log := leadership.Log{
 		Base: leadership.State{
@@ -25,18 +24,24 @@ func TestANewTermIsShownToFrontendsBeforeAnythingLeaves(t *testing.T) {
 		},
 		HardState: leadership.HardState{Term: 2, Commit: 1, Voter: 1},
 	}
+	config := leadership.Config{Name: "a", Peers: peers}
+	node, err := leadership.New(now, config, log, leadership.Verified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return node
+}
+
+// A member that voted in a term while its frontend still reported the one before would help a
+// deposed leader through a quorum check. The loop is held at the write, which precedes messages.
+func TestANewTermIsShownToFrontendsBeforeAnythingLeaves(t *testing.T) {
 	m := &Member{
 		config:   Config{Machine: machine.Real()},
 		writes:   make(chan *leadership.Write),
 		stopped:  make(chan struct{}),
 		frontend: new(frontend.Frontend),
 	}
-	config := leadership.Config{Name: "a", Peers: peers}
-	node, err := leadership.New(m.time(), config, log, leadership.Verified)
-	if err != nil {
-		t.Fatal(err)
-	}
-	m.node = node
+	m.node = onlyVoter(t, m.time())
 	m.servingState.Store(new(leadership.ServingState))
 	m.published.Store(&published{next: make(chan struct{})})
 	ctx, stop := context.WithCancel(t.Context())

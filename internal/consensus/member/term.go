@@ -228,13 +228,16 @@ func (t *Term) advanceIDs(ctx context.Context, floor, n uint64) (last uint64, er
 	}
 	last += n
 	if last > t.reservedID {
+		// The proposal must not read last. Returning overwrites that, and the loop may run the
+		// proposal after this call has given up and returned.
+		reserved := last + idBlock
 		err := t.propose(ctx, func(now leadership.Time, commandID uint64) error {
-			return t.member.node.Propose(now, t.fence.Term, commandID, last+idBlock, nil)
+			return t.member.node.Propose(now, t.fence.Term, commandID, reserved, nil)
 		})
 		if err != nil {
 			return 0, err
 		}
-		t.reservedID = last + idBlock
+		t.reservedID = reserved
 	}
 	t.lastID = last
 	return last, nil
