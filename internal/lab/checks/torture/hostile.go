@@ -182,10 +182,11 @@ func (r *round) watchMemory(attack string) (check func()) {
 	ctx, stop := context.WithCancel(r.ctx)
 	var watching sync.WaitGroup
 	for _, n := range r.cluster.Nodes() {
-		before := n.Usage().MemoryBytes
+		memoryBytes := n.MemoryGauge()
+		before := memoryBytes()
 		watching.Go(func() {
 			for machine.Sleep(ctx, 250*time.Millisecond) {
-				if now := n.Usage().MemoryBytes; now-before > maxHoardedBytes {
+				if now := memoryBytes(); now-before > maxHoardedBytes {
 					r.history.Violate("hostile", "%s took %s from %d MB to %d MB",
 						attack, n.Name, before/1e6, now/1e6)
 					return
