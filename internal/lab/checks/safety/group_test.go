@@ -286,15 +286,15 @@ func TestRecoverOnBothSurvivors(t *testing.T) {
 	}
 }
 
-// comeBackWithOldDisk reboots the first member of a healthy group onto its saved disk.
-func comeBackWithOldDisk(t *testing.T, c *cluster.Cluster) {
+// comeBackWithOldDisk reboots the first member of a healthy group onto an old image of its disk.
+func comeBackWithOldDisk(t *testing.T, c *cluster.Cluster, old cluster.Image) {
 	a := c.Members[0]
 	awaitVoterCount(t, c, 3, c.Members...)
 	w := watchOrder(t, c, c.Members...)
 	time.Sleep(4 * time.Second)
 	given := idFromLeader(t, c)
 	labtest.Must(t, a.Reboot())
-	labtest.Must(t, a.PutBackDisk())
+	labtest.Must(t, a.Mount(old))
 	time.Sleep(500 * time.Millisecond)
 	labtest.Must(t, a.Start())
 	if again := idFrom(t, c, a); again != 0 && again <= given {
@@ -305,9 +305,10 @@ func comeBackWithOldDisk(t *testing.T, c *cluster.Cluster) {
 	w.awaitService(t)
 }
 
-func snapshotVolume(t *testing.T, n *cluster.Node) {
-	labtest.Must(t,
-		os.CopyFS(filepath.Join(filepath.Dir(n.DataDir()), "saved"), os.DirFS(n.DataDir())))
+func snapshotVolume(t *testing.T, n *cluster.Node) cluster.Image {
+	image, err := n.Snapshot()
+	labtest.Must(t, err)
+	return image
 }
 
 func TestOldDiskFromJustAfterARecover(t *testing.T) {
@@ -317,18 +318,18 @@ func TestOldDiskFromJustAfterARecover(t *testing.T) {
 	c.Members[2].Kill()
 	time.Sleep(time.Second)
 	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr)
-	snapshotVolume(t, c.Members[0])
+	old := snapshotVolume(t, c.Members[0])
 	labtest.Must(t, c.Start(labtest.Context(t)))
-	comeBackWithOldDisk(t, c)
+	comeBackWithOldDisk(t, c, old)
 }
 
 func TestOldDiskFromBeforeTheGroupGrew(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1})
-	snapshotVolume(t, c.Members[0])
+	old := snapshotVolume(t, c.Members[0])
 	growToThree(t, c)
 	setFlag(c.Members[0], "--peers", flagOf(c.Members[2], "--peers"))
-	comeBackWithOldDisk(t, c)
+	comeBackWithOldDisk(t, c, old)
 }
 
 // Member b moves to another machine under the same name and address, as with a floating IP address.
