@@ -63,7 +63,7 @@ func PD(ctx context.Context, addrs []string, certs string) (pd.Client, error) {
 		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs",
 			addrs, err)
 	}
-	return client, nil
+	return abandoningClient{client, ctx}, nil
 }
 
 // Txn opens the transactional client, unless ctx ends first.
@@ -99,5 +99,6 @@ func Txn(ctx context.Context, addrs []string, certs string) (*txnkv.Client, erro
 		return nil, fmt.Errorf("no coordinator answered at %v (%w): check --addr and --certs",
 			addrs, err)
 	}
+	client.SetOracle(abandoningOracle{client.GetOracle()})
 	return client, nil
 }
