@@ -126,7 +126,8 @@ func (p *Port) Serve() {
 	go p.conns.closeIdle(p.closed)
 	for {
 		tcp, err := p.tcp.AcceptTCP()
-		// Close first shuts the socket down, which makes accept fail with EINVAL.
+		// Close first shuts the socket down. That makes accept fail with EINVAL, which it does
+		// only for a socket that no longer listens.
 		if errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.EINVAL) {
 			return
 		} else if err != nil {

@@ -92,6 +92,7 @@ func (s *Server) GetMembers(
 	if steered := s.steer(ctx, r); steered != nil {
 		return steered, nil
 	}
+	defer noteGreeting(ctx, r)
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
 	// The caller may have seen the leader die before this member has, so make a new quorum check.

@@ -206,18 +206,22 @@ func isDiscovery(ctx context.Context, r *pdpb.GetMembersRequest) bool {
 	return isGo && r.GetHeader() == nil && hasShortDeadline && isGateway
 }
 
+// noteGreeting notes a call of GetMembers by which a starting client learns the cluster's ID. Call
+// it just before the answer is sent. The client can have been sent nowhere until then, and a fleet
+// that starts with its cluster may have waited for that answer while the other frontends started.
+func noteGreeting(ctx context.Context, r *pdpb.GetMembersRequest) {
+	if r.GetHeader() == nil && !isDiscovery(ctx, r) {
+		conn := stockConnOf(ctx)
+		conn.locked(func() { conn.seededAt = time.Now() })
+	}
+}
+
 // steer answers GetMembers. It returns nil if the caller is not steered, or no frontend serves.
 func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.GetMembersResponse {
-	if s.config.Off {
+	if s.config.Off || !isDiscovery(ctx, r) {
 		return nil
 	}
 	conn := stockConnOf(ctx)
-	if !isDiscovery(ctx, r) {
-		if r.GetHeader() == nil {
-			conn.locked(func() { conn.seededAt = time.Now() })
-		}
-		return nil
-	}
 	addr := s.frontendFor(ctx, conn)
 	if addr == "" {
 		return nil
