@@ -23,6 +23,10 @@ const (
 	// learnerSettlesWithin is long enough for a transfer of leadership, and for the new leader's
 	// first two reports.
 	learnerSettlesWithin = 5 * time.Second
+	// abandonedCopyLifetime is the longest that a copy which was given up keeps its reservation.
+	// Without a limit, one that never ends would hold up other repairs for good. A copy of 256 MB
+	// that lasts longer moves less than 1 MB a second.
+	abandonedCopyLifetime = 5 * time.Minute
 )
 
 // advance sends a move's next step, if that is due and safe. It ends the move if it is done, or if
@@ -46,7 +50,7 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
 		p.send(m, step)
 	}
-	if p.now >= m.deadline && m.mayStillCopy(r) {
+	if p.now >= m.deadline && p.now < m.keepsReservationUntil && m.mayStillCopy(r) {
 		// The copy has been given up, but its learner could not be removed. Ending the move would
 		// release a reservation that is still in use.
 		m.deadline = p.now + maxResend
@@ -54,7 +58,7 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 	if p.now >= m.deadline {
 		t.endMove()
 		p.backOffFrom(m.sent)
-		if m.Reason.Cause == TooLarge {
+		if m.Kind == Split && m.Reason.Cause == TooLarge {
 			p.pins.extend(r.ID, p.now).unsplittable = true
 		}
 		t.need = onHold(Reason{Cause: Stuck}, stuckAfter)

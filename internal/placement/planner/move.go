@@ -64,6 +64,8 @@ type move struct {
 	settlesAt time.Duration
 	// abandoned means that the copy has been given up. All that is left is to remove its learner.
 	abandoned bool
+	// keepsReservationUntil limits how long an abandoned copy that may still run is waited for.
+	keepsReservationUntil time.Duration
 
 	// sent is the last step that was sent. It is sent again at resendAt, which is resendAfter
 	// later. The move is reviewed again at wakeAt, and given up at deadline.
@@ -175,6 +177,7 @@ func (p *Planner) abandon(m *move, why Cause) {
 		p.backOffFrom(Step{Kind: AddLearner, Node: m.To})
 	}
 	m.abandoned = true
+	m.keepsReservationUntil = p.now + abandonedCopyLifetime
 	m.Reason = Reason{Cause: why, Node: m.To}
 	m.deadline = p.now + maxResend
 	p.history.add(Move{Range: m.Range, Kind: Remove, From: m.To, Reason: m.Reason, Began: p.now})

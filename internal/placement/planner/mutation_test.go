@@ -36,6 +36,8 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 			"TestRangeThatOutgrowsItsMoveIsSplitBeforeItIsCopied", "over split_bytes"},
 		{"reservation of an abandoned copy", "advance.go", "m.mayStillCopy(r)", "false",
 			"TestAbandonedCopyKeepsItsBudgetWhileItRuns", "budget breaches"},
+		{"release at last", "advance.go", "&& p.now < m.keepsReservationUntil", "",
+			"TestAbandonedCopyThatNeverEndsDoesNotStopOtherRepairs", "not repaired"},
 		{"release at an idle source", "advance.go", "&& source.Stats.CopiesOut > 0", "",
 			"TestRangeWithoutAMajorityGivesBackItsBudget", "still waits"},
 		{"release at a silent source", "advance.go", "r.Leader && !source.gone()", "r.Leader",
