@@ -60,6 +60,9 @@ const (
 	// it returns the body in a kindHoldsReply. Range is the orphan's. See successors.go.
 	kindHoldsRequest
 	kindHoldsReply
+	// kindNotLeading is between nodes, and answers kindFollowing. Its body lists those IDs and
+	// terms in which the sender does not lead a replica on the receiver.
+	kindNotLeading
 )
 
 // message is addressed to a replica of a range, and From and To are replica IDs. Kinds that are

@@ -2,11 +2,13 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -17,6 +19,13 @@ import (
 //
 // A replica is woken by a write, a command or a Raft message, and by the death or return of a node
 // that matters to it. A read does not wake it (read.go).
+//
+// A leader keeps writing to a replica that has missed something, but only while that replica is in
+// the range. The news of a removal is sent once, as is kindPresumedDead, and a link can lose
+// messages for too short a time to be taken for dead. So a live node is no proof that a range is
+// unchanged, and quiescence is also checked against the lists that followers send every second
+// (serving.go). A follower wakes if its leader's node denies leading it, and a leader that the
+// lists no longer name is looked up by the sweep. Neither check destroys anything by itself.
 
 const (
 	// idleTicks is how long a range stays awake after its last proposal.
@@ -26,6 +35,9 @@ const (
 	// only as fast as it gets done, and leaves time for clients' requests.
 	maxAwakeToWake  = 512
 	minWakesPerTick = 4
+	// desertedAfter is how long a quiesced leader may go without a majority that follows it. It is
+	// ten rounds of lists, so that a few late ones cause no requests to the coordinator.
+	desertedAfter = 10 * link.PingInterval
 )
 
 // groupSet says which replicas need the loop's attention, so that it never has to visit the
@@ -208,6 +220,26 @@ func (n *node) wasPresumedDead(by uint64) {
 			n.scheduleWake(r)
 		}
 	}
+}
+
+// noteNotLeading wakes the quiesced followers whose leader's node denies leading them. The list may
+// be late, so it counts only for a replica that still names that leader in that term.
+func (n *node) noteNotLeading(from uint64, list []byte) {
+	for id, term := range rangesAndTerms(list) {
+		r := n.replicas[id]
+		if r != nil && r.mayStayQuiesced && r.leaderNode() == from && r.Term == term {
+			n.scheduleWake(r)
+		}
+	}
+}
+
+// isDeserted says whether r believes that it leads, though no majority has lately said that it
+// follows. Such a leader is not woken, since the lists are also late when machines are overloaded,
+// and waking every range would make that worse.
+func (n *node) isDeserted(r *replica, now time.Duration) bool {
+	return r.leaderNode() == n.id && !r.Majority(func(p *metapb.Peer) bool {
+		return p == r.self || r.ackedSince(p, now-desertedAfter)
+	})
 }
 
 // wakeScheduled wakes some of the replicas that wait for it. It leaves quiesced those that have no

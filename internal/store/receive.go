@@ -69,6 +69,8 @@ func (n *node) deliver(from *metapb.Peer, m message, inner *raftpb.Message) {
 		n.noteConnected(from.StoreId)
 	case m.Kind == kindFollowing:
 		n.noteFollowing(from.StoreId, m)
+	case m.Kind == kindNotLeading:
+		n.noteNotLeading(from.StoreId, m.Body)
 	case m.Kind == kindRecoveryRequest:
 		n.answerRecovery(from, m)
 	case m.Kind == kindHoldsRequest:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 // the peer's last such message. The echo shows that the link works both ways, and dates the list
 // by the leader's own clock.
 //
-// The same evidence keeps a deposed leader from reporting. See journal/status.md.
+// The same evidence keeps a deposed leader from reporting. See journal/status.md. It also
+// shows a quiesced replica that its range has gone on without it (quiesce.go).
 
 // ack says that the replica on a node followed this leader in a term, at the time at or later.
 type ack struct {
@@ -97,25 +99,41 @@ func (n *node) announceFollowing() {
 	}
 }
 
-// noteFollowing takes a peer's list.
+// noteFollowing takes a peer's list, and answers if the peer is mistaken about any range.
 func (n *node) noteFollowing(from uint64, m message) {
 	n.peers.echoes[from] = m.Index
 	n.peers.heardAt[from] = n.Machine.Now()
 	echoed := time.Duration(m.Floor)
-	if echoed <= 0 || echoed > n.Machine.Now() {
-		return // The peer has not heard from this node, or only before this machine rebooted.
+	// The list has no date if the peer has not heard from this node, or only before this machine
+	// rebooted.
+	isDated := echoed > 0 && echoed <= n.Machine.Now()
+	if isDated {
+		n.peers.echoedAt[from] = max(n.peers.echoedAt[from], echoed)
 	}
-	n.peers.echoedAt[from] = max(n.peers.echoedAt[from], echoed)
-	for rest := m.Body; len(rest) > 0; {
-		var id, term uint64
-		var err error
-		rest, err = readNumbers(rest, &id, &term)
-		if err != nil {
-			return
-		}
+	var notLed []byte
+	for id, term := range rangesAndTerms(m.Body) {
 		r := n.replicas[id]
-		if r != nil && r.leaderNode() == n.id && r.Term == term {
+		if r == nil || r.leaderNode() != n.id || r.Term != term || r.PeerOn(from) == nil {
+			notLed = appendNumbers(notLed, &id, &term)
+		} else if isDated {
 			r.noteAck(from, echoed)
+		}
+	}
+	if len(notLed) > 0 {
+		n.send(from, message{Kind: kindNotLeading, Body: notLed})
+	}
+}
+
+// rangesAndTerms reads a list of range IDs with their terms, as far as it is well formed.
+func rangesAndTerms(list []byte) iter.Seq2[uint64, uint64] {
+	return func(yield func(id, term uint64) bool) {
+		for rest := list; len(rest) > 0; {
+			var id, term uint64
+			var err error
+			rest, err = readNumbers(rest, &id, &term)
+			if err != nil || !yield(id, term) {
+				return
+			}
 		}
 	}
 }

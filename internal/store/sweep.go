@@ -36,10 +36,12 @@ type orphan struct {
 }
 
 func (n *node) pickOrphans() (orphans []orphan) {
+	now := n.Machine.Now()
 	for _, r := range n.replicas {
 		// A quiesced replica is normally no orphan. But the source of a merge may have quiesced
-		// while frozen, and its target have left this node since.
-		mayBeLeftOver := !r.mayStayQuiesced || r.Frozen()
+		// while frozen, and its target have left this node since. And a leader may have been
+		// deposed and removed without hearing of either.
+		mayBeLeftOver := !r.mayStayQuiesced || r.Frozen() || n.isDeserted(r, now)
 		if mayBeLeftOver && n.now-r.ledAt > orphanTicks && len(orphans) < maxOrphans {
 			orphans = append(orphans, orphan{r, r.Descriptor})
 		}
