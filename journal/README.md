@@ -9,6 +9,10 @@ wrong guesses.
   links to its successor.
 - **[Runs](#runs-and-checks)**, in `runs/`, are the logs of benchmarks and checks.
 
+The separate commits between a3ea655 and 6d9b616 were lost, and 6d9b616 holds all of their work. The
+entries still name them, to tell builds apart, but they cannot be checked out. That includes the
+commits of designs that were built and then removed.
+
 The journal is history, and [the documents](../docs/architecture.md) describe the system as it is
 now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
@@ -118,6 +122,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [storage-simulator](storage-simulator.md) | How whole storage nodes run repeatably from a seed. |
 | [model-check](model-check.md) | How Spin checks the members' rules, and the seven holes that modelling found. |
 | [flaky-tests](flaky-tests.md) | How rare test failures were brought out, and the defects behind them. |
+| [getting-through-ci](getting-through-ci.md) | Each failure that kept this version out of CI, with its cause and its rate before and after. |
 | [replaced-tests](replaced-tests.md) | Every fault test that was changed, with a second opinion on each. |
 
 ## Runs and checks

@@ -74,3 +74,8 @@ for a peer grows with every false alarm, by up to 15 s. And such reports wait. I
 conditions, nodes then stayed at 43 MB and 3 to 4.6% of a core. But the cluster still did not form
 within 50 s, because the members were starved too. The pings of 320 nodes need several cores of
 their own.
+
+## A removal that was missed
+
+`kindPresumedDead` turned out not to be enough, because it is sent once and can be lost.
+[getting-through-ci.md](getting-through-ci.md#the-replica-that-stayed) has the case and its remedy.

@@ -326,3 +326,6 @@ So the client was probably sent to an address that it would not yet dial, while 
 leader. The exception is gone. The unit test that demanded it now demands the wait, as
 `TestAYoungMemberAlsoWaitsForARelayToSettle`. The price is that clients which reach a new cluster before
 its relays do stay at the members for up to 4 s.
+
+That did not cure the failure. [getting-through-ci.md](getting-through-ci.md#the-stock-client-and-the-restarted-relay)
+has its true cause, and the test is still unchanged.

@@ -124,3 +124,8 @@ The drill failed once more after that, on a quiet machine. Right after a cluster
 had its first client at a follower once in 25 tries, and the present one never in 25. Two causes
 were found by reading, and we cannot tell which it was. The roster names a new leader only after
 250 ms, and one slow check was enough to make a new leader count as slow. Both are removed.
+
+## The restarted relay
+
+The wait of 4 s for a restarted process had two holes, which
+[getting-through-ci.md](getting-through-ci.md#the-stock-client-and-the-restarted-relay) describes.
