@@ -99,6 +99,10 @@ func (n *node) announceFollowing() {
 	}
 }
 
+// maxNotLedBytes bounds the answer to a list, so that a huge false list costs no memory. It is room
+// for thousands of ranges, and any others are answered after a later list.
+const maxNotLedBytes = 64 << 10
+
 // noteFollowing takes a peer's list, and answers if the peer is mistaken about any range.
 func (n *node) noteFollowing(from uint64, m message) {
 	n.peers.echoes[from] = m.Index
@@ -114,7 +118,9 @@ func (n *node) noteFollowing(from uint64, m message) {
 	for id, term := range rangesAndTerms(m.Body) {
 		r := n.replicas[id]
 		if r == nil || r.leaderNode() != n.id || r.Term != term || r.PeerOn(from) == nil {
-			notLed = appendNumbers(notLed, &id, &term)
+			if len(notLed) < maxNotLedBytes {
+				notLed = appendNumbers(notLed, &id, &term)
+			}
 		} else if isDated {
 			r.noteAck(from, echoed)
 		}
