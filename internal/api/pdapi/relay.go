@@ -84,7 +84,9 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 	if steered := r.steer(ctx, request); steered != nil {
 		return call.SendMsg(steered)
 	}
-	noteGreeting(ctx, request)
+	if isGreeting(ctx, request) {
+		noteGreeting(ctx)
+	}
 	if request.GetHeader().GetClusterId() != 0 {
 		// A caller that sends the cluster ID is past discovery, and wants the true members.
 		answer, err := r.Forwarder.invoke(ctx, "/pdpb.PD/GetMembers", request)

@@ -92,7 +92,9 @@ func (s *Server) GetMembers(
 	if steered := s.steer(ctx, r); steered != nil {
 		return steered, nil
 	}
-	defer noteGreeting(ctx, r)
+	if isGreeting(ctx, r) {
+		defer noteGreeting(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
 	// The caller may have seen the leader die before this member has, so make a new quorum check.

@@ -206,14 +206,17 @@ func isDiscovery(ctx context.Context, r *pdpb.GetMembersRequest) bool {
 	return isGo && r.GetHeader() == nil && hasShortDeadline && isGateway
 }
 
-// noteGreeting notes a call of GetMembers by which a starting client learns the cluster's ID. Call
-// it just before the answer is sent. The client can have been sent nowhere until then, and a fleet
-// that starts with its cluster may have waited for that answer while the other frontends started.
-func noteGreeting(ctx context.Context, r *pdpb.GetMembersRequest) {
-	if r.GetHeader() == nil && !isDiscovery(ctx, r) {
-		conn := stockConnOf(ctx)
-		conn.locked(func() { conn.seededAt = time.Now() })
-	}
+// isGreeting recognises the call of GetMembers by which a starting client learns the cluster's ID.
+func isGreeting(ctx context.Context, r *pdpb.GetMembersRequest) bool {
+	return r.GetHeader() == nil && !isDiscovery(ctx, r)
+}
+
+// noteGreeting records that the client has been sent nowhere so far. A member calls it as late as
+// it can, just before it answers, because a fleet that starts with its cluster may have waited for
+// that answer while the other frontends started.
+func noteGreeting(ctx context.Context) {
+	conn := stockConnOf(ctx)
+	conn.locked(func() { conn.seededAt = time.Now() })
 }
 
 // steer answers GetMembers. It returns nil if the caller is not steered, or no frontend serves.
