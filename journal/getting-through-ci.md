@@ -75,7 +75,8 @@ for 10 s. Neither destroys anything by itself.
 
 The three scripted tests failed 10 times of 10 before. They are the better evidence, since 720 clean
 random runs would happen by luck about 3% of the time. At 6,000 quiesced replicas, handling the lists
-and picking orphans went from 0.22 to 0.45 ms of CPU a second, in a microbenchmark.
+and picking orphans went from 0.22 to 0.45 ms of CPU a second, in a microbenchmark. The answer had
+no limit at first, so that a false list of 30 MiB made a node allocate 184 MiB. It is now cut at 64 KiB.
 
 ## Two copy budgets
 
@@ -95,7 +96,8 @@ hit, by which a range was marked as unsplittable although no split had been trie
 One of nine crowded torture runs reported that the stock client had got a timestamp of 0. If a call's
 context ends just after its request is queued, the client returns the request to its pool while it is
 still in the queue. A later call takes its completion for its own. Ending the context at that moment
-shows the bug within 30 calls, against a stand-in server too.
+shows the bug within 30 calls, against a stand-in server too. The second reader found that it can also
+return the cancelled call's timestamp: 7 of 40 forced calls were older than another client's.
 
 The lab now abandons a call instead of cancelling it. Every answer that a caller gets is still
 checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) warn users.
@@ -108,5 +110,8 @@ checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) 
   in 4 of 8 runs, and the harness's own echo took up to 8 s. Two of five such runs under `-race` failed
   the check of the median wait, which was not diagnosed. `make test` runs that attack only against a
   mutant. On such cores the attack can also be too slow to reach the memory limit.
+- A storage node's inbox is bounded by its number of messages, and not by their bytes. One lying node
+  that sent 20 lists of 30 MiB a second for 2 s stalled a peer's loop for 5.9 s, and the heap grew to
+  1,358 MiB. That was so before these changes too.
 - A fleet that starts at the very moment when a cluster without relays elects its first leader can end
   up on one member, because no other serves yet. That was so before these changes too.

@@ -329,3 +329,23 @@ its relays do stay at the members for up to 4 s.
 
 That did not cure the failure. [getting-through-ci.md](getting-through-ci.md#the-stock-client-and-the-restarted-relay)
 has its true cause, and the test is still unchanged.
+
+## Second opinions on the changes since 6d9b616
+
+[getting-through-ci.md](getting-through-ci.md) has the failures behind these changes. Two readers who
+wrote none of them each reviewed a part. **They found each old test wrong, and each new one as strict,
+except for what the last column names.** No limit, seed or workload changed.
+
+| change | why the old test was wrong | what is no longer covered |
+|---|---|---|
+| The digest test cuts off the third member while the reports are made. | Either follower could make the majority. | The third member is no longer up to date at the takeover. No assertion depended on that. |
+| A member that is cut off in the tests of `placement` loses its connections. | It could read an old answer after the cut. | These tests now hardly reach the check that drops an answer during a cut. |
+| The test's storage node stops answering once its session is closed. | A real node would not have received the question. | Nothing. |
+| Two waits use the members' clock, and one lookup begins during the cut. | Their mutants could survive by timing. | Nothing. |
+| Two tests of old disks suspend the member for their snapshot. | They copied a directory that was changing. | Torn copies that no disk ever held. |
+| Under `-race`, torture's memory check counts Go's heap. | It counted the race detector's memory. | In such builds only, memory outside Go's heap, such as Pebble's cache. |
+| The lab abandons a stock client's timestamp call instead of cancelling it. | It blamed Meridian for a bug in that client. | The client's own path for cancelling. A wrong answer from Meridian still reaches the checks. |
+
+The readers also found four regressions in the fixes to the system, and those are mended. One new test,
+`TestAbandonedCopyThatNeverEndsDoesNotStopOtherRepairs`, accepts budget breaches, and does not assert
+how large they are.

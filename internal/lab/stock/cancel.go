@@ -2,8 +2,8 @@ package stock
 
 // PD's client has a bug that no server can prevent. If a call's context ends just after its request
 // has been queued, the client puts that request back in its pool while it is still in the queue. A
-// later call then reuses it, takes the old call's completion for its own, and returns a timestamp
-// of 0 with no error. The lab's checks would blame Meridian for that.
+// later call then reuses it, takes the old call's completion for its own, and returns 0 or an old
+// timestamp, with no error. The lab's checks would blame Meridian for that.
 //
 // So the lab never lets the client see the end of a timestamp call's context, and abandons the call
 // instead. docs/pd-compatibility.md gives users the same advice.
