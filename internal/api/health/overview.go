@@ -89,17 +89,21 @@ type Member struct {
 }
 
 // votes says whether the member counts towards a majority now.
-func (m Member) votes() bool {
-	return !m.Learner && !m.CutOff && m.Status != nil &&
-		m.Status.DiskState == leadership.Verified && !m.Status.Sick
+func (m Member) votes() bool { return m.mayVote() && !m.Status.Sick }
+
+// mayVote is also true of a member that is stopping or has a slow disk. It cannot be relied on, but
+// it may still help to elect another.
+func (m Member) mayVote() bool {
+	return !m.Learner && !m.CutOff && m.Status != nil && m.Status.DiskState == leadership.Verified
 }
 
 // mayBeTransient says whether the sample may have fallen into an election (a majority can vote, yet
 // there is no census) or into a merge of ranges (the only problem is some unknown ranges).
 func (o *Overview) mayBeTransient() bool {
 	if o.Census == nil {
-		have, need := o.votes()
-		return have >= need
+		_, need := o.votes()
+		cannotVote := func(m Member) bool { return !m.mayVote() }
+		return len(slices.DeleteFunc(slices.Clone(o.Members), cannotVote)) >= need
 	}
 	return len(o.Warnings) == 1 && o.Census.Unknown > o.Census.Unchecked
 }

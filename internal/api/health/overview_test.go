@@ -213,3 +213,24 @@ func TestACopyAtTheLeadersAddressDoesNotShowThatNobodyLeads(t *testing.T) {
 		t.Errorf("it says that timestamps are %s", got)
 	}
 }
+
+// A leader that is stopping hands over first, and votes until it has exited. If it is needed for
+// the majority, a sample that falls into that handover must not be taken for an outage.
+func TestAHandoverByAStoppingLeaderIsSampledAgain(t *testing.T) {
+	o := healthyOverview()
+	o.Census = nil
+	for _, m := range o.Members {
+		m.Status.Leader = ""
+	}
+	o.Members[0].Status.Sick = true
+	o.Members[0].Status.Stopping = true
+	o.Members[3].Status = nil
+	o.Members[4].Status = nil
+	if !o.mayBeTransient() {
+		t.Error("three of five members answer, and yet no second sample is taken")
+	}
+	o.Members[2].Status = nil
+	if o.mayBeTransient() {
+		t.Error("a real outage is not reported at once")
+	}
+}
