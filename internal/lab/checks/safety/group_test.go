@@ -183,9 +183,9 @@ func TestAWipedMemberThatListsOnlyItselfFoundsNothing(t *testing.T) {
 	labtest.Must(t, founder.Wipe())
 	labtest.Must(t, founder.Start())
 	time.Sleep(8 * time.Second)
-	status, err := c.Status(t.Context(), founder)
+	status := labtest.Status(t, c, founder)
 	if status.Cluster != 0 || !strings.Contains(status.Waiting, "`meridian init`") {
-		t.Fatalf("it is %+v (%v)", status, err)
+		t.Fatalf("it is %+v", status)
 	}
 	c.Heal()
 	labtest.Must(t, c.Settle(labtest.Context(t)))
