@@ -328,6 +328,8 @@ func TestRouterOutlivesAllTheMembersThatItWasStartedWith(t *testing.T) {
 		next.Args = strings.Fields(added.Command)[1:]
 		next.Args[slices.Index(next.Args, "--data")+1] = next.DataDir()
 		labtest.Must(t, next.Start())
+		// Until it is admitted, a member lists everyone in its --peers as a voter, itself too.
+		labtest.Await(t, func() error { return c.Current(ctx, next) })
 		labtest.Await(t, func() error {
 			status, err := c.Status(ctx, next)
 			if err == nil && len(status.Peers().Voters()) != 4 {
