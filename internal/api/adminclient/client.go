@@ -87,11 +87,29 @@ func repeatWhile(ctx context.Context, isTransient func(error) bool, call func() 
 	return err
 }
 
+// call sends a request to one member, and to a second if the first finds no leader.
+//
+// During an election no member knows a leader, so find may choose one that will never hear of the
+// winner, because it is cut off or has been removed. Its answer does not show that the group has no
+// leader. It has done nothing, so any request may go to a member that knows one by now.
 func (c *Client) call(ctx context.Context, method, path string, request, answer any) error {
-	addr, err := c.find(ctx)
+	addr, _, err := c.find(ctx)
 	if err != nil {
 		return err
 	}
+	err = c.callMember(ctx, method, addr, path, request, answer)
+	if !httpjson.IsNoLeader(err) {
+		return err
+	}
+	if addr, knowsLeader, _ := c.find(ctx); knowsLeader {
+		return c.callMember(ctx, method, addr, path, request, answer)
+	}
+	return err
+}
+
+func (c *Client) callMember(
+	ctx context.Context, method, addr, path string, request, answer any,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, httpjson.AnswerTimeout+2*httpjson.LeaderTimeout)
 	defer cancel()
 	return httpjson.Call(ctx, c.transport, method, addr, path, request, answer)
@@ -99,7 +117,7 @@ func (c *Client) call(ctx context.Context, method, path string, request, answer 
 
 // find returns the address of a member to call, and prefers one that knows a leader. It asks all
 // members at once, so that a frozen one costs no time.
-func (c *Client) find(ctx context.Context) (string, error) {
+func (c *Client) find(ctx context.Context) (addr string, knowsLeader bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, findTimeout)
 	defer cancel()
 	type reply struct {
@@ -121,22 +139,22 @@ func (c *Client) find(ctx context.Context) (string, error) {
 	for range c.addrs {
 		switch r := <-replies; {
 		case r.err == nil && r.status.Leader != "":
-			return r.addr, nil
+			return r.addr, true, nil
 		case r.err == nil:
 			leaderless = cmp.Or(leaderless, r.addr)
 			time.AfterFunc(leaderGrace, cancel)
 		case len(c.addrs) == len(failures)+1 && httpjson.StatusOf(r.err) == http.StatusBadRequest:
 			// Every address has failed, and the last for a reason that retrying cannot fix, such
 			// as a missing --certs.
-			return "", r.err
+			return "", false, r.err
 		default:
 			failures = append(failures, r.err.Error())
 		}
 	}
 	if leaderless == "" {
 		slices.Sort(failures)
-		return "", httpjson.Errorf(http.StatusServiceUnavailable,
+		return "", false, httpjson.Errorf(http.StatusServiceUnavailable,
 			"%s: check --addr, and that the members are running", strings.Join(failures, "; "))
 	}
-	return leaderless, nil
+	return leaderless, false, nil
 }

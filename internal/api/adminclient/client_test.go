@@ -47,3 +47,39 @@ func TestACallIsRepeatedOnlyWhereThatDoesNoHarm(t *testing.T) {
 		}
 	}
 }
+
+func TestACallOutlastsAnElectionThatOneMemberNeverHearsOf(t *testing.T) {
+	var elected atomic.Bool
+	var moves atomic.Int32
+	// The election ends while the member that is cut off holds the request.
+	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if router.IsAction(r) {
+			elected.Store(true)
+			httpjson.WriteError(w, httpjson.ErrNoLeader)
+		} else if elected.Load() {
+			<-r.Context().Done() // An answer would make the winner race against leaderGrace.
+		} else {
+			httpjson.WriteJSON(w, http.StatusOK, member.Status{})
+		}
+	}))
+	defer cutOff.Close()
+	winner := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !elected.Load() {
+			httpjson.WriteError(w, httpjson.Errorf(http.StatusServiceUnavailable, "busy"))
+			return
+		}
+		if router.IsAction(r) {
+			moves.Add(1)
+		}
+		httpjson.WriteJSON(w, http.StatusOK, member.Status{Leader: "b"})
+	}))
+	defer winner.Close()
+
+	addrs := []string{cutOff.Listener.Addr().String(), winner.Listener.Addr().String()}
+	client := New(addrs, port.Dialer{Machine: machine.Real()})
+	err := client.Post(t.Context(), "/api/moves", nil, nil)
+	if err != nil || moves.Load() != 1 {
+		t.Errorf("the new leader got the move %d times, and the call ended with %v",
+			moves.Load(), err)
+	}
+}

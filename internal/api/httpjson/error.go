@@ -49,6 +49,10 @@ func Errorf(status int, format string, args ...any) error {
 var ErrNoLeader = Errorf(http.StatusServiceUnavailable,
 	"no member leads just now, as far as this member knows: see `meridian status`")
 
+// IsNoLeader says whether a member answered with ErrNoLeader, and so did nothing. That answer has
+// no Code, so it is known by its message.
+func IsNoLeader(err error) bool { return err != nil && err.Error() == ErrNoLeader.Error() }
+
 // ErrLeaderMoved is the answer of a member that was forwarded a request, but no longer leads.
 var ErrLeaderMoved = &Error{
 	Status:  http.StatusServiceUnavailable,
