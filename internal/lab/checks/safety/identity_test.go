@@ -362,17 +362,31 @@ func TestRolledBackNodeIsGivenItsOldVoteByACopy(t *testing.T) {
 	s.must(rolledBack.SaveDisk(), rolledBack.Start())
 	time.Sleep(2 * time.Second)
 	_, route, _ := s.leaderOf("x")
-	s.mustRun("range", "move", fmt.Sprint(route.region.Id), "--from", "3", "--to", fmt.Sprint(id))
+	rangeID := fmt.Sprint(route.region.Id)
+	// The leader sends the copy, and the stale node cannot reach its target. So the intact node
+	// must lead, although an election may replace it at any moment. The lead cannot be transferred
+	// during a move, so a copy that another node has begun is cancelled first.
 	labtest.Await(t, func() error {
 		r, err := s.route("x")
-		if err == nil && r.addr != intact.Addr { // The route shows whether this has worked.
-			_, _ = s.run("range", "transfer", fmt.Sprint(route.region.Id), "--to", "1")
+		if err != nil {
+			return err
 		}
 		peers := r.region.GetPeers()
-		if err != nil || len(peers) != 3 || peers[2].StoreId != id || r.addr != intact.Addr {
-			return fmt.Errorf("the route is %v: %v", r, err)
+		isCopying := slices.ContainsFunc(peers, func(p *metapb.Peer) bool {
+			return p.Role == metapb.PeerRole_Learner
+		})
+		switch {
+		case r.addr != intact.Addr && isCopying:
+			_, err = s.run("range", "cancel", rangeID)
+		case r.addr != intact.Addr:
+			_, err = s.run("range", "transfer", rangeID, "--to", "1")
+		case len(peers) != 3 || peers[2].StoreId != id:
+			_, err = s.run("range", "move", rangeID, "--from", "3", "--to", fmt.Sprint(id),
+				"--no-wait")
+		default:
+			return nil
 		}
-		return nil
+		return fmt.Errorf("the route is %v: %v", r, err)
 	})
 	time.Sleep(time.Second)
 
