@@ -2,6 +2,7 @@ package torture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,7 +167,11 @@ func (s *storage) allRangesHealthy(ctx context.Context) error {
 	return s.everyRange(ctx, s.rangeHealthy)
 }
 
-// everyRange calls check for each range, and also checks that the routes cover every key.
+// everyRange checks that the routes cover every key, and calls check for each range. It returns the
+// error of the first range that fails, in the order of keys.
+//
+// The calls are concurrent because they share one deadline. On a crowded machine a read takes
+// 200 ms, so reads made in turn would use up the deadline although every range serves.
 func (s *storage) everyRange(
 	ctx context.Context, check func(context.Context, *pdpb.Region, nodesByID) error,
 ) error {
@@ -182,14 +187,21 @@ func (s *storage) everyRange(
 			return fmt.Errorf("the routes go from %q to %q", covered, r.Region.StartKey)
 		}
 		covered = r.Region.EndKey
-		if err := check(ctx, r, nodes); err != nil {
-			return fmt.Errorf("%w: %v", err, r)
-		}
 	}
 	if len(ranges) == 0 || len(covered) > 0 {
 		return fmt.Errorf("the routes end at %q", covered)
 	}
-	return nil
+	errs := make([]error, len(ranges))
+	var checks sync.WaitGroup
+	for i, r := range ranges {
+		checks.Go(func() {
+			if err := check(ctx, r, nodes); err != nil {
+				errs[i] = fmt.Errorf("%w: %v", err, r)
+			}
+		})
+	}
+	checks.Wait()
+	return cmp.Or(errs...)
 }
 
 func (s *storage) rangeHealthy(ctx context.Context, r *pdpb.Region, nodes nodesByID) error {
