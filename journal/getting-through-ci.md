@@ -2,7 +2,7 @@
 
 **Summary.** CI refused the work since a3ea655 three times, each time for another test, and three of
 nine local runs had failed too. We repeated the whole suite two at a time, repeated single tests on
-crowded cores, and traced each failure to its cause before changing anything. Five causes were
+crowded cores, and traced each failure to its cause before changing anything. Seven causes were
 defects in Meridian, one was a bug in PD's client, and the rest were in the tests and their harness.
 
 [flaky-tests.md](flaky-tests.md) has the search before this one. The second opinions on the changed
@@ -22,7 +22,7 @@ the rate is that of a new test which forces its timing.
 | Torture under `-race` reported a data race | A queued reservation of IDs read a variable that its caller overwrote on giving up. No ID could repeat. | Meridian | 23 of 25, forced | 0 of 25 |
 | Storage tests of a3ea655: "another process listens on…" | A child holds a copy of a closed socket until its exec. A rollback marker's lock had the same fault. | Meridian | 1 of 1, forced | 0 of 25 |
 | Torture reported a timestamp of 0 | [PD's client reuses a cancelled request.](#the-timestamp-of-0) | PD's client | 3 of 3, forced | 0 of 25 |
-| `TestOldDiskFromBeforeTheGroupGrew` | It copied a running member's directory, and a file was renamed meanwhile. It now suspends the member. | test | 1 of 9 suites | 0 of 25 |
+| `TestOldDiskFromBeforeTheGroupGrew` | It copied a running member's directory, and a file was renamed meanwhile. It now suspends the member. | test | 1 of 15 suites | 0 of 25 |
 | `TestADigestConfirmsOnlyWhatIsUnchanged…` | It assumed that the next leader had a change which only some majority had. | test | 63 of 508, jitter | 0 of 645 |
 | `TestMemberThatLostItsRoutes…` | A member that was cut off read an old answer after the cut had healed. | test | 6 of 60, jitter | 0 of 143 |
 | `TestASplitNeedsASecondReplica…` | The test's storage node answered after its session had closed. | test | 3 of 60, jitter | 0 of 143 |
@@ -34,6 +34,23 @@ the rate is that of a new test which forces its timing.
 `make test` also lacked `-count=1`, so a local run could replay an old pass. The two earlier refusals
 had been mended already: [the leak of unread answers](flaky-tests.md#the-defects), and the mutant that
 `TestFrozenSourceIsSwept` missed. Neither recurred.
+
+### Under far heavier crowding
+
+Six more suites ran two at a time. From the third on, the independent check and a stress run shared
+the machine, at a load average of up to 1,018 on 32 cores. Three suites failed, in seven tests, and the
+check had a finding too. Where the log did not settle the cause, we inferred it, and then forced it to
+get the same message.
+
+| what failed | cause | where the fault was | before | after |
+|---|---|---|---|---|
+| The independent check: `status` said "unavailable" while timestamps were served | A sample fell into a stopping leader's handover, and was not repeated, because that member was not counted as a voter. Inferred. | Meridian | 1 of 1, forced | 0 of 25 |
+| `TestEveryMemberIsReplacedUnderLoad` | During an election, a command could choose a removed member, and give up on its word. Inferred, and starvation alone is possible too. | Meridian | 9 of 20, forced | 0 of 20 |
+| `TestRouterOutlivesAllTheMembers…` | It killed a voter before the new member had been admitted. | test | 4 of 4, forced | 0 of 4 |
+| `TestRolledBackNodeIsGivenItsOldVoteByACopy` | An election gave the lead to the one node that could not send the copy. Inferred. | test | 12 of 12, forced | 0 of 12 |
+| Torture's run with clones, for liveness | It read 24 ranges in turn within one deadline of 5 s, and each read took 200 ms. Inferred. | test | 2 of 11, on one core | 0 of 12 |
+| `TestAWipedMemberThatListsOnlyItself…` | One request for a status took over 1 s. | test | 1 of 15 suites | 0 of 25 |
+| `TestOneGatewayStarvesAllOthers` and `TestOneRelayCannotUseUpTheTimestamps` | They assert a median wait under 100 ms, and got 143 and 441 ms on the starved machine. | test | 1 of 15 suites | **not mended** |
 
 ## The stock client and the restarted relay
 
@@ -104,6 +121,14 @@ checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) 
 
 ## Still open
 
+- The two tests of greed above assert a speed, so they fail on a machine that is starved enough.
+- `TestRolledBackNodeIsGivenItsOldVoteByACopy` never reaches the safeguard in its name, because the
+  coordinator exposes the old disk first. A unit test in `store` covers that safeguard.
+- One control of the independent check can plant nothing, if every register is written before it is
+  read after the rollback. That happened once, and failed the run.
+- A removed member was still running 23 s after its removal on the starved machine. And by reading, if
+  a dead fourth voter is removed and the leader dies before its followers learn of it, the group waits
+  for a restart. Neither was reproduced.
 - With pauses of 2.5 s and 700 ms of jitter together, 1 of 22 runs of `placement` failed in a test's
   first gRPC call, with "error reading server preface". The dialer's timeout of 3 s is the likely cause.
 - With four clusters on two cores, torture's attack with idle connections failed its check of liveness
