@@ -349,3 +349,13 @@ except for what the last column names.** No limit, seed or workload changed.
 The readers also found four regressions in the fixes to the system, and those are mended. One new test,
 `TestAbandonedCopyThatNeverEndsDoesNotStopOtherRepairs`, accepts budget breaches, and does not assert
 how large they are.
+
+A third reader reviewed the changes that followed the heavier crowding, and found each old test wrong.
+**The assertions are as strict, but two tests no longer bound a speed by accident.**
+
+| change | why the old test was wrong | what is no longer covered |
+|---|---|---|
+| `TestAWipedMemberThatListsOnlyItself…` repeats a request for a status that got no answer. | It judged a timeout as the member's answer. | A status within 1 s, which nothing promises. The wait is now 2 minutes. |
+| `TestRouterOutlivesAllTheMembers…` waits for the new member's admission. | Its wait for four voters was over at once. | The loss of a voter while another is still joining, which it met by accident. |
+| `TestRolledBackNodeIsGivenItsOldVoteByACopy` gives node 1 the lead before the move. | The move cannot finish while node 2 leads. | The form of `range move` that waits. The new test still fails on a3ea655. |
+| Torture reads all ranges at once in its check of liveness. | Reads that were all answered used up the shared deadline. | A mean read of under about 200 ms. Each may now take nearly 5 s. |

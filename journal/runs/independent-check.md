@@ -282,3 +282,17 @@ named above, **the check does not judge these promises:**
 
 No scenario aims at the rare histories that the simulators found and that c22380f, 8bb397e, 7e2a520
 and c488bb3 mended. This run shows only that those fixes broke nothing that it covers.
+
+## The runs with seed 5
+
+Two checkers who wrote none of Meridian each ran the unchanged check once, with `-parallel 5`.
+
+| commit | mean load average | scenarios passed | faults | timestamp answers | acknowledged writes | controls caught |
+|---|---|---|---|---|---|---|
+| 29ab287 | 398 | **35 of 37** | 1,537 | 4,364,745 | 952,249 | 651 of 653 |
+| 9242bfc | 30 | 37 of 37 | 1,553 | 4,528,870 | 1,002,449 | 653 of 653 |
+
+In the first run, `status` once called timestamps unavailable during a handover, which breaks P9, and one
+control planted nothing. [The first is mended, and the second is not](../getting-through-ci.md#under-far-heavier-crowding).
+A seed does not fix the timing, and the second run was far less crowded, so it does not prove that fix.
+The check does not judge the two exceptions to P6, nor the stock client's bug after a cancelled call.
