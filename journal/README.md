@@ -59,6 +59,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [storage-node-incarnations](storage-node-incarnations.md) | How a storage node's clones are fenced out, and an old disk is proved old. |
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
+| [serving-lease](serving-lease.md) | How a range stops whose replicas are all cut off together, and what that costs in an outage. |
 
 ## Routes and the range map
 

@@ -106,8 +106,8 @@ and named as lost.
 
 ## Limits
 
-- A range whose replicas are all cut off together passes its ban check, as in any outage of the
-  coordinator. `--accept-total-loss` says so.
+- A range whose replicas are all cut off together passes its ban check. It is stopped by the
+  [serving lease](serving-lease.md), which was added later and does involve a clock.
 - If both sides of a merge survive on two nodes, the source's keys may come from the node whose
   target has the shorter log. They are among the listed keys in any case.
 - A certificate that registers many nodes can still make a survey costly, since each is bounded

@@ -44,8 +44,9 @@ command is interrupted, run it again.
 
 If some keys may have no up-to-date replica left, the command changes nothing, unless you add
 --accept-total-loss. Those keys then begin empty, or from an outdated replica if there is one.
-Switch their machines off first: if all replicas of a range still run and hear each other, nothing
-can stop them from serving.
+The command then waits 25 s, by which time nodes that are only cut off have stopped serving. That
+needs their clocks to run, and some other storage node to be left from before they were cut off. If
+either is in doubt, switch their machines off first.
 
     meridian range recover --dry-run
     meridian range recover 4 7`
@@ -96,6 +97,7 @@ func (c rangeRecoverCmd) rebuild(
 	for _, span := range plan.Spans {
 		listed[keytext.Span(span.Start, span.End)] = true
 	}
+	var lastWait time.Duration
 	for progressedAt := time.Now(); ; time.Sleep(recoverEvery) {
 		var answer admin.RangeRecovery
 		err := c.api.Post(ctx, rangeRecoverPath, request, &answer)
@@ -119,6 +121,14 @@ func (c rangeRecoverCmd) rebuild(
 		}
 		if answer.GaveUp {
 			fmt.Fprintf(os.Stderr, "Gave up %s for good. Rebuilding the keys.\n", lostNodes(answer))
+		}
+		// A new leader begins the wait again.
+		if answer.Wait > lastWait {
+			fmt.Fprintf(os.Stderr, "Waiting %v, so that lost nodes which still run stop serving.\n",
+				answer.Wait.Round(time.Second))
+		}
+		if err == nil {
+			lastWait = answer.Wait
 		}
 	}
 }
@@ -149,8 +159,8 @@ func printRecoveryPlan(plan admin.RangeRecovery) {
 		"that it alone has.")
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) {
 		fmt.Println("Keys that may have no current replica need --accept-total-loss. Switch\n" +
-			"their machines off first: if all replicas of a range still run and hear each\n" +
-			"other, they go on serving beside the new range.")
+			"their machines off first if they may be suspended, or if every storage node\n" +
+			"that is left is new. They could otherwise serve beside the new ranges.")
 	}
 }
 

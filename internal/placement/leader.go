@@ -72,6 +72,8 @@ type Leader struct {
 	sessions streams
 	// stamps has the last incarnation stamp that was heard from each node.
 	stamps stampTable
+	// bannedAt is the uptime at which each lost node was first known to be banned, in this term.
+	bannedAt map[rangemap.NodeID]time.Duration
 	// awaitingNode has the sessions that lost a message because it named a node which had not
 	// registered, each with that node.
 	awaitingNode  map[*Session]rangemap.NodeID

@@ -26,7 +26,8 @@ import (
 // rebuilt when the request arrived:
 //
 //   - Every other node of the range has answered a probe that was sent after the request arrived.
-//     A rebuild has a survivor among those nodes, and the survivor would not have answered.
+//     A rebuild has a survivor among those nodes, and the survivor would not have answered. For a
+//     rebuild that has none, the node must also hold a serving lease, which lease.go explains.
 //   - The coordinator has said that this node is not given up, in answer to a call that was made
 //     after the request arrived. It confirms each answer with a quorum. A rebuild seals the
 //     replicas on all nodes that it does not give up, and a sealed replica takes no request.
@@ -58,6 +59,7 @@ const (
 // arrives. An answer with a higher number is thus to something that was sent after that arrival.
 type banCheck struct {
 	send func(to uint64, m message)
+	now  func() time.Duration
 	// The serial numbers of this process lie above first. It is random, so that an answer which was
 	// meant for an earlier process does not count.
 	first  uint64
@@ -72,6 +74,7 @@ type banCheck struct {
 	coordinator evidence
 	// wantedAbove is the latest arrival for which the coordinator's word is wanted.
 	wantedAbove uint64
+	lease       servingLease
 }
 
 // evidence is how far one source has answered.
@@ -101,9 +104,9 @@ func (e *evidence) whenRaised() <-chan struct{} {
 	return e.raised
 }
 
-func newBanCheck(first uint64, send func(to uint64, m message)) *banCheck {
+func newBanCheck(first uint64, now func() time.Duration, send func(uint64, message)) *banCheck {
 	b := &banCheck{
-		send: send, first: first, due: map[uint64]bool{},
+		send: send, now: now, first: first, due: map[uint64]bool{},
 		callNow: make(chan struct{}, 1), peers: map[uint64]*evidence{},
 	}
 	b.serial.Store(first)
@@ -140,10 +143,12 @@ func (n *node) beginBanCheck(r *replica) pendingCheck {
 	return check
 }
 
-// cannotPassBanCheck says that r has a dead node, and that the coordinator has stopped answering as
-// well. A request is then refused at once, so that a write's outcome is not left unknown.
+// cannotPassBanCheck says that the coordinator has stopped answering, and that r has a dead node or
+// the lease has ended. A request is then refused at once, so that a write's outcome is not left
+// unknown.
 func (n *node) cannotPassBanCheck(r *replica) bool {
-	return n.connectivity.cutFor(n.now) > connectedTicks && !n.underPD() && !r.All(n.alive)
+	isCutOff := n.connectivity.cutFor(n.now) > connectedTicks && !n.underPD()
+	return isCutOff && (!r.All(n.alive) || n.bans.leaseLeft() == 0)
 }
 
 // sendProbes sends each node one probe for all the requests of the turn.
@@ -158,14 +163,20 @@ func (b *banCheck) probe(node uint64) {
 	b.send(node, message{Kind: kindProbe, Index: b.serial.Add(1)})
 }
 
+func (b *banCheck) answerProbe(from uint64, probe message) {
+	b.send(from, message{Kind: kindProbed, Index: probe.Index, Floor: uint64(b.leaseLeft())})
+}
+
 // noteProbed takes a node's answer to a probe.
-func (b *banCheck) noteProbed(from, serial uint64) {
+func (b *banCheck) noteProbed(from uint64, answer message) {
+	serial := answer.Index
 	if serial <= b.first || serial > b.serial.Load() {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.peer(from).raise(serial)
+	b.borrow(serial, answer.Floor)
 }
 
 // peer needs b.mu to be held.
@@ -184,7 +195,7 @@ func (b *banCheck) wantCoordinator(arrival uint64) {
 }
 
 // lacking is the evidence that a request still waits for: the first of its range's nodes that has
-// not answered, or else the coordinator.
+// not answered, or else the coordinator. node is 0 if only the lease is lacking.
 type lacking struct {
 	node                          uint64
 	nodeRaised, coordinatorRaised <-chan struct{}
@@ -201,6 +212,9 @@ func (b *banCheck) judge(arrival uint64, region *metapb.Region, self uint64) (_ 
 			nodeRaised := b.peer(p.StoreId).whenRaised()
 			return lacking{p.StoreId, nodeRaised, b.coordinator.whenRaised()}, false
 		}
+	}
+	if b.now() >= b.lease.endsAt {
+		return lacking{coordinatorRaised: b.coordinator.whenRaised()}, false
 	}
 	return lacking{}, true
 }
@@ -227,7 +241,7 @@ func (n *node) passesBanCheck(ctx context.Context, check pendingCheck, region *m
 				return false
 			}
 			n.bans.wantCoordinator(check.arrival)
-			if waited > lateProbe {
+			if waited > lateProbe && lacks.node != 0 {
 				n.bans.probe(lacks.node)
 			}
 			timer.Reset(probeAgain)
@@ -260,10 +274,12 @@ func (s *session) serveBanChecks(ctx context.Context) error {
 		if !wanted {
 			continue
 		}
-		nextAt := n.Machine.Now() + pauseBetweenCalls(s.nodes())
+		askedAt := n.Machine.Now()
+		nextAt := askedAt + pauseBetweenCalls(s.nodes())
 		serial := b.serial.Add(1)
 		if s.isNotGivenUp(ctx) {
 			b.mu.Lock()
+			b.lease.extendTo(askedAt + pdext.ServingLease)
 			b.coordinator.raise(serial)
 			b.mu.Unlock()
 		}

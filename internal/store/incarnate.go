@@ -275,7 +275,8 @@ func (n *node) connect(isNew bool, stop func(why error)) {
 		return err
 	})
 	n.mesh = link.New(n.backgroundCtx, config)
-	n.bans = newBanCheck(n.lastID, func(to uint64, m message) { n.mesh.Send(to, m.encode()) })
+	send := func(to uint64, m message) { n.mesh.Send(to, m.encode()) }
+	n.bans = newBanCheck(n.lastID, n.Machine.Now, send)
 	n.disk.each(keyBanned, func(node uint64, _ []byte) error {
 		n.mesh.Ban(node)
 		n.diskState.gone[node] = true

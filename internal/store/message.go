@@ -53,7 +53,8 @@ const (
 	kindCutOff
 	kindConnected
 	// kindProbe is between nodes, and kindProbed answers it with the same Index. The answer shows
-	// that its sender has not banned the receiver. See bancheck.go.
+	// that its sender has not banned the receiver, and its Floor is what is left of the sender's
+	// serving lease, in nanoseconds. See bancheck.go and lease.go.
 	kindProbe
 	kindProbed
 	// kindHoldsRequest asks a node whether it has a replica of the route in its body. If it has,

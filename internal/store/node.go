@@ -305,6 +305,7 @@ func (n *node) tick() {
 	for target := range n.merging {
 		n.driveMerge(target)
 	}
+	n.tickLease()
 	n.tickCutOff()
 	n.tickLoans()
 	n.reportForCutOffPeers()

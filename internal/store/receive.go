@@ -24,10 +24,10 @@ func (n *node) receive(from uint64, data []byte) error {
 	// anything from a banned node, nor sends anything to one.
 	switch m.Kind {
 	case kindProbe:
-		n.mesh.Send(from, message{Kind: kindProbed, Index: m.Index}.encode())
+		n.bans.answerProbe(from, m)
 		return nil
 	case kindProbed:
-		n.bans.noteProbed(from, m.Index)
+		n.bans.noteProbed(from, m)
 		return nil
 	}
 	return n.post(n.backgroundCtx, func() {

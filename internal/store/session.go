@@ -270,13 +270,20 @@ type nodeList struct {
 	// to share a range with after the list was fetched, unless the list had it.
 	registered map[uint64]bool
 	fetchedAt  tick
+	// length is how many nodes it had.
+	length int
 }
 
 // mustListNodes says whether to fetch the list of nodes again. It does so at once for a peer that
 // the coordinator was never asked about. Hundreds of nodes may be waiting for the same late peer,
-// so further lists come ever more rarely, up to listTicks apart.
+// so further lists come ever more rarely, up to listTicks apart. The roll (lease.go) needs a list
+// now and then in any case.
 func (n *node) mustListNodes() bool {
-	due := n.now-n.nodeList.fetchedAt > min(n.now/4, listTicks)
+	age := n.now - n.nodeList.fetchedAt
+	if !n.underPD() && age > max(listTicks, tick(n.nodeList.length)*relistTicksPerNode) {
+		return true
+	}
+	due := age > min(n.now/4, listTicks)
 	for node := range n.peers.shared {
 		registered, asked := n.nodeList.registered[node]
 		if !asked || (due && (!registered || n.peers.silent[node])) {
@@ -301,7 +308,9 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 			n.mesh.SetAddr(node.Id, node.Address)
 		}
 	}
+	n.learnRoll(nodes)
 	n.nodeList.fetchedAt = n.now
+	n.nodeList.length = len(nodes)
 	n.reports.retry()
 }
 

@@ -57,6 +57,8 @@ type RangeRecovery struct {
 	Spans []DeadSpan        `json:"spans"`
 	// GaveUp says that this attempt has given the Lost nodes up for good, and done nothing else.
 	GaveUp bool `json:"gave_up"`
+	// Wait is how much longer the rebuild must wait for lost nodes that still run to stop serving.
+	Wait time.Duration `json:"wait_ns"`
 	// Rebuilt says that this attempt has made new ranges of the Spans.
 	Rebuilt bool `json:"rebuilt"`
 	Done    bool `json:"done"`

@@ -25,6 +25,8 @@ const (
 	// reached without reporting it. Clients may have learned such a version, and keep whichever
 	// route has the higher one.
 	versionLeap = 100_000
+	// leaseWait outlasts a serving lease, even on a clock that runs a tenth too slowly.
+	leaseWait = pdext.ServingLease + 5*time.Second
 
 	// maxVersion leaves room to add versionLeap. maxReplicas is 30 times what a node has at full
 	// size.
@@ -48,6 +50,7 @@ type Coordinator interface {
 	WantedReplicas(key []byte) int
 	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
 	GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error
+	NoteBanned(ids ...rangemap.NodeID) (bannedFor time.Duration)
 }
 
 // Request is what the operator asks for.
@@ -67,6 +70,9 @@ type Outcome struct {
 	Parts []Part
 	// GaveUp says that the attempt has given nodes up for good, and done nothing else.
 	GaveUp bool
+	// Wait is how much longer lost nodes that still run could serve some of the Parts. If it is
+	// not 0, nothing was rebuilt.
+	Wait time.Duration
 	// Rebuilt says that the Parts are new ranges now.
 	Rebuilt bool
 	// Done says that nothing was left to do.
@@ -130,9 +136,13 @@ func (a *attempt) act(ctx context.Context, request Request) (outcome Outcome, er
 		return outcome, err
 	}
 	outcome, err = a.settle(ctx)
-	if err != nil || isFirst {
-		outcome.GaveUp = err == nil
+	if err != nil {
 		return outcome, err
+	}
+	bannedFor := a.coordinator.NoteBanned(givenUp...)
+	if isFirst {
+		outcome.GaveUp = true
+		return outcome, nil
 	}
 	a.sealing = true
 	outcome, err = a.settle(ctx)
@@ -146,6 +156,10 @@ func (a *attempt) act(ctx context.Context, request Request) (outcome Outcome, er
 	}
 	if err := a.checkTotalLoss(request, ErrUnsettled); err != nil {
 		return outcome, err
+	}
+	if bannedFor < leaseWait && slices.ContainsFunc(a.plan.parts, Part.restsOnLease) {
+		outcome.Wait = leaseWait - bannedFor
+		return outcome, nil
 	}
 	err = a.giveOrders(ctx)
 	outcome.Rebuilt = err == nil

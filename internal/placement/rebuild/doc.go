@@ -19,8 +19,10 @@
 //  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
 //     majority. Seal every replica that overlaps one, so that it never votes or changes again.
 //     Repeat this until a survey finds the same spans, and nothing more to seal.
-//  4. Choose the best sealed replica for each key (plan.go). Its node applies the rest of its log,
-//     and in one write replaces it by a new range, with a new ID and itself as the only voter.
+//  4. Choose the best sealed replica for each key (plan.go). If some old group may have no
+//     survivor, wait until the lost nodes' serving leases have ended. The chosen replica's node
+//     applies the rest of its log, and in one write replaces it by a new range, with a new ID and
+//     itself as the only voter.
 //  5. Once a later attempt finds its keys served, delete each sealed replica that was not chosen.
 //
 // The new ranges report like any other, and the planner gives them their other replicas.
@@ -40,9 +42,11 @@
 // ID allocator, and a node that has answered a survey refuses orders under lower ballots. So each
 // attempt sees every range that an earlier one has made, or will ever make.
 //
-// A group with no survivor is the exception. If all its nodes are cut off together, they see only
-// an outage of the coordinator, through which they must serve. Wherever the routes leave that
-// possible, the operator must switch those machines off and set Request.AcceptTotalLoss.
+// A group with no survivor hears from all its nodes, so it is stopped by the serving lease
+// (store/lease.go) instead. After steps 1 and 2, nobody renews a lost node's lease. This assumes
+// that the lost nodes' steady clocks run, and that some node which they knew to be up is not lost.
+// The wait is counted afresh by each leader, on the cluster's uptime, which a clock's jump does not
+// advance.
 //
 // journal/range-recover.md has the options that were rejected.
 package rebuild

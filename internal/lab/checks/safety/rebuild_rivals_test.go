@@ -195,3 +195,43 @@ func TestASuspendedPairDoesNotServeBesideTheRebuiltRange(t *testing.T) {
 	s.mustNotWriteAlong(cached, 5*time.Second)
 	s.mustHold("x", "after")
 }
+
+// awaitRollOfFour waits until each of the range's nodes knows that the spare is up.
+func (s *storage) awaitRollOfFour() {
+	for _, n := range s.Stores[:3] {
+		s.awaitLog(n, "up=4", 1)
+	}
+}
+
+// All three replicas run, hear each other and are reached by clients, and the operator wrongly
+// takes them for dead.
+func TestAWholeRangeThatIsCutOffStopsBeforeItIsRebuilt(t *testing.T) {
+	s := startWithASpare(t)
+	s.awaitRollOfFour()
+	lost := s.Stores[:3]
+	_, cached, _ := s.leaderOf("x")
+	cluster.Partition(lost, slices.Concat(s.Members, s.Stores[3:]))
+	s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
+	s.write("x", "", "rebuilt")
+	s.mustNotWriteAlong(cached, 5*time.Second)
+}
+
+// The only survivor runs on a copy of a disk whose original is cut off with the two lost nodes. The
+// three still take each other's word, and the command sees a replica that its route names.
+func TestARangeWhoseSurvivorIsACopyStopsBeforeItIsRebuilt(t *testing.T) {
+	s := startWithASpare(t)
+	s.awaitRollOfFour()
+	group := slices.Clone(s.Stores[:3])
+	lost := group[:2]
+	_, cached, _ := s.leaderOf("x")
+	clone := s.addMachine()
+	cluster.Partition(group, slices.Concat(s.Members, s.Stores[3:]))
+	s.startClone(clone, group[2])
+	group[2].Thaw()
+	s.awaitLog(clone, "storage node is up", 1)
+	if !s.recoverUnlessTotal(lost) {
+		t.Fatal("the command did not take the copy for current")
+	}
+	s.write("x", "old", "rebuilt")
+	s.mustNotWriteAlong(cached, 5*time.Second)
+}
