@@ -46,6 +46,9 @@ type target struct {
 // lost, so it may apply one twice, and its history need not be linearizable.
 type directClient struct {
 	lab *lab
+	// writes is held for reading by each write to a register. While a scenario holds it for
+	// writing, the registers are only read.
+	writes sync.RWMutex
 
 	mu      sync.Mutex
 	nodes   map[string]tikvpb.TikvClient
@@ -104,11 +107,41 @@ func (d *directClient) follow(router *client.Router, prefix int) {
 		}
 		t := target{prefix, route.Replicas[replica%len(route.Replicas)],
 			route.Range, route.Epoch.Version, route.Epoch.ConfVer}
-		isServed := d.send(t, kindWrite, time.Second) && d.send(t, kindRead, time.Second)
+		isServed := d.writeUnlessHeld(t) && d.send(t, kindRead, time.Second)
 		isStale.Store(!isServed)
 		if !isServed {
 			replica++
 		}
+	})
+}
+
+// writeUnlessHeld returns false only if a write was sent and failed.
+func (d *directClient) writeUnlessHeld(t target) bool {
+	if !d.writes.TryRLock() {
+		return true
+	}
+	defer d.writes.RUnlock()
+	return d.send(t, kindWrite, time.Second)
+}
+
+// withoutWrites runs do while no write to a register is under way.
+func (d *directClient) withoutWrites(do func()) {
+	d.writes.Lock()
+	defer d.writes.Unlock()
+	do()
+}
+
+// awaitReads waits until so many registers have answered a read that was sent after the call.
+func (l *lab) awaitReads(count int) {
+	since := l.now()
+	l.await("reading the registers", func() string {
+		r := l.snapshot()
+		isEarlier := func(o op) bool { return o.Sent < since }
+		read := byKey(slices.DeleteFunc(r.answered(kindRead), isEarlier))
+		if len(read) < count {
+			return fmt.Sprintf("only %d were read", len(read))
+		}
+		return ""
 	})
 }
 

@@ -72,24 +72,34 @@ var scenarios = []scenario{
 }
 
 // rollEverythingBack puts back every server together with its memory, which cannot be detected.
+//
+// A register shows that only if its old value is read before a new write replaces it, so writes
+// wait for such a read. The old value must also have been read before the snapshot. Otherwise it
+// could be that of a write with an unknown outcome, which may take effect at any later time.
 func rollEverythingBack(l *lab) {
 	servers := without(l.machines, l.relay)
 	var disks, memories []string
-	each(servers, (*machine).pause)
-	for _, m := range servers {
-		disks = append(disks, l.copyOf(m.disk))
-		memories = append(memories, l.copyOf(m.memory))
-	}
-	each(servers, (*machine).resume)
-	l.settle()
+	l.direct.withoutWrites(func() {
+		l.awaitReads(registers)
+		each(servers, (*machine).pause)
+		for _, m := range servers {
+			disks = append(disks, l.copyOf(m.disk))
+			memories = append(memories, l.copyOf(m.memory))
+		}
+		each(servers, (*machine).resume)
+	})
+	l.settle() // This waits for an acknowledged write to every register.
 	l.operate(20*second, "range merge --key k1")
 	l.operate(20*second, "member handover")
 	l.hold(5*second, "the cluster goes on")
-	each(l.machines, (*machine).kill)
-	for i, m := range servers {
-		m.useDisk(disks[i])
-		m.memory = memories[i]
-	}
-	each(l.machines, (*machine).start)
+	l.direct.withoutWrites(func() {
+		each(l.machines, (*machine).kill)
+		for i, m := range servers {
+			m.useDisk(disks[i])
+			m.memory = memories[i]
+		}
+		each(l.machines, (*machine).start)
+		l.awaitReads(1)
+	})
 	l.hold(15*second, "everything was put back")
 }
