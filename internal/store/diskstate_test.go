@@ -1,10 +1,13 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 // loseAWrite leaves a write on nodes 1 and 2 only, stops both, and gives node 2 its disk from
@@ -73,6 +76,88 @@ func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
 	c.await("the old disk is set aside", func() bool { return liar.id() > 3 })
 	c.expectNewAndEmpty(liar, 2)
 	c.expect(key, "new")
+}
+
+// Node 4 is rolled back to before it had any replica, so its disk names no peer to ask. Node 2,
+// which lacks the last write, has never heard from it, and offers it a copy to get its vote. Only
+// node 1 remembers, and it is down.
+func TestCopyDoesNotGiveARolledBackNodeItsOldVote(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	c.forget()
+	c.write(key, "", "old")
+	intact := c.hosts[0]
+	stale := c.hosts[1]
+	rolledBack := c.hosts[3]
+	id := rolledBack.id()
+	stale.deafTo.Store(1 << 3)
+	rolledBack.deafTo.Store(1 << 1)
+	empty := rolledBack.saveDisk()
+	isMoved := func(s rangedesc.Descriptor) bool { return s.PeerOn(3) == nil }
+	c.insist(key, func(r route) command {
+		switch {
+		case r.leader != 1: // Node 2 could not send the copy.
+			return transfer(r, 1)
+		case r.PeerOn(id) == nil:
+			return c.addLearner(id)
+		case !rangedesc.Votes(r.PeerOn(id)):
+			return promote(r, id)
+		}
+		return remove(r, 3)
+	}, func(r route) bool { return isMoved(r.Descriptor) })
+	c.await("node 2 knows of the move", func() bool {
+		return stale.count(func(r *replica) bool { return isMoved(r.Descriptor) }) == 1
+	})
+	stale.stop()
+	c.hosts[2].stop()
+	c.write(key, "old", "new")
+	intact.stop()
+	rolledBack.stop()
+
+	rolledBack.disk = empty
+	rolledBack.reboot()
+	for _, h := range []*host{rolledBack, stale} {
+		h.deafTo.Store(0)
+		h.start()
+	}
+	// With no replica, nothing but the offer of a copy can make it wait for node 1.
+	c.await("a copy is refused until node 1 attests", func() (refused bool) {
+		if rolledBack.id() != id {
+			t.Fatal("the old disk was exposed before any copy was offered, so nothing was tested")
+		}
+		if stale.count((*replica).leads)+rolledBack.count((*replica).leads) > 0 {
+			t.Fatal("the old vote elected a leader that lacks the write")
+		}
+		abstains := false
+		rolledBack.inspect(func(n *node) {
+			r := n.replicaAt(key)
+			refused = r == nil && slices.Equal(n.awaitedNodes(), []uint64{1})
+			abstains = r != nil && n.mustAbstain(r)
+		})
+		if abstains {
+			t.Fatal("a copy brought back the old voter, although it does not vote yet")
+		}
+		return refused
+	})
+	intact.start()
+	c.await("the old disk is set aside", func() bool { return rolledBack.id() > id })
+	c.expect(key, "new")
+}
+
+// An earlier process that still runs can get a voter from a split, however young its ID is.
+func TestCopyOfAYoungVoterWaitsForEveryNode(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.hostOf(3).inspect(func(n *node) {
+		n.diskState.idFloor = 100
+		n.diskState.attestedBy = map[uint64]bool{1: true, 2: true}
+		region := &metapb.Region{Id: 200}
+		for node := uint64(1); node <= 4; node++ {
+			region.Peers = append(region.Peers, &metapb.Peer{Id: 200 + node, StoreId: node})
+		}
+		if !n.abstainsForCopy(rangedesc.Descriptor{Region: region}) {
+			t.Error("a copy may make a voter before node 4 has attested")
+		}
+	})
 }
 
 func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -59,6 +60,41 @@ func TestEachSafeguardIsMissedWhenRemoved(t *testing.T) {
 			t.Parallel()
 			edit.File = "internal/store/" + edit.File
 			mutant.Caught(t, "./internal/store", "^"+test, edit)
+		})
+	}
+}
+
+// Two safeguards stand between an old disk and its old vote: the copy is refused, and a replica
+// that is there abstains. A write is lost only without both.
+func TestEachSafeguardAgainstACopiedVoteIsMissedWhenRemoved(t *testing.T) {
+	const diskState = "internal/store/diskstate.go"
+	acceptCopy := mutant.Edit{
+		File: "internal/store/install.go", Old: "n.abstainsForCopy(m.Descriptor):", New: "false:",
+	}
+	neverAbstain := mutant.Edit{File: diskState, Old: "d.idFloor == 0 || own == nil", New: "true"}
+	spareYoungVoter := mutant.Edit{
+		File: diskState, Old: "n.diskState.awaitedForVoter(s,", New: "n.diskState.awaited(s,",
+	}
+	for name, c := range map[string]struct {
+		edits    []mutant.Edit
+		by, says string
+	}{
+		"the copy is accepted": {
+			[]mutant.Edit{acceptCopy}, "^TestCopyDoesNotGive", "brought back the old voter",
+		},
+		"the copy is accepted, and votes": {
+			[]mutant.Edit{acceptCopy, neverAbstain}, "^TestCopyDoesNotGive", "lacks the write",
+		},
+		"a young voter is spared": {
+			[]mutant.Edit{spareYoungVoter}, "^TestCopyOfAYoungVoter", "before node 4 has attested",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			output := mutant.Caught(t, "./internal/store", c.by, c.edits...)
+			if !strings.Contains(output, c.says) {
+				t.Errorf("it fails, but not with %q:\n%s", c.says, output)
+			}
 		})
 	}
 }
