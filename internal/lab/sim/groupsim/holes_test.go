@@ -1,7 +1,9 @@
 package groupsim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -224,6 +226,53 @@ func TestAnOnlyVoterStopsWhenAMemberThatItNeverKnewCalls(t *testing.T) {
 		s.checker.violations = nil // That fault is beyond the assumptions, but its harm must end.
 		if len(a.node.State().Members) != 3 {
 			t.Fatalf("a still leads a group of its own: %+v", a.Status())
+		}
+	})
+}
+
+// Two machines of three are put back together with their memory, to before they elected a. That is
+// beyond the assumptions, and lets them elect a second leader in a's term while a is paused.
+func TestTwoLeadersUnderOneFenceBothStop(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		s.handOver(b)
+		s.Run(time.Second)
+		var putBack []func()
+		for _, m := range []*Member{b, c} {
+			disk := m.SaveDisk()
+			marker := m.marker
+			putBack = append(putBack, func() {
+				m.PutBackDisk(disk)
+				m.marker = marker
+				m.Start()
+			})
+		}
+		s.handOver(a)
+		s.Run(time.Second)
+		fence := a.serving.Fence()
+		const pause = 3 * time.Second
+		a.Freeze(pause, true)
+		s.Isolate(a)
+		for _, do := range putBack {
+			do()
+		}
+		s.Run(pause - time.Millisecond)
+		rival := b
+		if c.serving.Leads() {
+			rival = c
+		}
+		if !rival.serving.Leads() || rival.serving.Fence() != fence {
+			t.Fatalf("nobody else leads under %v, so nothing is tested: %+v", fence, rival.Status())
+		}
+		stopped := map[*Member]error{}
+		s.watch = func(m *Member, ready leadership.Ready) { stopped[m] = ready.Err }
+		s.Heal()
+		s.Run(time.Second)
+		s.checker.violations = nil // The harm was done before they met.
+		for _, m := range []*Member{a, rival} {
+			if !strings.Contains(fmt.Sprint(stopped[m]), "led under the fence "+fence.String()) {
+				t.Fatalf("%s did not stop for the shared fence (%v)", m.name, stopped[m])
+			}
 		}
 	})
 }

@@ -117,6 +117,15 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 			"TestARestoredDiskIsNoEvidence",
 			"a frontend answers",
 		},
+		"leading on under a shared fence": {
+			[]mutant.Edit{{
+				File: leadership + "peer.go",
+				Old:  "bothInClusters && n.sharesFence(m):",
+				New:  "false:",
+			}},
+			"TestTwoLeadersUnderOneFence",
+			"did not stop for the shared fence",
+		},
 		"admitting with any state": {
 			[]mutant.Edit{{
 				File: leadership + "rejoin.go",
