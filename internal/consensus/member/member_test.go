@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,5 +72,15 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		mutant.Caught(t, "./internal/consensus/member", "TestASuccessorsGrant", mutant.Edit{
 			File: "internal/consensus/member/term.go", Old: " && granted == own", New: "",
 		})
+	})
+	t.Run("any grant is accepted once the context has ended", func(t *testing.T) {
+		output := mutant.Caught(t, "./internal/consensus/member", "TestConfirmRefuses", mutant.Edit{
+			File: "internal/consensus/member/term.go",
+			Old:  "case ctx.Err() != nil:\n\t\treturn ctx.Err()",
+			New:  "case ctx.Err() != nil:\n\t\treturn err",
+		})
+		if !strings.Contains(output, "is confirmed, with the context's error context canceled") {
+			t.Errorf("it fails for another reason:\n%s", output)
+		}
 	})
 }

@@ -2,9 +2,14 @@ package member
 
 import (
 	"context"
+	"net"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -22,6 +27,51 @@ func TestASuccessorsGrantConfirmsNothingEvenAsTheContextEnds(t *testing.T) {
 			t.Errorf("the leader is not confirmed: %v", err)
 		}
 	}
+}
+
+// endsLate is a context that ends just after a wait has taken its answer, and before the caller
+// looks at the context again.
+type endsLate struct{ context.Context }
+
+func (endsLate) Err() error { return context.Canceled }
+
+// A deposed leader has yet to learn of it, and its quorum check is granted by its successor.
+func TestConfirmRefusesASuccessorsGrant(t *testing.T) {
+	successor := leadAlone(t)
+	unaware := &Member{frontend: successor.member.frontend}
+	fence := successor.Fence()
+	fence.Term--
+	deposed := newTerm(unaware, fence, 0)
+	unaware.published.Store(&published{term: deposed})
+	for _, ctx := range []context.Context{t.Context(), endsLate{t.Context()}} {
+		// Until the frontend gets grants, it would refuse any term.
+		labtest.Await(t, func() error { return successor.Confirm(ctx) })
+		if deposed.Confirm(ctx) == nil {
+			t.Fatalf("a deposed leader is confirmed, with the context's error %v", ctx.Err())
+		}
+	}
+}
+
+// leadAlone founds a group of one, and returns its term.
+func leadAlone(t *testing.T) *Term {
+	addr, reservation, err := cluster.ReserveAddr()
+	labtest.Must(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	listen, err := net.ResolveTCPAddr("tcp", addr)
+	labtest.Must(t, err)
+	host := machine.Real()
+	host.FS = vfs.NewMem()
+	host.BootDir = t.TempDir()
+	m, err := Start(Config{
+		Machine: host, Name: "a", Dir: "data", Listen: listen,
+		Peers: leadership.Members{{Name: "a", Addr: addr}},
+	})
+	labtest.Must(t, err)
+	t.Cleanup(m.Close)
+	labtest.Await(t, func() error { return m.Found(t.Context()) })
+	term, err := m.AwaitTerm(labtest.Context(t))
+	labtest.Must(t, err)
+	return term
 }
 
 // A caller that gives up leaves its proposal in the loop's queue, so the proposal must share no
