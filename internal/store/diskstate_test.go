@@ -78,6 +78,44 @@ func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
 	c.expect(key, "new")
 }
 
+// Node 2 moves to another machine and acknowledges a write there. It then returns to its first
+// machine, where the rollback marker still matches the disk that it left. The nodes that heard it
+// meanwhile are down, so only the coordinator's record of its grants shows the move.
+func TestNodeThatMovedAndMovedBackWaitsForThePeerThatExposesIt(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.forget()
+	c.write(key, "", "old")
+	moved := c.hosts[1]
+	moved.stop()
+	homeDisk := moved.disk
+	homeBootDir := moved.bootDir
+	moved.disk = moved.saveDisk()
+	moved.reboot()
+	moved.start()
+	c.lead(key, 2)
+	c.write(key, "old", "new")
+	for _, h := range c.hosts {
+		h.stop()
+	}
+
+	moved.disk = homeDisk
+	moved.bootDir = homeBootDir
+	moved.start()
+	if moved.id() != 2 {
+		t.Fatal("the old disk was exposed at its start, so nothing was tested")
+	}
+	var abstains bool
+	moved.inspect(func(n *node) { abstains = n.mustAbstain(n.replicaAt(key)) })
+	if !abstains {
+		t.Fatal("the disk that was left behind takes part in its range")
+	}
+	c.hosts[0].start()
+	c.hosts[2].start()
+	c.await("the old disk is set aside", func() bool { return moved.id() > 3 })
+	c.expect(key, "new")
+}
+
 // Node 4 is rolled back to before it had any replica, so its disk names no peer to ask. Node 2,
 // which lacks the last write, has never heard from it, and offers it a copy to get its vote. Only
 // node 1 remembers, and it is down.

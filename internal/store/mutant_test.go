@@ -64,9 +64,10 @@ func TestEachSafeguardIsMissedWhenRemoved(t *testing.T) {
 	}
 }
 
-// Two safeguards stand between an old disk and its old vote: the copy is refused, and a replica
-// that is there abstains. A write is lost only without both.
-func TestEachSafeguardAgainstACopiedVoteIsMissedWhenRemoved(t *testing.T) {
+// On real processes the coordinator exposes an old disk before these safeguards are reached. Two
+// of them stand between a copy and an old vote: the copy is refused, and a replica that is there
+// abstains. A write is lost only without both.
+func TestEachSafeguardAgainstAnOldVoteIsMissedWhenRemoved(t *testing.T) {
 	const diskState = "internal/store/diskstate.go"
 	acceptCopy := mutant.Edit{
 		File: "internal/store/install.go", Old: "n.abstainsForCopy(m.Descriptor):", New: "false:",
@@ -74,6 +75,9 @@ func TestEachSafeguardAgainstACopiedVoteIsMissedWhenRemoved(t *testing.T) {
 	neverAbstain := mutant.Edit{File: diskState, Old: "d.idFloor == 0 || own == nil", New: "true"}
 	spareYoungVoter := mutant.Edit{
 		File: diskState, Old: "n.diskState.awaitedForVoter(s,", New: "n.diskState.awaited(s,",
+	}
+	ignoreGrants := mutant.Edit{
+		File: "internal/incarnation/incarnation.go", Old: " || g.PreviousRun != end.Run", New: "",
 	}
 	for name, c := range map[string]struct {
 		edits    []mutant.Edit
@@ -87,6 +91,9 @@ func TestEachSafeguardAgainstACopiedVoteIsMissedWhenRemoved(t *testing.T) {
 		},
 		"a young voter is spared": {
 			[]mutant.Edit{spareYoungVoter}, "^TestCopyOfAYoungVoter", "before node 4 has attested",
+		},
+		"a start elsewhere is overlooked": {
+			[]mutant.Edit{ignoreGrants}, "^TestNodeThatMovedAndMovedBack", "left behind takes part",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
