@@ -433,3 +433,20 @@ func TestMemberReplaceCanBeRunAgainFromAnyStep(t *testing.T) {
 		t.Error("a name that was never a member was replaced")
 	}
 }
+
+// A live member is replaced in the other order, so an interrupted run has only added the successor.
+func TestMemberReplaceOfALiveMemberCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{})
+	old := c.Members[2]
+	addr := "--addr=" + c.AddrFlag()
+	successor, err := c.Add(cluster.Member)
+	labtest.Must(t, err)
+	listed := successor.Name + "=" + successor.Addr
+	mustOperate(t, "member", "add", listed, addr)
+	labtest.Must(t, successor.Start())
+	labtest.Await(t, func() error { return c.Current(t.Context(), successor) })
+	awaitVoterCount(t, c, 4, c.Members...)
+	mustOperate(t, "member", "replace", old.Name, listed, "--yes", addr)
+	awaitVoterCount(t, c, 3, cluster.Except(c.Members, old)...)
+}
