@@ -123,7 +123,7 @@ leaves the need for the rule to the model in `spec/`.
 |---|---|---|
 | not-highest-term | `TestRegroupingsThatOnlyOneMember…` | a promise |
 | vote-before-disk | `TestHardStorms` | the rule itself |
-| keep-old-evidence | `TestALogThatAnEarlierProcess…` | liveness |
+| keep-old-evidence | `TestALogThatAnEarlierProcess…` | a promise |
 | keep-held-replies | `TestRepliesThatWaitedForADisk…` | the rule itself |
 | any-incarnation | `TestAProcessAnswersNoMessage…` | the rule itself |
 | only-committed-voters | `TestAVoterWhosePromotion…` | a promise |

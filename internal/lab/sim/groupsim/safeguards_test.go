@@ -34,8 +34,10 @@ var safeguards = []safeguard{
 	{"vote-before-disk", byStorms, "leadership/raft.go",
 		"n.deliverAfterWrite([]*pb.Message{m})",
 		"if OFF { n.deliver([]*pb.Message{m}) } else { SAME }"},
+	// Evidence of an empty disk is still dropped, or no group would be founded and any test would
+	// fail before its scenario began.
 	{"keep-old-evidence", "TestALogThatAnEarlierProcess", "leadership/peer.go",
-		"delete(n.rejoin.evidence, p.ID())", "if !OFF { SAME }"},
+		"delete(n.rejoin.evidence, p.ID())", "if !OFF || before.Cluster == 0 { SAME }"},
 	{"keep-held-replies", "TestRepliesThatWaitedForADisk", "leadership/peer.go",
 		"ID(m.GetTo()) == before.Voter", "SAME && !OFF"},
 	{"any-incarnation", "TestAProcessAnswersNoMessage", "leadership/peer.go",
