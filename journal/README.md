@@ -124,6 +124,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [model-check](model-check.md) | How Spin checks the members' rules, and the seven holes that modelling found. |
 | [flaky-tests](flaky-tests.md) | How rare test failures were brought out, and the defects behind them. |
 | [getting-through-ci](getting-through-ci.md) | Each failure that kept this version out of CI, with its cause and its rate before and after. |
+| [regression-tests](regression-tests.md) | Which test guards each case of issues 11 and 12, and whether it reaches that case. |
 | [replaced-tests](replaced-tests.md) | Every fault test that was changed, with a second opinion on each. |
 
 ## Runs and checks

@@ -123,13 +123,15 @@ checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) 
 
 - The two tests of greed above assert a speed, so they fail on a machine that is starved enough.
 - `TestRolledBackNodeIsGivenItsOldVoteByACopy` never reaches the safeguard in its name, because the
-  coordinator exposes the old disk first. A unit test in `store` covers that safeguard.
+  coordinator exposes the old disk first. A scripted test in `store`
+  [now does](regression-tests.md#what-was-mended).
 - A command can still fail with "no member leads" if a member without a leader answers at once, and
   every other is always over 300 ms late. The client also knows that answer only by its text.
 - `status` samples again for only 0.6 s, so a longer handover can still be called an outage. In a true
   outage that is due to sick disks, it now answers 0.6 s later than before.
 - One control of the independent check can plant nothing, if every register is written before it is
-  read after the rollback. That happened once, and failed the run.
+  read after the rollback. That happened once, and failed the run. It has
+  [since been mended](regression-tests.md#what-was-mended).
 - A removed member was still running 23 s after its removal on the starved machine. And by reading, if
   a dead fourth voter is removed and the leader dies before its followers learn of it, the group waits
   for a restart. Neither was reproduced.

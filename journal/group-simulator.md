@@ -177,8 +177,8 @@ leaves the need for the rule to the model in `spec/`.
 The old mutant no-abstain has no counterpart, because abstention is gone. Its place is taken by
 "voting with an old disk" in `mutant_test.go`. We believe that keep-held-replies is redundant now,
 since a restarted process never leads or stands for election in an old term, but no model shows
-that, so the safeguard stays. The stop for two leaders under one fence has no mutant: nothing within
-the assumptions reaches it.
+that, so the safeguard stays. Nothing within the assumptions reaches the stop for two leaders under
+one fence, so [its scenario](regression-tests.md#what-was-mended) goes beyond them.
 
 ## A wrong guess
 

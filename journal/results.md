@@ -22,7 +22,7 @@ conditions for the rows below them.
 | 11 | Repeated or decreasing timestamps, in the independent check | 0 | some found | 0 | met | [runs](runs/independent-check.md#the-run-after-the-last-fixes) |
 | 11 | Repeated IDs, in the same check | 0 | some found | 0 | met | [runs](runs/independent-check.md#the-run-after-the-last-fixes) |
 | 11 | Lost acknowledged writes, in the same check | 0 | some found | 0 | met | [runs](runs/independent-check.md#the-run-after-the-last-fixes) |
-| 11 | Safeguards of the consensus core that are known to be removable with no test failing | 0 | 8 | 0 | met, except that the stop for two leaders under one fence has no mutant | [runs](group-simulator.md) |
+| 11 | Safeguards of the consensus core that are known to be removable with no test failing | 0 | 8 | 0 | met | [runs](group-simulator.md) |
 | 11 | Rare states that the group simulator counts and never reaches | 0 | not measured | 0 | met | [runs](group-simulator.md) |
 | 11 | Highest Raft term to which the Spin model is searched exhaustively, with three members | enough to reproduce the old bugs | no model | 5 | met | [runs](model-check.md) |
 | 11 | The same, with five members | enough to reproduce the old bugs | no model | 4 | met | [runs](model-check.md) |
