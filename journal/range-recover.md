@@ -5,6 +5,9 @@
 a new range with one voter. Lost nodes that still run are stopped by a check on every request, which
 uses no clock, and ballots keep a second run from making a second range.
 
+A [serving lease](serving-lease.md) was later added beside that check, for groups with no survivor.
+It brings back a wait of up to 45 s, and limits how long ranges serve without the coordinator.
+
 `internal/placement/rebuild/doc.go` has the protocol. To *seal* a replica is to stop it for good, so
 that its log cannot change. A *ballot* numbers one attempt, as in Paxos. A survivor *bans* a lost
 node by refusing all its messages from then on. The options below were weighed by argument, and of

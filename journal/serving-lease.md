@@ -1,56 +1,73 @@
 # Stopping a range whose replicas are all cut off
 
-**Summary.** `range recover --accept-total-loss` lost acknowledged writes if the range's nodes were
-in fact alive and cut off together, because the [ban check](range-recover.md) asks only those nodes.
-A node now also needs a 20 s lease, from the coordinator or from all storage nodes that were up,
-and such a rebuild waits 25 s. Two groups no longer serve one key in that case, and the price is
-that all ranges stop if a storage node dies during an outage of the coordinator.
+**Summary.** `range recover` lost acknowledged writes if all of a range's nodes were in fact alive
+and cut off together, because the [ban check](range-recover.md) asks only those nodes. A node's word
+now counts only for 40 s after the coordinator last accepted its heartbeat, and every rebuild waits
+that out. Two groups no longer serve one key in such cases, and the price is that storage nodes stop
+40 s into an outage of the coordinator.
 
 ## How we knew
 
-The documents told the operator to switch the machines off, and called the case undetectable. It is
-not: three nodes that have lost the coordinator *and* 317 other nodes see something quite unlike an
-outage of the coordinator. `TestAWholeRangeThatIsCutOffStopsBeforeItIsRebuilt` shows the lost write.
+The documents told the operator to switch the machines off before `--accept-total-loss`, and called
+the case undetectable. That rested on a requirement which we had set ourselves, and no promise does:
+that ranges serve through any outage of the coordinator.
 
-Working this out showed a second case, which needs no flag. The only survivor runs on a copy of a
-disk, and the original is cut off with the two lost nodes. Those never hear of the copy, so the
-three pass each other's ban checks. `TestARangeWhoseSurvivorIsACopyStopsBeforeItIsRebuilt` shows it.
-A survivor that has not heard all its lost peers since it started therefore causes the wait too.
+Working this out showed that the flag is not needed for the loss. The only survivor may run on a
+copy of a disk whose original is cut off with the two lost nodes. Those never hear of the copy, so
+the three pass each other's ban checks. On 7bd130b the old group took a write after the new one in
+both cases. `internal/lab/checks/safety/rebuild_whole_test.go` has them.
 
 ## Options
 
-Only the last was built. The others were weighed on paper.
+The last two were built. The others were weighed on paper.
 
 | option | why not |
 |---|---|
-| Remove the flag | At full size, up to one in eight triples of nodes holds all of some range. Those keys would be out of use for good. |
+| Remove the flag | At full size, up to one in eight triples of nodes holds all of some range. Those keys would be out of use for good, and the copy would still lose writes. |
 | The coordinator's word for every request | It needs no clock, but it puts all storage traffic on the machine that hands out timestamps. |
 | One outside node's word for every request | That node may be cut off and given up with the rest. |
-| A lease from the coordinator alone | Every range would stop in every long outage of the coordinator. |
 | A lease in the oracle's time, checked against each request's timestamp | It needs no clock of the node's, but raw requests have no timestamp. |
-| A lease from the coordinator or a majority of nodes | It rides through more, but fails when three of five nodes are given up. The coordinator would also have to know how old each lost node's list is. |
-| **A lease from the coordinator or all nodes that were up** | Chosen. One survivor is enough to end it. |
+| A lease from the coordinator or a majority of nodes | It fails when three of five nodes are given up. |
+| A lease from the coordinator, or from a roll call of all nodes that were up (6fec0f7) | It serves through an outage, but see below. |
+| **A lease from the coordinator alone** | Chosen. It needs no new message, and no list of nodes. |
+
+## Why the roll call lost
+
+In that design the node with the lowest ID called the roll, the others took over what was left of
+its lease, and a rebuild waited only where it thought that a group had no survivor. It passed our
+tests. A review by someone else then reproduced these on real processes:
+
+| case | with the roll call | now |
+|---|---|---|
+| The survivor is a copy, and the cluster has only those three nodes | Two groups, for good | Stopped |
+| The first list after a long outage names only the nodes that are back | Two groups, for good | There is no list |
+| One suspended node wakes, and lends its old lease | Two groups, for 20 s | Nothing is lent |
+| The range shed its survivor unreported, and the rule was then raised | Two groups, since the rebuild did not wait | Every rebuild waits |
+| Nodes that a `restore` forgot come back after the rebuild | Two groups, for good | They are given up too |
+| A majority of old members confirms the lost nodes after `recover` | Two groups | The same, and now an assumption of P4, as it was of P1 |
+| A node restarts, or one link breaks, during an outage | All ranges stop | All ranges stop in any long outage |
+
+The first cannot be mended while nodes serve through an outage, since the three see nothing else. So
+the roll call bought service only in outages in which nothing else went wrong, and paid for it with
+wrong answers. No transaction can begin in such an outage in any case.
+
+The same review pointed out that a range with one replica asked nobody before it answered, although
+the coordinator knows when a copy of its node has started. It now asks the coordinator.
 
 ## Prices
 
-- If no node reaches the coordinator and one node is silent, all ranges stop within 20 s. Before,
-  only that node's ranges did. No transaction can begin in an outage of the coordinator in any case,
-  so this is felt by raw clients, and where gateways reach the coordinator but no storage node does.
-- Each node makes one more call every 5 s, and the cluster fetches about five lists of nodes a
-  second. At 320 nodes that is 69 calls a second, by calculation.
-- A request reads the clock once more, and so does the answer to a probe.
-- A change of leader begins the 25 s again.
-
-We first meant every node to call the roll. At 1,000 nodes that would open a million connections in
-each outage, so only the node with the lowest ID calls it, and the others take over its lease.
+- Raw clients lose service 40 s into an outage of the coordinator. So do all clients if gateways
+  reach the coordinator and none of a range's nodes does.
+- While one node is without the coordinator for over 40 s, requests to its ranges wait 5 ms for its
+  answer and then ask the coordinator.
+- `range recover` waits until the lost nodes have been silent for 45 s. An operator seldom gets
+  there sooner, but a change of leader begins the count again.
+- A request reads the clock twice more, and the answer to a probe reads it once.
 
 ## What is still assumed
 
-The lost machines' clocks run, and some node that they knew to be up is left. Without a message
-from outside the range for every request, nodes that were all suspended with their clocks cannot
-know that time has passed. Rebuilds that have a survivor assume neither.
-
-A stolen `store` certificate can lend a lease to nodes that were given up. It can also register a
-node that answers no roll call, and so stop all ranges 20 s into an outage of the coordinator.
+The clock of one of the range's lost nodes runs. Nodes that were all suspended with their clocks
+could know that time has passed only from a message from outside the range for every request, which
+we chose not to pay for. A rebuild that has a true survivor does not assume this.
 
 Neither the models nor the simulators cover a rebuild.

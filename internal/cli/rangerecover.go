@@ -35,7 +35,8 @@ type rangeRecoverCmd struct {
 func (rangeRecoverCmd) Help() string {
 	return `This command can lose acknowledged writes. Use it only if the nodes' disks are lost for
 good. If a node can come back with its disk, bring it back instead: that loses nothing. Nodes that
-are only cut off or suspended stop serving the keys before those are rebuilt.
+are only cut off or suspended stop serving the keys before those are rebuilt. For that, the command
+waits until they have been silent for 45 s.
 
 Each span of keys that has no majority becomes a new range, made from its best surviving replica.
 That replica may lack the last acknowledged writes, so check those spans afterwards. The lost nodes
@@ -44,9 +45,7 @@ command is interrupted, run it again.
 
 If some keys may have no up-to-date replica left, the command changes nothing, unless you add
 --accept-total-loss. Those keys then begin empty, or from an outdated replica if there is one.
-The command then waits 25 s, by which time nodes that are only cut off have stopped serving. That
-needs their clocks to run, and some other storage node to be left from before they were cut off. If
-either is in doubt, switch their machines off first.
+If all of a range's machines may be suspended together with their clocks, switch them off first.
 
     meridian range recover --dry-run
     meridian range recover 4 7`
@@ -112,7 +111,7 @@ func (c rangeRecoverCmd) rebuild(
 			return result, errors.New("it was interrupted")
 		case answer.Done:
 			return result, nil
-		case answer.Rebuilt && len(answer.Spans) > 0:
+		case answer.Wait > 0 || (answer.Rebuilt && len(answer.Spans) > 0):
 			progressedAt = time.Now()
 		case time.Since(progressedAt) > recoverTimeout && err != nil:
 			return result, err
@@ -159,8 +158,8 @@ func printRecoveryPlan(plan admin.RangeRecovery) {
 		"that it alone has.")
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) {
 		fmt.Println("Keys that may have no current replica need --accept-total-loss. Switch\n" +
-			"their machines off first if they may be suspended, or if every storage node\n" +
-			"that is left is new. They could otherwise serve beside the new ranges.")
+			"their machines off first if they may all be suspended with their clocks: they\n" +
+			"could otherwise wake, and serve beside the new ranges for a while.")
 	}
 }
 

@@ -42,6 +42,8 @@ type Leader struct {
 	// storeDialer probes storage nodes.
 	storeDialer port.Dialer
 	uptime      *uptime
+	// beganAt is the uptime at which the term began.
+	beganAt time.Duration
 	// ctx is cancelled when the term ends, with the cause ErrNotLeader.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -72,8 +74,6 @@ type Leader struct {
 	sessions streams
 	// stamps has the last incarnation stamp that was heard from each node.
 	stamps stampTable
-	// bannedAt is the uptime at which each lost node was first known to be banned, in this term.
-	bannedAt map[rangemap.NodeID]time.Duration
 	// awaitingNode has the sessions that lost a message because it named a node which had not
 	// registered, each with that node.
 	awaitingNode  map[*Session]rangemap.NodeID

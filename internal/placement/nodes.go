@@ -61,6 +61,8 @@ type nodeState struct {
 	serving heardServing
 	// grantedAt is when this leader last granted the node an incarnation.
 	grantedAt time.Duration
+	// acceptedAt is the uptime at which this leader last accepted a heartbeat from it, or 0.
+	acceptedAt time.Duration
 	// refusal is why another process was last denied the node's ID or address, at refusedAt.
 	refusal   string
 	refusedAt time.Duration
@@ -232,6 +234,9 @@ func (l *Leader) register(
 	}
 	err = l.withMap(func(*rangemap.Map) error {
 		node := l.nodes[j.ID]
+		if node.record.gone() {
+			return removed(j.ID)
+		}
 		grant = node.record.Incarnations.Grant
 		node.grantedAt = l.now()
 		return nil
@@ -318,6 +323,12 @@ func (l *Leader) admit(m *rangemap.Map, j Joiner, found probes) (changed []nodeR
 	if err := record.bindTo(j.Caller); err != nil {
 		return nil, err
 	}
+	if forgotten, err := l.wasForgotten(j); err != nil || forgotten {
+		// The record lets the next rebuild count the node as lost, and register refuses it.
+		record.Addr = j.Addr
+		record.Lost = true
+		return []nodeRecord{record}, err
+	}
 	if err := l.applyIncarnationClaim(m, &record, j, found); err != nil {
 		return nil, err
 	}
@@ -400,6 +411,7 @@ func (l *Leader) Heartbeat(
 		}
 		state = node.record.State
 		node.seen = seen
+		node.acceptedAt = l.uptime.now()
 		l.ids.noteID(seen.ID)
 		return nil
 	})

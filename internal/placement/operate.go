@@ -3,7 +3,6 @@ package placement
 import (
 	"context"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -149,25 +148,6 @@ func (l *Leader) GiveUp(
 		return refusal
 	})
 	return mayReturn, err
-}
-
-// NoteBanned records that all other nodes have banned these, which are given up for good. It
-// returns for how long, in this term, that has been so of all of them.
-func (l *Leader) NoteBanned(ids ...rangemap.NodeID) (bannedFor time.Duration) {
-	now := l.uptime.now()
-	bannedFor = math.MaxInt64
-	l.ranges.with(func(*rangemap.Map) {
-		if l.bannedAt == nil {
-			l.bannedAt = map[rangemap.NodeID]time.Duration{}
-		}
-		for _, id := range ids {
-			if _, known := l.bannedAt[id]; !known {
-				l.bannedAt[id] = now
-			}
-			bannedFor = min(bannedFor, now-l.bannedAt[id])
-		}
-	})
-	return bannedFor
 }
 
 // GiveUpForGood declares silent nodes lost even if some ranges have no majority without them, so

@@ -55,6 +55,7 @@ func (u *uptime) after(lasting time.Duration) time.Duration {
 func (l *Leader) loadUptime(records map[string][]byte) error {
 	err := decodeRecord(records, uptimeKey, &l.loggedUptime)
 	l.uptime = &uptime{steady: l.now, counted: l.loggedUptime, tickedAt: l.now()}
+	l.beganAt = l.loggedUptime
 	return err
 }
 

@@ -26,16 +26,22 @@ import (
 // rebuilt when the request arrived:
 //
 //   - Every other node of the range has answered a probe that was sent after the request arrived.
-//     A rebuild has a survivor among those nodes, and the survivor would not have answered. For a
-//     rebuild that has none, the node must also hold a serving lease, which lease.go explains.
+//     A survivor among those nodes would not have answered.
 //   - The coordinator has said that this node is not given up, in answer to a call that was made
 //     after the request arrived. It confirms each answer with a quorum. A rebuild seals the
 //     replicas on all nodes that it does not give up, and a sealed replica takes no request.
 //
-// The first is the usual way, and needs no coordinator. Probes travel while Raft does its own round
-// trip, and are answered outside the loop, so a peer's slow disk does not delay them. The second is
-// for when a node of the range is late or dead. journal/range-recover.md has what this costs, and
-// the designs that were rejected.
+// The first is the usual way, and costs the coordinator nothing. Probes travel while Raft does its
+// own round trip, and are answered outside the loop, so a peer's slow disk does not delay them. The
+// second is for when a node of the range is late or dead, or when the range has no other node.
+//
+// A range's nodes may also all be cut off together, and given up together, and then no ban reaches
+// any of them. So a node answers probes only while it holds a serving lease, which each accepted
+// heartbeat renews, and a rebuild waits until the lost nodes' leases have ended. The leader needs
+// one too for the first way. It is thus enough that the clock of one of the range's nodes runs.
+//
+// journal/range-recover.md and journal/serving-lease.md have what this costs, and the designs that
+// were rejected.
 
 const (
 	// lateProbe is how long a finished answer waits for probes before the coordinator is asked too.
@@ -60,6 +66,8 @@ const (
 type banCheck struct {
 	send func(to uint64, m message)
 	now  func() time.Duration
+	// leaseEndsAt is when the serving lease ends, by the steady clock now.
+	leaseEndsAt atomic.Int64
 	// The serial numbers of this process lie above first. It is random, so that an answer which was
 	// meant for an earlier process does not count.
 	first  uint64
@@ -74,7 +82,6 @@ type banCheck struct {
 	coordinator evidence
 	// wantedAbove is the latest arrival for which the coordinator's word is wanted.
 	wantedAbove uint64
-	lease       servingLease
 }
 
 // evidence is how far one source has answered.
@@ -113,6 +120,14 @@ func newBanCheck(first uint64, now func() time.Duration, send func(uint64, messa
 	return b
 }
 
+// renewLease takes the time at which an accepted heartbeat was sent, so that a late answer does not
+// make the lease longer.
+func (b *banCheck) renewLease(sentAt time.Duration) {
+	b.leaseEndsAt.Store(int64(sentAt + pdext.ServingLease))
+}
+
+func (b *banCheck) holdsLease() bool { return b.now() < time.Duration(b.leaseEndsAt.Load()) }
+
 // pendingCheck is one request's ban check. Its zero value needs no evidence.
 type pendingCheck struct {
 	required bool
@@ -137,18 +152,21 @@ func (n *node) beginBanCheck(r *replica) pendingCheck {
 			n.bans.due[p.StoreId] = true
 		}
 	}
-	if !r.All(n.alive) {
+	if n.needsCoordinator(r) {
 		n.bans.wantCoordinator(check.arrival)
 	}
 	return check
 }
 
-// cannotPassBanCheck says that the coordinator has stopped answering, and that r has a dead node or
-// the lease has ended. A request is then refused at once, so that a write's outcome is not left
-// unknown.
+// needsCoordinator says that the word of r's other nodes cannot be had, or would not count.
+func (n *node) needsCoordinator(r *replica) bool {
+	return !r.All(n.alive) || len(r.Region.Peers) == 1 || !n.bans.holdsLease()
+}
+
+// cannotPassBanCheck says that r needs the coordinator, and that the coordinator has stopped
+// answering. A request is then refused at once, so that a write's outcome is not left unknown.
 func (n *node) cannotPassBanCheck(r *replica) bool {
-	isCutOff := n.connectivity.cutFor(n.now) > connectedTicks && !n.underPD()
-	return isCutOff && (!r.All(n.alive) || n.bans.leaseLeft() == 0)
+	return n.connectivity.cutFor(n.now) > connectedTicks && !n.underPD() && n.needsCoordinator(r)
 }
 
 // sendProbes sends each node one probe for all the requests of the turn.
@@ -163,20 +181,20 @@ func (b *banCheck) probe(node uint64) {
 	b.send(node, message{Kind: kindProbe, Index: b.serial.Add(1)})
 }
 
-func (b *banCheck) answerProbe(from uint64, probe message) {
-	b.send(from, message{Kind: kindProbed, Index: probe.Index, Floor: uint64(b.leaseLeft())})
+func (b *banCheck) answerProbe(from, serial uint64) {
+	if b.holdsLease() {
+		b.send(from, message{Kind: kindProbed, Index: serial})
+	}
 }
 
 // noteProbed takes a node's answer to a probe.
-func (b *banCheck) noteProbed(from uint64, answer message) {
-	serial := answer.Index
+func (b *banCheck) noteProbed(from, serial uint64) {
 	if serial <= b.first || serial > b.serial.Load() {
 		return
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.peer(from).raise(serial)
-	b.borrow(serial, answer.Floor)
 }
 
 // peer needs b.mu to be held.
@@ -195,7 +213,7 @@ func (b *banCheck) wantCoordinator(arrival uint64) {
 }
 
 // lacking is the evidence that a request still waits for: the first of its range's nodes that has
-// not answered, or else the coordinator. node is 0 if only the lease is lacking.
+// not answered, or else the coordinator. node is 0 if only the coordinator will do.
 type lacking struct {
 	node                          uint64
 	nodeRaised, coordinatorRaised <-chan struct{}
@@ -207,14 +225,14 @@ func (b *banCheck) judge(arrival uint64, region *metapb.Region, self uint64) (_ 
 	if b.coordinator.covers(arrival) {
 		return lacking{}, true
 	}
+	if len(region.Peers) == 1 || !b.holdsLease() {
+		return lacking{coordinatorRaised: b.coordinator.whenRaised()}, false
+	}
 	for _, p := range region.Peers {
 		if p.StoreId != self && !b.peer(p.StoreId).covers(arrival) {
 			nodeRaised := b.peer(p.StoreId).whenRaised()
 			return lacking{p.StoreId, nodeRaised, b.coordinator.whenRaised()}, false
 		}
-	}
-	if b.now() >= b.lease.endsAt {
-		return lacking{coordinatorRaised: b.coordinator.whenRaised()}, false
 	}
 	return lacking{}, true
 }
@@ -274,12 +292,10 @@ func (s *session) serveBanChecks(ctx context.Context) error {
 		if !wanted {
 			continue
 		}
-		askedAt := n.Machine.Now()
-		nextAt := askedAt + pauseBetweenCalls(s.nodes())
+		nextAt := n.Machine.Now() + pauseBetweenCalls(s.nodes())
 		serial := b.serial.Add(1)
 		if s.isNotGivenUp(ctx) {
 			b.mu.Lock()
-			b.lease.extendTo(askedAt + pdext.ServingLease)
 			b.coordinator.raise(serial)
 			b.mu.Unlock()
 		}

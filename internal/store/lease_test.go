@@ -2,177 +2,124 @@ package store
 
 import (
 	"path"
-	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-// leaseScene is node 1's ban check, on a clock that the test moves.
-type leaseScene struct {
-	*node
-	t     *testing.T
-	clock time.Duration
-	// probes has the last probe that was sent to each node.
-	probes map[uint64]message
-}
-
-func newLeaseScene(t *testing.T, listed ...*metapb.Store) *leaseScene {
-	s := &leaseScene{node: new(node), t: t, clock: time.Hour, probes: map[uint64]message{}}
-	s.id = 1
-	send := func(to uint64, m message) { s.probes[to] = m }
-	s.bans = newBanCheck(100, func() time.Duration { return s.clock }, send)
-	s.learnRoll(listed)
-	return s
-}
-
-func (s *leaseScene) nextSecond() {
-	s.clock += time.Second
-	for _, node := range s.bans.continueRound(s.id) {
-		s.bans.probe(node)
-	}
-}
-
-func (s *leaseScene) answer(from uint64, leaseLeft time.Duration) {
-	s.bans.noteProbed(from, message{Index: s.probes[from].Index, Floor: uint64(leaseLeft)})
-}
-
-func (s *leaseScene) mustHaveLeft(want time.Duration, after string) {
-	s.t.Helper()
-	if got := s.bans.leaseLeft(); got != want {
-		s.t.Errorf("after %s, the lease has %v left, and not %v", after, got, want)
-	}
-}
-
-func TestLeaseNeedsEveryNodeOfTheRoll(t *testing.T) {
-	s := newLeaseScene(t, &metapb.Store{Id: 1}, &metapb.Store{Id: 2}, &metapb.Store{Id: 3})
-	s.nextSecond()
-	s.answer(2, 0)
-	s.nextSecond()
-	s.mustHaveLeft(0, "a roll call that node 3 did not answer")
-	s.answer(3, 0)
-	s.nextSecond()
-	s.mustHaveLeft(pdext.ServingLease-2*time.Second, "a whole roll call")
-	for range pdext.ServingLease / time.Second {
-		s.nextSecond()
-		s.answer(2, 0)
-	}
-	s.mustHaveLeft(0, "node 3 fell silent")
-}
-
-func TestLeaseThatIsBorrowedEndsNoLaterThanTheLenders(t *testing.T) {
-	s := newLeaseScene(t, &metapb.Store{Id: 1}, &metapb.Store{Id: 2}, &metapb.Store{Id: 3})
-	s.nextSecond()
-	s.clock += 4 * time.Second
-	s.answer(2, 10*time.Second)
-	s.mustHaveLeft(6*time.Second, "a late answer")
-	s.answer(2, time.Hour)
-	s.mustHaveLeft(pdext.ServingLease-4*time.Second, "a boast")
-
-	earlier := s.probes[2]
-	s.clock += time.Minute
-	s.nextSecond()
-	s.probes[2] = earlier
-	s.answer(2, pdext.ServingLease)
-	s.mustHaveLeft(0, "an answer to an earlier round")
-}
-
-func TestLeaseRollHasTheNodesThatAreUp(t *testing.T) {
-	heardAt := int64(time.Hour)
-	nodes := []*metapb.Store{
-		{Id: 5, LastHeartbeat: heardAt - int64(absentAfter)},
-		{Id: 1, LastHeartbeat: heardAt},
-		{Id: 2, LastHeartbeat: heardAt, PhysicallyDestroyed: true},
-		{Id: 3, LastHeartbeat: heardAt, State: metapb.StoreState_Tombstone},
-		{Id: 4, LastHeartbeat: heardAt - int64(absentAfter) - 1},
-	}
-	s := newLeaseScene(t, nodes...)
-	s.learnRoll(nil)
-	s.learnRoll([]*metapb.Store{{Id: 1, PhysicallyDestroyed: true}, {Id: 6}})
-	if roll := s.bans.lease.roll; !slices.Equal(roll, []uint64{1, 5}) {
-		t.Errorf("the roll is %v, and not [1 5]", roll)
-	}
-}
-
-// startOutage begins with a range on nodes 1 to 3, which know that a fourth node is up. The given
-// hosts then lose the coordinator.
-func startOutage(t *testing.T, hosts ...int) *cluster {
-	c := newCluster(t, 4, 1)
-	c.write(testKey(0), "", "a")
-	for _, h := range c.hosts {
-		c.await("a node knows of all four", func() (knows bool) {
-			h.inspect(func(n *node) { knows = len(n.bans.lease.roll) == 4 })
-			return knows
-		})
-	}
-	for _, i := range hosts {
-		c.cutOff.Store(c.hosts[i].id(), true)
-		c.unanswered.Store(c.hosts[i].id(), true)
-	}
-	return c
-}
-
-// outlastLeases lets the time pass for which a lease from before the call can last.
-func outlastLeases() { time.Sleep(pdext.ServingLease) }
-
-func TestLeaseIsRenewedThroughAnOutageOfTheCoordinator(t *testing.T) {
-	c := startOutage(t, 0, 1, 2, 3)
-	outlastLeases()
-	c.write(testKey(0), "a", "b")
-}
-
-// No roll call can succeed, since the roll has a node that never answers. The range's nodes have
-// all lost the coordinator, but the fourth node has not.
-func TestLeaseIsBorrowedFromANodeThatReachesTheCoordinator(t *testing.T) {
-	c := startOutage(t, 0, 1, 2)
-	for _, h := range c.hosts {
-		h.inspect(func(n *node) {
-			n.nodeList.length = 1 << 20 // No new list replaces this one.
-			n.learnRoll(append(slices.Clone(n.coordinator.nodes()), &metapb.Store{Id: 1 << 40}))
-		})
-	}
-	outlastLeases()
-	c.write(testKey(0), "a", "b")
-}
-
-// Heartbeats are still accepted, so that nothing but the ban check itself refuses the requests.
-func TestLeaseEndsForARangeThatIsCutOffAsAWhole(t *testing.T) {
-	c := startOutage(t)
-	c.hosts[3].side.Store(1)
-	for node := range uint64(3) {
-		c.unanswered.Store(node+1, true)
-	}
-	outlastLeases()
-	for node := range uint64(3) {
-		if value, err := c.readAt(c.routeTo(testKey(0)), node+1, testKey(0)); err == nil {
-			t.Errorf("node %d read %q after its lease had ended", node+1, value)
+// loseCoordinator has the coordinator answer these nodes no more, and waits until they notice.
+func (c *cluster) loseCoordinator(nodes ...uint64) {
+	awaitConnected := func(want bool) {
+		for _, id := range nodes {
+			c.await("a node has found or lost the coordinator", func() (has bool) {
+				c.hostOf(id).inspect(func(n *node) { has = n.connectivity.isConnected(n.now) })
+				return has == want
+			})
 		}
 	}
-	c.hosts[3].side.Store(0)
+	awaitConnected(true)
+	for _, id := range nodes {
+		c.cutOff.Store(id, true)
+		c.unanswered.Store(id, true)
+	}
+	awaitConnected(false)
+}
+
+func (c *cluster) regainCoordinator() {
+	c.cutOff.Clear()
+	c.unanswered.Clear()
+}
+
+func (h *host) endLease() {
+	h.inspect(func(n *node) { n.bans.renewLease(n.Machine.Now() - pdext.ServingLease) })
+}
+
+func (c *cluster) mustServeNoRead(key []byte, why string) {
+	c.t.Helper()
+	r := c.routeTo(key)
+	for _, p := range r.Region.Peers {
+		if value, err := c.readAt(r, p.StoreId, key); err == nil {
+			c.t.Errorf("node %d read %q although %s", p.StoreId, value, why)
+		}
+	}
+}
+
+func TestLeaseOfAFollowerIsNeededToServe(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	c.write(testKey(0), "", "a")
+	c.loseCoordinator(1, 2, 3)
+	c.hostOf(3).endLease()
+	c.mustServeNoRead(testKey(0), "a follower's lease had ended")
+	err := c.hostOf(3).running.Load().ranges.with(func(n *node) error {
+		return n.checkReady(t.Context())
+	})
+	if err == nil {
+		t.Error("a node without a lease is ready")
+	}
+	c.regainCoordinator()
 	c.write(testKey(0), "a", "b")
+}
+
+// The leader itself still reaches the coordinator.
+func TestLeaseOfAFollowerIsNotNeededWithTheCoordinatorsWord(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	c.loseCoordinator(3)
+	c.hostOf(3).endLease()
+	c.write(testKey(0), "", "a")
+	c.expect(testKey(0), "a")
+}
+
+// The lease is judged when the answer is given, and not only when the request arrives.
+func TestLeaseOfTheLeaderEndsOnTime(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	region := c.routeTo(testKey(0)).Region
+	now := time.Hour
+	b := newBanCheck(100, func() time.Duration { return now }, func(uint64, message) {})
+	b.renewLease(now)
+	b.probe(2)
+	b.noteProbed(2, 101)
+	b.noteProbed(3, 101)
+	now += pdext.ServingLease - 1
+	if _, ok := b.judge(100, region, 1); !ok {
+		t.Error("a leader with a lease was refused")
+	}
+	now++
+	if _, ok := b.judge(100, region, 1); ok {
+		t.Error("a leader passed after its lease had ended")
+	}
+}
+
+// A copy of its disk may have been started meanwhile, and no other node could say so.
+func TestLoneReplicaServesOnlyOnTheCoordinatorsWord(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.write(testKey(0), "", "a")
+	c.unanswered.Store(c.hosts[0].id(), true)
+	c.mustServeNoRead(testKey(0), "the coordinator had not confirmed it")
+	c.regainCoordinator()
+	c.expect(testKey(0), "a")
 }
 
 func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ test, file, old, replacement, failure string }{
-		{"TestLeaseEndsForARange", "store/bancheck.go",
-			"b.now() >= b.lease.endsAt", "false", "after its lease had ended"},
-		{"TestLeaseNeedsEveryNode", "store/lease.go",
-			"callsRoll && len(missing) == 0", "callsRoll && len(missing) < 2", "did not answer"},
-		{"TestLeaseThatIsBorrowed", "store/lease.go",
-			" && serial > l.roundAbove", "", "an earlier round"},
-		{"TestLeaseThatIsBorrowed", "store/lease.go",
-			"l.roundAt + time.Duration(", "b.now() + time.Duration(", "a late answer"},
-		{"TestLeaseRollHas", "store/lease.go",
-			"!slices.Contains(roll, n.id)", "false", "the roll is"},
+		{"TestLeaseOfAFollowerIsNeeded", "store/bancheck.go",
+			"	if b.holdsLease() {", "	if true {", "a follower's lease had ended"},
+		{"TestLeaseOfTheLeader", "store/bancheck.go",
+			" || !b.holdsLease() {", " {", "passed after its lease had ended"},
+		{"TestLoneReplica", "store/bancheck.go",
+			"if len(region.Peers) == 1 || ", "if ", "had not confirmed it"},
 		{"TestARebuildWaitsOut", "placement/rebuild/attempt.go",
-			"bannedFor < leaseWait &&", "false &&", "did not wait"},
-		{"TestARebuildWaitsOut", "placement/rebuild/plan.go",
-			" || p.Source.Unfenced", "", "on a copy: the rebuild did not wait"},
+			"unheardFor < leaseWait", "false", "did not wait"},
+		{"TestUnheardFor", "placement/nodes.go",
+			"node.acceptedAt = l.uptime.now()", "", "after a heartbeat"},
+		{"TestUnheardFor", "placement/givenup.go",
+			"latest := l.beganAt", "latest := -time.Hour", "in a new term"},
+		{"TestAForgottenNode", "placement/givenup.go",
+			"return j.ID < below, err", "return below < 0, err", "was taken back"},
 	} {
 		t.Run(m.test, func(t *testing.T) {
 			t.Parallel()

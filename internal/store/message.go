@@ -53,8 +53,7 @@ const (
 	kindCutOff
 	kindConnected
 	// kindProbe is between nodes, and kindProbed answers it with the same Index. The answer shows
-	// that its sender has not banned the receiver, and its Floor is what is left of the sender's
-	// serving lease, in nanoseconds. See bancheck.go and lease.go.
+	// that its sender holds a serving lease and has not banned the receiver. See bancheck.go.
 	kindProbe
 	kindProbed
 	// kindHoldsRequest asks a node whether it has a replica of the route in its body. If it has,

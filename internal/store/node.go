@@ -305,7 +305,6 @@ func (n *node) tick() {
 	for target := range n.merging {
 		n.driveMerge(target)
 	}
-	n.tickLease()
 	n.tickCutOff()
 	n.tickLoans()
 	n.reportForCutOffPeers()

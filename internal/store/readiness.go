@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
 // A rolling restart waits for /readyz before it stops the next node, so an open port is not enough.
@@ -79,10 +81,12 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 }
 
 // checkReady returns nil if every replica on this node may vote, has a current leader, and is not
-// known to be behind.
+// known to be behind, and if the node holds a serving lease.
 func (n *node) checkReady(ctx context.Context) error {
 	var waiting, leaderless, behind, total int
+	var lacksLease bool
 	err := n.call(ctx, func() {
+		lacksLease = !n.underPD() && !n.bans.holdsLease()
 		total = len(n.replicas)
 		for _, r := range n.replicas {
 			switch {
@@ -106,6 +110,9 @@ func (n *node) checkReady(ctx context.Context) error {
 			"confirmed as one", leaderless, total)
 	case behind > 0:
 		return fmt.Errorf("%d of its %d replicas are behind their leaders", behind, total)
+	case lacksLease:
+		return fmt.Errorf("the coordinator has accepted no heartbeat from it within %v: "+
+			"mend its way to the members", pdext.ServingLease)
 	}
 	return nil
 }

@@ -24,10 +24,10 @@ func (n *node) receive(from uint64, data []byte) error {
 	// anything from a banned node, nor sends anything to one.
 	switch m.Kind {
 	case kindProbe:
-		n.bans.answerProbe(from, m)
+		n.bans.answerProbe(from, m.Index)
 		return nil
 	case kindProbed:
-		n.bans.noteProbed(from, m)
+		n.bans.noteProbed(from, m.Index)
 		return nil
 	}
 	return n.post(n.backgroundCtx, func() {

@@ -167,6 +167,7 @@ func (s *session) heartbeat(ctx context.Context) error {
 	}
 	stats.Available = stats.Capacity - min(stats.UsedSize, stats.Capacity)
 	late := time.AfterFunc(lateHeartbeat, func() { signal(s.reviewNow) })
+	sentAt := n.Machine.Now()
 	answer, err := callPD(ctx, s.pd.StoreHeartbeat, &request)
 	late.Stop()
 	fence, fenced := pdext.FenceOf(answer.GetHeader())
@@ -204,6 +205,7 @@ func (s *session) heartbeat(ctx context.Context) error {
 		}
 		return nil
 	}
+	n.bans.renewLease(sentAt)
 	s.lists = sent
 	if err := n.post(ctx, n.noteAcceptedHeartbeat); err != nil {
 		return err
@@ -270,20 +272,13 @@ type nodeList struct {
 	// to share a range with after the list was fetched, unless the list had it.
 	registered map[uint64]bool
 	fetchedAt  tick
-	// length is how many nodes it had.
-	length int
 }
 
 // mustListNodes says whether to fetch the list of nodes again. It does so at once for a peer that
 // the coordinator was never asked about. Hundreds of nodes may be waiting for the same late peer,
-// so further lists come ever more rarely, up to listTicks apart. The roll (lease.go) needs a list
-// now and then in any case.
+// so further lists come ever more rarely, up to listTicks apart.
 func (n *node) mustListNodes() bool {
-	age := n.now - n.nodeList.fetchedAt
-	if !n.underPD() && age > max(listTicks, tick(n.nodeList.length)*relistTicksPerNode) {
-		return true
-	}
-	due := age > min(n.now/4, listTicks)
+	due := n.now-n.nodeList.fetchedAt > min(n.now/4, listTicks)
 	for node := range n.peers.shared {
 		registered, asked := n.nodeList.registered[node]
 		if !asked || (due && (!registered || n.peers.silent[node])) {
@@ -308,9 +303,7 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 			n.mesh.SetAddr(node.Id, node.Address)
 		}
 	}
-	n.learnRoll(nodes)
 	n.nodeList.fetchedAt = n.now
-	n.nodeList.length = len(nodes)
 	n.reports.retry()
 }
 

@@ -178,10 +178,6 @@ func (n *node) fillFindings(found *pdext.Findings, s pdext.Survey) {
 		}
 	}
 	survives := func(p *metapb.Peer) bool { return !lost[p.StoreId] }
-	knowsThisProcess := func(p *metapb.Peer) bool {
-		_, heard := n.peers.heardAt[p.StoreId]
-		return survives(p) || heard
-	}
 	for _, r := range n.replicas {
 		stranded := !r.Majority(survives)
 		if !stranded && !r.sealed && !asked[r] {
@@ -200,7 +196,6 @@ func (n *node) fillFindings(found *pdext.Findings, s pdext.Survey) {
 			Stranded:  stranded,
 			Sealed:    r.sealed,
 			Serving:   serves && !stranded,
-			Unfenced:  !r.All(knowsThisProcess),
 		})
 	}
 }

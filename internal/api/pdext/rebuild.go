@@ -15,10 +15,11 @@ const (
 	RebuildPath = "/api/rebuild/orders"
 )
 
-// ServingLease is how long a storage node goes on serving on the word of its ranges' other nodes,
-// after it was last shown that it has not been given up. A rebuild may have to wait this out, so a
-// node must never use a longer one than its coordinator does. store/lease.go has the rules.
-const ServingLease = 20 * time.Second
+// ServingLease is how long a storage node's word counts for its ranges after the coordinator last
+// accepted a heartbeat from it (store/bancheck.go). It leaves a node that is cut off alone the time
+// to hand over 3,000 ranges. A rebuild waits it out, so a node must never use a longer one than its
+// coordinator does.
+const ServingLease = 40 * time.Second
 
 // Span is the keys from Start up to End. An empty End is the end of all keys.
 type Span struct{ Start, End []byte }
@@ -69,9 +70,6 @@ type Survivor struct {
 	Sealed   bool
 	// Serving means that it leads, and that a majority of surviving replicas follows it.
 	Serving bool
-	// Unfenced means that some lost node of the range has not been heard since this process began.
-	// That node may still take the word of an earlier process, if this one runs on a copied disk.
-	Unfenced bool
 }
 
 // Orders tells a node to turn sealed replicas into new ranges.

@@ -50,7 +50,8 @@ type Coordinator interface {
 	WantedReplicas(key []byte) int
 	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
 	GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error
-	NoteBanned(ids ...rangemap.NodeID) (bannedFor time.Duration)
+	UnheardFor(ids ...rangemap.NodeID) time.Duration
+	GiveUpUnknown(ctx context.Context, below rangemap.NodeID) error
 }
 
 // Request is what the operator asks for.
@@ -70,8 +71,8 @@ type Outcome struct {
 	Parts []Part
 	// GaveUp says that the attempt has given nodes up for good, and done nothing else.
 	GaveUp bool
-	// Wait is how much longer lost nodes that still run could serve some of the Parts. If it is
-	// not 0, nothing was rebuilt.
+	// Wait is how much longer lost nodes that still run could serve their keys. If it is not 0,
+	// nothing was rebuilt.
 	Wait time.Duration
 	// Rebuilt says that the Parts are new ranges now.
 	Rebuilt bool
@@ -135,13 +136,17 @@ func (a *attempt) act(ctx context.Context, request Request) (outcome Outcome, er
 	if err != nil {
 		return outcome, err
 	}
-	outcome, err = a.settle(ctx)
-	if err != nil {
+	// Every node that has ever run has an ID below the ballot.
+	if err := a.coordinator.GiveUpUnknown(ctx, rangemap.NodeID(a.ballot)); err != nil {
 		return outcome, err
 	}
-	bannedFor := a.coordinator.NoteBanned(givenUp...)
-	if isFirst {
-		outcome.GaveUp = true
+	outcome, err = a.settle(ctx)
+	if err != nil || isFirst {
+		outcome.GaveUp = err == nil
+		return outcome, err
+	}
+	if unheardFor := a.coordinator.UnheardFor(givenUp...); unheardFor < leaseWait {
+		outcome.Wait = leaseWait - unheardFor
 		return outcome, nil
 	}
 	a.sealing = true
@@ -156,10 +161,6 @@ func (a *attempt) act(ctx context.Context, request Request) (outcome Outcome, er
 	}
 	if err := a.checkTotalLoss(request, ErrUnsettled); err != nil {
 		return outcome, err
-	}
-	if bannedFor < leaseWait && slices.ContainsFunc(a.plan.parts, Part.restsOnLease) {
-		outcome.Wait = leaseWait - bannedFor
-		return outcome, nil
 	}
 	err = a.giveOrders(ctx)
 	outcome.Rebuilt = err == nil

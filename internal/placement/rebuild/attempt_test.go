@@ -21,9 +21,8 @@ import (
 type scene struct {
 	lie    pdext.Findings
 	nextID uint64
-	// survivor edits what node 1 says of its replica, and bannedFor is how long the bans have held.
-	survivor  func(*pdext.Findings)
-	bannedFor time.Duration
+	// heardLately is by how much the lost nodes' silence falls short of an hour.
+	heardLately time.Duration
 }
 
 func (s *scene) ClusterID() uint64 { return 1 }
@@ -53,15 +52,14 @@ func (s *scene) WantedReplicas([]byte) int { return 3 }
 
 func (s *scene) GiveUpForGood(context.Context, ...rangemap.NodeID) error { return nil }
 
-func (s *scene) NoteBanned(...rangemap.NodeID) time.Duration { return s.bannedFor }
+func (s *scene) GiveUpUnknown(context.Context, rangemap.NodeID) error { return nil }
+
+func (s *scene) UnheardFor(...rangemap.NodeID) time.Duration { return time.Hour - s.heardLately }
 
 func (s *scene) RoundTrip(request *http.Request) (*http.Response, error) {
 	found := s.lie
 	if request.URL.Host == "node1" {
 		found = pdext.Findings{Replicas: []pdext.Survivor{sealed(1, "-", 7, 1, 2, 50)}}
-		if s.survivor != nil {
-			s.survivor(&found)
-		}
 	}
 	recorder := httptest.NewRecorder()
 	err := json.NewEncoder(recorder).Encode(found)
@@ -104,21 +102,15 @@ func TestOneSurveyCannotFillTheCoordinatorsMemory(t *testing.T) {
 	}
 }
 
-func TestARebuildWaitsOutTheLeaseOfAGroupThatNoBanStops(t *testing.T) {
-	for name, survivor := range map[string]func(*pdext.Findings){
-		"no replica is left":             func(f *pdext.Findings) { f.Replicas = nil },
-		"the survivor may run on a copy": func(f *pdext.Findings) { f.Replicas[0].Unfenced = true },
-	} {
-		s := &scene{survivor: survivor, bannedFor: pdext.ServingLease}
-		request := Request{AcceptTotalLoss: true}
-		outcome, err := Attempt(t.Context(), s, s, request)
-		if err != nil || outcome.Rebuilt || outcome.Wait == 0 {
-			t.Errorf("%s: the rebuild did not wait for the lease: %+v, %v", name, outcome, err)
-		}
-		s.bannedFor += outcome.Wait
-		outcome, err = Attempt(t.Context(), s, s, request)
-		if err != nil || !outcome.Rebuilt {
-			t.Errorf("%s: nothing was rebuilt after the wait: %+v, %v", name, outcome, err)
-		}
+func TestARebuildWaitsOutTheServingLease(t *testing.T) {
+	s := &scene{heardLately: time.Hour - pdext.ServingLease}
+	outcome, err := Attempt(t.Context(), s, s, Request{})
+	if err != nil || outcome.Rebuilt || outcome.Wait == 0 {
+		t.Errorf("the rebuild did not wait for the lease: %+v, %v", outcome, err)
+	}
+	s.heardLately -= outcome.Wait
+	outcome, err = Attempt(t.Context(), s, s, Request{})
+	if err != nil || !outcome.Rebuilt {
+		t.Errorf("nothing was rebuilt after the wait: %+v, %v", outcome, err)
 	}
 }

@@ -13,16 +13,16 @@
 // The coordinator's leader makes one attempt for each request, and keeps no state between them.
 // Every node that is not lost must answer every call.
 //
-//  1. Give the lost nodes up in the coordinator's log, so that it never confirms them again.
+//  1. Give the lost nodes up in the coordinator's log, so that it never confirms them again. That
+//     includes any node which a restore or a recovery has made it forget.
 //  2. Have every other node ban them on its disk, so that it never answers them again. If they run
 //     at all, their ranges now fail the ban check (store/bancheck.go), and take no new request.
+//     Then wait until their serving leases have ended.
 //  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
 //     majority. Seal every replica that overlaps one, so that it never votes or changes again.
 //     Repeat this until a survey finds the same spans, and nothing more to seal.
-//  4. Choose the best sealed replica for each key (plan.go). If some old group may have no
-//     survivor, wait until the lost nodes' serving leases have ended. The chosen replica's node
-//     applies the rest of its log, and in one write replaces it by a new range, with a new ID and
-//     itself as the only voter.
+//  4. Choose the best sealed replica for each key (plan.go). Its node applies the rest of its log,
+//     and in one write replaces it by a new range, with a new ID and itself as the only voter.
 //  5. Once a later attempt finds its keys served, delete each sealed replica that was not chosen.
 //
 // The new ranges report like any other, and the planner gives them their other replicas.
@@ -42,11 +42,11 @@
 // ID allocator, and a node that has answered a survey refuses orders under lower ballots. So each
 // attempt sees every range that an earlier one has made, or will ever make.
 //
-// A group with no survivor hears from all its nodes, so it is stopped by the serving lease
-// (store/lease.go) instead. After steps 1 and 2, nobody renews a lost node's lease. This assumes
-// that the lost nodes' steady clocks run, and that some node which they knew to be up is not lost.
-// The wait is counted afresh by each leader, on the cluster's uptime, which a clock's jump does not
-// advance.
+// A group may have no survivor, even if it seems to: it may have shed that replica unreported, or
+// the survivor may run on a copy of a disk whose original is cut off with the rest. No ban reaches
+// such a group, so the serving lease stops it instead. Only the coordinator renews a lease, and a
+// node without one answers no probe. This assumes that the steady clock of one of the group's lost
+// nodes runs. Every rebuild waits, since the coordinator cannot tell which groups are like this.
 //
 // journal/range-recover.md has the options that were rejected.
 package rebuild

@@ -35,9 +35,6 @@ type Part struct {
 	version uint64
 }
 
-// restsOnLease says that the old group may be whole without any survivor, so that no ban stops it.
-func (p Part) restsOnLease() bool { return p.TotalLoss || p.Source.Unfenced }
-
 // plan is what an attempt concludes from the routes and one survey.
 type plan struct {
 	parts []Part
