@@ -23,6 +23,9 @@
 //     out from the HTTP/2 frames that pass.
 //   - Concurrent calls of the costly methods (concurrency.go).
 //
+// A handshake has no identity yet. Handshakes therefore take turns at the processors, so that a
+// flood of them delays new connections, and spares those that are open (handshake.go).
+//
 // Without TLS, memory is bounded only for each connection, and the costly methods not at all.
 //
 // See journal/one-port-and-roles.md and journal/sharing-by-identity.md.

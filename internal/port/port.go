@@ -33,6 +33,8 @@ type Port struct {
 	tcp   *net.TCPListener
 	tls   *tls.Config // Nil in plaintext.
 	conns *connTable
+	// handshakes has an element for each TLS handshake that is computing. See handshakeConn.
+	handshakes chan struct{}
 	// routes maps a connection's first bytes to its listener. It does not change after Serve.
 	routes map[string]*listener
 	// rejectionLogs keeps a scanner or a misconfigured fleet from filling the log.
@@ -56,6 +58,7 @@ func Listen(addr string, id *trust.Identity) (*Port, error) {
 		tcp:           tcp,
 		tls:           id.ServerTLS(),
 		conns:         newConnTable(id),
+		handshakes:    make(chan struct{}, maxHandshakes()),
 		routes:        map[string]*listener{},
 		rejectionLogs: rate.Sometimes{First: 10, Interval: time.Second},
 		closed:        make(chan struct{}),
@@ -154,15 +157,14 @@ func (p *Port) Serve() {
 func (p *Port) setUp(tcp *accountedConn) error {
 	deadline := time.Now().Add(setupTimeout)
 	tcp.SetDeadline(deadline)
-	var conn net.Conn = tcp
-	if p.tls != nil {
-		conn = tls.Server(tcp, p.tls)
+	conn, err := p.secure(tcp, deadline)
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		return reject(plain.Conn, WantsTLS)
+	} else if err != nil {
+		return err
 	}
 	prefix := make([]byte, prefixBytes)
 	if _, err := io.ReadFull(conn, prefix); err != nil {
-		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-			return reject(plain.Conn, WantsTLS)
-		}
 		return err
 	}
 	l := p.routes[string(prefix)]

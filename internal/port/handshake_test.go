@@ -1,0 +1,71 @@
+package port
+
+import (
+	"crypto/tls"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/trust/trusttest"
+)
+
+// shakeHands connects a caller to a port that does not serve, and returns the result of the port's
+// side of the handshake. That waits for a turn for as long as timeout, and has no other deadline.
+func shakeHands(t *testing.T, p *Port, caller *tls.Config, timeout time.Duration) <-chan error {
+	dialer := tls.Dialer{Config: caller}
+	go func() {
+		if conn, err := dialer.DialContext(t.Context(), "tcp", p.Addr().String()); err == nil {
+			<-t.Context().Done()
+			conn.Close()
+		}
+	}()
+	tcp, err := p.tcp.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { tcp.Close() })
+	result := make(chan error, 1)
+	go func() {
+		_, err := p.secure(&accountedConn{TCPConn: tcp}, time.Now().Add(timeout))
+		result <- err
+	}()
+	return result
+}
+
+func TestAHandshakeNeedsATurnOnlyToCompute(t *testing.T) {
+	ca := trusttest.New(t)
+	p, err := Listen("127.0.0.1:0", ca.Identity(trust.Member, "a"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	p.handshakes = make(chan struct{}, 1)
+	gateway := ca.Identity(trust.Gateway, "g1")
+
+	p.handshakes <- struct{}{}
+	if err := <-shakeHands(t, p, gateway.ClientTLS(), 0); !errors.Is(err, errNoTurn) {
+		t.Fatalf("a handshake did not wait for a turn, and ended with %v", err)
+	}
+	<-p.handshakes
+
+	stalled := make(chan struct{})
+	stalling := gateway.ClientTLS()
+	stalling.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		close(stalled)
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	}
+	result := shakeHands(t, p, stalling, time.Minute)
+	select {
+	case <-stalled:
+	case err := <-result:
+		t.Fatalf("a handshake that had the port to itself ended with %v", err)
+	}
+	if err := <-shakeHands(t, p, gateway.ClientTLS(), time.Minute); err != nil {
+		t.Fatalf("beside a caller that stalls, a handshake ended with %v", err)
+	}
+	if len(p.handshakes) > 0 {
+		t.Error("a handshake kept its turn")
+	}
+}
