@@ -3,6 +3,7 @@ package torture
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -215,5 +216,18 @@ func TestEachFalseClaimOfStatusIsALie(t *testing.T) {
 		if !slices.EqualFunc(lies, test.lies, strings.Contains) {
 			t.Errorf("against %+v, %s has the lies %q, want %q", found, test.claim, lies, test.lies)
 		}
+	}
+}
+
+func TestAViolationOfLivenessListsEveryComplaint(t *testing.T) {
+	var found complaints
+	found.add(errors.New("no member leads"))
+	for range 2 {
+		found.add(errors.Join(errors.New("a is stale"), errors.New("own has had no answer")))
+	}
+	const want = "2 of 3 tries found: own has had no answer; 2 of 3 tries found: a is stale; " +
+		"1 of 3 tries found: no member leads"
+	if got := found.String(); got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -2,6 +2,7 @@ package torture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -68,20 +69,17 @@ func (r *round) leader() *cluster.Node {
 // groupRecovered returns nil once every member votes again and every client has been served. Only
 // then is it safe for the next round to destroy another member's state.
 func (r *run) groupRecovered(ctx context.Context, since time.Duration) error {
+	var wrong []error
 	for _, n := range r.cluster.Members {
-		if err := r.cluster.Current(ctx, n); err != nil {
-			return err
-		}
+		wrong = append(wrong, r.cluster.Current(ctx, n))
 	}
-	if err := r.votersAre(ctx, r.cluster.Members); err != nil {
-		return err
-	}
+	wrong = append(wrong, r.votersAre(ctx, r.cluster.Members))
 	for _, client := range r.clients {
 		if !r.history.Served(client, since) {
-			return fmt.Errorf("%s has had no answer", client.Name)
+			wrong = append(wrong, fmt.Errorf("%s has had no answer", client.Name))
 		}
 	}
-	return nil
+	return errors.Join(wrong...)
 }
 
 // awaitService checks that these members, which are a majority, serve their clients whatever the

@@ -2,6 +2,7 @@ package torture
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -192,8 +193,8 @@ func (r *round) awaitRecovery() {
 }
 
 // awaitUntil is the check of liveness: done must return nil within recoveryTimeout. Otherwise it
-// records a violation with the error that done returned most often, since the last error may be a
-// transient one.
+// records a violation that lists what done complained of, since any one error may be a transient
+// one.
 func (r *round) awaitUntil(done func(context.Context) error) {
 	r.awaitWithin(recoveryTimeout, done)
 }
@@ -205,24 +206,58 @@ func (r *round) awaitWithin(limit time.Duration, done func(context.Context) erro
 		_ = r.await(time.Second, done) // The run is ending, and more would only repeat why.
 		return
 	}
-	complaints := map[string]int{}
-	var commonest string
-	tries := 0
+	var found complaints
 	err := r.await(limit, func(ctx context.Context) error {
 		err := done(ctx)
-		tries++
-		if err != nil {
-			complaints[err.Error()]++
-			if complaints[err.Error()] > complaints[commonest] {
-				commonest = err.Error()
-			}
-		}
+		found.add(err)
 		return err
 	})
 	if err != nil && r.ctx.Err() == nil {
-		r.history.Violate("liveness", "at %.2fs, after waiting %v, %d of %d tries found: %s",
-			r.history.Now().Seconds(), limit, complaints[commonest], tries, commonest)
+		r.history.Violate("liveness", "at %.2fs, after waiting %v, %v",
+			r.history.Now().Seconds(), limit, found)
 	}
+}
+
+// complaints counts what the tries of one check of liveness found wrong. Each line of an error is a
+// complaint of its own, as errors.Join makes them.
+type complaints struct {
+	tries  int
+	counts map[string]int
+	// lines has the keys of counts, in the order in which they first appeared.
+	lines []string
+}
+
+func (c *complaints) add(err error) {
+	c.tries++
+	if err == nil {
+		return
+	}
+	if c.counts == nil {
+		c.counts = map[string]int{}
+	}
+	for line := range strings.SplitSeq(err.Error(), "\n") {
+		if c.counts[line] == 0 {
+			c.lines = append(c.lines, line)
+		}
+		c.counts[line]++
+	}
+}
+
+// String lists the commonest complaints first. Among equals, the later one comes first.
+func (c complaints) String() string {
+	const mostShown = 8
+	lines := slices.Clone(c.lines)
+	slices.Reverse(lines)
+	slices.SortStableFunc(lines, func(a, b string) int { return c.counts[b] - c.counts[a] })
+	var parts []string
+	for _, line := range lines[:min(len(lines), mostShown)] {
+		part := fmt.Sprintf("%d of %d tries found: %s", c.counts[line], c.tries, line)
+		parts = append(parts, part)
+	}
+	if len(lines) > mostShown {
+		parts = append(parts, fmt.Sprintf("and %d rarer complaints", len(lines)-mostShown))
+	}
+	return strings.Join(parts, "; ")
 }
 
 func (r *run) failed() bool { return r.history.Summary().Violations > 0 }
