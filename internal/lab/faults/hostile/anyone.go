@@ -44,9 +44,17 @@ func (p *Peer) hoard() string {
 		victim = oneOf(p.random, p.everyone()...)
 	}
 	if p.random.IntN(4) == 0 {
-		const connections = 1500
+		// The handshakes take turns. On a slow machine, 1,500 at once would all time out and be
+		// made again without end. That holds no connection, and is a flood of handshakes, which
+		// needs no certificate and which docs/threat-model.md leaves to a firewall.
+		const (
+			connections = 1500
+			handshakes  = 8
+		)
+		turns := make(chan struct{}, handshakes)
 		for range connections {
-			p.repeat(time.Second, func(random *rand.Rand) { p.idle(victim, random) })
+			opened := p.buildUp()
+			p.repeat(time.Second, func(random *rand.Rand) { p.idle(victim, turns, opened, random) })
 		}
 		return "idle connections"
 	}
@@ -55,16 +63,24 @@ func (p *Peer) hoard() string {
 		requests    = 64
 		connections = 16
 	)
-	p.repeat(time.Second, func(*rand.Rand) { p.beginRequests(victim, requests) })
+	begin := func(count int) {
+		sent := p.buildUp()
+		p.repeat(time.Second, func(*rand.Rand) { p.beginRequests(victim, count, sent) })
+	}
+	begin(requests)
 	for range connections {
-		p.repeat(time.Second, func(*rand.Rand) { p.beginRequests(victim, requests/connections) })
+		begin(requests / connections)
 	}
 	return "unfinished requests of 16 MB"
 }
 
-// idle opens a connection with the first bytes of some protocol, and says no more.
-func (p *Peer) idle(addr string, random *rand.Rand) {
+// idle opens a connection with the first bytes of some protocol, and says no more. It
+// holds a place in turns during the handshake, and calls opened afterwards, even if that failed.
+func (p *Peer) idle(addr string, turns chan struct{}, opened func(), random *rand.Rand) {
+	turns <- struct{}{}
 	conn, hangUp, err := p.dial(addr)
+	<-turns
+	opened()
 	if err != nil {
 		return
 	}
@@ -77,8 +93,10 @@ func (p *Peer) idle(addr string, random *rand.Rand) {
 }
 
 // beginRequests starts count gRPC requests of 16 MB on one connection. It sends all but the end of
-// each, as far as HTTP/2's flow control allows, and then keeps them open.
-func (p *Peer) beginRequests(addr string, count int) {
+// each, as far as HTTP/2's flow control allows, and then keeps them open. It calls sent once it has
+// sent all that it can.
+func (p *Peer) beginRequests(addr string, count int, sent func()) {
+	defer sent()
 	conn, hangUp, err := p.dial(addr)
 	if err != nil {
 		return
@@ -122,6 +140,7 @@ func (p *Peer) beginRequests(addr string, count int) {
 			}
 		}
 	}
+	sent()
 	<-closed
 }
 

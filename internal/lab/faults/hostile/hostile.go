@@ -24,8 +24,12 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// retryPause keeps a refused attack from spinning.
-const retryPause = 20 * time.Millisecond
+const (
+	// retryPause keeps a refused attack from spinning.
+	retryPause = 20 * time.Millisecond
+	// maxBuildUp bounds the wait for an attack to reach its full size.
+	maxBuildUp = time.Minute
+)
 
 // Attack is one way to misuse a certificate. Each draws its variation from the Peer's random
 // numbers.
@@ -79,6 +83,8 @@ type Peer struct {
 	random  *rand.Rand
 	ctx     context.Context
 	running sync.WaitGroup
+	// building counts the parts of the attack that are not yet in place.
+	building sync.WaitGroup
 
 	mu       sync.Mutex
 	breaches []error
@@ -94,18 +100,35 @@ type Outcome struct {
 	Breach error
 }
 
-// Start begins the attack, with the dialer's certificate. It returns a description of the variation
-// that was drawn, and a function that ends the attack and waits for its goroutines.
+// Start begins the attack, with the dialer's certificate, and waits until it has reached its full
+// size, which takes longer on a slow machine. It returns a description of the variation that was
+// drawn, and a function that ends the attack and waits for its goroutines.
 func (a Attack) Start(
 	ctx context.Context, target Target, dialer port.Dialer, random *rand.Rand,
 ) (variation string, stop func() Outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	p := &Peer{Target: target, dialer: dialer, random: random, ctx: ctx}
-	return a.start(p), func() Outcome {
+	variation = a.start(p)
+	building, built := context.WithTimeout(ctx, maxBuildUp)
+	go func() {
+		p.building.Wait()
+		built()
+	}()
+	<-building.Done()
+	return variation, func() Outcome {
 		cancel()
 		p.running.Wait()
 		return Outcome{p.acts, errors.Join(p.breaches...)}
 	}
+}
+
+// buildUp makes Attack.Start wait until done has been called, or the attack has ended. Calls after
+// the first do nothing.
+func (p *Peer) buildUp() (done func()) {
+	p.building.Add(1)
+	done = sync.OnceFunc(p.building.Done)
+	context.AfterFunc(p.ctx, done)
+	return done
 }
 
 func (p *Peer) acted() {
