@@ -50,7 +50,7 @@ get the same message.
 | `TestRolledBackNodeIsGivenItsOldVoteByACopy` | An election gave the lead to the one node that could not send the copy. Inferred. | test | 12 of 12, forced | 0 of 12 |
 | Torture's run with clones, for liveness | It read 24 ranges in turn within one deadline of 5 s, and each read took 200 ms. Inferred. | test | 2 of 11, on one core | 0 of 12 |
 | `TestAWipedMemberThatListsOnlyItself…` | One request for a status took over 1 s. | test | 1 of 15 suites | 0 of 25 |
-| `TestOneGatewayStarvesAllOthers` and `TestOneRelayCannotUseUpTheTimestamps` | They assert a median wait under 100 ms, and got 143 and 441 ms on the starved machine. | test | 1 of 15 suites | **not mended** |
+| `TestOneGatewayStarvesAllOthers` and `TestOneRelayCannotUseUpTheTimestamps` | They assert a median wait under 100 ms, and got 143 and 441 ms on the starved machine. | test | 1 of 15 suites | [replaced later](judging-greed.md) |
 
 ## The stock client and the restarted relay
 
@@ -121,7 +121,6 @@ checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) 
 
 ## Still open
 
-- The two tests of greed above assert a speed, so they fail on a machine that is starved enough.
 - `TestRolledBackNodeIsGivenItsOldVoteByACopy` never reaches the safeguard in its name, because the
   coordinator exposes the old disk first. A scripted test in `store`
   [now does](regression-tests.md#what-was-mended).
@@ -141,6 +140,7 @@ checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) 
   in 4 of 8 runs, and the harness's own echo took up to 8 s. Two of five such runs under `-race` failed
   the check of the median wait, which was not diagnosed. `make test` runs that attack only against a
   mutant. On such cores the attack can also be too slow to reach the memory limit.
+  [judging-greed.md](judging-greed.md#idle-connections) has what was mended since, and what is left.
 - A storage node's inbox is bounded by its number of messages, and not by their bytes. One lying node
   that sent 20 lists of 30 MiB a second for 2 s stalled a peer's loop for 5.9 s, and the heap grew to
   1,358 MiB. That was so before these changes too.
