@@ -102,6 +102,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |
 | [request-limits](request-limits.md) | What one request may cost a storage node. |
+| [lanes](lanes.md) | Why one peer or gateway cannot fill a storage node's memory, or take its loop. |
 | [invented-timestamps](invented-timestamps.md) | Why a storage node refuses a timestamp that the oracle has not reached. |
 
 ## For operators

@@ -141,8 +141,5 @@ checked. [The documents](../docs/pd-compatibility.md#a-bug-in-the-stock-client) 
   the check of the median wait, which was not diagnosed. `make test` runs that attack only against a
   mutant. On such cores the attack can also be too slow to reach the memory limit.
   [judging-greed.md](judging-greed.md#idle-connections) has what was mended since, and what is left.
-- A storage node's inbox is bounded by its number of messages, and not by their bytes. One lying node
-  that sent 20 lists of 30 MiB a second for 2 s stalled a peer's loop for 5.9 s, and the heap grew to
-  1,358 MiB. That was so before these changes too.
 - A fleet that starts at the very moment when a cluster without relays elects its first leader can end
   up on one member, because no other serves yet. That was so before these changes too.

@@ -2,6 +2,7 @@ package port
 
 import (
 	"container/list"
+	"context"
 	"fmt"
 	"maps"
 	"net"
@@ -82,6 +83,8 @@ type accountedConn struct {
 	// charged.
 	heldBytes [memoryKinds]atomic.Int64
 	released  bool
+	// onRelease may be nil, and is also guarded by chargeMu.
+	onRelease context.CancelFunc
 }
 
 func newConnTable(id *trust.Identity) *connTable {

@@ -63,6 +63,21 @@ var overLimitLogs = rate.Sometimes{First: 10, Interval: time.Second}
 // connection it does nothing. Closing a connection gives back all that it holds.
 func Charge(conn net.Conn, bytes int) { accountedConnOf(conn).charge(requests, int64(bytes)) }
 
+// CancelOnClose calls cancel when a connection that a port accepted is closed. Its charges end
+// then, so whoever waits with memory in hand must stop waiting. It replaces any earlier function.
+func CancelOnClose(conn net.Conn, cancel context.CancelFunc) {
+	c := accountedConnOf(conn)
+	if c == nil {
+		return
+	}
+	c.chargeMu.Lock()
+	defer c.chargeMu.Unlock()
+	c.onRelease = cancel
+	if c.released {
+		cancel()
+	}
+}
+
 // ChargeCall is Charge for the connection of a gRPC call, and for answers that are not yet being
 // sent.
 func ChargeCall(ctx context.Context, requestBytes, answerBytes int) {
@@ -125,6 +140,9 @@ func (c *accountedConn) releaseAll() {
 		c.chargeLocked(k, -c.heldBytes[k].Load())
 	}
 	c.released = true
+	if c.onRelease != nil {
+		c.onRelease()
+	}
 }
 
 func (c *accountedConn) isReleased() bool {

@@ -3,6 +3,8 @@ package store
 import (
 	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A copy holds a range as it was at one index of its log, and the recipient needs every later entry
@@ -45,15 +47,34 @@ func (f *follower) followBacklog(r *replica, id, match uint64) {
 // hasRoomForBacklog is false only for the longest of the oversized logs, and only while they exceed
 // maxBacklogBytes together. So one range that no copy can keep up with does not spoil the others.
 func (n *node) hasRoomForBacklog(r *replica) bool {
-	total := 0
-	longest := 0
+	total, longest := n.oversizedLogs()
+	return total <= maxBacklogBytes || r.group.logBytes < longest
+}
+
+// limitAppend takes out of a message the entries that would lengthen an oversized log, while such
+// logs exceed maxBacklogBytes together. Only committed entries can be trimmed, so a false leader
+// that commits nothing could otherwise fill the memory. To an honest leader it looks like a loss.
+// Entries that replace others stay, since that is how it removes those of a false one.
+func (n *node) limitAppend(r *replica, m *raftpb.Message) {
+	if len(m.Entries) == 0 || r.group.logBytes <= maxLogBytes {
+		return
+	}
+	if total, _ := n.oversizedLogs(); total > maxBacklogBytes {
+		m.Entries = slices.DeleteFunc(m.Entries, func(entry *raftpb.Entry) bool {
+			return entry.GetIndex() > r.Last
+		})
+	}
+}
+
+// oversizedLogs measures, in bytes, the logs in memory that are beyond maxLogBytes.
+func (n *node) oversizedLogs() (total, longest int) {
 	for other := range n.groups.awake {
 		if size := other.group.logBytes; size > maxLogBytes {
 			total += size
 			longest = max(longest, size)
 		}
 	}
-	return total <= maxBacklogBytes || r.group.logBytes < longest
+	return total, longest
 }
 
 // loanTicks is how long a loan outlasts the last accepted heartbeat, of which there are two a

@@ -21,6 +21,9 @@ const (
 	// requestTicks is how long a node that shares no range with this one is asked to attest, after
 	// the last message or copy that needed it.
 	requestTicks = 5 * ticksPerSecond
+	// maxUnlistedRequests bounds those requests for nodes that the coordinator has not listed,
+	// since a peer can invent them. Any one request has the list fetched again.
+	maxUnlistedRequests = 1024
 )
 
 // diskState is what is known about the disk since its last unverified start.
@@ -157,9 +160,16 @@ func (n *node) abstainsForCopy(s rangedesc.Descriptor) bool {
 // returns true if there are any.
 func (n *node) requestAttestations(nodes []uint64) bool {
 	for _, node := range nodes {
+		isListed := n.mesh.Knows(node)
+		if !isListed && len(n.diskState.requestedUntil) >= maxUnlistedRequests {
+			continue
+		}
 		if _, asking := n.diskState.requestedUntil[node]; !asking {
 			slog.Debug("asking a node that a peer named to attest", "node", n.id, "of", node)
-			n.introduce(node)
+			// The mesh never forgets a node, and could not dial one that has no address.
+			if isListed {
+				n.introduce(node)
+			}
 		}
 		n.diskState.requestedUntil[node] = n.now + requestTicks
 	}

@@ -29,6 +29,13 @@ const (
 	entryOverheadBytes = 100
 	// minTrimEntries keeps a busy range from trimming at every tick.
 	minTrimEntries = 64
+
+	// maxAppendBytes bounds the entries of one message, unless a single entry is larger.
+	maxAppendBytes = 512 << 10
+	// maxOutboxBytes bounds the entries that one turn sends to one node. It is twice what the mesh
+	// queues, so more would be dropped in any case. Without it a follower could have megabytes
+	// encoded again for each rejection of 30 bytes.
+	maxOutboxBytes = 32 << 20
 )
 
 // group is what a replica has only while it is awake: its Raft state machine, and the work that
@@ -130,7 +137,7 @@ func (n *node) newGroup(r *replica, term, vote uint64) (*group, error) {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		MaxSizePerMsg:             512 << 10,
+		MaxSizePerMsg:             maxAppendBytes,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          4 << 20,
 		MaxUncommittedEntriesSize: maxLogBytes,
@@ -213,6 +220,10 @@ func (n *node) storeReady(r *replica, ready raft.Ready) {
 		}
 		last := ready.Entries[len(ready.Entries)-1].GetIndex()
 		n.disk.deleteEntries(r.id(), last, r.Last)
+		if first := ready.Entries[0].GetIndex(); first <= r.Last {
+			replaced, _ := g.log.Entries(first, r.Last+1, ^uint64(0))
+			g.logBytes -= sizeOf(replaced)
+		}
 		n.disk.fail(g.log.Append(ready.Entries))
 		r.Last = last
 		g.logBytes += sizeOf(ready.Entries)
@@ -263,6 +274,9 @@ func (n *node) sendRaft(r *replica, m *raftpb.Message) {
 	if to.GetId() != m.GetTo() {
 		return
 	}
+	if len(m.Entries) > 0 && n.outboxBytes[to.StoreId] >= maxOutboxBytes {
+		return // Raft sends them again, as it does after any loss.
+	}
 	out := r.message(kindRaft, to.Id)
 	if r.leads() {
 		out.Floor = r.group.floor
@@ -304,6 +318,7 @@ func (n *node) stepRaft(r *replica, from *metapb.Peer, m *raftpb.Message, floor 
 			r.noteAck(from.StoreId, n.peers.checkedAt)
 		}
 	}
+	n.limitAppend(r, m)
 	n.groups.ready[r] = true
 	err := n.catchPanic(func() error {
 		_ = g.raft.Step(m) // Raft refuses only a sender that has left the range.
@@ -394,8 +409,5 @@ func (n *node) trimLog(r *replica, least uint64) {
 	r.Base = through
 	r.BaseTerm = gone[len(gone)-1].GetTerm()
 	g.logBytes -= sizeOf(gone)
-	if r.Base == r.Last {
-		g.logBytes = 0 // Entries that were overwritten are still counted until here.
-	}
 	n.disk.saveProgress(r)
 }

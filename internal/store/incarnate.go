@@ -247,8 +247,14 @@ func (n *node) connect(isNew bool, stop func(why error)) {
 		Receive:  n.receive,
 		Stream:   n.receiveCopy,
 		HolderOf: n.coordinator.holderOf,
-		Sync: func(ctx context.Context) error {
-			return n.call(ctx, func() { n.disk.mustSync = true })
+		Sync: func(ctx context.Context, from uint64) error {
+			// Any handshake can ask for this, so it waits in the lane of its certificate.
+			post := func(event func()) error { return n.peerLane(ctx, from).post(ctx, 0, event) }
+			_, err := awaitVia(ctx, n, post, func(finish func(struct{})) {
+				n.disk.mustSync = true
+				finish(struct{}{})
+			})
+			return err
 		},
 		Attested: func(node uint64) {
 			_ = n.post(n.backgroundCtx, func() { n.noteAttestation(node) })

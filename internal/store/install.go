@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,7 +21,7 @@ import (
 const maxCopyRoutes = 256
 
 func decodeManifest(data []byte, node uint64) (m manifest, err error) {
-	if err := json.Unmarshal(data, &m); err != nil {
+	if err := decodePeerJSON(data, &m); err != nil {
 		return m, err
 	}
 	if err := m.Descriptor.Validate(); err != nil {
@@ -48,7 +47,11 @@ func (n *node) receiveCopy(ctx context.Context, from uint64, s *link.Stream) err
 	}
 	m.sender = from
 	id := m.Descriptor.Region.Id
-	bringsNewKeys, err := await(ctx, n, func(finish func(bool)) {
+	// The end of the connection ends only the wait for room. An event that has been posted must be
+	// waited for, because it may take a place among the copies that this function has to give back.
+	size := len(frame)
+	post := func(event func()) error { return n.peerLane(ctx, from).post(ctx, size, event) }
+	bringsNewKeys, err := awaitVia(n.backgroundCtx, n, post, func(finish func(bool)) {
 		r := n.replicas[id]
 		finish(r == nil || r.self.Id != m.RecipientID || !encloses(r.Region, m.Descriptor.Region))
 	})
@@ -59,7 +62,7 @@ func (n *node) receiveCopy(ctx context.Context, from uint64, s *link.Stream) err
 		return err
 	}
 	var staged *staging
-	verdict, err := await(ctx, n, func(finish func(string)) {
+	verdict, err := awaitVia(n.backgroundCtx, n, post, func(finish func(string)) {
 		m.sealings = n.sealings
 		verdict := n.judgeCopy(m)
 		if verdict == verdictSend && !n.copies.mayReceive(id) {
@@ -73,13 +76,15 @@ func (n *node) receiveCopy(ctx context.Context, from uint64, s *link.Stream) err
 		finish(verdict)
 	})
 	if err == nil && verdict == verdictSend {
-		defer func() { _ = n.post(ctx, func() { delete(n.copies.receiving, id) }) }()
+		defer func() { _ = n.post(n.backgroundCtx, func() { delete(n.copies.receiving, id) }) }()
 		err = n.receiveChunks(ctx, s, m.Descriptor, staged)
 		if err != nil {
 			staged.discard()
 			return err
 		}
-		verdict, err = await(ctx, n, func(finish func(string)) { finish(n.install(m, staged)) })
+		verdict, err = await(n.backgroundCtx, n, func(finish func(string)) {
+			finish(n.install(m, staged))
+		})
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -65,6 +66,15 @@ const (
 	kindNotLeading
 )
 
+const (
+	// maxBodyBytes bounds the body of every kind of message but kindRaft, and a copy's manifest. It
+	// is room for a list of 200,000 ranges with IDs below 2^21, and of 52,000 with any IDs.
+	maxBodyBytes = 1 << 20
+	// maxJSONValues bounds the values in a peer's JSON. The largest honest one has two descriptors,
+	// and each of their replicas takes three values.
+	maxJSONValues = 16 * maxListed
+)
+
 // message is addressed to a replica of a range, and From and To are replica IDs. Kinds that are
 // between nodes leave those fields zero.
 type message struct {
@@ -114,6 +124,9 @@ func decodeMessage(data []byte) (m message, err error) {
 		}
 		peers[i].Role = metapb.PeerRole(role)
 		m.Peers[i] = &peers[i]
+	}
+	if m.Kind != kindRaft && len(data) > maxBodyBytes {
+		return m, errors.New("a message is longer than any node sends")
 	}
 	m.Body = data
 	return m, nil
@@ -169,6 +182,15 @@ func encodeJSON(value any) []byte {
 		panic(err) // Only this package's own plain types come here.
 	}
 	return data
+}
+
+// decodePeerJSON refuses long lists before it decodes them, since an element of three bytes can
+// take a hundred in memory. Keys are in base64, so only a further value brings a comma.
+func decodePeerJSON(data []byte, value any) error {
+	if len(data) > maxBodyBytes || bytes.Count(data, []byte(",")) >= maxJSONValues {
+		return errors.New("a record is longer than any node sends")
+	}
+	return json.Unmarshal(data, value)
 }
 
 // appendNumbers encodes a row of unsigned varints. It takes pointers, so that one list of fields

@@ -106,6 +106,60 @@ func TestEachSafeguardAgainstAnOldVoteIsMissedWhenRemoved(t *testing.T) {
 	}
 }
 
+func TestEachBoundOnASenderIsMissedWhenRemoved(t *testing.T) {
+	const (
+		store = "./internal/store"
+		link  = "./internal/store/link"
+	)
+	for _, m := range []struct{ failure, pkg, test, file, old, replacement string }{
+		{"a lane has no bound", store, "TestPeersCannotFillAStalledNode", "lane.go",
+			"NewWeighted(laneBytes)", "NewWeighted(1 << 40)"},
+		{"each node of a certificate has a lane", store, "TestPeersCannotFillAStalledNode",
+			"lane.go", `caller.Name != ""`, "false"},
+		{"the lanes have no bound together", store, "TestPeersCannotFillAStalledNode", "node.go",
+			"NewWeighted(allLanesBytes)", "NewWeighted(1 << 40)"},
+		{"decoded entries are free", store, "TestEntriesCountAtTheirDecodedSize", "receive.go",
+			"(entries+len(m.Peers))*", "(0*entries+len(m.Peers))*"},
+		{"abandoned writes are free", store, "TestAbandonedWrites", "ranges.go",
+			"route.Size()+bytes", "route.Size()"},
+		{"a lane keeps the loop", store, "TestSlowSenderGetsOneSlice", "lane.go",
+			">= laneSlice {", "< 0 {"},
+		{"entries are not counted", store, "TestMessagesThatNoNodeSends", "receive.go",
+			"entries > maxEntries ||", ""},
+		{"a list has any length", store, "TestMessagesThatNoNodeSends", "message.go",
+			"m.Kind != kindRaft && len(data) > maxBodyBytes", "false"},
+		{"JSON has any number of values", store, "TestMessagesThatNoNodeSends", "message.go",
+			">= maxJSONValues {", "< 0 {"},
+		{"a false list is answered in full", store, "TestAnswersToAPeerAreShort", "serving.go",
+			"len(notLed) < maxNotLedBytes", "true"},
+		{"a padded route is repeated", store, "TestAnswersToAPeerAreShort", "successors.go",
+			"len(m.Body) > maxRouteBytes ||", ""},
+		{"replies pile up", store, "TestQuorumCheckKeepsEachReplicaOnce", "read.go",
+			"p != nil && !q.counts(p)", "p != nil"},
+		{"each rejection is sent the log", store, "TestRejectionsDoNotFillTheOutbox", "group.go",
+			">= maxOutboxBytes {", "< 0 {"},
+		{"an uncommitted log grows", store, "TestFalseLeaderCannotGrowALog", "group.go",
+			"n.limitAppend(r, m)", ""},
+		{"replaced entries keep their room", store, "TestFalseLeaderCannotGrowALog", "group.go",
+			"g.logBytes -= sizeOf(replaced)", "_ = replaced"},
+		{"invented nodes are remembered", store, "TestInventedNodes", "diskstate.go",
+			">= maxUnlistedRequests {", "< 0 {"},
+		{"a claimed length is allocated", link, "TestClaimedLength", "link/conn.go",
+			"size > smallFrameBytes", "false"},
+		{"a frame that waits is free", link, "TestFramesThatWait", "link/conn.go",
+			"	return body, nil", "port.Charge(s.conn, -int(size)); s.chargedBytes = 0\n" +
+				"return body, nil"},
+		{"each node of a certificate has a full queue", link, "TestQueuesOfOneCertificate",
+			"link/backlog.go", "p.backlog.bytes > maxBacklogBytes", "false"},
+	} {
+		t.Run(m.failure, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: "internal/store/" + m.file, Old: m.old, New: m.replacement}
+			mutant.Caught(t, m.pkg, "^"+m.test, edit)
+		})
+	}
+}
+
 // TestSimulatorCatchesMutants has the safeguards whose loss the simulator soon notices.
 func TestEachRarelyNeededSafeguardIsMissedWhenRemoved(t *testing.T) {
 	const (

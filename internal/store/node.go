@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -24,7 +26,7 @@ const (
 	ticksPerSecond tick = tick(time.Second / tickInterval)
 
 	// maxInbox bounds both the events that wait for the loop and those of one turn. Beyond it,
-	// senders wait.
+	// senders wait. All that one peer or gateway has sent is a single event here (lane.go).
 	maxInbox = 4096
 	// diskProbeTicks is how often even an idle node makes a synced write, so that a hung or slow
 	// disk is noticed.
@@ -48,6 +50,7 @@ type node struct {
 	meter           *meter
 	bans            *banCheck
 	inbox           chan func()
+	lanes           lanes
 	stopped         chan struct{}
 	// background is the goroutines that the loop has started. They end with backgroundCtx.
 	background    sync.WaitGroup
@@ -63,6 +66,8 @@ type node struct {
 	// outbox and afterCommitActions wait until the turn's batch has been committed.
 	outbox             []envelope
 	afterCommitActions []func()
+	// outboxBytes is the size of the bodies in outbox, by the node that they are for.
+	outboxBytes map[uint64]int
 
 	disk *disk
 	// marker is the rollback marker: the last stamp, kept in the machine's memory.
@@ -114,9 +119,11 @@ func newNode(config Config, c *coordinator, who identity, d *disk) *node {
 		coordinator:  c,
 		meter:        newMeter(),
 		inbox:        make(chan func(), maxInbox),
+		lanes:        lanes{room: semaphore.NewWeighted(allLanesBytes)},
 		stopped:      make(chan struct{}),
 		peersMayLie:  config.Identity != nil,
 		lastID:       rand.Uint64() >> 1,
+		outboxBytes:  map[uint64]int{},
 		disk:         d,
 		diskState:    newDiskState(),
 		replicaSet:   newReplicaSet(),
@@ -159,7 +166,8 @@ func (n *node) load(justLaidOut bool) error {
 	return n.disk.err
 }
 
-// post queues an event for the loop, and does not wait for it to run.
+// post queues an event for the loop, and does not wait for it to run. It is for the node's own
+// events. Those of peers and gateways go through a lane.
 func (n *node) post(ctx context.Context, event func()) error {
 	select {
 	case n.inbox <- event:
@@ -183,10 +191,17 @@ func (n *node) call(ctx context.Context, event func()) error {
 
 // await posts an event, and waits for a result. The event, or a later one to which it passes
 // finish, supplies that result. It is delivered once that turn has been committed.
-func await[T any](ctx context.Context, n *node, event func(finish func(T))) (result T, err error) {
+func await[T any](ctx context.Context, n *node, event func(finish func(T))) (T, error) {
+	return awaitVia(ctx, n, func(event func()) error { return n.post(ctx, event) }, event)
+}
+
+// awaitVia is await with another way to post the event.
+func awaitVia[T any](
+	ctx context.Context, n *node, post func(event func()) error, event func(finish func(T)),
+) (result T, err error) {
 	done := make(chan T, 1)
 	finish := func(result T) { n.afterCommit(func() { done <- result }) }
-	if err := n.post(ctx, func() { event(finish) }); err != nil {
+	if err := post(func() { event(finish) }); err != nil {
 		return result, err
 	}
 	select {
@@ -205,7 +220,10 @@ func (n *node) afterCommit(action func()) {
 
 // send queues a message, which leaves once the turn's batch is committed. So no vote or
 // acknowledgement is sent before it is on the disk.
-func (n *node) send(to uint64, m message) { n.outbox = append(n.outbox, envelope{to, m}) }
+func (n *node) send(to uint64, m message) {
+	n.outbox = append(n.outbox, envelope{to, m})
+	n.outboxBytes[to] += len(m.Body)
+}
 
 func (n *node) nextID() uint64 {
 	n.lastID++
@@ -258,6 +276,7 @@ func (n *node) endTurn() error {
 		action()
 	}
 	clear(n.outbox)
+	clear(n.outboxBytes)
 	clear(n.afterCommitActions)
 	n.outbox = n.outbox[:0]
 	n.afterCommitActions = n.afterCommitActions[:0]

@@ -62,7 +62,7 @@ func (s *ranges) Read(
 
 func (n *node) readSnapshot(ctx context.Context, route kvapi.Route) readResult {
 	done := make(chan readResult, 1)
-	if err := n.post(ctx, func() {
+	if err := n.clientLane(ctx).post(ctx, route.Size(), func() {
 		if r, err := n.replicaFor(route); err != nil {
 			done <- readResult{err: err}
 		} else {
@@ -91,7 +91,7 @@ func (s *ranges) Propose(
 		began := n.Machine.Now()
 		var check pendingCheck
 		var region *metapb.Region
-		result := n.withReplica(ctx, route, func(r *replica, finish func(outcome)) {
+		result := n.withReplica(ctx, route, len(command), func(r *replica, finish func(outcome)) {
 			check = n.beginBanCheck(r)
 			write := proposal{Version: route.RegionEpoch.GetVersion(), Write: command}
 			n.propose(r, write, func(result outcome) {
@@ -112,6 +112,9 @@ func (s *ranges) Propose(
 	return written, err
 }
 
+// pieceBytes estimates the memory of one piece of a split, apart from its key.
+const pieceBytes = 128
+
 // Split implements kvapi.Ranges.
 func (s *ranges) Split(
 	ctx context.Context, route kvapi.Route, bounds [][]byte,
@@ -125,7 +128,11 @@ func (s *ranges) Split(
 		if err != nil {
 			return err
 		}
-		result := n.withReplica(ctx, route, func(r *replica, finish func(outcome)) {
+		size := 0
+		for _, piece := range change.Pieces {
+			size += len(piece.Start) + pieceBytes
+		}
+		result := n.withReplica(ctx, route, size, func(r *replica, finish func(outcome)) {
 			n.beginStep(r, &step{change: change, fence: n.fence, finish: finish})
 		})
 		pieces = result.regions
@@ -159,10 +166,14 @@ func (s *ranges) stats(ctx context.Context) (stats *pdpb.StoreStats, err error) 
 }
 
 // withReplica has the loop act on the replica that a route names, and waits for the outcome.
+// bytes is the memory that act holds.
 func (n *node) withReplica(
-	ctx context.Context, route kvapi.Route, act func(r *replica, finish func(outcome)),
+	ctx context.Context, route kvapi.Route, bytes int, act func(r *replica, finish func(outcome)),
 ) outcome {
-	result, err := await(ctx, n, func(finish func(outcome)) {
+	post := func(event func()) error {
+		return n.clientLane(ctx).post(ctx, route.Size()+bytes, event)
+	}
+	result, err := awaitVia(ctx, n, post, func(finish func(outcome)) {
 		if r, err := n.replicaFor(route); err != nil {
 			finish(outcome{err: err})
 		} else {
@@ -176,7 +187,7 @@ func (n *node) withReplica(
 }
 
 func (n *node) regionOf(ctx context.Context, route kvapi.Route) (*metapb.Region, error) {
-	result := n.withReplica(ctx, route, func(r *replica, finish func(outcome)) {
+	result := n.withReplica(ctx, route, 0, func(r *replica, finish func(outcome)) {
 		finish(outcome{regions: []*metapb.Region{r.Region}})
 	})
 	if result.err != nil {

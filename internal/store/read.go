@@ -38,6 +38,13 @@ func (n *node) newQuorumCheck(r *replica) quorumCheck {
 
 func (q *quorumCheck) counts(p *metapb.Peer) bool { return slices.Contains(q.agreed, p.Id) }
 
+// agree counts a reply. The list holds only r's replicas, and each once, whatever a peer sends.
+func (q *quorumCheck) agree(r *replica, id uint64) {
+	if p := r.Peer(id); p != nil && !q.counts(p) {
+		q.agreed = append(q.agreed, id)
+	}
+}
+
 // sendQuorumCheck asks the replicas that have yet to reply. It does not wait for the turn's batch
 // to be committed, since the request promises nothing.
 func (n *node) sendQuorumCheck(r *replica, q *quorumCheck) {
@@ -139,12 +146,12 @@ func (n *node) noteQuorumReply(r *replica, from *metapb.Peer, m message) {
 	}
 	for _, q := range n.reads.waiting[r] {
 		if q.id == m.Index {
-			q.agreed = append(q.agreed, m.From)
+			q.agree(r, m.From)
 		}
 	}
 	n.noteRecheck(r, m)
 	if g := r.group; g != nil && g.step != nil && g.step.id == m.Index {
-		g.step.agreed = append(g.step.agreed, m.From)
+		g.step.agree(r, m.From)
 		n.groups.ready[r] = true
 	}
 }

@@ -1,21 +1,37 @@
 package store
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"log/slog"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
-// receive decodes a message from another node, outside the loop, and hands it over.
-func (n *node) receive(from uint64, data []byte) error {
+const (
+	// decodedItemBytes estimates the memory of a decoded entry or replica, which can be sent in two
+	// or three bytes.
+	decodedItemBytes = 160
+	// maxEntries is the most that fit into a leader's message, since an entry's term and index take
+	// at least 4 bytes.
+	maxEntries = maxAppendBytes / 4
+
+	// These are the fields of raftpb.Message that hold other messages.
+	entriesField   = 7
+	snapshotField  = 9
+	responsesField = 14
+)
+
+// receive decodes a message from another node, outside the loop, and hands it over. It waits while
+// the sender's lane is full.
+func (n *node) receive(ctx context.Context, from uint64, data []byte) error {
 	m, err := decodeMessage(data)
-	var inner *raftpb.Message
+	entries := 0
 	if err == nil && m.Kind == kindRaft {
-		inner, err = decodeRaft(m)
+		entries, err = countEntries(m.Body)
 	}
 	if err != nil {
 		return err
@@ -30,9 +46,40 @@ func (n *node) receive(from uint64, data []byte) error {
 		n.bans.noteProbed(from, m.Index)
 		return nil
 	}
-	return n.post(n.backgroundCtx, func() {
-		n.deliver(&metapb.Peer{Id: m.From, StoreId: from}, m, inner)
-	})
+	lane := n.peerLane(ctx, from)
+	reserved, err := lane.reserve(ctx, len(data)+(entries+len(m.Peers))*decodedItemBytes)
+	if err != nil {
+		return err
+	}
+	var inner *raftpb.Message
+	if m.Kind == kindRaft {
+		inner, err = decodeRaft(m)
+		m.Body = nil // Decoding has copied it.
+	}
+	if err != nil {
+		lane.release(reserved)
+		return err
+	}
+	lane.push(reserved, func() { n.deliver(&metapb.Peer{Id: m.From, StoreId: from}, m, inner) })
+	return nil
+}
+
+// countEntries finds out what a Raft message will take once it is decoded, without decoding it.
+func countEntries(body []byte) (entries int, err error) {
+	for len(body) > 0 {
+		field, _, size := protowire.ConsumeField(body)
+		if size < 0 {
+			return 0, protowire.ParseError(size)
+		}
+		if field == entriesField {
+			entries++
+		}
+		if entries > maxEntries || field == snapshotField || field == responsesField {
+			return 0, errors.New("a Raft message holds more than any node sends")
+		}
+		body = body[size:]
+	}
+	return entries, nil
 }
 
 func decodeRaft(m message) (*raftpb.Message, error) {
@@ -137,7 +184,7 @@ func (n *node) handle(r *replica, from *metapb.Peer, m message, inner *raftpb.Me
 		n.noteQuorumReply(r, from, m)
 	case kindOffer:
 		var o offer
-		if json.Unmarshal(m.Body, &o) == nil {
+		if decodePeerJSON(m.Body, &o) == nil {
 			n.takeOffer(r, o)
 		}
 	case kindFrozen:

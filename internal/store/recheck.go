@@ -57,7 +57,7 @@ func (n *node) noteRecheck(r *replica, m message) {
 	if r.recheck == nil || r.recheck.id != m.Index || r.recheck.passed {
 		return
 	}
-	r.recheck.agreed = append(r.recheck.agreed, m.From)
+	r.recheck.agree(r, m.From)
 	if r.Majority(r.recheck.counts) {
 		r.recheck.passed = true
 		n.reports.add(r)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 	"time"
@@ -83,7 +84,9 @@ func (n *node) announceFollowing() {
 	lists := make(map[uint64][]byte, len(n.peers.shared))
 	for id, r := range n.replicas {
 		leader := r.leaderNode()
-		if leader != 0 && leader != n.id && !n.mustAbstain(r) {
+		// Maps are visited in random order, so a range that does not fit is in a later list.
+		fits := len(lists[leader]) <= maxBodyBytes-2*binary.MaxVarintLen64
+		if leader != 0 && leader != n.id && fits && !n.mustAbstain(r) {
 			lists[leader] = appendNumbers(lists[leader], &id, &r.Term)
 		}
 	}

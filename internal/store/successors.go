@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/json"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -22,6 +21,10 @@ import (
 // claim keys that have no route, as after a restore, and confirm that route with two of its nodes.
 
 const minSuccessorHolders = 2
+
+// maxRouteBytes bounds a route that is confirmed, because the reply repeats it. Two bounds of the
+// greatest length take 25 KiB.
+const maxRouteBytes = 64 << 10
 
 // destroyIfSucceeded destroys r if enough nodes have confirmed every one of its successors, of
 // which there is at least one. Otherwise it asks them.
@@ -72,7 +75,7 @@ func (n *node) countParties(nodes []uint64) (parties int) {
 // answerHolds confirms a route if a replica here has applied just those bounds and that version.
 func (n *node) answerHolds(from uint64, m message) {
 	var route metapb.Region
-	if json.Unmarshal(m.Body, &route) != nil {
+	if len(m.Body) > maxRouteBytes || decodePeerJSON(m.Body, &route) != nil {
 		return
 	}
 	r := n.replicas[route.Id]
@@ -88,7 +91,7 @@ func (n *node) answerHolds(from uint64, m message) {
 func (r *replica) noteHolder(from uint64, encoded []byte) {
 	holders, asked := r.successorHolders[string(encoded)]
 	var route metapb.Region
-	if !asked || slices.Contains(holders, from) || json.Unmarshal(encoded, &route) != nil {
+	if !asked || slices.Contains(holders, from) || decodePeerJSON(encoded, &route) != nil {
 		return
 	}
 	if hasNode(route.Peers, from) {

@@ -24,7 +24,11 @@ const (
 	version       = 2
 	maxFrameBytes = 32 << 20 // Twice the largest request that a client can send.
 	maxHelloBytes = 2 << 10
-	dialTimeout   = 2 * time.Second
+	// A frame above smallFrameBytes gets its buffer only once its length divided by startDivisor
+	// has arrived. So a length that is claimed and never sent costs little.
+	smallFrameBytes = 64 << 10
+	startDivisor    = 32
+	dialTimeout     = 2 * time.Second
 	// helloTimeout is long, because hanging up on a node that is merely busy looks to it like a
 	// crash.
 	helloTimeout = 10 * time.Second
@@ -79,27 +83,42 @@ type Stream struct {
 	remote incarnation.Incarnation
 	// remoteAddr is where the other end said that it listens, if it was the one that dialled.
 	remoteAddr string
+	// chargedBytes is the size of the last frame, which counts against the connection's limit.
+	chargedBytes int
 }
 
 func appendFrame(to, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(to, uint32(len(body))), body...)
 }
 
-// readFrame reads one frame. Until the frame is complete, its memory counts against conn's limit.
-func readFrame(in io.Reader, conn net.Conn, limit uint32) ([]byte, error) {
+// readFrame reads one frame. Its memory counts against the connection's limit until the next one is
+// asked for, and so also while its receiver waits to hand it on.
+func (s *Stream) readFrame(limit uint32) ([]byte, error) {
+	port.Charge(s.conn, -s.chargedBytes)
+	s.chargedBytes = 0
 	var head [4]byte
-	if _, err := io.ReadFull(in, head[:]); err != nil {
+	if _, err := io.ReadFull(s.in, head[:]); err != nil {
 		return nil, err
 	}
 	size := binary.BigEndian.Uint32(head[:])
 	if size > limit {
 		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
 	}
-	port.Charge(conn, int(size))
-	defer port.Charge(conn, -int(size))
+	s.chargedBytes = int(size)
+	port.Charge(s.conn, s.chargedBytes)
+	var start []byte
+	if size > smallFrameBytes {
+		start = make([]byte, size/startDivisor)
+	}
+	if _, err := io.ReadFull(s.in, start); err != nil {
+		return nil, err
+	}
 	body := make([]byte, size)
-	_, err := io.ReadFull(in, body)
-	return body, err
+	copy(body, start)
+	if _, err := io.ReadFull(s.in, body[len(start):]); err != nil {
+		return nil, err
+	}
+	return body, nil
 }
 
 // Send writes one frame.
@@ -135,7 +154,7 @@ func (s *Stream) receiveFrame() (kind byte, body []byte, err error) {
 
 func (s *Stream) receive(limit uint32, timeout time.Duration) ([]byte, error) {
 	_ = s.conn.SetReadDeadline(time.Now().Add(timeout))
-	body, err := readFrame(s.in, s.conn, limit)
+	body, err := s.readFrame(limit)
 	if err == nil && !s.hears() {
 		err = errCutOff
 	}
@@ -308,6 +327,7 @@ func (m *Mesh) answerHello(ctx context.Context, conn net.Conn) (*Stream, hello, 
 	}
 	m.mu.Lock()
 	s.peer = m.peer(h.From)
+	m.shareBacklog(s.peer, trust.CallerOf(conn).Name)
 	m.mu.Unlock()
 	if m.isBanned(s.peer) {
 		return nil, h, errBanned // Any answer would attest its disk.

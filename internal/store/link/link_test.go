@@ -26,9 +26,9 @@ func newMesh(ctx context.Context) *Mesh {
 	history.Ends = map[uint64]uint64{numbered(1).Run: 9}
 	return New(ctx, Config{
 		Dialer: port.Dialer{Machine: machine.Real()}, Cluster: 7, Node: 1, History: history,
-		Receive: func(uint64, []byte) error { return nil },
+		Receive: func(context.Context, uint64, []byte) error { return nil },
 		Stream:  func(context.Context, uint64, *Stream) error { return nil },
-		Sync:    func(context.Context) error { return nil },
+		Sync:    func(context.Context, uint64) error { return nil },
 	})
 }
 
@@ -94,7 +94,7 @@ func TestMessageOfAnEarlierRunIsDropped(t *testing.T) {
 
 func TestPeerIsNotWelcomedUntilItsFenceIsOnTheDisk(t *testing.T) {
 	m := newMesh(t.Context())
-	m.Sync = func(context.Context) error { return errors.New("the disk has failed") }
+	m.Sync = func(context.Context, uint64) error { return errors.New("the disk has failed") }
 	greeting, _ := json.Marshal(hello{
 		Version: version, Cluster: 7, From: 3, To: 1, StartStamp: secret.Sign(numbered(1), 0),
 	})

@@ -23,6 +23,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
@@ -61,15 +62,17 @@ type Config struct {
 	// Grace is added to the time that other nodes have to be heard from, after this one starts.
 	Grace time.Duration
 
-	// Receive takes a message. While it blocks, nothing more is read from that node.
-	Receive func(from uint64, message []byte) error
+	// Receive takes a message. While it blocks, nothing more is read from that node. Here and in
+	// Stream and Sync, ctx ends if this side closes the connection, and trust.CallerFrom finds the
+	// other node's certificate in it.
+	Receive func(ctx context.Context, from uint64, message []byte) error
 	// Stream serves a stream that another node opened, which is closed when it returns.
 	Stream func(ctx context.Context, from uint64, s *Stream) error
 	// HolderOf names the certificate that may speak for a node, or is "" if any may. It is asked
 	// only under TLS.
 	HolderOf func(ctx context.Context, node uint64) (string, error)
 	// Sync returns once all that Unsaved has to hand out is on the disk.
-	Sync func(ctx context.Context) error
+	Sync func(ctx context.Context, from uint64) error
 	// Attested is called once for each node that has fenced this one's earlier incarnations, and
 	// remembers no write that the disk lacks.
 	Attested func(node uint64)
@@ -101,6 +104,8 @@ type Mesh struct {
 	barrier incarnation.Stamp
 	// unsaved is the records that have changed since they were last handed out to be stored.
 	unsaved map[uint64]incarnation.PeerRecord
+	// backlogs is by the name of a certificate.
+	backlogs map[string]*backlog
 }
 
 type peer struct {
@@ -125,6 +130,11 @@ type peer struct {
 	// told is the highest count of writes that this process has put on a connection to the peer.
 	told  uint64
 	queue []byte
+	// writingBytes have left the queue, and are being written. backlogBytes is what the two
+	// together have added to backlog.
+	writingBytes int
+	backlogBytes int
+	backlog      *backlog
 	// hangUp ends the connection that the queue is emptied into, or the attempt to make one.
 	// sendingTo is the incarnation at its other end, once that is known.
 	hangUp    context.CancelFunc
@@ -152,6 +162,7 @@ func New(ctx context.Context, config Config) *Mesh {
 		graceEnds: config.Dialer.Machine.Now() + config.Grace,
 		refusals:  rate.Sometimes{Interval: time.Minute},
 		peers:     map[uint64]*peer{}, unsaved: map[uint64]incarnation.PeerRecord{},
+		backlogs: map[string]*backlog{},
 	}
 }
 
@@ -160,6 +171,7 @@ func (m *Mesh) peer(node uint64) *peer {
 	if p == nil {
 		p = &peer{id: node, wake: make(chan struct{}, 1), record: m.Records[node]}
 		p.heardAt = max(m.Dialer.Machine.Now(), m.graceEnds)
+		p.backlog = new(backlog)
 		p.secret = m.History.Secret.For(node)
 		m.peers[node] = p
 	}
@@ -306,11 +318,12 @@ func (m *Mesh) SendWithPing(to uint64, message []byte) {
 
 // addFrame returns false if the frame was dropped.
 func (m *Mesh) addFrame(p *peer, kind byte, message []byte) bool {
-	if p.banned || len(p.queue) > maxQueuedBytes || m.ctx.Err() != nil {
+	if p.banned || !p.hasRoom() || m.ctx.Err() != nil {
 		return false
 	}
 	p.queue = binary.BigEndian.AppendUint32(p.queue, uint32(frameHeadBytes+len(message)))
 	p.queue = append(m.appendHead(p.queue, p, kind), message...)
+	p.countBacklog()
 	return true
 }
 
@@ -357,6 +370,8 @@ func (m *Mesh) send(ctx context.Context, p *peer) {
 	defer m.mu.Unlock()
 	p.sending = false
 	p.queue = nil
+	p.writingBytes = 0
+	p.countBacklog()
 	p.hangUp()
 	p.hangUp = nil
 	p.sendingTo = incarnation.Incarnation{}
@@ -376,6 +391,8 @@ func (m *Mesh) pump(ctx context.Context, p *peer, s *Stream) error {
 		m.mu.Lock()
 		frames = frames[:0]
 		frames, p.queue = p.queue, frames
+		p.writingBytes = len(frames)
+		p.countBacklog()
 		p.told = m.stamp.Writes
 		p.sendingTo = s.remote
 		fenced := s.remote != p.record.StartStamp.Incarnation
@@ -390,6 +407,10 @@ func (m *Mesh) pump(ctx context.Context, p *peer, s *Stream) error {
 		}
 		if cap(frames) > keptQueueBytes {
 			frames = nil
+			m.mu.Lock()
+			p.writingBytes = 0
+			p.countBacklog()
+			m.mu.Unlock()
 		}
 		select {
 		case <-p.wake:
@@ -419,14 +440,15 @@ func (m *Mesh) Wait() {
 }
 
 func (m *Mesh) serve(conn net.Conn) {
-	ctx, cancel := context.WithCancel(m.ctx)
+	ctx, cancel := context.WithCancel(trust.WithCaller(m.ctx, trust.CallerOf(conn)))
 	defer cancel()
+	port.CancelOnClose(conn, cancel)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	s, h, err := m.answerHello(ctx, conn)
 	if err == nil && h.Purpose == forStream {
 		err = m.Stream(ctx, h.From, s)
 	} else if err == nil && h.Purpose == forMessages {
-		err = m.listen(s)
+		err = m.listen(ctx, s)
 	}
 	if err != nil {
 		slog.Debug("link ended", "node", m.Node, "from", h.From, "why", err)
@@ -468,7 +490,7 @@ func (m *Mesh) syncFence(ctx context.Context, p *peer, admitted fence) error {
 	if synced {
 		return nil
 	}
-	if err := m.Sync(ctx); err != nil {
+	if err := m.Sync(ctx, p.id); err != nil {
 		return err
 	}
 	m.mu.Lock()
@@ -478,7 +500,7 @@ func (m *Mesh) syncFence(ctx context.Context, p *peer, admitted fence) error {
 }
 
 // listen delivers a peer's messages until its connection ends.
-func (m *Mesh) listen(s *Stream) error {
+func (m *Mesh) listen(ctx context.Context, s *Stream) error {
 	m.mu.Lock()
 	p := s.peer
 	if s.remote != p.record.StartStamp.Incarnation {
@@ -498,7 +520,7 @@ func (m *Mesh) listen(s *Stream) error {
 			continue
 		}
 		if err == nil && kind == frameMessage {
-			err = m.Receive(p.id, message)
+			err = m.Receive(ctx, p.id, message)
 		}
 		if err != nil {
 			m.mu.Lock()

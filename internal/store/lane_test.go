@@ -1,0 +1,411 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// Most of these tests stall a node by running inside its loop.
+
+// impatient returns the context of a sender that gives up where it would have to wait.
+func impatient(role trust.Role, name string) context.Context {
+	caller := trust.Caller{Role: role, Name: name}
+	ctx, cancel := context.WithCancel(trust.WithCaller(context.Background(), caller))
+	cancel()
+	return ctx
+}
+
+// raftMessage addresses inner to r, from the replica on another node.
+func raftMessage(r *replica, from, term uint64, inner *raftpb.Message) message {
+	inner.From = new(r.PeerOn(from).Id)
+	inner.To = new(r.self.Id)
+	inner.Term = &term
+	m := message{Kind: kindRaft, Range: r.id(), From: *inner.From, To: *inner.To}
+	m.ConfVer = r.Region.RegionEpoch.ConfVer
+	m.Body, _ = proto.Marshal(inner)
+	return m
+}
+
+// strayAppend is a well-formed message for a range that no node has.
+func strayAppend(entries, entryBytes int) []byte {
+	inner := &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1)),
+	}
+	for i := range entries {
+		entry := &raftpb.Entry{Index: new(uint64(i + 1)), Data: make([]byte, entryBytes)}
+		inner.Entries = append(inner.Entries, entry)
+	}
+	body, _ := proto.Marshal(inner)
+	return message{Kind: kindRaft, Range: 1 << 40, From: 1, To: 2, Body: body}.encode()
+}
+
+func TestPeersCannotFillAStalledNode(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	frame := message{Kind: kindNotLeading, Body: bytes.Repeat([]byte{0xff}, 1<<20)}.encode()
+	var victim *node
+	c.hosts[1].inspect(func(n *node) {
+		victim = n
+		// Each message comes from another of the certificate's nodes.
+		flood := func(name string) (takenBytes int) {
+			for node := range uint64(64) {
+				if n.receive(impatient(trust.Store, name), 1000+node, frame) == nil {
+					takenBytes += len(frame)
+				}
+			}
+			return takenBytes
+		}
+		total := flood("thief")
+		if total > laneBytes {
+			t.Errorf("one certificate has %d MiB waiting", total>>20)
+		}
+		honest := flood("honest")
+		if honest < laneBytes/2 {
+			t.Errorf("it has left another certificate only %d MiB", honest>>20)
+		}
+		total += honest
+		for i := range 64 {
+			total += flood(fmt.Sprint("node", i))
+		}
+		if total > allLanesBytes {
+			t.Errorf("all certificates together have %d MiB waiting", total>>20)
+		}
+	})
+	// The room comes back, even for a message that is larger than a lane.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	ctx = trust.WithCaller(ctx, trust.Caller{Role: trust.Store, Name: "thief"})
+	c.must(victim.receive(ctx, 1000, strayAppend(1, laneBytes+1)))
+	c.write(testKey(0), "", "a")
+}
+
+func TestEntriesCountAtTheirDecodedSize(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	const entries = 20_000
+	frame := strayAppend(entries, 0)
+	c.hosts[1].inspect(func(n *node) {
+		taken := 0
+		for taken < 20 && n.receive(impatient(trust.Store, "thief"), 1000, frame) == nil {
+			taken++
+		}
+		if taken == 0 || taken*entries*decodedItemBytes > laneBytes {
+			t.Errorf("%d messages of %d entries are waiting", taken, entries)
+		}
+	})
+}
+
+// The port stops counting a call's memory when the call ends, but its event stays.
+func TestAbandonedWritesCannotFillAStalledNode(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	h := c.hosts[1]
+	const commandBytes = 1 << 20
+	h.inspect(func(*node) {
+		abandon := func(gateway string, writes int) (heldBytes int) {
+			var commands []weak.Pointer[byte]
+			for range writes {
+				command := make([]byte, commandBytes)
+				commands = append(commands, weak.Make(&command[0]))
+				ctx := impatient(trust.Gateway, gateway)
+				_, _ = h.running.Load().ranges.Propose(ctx, new(kvrpcpb.Context), command)
+			}
+			runtime.GC()
+			for _, command := range commands {
+				if command.Value() != nil {
+					heldBytes += commandBytes
+				}
+			}
+			return heldBytes
+		}
+		if held := abandon("thief", 100); held > laneBytes {
+			t.Errorf("one gateway has left %d MiB behind", held>>20)
+		}
+		if abandon("honest", 1) == 0 {
+			t.Error("another gateway's write was not taken")
+		}
+	})
+}
+
+func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	var order []string
+	const slowEvents = 5
+	c.hosts[1].inspect(func(n *node) {
+		post := func(name string, event func()) {
+			ctx := impatient(trust.Store, name)
+			if err := n.peerLane(ctx, 1000).post(ctx, 0, event); err != nil {
+				t.Error(err)
+			}
+		}
+		for i := range slowEvents {
+			post("thief", func() {
+				time.Sleep(laneSlice)
+				order = append(order, fmt.Sprint(i))
+			})
+		}
+		post("honest", func() {
+			n.afterCommit(func() { order = append(order, "answered") })
+		})
+	})
+	c.await("every event has run", func() (done bool) {
+		c.hosts[1].inspect(func(*node) { done = len(order) > slowEvents })
+		return done
+	})
+	if want := []string{"0", "answered", "1", "2", "3", "4"}; !slices.Equal(order, want) {
+		t.Errorf("the order was %v, want %v", order, want)
+	}
+}
+
+func TestWaitForRoomEndsWhenTheNodeStops(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	var full *lane
+	c.hosts[1].inspect(func(n *node) { full = n.laneOf(sender{node: 1000}) })
+	_, err := full.reserve(t.Context(), laneBytes)
+	c.must(err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	ended := make(chan error)
+	go func() { ended <- full.post(ctx, 0, func() {}) }()
+	c.hosts[1].stop()
+	if err := <-ended; !errors.Is(err, errStopped) {
+		t.Errorf("the wait ended with %v", err)
+	}
+}
+
+// The command is the largest that a client may send, and all three are in flight together.
+func TestLargestWritesGetThrough(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	value := make([]byte, 8<<20-1024)
+	failed := make(chan error, 3)
+	for i := range 3 {
+		c.lead(testKey(i), 1)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	for i := range 3 {
+		go func() {
+			for ctx.Err() == nil {
+				r := c.routeTo(testKey(i))
+				put := &kvrpcpb.RawPutRequest{
+					Context: r.via(r.leader), Key: testKey(i), Value: value,
+				}
+				answer, err := c.hostOf(r.leader).kv.RawPut(ctx, put)
+				if err == nil && answer.RegionError == nil && answer.Error == "" {
+					break
+				}
+			}
+			failed <- ctx.Err()
+		}()
+	}
+	c.must(errors.Join(<-failed, <-failed, <-failed))
+}
+
+func TestMessagesThatNoNodeSendsAreNotDecoded(t *testing.T) {
+	var longest []byte
+	for id := uint64(1 << 63); id < 1<<63+50_000; id++ {
+		longest = appendNumbers(longest, &id, &id)
+	}
+	list := func(body []byte) error {
+		_, err := decodeMessage(message{Kind: kindFollowing, Body: body}.encode())
+		return err
+	}
+	raft := func(m *raftpb.Message) error {
+		body, _ := proto.Marshal(m)
+		_, err := countEntries(body)
+		return err
+	}
+	entries := func(count int) error {
+		return raft(&raftpb.Message{Entries: slices.Repeat([]*raftpb.Entry{{}}, count)})
+	}
+	manifestOf := func(replicas uint64, bound string) error {
+		region := &metapb.Region{Id: 1, RegionEpoch: &metapb.RegionEpoch{ConfVer: 1, Version: 1}}
+		region.StartKey = []byte(bound)
+		region.EndKey = []byte(bound + "z")
+		for id := uint64(1); id <= replicas; id++ {
+			peer := &metapb.Peer{Id: id, StoreId: id, Role: metapb.PeerRole_IncomingVoter}
+			region.Peers = append(region.Peers, peer)
+		}
+		merge := &rangedesc.Merge{Source: region}
+		_, err := decodeManifest(encodeJSON(manifest{
+			Descriptor: rangedesc.Descriptor{Region: region, Merge: merge},
+			Index:      99, Term: 99, SenderTerm: 99, RecipientID: 1,
+		}), 1)
+		return err
+	}
+	for name, err := range map[string]error{
+		"a list of 50,000 ranges":      list(longest),
+		"an append of empty entries":   entries(maxAppendBytes / 4),
+		"the manifest of a wide merge": manifestOf(maxListed, strings.Repeat("k", 10<<10)),
+	} {
+		if err != nil {
+			t.Errorf("%s is refused: %v", name, err)
+		}
+	}
+	for name, err := range map[string]error{
+		"a list of 2 MiB":              list(make([]byte, 2<<20)),
+		"too many entries":             entries(maxAppendBytes/4 + 1),
+		"nested messages":              raft(&raftpb.Message{Responses: []*raftpb.Message{{}}}),
+		"a snapshot":                   raft(&raftpb.Message{Snapshot: new(raftpb.Snapshot)}),
+		"a manifest of 2,000 replicas": manifestOf(2000, "k"),
+		"a manifest of 2 MiB":          manifestOf(3, strings.Repeat("k", 1<<19)),
+	} {
+		if err == nil {
+			t.Errorf("%s is taken", name)
+		}
+	}
+}
+
+func TestAnswersToAPeerAreShort(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.hosts[1].inspect(func(n *node) {
+		answerBytes := func(m message) (size int) {
+			before := len(n.outbox)
+			n.deliver(&metapb.Peer{StoreId: 1}, m, nil)
+			for _, e := range n.outbox[before:] {
+				size += len(e.message.Body)
+			}
+			return size
+		}
+		size := answerBytes(message{Kind: kindFollowing, Body: make([]byte, maxBodyBytes)})
+		if size == 0 || size > maxNotLedBytes {
+			t.Errorf("a false list was answered with %d bytes", size)
+		}
+		route := encodeJSON(n.replicaAt(testKey(0)).Region)
+		if answerBytes(message{Kind: kindHoldsRequest, Body: route}) == 0 {
+			t.Error("a true route was not confirmed")
+		}
+		padded := append(route, bytes.Repeat([]byte(" "), maxRouteBytes)...)
+		if size := answerBytes(message{Kind: kindHoldsRequest, Body: padded}); size > 0 {
+			t.Errorf("a padded route was answered with %d bytes", size)
+		}
+	})
+}
+
+func TestQuorumCheckKeepsEachReplicaOnce(t *testing.T) {
+	r := &replica{Descriptor: sampleShape}
+	var q quorumCheck
+	for id := range uint64(1000) {
+		q.agree(r, 3)
+		q.agree(r, 100+id)
+	}
+	if !slices.Equal(q.agreed, []uint64{3}) {
+		t.Errorf("it holds %d replies", len(q.agreed))
+	}
+}
+
+// asLeader runs once, in the loop of a node that leads the first range.
+func (c *cluster) asLeader(act func(n *node, r *replica)) {
+	c.await("a node leads", func() (done bool) {
+		c.hostOf(c.routeTo(testKey(0)).leader).inspect(func(n *node) {
+			r := n.replicaAt(testKey(0))
+			n.advance(r)
+			done = r.leads() && n.wake(r) != nil
+			if done {
+				act(n, r)
+			}
+		})
+		return done
+	})
+}
+
+func TestRejectionsDoNotFillTheOutbox(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.asLeader(func(n *node, r *replica) {
+		liar := n.id%3 + 1
+		reply := func(inner *raftpb.Message) {
+			inner.Type = raftpb.MsgAppResp.Enum()
+			n.deliver(r.PeerOn(liar), raftMessage(r, liar, r.Term, inner), inner)
+		}
+		matched := r.Last
+		reply(&raftpb.Message{Index: &matched})
+		n.propose(r, proposal{Write: make([]byte, 1<<20)}, nil) // Its version is stale.
+		reply(&raftpb.Message{Index: new(matched + 1), Reject: new(true), RejectHint: &matched})
+		for range 100 {
+			reply(&raftpb.Message{Index: &matched, Reject: new(true), RejectHint: &matched})
+		}
+		n.advance(r)
+		size := 0
+		for _, e := range n.outbox {
+			if e.to == liar {
+				size += len(e.message.Body)
+			}
+		}
+		if size < 1<<20 || size > maxOutboxBytes+2<<20 {
+			t.Errorf("%d MiB wait to be sent to one follower", size>>20)
+		}
+	})
+	c.write(testKey(0), "", "a")
+}
+
+func TestFalseLeaderCannotGrowALogWithoutBound(t *testing.T) {
+	c := newCluster(t, 3, 2)
+	c.awaitQuiescence()
+	c.hosts[1].inspect(func(n *node) {
+		r := n.replicaAt(testKey(0))
+		committed := r.Last
+		// The other range stands for those that the same thief has filled before.
+		filled := n.wake(n.replicaAt(testKey(1)))
+		filled.logBytes += maxBacklogBytes
+		defer func() { filled.logBytes -= maxBacklogBytes }()
+		send := func(term, after uint64, size int) {
+			entry := &raftpb.Entry{Term: &term, Index: new(after + 1)}
+			entry.Data = proposal{Write: make([]byte, size)}.encode()
+			n.disk.fail(n.commit())
+			inner := &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), Index: &after, LogTerm: new(n.entryAt(r, after).term),
+				Entries: []*raftpb.Entry{entry},
+			}
+			n.deliver(r.PeerOn(1), raftMessage(r, 1, term, inner), inner)
+			n.advance(r)
+		}
+		term := r.Term + 9
+		for range 8 {
+			send(term, r.Last, maxLogBytes/4)
+		}
+		if taken := r.Last - committed; taken != 4 {
+			t.Errorf("it took %d entries, of which 4 fill an ordinary log", taken)
+		}
+		send(term+1, committed, 1)
+		send(term+1, committed+1, 1)
+		if r.Last != committed+2 {
+			t.Errorf("a later leader's log ends at %d, and this one at %d", committed+2, r.Last)
+		}
+	})
+}
+
+func TestInventedNodesAreNotAskedWithoutBound(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.await("the nodes are listed", func() (listed bool) {
+		c.hosts[1].inspect(func(n *node) { listed = n.mesh.Knows(3) })
+		return listed
+	})
+	c.hosts[1].inspect(func(n *node) {
+		defer clear(n.diskState.requestedUntil)
+		for node := range uint64(4 * maxUnlistedRequests) {
+			if !n.requestAttestations([]uint64{1000 + node}) {
+				t.Errorf("it does not wait for node %d", 1000+node)
+			}
+		}
+		if asked := len(n.diskState.requestedUntil); asked > maxUnlistedRequests {
+			t.Errorf("it asks %d nodes that do not exist", asked)
+		}
+		n.requestAttestations([]uint64{3})
+		if n.diskState.requestedUntil[3] == 0 {
+			t.Error("they have crowded out a true node")
+		}
+	})
+}
