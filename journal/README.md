@@ -76,6 +76,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 |---|---|
 | [freshness-gate](freshness-gate.md) | Which ranges a new leader may act on. |
 | [budgets](budgets.md) | Why each copy reserves its rate. Partly replaced. |
+| [copy-grants](copy-grants.md) | How the budgets hold for copies that the planner cannot reach, or has inherited. |
 | [throttle](throttle.md) | Why copies are slowed only on evidence, and how repair compares with PD's. |
 | [repair-that-finishes](repair-that-finishes.md) | How repair copes with busy ranges, and with nodes that are cut off or slow. |
 | [replacing-a-dead-voter](replacing-a-dead-voter.md) | Why a dead voter is replaced by joint consensus. |

@@ -8,6 +8,7 @@ simulated repair takes 1.12 times the least that they allow.
 
 > **Partly replaced.** The reservations remain. The throttle that is described here has been
 > replaced by [one that needs evidence](throttle.md), and the default budgets have been raised.
+> What a new leader assumes has been replaced by [grants, and lists of copies](copy-grants.md).
 
 The targets are to repair a node's 560 GB in five minutes, and a rack's data in an hour. PD's
 protocol has no acknowledgement of a command, so the end of a copy shows only in the range's next

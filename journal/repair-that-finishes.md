@@ -29,7 +29,8 @@ arrival.
 - **A busy range's copy borrows idle budget,** up to eight times its write rate
   (`planner/supervise.go`). Since [the new throttle](throttle.md), the copies of a repair borrow
   too.
-- **Borrowed budget is returned when the coordinator's leader changes.** A new leader counts each
+- **Borrowed budget is returned when the coordinator's leader changes**
+  ([since replaced](copy-grants.md)). A new leader counts each
   copy that it inherits as one lane, so a faster one would break the budgets after a failover. The
   planner's [handoff](takeover.md) to its successor could carry the rates, but that is only advice,
   and may be lost. So the sender returns to the copy's first rate when its session ends or its fence

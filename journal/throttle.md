@@ -153,7 +153,8 @@ it.
 
 A copy gives borrowed budget back when its sender learns of a new leader, or a second after its last
 accepted heartbeat. A sender that is cut off at the moment of a failover can therefore exceed its
-share for up to that second.
+share for up to that second. That has since been replaced: a sender
+[lists its real rate](copy-grants.md) to the new leader.
 
 A rack of 71.5 GB, with 1 MB real in each range, took 96.8 and 101.3 s while the leader was killed
 every 30 s, and 99.5 and 103.5 s on the neighbouring cluster without that.

@@ -213,7 +213,6 @@ func (n *node) applyChange(r *replica, c rangedesc.Change) (result outcome, _ er
 			// The learner counts as behind from the very first report, or the planner would promote
 			// it at once.
 			r.behind = append(r.behind, c.Peer.Id)
-			n.setCopyRate(r, c.Peer.Id, c.CopyBytesPerS)
 		}
 	case rangedesc.Remove:
 		if f := r.group.followers[c.Peer.Id]; f != nil {

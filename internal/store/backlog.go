@@ -76,26 +76,3 @@ func (n *node) oversizedLogs() (total, longest int) {
 	}
 	return total, longest
 }
-
-// loanTicks is how long a loan outlasts the last accepted heartbeat, of which there are two a
-// second. A loan is idle budget that the coordinator has added to the rate of a running copy.
-const loanTicks = ticksPerSecond
-
-// tickLoans ends the loans of a node that may be cut off from a new coordinator.
-func (n *node) tickLoans() {
-	if n.connectivity.cutFor(n.now) == loanTicks {
-		n.revokeLoans()
-	}
-}
-
-// revokeLoans returns every copy to the rate at which it began. A new coordinator knows only that
-// rate, and would otherwise exceed the budget.
-func (n *node) revokeLoans() {
-	for r := range n.groups.awake {
-		for _, f := range r.group.followers {
-			if r.CopyBytesPerS > 0 && f.copyBytesPerS > r.CopyBytesPerS {
-				f.setCopyRate(r.CopyBytesPerS)
-			}
-		}
-	}
-}

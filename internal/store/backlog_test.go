@@ -56,17 +56,6 @@ func TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce(t *testing.T) {
 	})
 }
 
-func TestLentRateEndsWithItsCoordinator(t *testing.T) {
-	c := newCluster(t, 4, 1)
-	key := testKey(0)
-	at := c.beginSlowCopy(key, c.hosts[3])
-	c.insist(key, at(2000), func(route) bool { return c.copyingRate(key) == 2000 })
-	c.hostOf(c.routeTo(key).leader).inspect(func(n *node) {
-		n.raiseFence(leadership.Fence{Generation: 1, Term: 2})
-	})
-	c.await("the copy is back at its first rate", func() bool { return c.copyingRate(key) == 1000 })
-}
-
 // The recipient has told its new coordinator that it receives nothing, so all its budget may have
 // been given to other copies.
 func TestCopyThatADeposedCoordinatorGrantedIsRefused(t *testing.T) {

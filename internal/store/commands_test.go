@@ -239,7 +239,7 @@ func TestRangeRefusesACopyThatItHasOutgrown(t *testing.T) {
 		leader := n.replicas[r.Region.Id]
 		for _, reserved := range []uint64{leader.Declared - 1, leader.Declared} {
 			order := c.stamp(r, add)
-			pdext.LimitCopyBytes(order, reserved)
+			pdext.LimitCopy(order, reserved, 0)
 			n.obey(order, stepOf(order))
 			begun := leader.group != nil && leader.group.step != nil
 			if begun != (reserved == leader.Declared) {

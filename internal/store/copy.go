@@ -42,9 +42,6 @@ const (
 	// instalmentsPerS is about how many frames a second carry a charge that is too large for one.
 	instalmentsPerS = 10
 	copyRetryTicks  = ticksPerSecond / 2
-	// grantTicks is how long a new leader waits for the coordinator to give a learner's copy a
-	// rate, before it goes on at the rate in the descriptor.
-	grantTicks = 30 * ticksPerSecond
 	// A copy to a voter has no rate from the coordinator. It gets the node's rate divided by
 	// catchUpShare.
 	catchUpShare = 4
@@ -59,6 +56,8 @@ type manifest struct {
 	RecipientID uint64
 	// GrantedUnder is the coordinator whose budgets a learner's copy is charged to, if any.
 	GrantedUnder leadership.Fence `json:",omitzero"`
+	// Bytes is the size that the range had last reported.
+	Bytes uint64 `json:",omitempty"`
 	// sender is the node that the copy came from, as the link knows it.
 	sender uint64
 	// sealings is the recipient's node.sealings when the copy began.
@@ -77,9 +76,9 @@ type copyBudget struct {
 	// inLimiter and outLimiter are token buckets for all copies together, in declared bytes. They
 	// are safe to use outside the loop.
 	inLimiter, outLimiter *rate.Limiter
-	// receiving has the IDs of the ranges that are on their way in, and sending counts those on
-	// their way out. Neither exceeds maxCopies.
-	receiving map[uint64]bool
+	// receiving has the ranges that are on their way in, by ID, and sending counts those on their
+	// way out. Neither exceeds maxCopies.
+	receiving map[uint64]*manifest
 	sending   int
 }
 
@@ -87,7 +86,7 @@ func newCopyBudget(bytesPerS uint64) copyBudget {
 	return copyBudget{
 		inLimiter:  newLimiter(bytesPerS),
 		outLimiter: newLimiter(bytesPerS),
-		receiving:  map[uint64]bool{},
+		receiving:  map[uint64]*manifest{},
 	}
 }
 
@@ -95,13 +94,14 @@ func (b *copyBudget) maySend() bool { return b.sending < maxCopies }
 
 // mayReceive allows one copy of a range at a time, since its table file is named after the range.
 func (b *copyBudget) mayReceive(id uint64) bool {
-	return !b.receiving[id] && len(b.receiving) < maxCopies
+	return b.receiving[id] == nil && len(b.receiving) < maxCopies
 }
 
 type outgoingCopy struct {
 	limiter *rate.Limiter
 	cancel  context.CancelFunc
 	beganAt tick
+	bytes   uint64
 }
 
 func newLimiter(bytesPerS uint64) *rate.Limiter {
@@ -132,38 +132,12 @@ func (f *follower) cancelCopy() {
 	}
 }
 
-// setCopyRate changes the rate of a learner's copy, now or when it begins.
-func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
-	if r.group == nil || bytesPerS == 0 {
-		return
-	}
-	f := n.follower(r, learner)
-	f.grantedUnder = n.fence
-	f.setCopyRate(bytesPerS)
-}
-
-func (f *follower) setCopyRate(bytesPerS uint64) {
-	f.copyBytesPerS = bytesPerS
-	if f.copying != nil {
-		f.copying.limiter.SetLimit(rate.Limit(bytesPerS))
-	}
-}
-
-// isStaleGrant says whether a copy's rate came from a coordinator that has been replaced. Such a
-// copy must not begin: this node has told the successor how many copies it has, and the successor
-// may have given the rest of the budget away.
-func (n *node) isStaleGrant(grantedUnder leadership.Fence) bool {
-	return grantedUnder != (leadership.Fence{}) && grantedUnder.Before(n.fence)
-}
-
-func (n *node) copyRate(r *replica, to *metapb.Peer, f *follower) uint64 {
+func (n *node) copyRate(to *metapb.Peer, f *follower) uint64 {
 	switch {
 	case rangedesc.Votes(to):
 		return max(n.CopyBytesPerS/catchUpShare, 1)
 	case f.copyBytesPerS > 0:
 		return f.copyBytesPerS
-	case r.CopyBytesPerS > 0:
-		return r.CopyBytesPerS
 	}
 	return n.CopyBytesPerS
 }
@@ -185,10 +159,7 @@ func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
 	if f.copying != nil || n.now < f.copyAt || !n.copies.maySend() {
 		return
 	}
-	// The coordinator reserved the rate at one sending node. So a new leader, or a range that has
-	// just been split off, waits for a rate of its own.
-	if !rangedesc.Votes(to) && r.CopyBytesPerS > 0 && f.copyBytesPerS == 0 &&
-		n.now-f.since < grantTicks {
+	if n.lacksGrant(r, to, f) {
 		return
 	}
 	if rangedesc.Votes(to) {
@@ -198,7 +169,8 @@ func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
 		return
 	}
 	ctx, cancel := context.WithCancel(n.backgroundCtx)
-	job := &outgoingCopy{newCopyLimiter(n.copyRate(r, to, f)), cancel, n.now}
+	bytes := r.Declared + r.reportedStoredBytes.Load()
+	job := &outgoingCopy{newCopyLimiter(n.copyRate(to, f)), cancel, n.now, bytes}
 	f.copying = job
 	f.needsAfter = r.Applied
 	n.copies.sending++
@@ -209,6 +181,7 @@ func (n *node) beginCopy(r *replica, to *metapb.Peer, f *follower) {
 			Index:       r.Applied,
 			SenderTerm:  r.Term,
 			RecipientID: to.Id,
+			Bytes:       bytes,
 		}
 		m.GrantedUnder = f.grantedUnder
 		if r.group == nil {
@@ -235,6 +208,7 @@ func (n *node) endCopy(r *replica, f *follower, m manifest, err error) {
 		f.needsAfter = 0
 		slog.Debug("copy failed", "node", n.id, "range", r.id(), "to", m.RecipientID, "why", err)
 	} else if r.group != nil && r.leads() && r.Term == m.SenderTerm {
+		f.grantLapsesAt = 0 // A grant is for one copy.
 		n.stepLocally(r, m.RecipientID, raftpb.MsgAppResp, &raftpb.Message{Index: &m.Index})
 		// The copy's rate stays reserved until the follower is reported as caught up, so that is
 		// done now and not at the next tick.

@@ -148,7 +148,7 @@ func FuzzCommandAndOffer(f *testing.F) {
 		}
 		if command.Unmarshal(data) == nil && stepOf(&command) != nil {
 			pdext.FenceOf(command.Header)
-			pdext.Outgrown(&command, 1)
+			pdext.ExceedsCopyLimits(&command, 1, 1)
 			checkChange(t, stepOf(&command).change)
 		}
 	})

@@ -70,7 +70,7 @@ func (n *node) receiveCopy(ctx context.Context, from uint64, s *link.Stream) err
 		} else if verdict == verdictSend && n.isStaleGrant(m.GrantedUnder) {
 			verdict = "the copy was granted by a coordinator that has been replaced"
 		} else if verdict == verdictSend {
-			n.copies.receiving[id] = true
+			n.copies.receiving[id] = &m
 			staged = n.disk.stage(id, n.vacant(m.Descriptor))
 		}
 		finish(verdict)

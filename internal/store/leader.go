@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -39,14 +40,14 @@ type follower struct {
 	copyBytesPerS uint64
 	// grantedUnder is the fence of the coordinator that gave that rate, and is zero under PD.
 	grantedUnder leadership.Fence
-	// since is when this leader began to track the follower.
-	since tick
+	// grantLapsesAt is on the machine's clock, since ticks stop while the process is paused.
+	grantLapsesAt time.Duration
 }
 
 func (n *node) follower(r *replica, id uint64) *follower {
 	f := r.group.followers[id]
 	if f == nil {
-		f = &follower{heardAt: n.now, since: n.now}
+		f = &follower{heardAt: n.now}
 		r.group.followers[id] = f
 	}
 	return f
@@ -85,7 +86,7 @@ func (n *node) tickLeader(r *replica) {
 			behind = append(behind, id)
 		}
 		f.followBacklog(r, id, p.Match)
-		if !n.alive(peer) {
+		if !n.alive(peer) || n.lacksGrant(r, peer, f) {
 			f.cancelCopy()
 		} else if f.missing || (p.Next <= r.Base && n.now-f.heardAt < lagTicks) {
 			// A leader copies even before it serves, since this may be the follower without which

@@ -325,7 +325,6 @@ func (n *node) tick() {
 		n.driveMerge(target)
 	}
 	n.tickCutOff()
-	n.tickLoans()
 	n.reportForCutOffPeers()
 	n.tickReads()
 	n.tickReports()

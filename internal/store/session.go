@@ -81,7 +81,6 @@ func (n *node) keepInTouch(ctx context.Context, ranges *ranges) error {
 			if err := n.post(ctx, func() { n.raiseFence(c.fence) }); err != nil {
 				return err
 			}
-			defer func() { _ = n.post(n.backgroundCtx, n.revokeLoans) }()
 			tasks, ctx := errgroup.WithContext(ctx)
 			s := &session{leaderConn: c, node: n, heartbeatNow: make(chan struct{}, 1)}
 			s.reviewNow = make(chan struct{}, 1)
@@ -263,6 +262,7 @@ func (n *node) stats() *pdpb.StoreStats {
 		HighestID:           n.highestID,
 		DetectsDownReplicas: true,
 	})
+	pdext.AddInheritedCopies(stats, n.inheritedCopies())
 	return stats
 }
 

@@ -43,7 +43,6 @@ func (n *node) raiseFence(fence leadership.Fence) {
 		n.fence = fence
 		n.disk.mustSync = true
 		n.disk.setNumbers(key(keyFence), &fence.Generation, &fence.Term)
-		n.revokeLoans()
 		n.reports.wakeSender()
 	}
 }
@@ -131,6 +130,10 @@ func (n *node) tryStep(r *replica) {
 		n.makeOffer(r, s)
 	default:
 		g.step = nil
+		if s.change.Kind == rangedesc.AddLearner {
+			// The grant is for this leader, and not for whichever one applies the change.
+			n.setCopyRate(r, s.change.Peer.Id, s.change.CopyBytesPerS)
+		}
 		n.proposeChange(r, s.change, s.finish)
 	}
 }

@@ -25,7 +25,7 @@ func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
 			ChangeType: eraftpb.ConfChangeType_AddLearnerNode,
 		}
 		pdext.SetCopyRate(out, uint64(c.BytesPerS))
-		pdext.LimitCopyBytes(out, uint64(c.MaxBytes))
+		pdext.LimitCopy(out, uint64(c.MaxBytes), c.Term)
 	case planner.Promote:
 		peer.Role = metapb.PeerRole_Voter
 		out.ChangePeer = &pdpb.ChangePeer{Peer: peer, ChangeType: eraftpb.ConfChangeType_AddNode}

@@ -195,6 +195,7 @@ func statsOf(s *pdpb.StoreStats, extras pdext.Node) rangemap.NodeStats {
 		CopyBytesPerS:       signed(extras.CopyBytesPerS),
 		CopiesIn:            int(s.GetReceivingSnapCount()),
 		CopiesOut:           int(s.GetSendingSnapCount()),
+		Inherited:           pdext.InheritedCopiesOf(s),
 		DetectsDownReplicas: extras.DetectsDownReplicas,
 	}
 }

@@ -151,16 +151,20 @@ func SetCopyRate(command *pdpb.RegionHeartbeatResponse, bytesPerS uint64) {
 	command.XXX_unrecognized = field(copyRateField, bytesPerS)
 }
 
-// LimitCopyBytes must follow SetCopyRate. It gives the size that the coordinator has reserved for
-// the copy. A range that has grown beyond that refuses the command, and reports its new size.
-func LimitCopyBytes(command *pdpb.RegionHeartbeatResponse, bytes uint64) {
-	command.XXX_unrecognized = append(command.XXX_unrecognized, field(copyBytesField, bytes)...)
+// LimitCopy must follow SetCopyRate. It gives the size that the coordinator has reserved for the
+// copy, and the range's Raft term in which it did. A range that has grown beyond that size, or is
+// in another term, refuses the command and reports.
+func LimitCopy(command *pdpb.RegionHeartbeatResponse, bytes, term uint64) {
+	limits := field(copyBytesField, bytes, term)
+	command.XXX_unrecognized = append(command.XXX_unrecognized, limits...)
 }
 
-// Outgrown says whether a range of this size exceeds the limit that LimitCopyBytes has set.
-func Outgrown(command *pdpb.RegionHeartbeatResponse, bytes uint64) bool {
-	var limit uint64
-	return read(command.XXX_unrecognized, copyBytesField, &limit) && bytes > limit
+// ExceedsCopyLimits says whether a range of this size and term must refuse a command, because of
+// what LimitCopy has set.
+func ExceedsCopyLimits(command *pdpb.RegionHeartbeatResponse, bytes, term uint64) bool {
+	var maxBytes, onlyTerm uint64
+	isLimited := read(command.XXX_unrecognized, copyBytesField, &maxBytes, &onlyTerm)
+	return isLimited && (bytes > maxBytes || (onlyTerm != 0 && term != onlyTerm))
 }
 
 // CopyRateOf returns a command's copy rate, or 0 if only the node's own limit applies.

@@ -63,10 +63,11 @@ func extendedMessages() []any {
 	stats := new(pdpb.StoreStats)
 	SetStamp(heartbeat, incarnation.Stamp{})
 	SetNode(stats, Node{})
+	AddInheritedCopies(stats, []rangemap.Copy{{}})
 	SetServing(stats, Serving{}, 0)
 	var command, questions, differing, demand pdpb.RegionHeartbeatResponse
 	SetCopyRate(&command, 1)
-	LimitCopyBytes(&command, 1)
+	LimitCopy(&command, 1, 1)
 	SetCorroborationRequests(&questions, nil)
 	SetDiffering(&differing, rangemap.BucketSet{})
 	DemandChecks(&demand)

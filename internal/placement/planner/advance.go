@@ -23,10 +23,8 @@ const (
 	// learnerSettlesWithin is long enough for a transfer of leadership, and for the new leader's
 	// first two reports.
 	learnerSettlesWithin = 5 * time.Second
-	// abandonedCopyLifetime is the longest that a copy which was given up keeps its reservation.
-	// Without a limit, one that never ends would hold up other repairs for good. A copy of 256 MB
-	// that lasts longer moves less than 1 MB a second.
-	abandonedCopyLifetime = 5 * time.Minute
+	// admissionRetry is how often an adopted learner's copy asks whether it may have a grant.
+	admissionRetry = 100 * time.Millisecond
 )
 
 // advance sends a move's next step, if that is due and safe. It ends the move if it is done, or if
@@ -44,19 +42,14 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 			p.meter.finishedBytes += t.bytes
 		}
 		t.stalled = t.stalled && m.abandoned
-		t.endMove()
+		p.endMove(t)
 		return
 	}
 	if step.Kind != "" && p.commandable(r) && p.safe(r, step) {
 		p.send(m, step)
 	}
-	if p.now >= m.deadline && p.now < m.keepsReservationUntil && m.mayStillCopy(r) {
-		// The copy has been given up, but its learner could not be removed. Ending the move would
-		// release a reservation that is still in use.
-		m.deadline = p.now + maxResend
-	}
 	if p.now >= m.deadline {
-		t.endMove()
+		p.endMove(t)
 		p.backOffFrom(m.sent)
 		if m.Kind == Split && m.Reason.Cause == TooLarge {
 			p.pins.extend(r.ID, p.now).unsplittable = true
@@ -70,18 +63,9 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 	if m.lateAt > p.now {
 		m.wakeAt = min(m.wakeAt, m.lateAt)
 	}
-}
-
-// mayStillCopy says whether the copy that a move has reserved for may be running. The range's
-// report cannot settle that, because a range that loses its majority stops its copy and reports no
-// more. It would keep its reservation for ever, so the source's heartbeats must also show a copy.
-func (m *move) mayStillCopy(r *rangemap.Range) bool {
-	learner, _ := r.On(m.To)
-	if m.reservation == nil || !learner.Learner || !learner.Pending {
-		return false
+	if m.Reason.Cause == Adopted && m.sent.Kind == "" {
+		m.wakeAt = min(m.wakeAt, p.now+admissionRetry)
 	}
-	source := m.reservation.source
-	return source.ID == r.Leader && !source.gone() && source.Stats.CopiesOut > 0
 }
 
 // nextStep works out from a range's report what its move should do next. A step without a Kind
@@ -143,9 +127,13 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		return p.promoteStep(r, m, step), false
 	case !p.commandable(r), added && p.now < m.settlesAt:
 		return Step{}, false
+	case needsReservation && added && p.mayHideCopies(p.node(r.Leader)):
+		// The copy may be running, and is charged as part of all that its source is assumed to
+		// send. The source's first heartbeat will tell.
+		return Step{}, false
 	case needsReservation && m.reservation != nil && p.tooLarge(r):
-		// The copy has yet to begin, or must begin again. A successor assumes that no copy is much
-		// larger than SplitBytes (see assumeInherited), so the range must be split first.
+		// The copy has yet to begin, or must begin again, so nothing is lost if the range is split
+		// first. Its halves fit into the budgets beside other copies.
 		p.abandon(m, TooLarge)
 		return p.copyStep(r, m, step)
 	case needsReservation:
@@ -154,13 +142,14 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 			return p.copyStep(r, m, step)
 		}
 	}
-	// An adopted learner's copy may not be running, but waiting to be told a rate. Telling it one
-	// would then add a copy to the inherited ones, so wait until those are accounted for.
-	if added && m.reservation.uncertain() {
+	// The reservation for an existing learner was made without regard to inherited copies, so its
+	// copy begins only once there is room beside them.
+	if !m.reservation.granted() && m.reservation.overdrawn() {
 		return Step{}, false
 	}
 	step.BytesPerS = p.throttledBytesPerS(r, m)
 	step.MaxBytes = m.reservation.BytesInFlight
+	step.Term = r.Term
 	m.withheld = 1 - float64(step.BytesPerS)/float64(max(m.BytesPerS, 1))
 	return step, false
 }
@@ -251,14 +240,17 @@ func (p *Planner) send(m *move, step Step) {
 		if step.Kind != AddLearner {
 			m.deadline = p.now + stuckAfter
 		} else if m.added {
-			// The learner exists, so this step only sets the rate. No report shows whether that
-			// took effect, so it is repeated, slowly, for as long as the copy runs.
+			// The learner exists, so this step only sets the rate and renews the grant. It is
+			// repeated, slowly, for as long as the copy runs.
 			m.resendAfter = maxResend
 		}
 	case p.now < m.resendAt:
 		return
 	default:
 		m.resendAfter = min(2*m.resendAfter, maxResend)
+	}
+	if step.Kind == AddLearner {
+		m.reservation.noteGrant(step.Epoch, p.now)
 	}
 	m.sent = step
 	m.resendAt = p.now + m.resendAfter

@@ -31,11 +31,11 @@ type account struct {
 	limit, reserved Budget
 	// copies is the number of reservations.
 	copies int
-	// inherited is how many copies an earlier leader may have left running here, unknown to this
-	// one. It only falls, and is kept only for a node's accounts. See takeover.go.
+	// inherited is the number of copies that an earlier leader began, that a node has listed, and
+	// that have no reservation. assumed is what those use, together with all that nodes which have
+	// yet to be heard may be using. See takeover.go.
 	inherited int
-	// assumed is what such inherited copies are taken to use.
-	assumed Budget
+	assumed   Budget
 }
 
 func (a *account) freeBytesPerS() int64 {
@@ -55,8 +55,20 @@ func (a *account) hasFreeSlot() bool { return a.copies+a.inherited < copySlots }
 // target, their two racks and the cluster.
 type reservation struct {
 	Budget
-	source   *node
-	accounts [5]*account
+	grant
+	source, target *node
+	accounts       [5]*account
+}
+
+func (b *budgets) newReservation(source, target *node, of Budget) reservation {
+	return reservation{
+		Budget: of,
+		source: source,
+		target: target,
+		accounts: [...]*account{
+			&source.out, &target.in, &source.rack.out, &target.rack.in, &b.cluster,
+		},
+	}
 }
 
 // charge adds the reservation to its accounts if times is +1, and takes it out if times is -1.
@@ -68,11 +80,14 @@ func (r *reservation) charge(times int) {
 	}
 }
 
-// uncertain says whether one of the accounts also carries inherited copies. What that account has
-// free is then only an estimate.
-func (r *reservation) uncertain() bool {
-	carriesInherited := func(a *account) bool { return a.assumed != Budget{} }
-	return slices.ContainsFunc(r.accounts[:], carriesInherited)
+// overdrawn says whether one of the accounts has no room for both its reservations and the copies
+// that it has inherited.
+func (r *reservation) overdrawn() bool {
+	return slices.ContainsFunc(r.accounts[:], func(a *account) bool {
+		inFlight := a.reserved.BytesInFlight + a.assumed.BytesInFlight
+		isAlone := inFlight == r.BytesInFlight
+		return a.freeBytesPerS() < 0 || (inFlight > a.limit.BytesInFlight && !isAlone)
+	})
 }
 
 // budgets decides which copies may start, and at what rate. It has the cluster's account, and sets
@@ -89,24 +104,19 @@ func (b *budgets) offer(source, target *node, bytes int64) (reservation, bool) {
 	return b.makeOffer(source, target, bytes, false)
 }
 
-// makeOffer is offer, but also serves a copy that is running already. Such a copy needs no free
-// slot. It is not charged for the inherited copies either, because it may be one of them.
-func (b *budgets) makeOffer(source, target *node, bytes int64, running bool) (reservation, bool) {
-	if !running && (!source.out.hasFreeSlot() || !target.in.hasFreeSlot()) {
+// makeOffer is offer, but also serves a learner that has been added already. That may hold most of
+// its data, so it goes before all copies that have yet to begin: it needs no free slot, and may
+// overdraw the accounts by the inherited copies, whose end it then waits for.
+func (b *budgets) makeOffer(source, target *node, bytes int64, added bool) (reservation, bool) {
+	if !added && (!source.out.hasFreeSlot() || !target.in.hasFreeSlot()) {
 		return reservation{}, false
 	}
 	bytes = withHeadroom(bytes)
-	offer := reservation{
-		Budget: Budget{BytesPerS: b.slotBytesPerS(source, target), BytesInFlight: bytes},
-		source: source,
-		accounts: [...]*account{
-			&source.out, &target.in, &source.rack.out, &target.rack.in, &b.cluster,
-		},
-	}
+	offer := b.newReservation(source, target, Budget{b.slotBytesPerS(source, target), bytes})
 	free := offer.BytesPerS
 	for _, shared := range offer.accounts {
 		a := *shared
-		if running {
+		if added {
 			a.assumed = Budget{}
 		}
 		if !a.admits(bytes) {
@@ -158,51 +168,49 @@ func (b *budgets) intake(nodes []*node) (bytesPerS int64) {
 	return bytesPerS
 }
 
-// update sets the limit of every account from the settings, and what it assumes from the nodes'
-// counts of inherited copies.
+// update sets the limit of every account from the settings, and clears what it has inherited.
 func (b *budgets) update(nodes *nodeTable) {
 	s := b.settings
 	for _, r := range nodes.racks {
-		for _, a := range [...]*account{&r.out, &r.in} {
-			a.limit = s.Rack.asLimit()
-			a.assumed = Budget{}
-		}
+		r.out.reset(s.Rack.asLimit())
+		r.in.reset(s.Rack.asLimit())
 	}
-	b.cluster.limit = s.Cluster.asLimit()
-	b.cluster.assumed = Budget{}
+	b.cluster.reset(s.Cluster.asLimit())
 	for _, n := range nodes.all {
-		b.assumeInherited(n)
-		if !n.gone() {
-			n.out.limit = nodeBudget(s.Source, n)
-			n.in.limit = nodeBudget(s.Target, n)
-		}
+		n.out.reset(nodeBudget(s.Source, n))
+		n.in.reset(nodeBudget(s.Target, n))
 	}
 }
 
-// assumeInherited charges a node's inherited copies to the accounts that they cross. Each is taken
-// to use a whole slot, and to be as large as a range can get before it is split.
-func (b *budgets) assumeInherited(n *node) {
-	n.out.assumed = Budget{}
-	n.in.assumed = Budget{}
-	if n.out.inherited+n.in.inherited == 0 {
-		return
+func (a *account) reset(limit Budget) {
+	a.limit = limit
+	a.inherited = 0
+	a.assumed = Budget{}
+}
+
+// assume adds to what an account has inherited. The sum stays below unbounded, so that it cannot
+// overflow, or fill an account that has no limit.
+func (a *account) assume(b Budget) {
+	a.assumed.BytesPerS = min(a.assumed.BytesPerS+b.BytesPerS, unbounded/2)
+	a.assumed.BytesInFlight = min(a.assumed.BytesInFlight+b.BytesInFlight, unbounded/2)
+}
+
+// assumeFull takes a node's account to be filled by inherited copies, and charges the wider
+// accounts that those copies cross for the difference. One range of rangeBytes may overfill it.
+func (a *account) assumeFull(rangeBytes int64, wider ...*account) {
+	rest := Budget{
+		BytesPerS:     max(a.limit.BytesPerS-a.assumed.BytesPerS, 0),
+		BytesInFlight: max(max(a.limit.BytesInFlight, rangeBytes)-a.assumed.BytesInFlight, 0),
 	}
-	each := Budget{
-		BytesPerS:     b.slotBytesPerS(n, n),
-		BytesInFlight: withHeadroom(b.settings.SplitBytes),
-	}
-	for _, a := range [...]*account{&n.out, &n.rack.out} {
-		a.assumed.add(each, n.out.inherited)
-	}
-	// Every copy has two ends, so the cluster counts only the receiving one.
-	for _, a := range [...]*account{&n.in, &n.rack.in, &b.cluster} {
-		a.assumed.add(each, n.in.inherited)
+	for _, each := range append(wider, a) {
+		each.assume(rest)
 	}
 }
 
 func (p *Planner) surveyBudgets() {
-	p.countInherited()
+	p.releaseLapsed()
 	p.budgets.update(&p.nodes)
+	p.chargeInherited()
 }
 
 // withHeadroom is the size that is reserved for a range, which may grow between its report and the

@@ -64,8 +64,6 @@ type move struct {
 	settlesAt time.Duration
 	// abandoned means that the copy has been given up. All that is left is to remove its learner.
 	abandoned bool
-	// keepsReservationUntil limits how long an abandoned copy that may still run is waited for.
-	keepsReservationUntil time.Duration
 
 	// sent is the last step that was sent. It is sent again at resendAt, which is resendAfter
 	// later. The move is reviewed again at wakeAt, and given up at deadline.
@@ -143,17 +141,23 @@ func (p *Planner) begin(r *rangemap.Range, t *task, goal Move) {
 }
 
 // reserve charges a copy to the budgets, in place of the reservation that it had. If they have no
-// room, it keeps the old reservation and returns false.
-func (p *Planner) reserve(r *rangemap.Range, m *move, running bool) bool {
+// room, it keeps the old reservation and returns false. added says that the learner exists.
+func (p *Planner) reserve(r *rangemap.Range, m *move, added bool) bool {
 	old := m.reservation
 	m.release()
-	offer, ok := p.budgets.makeOffer(p.node(r.Leader), p.node(m.To), r.Bytes, running)
+	offer, ok := p.inheritedReservation(r, m.To)
+	if !ok {
+		offer, ok = p.budgets.makeOffer(p.node(r.Leader), p.node(m.To), r.Bytes, added)
+	}
 	if !ok {
 		m.reservation = old
 		if old != nil {
 			old.charge(+1)
 		}
 		return false
+	}
+	if old != nil && old.source == offer.source && !offer.granted() {
+		offer.grant = old.grant
 	}
 	offer.charge(+1)
 	m.reservation = &offer
@@ -171,13 +175,12 @@ func (m *move) release() {
 }
 
 // abandon gives up a copy. The copy may still be running, so its reservation stays until the
-// learner has been removed.
+// learner has been removed, or its grant has lapsed.
 func (p *Planner) abandon(m *move, why Cause) {
 	if why == Stuck {
 		p.backOffFrom(Step{Kind: AddLearner, Node: m.To})
 	}
 	m.abandoned = true
-	m.keepsReservationUntil = p.now + abandonedCopyLifetime
 	m.Reason = Reason{Cause: why, Node: m.To}
 	m.deadline = p.now + maxResend
 	p.history.add(Move{Range: m.Range, Kind: Remove, From: m.To, Reason: m.Reason, Began: p.now})
@@ -191,9 +194,14 @@ func (p *Planner) backOffFrom(failed Step) {
 	}
 }
 
-// endMove gives back all that the task's move has charged, and clears the move and the need.
-func (t *task) endMove() {
+// endMove gives back all that the task's move has charged, and clears the move and the need. If its
+// copy may still be running, the reservation outlasts the move.
+func (p *Planner) endMove(t *task) {
 	if m := t.move; m != nil {
+		if m.reservation != nil && p.mayStillCopy(t.id, m.reservation) {
+			p.lapsing = append(p.lapsing, lapsingCopy{t.id, m.reservation})
+			m.reservation = nil
+		}
 		m.release()
 		m.unproject()
 		if m.lightMoveOf != nil {

@@ -55,12 +55,9 @@ func newNode(known *rangemap.Node) *node {
 		health:        newHealth(),
 		surveyedState: known.State,
 		drainingSince: longAgo,
-		// Until it says otherwise, the node may be running as many copies as it can.
-		out:        account{inherited: copySlots},
-		in:         account{inherited: copySlots},
-		throttle:   throttle{share: 1},
-		copyQueue:  newTaskQueue(goesBefore),
-		lightQueue: newTaskQueue(goesBefore),
+		throttle:      throttle{share: 1},
+		copyQueue:     newTaskQueue(goesBefore),
+		lightQueue:    newTaskQueue(goesBefore),
 	}
 }
 

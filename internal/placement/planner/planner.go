@@ -57,6 +57,8 @@ type Planner struct {
 	// copying has the moves that hold a reservation. One that has released it stays until the next
 	// call of retuneCopies.
 	copying map[rangemap.RangeID]*move
+	// lapsing has the reservations that have outlasted their moves. See grant.go.
+	lapsing []lapsingCopy
 
 	// These remember things about single ranges.
 	tasks    taskTable

@@ -50,7 +50,7 @@ func (p *Planner) review(id rangemap.RangeID, reported bool) {
 	}
 	p.tasks.remove(t)
 	if !exists {
-		t.endMove()
+		p.endMove(t)
 		return
 	}
 	if reported {

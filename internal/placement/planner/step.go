@@ -36,6 +36,10 @@ type Step struct {
 	// MaxBytes is what has been reserved for that copy. A range that has grown beyond it refuses
 	// the step.
 	MaxBytes int64 `json:"max_bytes,omitempty"`
+	// Term is the range's Raft term, in which alone that copy is granted. Otherwise a late step
+	// could begin a copy at a node that has lost the lead and regained it, after the planner had
+	// seen only the loss and given the reservation to another.
+	Term uint64 `json:"term,omitempty"`
 	// Key is where to split. Without one, the leader picks the key that halves the range's load if
 	// the cause is Hot, and otherwise the key that halves its bytes.
 	Key []byte `json:"key,omitempty"`
@@ -78,5 +82,5 @@ func (s Step) action() (what string) {
 // repeats says whether s is the same command as other, apart from a copy's rate.
 func (s Step) repeats(other Step) bool {
 	return s.Kind == other.Kind && s.Node == other.Node && s.Replaces == other.Replaces &&
-		s.Epoch == other.Epoch && s.Leader == other.Leader
+		s.Epoch == other.Epoch && s.Leader == other.Leader && s.Term == other.Term
 }

@@ -105,15 +105,17 @@ func neededBytesPerS(r *rangemap.Range) int64 {
 // the queues have been served, so no waiting copy could have used that. Without it, a repair would
 // end with a few copies that each used one slot's rate while the rest stood idle. A repair takes
 // all that is free, and other copies only what they need to outpace their writes.
-//
-// A storage node returns to the first rate when it loses this coordinator, so a successor may still
-// count each inherited copy as one slot.
 func (p *Planner) lendIdleBudget(r *rangemap.Range, m *move) {
 	reserved := m.reservation
-	if reserved.uncertain() {
+	if !reserved.granted() {
 		return
 	}
 	extra := neededBytesPerS(r) - reserved.BytesPerS
+	if m.Reason.Cause == Adopted {
+		// An inherited copy comes with the rate that the throttles had left it.
+		slot := p.budgets.slotBytesPerS(reserved.source, reserved.target)
+		extra = max(extra, slot-reserved.BytesPerS)
+	}
 	if cause := m.Reason.Cause; cause.urgent() || (cause == Adopted && p.lacksReplicas(r)) {
 		extra = unbounded
 	}

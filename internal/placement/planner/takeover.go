@@ -17,7 +17,8 @@ import (
 // had tasks. And one slow scan of all ranges finds whatever the predecessor had yet to notice.
 //
 // Second, how much of the budgets is in use. Unknown must not count as zero, so it starts by
-// assuming that every copy slot of every node is taken, and lowers that as evidence arrives.
+// assuming that every node's whole budget is in use. A node's first heartbeat lists the copies that
+// it really runs. A node that stays silent is charged until its grants have lapsed (grant.go).
 //
 // Third, when it knows enough to balance. A node whose ranges are not all known looks emptier than
 // it is, so balancing waits. Repair needs only the one range, and does not wait.
@@ -28,9 +29,6 @@ const (
 	// For takeoverPeriod after a term begins, every round surveys the nodes. Their digests arrive
 	// within milliseconds, and copies and balancing would otherwise wait for the next survey.
 	takeoverPeriod = 2 * time.Second
-	// inheritedCopyLifetime is longer than any copy lasts that a predecessor began at a rate worth
-	// counting.
-	inheritedCopyLifetime = time.Minute
 	// loadsKnownAfter is how long a node that confirmed its ranges may take to report their loads.
 	loadsKnownAfter = 6 * time.Second
 	// The scan reviews scanStride ranges every scanEvery, so 640,000 take about a minute.
@@ -67,8 +65,8 @@ func (p *Planner) followTakeover(surveyed bool) bool {
 	}
 	wasReady := p.takeover.balanceReady
 	p.surveyNodes()
-	// Copies in flight are adopted before other ranges are reviewed, because the budgets stay
-	// blocked until those copies are accounted for.
+	// Copies in flight are adopted before other ranges are reviewed, so that no new copy takes the
+	// budget that they need.
 	for _, n := range p.nodes.all {
 		for _, learner := range n.Learners[:min(len(n.Learners), maxLightMoves)] {
 			if p.tasks.byRange[learner.Range] == nil {
@@ -113,54 +111,85 @@ func (p *Planner) continueScan() {
 	s.scanned += count
 }
 
-// countInherited lowers each node's counts of inherited copies to what the evidence still allows.
-// There are two sources. A node's heartbeat counts its copies, but includes those that this planner
-// has adopted or begun. A node's digest lists the learners of the ranges that it leads, and those
-// can be crossed off one by one. Without the second, a few ranges that cannot report would keep
-// every node's copies counted twice.
-func (p *Planner) countInherited() {
-	// unadoptedIn counts, by target, the learners that digests list and no move has taken on.
-	unadoptedIn := map[rangemap.NodeID]int{}
-	// unlisted is how many copies may be running from nodes that have sent no digest.
-	unlisted := 0
+// inheritsCopies is false once every grant of an earlier leader has lapsed.
+func (p *Planner) inheritsCopies() bool { return p.now-p.ranges.TermStart() < grantLapsesWithin }
+
+// mayHideCopies says whether a node may be sending copies that it has yet to list. Once it has sent
+// its list, it knows this term's fence, and begins no more copies on an earlier leader's orders.
+func (p *Planner) mayHideCopies(n *node) bool {
+	hasNoLearner := (n.Confirmed && len(n.Learners) == 0) ||
+		(p.ranges.AllFresh() && n.Totals.LedWithLearner == 0)
+	return p.isUnlisted(n) && !hasNoLearner
+}
+
+// isUnlisted says whether a node has yet to list its copies, and may have some.
+func (p *Planner) isUnlisted(n *node) bool {
+	// A leader grants no copy to or from a node that has been silent for maxSilence.
+	longGone := n.Lost || n.State == rangemap.Removed ||
+		p.now-n.HeardAt > maxSilence+grantLapsesWithin
+	return p.inheritsCopies() && !n.Fresh && !longGone
+}
+
+// chargeInherited charges the accounts with all that earlier leaders' copies may be using. A copy
+// that its sender lists is charged as it is. Of the others, only this much is known: the earlier
+// leaders kept them within the budgets of both their ends. So each end that may have such a copy is
+// taken to be full. Every copy has two ends, so the cluster counts only the sending one.
+func (p *Planner) chargeInherited() {
+	if !p.inheritsCopies() {
+		return
+	}
+	mayReceiveHidden := map[*node]bool{}
 	for _, n := range p.nodes.all {
-		if !n.Confirmed {
-			unlisted += n.out.inherited
-		}
-		n.Learners = slices.DeleteFunc(n.Learners, p.isAccountedFor)
-		for _, learner := range n.Learners {
-			unadoptedIn[learner.Node]++
+		for _, c := range n.Stats.Inherited {
+			isHidden := c.To == n.ID && p.mayHideCopies(p.node(c.From))
+			if !n.Fresh || (c.From != n.ID && !isHidden) || p.isAccountedFor(c) {
+				continue
+			}
+			mayReceiveHidden[n] = mayReceiveHidden[n] || isHidden
+			for _, a := range p.reservationFor(c).accounts {
+				a.inherited++
+				a.assume(Budget{c.BytesPerS, c.Bytes})
+			}
 		}
 	}
-
-	allReviewed := p.ranges.AllFresh() && p.ranges.Backlog() == 0
-	allFinished := p.now-p.ranges.TermStart() > inheritedCopyLifetime
+	largest := p.ranges.MaxRangeBytes()
+	anyHidden := slices.ContainsFunc(p.nodes.all, p.mayHideCopies)
 	for _, n := range p.nodes.all {
-		// No copy has reached such a node, or left it, for longer than a copy lasts.
-		longGone := n.Lost || n.State == rangemap.Removed ||
-			p.ranges.TermStart()-n.HeardAt > inheritedCopyLifetime
-		switch {
-		case allReviewed || allFinished || longGone:
-			n.out.inherited = 0
-			n.in.inherited = 0
-		case n.Fresh:
-			n.out.inherited = min(n.out.inherited, n.Stats.CopiesOut)
-			n.in.inherited = min(n.in.inherited, n.Stats.CopiesIn)
+		if p.mayHideCopies(n) {
+			n.out.assumeFull(largest, &n.rack.out, &p.budgets.cluster)
 		}
-		if n.Confirmed {
-			n.out.inherited = min(n.out.inherited, len(n.Learners))
+		if mayReceiveHidden[n] || (anyHidden && p.isUnlisted(n)) {
+			n.in.assumeFull(largest, &n.rack.in)
 		}
-		n.in.inherited = min(n.in.inherited, unadoptedIn[n.ID]+unlisted)
 	}
 }
 
-// isAccountedFor says whether a learner's copy is known to be over, or is charged to the budgets.
-func (p *Planner) isAccountedFor(learner rangemap.Learner) bool {
-	r, _ := p.ranges.Range(learner.Range)
-	replica, _ := r.On(learner.Node)
-	t := p.tasks.byRange[learner.Range]
-	charged := t != nil && t.move != nil && t.move.To == learner.Node && t.move.reservation != nil
-	return r.Fresh && (charged || !replica.Learner || !replica.Pending)
+// isAccountedFor says whether an inherited copy is known to be over, or has a reservation.
+func (p *Planner) isAccountedFor(c rangemap.Copy) bool {
+	r, _ := p.ranges.Range(c.Range)
+	m := p.copying[c.Range]
+	isReserved := m != nil && m.reservation != nil && m.reservation.granted() &&
+		m.reservation.source.ID == c.From && m.To == c.To
+	return isReserved || showsCopyOver(&r, c.From, c.To)
+}
+
+func (p *Planner) reservationFor(c rangemap.Copy) reservation {
+	return p.budgets.newReservation(p.node(c.From), p.node(c.To), Budget{c.BytesPerS, c.Bytes})
+}
+
+// inheritedReservation returns a reservation for just what a copy is using, if its range's leader
+// lists it. The copy is running and charged already, so it needs no room.
+func (p *Planner) inheritedReservation(r *rangemap.Range, to rangemap.NodeID) (reservation, bool) {
+	source := p.node(r.Leader)
+	i := slices.IndexFunc(source.Stats.Inherited, func(c rangemap.Copy) bool {
+		return c.Range == r.ID && c.From == r.Leader && c.To == to && c.BytesPerS > 0
+	})
+	if i < 0 || !source.Fresh || !p.inheritsCopies() || !hasReplicaOn(r, to) {
+		return reservation{}, false
+	}
+	inherited := p.reservationFor(source.Stats.Inherited[i])
+	inherited.noteGrant(r.Epoch, p.ranges.TermStart())
+	return inherited, true
 }
 
 // knowsEnoughToBalance at first requires every range to be fresh. Once RepairWait, and at least a
@@ -168,7 +197,7 @@ func (p *Planner) isAccountedFor(learner rangemap.Learner) bool {
 // a majority, which cannot report, would stop all balancing for good.
 func (p *Planner) knowsEnoughToBalance() bool {
 	waited := p.takeover.waitedBefore + p.now - p.ranges.TermStart()
-	longestWait := max(p.policy.Settings.RepairWait, inheritedCopyLifetime)
+	longestWait := max(p.policy.Settings.RepairWait, time.Minute)
 	mustWait := !p.ranges.AllFresh() && waited < longestWait
 	if mustWait || p.ranges.Backlog() > maxReviews ||
 		slices.ContainsFunc(p.nodes.all, p.isAwaited) {

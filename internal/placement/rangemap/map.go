@@ -50,7 +50,9 @@ type Map struct {
 	free     []slotID
 	replicas arena[Replica]
 	totals   Totals
-	evicted  evictions
+	// sizeClasses counts the ranges by the number of bits in their size.
+	sizeClasses [65]int
+	evicted     evictions
 	// highestID is the highest below MaxLearnedID that any range or replica here has had.
 	highestID uint64
 
@@ -227,4 +229,14 @@ func (m *Map) rangeAt(at slotID) Range {
 		Term: s.term, Leader: s.leader, Replicas: m.replicas.get(s.replicas),
 		Bytes: s.bytes, Load: load, Fresh: m.isFresh(s), Stamp: s.routeStamp,
 	}
+}
+
+// MaxRangeBytes is at least the size of the largest range, and less than twice that.
+func (m *Map) MaxRangeBytes() int64 {
+	for class := len(m.sizeClasses) - 1; class > 0; class-- {
+		if m.sizeClasses[class] > 0 {
+			return 1<<min(class, 62) - 1
+		}
+	}
+	return 0
 }

@@ -58,6 +58,25 @@ type NodeStats struct {
 	CopyBytesPerS int64 `json:"copy_bytes_per_s"`
 	CopiesIn      int   `json:"copies_in"`
 	CopiesOut     int   `json:"copies_out"`
+	// Inherited has the copies that the node sends or receives on an earlier leader's orders.
+	Inherited []Copy `json:"-"`
+}
+
+const (
+	// MaxInherited bounds NodeStats.Inherited. A storage node runs 8 copies each way at most.
+	MaxInherited = 16
+	// GrantLasts is how long a storage node copies to a learner after the last command that gave it
+	// a rate. Such commands come every 8 s, so a copy outlasts a failover of up to 20 s.
+	GrantLasts = 30 * time.Second
+)
+
+// A Copy is a range's data on its way to a learner, as one of its two ends describes it.
+type Copy struct {
+	Range    RangeID
+	From, To NodeID
+	// Bytes is the size of the range when the copy began. BytesPerS is the rate that the copy may
+	// use, which only its sender knows.
+	Bytes, BytesPerS int64
 }
 
 // Totals sums up the ranges that the map has on one node, whether or not they are fresh.
@@ -68,6 +87,8 @@ type Totals struct {
 	FreshReplicas int   `json:"fresh_replicas"`
 	Leaders       int   `json:"leaders"`
 	Bytes         int64 `json:"bytes"`
+	// LedWithLearner counts the ranges that are led and have a learner.
+	LedWithLearner int `json:"-"`
 	// LeaderLoad is the load of the ranges that are led, and ReplicaLoad that of all that are held.
 	// Only ranges that have reported in this term count.
 	LeaderLoad  Load `json:"leader_load"`
@@ -85,10 +106,12 @@ func (t *Totals) add(r *Range, leads bool, times int) {
 		t.Leaders += times
 		t.LeaderLoad.add(r.Load, int64(times))
 	}
+	if leads && slices.ContainsFunc(r.Replicas, func(each Replica) bool { return each.Learner }) {
+		t.LedWithLearner += times
+	}
 }
 
-// Node is a storage node. The Map owns it, and others only read it, except that the planner crosses
-// off Learners.
+// Node is a storage node. The Map owns it, and others only read it.
 type Node struct {
 	NodeRecord
 	Stats  NodeStats `json:"stats"`

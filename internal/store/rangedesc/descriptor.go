@@ -21,8 +21,8 @@ type Descriptor struct {
 	// Declared is a size in bytes that the range claims on top of its real data. It is zero except
 	// in a laid-out test cluster.
 	Declared uint64 `json:",omitempty"`
-	// CopyBytesPerS is the rate granted to the newest learner, kept here so that it outlasts a
-	// leader.
+	// CopyBytesPerS is the first rate of the newest learner's copy. Unless it is zero, every leader
+	// needs a grant of its own to copy to a learner.
 	CopyBytesPerS uint64 `json:",omitempty"`
 	// Merge is the merge that the range is part of. While there is one, no other change is allowed.
 	Merge *Merge `json:",omitempty"`

@@ -129,6 +129,7 @@ func (w *World) statsOf(n *node) rangemap.NodeStats {
 		CopyBytesPerS:       w.declaredBytesPerS(n),
 		CopiesIn:            n.in.copies,
 		CopiesOut:           n.out.copies,
+		Inherited:           w.inheritedCopies(n),
 	}
 }
 

@@ -57,13 +57,9 @@ func (w *World) grow() {
 
 func (r *keyRange) writtenPerTick() int64 { return r.writeBytesPerS / int64(time.Second/tick) }
 
-// followWrites does two things to a running copy. It takes back any idle budget that was lent to it
-// by a coordinator which its sender has since lost. And it starts the copy again if, by the time
-// that it arrives, the log of the writes made meanwhile has been trimmed.
+// followWrites starts a copy again if, by the time that it arrives, the log of the writes made
+// meanwhile has been trimmed.
 func (w *World) followWrites(c *copying) {
-	if c.firstBytesPerS > 0 && (!w.connected(c.from) || c.lentIn != w.coordinator.term) {
-		c.limitBytesPerS = min(c.limitBytesPerS, c.firstBytesPerS)
-	}
 	kept := int64(keptLogBytes)
 	if w.config.Plain {
 		kept = plainLogBytes

@@ -12,11 +12,11 @@ func (w *World) awaitRepairOf(t *testing.T, r *keyRange) {
 	if !w.runUntil(2*time.Hour, func() bool { return w.isRepaired(r) }) {
 		t.Fatalf("range %d is not repaired after two hours", r.id)
 	}
-	t.Logf("repaired after %v, with the misses %v", w.now-began, w.Report().Misses)
+	t.Logf("repaired after %v", w.now-began)
+	w.then(t, "run 1m")
 }
 
-// The stalled copy cannot be stopped, so the repair exceeds the budget by that copy's share once
-// the planner has stopped waiting for it. docs/promises.md names that exception.
+// The planner cannot stop the stalled copy, so the repair has room only once its grant has lapsed.
 func TestAbandonedCopyThatNeverEndsDoesNotStopOtherRepairs(t *testing.T) {
 	w, from := stallCopy(t)
 	cut := w.ranges[0].followers()

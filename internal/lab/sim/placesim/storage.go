@@ -28,7 +28,8 @@ func (w *World) applyStep(step planner.Step, term uint64) {
 		r.epoch != step.Epoch {
 		return
 	}
-	if step.Kind == planner.AddLearner && r.bytes-r.grownBytes > step.MaxBytes {
+	outgrown := r.bytes-r.grownBytes > step.MaxBytes
+	if step.Kind == planner.AddLearner && (outgrown || r.term != step.Term) {
 		w.sendReport(r)
 		return
 	}
@@ -213,11 +214,10 @@ type copying struct {
 	from, to                  *node
 	bytes, left               int64
 	limitBytesPerS, bytesPerS int64
-	// firstBytesPerS is the limit that the copy began with. lentIn is the term of the coordinator
-	// that last changed the limit. When the sender loses that coordinator, a higher limit falls
-	// back to the first.
-	firstBytesPerS int64
-	lentIn         uint64
+	// The copy began on the orders of the coordinator of term begunIn. Its latest grant is from
+	// that of grantedIn, and lapses at lapsesAt.
+	begunIn, grantedIn uint64
+	lapsesAt           time.Duration
 	// backlog is what has been written to the range since the copy began.
 	backlog int64
 }
@@ -228,8 +228,8 @@ type flow struct {
 	bytes, bytesPerS int64
 }
 
-// beginCopy starts a copy to a learner that is behind, or changes the rate of the one that is
-// running.
+// beginCopy starts a copy to a learner that is behind, or renews the grant of the one that is
+// running, with a new rate.
 func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 	if !r.on(to).behind {
 		return
@@ -237,7 +237,8 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 	for _, c := range w.copies {
 		if c.r == r && c.to == to && c.from == r.leader {
 			c.limitBytesPerS = bytesPerS
-			c.lentIn = r.leader.link.fence
+			c.grantedIn = term
+			c.lapsesAt = w.now + rangemap.GrantLasts
 			return
 		}
 	}
@@ -248,12 +249,34 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 	}
 	w.copies = append(w.copies, &copying{
 		r: r, from: r.leader, to: to, bytes: r.bytes, left: r.bytes,
-		limitBytesPerS: bytesPerS, firstBytesPerS: bytesPerS,
+		limitBytesPerS: bytesPerS,
+		begunIn:        term, grantedIn: term, lapsesAt: w.now + rangemap.GrantLasts,
 	})
 	for _, f := range w.flowsOf(w.copies[len(w.copies)-1]) {
 		f.copies++
 		f.bytes += r.bytes
 	}
+}
+
+// inheritedCopies lists the copies that a node sends or receives for an earlier coordinator.
+// A recipient knows neither the rate of a copy, nor that its grant has been renewed.
+func (w *World) inheritedCopies(n *node) (copies []rangemap.Copy) {
+	if n.out.copies+n.in.copies == 0 {
+		return nil
+	}
+	for _, c := range w.copies {
+		sends := c.from == n && c.grantedIn < n.link.fence
+		receives := c.to == n && c.begunIn < n.link.fence
+		if !sends && !receives {
+			continue
+		}
+		listed := rangemap.Copy{Range: c.r.id, From: c.from.ID, To: c.to.ID, Bytes: c.bytes}
+		if sends {
+			listed.BytesPerS = c.limitBytesPerS
+		}
+		copies = append(copies, listed)
+	}
+	return copies
 }
 
 func (w *World) flowsOf(c *copying) [5]*flow {
@@ -266,7 +289,8 @@ func (w *World) advanceCopies() {
 	w.copies = slices.DeleteFunc(w.copies, func(c *copying) bool {
 		learner := c.r.on(c.to)
 		w.followWrites(c)
-		over := c.left <= 0 || learner == nil || c.r.leader != c.from || c.to.dead
+		lapsed := c.limitBytesPerS > 0 && w.now >= c.lapsesAt
+		over := c.left <= 0 || learner == nil || c.r.leader != c.from || c.to.dead || lapsed
 		var rate int64
 		if !over && !c.to.stalled {
 			rate = min(w.linkBytesPerS(c.from)/int64(c.from.out.copies),

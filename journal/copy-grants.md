@@ -1,0 +1,88 @@
+# Budgets that hold for copies out of the planner's sight
+
+**Summary.** The budgets had two admitted exceptions: a copy that could not be stopped was no longer
+counted after 5 minutes, and a new leader counted an inherited copy as about `split_bytes`. Now the
+permission to copy is a lease which the sender enforces, and both ends list their running copies to
+a new leader. In scenarios that are made to hide copies, breaches fell from 22 of 400 seeds to none
+of 2,000, and repair is no slower.
+
+Figures are from the placement simulator, unless they say otherwise. "Before" is 7bd130b.
+[getting-through-ci.md](getting-through-ci.md#two-copy-budgets) has the attempts before this one.
+
+## The options
+
+Only the last was built. The others were weighed on paper.
+
+- *Count a copy until it is seen to end.* One stalled copy then stops other repairs for good.
+- *Pause every copy when its sender loses the leader.* A successor would inherit nothing. But each
+  failover would idle all budgets until the last node was heard, and a paused copy still holds a
+  snapshot and a staged file, so it is in flight in all but name.
+- *Put each reservation in the members' log.* That is exact, but costs a commit for each copy, and
+  still cannot stop one.
+- *A lease, and lists of copies.* The planner already repeated a copy's command every 8 s. That
+  command is now a **grant** for 30 s, at one node and in one Raft term of the range.
+
+## The rules
+
+**The sender ends a copy whose grant has lapsed,** by its monotonic clock. It used to go on for ever,
+and a range's new leader began a copy unasked after 30 s. PD gives no rates, so its copies need no
+grant.
+
+**A reservation outlasts its move** until a report shows the copy over, or for 60 s after the last
+grant was planned. That leaves a command 30 s to arrive. The rule asks nothing of the node's own
+count of copies, so a node that lies about that cannot hold a budget.
+
+**A heartbeat lists the copies that an earlier leader granted,** with their sizes and rates. The new
+leader charges those, whether or not it can adopt their learners. A move that adopts one takes over
+just that charge, so it is never refused for lack of room, and the copy is not restarted.
+
+**A node that has yet to be heard is taken to use its whole budget,** since the earlier leader kept
+it within that. So is a recipient that lists a copy from such a node, because it does not know the
+rate. A range that is larger than a node's budget runs alone there, so the charge is at least the
+largest range in the routes, rounded up to a power of two. It ends within 60 s, or as soon as the
+node is known to lead no range with a learner.
+
+This removed the counting of inherited slots, and the return of borrowed budget at a failover. That
+return came a second after the sender's last heartbeat, while a successor can be elected in 30 ms.
+The simulator had made it instant, and so could not have shown the gap.
+
+## Measured
+
+| scenario, seeds 1 to 3 | before | after |
+|---|---|---|
+| `dead-node`: repair, in s | 165, 166, 165 | 165, 166, 165 |
+| `dead-rack`: repair, in s | 3,261, 3,261, 3,265 | 3,259, 3,261, 3,264 |
+| `dead-rack`: repair resumes after the failover, in s | 3.1, 3.1, 3.1 | 1.8, 1.8, 1.9 |
+| `failover-flood`: the same | 1.7, 1.7, 1.7 | 1.7, 1.7, 1.7 |
+| `add-nodes`: bytes moved over the least | 1.021, 1.021, 1.021 | 1.021, 1.021, 1.021 |
+
+| seeds with a breach | before | after |
+|---|---|---|
+| `TestBudgetsHoldWhileCopiesAreOutOfSight` | 22 of 400 | 0 of 2,000 |
+
+Two trials ran on real processes, once each, with three members and four storage nodes. The leader
+was killed every 12 s, and the nodes' counters were read about every 2 s. In a drain, one copy of
+11,755,528 bytes lasted for about 60 s, and just that many bytes were sent. In the repair of a dead
+node under a cluster budget of 2 MB/s, just its 118,684,170 bytes were sent. The samples were
+between 1.91 and 2.08 MB for each nominal second, and no higher after a failover than before the
+first. They are too coarse to show a breach that is brief or small.
+
+## Wrong guesses
+
+- A report that names another leader seemed to prove that the old one's copy was over. But that node
+  can have the lead back before the report arrives, and then obey a late command. That failed 2 of
+  400 seeds, and is why a grant names the range's term.
+- The first version charged every unheard node that led any range. A cluster with no learners then
+  seemed to be copying for its first second, which changed the throttle's slow start.
+
+## Still open
+
+- On real processes, neither the bytes in flight nor a cluster of any size has been measured.
+- A storage node checks only a range's declared size against its reservation. What has really been
+  written since the last report is not counted, because a busy range would outgrow every
+  reservation before its command arrived.
+- The simulator stops a deposed range leader's copy at once. A real one that is cut off from its
+  peers, but not from the learner, copies on for an election timeout.
+- A new leader that has lost all routes does not know the largest range, until that reports.
+- A node that lists false copies can hold all budgets for a minute after each failover, or for as
+  long as a move of one of its own ranges may last.
