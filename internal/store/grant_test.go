@@ -37,7 +37,9 @@ func TestCopyEndsWithItsGrant(t *testing.T) {
 	c.hostOf(c.routeTo(key).leader).inspect(func(n *node) {
 		r := n.replicaAt(key)
 		if learner := r.PeerOn(to.id()); r.leads() && r.group != nil {
-			n.beginCopy(r, learner, n.follower(r, learner.Id))
+			f := n.follower(r, learner.Id)
+			f.copyAt = 0 // The pause between two attempts is over.
+			n.beginCopy(r, learner, f)
 		}
 		if n.copies.sending > 0 {
 			t.Error("the copy began again without a grant")

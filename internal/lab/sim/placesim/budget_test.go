@@ -206,8 +206,12 @@ func TestCopyThatCannotBeAdoptedIsCharged(t *testing.T) {
 // These scenarios have all that can hide a copy from the coordinator, under budgets that are so
 // tight that one copy too many exceeds them.
 func TestBudgetsHoldWhileCopiesAreOutOfSight(t *testing.T) {
+	// Each of these once found a bug.
+	all := []uint64{132, 150, 2059, 2342}
 	for i := range uint64(*seeds) {
-		seed := *firstSeed + i
+		all = append(all, *firstSeed+i)
+	}
+	for _, seed := range all {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			text := hiddenCopiesScenario(seed)

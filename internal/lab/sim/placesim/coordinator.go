@@ -32,9 +32,9 @@ type coordinator struct {
 
 // A link is a node's connection to the coordinator.
 type link struct {
-	// fence is the highest term that the node knows. It is connected while that is the
-	// coordinator's.
-	fence uint64
+	// fence is the term of the node's session. It is connected while that is the coordinator's.
+	// storedFence is the highest term that it has known, which outlasts a cut and a restart.
+	fence, storedFence uint64
 	// lastArrival keeps its reports in order, as a stream does.
 	lastArrival time.Duration
 	// heartbeat is on its way, until arrivesAt.
@@ -85,6 +85,7 @@ func (w *World) connect(nodes []*node, delay func(*node) time.Duration) {
 				return
 			}
 			n.link.fence = term
+			n.link.storedFence = term
 			n.link.arrivesAt = 0
 			ranges := append(led[n], w.unreported[n]...)
 			delete(w.unreported, n)

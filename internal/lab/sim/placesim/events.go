@@ -72,6 +72,7 @@ func (c *clusterCmd) Run(w *World) error {
 	w.beginTerm()
 	for _, n := range w.nodes {
 		n.link.fence = w.coordinator.term
+		n.link.storedFence = w.coordinator.term
 	}
 	for _, r := range w.ranges {
 		w.deliver(r, w.reportOf(r), w.coordinator.term)

@@ -24,8 +24,8 @@ const (
 // it refuses one that the range has no majority for.
 func (w *World) applyStep(step planner.Step, term uint64) {
 	r := w.ranges[step.Range-1]
-	if r == nil || r.leader == nil || r.leader.ID != step.Leader || r.leader.link.fence > term ||
-		r.epoch != step.Epoch {
+	if r == nil || r.leader == nil || r.leader.ID != step.Leader ||
+		r.leader.link.storedFence > term || r.epoch != step.Epoch {
 		return
 	}
 	outgrown := r.bytes-r.grownBytes > step.MaxBytes
@@ -242,7 +242,7 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 			return
 		}
 	}
-	if to.link.fence > term {
+	if to.link.storedFence > term {
 		// The target has already told a later coordinator how many copies it is receiving, so it
 		// accepts no more on an earlier one's orders.
 		return
@@ -265,8 +265,8 @@ func (w *World) inheritedCopies(n *node) (copies []rangemap.Copy) {
 		return nil
 	}
 	for _, c := range w.copies {
-		sends := c.from == n && c.grantedIn < n.link.fence
-		receives := c.to == n && c.begunIn < n.link.fence
+		sends := c.from == n && c.grantedIn < n.link.storedFence
+		receives := c.to == n && c.begunIn < n.link.storedFence
 		if !sends && !receives {
 			continue
 		}
