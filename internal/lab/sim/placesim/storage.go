@@ -218,6 +218,8 @@ type copying struct {
 	// that of grantedIn, and lapses at lapsesAt.
 	begunIn, grantedIn uint64
 	lapsesAt           time.Duration
+	// rangeTerm is the term in which the sender leads the range.
+	rangeTerm uint64
 	// backlog is what has been written to the range since the copy began.
 	backlog int64
 }
@@ -235,7 +237,7 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 		return
 	}
 	for _, c := range w.copies {
-		if c.r == r && c.to == to && c.from == r.leader {
+		if c.r == r && c.to == to && c.rangeTerm == r.term {
 			c.limitBytesPerS = bytesPerS
 			c.grantedIn = term
 			c.lapsesAt = w.now + rangemap.GrantLasts
@@ -249,8 +251,8 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 	}
 	w.copies = append(w.copies, &copying{
 		r: r, from: r.leader, to: to, bytes: r.bytes, left: r.bytes,
-		limitBytesPerS: bytesPerS,
-		begunIn:        term, grantedIn: term, lapsesAt: w.now + rangemap.GrantLasts,
+		limitBytesPerS: bytesPerS, rangeTerm: r.term,
+		begunIn: term, grantedIn: term, lapsesAt: w.now + rangemap.GrantLasts,
 	})
 	for _, f := range w.flowsOf(w.copies[len(w.copies)-1]) {
 		f.copies++
@@ -290,7 +292,8 @@ func (w *World) advanceCopies() {
 		learner := c.r.on(c.to)
 		w.followWrites(c)
 		lapsed := c.limitBytesPerS > 0 && w.now >= c.lapsesAt
-		over := c.left <= 0 || learner == nil || c.r.leader != c.from || c.to.dead || lapsed
+		deposed := c.r.leader != c.from || c.r.term != c.rangeTerm
+		over := c.left <= 0 || learner == nil || deposed || c.to.dead || lapsed
 		var rate int64
 		if !over && !c.to.stalled {
 			rate = min(w.linkBytesPerS(c.from)/int64(c.from.out.copies),
