@@ -4,7 +4,7 @@
 counted after 5 minutes, and a new leader counted an inherited copy as about `split_bytes`. Now the
 permission to copy is a lease which the sender enforces, and both ends list their running copies to
 a new leader. In scenarios that are made to hide copies, breaches fell from 22 of 400 seeds to none
-of 2,000, and repair is no slower.
+of 4,000, and repair is no slower.
 
 Figures are from the placement simulator, unless they say otherwise. "Before" is 7bd130b.
 [getting-through-ci.md](getting-through-ci.md#two-copy-budgets) has the attempts before this one.
@@ -58,7 +58,11 @@ The simulator had made it instant, and so could not have shown the gap.
 
 | seeds with a breach | before | after |
 |---|---|---|
-| `TestBudgetsHoldWhileCopiesAreOutOfSight` | 22 of 400 | 0 of 2,000 |
+| `TestBudgetsHoldWhileCopiesAreOutOfSight` | 22 of 400 | 0 of 4,000 |
+| `TestRandomScenarios` | not run again | 0 of 3,000 |
+
+The latter also passes with seeds 7104 and 8551. The 4,000 seeds include those that found the faults
+below, so they do not rule out others that are as rare.
 
 Two trials ran on real processes, once each, with three members and four storage nodes. The leader
 was killed every 12 s, and the nodes' counters were read about every 2 s. In a drain, one copy of
@@ -74,6 +78,8 @@ first. They are too coarse to show a breach that is brief or small.
   400 seeds, and is why a grant names the range's term.
 - The first version charged every unheard node that led any range. A cluster with no learners then
   seemed to be copying for its first second, which changed the throttle's slow start.
+- Three more seeds failed because the simulated node differed from the real one. It forgot its fence
+  when it was cut off or revived, and kept a copy if its lead left and came back within one tick.
 
 ## Still open
 
