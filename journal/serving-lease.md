@@ -54,6 +54,20 @@ wrong answers. No transaction can begin in such an outage in any case.
 The same review pointed out that a range with one replica asked nobody before it answered, although
 the coordinator knows when a copy of its node has started. It now asks the coordinator.
 
+## What a second review found
+
+The lease itself held, but a coordinator that has forgotten something still gave two groups. Each
+case is now a test in `rebuild_forgotten_test.go`.
+
+| case | what changed |
+|---|---|
+| Survivors did not ban a forgotten node, since it had no record. A rebuild of other keys gave such nodes up unseen, and their own ranges could never be rebuilt. | A survey lists each node's peers, and one that has no record must be named like any other. |
+| A node of a layout holds keys before its first incarnation, and was let in after the rebuild. | It counts as forgotten. |
+| An older backup was restored while the only survivor was down, and the lost nodes were taken back for good. | Heartbeats carry bans, and the leader gives those nodes up again. |
+
+For the last case we weighed having one survivor's word suspend a node. One stolen certificate could
+then have stopped every node after any recovery, so it takes half of the certificates.
+
 ## Prices
 
 - Raw clients lose service 40 s into an outage of the coordinator. So do all clients if gateways
@@ -62,12 +76,18 @@ the coordinator knows when a copy of its node has started. It now asks the coord
   answer and then ask the coordinator.
 - `range recover` waits until the lost nodes have been silent for 45 s. An operator seldom gets
   there sooner, but a change of leader begins the count again.
+- Every request to a range with one replica waits for the coordinator. A node paces those calls, so
+  with 320 nodes that is up to 16 ms, by calculation.
 - A request reads the clock twice more, and the answer to a probe reads it once.
 
 ## What is still assumed
 
-The clock of one of the range's lost nodes runs. Nodes that were all suspended with their clocks
+The clock of one of the range's lost nodes runs, and the leader's runs at most 12% faster. A leader
+whose clock ran a third too fast gave two groups. Nodes that were all suspended with their clocks
 could know that time has passed only from a message from outside the range for every request, which
 we chose not to pay for. A rebuild that has a true survivor does not assume this.
+
+After going back to before a rebuild, the lost nodes stay stopped until the survivors' bans have
+reached the coordinator.
 
 Neither the models nor the simulators cover a rebuild.

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,6 +28,10 @@ func TestUnheardForCountsFromTheLastHeartbeatOrTheStartOfTheTerm(t *testing.T) {
 		t.Errorf("after a heartbeat, the nodes have been unheard for %v", got)
 	}
 
+	// The next term does not begin at an uptime of 0.
+	g.mu.Lock()
+	g.records["placement/uptime"] = []byte(fmt.Sprint(int64(time.Hour)))
+	g.mu.Unlock()
 	beforeTerm := g.clock.now()
 	next := g.members[1]
 	next.lead()
@@ -51,10 +56,16 @@ func TestAForgottenNodeIsNotTakenBackAfterARebuild(t *testing.T) {
 			t.Fatalf("a forgotten node was taken back: %v", refusal)
 		}
 	}
+	founder := store(70)
+	pdext.SetJoin(founder, pdext.Join{IDFloor: 100})
+	labtest.Must(t, m.leader().GiveUpUnknown(g.ctx, 71))
+	if _, refusal := m.claim(founder, asking(7)); refusal == nil {
+		t.Error("a node that lays out ranges was taken back")
+	}
 	if node, err := m.leader().Node(g.ctx, 7); err != nil || !node.Lost {
 		t.Errorf("the forgotten node is listed as %+v, %v", node, err)
 	}
-	for id, claim := range map[uint64]pdext.Claim{1: restart, 8: asking(6), 9: restart} {
+	for id, claim := range map[uint64]pdext.Claim{1: restart, 8: asking(6), 71: restart} {
 		g.skipped.Add(int64(3 * time.Second))
 		if _, refusal := m.claim(store(id), claim); refusal != nil {
 			t.Errorf("node %d, which is known or new, was refused: %v", id, refusal)

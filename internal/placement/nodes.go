@@ -63,6 +63,8 @@ type nodeState struct {
 	grantedAt time.Duration
 	// acceptedAt is the uptime at which this leader last accepted a heartbeat from it, or 0.
 	acceptedAt time.Duration
+	// warnedOfBan says that too few certificates have banned it, and that this has been logged.
+	warnedOfBan bool
 	// refusal is why another process was last denied the node's ID or address, at refusedAt.
 	refusal   string
 	refusedAt time.Duration
@@ -480,7 +482,8 @@ func (l *Leader) nodeRecordLoop() {
 		l.uptime.tick()
 		l.recordsMu.Lock()
 		err := errors.Join(
-			l.logUptime(), l.commitNodes(nil, l.expiredRecords), l.logSilences(), l.logStamps())
+			l.logUptime(), l.commitNodes(nil, l.bannedRecords),
+			l.commitNodes(nil, l.expiredRecords), l.logSilences(), l.logStamps())
 		l.recordsMu.Unlock()
 		if err != nil {
 			slog.Debug("cannot update node records", "error", err)

@@ -150,27 +150,6 @@ func (l *Leader) GiveUp(
 	return mayReturn, err
 }
 
-// GiveUpForGood declares silent nodes lost even if some ranges have no majority without them, so
-// that they can never come back under their IDs. It is the first step of rebuilding those ranges.
-func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error {
-	giveUp := func(m *rangemap.Map) (records []nodeRecord, _ error) {
-		for _, id := range ids {
-			if l.nodes[id] == nil {
-				return nil, noSuchNode(id)
-			}
-			record := l.nodes[id].record
-			if !record.gone() && l.heardLately(m, id) {
-				return nil, fmt.Errorf("%w: node %d has come back", ErrRefused, id)
-			}
-			record.Lost = true
-			record.Displaced = false
-			records = append(records, record)
-		}
-		return records, nil
-	}
-	return l.change(ctx, func() error { return l.commitNodes(nil, giveUp) })
-}
-
 // WantedReplicas is how many replicas the rules give to a key.
 func (l *Leader) WantedReplicas(key []byte) (replicas int) {
 	l.ranges.with(func(*rangemap.Map) { replicas = l.planner.WantedReplicas(key) })

@@ -26,6 +26,8 @@ type fakeCoordinator struct {
 	cutOff sync.Map
 	// unanswered has the IDs of the nodes about which GetStore gives no answer.
 	unanswered sync.Map
+	// beforeHeartbeat has, by node ID, a func() that runs before its heartbeat is answered.
+	beforeHeartbeat sync.Map
 	pdpb.UnimplementedPDServer
 	addr string
 
@@ -234,6 +236,9 @@ func (p *fakeCoordinator) StoreHeartbeat(
 ) (*pdpb.StoreHeartbeatResponse, error) {
 	if _, cut := p.cutOff.Load(r.Stats.StoreId); cut {
 		return nil, context.DeadlineExceeded
+	}
+	if hook, ok := p.beforeHeartbeat.Load(r.Stats.StoreId); ok {
+		hook.(func())()
 	}
 	defer p.locked()()
 	p.stats[r.Stats.StoreId] = r.Stats

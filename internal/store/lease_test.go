@@ -3,6 +3,7 @@ package store
 import (
 	"path"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,10 @@ func (h *host) endLease() {
 	h.inspect(func(n *node) { n.bans.renewLease(n.Machine.Now() - pdext.ServingLease) })
 }
 
+func (h *host) readiness() error {
+	return h.running.Load().ranges.with(func(n *node) error { return n.checkReady(h.t.Context()) })
+}
+
 func (c *cluster) mustServeNoRead(key []byte, why string) {
 	c.t.Helper()
 	r := c.routeTo(key)
@@ -54,12 +59,13 @@ func TestLeaseOfAFollowerIsNeededToServe(t *testing.T) {
 	c.loseCoordinator(1, 2, 3)
 	c.hostOf(3).endLease()
 	c.mustServeNoRead(testKey(0), "a follower's lease had ended")
-	err := c.hostOf(3).running.Load().ranges.with(func(n *node) error {
-		return n.checkReady(t.Context())
+	c.await("node 3 is unready for want of a lease", func() bool {
+		err := c.hostOf(3).readiness()
+		if err == nil {
+			t.Fatal("a node without a lease is ready")
+		}
+		return strings.Contains(err.Error(), "mend its way")
 	})
-	if err == nil {
-		t.Error("a node without a lease is ready")
-	}
 	c.regainCoordinator()
 	c.write(testKey(0), "a", "b")
 }
@@ -94,12 +100,39 @@ func TestLeaseOfTheLeaderEndsOnTime(t *testing.T) {
 	}
 }
 
+// The coordinator looks at a heartbeat, and then holds back its answer.
+func TestLeaseCountsFromWhenTheHeartbeatWasSent(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	var bans *banCheck
+	c.hostOf(1).inspect(func(n *node) { bans = n.bans })
+	const delay = 200 * time.Millisecond
+	var arrivedAt atomic.Int64
+	var answered atomic.Int32
+	hook := func() {
+		if end := bans.leaseEndsAt.Load(); answered.Load() > 0 {
+			if excess := time.Duration(end-arrivedAt.Load()) - pdext.ServingLease; excess > 0 {
+				t.Errorf("a late answer made the lease %v longer", excess)
+			}
+		}
+		arrivedAt.Store(int64(bans.now()))
+		time.Sleep(delay)
+		answered.Add(1)
+	}
+	c.beforeHeartbeat.Store(uint64(1), hook)
+	defer c.beforeHeartbeat.Clear()
+	c.await("several heartbeats are answered", func() bool { return answered.Load() > 3 })
+}
+
 // A copy of its disk may have been started meanwhile, and no other node could say so.
 func TestLoneReplicaServesOnlyOnTheCoordinatorsWord(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	c.write(testKey(0), "", "a")
 	c.unanswered.Store(c.hosts[0].id(), true)
 	c.mustServeNoRead(testKey(0), "the coordinator had not confirmed it")
+	c.loseCoordinator(c.hosts[0].id())
+	if c.hosts[0].readiness() == nil {
+		t.Error("a node whose only range has stopped is ready")
+	}
 	c.regainCoordinator()
 	c.expect(testKey(0), "a")
 }
@@ -116,8 +149,16 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"unheardFor < leaseWait", "false", "did not wait"},
 		{"TestUnheardFor", "placement/nodes.go",
 			"node.acceptedAt = l.uptime.now()", "", "after a heartbeat"},
-		{"TestUnheardFor", "placement/givenup.go",
-			"latest := l.beganAt", "latest := -time.Hour", "in a new term"},
+		{"TestARebuildWaitsOut", "placement/rebuild/attempt.go",
+			"UnheardFor(givenUp...)", "UnheardFor()", "did not wait"},
+		{"TestAPeerThatHasNoRecord", "placement/rebuild/attempt.go",
+			"if accounted[id] {", "if true {", "overlooks node 9"},
+		{"TestUnheardFor", "placement/uptime.go",
+			"l.beganAt = l.loggedUptime", "", "in a new term"},
+		{"TestLeaseCountsFrom", "store/session.go",
+			"renewLease(sentAt)", "renewLease(max(sentAt, n.Machine.Now()))", "a late answer"},
+		{"TestLeaseOfAFollowerIsNeeded", "store/readiness.go",
+			"case lacksLease:", "case false && lacksLease:", "is ready"},
 		{"TestAForgottenNode", "placement/givenup.go",
 			"return j.ID < below, err", "return below < 0, err", "was taken back"},
 	} {

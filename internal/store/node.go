@@ -49,9 +49,11 @@ type node struct {
 	mesh            *link.Mesh
 	meter           *meter
 	bans            *banCheck
-	inbox           chan func()
-	lanes           lanes
-	stopped         chan struct{}
+	// banned is the nodes that a rebuild has given up, as on the disk.
+	banned  map[uint64]bool
+	inbox   chan func()
+	lanes   lanes
+	stopped chan struct{}
 	// background is the goroutines that the loop has started. They end with backgroundCtx.
 	background    sync.WaitGroup
 	backgroundCtx context.Context

@@ -83,7 +83,7 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 // checkReady returns nil if every replica on this node may vote, has a current leader, and is not
 // known to be behind, and if the node holds a serving lease.
 func (n *node) checkReady(ctx context.Context) error {
-	var waiting, leaderless, behind, total int
+	var waiting, leaderless, behind, stopped, total int
 	var lacksLease bool
 	err := n.call(ctx, func() {
 		lacksLease = !n.underPD() && !n.bans.holdsLease()
@@ -96,6 +96,8 @@ func (n *node) checkReady(ctx context.Context) error {
 				leaderless++
 			case r.fromLeader.showsLag(n.now, r.Applied):
 				behind++
+			case r.leads() && n.cannotPassBanCheck(r):
+				stopped++
 			}
 		}
 	})
@@ -110,6 +112,9 @@ func (n *node) checkReady(ctx context.Context) error {
 			"confirmed as one", leaderless, total)
 	case behind > 0:
 		return fmt.Errorf("%d of its %d replicas are behind their leaders", behind, total)
+	case stopped > 0:
+		return fmt.Errorf("%d of its %d replicas can serve nothing without the coordinator: "+
+			"mend its way to the members", stopped, total)
 	case lacksLease:
 		return fmt.Errorf("the coordinator has accepted no heartbeat from it within %v: "+
 			"mend its way to the members", pdext.ServingLease)

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -150,7 +151,7 @@ func rangesAndTerms(list []byte) iter.Seq2[uint64, uint64] {
 // serving is the evidence for the next heartbeat.
 func (n *node) serving() pdext.Serving {
 	now := n.Machine.Now()
-	s := pdext.Serving{WaitsFor: n.awaitedNodes()}
+	s := pdext.Serving{WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.banned))}
 	for id, r := range n.replicas {
 		if n.mustAbstain(r) {
 			s.Waiting = append(s.Waiting, id)

@@ -112,6 +112,7 @@ func (n *node) ban(lost []rangemap.NodeID, listed []*metapb.Store) error {
 			return fmt.Errorf("the coordinator has not given up node %d", node)
 		}
 		n.mesh.Ban(node)
+		n.banned[node] = true
 		n.disk.set(key(keyBanned, node), nil)
 		n.disk.mustSync = true
 	}
@@ -170,6 +171,9 @@ func (n *node) fillFindings(found *pdext.Findings, s pdext.Survey) {
 		if at, heard := n.peers.heardAt[uint64(id)]; heard {
 			found.HeardAgo[id] = now - at
 		}
+	}
+	for node := range n.peers.shared {
+		found.Peers = append(found.Peers, rangemap.NodeID(node))
 	}
 	asked := map[*replica]bool{}
 	for _, span := range slices.Concat(s.Spans, s.Seal) {

@@ -47,6 +47,8 @@ type Survey struct {
 // Findings answers a Survey.
 type Findings struct {
 	Replicas []Survivor
+	// Peers are the nodes that it shares any range with.
+	Peers []rangemap.NodeID
 	// NewlySealed counts the replicas that this survey has sealed.
 	NewlySealed int
 	// HeardAgo says, for each lost node that this process has heard from, how long ago that last

@@ -22,7 +22,8 @@ const (
 )
 
 // Serving is what a storage node can tell of whether its ranges serve clients. It is evidence for
-// `meridian status` and for alerts, and no decision about data rests on it. Each list is sorted.
+// `meridian status` and for alerts, and no decision about data rests on it, except on Banned. Each
+// list is sorted.
 type Serving struct {
 	// Served are the ranges that the node leads, and that a majority has followed within
 	// QuorumWindow.
@@ -33,10 +34,12 @@ type Serving struct {
 	WaitsFor []uint64
 	// Unheard are the nodes that it shares a range with, and hears nothing from.
 	Unheard []uint64
+	// Banned are the nodes that a rebuild has had it ban.
+	Banned []uint64
 }
 
 func (s *Serving) lists() []*[]uint64 {
-	return []*[]uint64{&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard}
+	return []*[]uint64{&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned}
 }
 
 // SetServing adds s to a heartbeat, and returns its digest. It must follow SetNode. The lists are

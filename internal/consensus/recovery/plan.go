@@ -288,6 +288,8 @@ func (s Survey) weighNodes(p *Plan, e *evidence) (foreign error) {
 	if len(silent) > 0 {
 		p.caveat("No answer from the storage nodes at %s. If only they hold the latest writes, "+
 			"nothing but the wall clocks keeps new timestamps above those. "+
+			"If only they know of a later `meridian range recover`, the nodes that it gave up "+
+			"can serve old data. "+
 			"Start them first if you can, and check --certs.", list(silent))
 	}
 	if len(absurd) > 0 {

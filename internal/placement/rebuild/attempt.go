@@ -2,6 +2,7 @@ package rebuild
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,9 @@ const (
 	// size.
 	maxVersion  = 1 << 62
 	maxReplicas = 200_000
+
+	// maxNamed keeps a node that invents peers from having the coordinator name them all.
+	maxNamed = 1000
 
 	maxSurveys       = 8
 	surveyTimeout    = 5 * time.Second
@@ -89,9 +93,13 @@ type attempt struct {
 	sealing bool
 	// named are the nodes that the operator calls lost.
 	named []rangemap.NodeID
+	// namesSilent has the attempt name every silent node itself.
+	namesSilent bool
 
 	// The rest is as of the last survey.
-	lost, live  []placement.Node
+	lost, live []placement.Node
+	// forgotten are the named nodes that have no record. They are among the lost.
+	forgotten   []rangemap.NodeID
 	findings    []pdext.Findings
 	suspects    []pdext.Span
 	staleRoutes bool
@@ -104,6 +112,7 @@ func Attempt(
 ) (outcome Outcome, err error) {
 	a := &attempt{coordinator: c, stores: stores, named: request.Nodes}
 	if request.DryRun && len(a.named) == 0 {
+		a.namesSilent = true
 		if err := a.nameSilentNodes(ctx); err != nil {
 			return outcome, err
 		}
@@ -189,6 +198,12 @@ func (a *attempt) settle(ctx context.Context) (Outcome, error) {
 		if err := a.survey(ctx, seal); err != nil {
 			return Outcome{}, err
 		}
+		namedMore, err := a.findForgotten()
+		if err != nil {
+			return Outcome{}, err
+		} else if namedMore {
+			continue
+		}
 		asked = a.suspects
 		var replicas []pdext.Survivor
 		newlySealed := 0
@@ -251,15 +266,51 @@ func (a *attempt) sortNodes(ctx context.Context) error {
 			a.lost = append(a.lost, n)
 		}
 	}
+	a.forgotten = nil
 	for _, id := range a.named {
 		if !slices.Contains(idsOf(a.lost), id) {
-			return fmt.Errorf("node %d %w: see `meridian node list`", id, placement.ErrNotFound)
+			a.forgotten = append(a.forgotten, id)
+			a.lost = append(a.lost, placement.Node{NodeRecord: rangemap.NodeRecord{ID: id}})
 		}
 	}
+	slices.SortFunc(a.lost, func(x, y placement.Node) int { return cmp.Compare(x.ID, y.ID) })
 	if len(a.live) == 0 {
 		return fmt.Errorf("%w: no storage node is left: start one", placement.ErrRefused)
 	}
 	return nil
+}
+
+// findForgotten looks for peers of the live nodes that have no record, as after a restore. They are
+// treated like any other node that gives no survey, and so must be named as lost.
+func (a *attempt) findForgotten() (namedMore bool, _ error) {
+	accounted := map[rangemap.NodeID]bool{}
+	for _, n := range slices.Concat(a.live, a.lost) {
+		accounted[n.ID] = true
+	}
+	isPeer := map[rangemap.NodeID]bool{}
+	for i, found := range a.findings {
+		for _, id := range found.Peers {
+			isPeer[id] = true
+			if accounted[id] {
+				continue
+			}
+			if !a.namesSilent || len(a.named) >= maxNamed {
+				return false, fmt.Errorf("%w: node %d shares a range with node %d, which has not "+
+					"registered and may hold a better replica: bring it back, or name it as lost "+
+					"too", placement.ErrRefused, a.live[i].ID, id)
+			}
+			accounted[id] = true
+			a.named = append(a.named, id)
+			namedMore = true
+		}
+	}
+	for _, id := range a.forgotten {
+		if !isPeer[id] {
+			return false, fmt.Errorf("node %d %w: see `meridian node list`",
+				id, placement.ErrNotFound)
+		}
+	}
+	return namedMore, nil
 }
 
 func isGone(n placement.Node) bool { return n.Lost || n.State == rangemap.Removed }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ import (
 type scene struct {
 	lie    pdext.Findings
 	nextID uint64
-	// heardLately is by how much the lost nodes' silence falls short of an hour.
+	// heardLately is by how much node 3's silence falls short of an hour.
 	heardLately time.Duration
 }
 
@@ -54,7 +55,12 @@ func (s *scene) GiveUpForGood(context.Context, ...rangemap.NodeID) error { retur
 
 func (s *scene) GiveUpUnknown(context.Context, rangemap.NodeID) error { return nil }
 
-func (s *scene) UnheardFor(...rangemap.NodeID) time.Duration { return time.Hour - s.heardLately }
+func (s *scene) UnheardFor(ids ...rangemap.NodeID) time.Duration {
+	if slices.Contains(ids, 3) {
+		return time.Hour - s.heardLately
+	}
+	return time.Hour
+}
 
 func (s *scene) RoundTrip(request *http.Request) (*http.Response, error) {
 	found := s.lie
@@ -112,5 +118,28 @@ func TestARebuildWaitsOutTheServingLease(t *testing.T) {
 	outcome, err = Attempt(t.Context(), s, s, Request{})
 	if err != nil || !outcome.Rebuilt {
 		t.Errorf("nothing was rebuilt after the wait: %+v, %v", outcome, err)
+	}
+}
+
+func TestAPeerThatHasNoRecordMustBeNamed(t *testing.T) {
+	s := &scene{lie: pdext.Findings{Peers: []rangemap.NodeID{1, 9}}}
+	attempt := func(request Request) (Outcome, string) {
+		outcome, err := Attempt(t.Context(), s, s, request)
+		return outcome, fmt.Sprint(err)
+	}
+	if _, err := attempt(Request{}); !strings.Contains(err, "node 9, which has not registered") {
+		t.Errorf("a rebuild that overlooks node 9 ends with %s", err)
+	}
+	if plan, err := attempt(Request{DryRun: true}); !slices.Contains(plan.Lost, 9) {
+		t.Errorf("a dry run takes %v for lost: %s", plan.Lost, err)
+	}
+	typo := Request{Nodes: []rangemap.NodeID{9, 10}}
+	if _, err := attempt(typo); !strings.Contains(err, "node 10 not found") {
+		t.Errorf("naming a node that nobody knows ends with %s", err)
+	}
+	s.lie.HeardAgo = map[rangemap.NodeID]time.Duration{9: time.Second}
+	named := Request{Nodes: []rangemap.NodeID{9}}
+	if _, err := attempt(named); !strings.Contains(err, "heard node 9") {
+		t.Errorf("naming a node that is heard ends with %s", err)
 	}
 }

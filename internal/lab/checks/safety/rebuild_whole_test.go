@@ -2,12 +2,9 @@ package safety
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -78,66 +75,4 @@ func TestARangeWhoseSurvivorIsACopyStopsBeforeItIsRebuilt(t *testing.T) {
 	}
 	s.mustNotWriteAlong(cached, time.Second)
 	s.write("x", "old", "rebuilt")
-}
-
-// The range has moved to nodes that are newer than the backup, and are switched off during the
-// restore and the rebuild. The coordinator does not know them, so it cannot give them up.
-func TestNodesThatARestoreForgotDoNotComeBackWithTheOldRange(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
-	s.write("x", "", "old")
-	backup := s.backUp()
-	newer := map[uint64]*cluster.Node{}
-	var cached rawRoute
-	for from := range uint64(3) {
-		n := s.addMachine()
-		n.SetFlag("--labels", fmt.Sprint("rack=r", 4+from))
-		s.must(n.Start())
-		to := s.nodeID(n)
-		newer[to] = n
-		labtest.Await(t, func() (err error) {
-			cached, err = s.route("x")
-			if err != nil {
-				return err
-			}
-			isLeft := func(p *metapb.Peer) bool { return p.StoreId == from+1 }
-			peers := cached.region.Peers
-			if len(peers) == 3 && !slices.ContainsFunc(peers, isLeft) {
-				return nil
-			}
-			_, err = s.run("range", "move", fmt.Sprint(cached.region.Id),
-				"--from", fmt.Sprint(from+1), "--to", fmt.Sprint(to))
-			return fmt.Errorf("the range is still %v: %v", cached.region, err)
-		})
-	}
-	s.write("x", "old", "new")
-	s.awaitQuiescence()
-	for _, n := range newer {
-		n.Kill()
-	}
-	s.restore(backup)
-	s.must(s.Members[0].Start())
-	s.findLeader()
-	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
-	s.write("z", "", "rebuilt")
-
-	for _, n := range newer {
-		s.must(n.Start())
-	}
-	labtest.Await(t, func() error {
-		var running int
-		for _, p := range cached.region.Peers {
-			cached.context.Peer = p
-			cached.addr = newer[p.StoreId].Addr
-			if found, err := s.swapAt(cached, "z", "", "rival"); err == nil && found == "" {
-				t.Fatal("two groups have each acknowledged the first write of a key")
-			}
-			if s.logged(newer[p.StoreId], "was removed from the cluster") == 0 {
-				running++
-			}
-		}
-		if running > 0 {
-			return fmt.Errorf("%d of the forgotten nodes have not been refused", running)
-		}
-		return nil
-	})
 }
