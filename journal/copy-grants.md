@@ -80,6 +80,10 @@ first. They are too coarse to show a breach that is brief or small.
   seemed to be copying for its first second, which changed the throttle's slow start.
 - Three more seeds failed because the simulated node differed from the real one. It forgot its fence
   when it was cut off or revived, and kept a copy if its lead left and came back within one tick.
+- Lending idle budget seemed enough to give an adopted copy its full rate back. But the queues took
+  that budget first, and each new leader throttled a rate that was throttled already. With a failover
+  every 6 or 20 s, 36 copies ran in place of 6, and some at 1 byte a second. An adopted copy now goes
+  before the queues, and is throttled from a slot's rate. Either change alone was not enough.
 
 ## Still open
 

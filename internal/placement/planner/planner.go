@@ -136,6 +136,7 @@ func (p *Planner) Plan(now time.Duration) []Step {
 	p.reviewDue()
 	p.continueScan()
 
+	p.restoreAdoptedRates()
 	if !p.nodes.mostlySilent {
 		p.serveQueues()
 	}

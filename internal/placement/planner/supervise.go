@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -111,14 +113,27 @@ func (p *Planner) lendIdleBudget(r *rangemap.Range, m *move) {
 		return
 	}
 	extra := neededBytesPerS(r) - reserved.BytesPerS
-	if m.Reason.Cause == Adopted {
-		// An inherited copy comes with the rate that the throttles had left it.
-		slot := p.budgets.slotBytesPerS(reserved.source, reserved.target)
-		extra = max(extra, slot-reserved.BytesPerS)
-	}
 	if cause := m.Reason.Cause; cause.urgent() || (cause == Adopted && p.lacksReplicas(r)) {
 		extra = unbounded
 	}
+	m.raiseRate(extra)
+}
+
+// restoreAdoptedRates gives adopted copies a slot's rate again, before the queues can take what is
+// free. An inherited copy comes with only the rate that the throttles had left it, and what they
+// withheld must not go to further copies.
+func (p *Planner) restoreAdoptedRates() {
+	for _, id := range slices.Sorted(maps.Keys(p.copying)) {
+		m := p.copying[id]
+		if r := m.reservation; r != nil && r.granted() && m.Reason.Cause == Adopted {
+			m.raiseRate(p.budgets.slotBytesPerS(r.source, r.target) - r.BytesPerS)
+		}
+	}
+}
+
+// raiseRate adds to a copy's reserved rate as much of extra as its accounts have free.
+func (m *move) raiseRate(extra int64) {
+	reserved := m.reservation
 	for _, a := range reserved.accounts {
 		extra = min(extra, a.freeBytesPerS())
 	}

@@ -328,7 +328,12 @@ func (p *Planner) throttledBytesPerS(r *rangemap.Range, m *move) int64 {
 	if share == 1 {
 		return m.BytesPerS
 	}
-	return min(max(int64(share*float64(m.BytesPerS)), neededBytesPerS(r), 1), m.BytesPerS)
+	full := m.BytesPerS
+	if m.Reason.Cause == Adopted {
+		// Its rate may have been throttled already, and must not shrink with every failover.
+		full = max(full, p.budgets.slotBytesPerS(source, m.reservation.target))
+	}
+	return min(max(int64(share*float64(full)), neededBytesPerS(r), 1), m.BytesPerS)
 }
 
 // retuneCopies sends a new rate to each running copy whose throttles have changed, or that can

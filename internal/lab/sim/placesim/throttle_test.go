@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 )
 
 // The copies of a repair borrow idle budget, which a successor knows nothing of.
@@ -106,4 +107,29 @@ func TestRealRepairsArePredicted(t *testing.T) {
 			t.Errorf("%s: %.0f s were predicted, and it took %.0f s", name, got, c.realS)
 		}
 	}
+}
+
+// A new coordinator is told the rate at which a copy runs, and not the rate that was reserved for
+// it. It must neither throttle that once more, nor give the difference to further copies.
+func TestFailoversDoNotStarveThrottledCopies(t *testing.T) {
+	w := play(t, 1, `
+		cluster --nodes 12 --racks 4 --ranges 400 --load 0 --foreground 0.9 --link-mb 20
+		set --repair-wait 30s --rack-wait 30s --cluster 30,40000
+		run 5s
+		kill --node 1
+		run 45s
+		coordinator start --every 6s`)
+	w.runUntil(15*time.Minute, func() bool {
+		// The cluster's budget has room for eight copies at half of a slot's rate.
+		if len(w.copies) > 8 {
+			t.Fatalf("%d copies crowd the budget", len(w.copies))
+		}
+		for _, c := range w.copies {
+			if c.limitBytesPerS < 10_000 {
+				t.Fatalf("a copy is starved at %d bytes a second", c.limitBytesPerS)
+			}
+		}
+		return false
+	})
+	w.then(t, "run 1s")
 }
