@@ -94,5 +94,20 @@ first. They are too coarse to show a breach that is brief or small.
 - The simulator stops a deposed range leader's copy at once. A real one that is cut off from its
   peers, but not from the learner, copies on for an election timeout.
 - A new leader that has lost all routes does not know the largest range, until that reports.
-- A node that lists false copies can hold all budgets for a minute after each failover, or for as
-  long as a move of one of its own ranges may last.
+
+A review by someone else found these in the simulator, unless it says otherwise:
+
+- A node that adds a learner to its own range after a failover, and lists that copy with 2^44 bytes
+  at 1 byte a second, holds all budgets. Another range was unrepaired after 24 hours, against 5
+  minutes without the lie. Lying about a range's size and the node's rate held repair for 12 hours
+  before this design, and does for 50 minutes now. Charges and deadlines must not be the sender's choice.
+- Nodes that list no copies, such as TiKV, now break the budgets after a failover: 60 to 73 MB/s
+  against 40. They did not before.
+- With an outage of 30 s every 77 s, a range of 93 MB was unrepaired after 39 minutes. Before, it
+  took 4.5 minutes. Outages of up to 22 s did no harm.
+- If the cluster's budget is no more than one node's, one unheard node halts new copies. With a
+  failover every 20 s, repair took 861 to 1,276 s, against 394 to 555 s before.
+- On a real node, a command with the rate 0 grants nothing. If all rate budgets are lifted and the
+  range's leader changes, a learner waits until the planner's deadline removes it.
+- No test fails without `mayYetBegin`, without the allowance for a command's travel, or without the
+  term in `pdapi/command.go`.
