@@ -54,16 +54,24 @@ func (n *node) hasRoomForBacklog(r *replica) bool {
 // limitAppend takes out of a message the entries that would lengthen an oversized log, while such
 // logs exceed maxBacklogBytes together. Only committed entries can be trimmed, so a false leader
 // that commits nothing could otherwise fill the memory. To an honest leader it looks like a loss.
-// Entries that replace others stay, since that is how it removes those of a false one.
+//
+// An honest leader must still be able to replace a false one's entries. One entry is enough for
+// that, because Raft deletes all that follow it. With more, a false leader could put back those
+// that follow, and so replace one after another by a large one.
 func (n *node) limitAppend(r *replica, m *raftpb.Message) {
-	if len(m.Entries) == 0 || r.group.logBytes <= maxLogBytes {
+	g := r.group
+	if len(m.Entries) == 0 || g.logBytes <= maxLogBytes {
 		return
 	}
-	if total, _ := n.oversizedLogs(); total > maxBacklogBytes {
-		m.Entries = slices.DeleteFunc(m.Entries, func(entry *raftpb.Entry) bool {
-			return entry.GetIndex() > r.Last
-		})
+	if total, _ := n.oversizedLogs(); total <= maxBacklogBytes {
+		return
 	}
+	if g.isReplacing || m.Entries[0].GetIndex() > r.Last {
+		m.Entries = nil
+		return
+	}
+	m.Entries = slices.Delete(m.Entries, 1, len(m.Entries))
+	g.isReplacing = true
 }
 
 // oversizedLogs measures, in bytes, the logs in memory that are beyond maxLogBytes.

@@ -45,6 +45,9 @@ type group struct {
 	// log mirrors the entries on the disk.
 	log      *raft.MemoryStorage
 	logBytes int
+	// isReplacing says that limitAppend has let an entry through which is not yet stored, so the
+	// log may end before the replica's Last.
+	isReplacing bool
 	// lead is the leader's replica ID, as Raft last reported it.
 	lead uint64
 	// floor is an index that every replica's log has reached, so the log may be trimmed up to it.
@@ -214,6 +217,7 @@ func (n *node) storeReady(r *replica, ready raft.Ready) {
 	term := r.Term
 	leader := r.Leader
 	n.disk.mustSync = n.disk.mustSync || ready.MustSync
+	g.isReplacing = false
 	if len(ready.Entries) > 0 {
 		for _, entry := range ready.Entries {
 			n.disk.saveEntry(r.id(), entry)

@@ -409,3 +409,56 @@ func TestInventedNodesAreNotAskedWithoutBound(t *testing.T) {
 		}
 	})
 }
+
+// Each append begins with one more large entry, and ends in empty ones that keep the log as long as
+// it was. It comes as one message, or as several in one turn.
+func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
+	const (
+		length     = 16
+		largeBytes = maxLogBytes / 4
+	)
+	c := newCluster(t, 3, 3)
+	c.awaitQuiescence()
+	c.hosts[1].inspect(func(n *node) {
+		filled := n.wake(n.replicaAt(testKey(0)))
+		filled.logBytes += maxBacklogBytes
+		defer func() { filled.logBytes -= maxBacklogBytes }()
+		for i, perMessage := range []int{length, 1} {
+			r := n.replicaAt(testKey(1 + i))
+			committed := r.Last
+			end := committed + length
+			for large := r.Last + 1; large <= min(r.Last+1, end); large++ {
+				term := r.Term + 1
+				var entries []*raftpb.Entry
+				for index := large; index <= end; index++ {
+					entries = append(entries, &raftpb.Entry{Term: &term, Index: &index})
+				}
+				entries[0].Data = proposal{Write: make([]byte, largeBytes)}.encode()
+				n.disk.fail(n.commit())
+				logTerm := n.entryAt(r, large-1).term
+				for part := range slices.Chunk(entries, perMessage) {
+					inner := &raftpb.Message{
+						Type: raftpb.MsgApp.Enum(), Index: new(*part[0].Index - 1),
+						LogTerm: new(logTerm), Entries: part,
+					}
+					n.deliver(r.PeerOn(1), raftMessage(r, 1, term, inner), inner)
+					logTerm = term
+				}
+				n.advance(r)
+			}
+			if size := r.group.logBytes; size < maxLogBytes || size > maxLogBytes+2*largeBytes {
+				t.Errorf("with %d entries in a message, the log has %d MiB", perMessage, size>>20)
+			}
+			inner := &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), Index: &committed,
+				LogTerm: new(n.entryAt(r, committed).term),
+				Entries: []*raftpb.Entry{{Term: new(r.Term + 1), Index: new(committed + 1)}},
+			}
+			n.deliver(r.PeerOn(1), raftMessage(r, 1, r.Term+1, inner), inner)
+			n.advance(r)
+			if r.Last != committed+1 {
+				t.Errorf("a later leader's log ends at %d, and this one at %d", committed+1, r.Last)
+			}
+		}
+	})
+}
