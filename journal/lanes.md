@@ -63,6 +63,30 @@ more, so a change of 5% would not show.
 | 256 clients, reads | 48,637 | 49,891 |
 | 16 clients, writes of 1 MiB | 170 | 164 |
 
+### A lane that is behind
+
+With 20,000 ranges awake, a turn takes far longer than 10 ms. Peers that shared a lane then sent
+heartbeats faster than it took them in, and the elections that followed outlasted the load. So a lane
+that is behind gets as long as the rest of the turn took, up to 100 ms. A larger fixed slice was only
+weighed: it would let a thief delay every turn of an idle node by that much.
+
+Three nodes ran as above, with all peers forced into one lane. For 10 s, 3,000 clients wrote to
+20,000 ranges at random. Then one node was stopped. The builds took turns, and each row is one run.
+
+| build | writes | failed writes | time until every range is served again, s |
+|---|---|---|---|
+| no lanes | 38,737 | 0 | 9.4 |
+| no lanes | 35,038 | 718 | 9.7 |
+| no lanes | 40,014 | 0 | 9.5 |
+| fixed slice | 17,433 | 4,543 | over 40 |
+| fixed slice | 24,223 | 3,261 | over 20 |
+| fixed slice | 22,743 | 3,986 | over 20 |
+| fixed slice | 20,439 | 4,417 | over 20 |
+| slice that grows | 64,225 | 0 | 9.5 |
+| slice that grows | 60,063 | 0 | 9.4 |
+| slice that grows | 57,158 | 0 | 9.4 |
+| slice that grows | 55,399 | 0 | 9.3 |
+
 ## Wrong guesses
 
 - The slice was first timed by the machine's steady clock. That is a system call, and one after each
@@ -70,12 +94,15 @@ more, so a change of 5% would not show.
 - Writes of 1 MiB were slower in 10 pairs of 10, in which the old build always ran first. We blamed
   a frame buffer that grew in steps, then the slice, and then the size of a lane. Changing each made
   no difference. In shuffled order the gap was 2%.
+- The bound on uncommitted logs first let through every entry that replaced another. A false leader
+  could replace one entry by a large one, put the rest back as empty ones, and repeat that without end.
 
 ## Still open
 
 - Applying committed entries happens at the end of a turn, outside any slice. Thousands of lock
-  heartbeats, each of which rewrites megabytes, hold up every range of the node. A false leader can
-  also commit splits without end. Neither was measured.
+  heartbeats, each of which rewrites megabytes, hold up every range of the node. One burst of 4,000
+  on a lock of 8 MB stopped the loops of all three nodes for 2.6 s to 4.3 s, and one node took the
+  other two for dead. A false leader can also commit splits without end, which was not measured.
 - Logs are in memory, so a thief that shares thousands of ranges can keep 16 MiB in each.
 - A thief can occupy all 8 places for incoming copies, by sending slowly.
 - Nodes that share a certificate share a lane. If a loop stalls while they have 256 MiB of frames

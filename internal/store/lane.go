@@ -32,6 +32,8 @@ const (
 	eventBytes = 1 << 10
 	// laneSlice is the time after which the loop leaves the rest of a lane for the next turn.
 	laneSlice = 10 * time.Millisecond
+	// maxLaneSlice bounds the longer slice of a lane that is behind. See slice.
+	maxLaneSlice = tickInterval
 )
 
 // sender is whom a lane belongs to. Without TLS there are no identities, so each peer has a lane by
@@ -56,6 +58,10 @@ type lane struct {
 	waiting []laneEvent
 	// scheduled says that serve is in the node's inbox, or has run in this turn.
 	scheduled bool
+
+	// behindSince is when serve last left events waiting, or zero if it left none. It belongs to
+	// the loop.
+	behindSince time.Time
 }
 
 type laneEvent struct {
@@ -158,6 +164,7 @@ func (l *lane) serve() {
 	l.mu.Unlock()
 	// The machine's steady clock takes a system call, which is too slow to make after each event.
 	began := time.Now()
+	slice := l.slice(began)
 	served := 0
 	var freed reservation
 	for _, event := range events {
@@ -165,16 +172,30 @@ func (l *lane) serve() {
 		served++
 		freed.own += event.own
 		freed.all += event.all
-		if time.Since(began) >= laneSlice {
+		if time.Since(began) >= slice {
 			break
 		}
 	}
 	l.mu.Lock()
 	clear(l.waiting[:served])
 	l.waiting = l.waiting[served:]
+	l.behindSince = time.Time{}
+	if len(l.waiting) > 0 {
+		l.behindSince = time.Now()
+	}
 	l.mu.Unlock()
 	l.release(freed)
 	l.node.afterCommit(l.endTurn)
+}
+
+// slice gives a lane that is behind as much time as the loop has just spent on everything else.
+// With thousands of ranges awake, a turn takes far longer than laneSlice. A fixed slice would then
+// take in fewer heartbeats than the peers send, and the resulting elections keep the ranges awake.
+func (l *lane) slice(now time.Time) time.Duration {
+	if l.behindSince.IsZero() {
+		return laneSlice
+	}
+	return min(max(now.Sub(l.behindSince), laneSlice), maxLaneSlice)
 }
 
 func (l *lane) endTurn() {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
@@ -168,6 +169,30 @@ func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
 	if want := []string{"0", "answered", "1", "2", "3", "4"}; !slices.Equal(order, want) {
 		t.Errorf("the order was %v, want %v", order, want)
 	}
+}
+
+func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newNode(Config{}, nil, identity{}, nil).laneOf(sender{node: 1})
+		for range 200 {
+			if err := l.post(t.Context(), 0, func() { time.Sleep(time.Millisecond) }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, turn := range []struct{ otherWork, want time.Duration }{
+			{time.Second, laneSlice}, // It was not behind.
+			{0, laneSlice},
+			{5 * laneSlice, 5 * laneSlice},
+			{time.Second, maxLaneSlice},
+		} {
+			time.Sleep(turn.otherWork)
+			began := time.Now()
+			l.serve()
+			if got := time.Since(began); got != turn.want {
+				t.Errorf("after %v of other work it got %v, not %v", turn.otherWork, got, turn.want)
+			}
+		}
+	})
 }
 
 func TestWaitForRoomEndsWhenTheNodeStops(t *testing.T) {
