@@ -18,18 +18,9 @@ const (
 	statusTimeout = time.Second
 )
 
-type statusTimeoutKey struct{}
-
-// WithStatusTimeout lets each Get under ctx, and so each request for a status, take this long, if
-// that is longer than the usual second.
-func WithStatusTimeout(ctx context.Context, timeout time.Duration) context.Context {
-	return context.WithValue(ctx, statusTimeoutKey{}, timeout)
-}
-
 // Get decodes a member's JSON answer to an HTTP path.
 func (c *Cluster) Get(ctx context.Context, n *Node, path string, answer any) error {
-	allowed, _ := ctx.Value(statusTimeoutKey{}).(time.Duration)
-	ctx, cancel := context.WithTimeout(ctx, max(allowed, statusTimeout))
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	return c.GetWithin(ctx, n, path, answer)
 }

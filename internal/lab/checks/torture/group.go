@@ -69,9 +69,6 @@ func (r *round) leader() *cluster.Node {
 // groupRecovered returns nil once every member votes again and every client has been served. Only
 // then is it safe for the next round to destroy another member's state.
 func (r *run) groupRecovered(ctx context.Context, since time.Duration) error {
-	// A fixed limit on each request would be a check of speed, and no limit would let one lost
-	// request use up the whole wait. So a request may take as long as the wait has lasted.
-	ctx = cluster.WithStatusTimeout(ctx, r.history.Now()-since)
 	var wrong []error
 	for _, n := range r.cluster.Members {
 		wrong = append(wrong, r.cluster.Current(ctx, n))

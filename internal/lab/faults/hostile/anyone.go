@@ -44,17 +44,12 @@ func (p *Peer) hoard() string {
 		victim = oneOf(p.random, p.everyone()...)
 	}
 	if p.random.IntN(4) == 0 {
-		// The handshakes take turns. On a slow machine, 1,500 at once would all time out and be
-		// made again without end. That holds no connection, and is a flood of handshakes, which
-		// needs no certificate and which docs/threat-model.md leaves to a firewall.
-		const (
-			connections = 1500
-			handshakes  = 8
-		)
-		turns := make(chan struct{}, handshakes)
+		// All the handshakes begin at once, and Attack.Start does not wait for them. On a slow
+		// machine, honest clients are then judged during a flood of handshakes, which once kept a
+		// member from serving its open connections (journal/judging-greed.md).
+		const connections = 1500
 		for range connections {
-			opened := p.buildUp()
-			p.repeat(time.Second, func(random *rand.Rand) { p.idle(victim, turns, opened, random) })
+			p.repeat(time.Second, func(random *rand.Rand) { p.idle(victim, random) })
 		}
 		return "idle connections"
 	}
@@ -74,13 +69,9 @@ func (p *Peer) hoard() string {
 	return "unfinished requests of 16 MB"
 }
 
-// idle opens a connection with the first bytes of some protocol, and says no more. It
-// holds a place in turns during the handshake, and calls opened afterwards, even if that failed.
-func (p *Peer) idle(addr string, turns chan struct{}, opened func(), random *rand.Rand) {
-	turns <- struct{}{}
+// idle opens a connection with the first bytes of some protocol, and says no more.
+func (p *Peer) idle(addr string, random *rand.Rand) {
 	conn, hangUp, err := p.dial(addr)
-	<-turns
-	opened()
 	if err != nil {
 		return
 	}
