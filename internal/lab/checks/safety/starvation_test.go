@@ -72,8 +72,8 @@ func TestOneRelayCannotUseUpTheTimestamps(t *testing.T) {
 			}()
 		}
 		p.checkWaits(t, "with a greedy relay")
-		used := relay.mostUsed()
-		if passed := time.Since(began); used > passed*3/4 {
+		used := relay.grants.used()
+		if passed := time.Since(began); used == 0 || used > passed*3/4 {
 			t.Errorf("in %v the relay used up the timestamps of %v", passed, used)
 		}
 	})
@@ -130,9 +130,9 @@ func countRelay(t *testing.T, binary string) error {
 	relay := dialGreedyRelay(t, s.cluster)
 	// The leader lets a relay run 250 ms ahead of its rate.
 	const burst = 250 * time.Millisecond
-	isOverShare := func() bool { return relay.mostUsed() > (burst+s.passed)*2/3 }
+	isOverShare := func() bool { return relay.grants.used() > (burst+s.passed)*2/3 }
 	s.await("the relay's first burst", func(ctx context.Context) bool {
-		return relay.pollAndWait(ctx, 100) && relay.mostUsed() >= burst/2
+		return relay.pollAndWait(ctx, 100) && relay.grants.used() >= burst/2
 	})
 	for step := 0; step < 50 && !isOverShare(); step++ {
 		s.await("the honest gateway's timestamp", s.servesHonestGateway)
@@ -142,10 +142,10 @@ func countRelay(t *testing.T, binary string) error {
 			return relay.pollAndWait(ctx, 10)
 		})
 	}
-	return s.verdict(relay.mostUsed(), isOverShare())
+	return s.verdict(relay.grants.used(), isOverShare())
 }
 
-// grantCount counts the grants of greedyCount timestamps that one member has sent.
+// grantCount counts the grants of greedyCount timestamps that an attacker has received.
 type grantCount struct{ atomic.Int64 }
 
 // used is how much of the oracle's time those grants have used up.
@@ -195,7 +195,7 @@ func drainStream(
 // greedyRelay is one relay certificate with four sessions to each member.
 type greedyRelay struct {
 	sessions []*relaySession
-	grants   []grantCount // One for each member.
+	grants   grantCount
 }
 
 type relaySession struct {
@@ -206,9 +206,9 @@ type relaySession struct {
 }
 
 func dialGreedyRelay(t *testing.T, c *cluster.Cluster) *greedyRelay {
-	r := &greedyRelay{grants: make([]grantCount, len(c.Members))}
+	r := new(greedyRelay)
 	dialer := guest(t, c, trust.Relay, "greedy")
-	for member, n := range c.Members {
+	for _, n := range c.Members {
 		for range 4 {
 			s := new(relaySession)
 			caller := fastlane.Caller{
@@ -222,7 +222,7 @@ func dialGreedyRelay(t *testing.T, c *cluster.Cluster) *greedyRelay {
 						return
 					}
 					if f.Serial%2 == 1 && len(f.Body) > 32 {
-						r.grants[member].Add(1)
+						r.grants.Add(1)
 					}
 					s.answered.Store(f.Serial)
 				},
@@ -232,14 +232,6 @@ func dialGreedyRelay(t *testing.T, c *cluster.Cluster) *greedyRelay {
 		}
 	}
 	return r
-}
-
-// mostUsed is the most that any one member has granted. Each leader keeps an account of its own.
-func (r *greedyRelay) mostUsed() (most time.Duration) {
-	for member := range r.grants {
-		most = max(most, r.grants[member].used())
-	}
-	return most
 }
 
 // poll sends a poll if the session is up. Its serial is odd if it asks for timestamps.
@@ -366,7 +358,9 @@ func startPair(t *testing.T) pair {
 // shows that the machine is to blame. On a quiet machine the control waits about 0.4 ms, which
 // excuses nothing.
 func (p pair) checkWaits(t *testing.T, when string) {
-	const starvedRatio = 20
+	// On starved cores, a correct cluster under attack waited up to 2.7 times as long as the
+	// control (journal/judging-greed.md).
+	const starvedRatio = 5
 	var honest, control time.Duration
 	var timing sync.WaitGroup
 	timing.Go(func() { honest = medianWait(t, p.honest) })
