@@ -6,6 +6,8 @@ machine, so they now count grants on a stopped clock and time the honest gateway
 The third had two faults of its own, and also showed a real defect: a flood of TLS handshakes
 stopped a slow member from serving its open connections.
 
+[A review](#the-review) took back both changes to the third test, and tightened the first two.
+
 "Before" is 7bd130b. Crowding means busy loops on the same cores, on a machine that was shared.
 
 ## The greedy gateway and relay
@@ -87,12 +89,56 @@ told three causes apart.
 Two more runs of the second row were stopped unfinished after 150 s. An earlier search had 4 failures
 in 8 runs for the first row ([getting-through-ci.md](getting-through-ci.md)).
 
+## The review
+
+A second reader compared the old and new tests on mutants. Each case ran once, unless a count is given.
+
+| mutant | old test | new test |
+|---|---|---|
+| no limit on large requests | fails | fails |
+| no limit on a relay's polls | fails | fails |
+| each frontend takes the whole budget | fails | fails, in the timed part only |
+| a relay may use up 80% | fails | fails |
+| a status takes 5 s during the attack | fails | **passes** |
+| handshakes take no turns, with the members on one core beside 30 busy loops | fails | **passes** |
+
+So a status has 1 s again, and the idle connections all begin at once again, with no wait for them.
+That passed 25 of 25 runs, five at once on three cores. The wait for unfinished requests stays. With the
+members beside 30 busy loops, the restored test fails on the real build too: clients are served, but
+the victim's status needs a new connection, which does not get in.
+
+The relay's test again sums the grants of all members, and fails if there are none. A control now
+excuses five times its own wait, not twenty. The two tests then passed 25 of 25 such runs, in which the
+highest ratio was 1.4.
+
+**The cost of turns.** In `bench timestamps`, 2,500 gateways connected at once (`maxDialing` was lifted)
+to three members on two cores. The builds alternated, 16 runs each, and no run had an error.
+
+| build | median run, s (2 s of it is load) | fastest, s | slowest, s | runs with a stall over 100 ms |
+|---|---|---|---|---|
+| without turns | 5.5 | 4.7 | 6.5 | 6 |
+| with turns | 6.3 | 4.8 | 7.1 | 0 |
+
+**Callers without a certificate.** Each figure is the median of 15 honest handshakes with a port on two
+cores, or on one for the 3,000 callers. A forged chain has 100 intermediates with P-521 keys.
+
+| callers | without turns, ms | with turns, ms |
+|---|---|---|
+| 1,000 that are silent | 2.6 | 2.4 |
+| 500 that dribble bytes | 2.4 | 2.0 |
+| 3,000 that dribble bytes | 7.6 | 37 |
+| 32 that repeat handshakes | 1.8 | 2.5 |
+| 8 with a forged chain | 306 and 369 | 575 and 462 |
+| 32 with a forged chain | 1,545 and 1,425 | 1,764 and 2,396 |
+| 48 with a forged chain | 2,329 | 2,551 |
+
 ## Still open
 
 - In the failure under `-race`, every client was served, but no member said that it led when it was
   asked. An echo took over 1 s there, and a lease lasts 0.5 s.
 - Torture's check of the median wait did not fail in any of these runs, so its two earlier failures
   under `-race` remain undiagnosed. The first cause above would explain them.
-- Torture no longer makes 1,500 handshakes at once. Only a unit test covers their turns, and their
-  effect on a fleet that connects all at once has not been timed.
+- A forged chain costs a port about 200 ms of processor time, all in one turn, and its sender about
+  2 ms. A limit on the chain's length, checked before any signature, would end that.
+- On a starved member, a flood of handshakes keeps new connections out, and so fails torture.
 - `TestRemovedNodesDoNotSlowARangeWithADeadNode` still asserts a speed: 30 reads in 15 s.
