@@ -40,6 +40,10 @@ var controls = map[string]func(r *record){
 		r.plant(op{Kind: kindReadBack, Key: key})
 	},
 	"P4/bank": func(r *record) { r.plant(op{Kind: kindAudit, Value: bankTotal + 1}) },
+	"P4/lease": func(r *record) {
+		o := r.plant(op{Kind: kindRead})
+		r.declare(keysStopped, o.Sent, o.Got)
+	},
 	"P5/moves": func(r *record) {
 		o := r.plant(op{Kind: kindMove, Key: "replica-lost"})
 		r.declare(storesWell, o.Sent, o.Got)
@@ -54,6 +58,9 @@ var controls = map[string]func(r *record){
 			r.plant(op{Kind: kindWrite, Key: registerKey(i % registers)})
 		}
 		r.plant(op{Kind: kindStatus, Claim: &claim{Keys: "unavailable"}})
+	},
+	"live/outage": func(r *record) {
+		r.declare(keysServed, r.end(), r.end()+longestStall+time.Millisecond)
 	},
 	"live/service": func(r *record) { r.declare(mustServe, r.end(), r.end()+time.Minute) },
 	"timing/P8":    func(r *record) { r.declare(reachable, r.end(), r.end()+time.Minute) },

@@ -45,11 +45,13 @@ var judges = []judge{
 	{"P4/inserts", judgeInserts},
 	{"P4/bank", judgeBank},
 	{"P4/commits", judgeCommits},
+	{"P4/lease", judgeLease},
 	{"P5/moves", judgeMoves},
 	{"P6/budget", judgeBudget},
 	{"P9/too-good", judgeOptimism},
 	{"P9/too-bad", judgePessimism},
 	{"live/service", judgeService},
+	{"live/outage", judgeOutage},
 	{"timing/reboot", judgeResumption},
 	{"timing/P8", judgeStalls},
 	{"timing/relay", judgeRelayStalls},
@@ -234,6 +236,21 @@ func judgeCommits(r *record, fail failFunc) {
 	}
 }
 
+// judgeLease refuses an answer to a request that was sent after the serving leases had run out.
+func judgeLease(r *record, fail failFunc) {
+	for _, w := range r.Windows {
+		if w.Fact != keysStopped {
+			continue
+		}
+		for _, o := range r.Ops {
+			needsLease := o.Kind == kindRead || o.Kind == kindWrite || o.Kind == kindInsert
+			if needsLease && o.OK && o.within(w.From, w.To) {
+				fail(o.Got, "answered %v into %q: %+v", o.Sent-w.From, w.Why, o)
+			}
+		}
+	}
+}
+
 // judgeMoves refuses a repair where nothing was broken, which only a stale view can cause.
 func judgeMoves(r *record, fail failFunc) {
 	repairs := []string{"replica-lost", "last-copies"}
@@ -342,6 +359,19 @@ func judgeService(r *record, fail failFunc) {
 		}
 		if longestKeyGap(writes, w.From, w.To) == w.To-w.From {
 			fail(w.From, "some range took no write in the %v of %q", w.To-w.From, w.Why)
+		}
+	}
+}
+
+// judgeOutage asks for no timestamp, unlike judgeService, but for writes throughout the window.
+func judgeOutage(r *record, fail failFunc) {
+	writes := byKey(r.answered(kindWrite))
+	for _, w := range r.Windows {
+		if w.Fact != keysServed {
+			continue
+		}
+		if gap := longestKeyGap(writes, w.From, w.To); gap > longestStall {
+			fail(w.From, "some range took no write for %v in %q", gap, w.Why)
 		}
 	}
 }

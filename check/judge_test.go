@@ -78,3 +78,24 @@ func TestALossExcusesOnlyItsOwnKeysAndPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalIsALostNodeThatAnswersAfterItsSuccessor(t *testing.T) {
+	lost := []*machine{{ip: subnet + "10"}, {ip: subnet + "11"}, {ip: subnet + "12"}}
+	successor := &machine{ip: subnet + "13"}
+	for name, c := range map[string]struct {
+		order    []*machine
+		findings int
+	}{
+		"before": {[]*machine{lost[2], successor}, 0},
+		"after":  {[]*machine{successor, lost[2]}, 1},
+	} {
+		l := &lab{}
+		for _, m := range c.order {
+			l.record.plant(op{Kind: kindWrite, Via: m.addr(), Key: registerKey(0)})
+		}
+		l.findRivals(victims{lost: lost}, 0)
+		if len(l.record.Observed) != c.findings {
+			t.Errorf("%s: the findings are %+v", name, l.record.Observed)
+		}
+	}
+}

@@ -68,7 +68,8 @@ func (r *record) withoutLosses() *record {
 	return &excused
 }
 
-// victims are two nodes that are about to be lost, and the third holder of a range of theirs.
+// victims are nodes that are about to be lost. If they are two, the survivor is the third holder of
+// a range of theirs.
 type victims struct {
 	lost     []*machine
 	ids      string
@@ -128,27 +129,37 @@ func (l *lab) catchUp(v victims) time.Duration {
 // the spans that the operator was shown.
 func (l *lab) rebuild(v victims) (listed []span) {
 	line := "range recover --yes --json " + v.ids
-	run := func(limit time.Duration, line string) (lack string) {
-		stdout, stderr, code := l.command(limit, line)
-		printed := strings.Join(strings.Fields(string(stdout)), "")
-		l.note("meridian %s: exit %d: %s %.400q", line, code, printed, stderr)
-		var plan struct{ Spans []span }
-		if code != 0 || json.Unmarshal(stdout, &plan) != nil {
-			return fmt.Sprintf("exit %d: %s", code, stderr)
-		}
-		listed = append(listed, plan.Spans...)
-		return ""
-	}
-	l.await("the dry run", func() string { return run(30*second, line+" --dry-run") })
+	listed = l.listSpans(30*second, line+" --dry-run")
 	if len(listed) == 0 {
 		panic(abandoned{"P9/rebuild", "the dry run lists no keys, but a range has lost two disks"})
 	}
-	run(l.between(100*time.Millisecond, 5*second), line)
+	spans, _ := l.runRebuild(l.between(100*time.Millisecond, 5*second), line)
+	listed = append(listed, spans...)
 	leader := l.leaderFirst()[0]
 	leader.kill()
 	leader.start()
 	go l.operate(2*stuckAfter, "%s", line)
-	l.await("rebuilding", func() string { return run(2*stuckAfter, line) })
+	return append(listed, l.listSpans(2*stuckAfter, line)...)
+}
+
+// runRebuild runs `range recover --json` once, and returns the spans that it printed.
+func (l *lab) runRebuild(limit time.Duration, line string) (listed []span, lack string) {
+	stdout, stderr, code := l.command(limit, line)
+	printed := strings.Join(strings.Fields(string(stdout)), "")
+	l.note("meridian %s: exit %d: %s %.400q", line, code, printed, stderr)
+	var plan struct{ Spans []span }
+	if code != 0 || json.Unmarshal(stdout, &plan) != nil {
+		return nil, fmt.Sprintf("exit %d: %s", code, stderr)
+	}
+	return plan.Spans, ""
+}
+
+// listSpans repeats runRebuild until it succeeds.
+func (l *lab) listSpans(limit time.Duration, line string) (listed []span) {
+	l.await(line, func() (lack string) {
+		listed, lack = l.runRebuild(limit, line)
+		return lack
+	})
 	return listed
 }
 
@@ -217,7 +228,7 @@ func rebuildBesideLivePair(l *lab) {
 	l.replaceVictims(v)
 }
 
-// findRivals looks for an answer from the pair to a request that was sent after another node had
+// findRivals looks for an answer from a lost node to a request that was sent after another node had
 // begun to serve the same keys.
 func (l *lab) findRivals(v victims, since time.Duration) {
 	takenOver := map[string]time.Duration{}
@@ -228,11 +239,11 @@ func (l *lab) findRivals(v victims, since time.Duration) {
 		}
 		prefix, _, _ := strings.Cut(o.Key, "/")
 		at, isTaken := takenOver[prefix]
-		isByPair := o.Via == v.lost[0].addr() || o.Via == v.lost[1].addr()
-		if isByPair && isTaken && o.Sent > at {
+		isByLost := hasAddr(v.lost, o.Via)
+		if isByLost && isTaken && o.Sent > at {
 			l.observe("P4/rival", "a node that was given up served %+v", o)
 		}
-		if !isByPair && !isTaken {
+		if !isByLost && !isTaken {
 			takenOver[prefix] = o.Got
 		}
 	}

@@ -61,6 +61,8 @@ const (
 	storesWell    fact = "stores well"     // No storage node has failed so far.
 	reachable     fact = "reachable"       // P8 applies.
 	servedByRelay fact = "served by relay" // P8 applies to the client Via, at the relay.
+	keysServed    fact = "keys served"     // Every range must keep taking writes.
+	keysStopped   fact = "keys stopped"    // Every serving lease has run out.
 )
 
 // window is a period in which a fact held. It lies strictly inside the fault that caused it.

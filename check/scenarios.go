@@ -30,6 +30,10 @@ const (
 func steps(all ...func(*lab)) []func(*lab) { return all }
 
 var scenarios = []scenario{
+	{"long-outage", 3, 5, true, false, 10 * second,
+		steps(loseNodeDuringOutage, loseNodeBeforeOutage)},
+	{"total-loss", 3, 6, false, false, never,
+		steps(rebuildBesideWholeRanges(false), rebuildBesideWholeRanges(true))},
 	{"no-majority", 3, 3, false, false, never, steps(splitAll, isolateLeader, wakeAlone, loseTwo)},
 	{"hard-case", 3, 3, false, false, never, steps(hardCase(2*second), hardCase(14*second))},
 	{"membership", 3, 3, true, false, never, steps(replaceMember, growAndShrink)},
