@@ -96,9 +96,21 @@ func (l *lab) gatherVictims(router *client.Router) victims {
 		}
 		return ""
 	})
+	lastLack := ""
+	progressed := l.now()
 	l.await("gathering the ranges", func() (lack string) {
 		for prefix := range registers {
 			lack += l.moveTowards(l.replicasOf(router, prefix), halves[prefix/(registers/2)])
+		}
+		if lack != lastLack {
+			lastLack = lack
+			progressed = l.now()
+		} else if l.now()-progressed > 10*second {
+			// A change of leader can leave a move half done, and only the planner tidies that up.
+			l.insist("resume")
+			time.Sleep(second)
+			l.insist("pause")
+			progressed = l.now()
 		}
 		return lack
 	})
