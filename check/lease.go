@@ -28,8 +28,7 @@ const (
 // An interrupted command must not let the next one skip the wait.
 func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 	return func(l *lab) {
-		router, err := client.NewRouter(l.seeds(), l.options("gateway")...)
-		must(err)
+		router := l.newRouter()
 		defer router.Close()
 		v := l.gatherVictims(router)
 		oldRoutes := l.lowerHalf(router)
@@ -73,6 +72,12 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 		l.requireBothSides(v.lost, cutOff, healed)
 		l.replaceVictims(v)
 	}
+}
+
+func (l *lab) newRouter() *client.Router {
+	router, err := client.NewRouter(l.seeds(), l.options("gateway")...)
+	must(err)
+	return router
 }
 
 // gatherVictims pauses the planner, and moves the lower half of the ranges to three of six nodes
@@ -202,7 +207,13 @@ func (l *lab) freezeRoutes() {
 
 // loseNodeDuringOutage lets all ranges serve through an outage of over three leases. A node that
 // goes silent must then stop them all, until the node is back or the coordinator is.
+//
+// The ban check stops that node's own ranges at once. So the ranges are first gathered on two sets
+// of three nodes, which leaves half of them for the lease to stop.
 func loseNodeDuringOutage(l *lab) {
+	router := l.newRouter()
+	defer router.Close()
+	l.gatherVictims(router)
 	l.freezeRoutes()
 	stores := l.shuffled(l.stores)
 	each(l.members, (*machine).powerOff)

@@ -30,7 +30,7 @@ const (
 func steps(all ...func(*lab)) []func(*lab) { return all }
 
 var scenarios = []scenario{
-	{"long-outage", 3, 5, true, false, 10 * second,
+	{"long-outage", 3, 6, true, false, 10 * second,
 		steps(loseNodeDuringOutage, loseNodeBeforeOutage)},
 	{"total-loss", 3, 6, false, false, never,
 		steps(rebuildBesideWholeRanges(false), rebuildBesideWholeRanges(true))},
