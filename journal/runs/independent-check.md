@@ -296,3 +296,60 @@ In the first run, `status` once called timestamps unavailable during a handover,
 control planted nothing. [The first is mended, and the second is not](../getting-through-ci.md#under-far-heavier-crowding).
 A seed does not fix the timing, and the second run was far less crowded, so it does not prove that fix.
 The check does not judge the two exceptions to P6, nor the stock client's bug after a cancelled call.
+
+## The runs for the serving lease
+
+Someone who wrote none of Meridian added two scenarios and two judges, which makes 39 and 20.
+
+| promise | where | scenario | judge |
+|---|---|---|---|
+| Three nodes that hold all of a range, and are only cut off, stop before `--accept-total-loss` replaces it. | P4 | `total-loss` | `P4/rival`, and all of P4 |
+| That holds if the command is interrupted, and the leader changes. | recovery.md | `total-loss` | the same, `live/stuck` |
+| The command refuses nodes that were heard within 10 s, and a total loss without the flag. | recovery.md | `total-loss` | `P4/refusal` |
+| It lists the lost keys, and loses no others. The lost nodes never return. | P4 | `total-loss` | `P9/rebuild`, `P4/inserts`, `P4/rival` |
+| Ranges serve through an outage of the coordinator (70 s; we allow a stall of 5 s). | P8 | `long-outage` | `live/outage` |
+| If a node then hangs or dies, all ranges stop within 20 s. | P8 | `long-outage` | `P4/lease` |
+| They serve again once the node or the coordinator is back (we allow 10 s). | P8 | `long-outage` | `live/outage` |
+| A node that had been silent for a minute is not waited for. | P8 | `long-outage` | `live/outage` |
+
+Both judges have a planted control. `total-loss` must really lose writes, and its clients must be
+served by both the old range and the new. All runs had seed 6, on five shared cores. "The lease" is
+the commit that added it, whose parent is 7bd130b.
+
+| scenario | binaries | run | findings |
+|---|---|---|---|
+| `total-loss` | 7bd130b | final form | 5,753 answers from rivals, 696 lost inserts, 4 registers that are not linearizable, 268 missed commits |
+| `total-loss` | the lease | final form, and two earlier ones | nothing |
+| `long-outage` | the lease | first form, crowded | 12, 13 |
+| `long-outage` | the lease | first form, less crowded | nothing |
+| `long-outage` | 7bd130b | first form | 12; 3,282 answers without a lease, as expected |
+| `long-outage` | the lease | final form | nothing |
+| `long-outage` | 7bd130b | final form | 14; 3,055 answers without a lease, as expected |
+| `recover-five` | the lease | crowded | 12; it never became healthy, before its first fault |
+| `recover-five` | the lease | less crowded | nothing |
+
+With the lease, the old range served for 16 to 19 s after the cut, and the new one began after 36 to
+45 s. On 7bd130b the new one began after 12 s, and the old one served until the cut ended. Twelve
+other scenarios passed once with the lease: the four of `rebuild`, `recover`, `restore`, `careless`,
+`ban-check`, `status`, `placement`, `no-majority` and `relay-proofs`. "Crowded" means up to seven
+clusters on the five cores. The later passes do not close these findings:
+
+12. **Open: timestamps were 43 s behind the clock, for up to 0.4 s after all members had been paused
+    for 45 s.** They were just below the old ceiling, unique and in order. In `recover-five` they were
+    8 s behind, with no fault. Package `timestamp` says only "normally within a few seconds", so
+    `P1/clock` asks for more than is promised. It was not changed, and can fail `long-outage`.
+13. **Open: a range took no write for 8.8 s, from 10 s after the members were restarted.** On the
+    crowded cores they gave their first timestamp only after 13 s, and all ranges took a write within
+    6 s of that. The scenario counts its 10 s from the restart. It was not changed.
+14. **Open: on 7bd130b, one range did not resume when its hung node woke during the outage.** It took
+    no write at any of its replicas until the members were back, 64 s later. Three other ranges on the
+    same nodes resumed at once. The cause is unknown, so nothing shows that the lease mended it.
+
+| error of the check | cause | change |
+|---|---|---|
+| A trial saw no rival on 7bd130b. | While the old range served, no client looked for the new one. | One client keeps looking up routes, and a control demands answers from both. |
+| A set-up of `total-loss` got stuck. | Amid changes of leader, a range kept four replicas under the paused planner. | The planner runs for 1 s if nothing has moved for 10 s. |
+| `P4/lease` could pass without a lease. | Every range could have a replica on the failed node. | The final form has six nodes, and keeps half the ranges off that node. |
+
+These scenarios do not cover suspended clocks, a survivor on a copied disk, or a storage node that
+restarts during the outage.
