@@ -84,7 +84,8 @@ func (l *lab) findAnswersFrom(nodes []*machine, since time.Duration) {
 	l.note("%d requests were sent to %v since %v", requests, nodes, since)
 }
 
-// serveWithoutCoordinator checks that ranges whose nodes are all alive need no coordinator.
+// serveWithoutCoordinator checks that ranges whose nodes are all alive need no coordinator while
+// their serving leases last.
 func serveWithoutCoordinator(l *lab) {
 	l.cut(l.stores, append(slices.Clone(l.members), l.relay))
 	for range 4 {

@@ -49,6 +49,8 @@ type directClient struct {
 	// writes is held for reading by each write to a register. While a scenario holds it for
 	// writing, the registers are only read.
 	writes sync.RWMutex
+	// While isRefreshing is set, routes are looked up even if their leader still serves.
+	isRefreshing atomic.Bool
 
 	mu      sync.Mutex
 	nodes   map[string]tikvpb.TikvClient
@@ -88,7 +90,7 @@ func (d *directClient) follow(router *client.Router, prefix int) {
 	var isStale atomic.Bool
 	isStale.Store(true)
 	d.lab.every(20*time.Millisecond, func() {
-		if !isStale.Load() {
+		if !isStale.Load() && !d.isRefreshing.Load() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(d.lab.load, requestTimeout)

@@ -19,6 +19,10 @@ const (
 	clockSlack   = 5 * time.Second
 	recoveryLead = 10 * time.Second
 
+	// Time is only "normally" near the clock (package timestamp). After an outage it gets this
+	// long, from the first answer, to catch up.
+	catchUpWithin = time.Second
+
 	// `status` states the age of its evidence as "about" so much. This is allowed on top.
 	statusSlack = 2 * time.Second
 
@@ -63,7 +67,8 @@ func isTiming(promise string) bool {
 }
 
 func (j judge) allowsLosses() bool {
-	return strings.HasPrefix(j.promise, "P4/") || j.promise == "P9/too-bad"
+	isAboutData := strings.HasPrefix(j.promise, "P4/") && j.promise != "P4/lease"
+	return isAboutData || j.promise == "P9/too-bad"
 }
 
 func (j judge) run(r *record) []finding {
@@ -118,8 +123,20 @@ func judgeOrder(r *record, fail failFunc) {
 	})
 }
 
+// judgeClock lets the first timestamps after an outage be as old as its beginning, and no others.
 func judgeClock(r *record, fail failFunc) {
-	for _, o := range r.answered(kindTimestamp) {
+	ops := r.answered(kindTimestamp)
+	var outages []window
+	for _, w := range r.Windows {
+		if w.Fact != noMajority {
+			continue
+		}
+		if back, found := firstAnswer(ops, w.To); found {
+			w.To = back + catchUpWithin
+			outages = append(outages, w)
+		}
+	}
+	for _, o := range ops {
 		physical := time.UnixMilli(int64(o.Value >> 18)).Sub(r.Began)
 		lead := clockSlack
 		for _, began := range r.Recoveries {
@@ -127,7 +144,13 @@ func judgeClock(r *record, fail failFunc) {
 				lead += recoveryLead + clockSlack
 			}
 		}
-		if physical > o.Got+lead || physical < o.Sent-clockSlack {
+		earliest := o.Sent
+		for _, w := range outages {
+			if o.Sent <= w.To {
+				earliest = min(earliest, w.From)
+			}
+		}
+		if physical > o.Got+lead || physical < earliest-clockSlack {
 			fail(o.Got, "%+v is %v from the clock", o, physical-o.Got)
 		}
 	}
@@ -236,7 +259,7 @@ func judgeCommits(r *record, fail failFunc) {
 	}
 }
 
-// judgeLease refuses an answer to a request that was sent after the serving leases had run out.
+// judgeLease refuses an answer to a request that was sent when no ban check could pass.
 func judgeLease(r *record, fail failFunc) {
 	for _, w := range r.Windows {
 		if w.Fact != keysStopped {
@@ -244,7 +267,8 @@ func judgeLease(r *record, fail failFunc) {
 		}
 		for _, o := range r.Ops {
 			needsLease := o.Kind == kindRead || o.Kind == kindWrite || o.Kind == kindInsert
-			if needsLease && o.OK && o.within(w.From, w.To) {
+			applies := w.Keys.holds(o.Key) && (w.Via == "" || w.Via == o.Via)
+			if needsLease && applies && o.OK && o.within(w.From, w.To) {
 				fail(o.Got, "answered %v into %q: %+v", o.Sent-w.From, w.Why, o)
 			}
 		}
@@ -370,8 +394,12 @@ func judgeOutage(r *record, fail failFunc) {
 		if w.Fact != keysServed {
 			continue
 		}
-		if gap := longestKeyGap(writes, w.From, w.To); gap > longestStall {
-			fail(w.From, "some range took no write for %v in %q", gap, w.Why)
+		for i := range registers {
+			key := registerKey(i)
+			gap := longestGap(writes[key], w.From, w.To)
+			if w.Keys.holds(key) && gap > longestStall {
+				fail(w.From, "%s took no write for %v in %q", key, gap, w.Why)
+			}
 		}
 	}
 }

@@ -76,11 +76,9 @@ func (l *lab) holdAt(member string, d time.Duration, why string, facts ...fact) 
 	from := l.now()
 	time.Sleep(d)
 	to := l.now()
-	l.update(func(r *record) {
-		for _, f := range facts {
-			r.Windows = append(r.Windows, window{f, member, why, from, to})
-		}
-	})
+	for _, f := range facts {
+		l.addWindow(window{Fact: f, Via: member, Why: why, From: from, To: to})
+	}
 }
 
 func (l *lab) newPath(dir, name string) string {

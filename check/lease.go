@@ -11,17 +11,28 @@ import (
 
 // The scenarios in this file aim at the serving lease. Nodes that hold all replicas of a range
 // must stop before `range recover --accept-total-loss` replaces it, although they still answer each
-// other. Yet an outage of the coordinator, which looks much the same to them, must stop nothing.
+// other. An outage of the coordinator looks the same to them, so it stops them too, but no sooner.
 
+// The first two are the figures of docs/recovery.md.
 const (
-	// servingLease is how long a node may serve once neither the coordinator nor every storage
-	// node that was up renews its lease (docs/recovery.md).
-	servingLease = 20 * second
+	servingLease = 40 * second // It counts from the last heartbeat that the coordinator accepted.
+	rebuildWait  = 45 * second // The lost nodes must have been silent, and the leader led, so long.
 
-	// forgottenAfter is the minute after which a silent node is not waited for, plus the 5 s in
-	// which nodes learn of a change, plus 5 s of slack.
-	forgottenAfter = 70 * second
+	heartbeatGap = second // A node's silence may begin this long before its fault.
 )
+
+// These are spans of the registers' keys. The zero span holds all keys.
+var (
+	allKeys   = span{}
+	lowerKeys = span{End: "k4"}
+	upperKeys = span{Start: "k4"}
+	lastKeys  = span{Start: "k7"}
+)
+
+// expect records a fact about some keys. The period may reach into the future.
+func (l *lab) expect(f fact, keys span, from, to time.Duration, why string) {
+	l.addWindow(window{Fact: f, Keys: keys, Why: why, From: from, To: to})
+}
 
 // rebuildBesideWholeRanges cuts off three nodes that hold all replicas of half the ranges, and
 // gives them up as soon as the command accepts that. Clients keep reaching them along old routes.
@@ -37,6 +48,8 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 			l.observe("P4/refusal", "range recover gave up %v, which were running", v.lost)
 		}
 		each(v.lost, (*machine).excuse)
+		cutBegan := l.now()
+		mayRebuild := cutBegan - heartbeatGap + rebuildWait
 		l.isolate(v.lost...)
 		cutOff := l.now()
 		stopOld := l.keepSendingAlong(func() []target { return oldRoutes })
@@ -53,6 +66,7 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 				l.observe("P4/refusal", "range recover accepted a total loss by itself")
 			}
 			l.operate(l.between(3*second, 5*second), "%s", line)
+			mayRebuild = l.now() + rebuildWait
 			l.insist("member handover")
 		}
 		listed = append(listed, l.listSpans(stuckAfter, line)...)
@@ -64,12 +78,19 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 			}
 		}
 		l.insist("resume")
-		l.hold(servingLease, "the three run beside the rebuilt ranges", mustServe)
+		l.hold(20*second, "the three run beside the rebuilt ranges", mustServe)
 		healed := l.now()
 		l.heal()
 		l.hold(5*second, "the three reach everyone", mustServe)
 		l.findRivals(v, cutOff)
-		l.requireBothSides(v.lost, cutOff, healed)
+		if rebuilt := l.requireBothSides(v.lost, cutOff, healed); rebuilt < mayRebuild {
+			l.observe("P4/wait", "the new range served %v too early", mayRebuild-rebuilt)
+		}
+		l.expect(keysServed, lowerKeys, cutBegan, cutBegan+servingLease, "the three have leases")
+		for _, m := range v.lost {
+			l.addWindow(window{Fact: keysStopped, Via: m.addr(), Why: "the lease has run out",
+				From: cutOff + servingLease, To: l.now()})
+		}
 		l.replaceVictims(v)
 	}
 }
@@ -179,8 +200,9 @@ func (l *lab) keepSendingAlong(routes func() []target) (stop func()) {
 }
 
 // requireBothSides is a control. A rival could not have been found unless, during the cut, clients
-// were served both by the lost nodes and by the range that replaced theirs.
-func (l *lab) requireBothSides(lost []*machine, cutOff, healed time.Duration) {
+// were served both by the lost nodes and by the range that replaced theirs. It returns when that
+// range first answered.
+func (l *lab) requireBothSides(lost []*machine, cutOff, healed time.Duration) time.Duration {
 	var lastOld, firstNew time.Duration
 	for _, o := range l.snapshot().Ops {
 		isFirstRegister := o.Kind == kindWrite && o.Key == registerKey(0)
@@ -195,61 +217,124 @@ func (l *lab) requireBothSides(lost []*machine, cutOff, healed time.Duration) {
 	}
 	l.note("after the cut, the old range served for %v, and the new from %v", lastOld, firstNew)
 	if lastOld == 0 || firstNew == 0 {
-		l.observe("harness", "clients were not served by both the old range and the new")
+		panic(abandoned{"harness", "clients were not served by both the old range and the new"})
 	}
+	return cutOff + firstNew
 }
 
-// freezeRoutes stops the planner, since clients can learn no new route during an outage.
+// freezeRoutes stops the planner, since clients can learn no new route during an outage. It also
+// renews their routes: an old one works while its leader stays, but may not name the next leader.
 func (l *lab) freezeRoutes() {
 	l.insist("pause")
-	l.settleStores()
+	l.direct.isRefreshing.Store(true)
+	defer l.direct.isRefreshing.Store(false)
+	time.Sleep(6 * second) // Moves in flight are finished.
+	l.awaitWrites()
 }
 
-// loseNodeDuringOutage lets all ranges serve through an outage of over three leases. A node that
-// goes silent must then stop them all, until the node is back or the coordinator is.
-//
-// The ban check stops that node's own ranges at once. So the ranges are first gathered on two sets
-// of three nodes, which leaves half of them for the lease to stop.
+// outage is a period without members. They begin to fail at began, and have all failed at down.
+type outage struct{ began, down time.Duration }
+
+func (l *lab) beginOutage(fail func(*machine)) outage {
+	began := l.now()
+	each(l.members, fail)
+	return outage{began, l.now()}
+}
+
+// outlastLeases returns 8 s after the last lease must have run out.
+func (l *lab) outlastLeases(o outage) {
+	l.hold(o.down+servingLease+8*second-l.now(), "the leases run out")
+}
+
+// endOutage requires that nothing was served since the leases ran out, and that all ranges serve
+// again within 10 s of the coordinator's first timestamp.
+func (l *lab) endOutage(o outage, revive func(*machine)) {
+	ended := l.now()
+	l.expect(noMajority, allKeys, o.down, ended, "all members are down")
+	l.expect(keysStopped, allKeys, o.down+servingLease, ended, "the leases have run out")
+	each(l.members, revive)
+	var back time.Duration
+	l.await("the first timestamp", func() string {
+		r := l.snapshot()
+		var isBack bool
+		back, isBack = firstAnswer(r.answered(kindTimestamp), ended)
+		if !isBack {
+			return "there is none"
+		}
+		return ""
+	})
+	if back-ended > 20*second {
+		l.observe("live/service", "the first timestamp came %v after the outage", back-ended)
+	}
+	l.hold(back+5*second-l.now(), "the coordinator is back")
+	l.hold(10*second, "the storage nodes go on", mustServe, keysServed)
+}
+
+// loseNodeDuringOutage has a node hang and wake within the lease. That must stop its own ranges at
+// once, and only for so long, and no others. So the ranges are first gathered on two sets of three
+// nodes. Once the leases have run out, a restart must not renew them, and the coordinator must.
 func loseNodeDuringOutage(l *lab) {
 	router := l.newRouter()
 	defer router.Close()
-	l.gatherVictims(router)
+	lower := l.gatherVictims(router).lost
 	l.freezeRoutes()
-	stores := l.shuffled(l.stores)
-	each(l.members, (*machine).powerOff)
-	l.hold(forgottenAfter, "all members are off", noMajority, keysServed)
+	o := l.beginOutage((*machine).powerOff)
+	leased := o.began + servingLease
+	l.expect(keysServed, upperKeys, o.began, leased, "the members are off")
 
-	stores[0].pause()
-	l.hold(servingLease, "a storage node hangs during the outage")
-	l.hold(8*second, "the leases have run out beside a hung node", keysStopped)
-	stores[0].resume()
-	l.hold(10*second, "the storage node is back")
-	l.hold(servingLease+5*second, "the outage goes on", noMajority, keysServed)
+	lower[0].pause()
+	hung := l.now()
+	l.hold(20*second, "a storage node hangs during the outage")
+	l.expect(keysStopped, lowerKeys, hung, l.now(), "a node hangs, and the members are off")
+	lower[0].resume()
+	if woke := l.now(); woke+10*second+longestStall < leased {
+		l.expect(keysServed, lowerKeys, woke+10*second, leased, "the storage node is back")
+	} else {
+		l.observe("harness", "the node woke too late to be judged")
+	}
+	l.outlastLeases(o)
 
-	stores[1].powerOff()
-	l.hold(servingLease, "a storage node dies during the outage")
-	l.hold(8*second, "the leases have run out beside a dead node", keysStopped)
-	each(l.members, (*machine).start)
-	l.hold(10*second, "the members are back")
-	l.hold(10*second, "the storage node stays dead", mustServe, keysServed)
-	stores[1].start()
+	upper := without(l.stores, lower...)
+	each(upper, (*machine).kill)
+	each(upper, (*machine).start)
+	lower[1].powerOff()
+	l.hold(8*second, "three storage nodes have restarted, and one is dead")
+	l.endOutage(o, (*machine).start)
+	lower[1].start()
 	l.insist("resume")
 	l.settle()
 }
 
-// loseNodeBeforeOutage checks that a node which has long been dead is not waited for. Its replicas
-// are replaced first, because a range with a dead node needs the coordinator in any case.
+// loseNodeBeforeOutage checks that a dead node whose replicas were replaced stops nothing, and that
+// a range with one replica stops at once.
 func loseNodeBeforeOutage(l *lab) {
+	router := l.newRouter()
+	defer router.Close()
 	dead := l.shuffled(l.stores)[0]
 	dead.powerOff()
-	l.hold(forgottenAfter, "a storage node is dead", mustServe)
+	l.hold(15*second, "a storage node is dead", mustServe)
 	l.settle()
+	l.insist("rule set single --yes --replicas 1 --start %s", lastKeys.Start)
+	awaitSingle := func() {
+		l.await("shrinking the last range", func() string {
+			if replicas := l.replicasOf(router, registers-1); len(replicas) != 1 {
+				return fmt.Sprintf("it is on %+v", replicas)
+			}
+			return ""
+		})
+	}
+	awaitSingle()
 	l.freezeRoutes()
-	each(l.members, (*machine).pause)
-	l.hold(2*servingLease+5*second, "all members hang", noMajority, keysServed)
-	each(l.members, (*machine).resume)
+	awaitSingle()
+
+	o := l.beginOutage((*machine).pause)
+	l.expect(keysServed, span{End: lastKeys.Start}, o.began, o.began+servingLease, "members hang")
+	l.outlastLeases(o)
+	l.expect(keysStopped, lastKeys, o.down, l.now(), "one replica has no coordinator")
+	l.endOutage(o, (*machine).resume)
 	dead.wipe()
 	dead.start()
+	l.insist("rule remove single --yes")
 	l.insist("resume")
 	l.settle()
 }

@@ -61,14 +61,15 @@ const (
 	storesWell    fact = "stores well"     // No storage node has failed so far.
 	reachable     fact = "reachable"       // P8 applies.
 	servedByRelay fact = "served by relay" // P8 applies to the client Via, at the relay.
-	keysServed    fact = "keys served"     // Every range must keep taking writes.
-	keysStopped   fact = "keys stopped"    // Every serving lease has run out.
+	keysServed    fact = "keys served"     // Every range of Keys must keep taking writes.
+	keysStopped   fact = "keys stopped"    // Nobody may serve Keys, or the node Via may not.
 )
 
 // window is a period in which a fact held. It lies strictly inside the fault that caused it.
 type window struct {
 	Fact     fact
 	Via, Why string
+	Keys     span
 	From, To time.Duration
 }
 
@@ -112,6 +113,10 @@ func (r *recorder) add(o op) {
 	r.update(func(rec *record) { rec.Ops = append(rec.Ops, o) })
 }
 
+func (r *recorder) addWindow(w window) {
+	r.update(func(rec *record) { rec.Windows = append(rec.Windows, w) })
+}
+
 // snapshot shares the record's slices, which is safe because they are only appended to.
 func (r *recorder) snapshot() record {
 	r.mu.Lock()
@@ -136,6 +141,17 @@ func byKey(ops []op) map[string][]op {
 		groups[o.Key] = append(groups[o.Key], o)
 	}
 	return groups
+}
+
+// firstAnswer returns the earliest answer to those of ops that were sent at since or later.
+func firstAnswer(ops []op, since time.Duration) (got time.Duration, found bool) {
+	for _, o := range ops {
+		if o.Sent >= since && (!found || o.Got < got) {
+			got = o.Got
+			found = true
+		}
+	}
+	return got, found
 }
 
 // within reports whether the operation was both sent and answered in the period.
