@@ -20,7 +20,7 @@ that is planted on purpose, to show that a judge can fail.
 |---|---|---|
 | Timestamps are unique, and above all that were received before the request. | P1 | `P1/unique`, `P1/order` |
 | IDs are unique, also across `recover` and `restore`. | P1 | `P1/ids` |
-| A timestamp is within a few seconds of when it was issued (we allow 5 s). | package `client` | `P1/clock` |
+| A timestamp is normally within a few seconds of when it was issued (we allow 5 s, and 1 s to catch up after an outage). | package `timestamp` | `P1/clock` |
 | `recover` and `restore` are refused while the group lives. | recovery.md | `P1/refusal` |
 | Without a majority there is no timestamp, ID or route. A deposed leader gives none. | P2 | `P2/silence` |
 | `serve` never founds a cluster, and `init` founds one once. | issue 11 | `P2/silence`, `P1/ids` |
@@ -299,57 +299,63 @@ The check does not judge the two exceptions to P6, nor the stock client's bug af
 
 ## The runs for the serving lease
 
-Someone who wrote none of Meridian added two scenarios and two judges, which makes 39 and 20.
+Someone who wrote none of Meridian added two scenarios and two judges, which makes 39 and 20. They
+were for a first design, in which storage nodes renewed each other's leases of 20 s. A second such
+person reviewed them, and rewrote them for the lease of 40 s from the coordinator alone. They found
+that lease kept, and one defect in the group's clock, which is finding 12.
 
 | promise | where | scenario | judge |
 |---|---|---|---|
 | Three nodes that hold all of a range, and are only cut off, stop before `--accept-total-loss` replaces it. | P4 | `total-loss` | `P4/rival`, and all of P4 |
-| That holds if the command is interrupted, and the leader changes. | recovery.md | `total-loss` | the same, `live/stuck` |
-| The command refuses nodes that were heard within 10 s, and a total loss without the flag. | recovery.md | `total-loss` | `P4/refusal` |
+| They serve for 40 s (we allow a stall of 5 s), and never after that. | recovery.md | `total-loss` | `live/outage`, `P4/lease` |
+| The command waits for 45 s of silence (we allow 1 s for the last heartbeat). After a change of leader it waits 45 s again. | recovery.md | `total-loss` | `P4/wait`, `live/stuck` |
+| It refuses nodes that were heard within 10 s, and a total loss without the flag. | recovery.md | `total-loss` | `P4/refusal` |
 | It lists the lost keys, and loses no others. The lost nodes never return. | P4 | `total-loss` | `P9/rebuild`, `P4/inserts`, `P4/rival` |
-| Ranges serve through an outage of the coordinator (70 s; we allow a stall of 5 s). | P8 | `long-outage` | `live/outage` |
-| If a node then hangs or dies, all ranges stop within 20 s. | P8 | `long-outage` | `P4/lease` |
-| They serve again once the node or the coordinator is back (we allow 10 s). | P8 | `long-outage` | `live/outage` |
-| A node that had been silent for a minute is not waited for. | P8 | `long-outage` | `live/outage` |
+| Ranges serve through the first 40 s of an outage of the coordinator (we allow a stall of 5 s). | P8 | `long-outage` | `live/outage` |
+| They then stop, even if their nodes restart. | P8 | `long-outage` | `P4/lease` |
+| A range with a hung node, or with one replica, stops at once. | P8 | `long-outage` | `P4/lease` |
+| It goes on if that node wakes within the lease (we allow 10 s, and a stall of 5 s). | P8 | `long-outage` | `live/outage` |
+| All go on once the coordinator is back, even beside a dead node (we allow 5 s from its first timestamp, and a stall of 5 s). | P8 | `long-outage` | `live/outage`, `live/service` |
 
 Both judges have a planted control. `total-loss` must really lose writes, and its clients must be
-served by both the old range and the new. All runs had seed 6, on five shared cores. "The lease" is
-the commit that added it, whose parent is 7bd130b.
+served by both the old range and the new. The binaries of 7bd130b have no lease, and are the control
+of `P4/wait`. The runs shared five cores, three at a time.
 
-| scenario | binaries | run | findings |
+| scenario | binaries | seed | findings |
 |---|---|---|---|
-| `total-loss` | 7bd130b | final form | 5,753 answers from rivals, 696 lost inserts, 4 registers that are not linearizable, 268 missed commits |
-| `total-loss` | the lease | final form, and two earlier ones | nothing |
-| `long-outage` | the lease | first form, crowded | 12, 13 |
-| `long-outage` | the lease | first form, less crowded | nothing |
-| `long-outage` | 7bd130b | first form | 12; 3,282 answers without a lease, as expected |
-| `long-outage` | the lease | final form | nothing |
-| `long-outage` | 7bd130b | final form | 14; 3,055 answers without a lease, as expected |
-| `recover-five` | the lease | crowded | 12; it never became healthy, before its first fault |
-| `recover-five` | the lease | less crowded | nothing |
+| `total-loss` | 7bd130b | 6 | 7,069 answers from rivals, 607 lost inserts, 4 registers that are not linearizable, 125 missed commits, 2 waits that were too short |
+| `total-loss` | the lease | 6 | nothing |
+| `long-outage` | 7bd130b | 6 | 9,845 answers that the lease or the rule for one replica forbids, as expected |
+| `long-outage` | the lease | 6 | 12, in 9,329 timestamps |
+| `long-outage` | the lease | 7 | nothing |
+| the four of `rebuild`, and `ban-check` | the lease | 6 | nothing |
 
-With the lease, the old range served for 16 to 19 s after the cut, and the new one began after 36 to
-45 s. On 7bd130b the new one began after 12 s, and the old one served until the cut ended. Twelve
-other scenarios passed once with the lease: the four of `rebuild`, `recover`, `restore`, `careless`,
-`ban-check`, `status`, `placement`, `no-majority` and `relay-proofs`. "Crowded" means up to seven
-clusters on the five cores. The later passes do not close these findings:
+With the lease, the old range served for 39.3 to 39.4 s after the cut. The new one began after 45 s,
+or 60 s with a change of leader. On 7bd130b it began after 12 s, and the old one served until the
+cut ended. In an outage the ranges served for 39 to 40 s, and went on within 0.8 s of the first
+timestamp. The run with seed 7 does not close finding 12.
 
-12. **Open: timestamps were 43 s behind the clock, for up to 0.4 s after all members had been paused
-    for 45 s.** They were just below the old ceiling, unique and in order. In `recover-five` they were
-    8 s behind, with no fault. Package `timestamp` says only "normally within a few seconds", so
-    `P1/clock` asks for more than is promised. It was not changed, and can fail `long-outage`.
-13. **Open: a range took no write for 8.8 s, from 10 s after the members were restarted.** On the
-    crowded cores they gave their first timestamp only after 13 s, and all ranges took a write within
-    6 s of that. The scenario counts its 10 s from the restart. It was not changed.
-14. **Open: on 7bd130b, one range did not resume when its hung node woke during the outage.** It took
-    no write at any of its replicas until the members were back, 64 s later. Three other ranges on the
-    same nodes resumed at once. The cause is unknown, so nothing shows that the lease mended it.
+12. **Open: after all members have been paused, time can stay behind by the length of the pause, for
+    five minutes.** After a pause of 48 s, timestamps were 48 s old until the scenario ended 20 s
+    later, across a change of leader. They were unique and in order, so P1 holds. But locks expire
+    by them, and a gap should be [given back](../rejoining.md#a-jump-of-the-steady-clock) when the
+    wall clocks confirm it. Three members alone show it: stop them all with SIGSTOP for 20 s, resume
+    them, and run `meridian timestamp`. That gave 2 of 13 clusters with the lease, and 1 of 12 on
+    7bd130b. The one that we watched was put right after 300 s, and `status` then called it
+    healthy. So the gap is probably taken for [a step of the clocks](../ceiling.md#the-clock).
+    `long-outage` fails whenever this happens.
+13. **Not explained: with the first design, `recover-five` never became healthy before its first
+    fault, and had four timestamps that were about 8 s old.** Up to seven clusters shared the five
+    cores. It passed when fewer did. `P1/clock` would still refuse those timestamps.
 
 | error of the check | cause | change |
 |---|---|---|
 | A trial saw no rival on 7bd130b. | While the old range served, no client looked for the new one. | One client keeps looking up routes, and a control demands answers from both. |
 | A set-up of `total-loss` got stuck. | Amid changes of leader, a range kept four replicas under the paused planner. | The planner runs for 1 s if nothing has moved for 10 s. |
-| `P4/lease` could pass without a lease. | Every range could have a replica on the failed node. | The final form has six nodes, and keeps half the ranges off that node. |
+| `P4/lease` could pass without a lease. | Every range could have a replica on the failed node. | Half the ranges are kept off that node. |
+| `P1/clock` refused timestamps that were 43 s old, in the first 0.4 s after a pause of 45 s. | They lay just below the old ceiling. Nearness to the clock is promised only "normally". | For 1 s from the first answer after an outage, a timestamp may be as old as that outage. Findings 5 and 12 lasted longer. |
+| A range took no write for 8.8 s, from 10 s after the members were restarted. | The members needed 13 s on crowded cores, and storage nodes promise to go on only once they are back. | The allowance is 5 s from the first timestamp, which must come within 20 s as before. |
+| On 7bd130b, a range seemed not to resume for 64 s after its hung node woke. | The client's route was older than the last move, and it sent nothing to the third replica. That one answered as soon as the client could learn of it. | Routes are renewed before an outage. All ranges then resumed within 0.3 s, in three runs, one of them on 7bd130b. |
 
-These scenarios do not cover suspended clocks, a survivor on a copied disk, or a storage node that
-restarts during the outage.
+These scenarios do not cover suspended clocks, a survivor on a copied disk, or the handover after
+15 s by a leader that alone is cut off.
