@@ -359,3 +359,19 @@ A third reader reviewed the changes that followed the heavier crowding, and foun
 | `TestRouterOutlivesAllTheMembers…` waits for the new member's admission. | Its wait for four voters was over at once. | The loss of a voter while another is still joining, which it met by accident. |
 | `TestRolledBackNodeIsGivenItsOldVoteByACopy` gives node 1 the lead before the move. | The move cannot finish while node 2 leads. | The form of `range move` that waits. The new test still fails on a3ea655. |
 | Torture reads all ranges at once in its check of liveness. | Reads that were all answered used up the shared deadline. | A mean read of under about 200 ms. Each may now take nearly 5 s. |
+
+## Second opinions on the changes since 7bd130b
+
+Each verdict is that of a reader who did not write the change. **Two changes were found weaker, and
+are reverted.**
+
+| change | why it was made | verdict |
+|---|---|---|
+| The two tests of greed count what the attacker is granted, and excuse a slow median only beside a slow control ([judging-greed.md](judging-greed.md)). | On crowded cores a cluster that nobody attacked broke their limit. | The old tests were wrong. The new ones had lost two checks, which are restored, and the control now excuses 5 times its wait and not 20. |
+| Torture's hoarding attack made only 8 handshakes at a time. | It had become a flood of handshakes on a slow machine. | **Reverted.** It hid the very defect that the flood had found. The wait until unfinished requests are in place stays. |
+| Torture let a status request take longer. | It failed under extreme starvation. | **Reverted.** A mutant whose status takes 5 s passed it. |
+| The independent check's rollback control holds writes until the old values have been read. | It could plant nothing. | As strict. The judges are unchanged. |
+| The group simulator's mutant `keep-old-evidence` is narrower. | It failed during founding, before its scenario. | Stricter. |
+| `awaitRepairOf` allows no breach of a budget ([copy-grants.md](copy-grants.md)). | The budgets now hold there. | Stricter. |
+| `TestBothEndsListACopyToTheNextCoordinator` replaces the test of lent rates. Planner mutants and two transcripts follow the new design. | The old mechanism is gone. | As strict. |
+| The simulated storage node keeps its fence through a cut, and ends a copy with its term as the range's leader. | Three seeds failed on these differences from the real node. | Faithful. Both were confirmed on real nodes. |

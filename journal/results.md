@@ -35,6 +35,9 @@ conditions for the rows below them.
 | **12** | **What the defences cost, on one machine at the peak load** | | | | | |
 | 12 | p99 wait, median of five runs, on b373e9c | no slower | 11.3 ms | 8.3 ms | met | [runs](sharing-by-identity.md) |
 | 12 | The same, with the stock client | no slower | 34.3 ms | 50.9 ms | **slower**, though within the range of a3ea655's runs | [runs](sharing-by-identity.md) |
+| 12 | p99 wait with uneven traffic, median of seven runs, on 364964f | no slower | 1.65 ms | 1.75 ms | the same within noise | [runs](runs/issues-12-to-16.md#issue-12-the-peak-with-all-defences-in-place) |
+| 12 | The same with TLS | no slower | 3.26 ms | 3.95 ms | the same within noise | [runs](runs/issues-12-to-16.md#issue-12-the-peak-with-all-defences-in-place) |
+| 12 | p99 wait with the stock client and even traffic, in the same runs | no slower | 35.6 ms | 36.6 ms | the same within noise | [runs](runs/issues-12-to-16.md#issue-12-the-peak-with-all-defences-in-place) |
 | 12 | p99 wait with TLS and four relays, median of six runs. The target is the figure without proofs of the relays' answers. | 9.4 ms | not measured | 12.7 ms | **slower**: the price of safety | [runs](runs/issues-12-to-16.md#issue-12-what-it-costs-to-distrust-relays) |
 | 12 | The same without TLS, one run | 7.8 ms | not measured | 7.6 ms | met | [runs](runs/issues-12-to-16.md#issue-12-what-it-costs-to-distrust-relays) |
 | **13** | **A change of leader, on one machine at the peak load with 640,000 ranges. The build is 6ce6377, and each kind of fault ran 21 times.** | | | | | |

@@ -38,6 +38,27 @@ c6aad47 with and without them.
 | p99 at the peak with TLS, the median of six runs | 9.4 ms | 12.7 ms | **slower**, for safety |
 | p99 at the peak without TLS, one run | 7.8 ms | 7.6 ms | no slower |
 
+## Issue 12: the peak with all defences in place
+
+These are seven alternating pairs of a3ea655 and 364964f, on one VM of 32 cores whose host was busy
+during the first four. The command is `bench failover --kinds none --faults 4`, with 2,500 gateways
+at 1.5 million timestamps a second. No run had a wrong answer or an error.
+
+| p99 wait, ms | pair 1 | 2 | 3 | 4 | 5 | 6 | 7 | median |
+|---|---|---|---|---|---|---|---|---|
+| `--skew 1`, a3ea655 | 1.65 | 1.69 | 2.26 | 8.96 | 1.61 | 0.95 | 0.77 | 1.65 |
+| `--skew 1`, now | 2.22 | 2.59 | 5.28 | 1.62 | 1.57 | 1.75 | 0.89 | 1.75 |
+| `--skew 1 --tls`, a3ea655 | 7.36 | 12.2 | 13.4 | 2.04 | 3.26 | 1.57 | 0.85 | 3.26 |
+| `--skew 1 --tls`, now | 7.07 | 10.3 | 1.08 | 7.52 | 2.02 | 3.95 | 0.77 | 3.95 |
+| `--client pd`, a3ea655 | 53.8 | 42.2 | 43.5 | 34.6 | 35.6 | 28.2 | 28.4 | 35.6 |
+| `--client pd`, now | 41.7 | 39.2 | 36.6 | 35.6 | 32.4 | 35.3 | 37.1 | 36.6 |
+
+**The two cannot be told apart here, and this version shows no gain.** Its medians are 3% to 21%
+higher, and well inside a3ea655's ranges. Three earlier pairs, with cd26522 on another VM, gave 2.34,
+2.24 and 1.43 ms against 1.08, 1.31 and 1.96 ms now. With TLS they gave 1.18, 4.51 and 2.18 ms against
+5.89, 2.26 and 3.22 ms. With both `--skew 1` and `--client pd`, the busiest stock clients could not
+keep up on either version, and waited for seconds.
+
 ## Issue 13: a change of leader
 
 These ran on 6ce6377 with `--ranges 640000`, and with `--relays 2` for a relay's faults. Each kind
