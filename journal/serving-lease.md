@@ -63,10 +63,14 @@ case is now a test in `rebuild_forgotten_test.go`.
 |---|---|
 | Survivors did not ban a forgotten node, since it had no record. A rebuild of other keys gave such nodes up unseen, and their own ranges could never be rebuilt. | A survey lists each node's peers, and one that has no record must be named like any other. |
 | A node of a layout holds keys before its first incarnation, and was let in after the rebuild. | It counts as forgotten. |
-| An older backup was restored while the only survivor was down, and the lost nodes were taken back for good. | Heartbeats carry bans, and the leader gives those nodes up again. |
+| An older backup was restored while the only survivor was down, and the lost nodes were taken back for good. | Heartbeats carry bans, and the leader shuts those nodes out. |
 
-For the last case we weighed having one survivor's word suspend a node. One stolen certificate could
-then have stopped every node after any recovery, so it takes half of the certificates.
+For the last case we first gave the nodes up for good, on the word of half of the certificates
+(f43fedc). A third review showed that this was both too much and too little. An old ban on a spare
+node destroyed a pair that had rightly been serving since, and under TLS a lone survivor was not
+enough. Now one node's word shuts a node out, but only one that this generation has never heard, and
+revoking the accuser's certificate undoes it. That review also found that an invented peer could be
+neither left out nor named, which stopped the command for good.
 
 ## Prices
 

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -9,37 +8,50 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-func TestBansCountOnlyFromEnoughCertificates(t *testing.T) {
-	for _, c := range []struct {
-		generation uint64
-		// holders has a letter for each node's certificate, or a space without TLS. The first
-		// accusers of those nodes have banned the last, and each says so twice.
-		holders  string
-		accusers int
-		givenUp  bool
-	}{
-		{2, "   ", 1, true},
-		{1, "   ", 2, false},
-		{2, "abc", 1, false},
-		{2, "aaab", 3, false},
-		{2, "abcd", 2, true},
-		{2, "abcde", 2, false},
-	} {
-		l := &Leader{fence: leadership.Fence{Generation: c.generation}, nodes: nodeTable{}}
-		last := uint64(len(c.holders))
-		for i, holder := range c.holders {
-			node := new(nodeState)
-			node.record.ID = rangemap.NodeID(i + 1)
-			if holder != ' ' {
-				node.record.Holder = fmt.Sprint(holder)
+// revoker is a member whose log has either no record, or every revocation.
+type revoker struct {
+	Member
+	revokesAll bool
+}
+
+func (r *revoker) Records(key string) map[string][]byte {
+	if r.revokesAll {
+		return map[string][]byte{key: {1}}
+	}
+	return nil
+}
+
+// Node 1 has banned nodes 2 and 3, and only node 3 has been heard in this generation.
+func TestABanShutsOutOnlyUnheardNodesAndEndsWithItsCertificate(t *testing.T) {
+	member := new(revoker)
+	l := &Leader{member: member, nodes: nodeTable{}}
+	for id := range rangemap.NodeID(3) {
+		l.nodes[id+1] = new(nodeState)
+		l.nodes[id+1].record.ID = id + 1
+	}
+	l.nodes[1].record.Holder = "n1"
+	l.nodes[1].serving.Serving = &pdext.Serving{Banned: []uint64{2, 3}}
+	l.nodes[3].acceptedAt = 1
+	expect := func(when string, wantShutOut rangemap.NodeID) {
+		t.Helper()
+		for range 2 {
+			changed, _ := l.bannedRecords(nil)
+			for _, record := range changed {
+				l.nodes[record.ID].record = record
 			}
-			if i < c.accusers {
-				node.serving.Serving = &pdext.Serving{Banned: []uint64{last, last}}
-			}
-			l.nodes[node.record.ID] = node
 		}
-		if changed, _ := l.bannedRecords(nil); (len(changed) > 0) != c.givenUp {
-			t.Errorf("with %+v, the records that change are %+v", c, changed)
+		for id, node := range l.nodes {
+			if err := node.record.checkNotBanned(); (err != nil) != (id == wantShutOut) {
+				t.Errorf("%s, node %d gets %v", when, id, err)
+			}
 		}
 	}
+	l.fence = leadership.Fence{Generation: 1}
+	expect("with no recovery", 0)
+	l.fence = leadership.Fence{Generation: 2}
+	expect("after a recovery", 2)
+	l.nodes[3].acceptedAt = 0
+	expect("under a new leader", 2)
+	member.revokesAll = true
+	expect("after the revocation", 0)
 }

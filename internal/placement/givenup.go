@@ -46,49 +46,71 @@ func (r nodeRecord) givenUp() nodeRecord {
 	return r
 }
 
-// bannedRecords gives up the nodes that others have banned. That finds some only if this generation
-// began from before a rebuild, and no node that knew of the rebuild answered at the time. Under TLS
-// it takes the word of half of the certificates, and of two at least, since they may be stolen.
+// bannedRecords shuts out the nodes that another has banned. There are such nodes only if this
+// generation began from before a rebuild, and no node that knew of that answered at the time.
+//
+// That is done on one node's word, which may be a thief's. So it destroys nothing, ends when that
+// node's certificate is revoked, and spares any node that this generation has already heard. Such a
+// node may have taken writes since, and only the operator can say which of the two groups to keep.
 func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
-	if l.fence.Generation == 1 {
+	generation := l.fence.Generation
+	if generation == 1 {
 		return nil, nil
 	}
-	// Without TLS every node has the holder "". Each certificate is heard once.
-	holders := map[string]bool{}
-	hasSpoken := map[string]bool{}
-	accusers := map[*nodeState]int{}
-	for _, node := range l.nodes {
-		if node.record.gone() {
+	accusers := l.findAccusers()
+	for id, node := range l.nodes {
+		record := node.record
+		accuser := accusers[id]
+		node.accuser = 0
+		switch {
+		case record.goneForGood():
 			continue
+		case node.acceptedAt != 0 && record.HeardIn != generation && record.BannedBy == 0:
+			record.HeardIn = generation
+		case record.BannedBy != 0 && l.isRevoked(l.nodes[record.BannedBy].record.Holder):
+			record.BannedBy = 0
+		case accuser == 0 || record.BannedBy != 0:
+			continue
+		case record.HeardIn == generation:
+			node.accuser = accuser
+			continue
+		default:
+			slog.Warn("shutting out a node that another has banned", "node", id, "by", accuser)
+			record.BannedBy = accuser
 		}
+		changed = append(changed, record)
+	}
+	return changed, nil
+}
+
+// findAccusers returns, for each node that some other has banned, one of those others. It reads one
+// list for each certificate, which bounds the work that a thief can cause.
+func (l *Leader) findAccusers() map[rangemap.NodeID]rangemap.NodeID {
+	accusers := map[rangemap.NodeID]rangemap.NodeID{}
+	hasSpoken := map[string]bool{}
+	for id, node := range l.nodes {
 		holder := node.record.Holder
-		holders[holder] = true
 		lists := node.serving.Serving
-		if lists == nil || len(lists.Banned) == 0 || hasSpoken[holder] {
+		if lists == nil || len(lists.Banned) == 0 || hasSpoken[holder] || node.record.gone() ||
+			l.isRevoked(holder) {
 			continue
 		}
 		hasSpoken[holder] = holder != ""
-		for i, id := range lists.Banned[:min(len(lists.Banned), MaxNodes)] {
-			banned := l.nodes[rangemap.NodeID(id)]
-			isRepeat := i > 0 && id == lists.Banned[i-1] // The list is sorted.
-			if banned != nil && !banned.record.goneForGood() && !isRepeat {
-				accusers[banned]++
-			}
+		for _, banned := range lists.Banned[:min(len(lists.Banned), MaxNodes)] {
+			accusers[rangemap.NodeID(banned)] = id
 		}
 	}
-	for banned, count := range accusers {
-		id := banned.record.ID
-		isPlaintext := len(holders) == 1 && holders[""]
-		if isPlaintext || (count >= 2 && 2*count >= len(holders)) {
-			slog.Warn("giving up a node again, since others banned it in a rebuild", "node", id)
-			changed = append(changed, banned.record.givenUp())
-		} else if !banned.warnedOfBan {
-			banned.warnedOfBan = true
-			slog.Error("a storage node says that `meridian range recover` gave up another, which "+
-				"may serve old data: if that is so, stop it and remove it", "given_up", id)
-		}
+	return accusers
+}
+
+// checkNotBanned refuses a node that bannedRecords has shut out.
+func (r nodeRecord) checkNotBanned() error {
+	if r.BannedBy == 0 {
+		return nil
 	}
-	return changed, nil
+	return fmt.Errorf("%w: node %d says that `meridian range recover` gave up node %d: start that "+
+		"with an empty directory or, if node %d lies, revoke its certificate",
+		ErrRefused, r.BannedBy, r.ID, r.BannedBy)
 }
 
 // UnheardFor is a time within which no leader has accepted a heartbeat from any of these nodes. It

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,10 @@ type nodeRecord struct {
 	FormerAddr string `json:"former_addr,omitempty"`
 	// PastAddrs is the last few addresses that the node has left, and may go back to.
 	PastAddrs []string `json:"past_addrs,omitempty"`
+	// HeardIn is the last generation after the first that has accepted a heartbeat from the node.
+	// BannedBy is the node on whose word it is shut out, if any. See bannedRecords.
+	HeardIn  uint64          `json:"heard_in,omitempty"`
+	BannedBy rangemap.NodeID `json:"banned_by,omitempty"`
 }
 
 // nodeState is what the leader knows of a storage node, beyond what the planner needs.
@@ -63,8 +68,8 @@ type nodeState struct {
 	grantedAt time.Duration
 	// acceptedAt is the uptime at which this leader last accepted a heartbeat from it, or 0.
 	acceptedAt time.Duration
-	// warnedOfBan says that too few certificates have banned it, and that this has been logged.
-	warnedOfBan bool
+	// accuser is a node that has banned it, if it has been heard in this generation all the same.
+	accuser rangemap.NodeID
 	// refusal is why another process was last denied the node's ID or address, at refusedAt.
 	refusal   string
 	refusedAt time.Duration
@@ -88,6 +93,8 @@ type Node struct {
 	Holding          pdext.Holding
 	// Refused says why another process was lately denied the node's ID or address, or is empty.
 	Refused string
+	// BannedBy is a node which says that a rebuild gave this one up, or 0. See bannedRecords.
+	BannedBy rangemap.NodeID
 }
 
 // Joiner is a storage node that registers.
@@ -325,6 +332,9 @@ func (l *Leader) admit(m *rangemap.Map, j Joiner, found probes) (changed []nodeR
 	if err := record.bindTo(j.Caller); err != nil {
 		return nil, err
 	}
+	if err := record.checkNotBanned(); err != nil {
+		return nil, err
+	}
 	if forgotten, err := l.wasForgotten(j); err != nil || forgotten {
 		// The record lets the next rebuild count the node as lost, and register refuses it.
 		record.Addr = j.Addr
@@ -408,6 +418,9 @@ func (l *Leader) Heartbeat(
 		if err := node.record.checkHolder(trust.CallerFrom(ctx)); err != nil {
 			return err
 		}
+		if err := node.record.checkNotBanned(); err != nil {
+			return err
+		}
 		if err := m.Heartbeat(id, stats, fresh, l.now()); err != nil {
 			return err
 		}
@@ -463,6 +476,8 @@ func (l *Leader) describe(m *rangemap.Map, n *rangemap.Node) Node {
 	if n.Maintenance {
 		until = l.wall().Add(state.record.MaintenanceDeadline - l.uptime.now()).UTC()
 	}
+	holding := l.stamps.holding(state.record)
+	holding.ShutOut = state.record.BannedBy != 0
 	return Node{
 		NodeRecord:       n.NodeRecord,
 		Version:          state.record.Version,
@@ -471,8 +486,9 @@ func (l *Leader) describe(m *rangemap.Map, n *rangemap.Node) Node {
 		Stats:            n.Stats,
 		Silence:          l.now() - n.HeardAt,
 		Seen:             state.seen,
-		Holding:          l.stamps.holding(state.record),
+		Holding:          holding,
 		Refused:          state.recentRefusal(l.now()),
+		BannedBy:         cmp.Or(state.record.BannedBy, state.accuser),
 	}
 }
 

@@ -50,13 +50,21 @@ func (l *Leader) checkReserved(j Joiner) error {
 	if holder == "" || j.Caller.Name == "" || j.Caller.Name == holder {
 		return nil
 	}
-	revoked, _ := trust.RevocationOfHolder(trust.Caller{Role: trust.Store, Name: holder})
-	key := revocation.RecordPrefix + string(revoked)
-	if l.member.Records(key)[key] != nil {
+	if l.isRevoked(holder) {
 		return nil
 	}
 	return fmt.Errorf("%w: node %d answered the last recovery under the certificate named %s: "+
 		"use that one, or revoke that name", ErrRefused, j.ID, holder)
+}
+
+// isRevoked says whether a name of storage nodes has been revoked. Without TLS, the name is "".
+func (l *Leader) isRevoked(holder string) bool {
+	if holder == "" {
+		return false
+	}
+	revoked, _ := trust.RevocationOfHolder(trust.Caller{Role: trust.Store, Name: holder})
+	key := revocation.RecordPrefix + string(revoked)
+	return l.member.Records(key)[key] != nil
 }
 
 // IsGivenUp says whether a log's records keep a node from ever coming back.

@@ -328,9 +328,10 @@ func (s *session) isNotGivenUp(ctx context.Context) bool {
 		return false
 	}
 	fence, _ := pdext.FenceOf(answer.Header)
-	holder := pdext.HoldingIn(answer.XXX_unrecognized).Incarnation
+	holding := pdext.HoldingIn(answer.XXX_unrecognized)
 	current := n.history.Current
-	return fence.Generation >= current.Generation && !holder.Supersedes(current)
+	return fence.Generation >= current.Generation && !holding.Incarnation.Supersedes(current) &&
+		!holding.ShutOut
 }
 
 // isGone says whether the coordinator lists a node as lost or removed.

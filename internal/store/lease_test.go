@@ -159,6 +159,10 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"renewLease(sentAt)", "renewLease(max(sentAt, n.Machine.Now()))", "a late answer"},
 		{"TestLeaseOfAFollowerIsNeeded", "store/readiness.go",
 			"case lacksLease:", "case false && lacksLease:", "is ready"},
+		{"TestABanShutsOut", "placement/givenup.go",
+			"case record.HeardIn == generation:", "case false:", "node 3 gets"},
+		{"TestABanShutsOut", "placement/givenup.go",
+			"record.BannedBy = accuser", "", "node 2 gets <nil>"},
 		{"TestAForgottenNode", "placement/givenup.go",
 			"return j.ID < below, err", "return below < 0, err", "was taken back"},
 	} {

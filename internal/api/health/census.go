@@ -47,6 +47,8 @@ type Census struct {
 	Apart []rangemap.NodeID `json:"apart,omitempty"`
 	// Refused says, for each node, why another process was recently denied its ID or address.
 	Refused map[rangemap.NodeID]string `json:"refused,omitempty"`
+	// Banned has the nodes that some other says a rebuild gave up, though the log does not.
+	Banned []Ban `json:"banned,omitempty"`
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
@@ -104,6 +106,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	}
 	c.Ahead = ch.nodesAhead(records)
 	c.Refused = refusalsOf(records)
+	c.Banned = bansOf(records)
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	err = ch.recount(ctx, leader, nodes, began)
@@ -127,6 +130,23 @@ func (ch *Checker) nodesAhead(nodes []placement.Node) (ahead []rangemap.NodeID) 
 		}
 	}
 	return ahead
+}
+
+// Ban is one node's word that another was given up.
+type Ban struct {
+	Node rangemap.NodeID `json:"node"`
+	By   rangemap.NodeID `json:"by"`
+	// ShutOut is false if the node had already been taken back.
+	ShutOut bool `json:"shut_out"`
+}
+
+func bansOf(nodes []placement.Node) (bans []Ban) {
+	for _, n := range nodes {
+		if n.BannedBy != 0 && !n.Lost && n.State != rangemap.Removed {
+			bans = append(bans, Ban{Node: n.ID, By: n.BannedBy, ShutOut: n.Holding.ShutOut})
+		}
+	}
+	return bans
 }
 
 func refusalsOf(nodes []placement.Node) map[rangemap.NodeID]string {

@@ -136,6 +136,9 @@ func TestEveryWarningIsRaisedByItsFaultAlone(t *testing.T) {
 		"nodes-apart": {func(o *Overview) {
 			o.Census.Apart = []rangemap.NodeID{3}
 		}, Degraded, 2},
+		"nodes-banned": {func(o *Overview) {
+			o.Census.Banned = []Ban{{Node: 1, By: 3, ShutOut: true}, {Node: 2, By: 3}}
+		}, Degraded, 2},
 		"nodes-contested": {func(o *Overview) {
 			o.Census.Refused = map[rangemap.NodeID]string{3: "it still answers"}
 		}, Degraded, 2},

@@ -98,6 +98,9 @@ var warnings = []struct {
 	{"nodes-contested", Degraded, nodesContested,
 		"this clears soon after a node has moved; if it lasts, stop the process that runs on " +
 			"a copy of the node's directory, or that advertises its address"},
+	{"nodes-banned", Degraded, nodesBanned,
+		"the coordinator has gone back to before that command: stop those nodes and remove them, " +
+			"or, if the node that says so lies, revoke its certificate"},
 	{"nodes-lost", Degraded, ofNodes(planner.Lost, "the data of %s is considered lost"),
 		"if it was started on the wrong directory, start it on the right one; " +
 			"otherwise its replicas are replaced, and it is then removed"},
@@ -253,6 +256,27 @@ func nodesContested(o *Overview, _ time.Time) string {
 	}
 	contested := slices.Sorted(maps.Keys(o.Census.Refused))
 	return about("node", contested, "another process was recently denied the ID or address of %s")
+}
+
+// nodesBanned gives one ban in full, so that a liar's list does not fill the screen. It prefers one
+// whose node still serves.
+func nodesBanned(o *Overview, _ time.Time) string {
+	if o.Census == nil || len(o.Census.Banned) == 0 {
+		return ""
+	}
+	bans := o.Census.Banned
+	ban := bans[max(slices.IndexFunc(bans, func(b Ban) bool { return !b.ShutOut }), 0)]
+	text := fmt.Sprintf("node %d says that `meridian range recover` gave up node %d, ",
+		ban.By, ban.Node)
+	if ban.ShutOut {
+		text += "which is shut out"
+	} else {
+		text += "so two groups may serve its keys"
+	}
+	if len(bans) > 1 {
+		text += fmt.Sprintf(" (`meridian status --json` lists all %d such nodes)", len(bans))
+	}
+	return text
 }
 
 func nodesApart(o *Overview, _ time.Time) string {

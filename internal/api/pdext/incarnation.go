@@ -84,19 +84,27 @@ type Holding struct {
 	// Incarnation is the latest that was granted, and Stamp is the latest that was received.
 	Incarnation incarnation.Incarnation
 	Stamp       incarnation.Stamp
+	// ShutOut means that the node may have been given up, and must not serve.
+	ShutOut bool
 }
 
 // AppendHolding adds a Holding to the unknown fields of an answer to GetStore or StoreHeartbeat.
 func AppendHolding(unknown []byte, h Holding) []byte {
 	i := h.Incarnation
-	unknown = append(unknown, field(holdingField, i.Generation, i.Number, i.Run)...)
+	var shutOut uint64
+	if h.ShutOut {
+		shutOut = 1
+	}
+	unknown = append(unknown, field(holdingField, i.Generation, i.Number, i.Run, shutOut)...)
 	return appendStamp(unknown, h.Stamp)
 }
 
 // HoldingIn reads the unknown fields of an answer to GetStore or StoreHeartbeat.
 func HoldingIn(unknown []byte) (h Holding) {
 	i := &h.Incarnation
-	read(unknown, holdingField, &i.Generation, &i.Number, &i.Run)
+	var shutOut uint64
+	read(unknown, holdingField, &i.Generation, &i.Number, &i.Run, &shutOut)
+	h.ShutOut = shutOut != 0
 	h.Stamp = findStamp(unknown)
 	return h
 }

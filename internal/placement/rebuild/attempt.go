@@ -198,7 +198,7 @@ func (a *attempt) settle(ctx context.Context) (Outcome, error) {
 		if err := a.survey(ctx, seal); err != nil {
 			return Outcome{}, err
 		}
-		namedMore, err := a.findForgotten()
+		namedMore, err := a.findForgotten(ctx)
 		if err != nil {
 			return Outcome{}, err
 		} else if namedMore {
@@ -281,8 +281,16 @@ func (a *attempt) sortNodes(ctx context.Context) error {
 }
 
 // findForgotten looks for peers of the live nodes that have no record, as after a restore. They are
-// treated like any other node that gives no survey, and so must be named as lost.
-func (a *attempt) findForgotten() (namedMore bool, _ error) {
+// treated like any other node that gives no survey, and so must be named as lost. A range's false
+// leader can invent a peer, so an ID that was never handed out is ignored.
+func (a *attempt) findForgotten(ctx context.Context) (namedMore bool, _ error) {
+	unusedID, err := a.coordinator.AllocIDs(ctx, 1)
+	if err != nil {
+		return false, err
+	}
+	// Only the first survey adds names, so that a node which keeps inventing peers is found out.
+	mayName := a.namesSilent
+	a.namesSilent = false
 	accounted := map[rangemap.NodeID]bool{}
 	for _, n := range slices.Concat(a.live, a.lost) {
 		accounted[n.ID] = true
@@ -290,11 +298,14 @@ func (a *attempt) findForgotten() (namedMore bool, _ error) {
 	isPeer := map[rangemap.NodeID]bool{}
 	for i, found := range a.findings {
 		for _, id := range found.Peers {
+			if id == 0 || uint64(id) >= unusedID {
+				continue
+			}
 			isPeer[id] = true
 			if accounted[id] {
 				continue
 			}
-			if !a.namesSilent || len(a.named) >= maxNamed {
+			if !mayName || len(a.named) >= maxNamed {
 				return false, fmt.Errorf("%w: node %d shares a range with node %d, which has not "+
 					"registered and may hold a better replica: bring it back, or name it as lost "+
 					"too", placement.ErrRefused, a.live[i].ID, id)

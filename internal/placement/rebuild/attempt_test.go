@@ -122,7 +122,7 @@ func TestARebuildWaitsOutTheServingLease(t *testing.T) {
 }
 
 func TestAPeerThatHasNoRecordMustBeNamed(t *testing.T) {
-	s := &scene{lie: pdext.Findings{Peers: []rangemap.NodeID{1, 9}}}
+	s := &scene{lie: pdext.Findings{Peers: []rangemap.NodeID{1, 9, 1 << 62}}}
 	attempt := func(request Request) (Outcome, string) {
 		outcome, err := Attempt(t.Context(), s, s, request)
 		return outcome, fmt.Sprint(err)
@@ -132,6 +132,9 @@ func TestAPeerThatHasNoRecordMustBeNamed(t *testing.T) {
 	}
 	if plan, err := attempt(Request{DryRun: true}); !slices.Contains(plan.Lost, 9) {
 		t.Errorf("a dry run takes %v for lost: %s", plan.Lost, err)
+	}
+	if outcome, err := attempt(Request{Nodes: []rangemap.NodeID{9}}); !outcome.GaveUp {
+		t.Errorf("a peer whose ID was never handed out stops the rebuild: %s", err)
 	}
 	typo := Request{Nodes: []rangemap.NodeID{9, 10}}
 	if _, err := attempt(typo); !strings.Contains(err, "node 10 not found") {

@@ -3,12 +3,12 @@ package safety
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -138,17 +138,18 @@ func TestARangeWhoseLostPairWasForgottenIsRebuilt(t *testing.T) {
 	s.mustHold("x", "old")
 }
 
-// A node of a layout holds keys before it has ever had an incarnation.
+// A node of a layout holds keys before it has ever had an incarnation. The late nodes share no
+// range with the others, so only their layout shows that.
 func TestFoundersThatStartAfterARebuildDoNotBringTheOldRange(t *testing.T) {
 	t.Parallel()
-	config := cluster.Config{Members: 1, Stores: 6, Racks: 3, Ranges: 40}
+	config := cluster.Config{Members: 1, Stores: 6, Racks: 3, Ranges: 2}
 	config.Flags = map[cluster.Role][]string{cluster.Store: {"--range-bytes", "1000000"}}
 	s := &storage{Cluster: labtest.New(t, config), t: t}
 	s.must(s.Members[0].Start(), s.Init(labtest.Context(t)))
 	s.findLeader()
 	s.mustRun("pause")
 	var region *metapb.Region
-	for laid := range (layout.Layout{Nodes: 6, Racks: 3, Ranges: 40, RangeBytes: 3}).Share() {
+	for laid := range (layout.Layout{Nodes: 6, Racks: 3, Ranges: 2, RangeBytes: 3}).Share() {
 		region = laid.Region
 	}
 	key := string(region.StartKey) + "a"
@@ -163,12 +164,12 @@ func TestFoundersThatStartAfterARebuildDoNotBringTheOldRange(t *testing.T) {
 		s.must(n.Start())
 		s.awaitLog(n, "storage node is up", 1)
 	}
+	time.Sleep(5 * time.Second) // Until the first reports, a placeholder routes every key.
 	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
 	s.write(key, "", "rebuilt")
 	for _, n := range late {
 		s.must(n.Start())
 	}
-	// A node whose ID has been given up by name lays nothing out, and joins as a new node.
 	labtest.Await(t, func() error {
 		for _, n := range late {
 			if s.logged(n, "storage node is up")+s.logged(n, "was removed from the cluster") == 0 {
@@ -201,12 +202,14 @@ func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T
 	s.mustRefuse("has not registered", s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
 	s.mustRefuse("it is not lost", "range", "recover", "--dry-run")
 	s.Heal()
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	s.write("a", "old", "new")
 	s.write("x", "old", "new")
 }
 
 // The only node that has banned the pair is down while the operator restores an older backup.
-func TestASurvivorThatMissedARestoreHasTheLostNodesGivenUpAgain(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+func TestASurvivorThatMissedARestoreHasTheLostNodesShutOut(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true, TLS: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
 	backup := s.backUp()
@@ -220,18 +223,9 @@ func TestASurvivorThatMissedARestoreHasTheLostNodesGivenUpAgain(t *testing.T) {
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.must(s.Stores[2].Start())
-	for id := range uint64(2) {
-		labtest.Await(t, func() error {
-			request := &pdpb.GetStoreRequest{Header: s.header, StoreId: id + 1}
-			answer, err := s.pd.GetStore(t.Context(), request)
-			if !answer.GetStore().GetPhysicallyDestroyed() {
-				return fmt.Errorf("node %d has been taken back: %v", id+1, err)
-			}
-			return nil
-		})
-	}
+	s.awaitSaying("which is shut out", "all 2 such nodes")
 	s.Heal()
-	s.awaitRefusalOf(lost, routes, "z")
+	s.mustNotTakeFirstWrite(routes, "z", 30*time.Second)
 	s.mustHold("z", "rebuilt")
 }
 
@@ -256,4 +250,44 @@ func TestNodesThatARestoreForgotDoNotComeBackWithTheOldRange(t *testing.T) {
 		s.must(n.Start())
 	}
 	s.awaitRefusalOf(newer, routes, "z")
+}
+
+// The operator undoes a mistaken rebuild. The survivor's disk is wiped, so no rebuilt range is
+// left, and the backup is restored. The pair serves again and has the only copies. Node 4 never had
+// a replica, and was down during the restore.
+func TestAnOldBanDoesNotStopNodesThatHaveServedSince(t *testing.T) {
+	s := startWithASpare(t)
+	backup := s.backUp()
+	pair := s.Stores[:2]
+	bystander := s.Stores[3]
+	cluster.Partition(pair, slices.Concat(s.Members, s.Stores[2:]))
+	s.mustRun(s.recoverArgs(pair, "--yes")...)
+	for _, n := range s.Stores {
+		n.Kill()
+	}
+	s.must(s.Stores[2].Wipe())
+	s.restore(backup)
+	s.Heal()
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	s.must(pair[0].Start(), pair[1].Start())
+	s.mustRun("node", "remove", "3", "--yes")
+	s.write("x", "old", "later")
+	s.must(bystander.Start())
+	s.awaitSaying("two groups may serve its keys")
+	s.write("x", "later", "still")
+}
+
+// awaitSaying waits until `meridian status --json` has all of these phrases.
+func (s *storage) awaitSaying(phrases ...string) {
+	s.t.Helper()
+	labtest.Await(s.t, func() error {
+		status, _ := s.run("status", "--json")
+		for _, phrase := range phrases {
+			if !strings.Contains(status, phrase) {
+				return fmt.Errorf("status does not say %q: %s", phrase, status)
+			}
+		}
+		return nil
+	})
 }
