@@ -97,6 +97,33 @@ clocks confirms it. Comparing the members' steady clocks would also catch a cloc
 but needs a second estimator for each peer; a clock that is up to 10% fast is already slowed by the
 wall clocks.
 
+### A gap that was lost in a change of leader
+
+The independent check paused all three members together, and sometimes found timestamps behind by
+the length of the pause for five minutes. A leader that wakes sends its time before it has heard any
+wall clock, so the gap is still left out of it. A follower adopted that time and forgot its own gap.
+If the leader was replaced just then, its successor had nothing to give back, and took the wall
+clocks for [a large step](ceiling.md#the-clock).
+
+| option | verdict |
+|---|---|
+| A follower keeps its own gap. | Not built. One whose steady clock had jumped would keep that gap until it led, and one that was not paused has none. |
+| The leader sends no time until it has heard a majority. | Not built. Followers take a missing time to mean that the leader does not serve. |
+| **The leader sends its gap with its time.** | Chosen. The successor gives back only what the old leader could have, and also needs a majority of wall clocks. |
+
+An older member ignores the new field and behaves as before, so it needs no format level.
+
+We paused groups of three real processes for 15 s, on loopback, with both builds running side by
+side on five crowded cores. Time stayed behind after 7 of 341 pauses at 7fa34eb, and after 0 of 360
+with this change. `TestTimeCatchesUpIfTheLeaderIsReplacedJustAfterAPause` forces the case.
+
+**Still open:** the first majority of readings settles the gap. If one of those wall clocks is far
+behind, nothing is given back, and time lags for five minutes although the third clock would have
+confirmed it. In the simulator, with one clock an hour behind and members that woke up to 300 ms
+apart, that happened in 97 of 200 seeds, and in 98 before this change. Keeping the gap until every
+clock is heard would mend it. But while a member is down, the gap of a steady clock that had jumped
+would then be kept too, and a later step of two wall clocks would be believed without delay.
+
 ## The first design, for the record
 
 This design has been replaced, and nothing below describes today's code. A member started in one of

@@ -92,7 +92,7 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	s.RegroupTerm = s.IndexTerm
 	s.Participants = nil
 	// Without this, the only voter would be a majority of the wall clocks, and believe its own.
-	n.clock.Follow(n.Now, s.ClockMillis)
+	n.clock.Follow(n.Now, s.ClockMillis, 0)
 	n.adoptState(s)
 	return nil
 }

@@ -57,6 +57,9 @@ type Header struct {
 	WallMillis int64         `json:"wall_ms"`
 	// ClockMillis is the group's clock, from a leader that is serving.
 	ClockMillis int64 `json:"clock_ms,omitempty"`
+	// SkippedMillis is how far ClockMillis may be behind, because the leader has left a pause out
+	// of it and has yet to hear a majority of the wall clocks.
+	SkippedMillis int64 `json:"skipped_ms,omitempty"`
 	// Leads says that the sender serves, and has lately heard from a majority.
 	Leads bool `json:"leads,omitempty"`
 	// Idle says that the sender leads, and ticks only every idleTickEvery.
@@ -273,6 +276,7 @@ func (n *Node) send(p *peer, m Message) {
 	}
 	if n.serving() {
 		m.ClockMillis = n.clock.Millis(n.Now)
+		m.SkippedMillis = n.clock.SkippedMillis()
 		m.Idle = n.leading.idle
 	}
 	p.sentAt = n.Now
@@ -326,7 +330,7 @@ func (n *Node) Step(t Time, m Message) {
 		// time.
 		recent := n.Now-m.Echo < time.Second
 		if recent && m.ClockMillis != 0 && m.Term >= n.hardState.Term && n.leading == nil {
-			n.clock.Follow(n.Now, m.ClockMillis)
+			n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 		}
 		if latest {
 			n.stepRejoin(p, m)

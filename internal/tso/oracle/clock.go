@@ -43,9 +43,15 @@ func (c Clock) Millis(now time.Duration) int64 { return now.Milliseconds() + c.o
 // Running is false until the group has told this process the time.
 func (c Clock) Running() bool { return c.running }
 
-// Follow adopts the leader's reading.
-func (c *Clock) Follow(now time.Duration, millis int64) {
-	*c = Clock{offsetMillis: millis - now.Milliseconds(), running: true, agreedAt: now}
+// Follow adopts the leader's reading, and the time that the leader has left out of it (see Skip).
+// The leader may be replaced before it has given that time back, and its successor must then do so.
+func (c *Clock) Follow(now time.Duration, millis, skippedMillis int64) {
+	*c = Clock{
+		offsetMillis:  millis - now.Milliseconds(),
+		running:       true,
+		agreedAt:      now,
+		skippedMillis: skippedMillis,
+	}
 }
 
 // Skip leaves out a gap in this member's steady time. Either the process was paused, or its steady
@@ -72,8 +78,7 @@ func (c *Clock) Resume(now time.Duration, loggedMillis int64, walls []int64, maj
 	} else if reached, _, ok := agree(walls, majority); ok && believable(start, reached) {
 		start = max(start, reached)
 	}
-	c.Follow(now, start)
-	c.skippedMillis = skippedMillis
+	c.Follow(now, start, skippedMillis)
 }
 
 // Steer corrects the clock by the members' wall clocks. If a majority is ahead, it jumps forward to

@@ -194,6 +194,51 @@ func TestTimeCatchesUpAfterTheWholeGroupWasPaused(t *testing.T) {
 	}
 }
 
+// replaceBeforeItHearsAClock makes the leader deaf to every answer to what it sends from now on. It
+// still tells its followers the time, but no reading of their wall clocks counts for it any more.
+func (s scene) replaceBeforeItHearsAClock(old *Member, within time.Duration) {
+	s.t.Helper()
+	deafFrom := old.monotonic()
+	s.loses = func(_, to *Member, message leadership.Message) bool {
+		return to == old && message.Echo >= deafFrom
+	}
+	if !s.RunUntil(within, func() bool { return s.Leader() != nil && s.Leader() != old }) {
+		s.t.Fatal("the leader was not replaced")
+	}
+}
+
+// A leader that wakes tells its followers a time from which the pause is still left out. Here it is
+// replaced before any wall clock has confirmed the pause, so its successor must give that back.
+func TestTimeCatchesUpIfTheLeaderIsReplacedJustAfterAPause(t *testing.T) {
+	const pause = 20 * time.Second
+	play(t, 3, func(s scene) {
+		old := s.Leader()
+		for _, m := range s.followers() {
+			m.Freeze(pause, false)
+		}
+		old.Freeze(pause+10*time.Millisecond, false)
+		s.Run(time.Second)
+		s.replaceBeforeItHearsAClock(old, pause+time.Second)
+		s.mustServe(time.Second)
+		s.onTime()
+	})
+}
+
+// The successor inherits a gap that never passed, and the one wall clock that confirms it is heard.
+func TestASuccessorDoesNotBelieveAJumpOfBothClocksOfTheOldLeader(t *testing.T) {
+	const jump = 24 * time.Hour
+	play(t, 3, func(s scene) {
+		old := s.Leader()
+		old.missed -= jump
+		old.WallOffset = jump
+		s.replaceBeforeItHearsAClock(old, 2*time.Second)
+		s.loses = nil
+		s.Run(2 * time.Second)
+		s.mustServe(time.Second)
+		s.onTime()
+	})
+}
+
 func TestFoundingsBegunOnEveryMemberAndInterruptedEndInOneGroup(t *testing.T) {
 	for seed := range uint64(100) {
 		s := scene{New(seed, 3), t}

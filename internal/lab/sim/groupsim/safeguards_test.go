@@ -108,6 +108,11 @@ var safeguards = []safeguard{
 		"slices.Contains(p.last.Unheard, silent.ID())", "SAME || OFF"},
 	{"believe-a-jump", "TestOneMonotonicClockJumps", "leadership/node.go",
 		"n.clock.Skip(pause)", "if !OFF { SAME }"},
+	{"successor-forgets-a-pause", "TestTimeCatchesUpIfTheLeader", "leadership/peer.go",
+		"m.SkippedMillis = n.clock.SkippedMillis()", "if !OFF { SAME }"},
+	{"successor-believes-a-jump", "TestASuccessorDoesNotBelieve", "leadership/peer.go",
+		"n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)",
+		"if OFF { m.ClockMillis += m.SkippedMillis }; SAME"},
 
 	{"found-without-the-others", "TestInitWritesNothing", "leadership/founding.go",
 		"len(silent) > 0", "SAME && !OFF"},
