@@ -19,10 +19,6 @@ const (
 	clockSlack   = 5 * time.Second
 	recoveryLead = 10 * time.Second
 
-	// Time is only "normally" near the clock (package timestamp). After an outage it gets this
-	// long, from the first answer, to catch up.
-	catchUpWithin = time.Second
-
 	// `status` states the age of its evidence as "about" so much. This is allowed on top.
 	statusSlack = 2 * time.Second
 
@@ -123,20 +119,8 @@ func judgeOrder(r *record, fail failFunc) {
 	})
 }
 
-// judgeClock lets the first timestamps after an outage be as old as its beginning, and no others.
 func judgeClock(r *record, fail failFunc) {
-	ops := r.answered(kindTimestamp)
-	var outages []window
-	for _, w := range r.Windows {
-		if w.Fact != noMajority {
-			continue
-		}
-		if back, found := firstAnswer(ops, w.To); found {
-			w.To = back + catchUpWithin
-			outages = append(outages, w)
-		}
-	}
-	for _, o := range ops {
+	for _, o := range r.answered(kindTimestamp) {
 		physical := time.UnixMilli(int64(o.Value >> 18)).Sub(r.Began)
 		lead := clockSlack
 		for _, began := range r.Recoveries {
@@ -144,13 +128,7 @@ func judgeClock(r *record, fail failFunc) {
 				lead += recoveryLead + clockSlack
 			}
 		}
-		earliest := o.Sent
-		for _, w := range outages {
-			if o.Sent <= w.To {
-				earliest = min(earliest, w.From)
-			}
-		}
-		if physical > o.Got+lead || physical < earliest-clockSlack {
+		if physical > o.Got+lead || physical < o.Sent-clockSlack {
 			fail(o.Got, "%+v is %v from the clock", o, physical-o.Got)
 		}
 	}

@@ -100,36 +100,6 @@ func TestARivalIsALostNodeThatAnswersAfterItsSuccessor(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstTimestampsAfterAnOutageMayBeOld(t *testing.T) {
-	const (
-		from = 100 * second
-		back = 150 * second
-	)
-	for name, c := range map[string]struct {
-		fact           fact
-		sent, physical time.Duration
-		findings       int
-	}{
-		"at once":           {noMajority, back + catchUpWithin, from, 0},
-		"later":             {noMajority, back + catchUpWithin + 1, from, 1},
-		"older than it":     {noMajority, back, from - clockSlack - second, 1},
-		"ahead":             {noMajority, back, back + clockSlack + second, 1},
-		"before it":         {noMajority, from - second, from - clockSlack - 2*second, 1},
-		"without an outage": {mustServe, back, from, 1},
-	} {
-		r := record{Began: time.UnixMilli(1_800_000_000_000)}
-		r.declare(c.fact, from, back-3*second)
-		for _, at := range [][2]time.Duration{{back, back}, {c.sent, c.physical}} {
-			value := uint64(r.Began.Add(at[1]).UnixMilli()) << 18
-			o := op{Kind: kindTimestamp, Value: value, Sent: at[0], Got: at[0], OK: true}
-			r.Ops = append(r.Ops, o)
-		}
-		if found := (judge{"", judgeClock}).run(&r); len(found) != c.findings {
-			t.Errorf("%s: the findings are %+v", name, found)
-		}
-	}
-}
-
 func TestAWindowJudgesOnlyItsOwnKeysAndNode(t *testing.T) {
 	for name, c := range map[string]struct {
 		window   window

@@ -362,7 +362,7 @@ A third reader reviewed the changes that followed the heavier crowding, and foun
 
 ## Second opinions on the changes since 7bd130b
 
-Each verdict is that of a reader who did not write the change. **Two changes were found weaker, and
+Each verdict is that of a reader who did not write the change. **Three changes were found weaker, and
 are reverted.**
 
 | change | why it was made | verdict |
@@ -375,3 +375,6 @@ are reverted.**
 | `awaitRepairOf` allows no breach of a budget ([copy-grants.md](copy-grants.md)). | The budgets now hold there. | Stricter. |
 | `TestBothEndsListACopyToTheNextCoordinator` replaces the test of lent rates. Planner mutants and two transcripts follow the new design. | The old mechanism is gone. | As strict. |
 | The simulated storage node keeps its fence through a cut, and ends a copy with its term as the range's leader. | Three seeds failed on these differences from the real node. | Faithful. Both were confirmed on real nodes. |
+| The independent check's `P1/clock` excused old timestamps for 1 s after an outage. | They were 43 s old for 0.4 s after all members had been paused, and nearness to the clock is promised only "normally". | **Reverted.** It excused locks that expire at once, which Meridian tries to prevent. |
+| The new scenario `long-outage` counts the time to resume from the first timestamp, and not from the members' restart. | On crowded cores the members alone needed 13 s. | It matches the promise, but **is looser**: 30 s from the restart at most, where it was 15 s. |
+| The tests of a restore that has forgotten nodes were rewritten from a reviewer's reproductions ([serving-lease.md](serving-lease.md)). | The command now refuses or waits where they expected it to go on. | One had become unable to fail, and is replaced by the reviewer's own. |

@@ -20,7 +20,7 @@ that is planted on purpose, to show that a judge can fail.
 |---|---|---|
 | Timestamps are unique, and above all that were received before the request. | P1 | `P1/unique`, `P1/order` |
 | IDs are unique, also across `recover` and `restore`. | P1 | `P1/ids` |
-| A timestamp is normally within a few seconds of when it was issued (we allow 5 s, and 1 s to catch up after an outage). | package `timestamp` | `P1/clock` |
+| A timestamp is normally within a few seconds of when it was issued (we allow 5 s). | package `timestamp` | `P1/clock` |
 | `recover` and `restore` are refused while the group lives. | recovery.md | `P1/refusal` |
 | Without a majority there is no timestamp, ID or route. A deposed leader gives none. | P2 | `P2/silence` |
 | `serve` never founds a cluster, and `init` founds one once. | issue 11 | `P2/silence`, `P1/ids` |
@@ -353,7 +353,7 @@ timestamp. The run with seed 7 does not close finding 12.
 | A trial saw no rival on 7bd130b. | While the old range served, no client looked for the new one. | One client keeps looking up routes, and a control demands answers from both. |
 | A set-up of `total-loss` got stuck. | Amid changes of leader, a range kept four replicas under the paused planner. | The planner runs for 1 s if nothing has moved for 10 s. |
 | `P4/lease` could pass without a lease. | Every range could have a replica on the failed node. | Half the ranges are kept off that node. |
-| `P1/clock` refused timestamps that were 43 s old, in the first 0.4 s after a pause of 45 s. | They lay just below the old ceiling. Nearness to the clock is promised only "normally". | For 1 s from the first answer after an outage, a timestamp may be as old as that outage. Findings 5 and 12 lasted longer. |
+| `P1/clock` refused timestamps that were 43 s old, in the first 0.4 s after a pause of 45 s. | They lay just below the old ceiling. Nearness to the clock is promised only "normally". | It excused the first second after an outage. **A second reader found that less strict, and it is reverted**, so `long-outage` fails if this recurs. |
 | A range took no write for 8.8 s, from 10 s after the members were restarted. | The members needed 13 s on crowded cores, and storage nodes promise to go on only once they are back. | The allowance is 5 s from the first timestamp, which must come within 20 s as before. |
 | On 7bd130b, a range seemed not to resume for 64 s after its hung node woke. | The client's route was older than the last move, and it sent nothing to the third replica. That one answered as soon as the client could learn of it. | Routes are renewed before an outage. All ranges then resumed within 0.3 s, in three runs, one of them on 7bd130b. |
 
