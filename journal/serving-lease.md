@@ -72,6 +72,9 @@ enough. Now one node's word shuts a node out, but only one that this generation 
 revoking the accuser's certificate undoes it. That review also found that an invented peer could be
 neither left out nor named, which stopped the command for good.
 
+On crowded cores the test of this failed in 5 of 8 runs: a node that was shut out could still report
+its old range, whose route then kept out the rebuilt one. Such reports are now refused.
+
 ## Prices
 
 - Raw clients lose service 40 s into an outage of the coordinator. So do all clients if gateways

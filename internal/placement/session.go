@@ -171,6 +171,10 @@ func (l *Leader) absorbReports() {
 // could not be sent, the session is asked to report again once that node has registered.
 func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
 	err := l.nodes.checkLeader(from.caller, r)
+	if leader := l.nodes[r.Leader]; err == nil && leader != nil {
+		// Its range may be one that was rebuilt, whose route would keep out the new one.
+		err = leader.record.checkNotBanned()
+	}
 	if err == nil {
 		err = l.corroboration.screen(m, r, from)
 	}
