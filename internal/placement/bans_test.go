@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -8,17 +9,16 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// revoker is a member whose log has either no record, or every revocation.
+// revoker is a member whose log has only the revocation of one name, or nothing.
 type revoker struct {
 	Member
-	revokesAll bool
+	name  string
+	reads int
 }
 
-func (r *revoker) Records(key string) map[string][]byte {
-	if r.revokesAll {
-		return map[string][]byte{key: {1}}
-	}
-	return nil
+func (r *revoker) Records(string) map[string][]byte {
+	r.reads++
+	return map[string][]byte{"revoked/store/" + r.name: {1}}
 }
 
 // Node 1 has banned nodes 2 and 3, and only node 3 has been heard in this generation.
@@ -52,6 +52,30 @@ func TestABanShutsOutOnlyUnheardNodesAndEndsWithItsCertificate(t *testing.T) {
 	expect("after a recovery", 2)
 	l.nodes[3].acceptedAt = 0
 	expect("under a new leader", 2)
-	member.revokesAll = true
+	member.name = "n1"
 	expect("after the revocation", 0)
+}
+
+// accusing is a leader after a recovery. Nodes 1 to count have the names n1 and so on, and have all
+// banned the node after them.
+func accusing(member Member, count rangemap.NodeID) *Leader {
+	l := &Leader{member: member, fence: leadership.Fence{Generation: 2}, nodes: nodeTable{}}
+	for id := rangemap.NodeID(1); id <= count+1; id++ {
+		node := new(nodeState)
+		node.record.ID = id
+		if id <= count {
+			node.record.Holder = fmt.Sprint("n", id)
+			node.serving.Serving = &pdext.Serving{Banned: []uint64{uint64(count + 1)}}
+		}
+		l.nodes[id] = node
+	}
+	return l
+}
+
+// Nodes keep their bans for ever, and each read goes through every node's record.
+func TestBansCostOneReadOfTheLog(t *testing.T) {
+	member := new(revoker)
+	if _, _ = accusing(member, 100).bannedRecords(nil); member.reads != 1 {
+		t.Errorf("the log's records were read %d times", member.reads)
+	}
 }

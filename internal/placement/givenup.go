@@ -57,7 +57,8 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 	if generation == 1 {
 		return nil, nil
 	}
-	accusers := l.findAccusers()
+	revoked := l.revocations()
+	accusers := l.findAccusers(revoked)
 	for id, node := range l.nodes {
 		record := node.record
 		accuser := accusers[id]
@@ -67,7 +68,7 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 			continue
 		case node.acceptedAt != 0 && record.HeardIn != generation && record.BannedBy == 0:
 			record.HeardIn = generation
-		case record.BannedBy != 0 && l.isRevoked(l.nodes[record.BannedBy].record.Holder):
+		case record.BannedBy != 0 && revoked.covers(l.nodes[record.BannedBy].record.Holder):
 			record.BannedBy = 0
 		case accuser == 0 || record.BannedBy != 0:
 			continue
@@ -85,14 +86,14 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 
 // findAccusers returns, for each node that some other has banned, one of those others. It reads one
 // list for each certificate, which bounds the work that a thief can cause.
-func (l *Leader) findAccusers() map[rangemap.NodeID]rangemap.NodeID {
+func (l *Leader) findAccusers(revoked revocations) map[rangemap.NodeID]rangemap.NodeID {
 	accusers := map[rangemap.NodeID]rangemap.NodeID{}
 	hasSpoken := map[string]bool{}
 	for id, node := range l.nodes {
 		holder := node.record.Holder
 		lists := node.serving.Serving
 		if lists == nil || len(lists.Banned) == 0 || hasSpoken[holder] || node.record.gone() ||
-			l.isRevoked(holder) {
+			revoked.covers(holder) {
 			continue
 		}
 		hasSpoken[holder] = holder != ""

@@ -50,21 +50,26 @@ func (l *Leader) checkReserved(j Joiner) error {
 	if holder == "" || j.Caller.Name == "" || j.Caller.Name == holder {
 		return nil
 	}
-	if l.isRevoked(holder) {
+	if l.revocations().covers(holder) {
 		return nil
 	}
 	return fmt.Errorf("%w: node %d answered the last recovery under the certificate named %s: "+
 		"use that one, or revoke that name", ErrRefused, j.ID, holder)
 }
 
-// isRevoked says whether a name of storage nodes has been revoked. Without TLS, the name is "".
-func (l *Leader) isRevoked(holder string) bool {
+// revocations is the log's records of revoked certificates.
+type revocations map[string][]byte
+
+// revocations goes through all of the log's records, so do not call it once for each node.
+func (l *Leader) revocations() revocations { return l.member.Records(revocation.RecordPrefix) }
+
+// covers says whether a name of storage nodes has been revoked. Without TLS, the name is "".
+func (r revocations) covers(holder string) bool {
 	if holder == "" {
 		return false
 	}
 	revoked, _ := trust.RevocationOfHolder(trust.Caller{Role: trust.Store, Name: holder})
-	key := revocation.RecordPrefix + string(revoked)
-	return l.member.Records(key)[key] != nil
+	return r[revocation.RecordPrefix+string(revoked)] != nil
 }
 
 // IsGivenUp says whether a log's records keep a node from ever coming back.
