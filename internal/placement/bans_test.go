@@ -79,3 +79,13 @@ func TestBansCostOneReadOfTheLog(t *testing.T) {
 		t.Errorf("the log's records were read %d times", member.reads)
 	}
 }
+
+// One heartbeat would be enough for the node to count as heard, and never be shut out again.
+func TestABanOutlastsTheRevocationOfOneOfItsAccusers(t *testing.T) {
+	l := accusing(&revoker{name: "n1"}, 2)
+	l.nodes[3].record.BannedBy = 1
+	changed, _ := l.bannedRecords(nil)
+	if len(changed) != 1 || changed[0].BannedBy != 2 {
+		t.Errorf("a node that node 2 has banned too is let in: %+v", changed)
+	}
+}

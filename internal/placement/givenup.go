@@ -69,7 +69,7 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 		case node.acceptedAt != 0 && record.HeardIn != generation && record.BannedBy == 0:
 			record.HeardIn = generation
 		case record.BannedBy != 0 && revoked.covers(l.nodes[record.BannedBy].record.Holder):
-			record.BannedBy = 0
+			record.BannedBy = accuser // Without a gap, in which the node could be heard.
 		case accuser == 0 || record.BannedBy != 0:
 			continue
 		case record.HeardIn == generation:

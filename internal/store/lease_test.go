@@ -162,7 +162,9 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 		{"TestABanShutsOut", "placement/givenup.go",
 			"case record.HeardIn == generation:", "case false:", "node 3 gets"},
 		{"TestABanShutsOut", "placement/givenup.go",
-			"record.BannedBy = accuser", "", "node 2 gets <nil>"},
+			"record.BannedBy = accuser\n", "\n", "node 2 gets <nil>"},
+		{"TestABanOutlasts", "placement/givenup.go",
+			"= accuser // Without", "= 0 // Without", "is let in"},
 		{"TestAForgottenNode", "placement/givenup.go",
 			"return j.ID < below, err", "return below < 0, err", "was taken back"},
 	} {
