@@ -75,6 +75,10 @@ neither left out nor named, which stopped the command for good.
 On crowded cores the test of this failed in 5 of 8 runs: a node that was shut out could still report
 its old range, whose route then kept out the rebuilt one. Such reports are now refused.
 
+A fourth review found two gaps in which a banned node was heard once, and so never shut out. A node
+that the restore had forgotten had no record to mark, and is now marked as it registers. And
+revoking one accuser let the node in for a second, although others had banned it too.
+
 ## Prices
 
 - Raw clients lose service 40 s into an outage of the coordinator. So do all clients if gateways

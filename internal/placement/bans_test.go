@@ -89,3 +89,13 @@ func TestABanOutlastsTheRevocationOfOneOfItsAccusers(t *testing.T) {
 		t.Errorf("a node that node 2 has banned too is let in: %+v", changed)
 	}
 }
+
+func TestABanMeetsAForgottenNodeWhenItRegisters(t *testing.T) {
+	l := accusing(new(revoker), 1)
+	delete(l.nodes, 2)
+	j := Joiner{ID: 2, Addr: "2:1", Claim: pdext.Claim{Above: 1}}
+	changed, err := l.admit(nil, j, probes{})
+	if err != nil || changed[0].BannedBy != 1 {
+		t.Errorf("a node that node 1 has banned is let in: %+v, %v", changed, err)
+	}
+}

@@ -147,12 +147,15 @@ func (l *Leader) unknownBelow() (below rangemap.NodeID, err error) {
 	return below, err
 }
 
-// wasForgotten says whether GiveUpUnknown has given j up. A node that has only taken its ID so far
-// has had no incarnation, and holds no keys, unless it has laid some out. The caller holds the map
-// lock.
+// mayHoldKeys is false for a node that has only taken its ID so far. That has had no incarnation,
+// and holds no keys, unless it has laid some out.
+func (j Joiner) mayHoldKeys() bool {
+	return j.Claim.Above != 0 || j.Claim.Incarnation.Number != 0 || j.IDFloor != 0
+}
+
+// wasForgotten says whether GiveUpUnknown has given j up. The caller holds the map lock.
 func (l *Leader) wasForgotten(j Joiner) (bool, error) {
-	mayHoldKeys := j.Claim.Above != 0 || j.Claim.Incarnation.Number != 0 || j.IDFloor != 0
-	if l.nodes[j.ID] != nil || !mayHoldKeys {
+	if l.nodes[j.ID] != nil || !j.mayHoldKeys() {
 		return false, nil
 	}
 	below, err := l.unknownBelow()

@@ -372,6 +372,10 @@ func (l *Leader) admit(m *rangemap.Map, j Joiner, found probes) (changed []nodeR
 		}
 		changed = append(changed, occupant)
 	}
+	if l.nodes[j.ID] == nil && j.mayHoldKeys() && l.fence.Generation > 1 {
+		// A restore has forgotten the node, and it would be heard before bannedRecords next runs.
+		record.BannedBy = l.findAccusers(l.revocations())[j.ID]
+	}
 	return append(changed, record), nil
 }
 

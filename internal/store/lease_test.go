@@ -165,6 +165,8 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"record.BannedBy = accuser\n", "\n", "node 2 gets <nil>"},
 		{"TestABanOutlasts", "placement/givenup.go",
 			"= accuser // Without", "= 0 // Without", "is let in"},
+		{"TestABanMeets", "placement/nodes.go",
+			"j.mayHoldKeys() && l.fence", "false && l.fence", "is let in"},
 		{"TestAForgottenNode", "placement/givenup.go",
 			"return j.ID < below, err", "return below < 0, err", "was taken back"},
 	} {

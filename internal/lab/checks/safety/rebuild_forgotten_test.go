@@ -291,3 +291,29 @@ func (s *storage) awaitSaying(phrases ...string) {
 		return nil
 	})
 }
+
+// The lost pair is newer than the backup, so it has no records when the leader hears the ban.
+func TestLostNodesThatARestoreForgotAreShutOutWhenTheyRegister(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	backup := s.backUp()
+	others := slices.Clone(s.Stores)
+	lost := s.moveToNewNodes("x", 1, 2)
+	s.awaitQuiescence()
+	routes := s.routesTo("x", lost)
+	ids := []string{fmt.Sprint(s.nodeID(lost[0])), fmt.Sprint(s.nodeID(lost[1]))}
+	cluster.Partition(lost, slices.Concat(s.Members, others))
+	s.mustRun("range", "recover", "--yes", ids[0], ids[1])
+	s.write("z", "", "rebuilt")
+	for _, n := range others {
+		n.Kill()
+	}
+	s.restore(backup)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	s.must(others[2].Start())
+	s.write("z", "rebuilt", "rebuilt") // The survivor has been heard.
+	s.Heal()
+	s.mustNotTakeFirstWrite(routes, "z", 30*time.Second)
+	s.awaitSaying("which is shut out", "all 2 such nodes")
+}
