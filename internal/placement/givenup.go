@@ -109,8 +109,8 @@ func (r nodeRecord) checkNotBanned() error {
 	if r.BannedBy == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: node %d says that `meridian range recover` gave up node %d: start that "+
-		"with an empty directory or, if node %d lies, revoke its certificate",
+	return fmt.Errorf("%w: node %d says that `meridian range recover` gave up node %d: keep its "+
+		"directory, and see `meridian status`; if node %d lies, revoke its certificate's name",
 		ErrRefused, r.BannedBy, r.ID, r.BannedBy)
 }
 

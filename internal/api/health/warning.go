@@ -99,8 +99,9 @@ var warnings = []struct {
 		"this clears soon after a node has moved; if it lasts, stop the process that runs on " +
 			"a copy of the node's directory, or that advertises its address"},
 	{"nodes-banned", Degraded, nodesBanned,
-		"the coordinator has gone back to before that command: stop those nodes and remove them, " +
-			"or, if the node that says so lies, revoke its certificate"},
+		"check your records: if that command ran and you keep its result, stop those nodes and " +
+			"remove them, but keep their disks; if the node that says so lies, revoke its " +
+			"certificate's name; docs/recovery.md has the other cases"},
 	{"nodes-lost", Degraded, ofNodes(planner.Lost, "the data of %s is considered lost"),
 		"if it was started on the wrong directory, start it on the right one; " +
 			"otherwise its replicas are replaced, and it is then removed"},

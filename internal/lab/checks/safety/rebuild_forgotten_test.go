@@ -226,6 +226,9 @@ func TestASurvivorThatMissedARestoreHasTheLostNodesShutOut(t *testing.T) {
 	s.awaitSaying("which is shut out", "all 2 such nodes")
 	s.Heal()
 	s.mustNotTakeFirstWrite(routes, "z", 30*time.Second)
+	for _, n := range lost {
+		s.awaitLog(n, "says that", 1)
+	}
 	s.mustHold("z", "rebuilt")
 }
 
