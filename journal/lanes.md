@@ -37,7 +37,7 @@ These were found by reading each handler.
 | entries that are never committed | A log in memory that cannot be trimmed. | Logs above 16 MiB stop growing at 1 GiB together. |
 | a repeated reply to a quorum check | A list that grew with each. | Each replica once. |
 | a list of invented nodes | A record in the mesh for each, for good. | No record, and 1,024 requests. |
-| questions whose answers are not read | 32 MiB for each of 2,000 nodes. | 256 MiB for a certificate, and then short queues. |
+| questions whose answers are not read | 32 MiB for each of 2,000 nodes. | 256 MiB for a certificate, and then the node that has been stuck for longest loses its queue. |
 
 ## Measurements
 
@@ -96,6 +96,8 @@ Three nodes ran as above, with all peers forced into one lane. For 10 s, 3,000 c
   no difference. In shuffled order the gap was 2%.
 - The bound on uncommitted logs first let through every entry that replaced another. A false leader
   could replace one entry by a large one, put the rest back as empty ones, and repeat that without end.
+- Beyond a certificate's 256 MiB, each of its nodes at first kept a queue of 64 KiB. With a shared
+  certificate, 16 hung nodes then cost a healthy one its pings after each large append.
 
 ## Still open
 

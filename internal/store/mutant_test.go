@@ -160,7 +160,13 @@ func TestEachBoundOnASenderIsMissedWhenRemoved(t *testing.T) {
 			"	return body, nil", "port.Charge(s.conn, -int(size)); s.chargedBytes = 0\n" +
 				"return body, nil"},
 		{"each node of a certificate has a full queue", link, "TestQueuesOfOneCertificate",
-			"link/backlog.go", "p.backlog.bytes > maxBacklogBytes", "false"},
+			"link/backlog.go", "b.bytes > maxBacklogBytes", "false"},
+		{"a stuck write keeps its buffer", link, "TestQueuesOfOneCertificate", "link/backlog.go",
+			"stuck.hangUp()", ""},
+		{"the fullest queue is dropped", link, "TestHungNodesDoNotCutOff", "link/backlog.go",
+			"p.movedAt < stuck.movedAt", "p.backlogBytes > stuck.backlogBytes"},
+		{"an idle node counts as stuck", link, "TestHungNodesDoNotCutOff", "link/backlog.go",
+			"p.backlogBytes <= keptQueueBytes ||", ""},
 	} {
 		t.Run(m.failure, func(t *testing.T) {
 			t.Parallel()

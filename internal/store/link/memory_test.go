@@ -104,31 +104,58 @@ func TestFramesThatWaitCountAgainstTheirCertificate(t *testing.T) {
 	}
 }
 
+// flood queues messages of 1 MiB for a node to which nothing is written.
+func flood(m *Mesh, node uint64, certificate string, messages int) *peer {
+	p := m.peer(node)
+	m.shareBacklog(p, certificate)
+	message := make([]byte, 1<<20)
+	for range messages {
+		m.SendWithPing(node, message)
+	}
+	return p
+}
+
 func TestQueuesOfOneCertificateAreBoundedTogether(t *testing.T) {
 	m := newMesh(t.Context())
-	// What it claims to be writing stands for the certificate's other nodes, which do not read.
-	stuck := m.peer(2)
-	stuck.writingBytes = maxBacklogBytes
-	stuck.countBacklog()
-	m.shareBacklog(stuck, "thief")
-	message := make([]byte, keptQueueBytes)
-	flood := func(node uint64, certificate string) (queuedBytes int) {
-		p := m.peer(node)
-		m.shareBacklog(p, certificate)
-		for range 32 {
-			m.SendWithPing(node, message)
+	honest := flood(m, 2, "honest", 8)
+	// This node is stuck in a write.
+	writing := flood(m, 3, "thief", 0)
+	hungUp := false
+	writing.hangUp = func() { hungUp = true }
+	writing.writingBytes = maxQueuedBytes
+	writing.countBacklog()
+	var thieves []*peer
+	for node := range uint64(20) {
+		thieves = append(thieves, flood(m, 10+node, "thief", 16))
+		total := 0
+		for _, p := range thieves {
+			total += len(p.queue)
 		}
-		return len(p.queue)
+		if !hungUp {
+			total += maxQueuedBytes
+		}
+		if total > maxBacklogBytes {
+			t.Fatalf("%d MiB wait for the nodes of one certificate", total>>20)
+		}
 	}
-	if queued := flood(3, "thief"); queued == 0 || queued > 2*keptQueueBytes {
-		t.Errorf("%d bytes wait for a further node of the same certificate", queued)
+	if !hungUp {
+		t.Error("the write that has been stuck for longest goes on")
 	}
-	if queued := flood(4, "honest"); queued < 32*len(message) {
-		t.Errorf("only %d bytes wait for the node of another certificate", queued)
+	if len(honest.queue) < 8<<20 {
+		t.Errorf("only %d bytes wait for the node of another certificate", len(honest.queue))
 	}
-	stuck.writingBytes = 0
-	stuck.countBacklog()
-	if queued := flood(5, "thief"); queued < 32*len(message) {
-		t.Errorf("only %d bytes wait once the backlog is gone", queued)
+}
+
+// The healthy node has long been idle, and then has the fullest queue of all.
+func TestHungNodesDoNotCutOffAHealthyOne(t *testing.T) {
+	m := newMesh(t.Context())
+	healthy := flood(m, 2, "all", 0)
+	m.SendWithPing(2, nil)
+	for node := range uint64(70) {
+		flood(m, 10+node, "all", 4)
+	}
+	flood(m, 2, "all", 12)
+	if !m.addFrame(healthy, framePing, nil) || len(healthy.queue) < 12<<20 {
+		t.Errorf("of 12 MiB and a ping, %d bytes wait for a healthy node", len(healthy.queue))
 	}
 }

@@ -135,6 +135,8 @@ type peer struct {
 	writingBytes int
 	backlogBytes int
 	backlog      *backlog
+	// movedAt is backlog.added as it was when backlogBytes last fell, or was last small.
+	movedAt uint64
 	// hangUp ends the connection that the queue is emptied into, or the attempt to make one.
 	// sendingTo is the incarnation at its other end, once that is known.
 	hangUp    context.CancelFunc
@@ -318,12 +320,13 @@ func (m *Mesh) SendWithPing(to uint64, message []byte) {
 
 // addFrame returns false if the frame was dropped.
 func (m *Mesh) addFrame(p *peer, kind byte, message []byte) bool {
-	if p.banned || !p.hasRoom() || m.ctx.Err() != nil {
+	if p.banned || len(p.queue) > maxQueuedBytes || m.ctx.Err() != nil {
 		return false
 	}
 	p.queue = binary.BigEndian.AppendUint32(p.queue, uint32(frameHeadBytes+len(message)))
 	p.queue = append(m.appendHead(p.queue, p, kind), message...)
 	p.countBacklog()
+	m.shed(p.backlog)
 	return true
 }
 
