@@ -33,6 +33,7 @@ These were found by reading each handler.
 | a list of ranges | 15 million lookups | 1 MiB. A sender leaves the rest for a later list. |
 | an append of empty entries | A decoded entry for every 2 bytes. | Entries are counted before they are decoded. |
 | an offer, a route or a manifest | The same in JSON, and a check that is quadratic in the replicas. | 1 MiB, and about 1,024 values. |
+| a committed change | 10 million pieces in 30 MiB took 7 s and 1 GiB to decode. | 16 MiB, and the values of the largest split. |
 | a follower's rejection | The leader encoded its entries again, up to 8 MiB for each. | 32 MiB for a node in one turn. |
 | entries that are never committed | A log in memory that cannot be trimmed. | Logs above 16 MiB stop growing at 1 GiB together. |
 | a repeated reply to a quorum check | A list that grew with each. | Each replica once. |

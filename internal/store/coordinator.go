@@ -351,5 +351,6 @@ func (c *leaderConn) planSplit(
 			PeerIDs: ids.NewPeerIds,
 		})
 	}
-	return change, nil
+	// No replica could apply a larger one, and nothing else bounds the keys of an operator's split.
+	return change, checkChangeSize(encodeJSON(change))
 }

@@ -487,3 +487,30 @@ func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestChangeInTheLogIsBounded(t *testing.T) {
+	// It has the most keys and the most bytes of keys that a client may send, once encoded.
+	piece := rangedesc.Piece{
+		Start:   make([]byte, 1024*9/8+9),
+		ID:      1 << 63,
+		PeerIDs: slices.Repeat([]uint64{1 << 63}, maxListed),
+	}
+	largest := proposal{Change: &rangedesc.Change{
+		Kind:   rangedesc.Split,
+		Epoch:  &metapb.RegionEpoch{ConfVer: 1, Version: 1},
+		Peer:   &metapb.Peer{Id: 1, StoreId: 1},
+		Pieces: slices.Repeat([]rangedesc.Piece{piece}, 4096),
+	}}
+	if _, err := decodeProposal(largest.encode()); err != nil {
+		t.Errorf("the largest split is refused: %v", err)
+	}
+	for name, body := range map[string]string{
+		"a million pieces": `{"Pieces":[` + strings.Repeat("{},", 1<<20) + `{}]}`,
+		"20 MiB":           `{"Kind":"` + strings.Repeat("k", 20<<20) + `"}`,
+	} {
+		p, err := decodeProposal(append([]byte{byte(proposesChange), 1, 1}, body...))
+		if err == nil || len(p.Change.Pieces) > 0 {
+			t.Errorf("a change of %s is decoded", name)
+		}
+	}
+}

@@ -73,6 +73,11 @@ const (
 	// maxJSONValues bounds the values in a peer's JSON. The largest honest one has two descriptors,
 	// and each of their replicas takes three values.
 	maxJSONValues = 16 * maxListed
+	// maxChangeBytes and maxChangeValues bound the JSON of a change in the log. The largest that a
+	// client can ask for is a split at 4,096 keys, which take 6 MiB in base64. Each of its pieces
+	// has a key, an ID, and an ID for each replica.
+	maxChangeBytes  = 16 << 20
+	maxChangeValues = 4096*(2+maxListed) + maxJSONValues
 )
 
 // message is addressed to a replica of a range, and From and To are replica IDs. Kinds that are
@@ -167,11 +172,22 @@ func decodeProposal(data []byte) (p proposal, err error) {
 		p.Write = body
 	case what == proposesChange:
 		p.Change = new(rangedesc.Change)
-		err = json.Unmarshal(body, p.Change)
+		err = checkChangeSize(body)
+		if err == nil {
+			err = json.Unmarshal(body, p.Change)
+		}
 	default:
 		err = errors.New("a log entry was written by a newer version: upgrade this node")
 	}
 	return p, err
+}
+
+// checkChangeSize counts values as decodePeerJSON does.
+func checkChangeSize(data []byte) error {
+	if len(data) > maxChangeBytes || bytes.Count(data, []byte(",")) >= maxChangeValues {
+		return errors.New("a change is too large for the log: split at fewer keys at a time")
+	}
+	return nil
 }
 
 // encodeJSON is for records that are rare and have structure. Frequent ones are written with
