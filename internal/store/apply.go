@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -72,6 +73,8 @@ func (n *node) propose(r *replica, p proposal, finish func(outcome)) {
 	if conf := confChangeOf(r.Descriptor, p.Change); conf != nil {
 		conf.Context = p.encode()
 		err = g.raft.ProposeConfChange(conf)
+	} else if p.Change == nil && g.isOverloaded() {
+		err = raft.ErrProposalDropped
 	} else {
 		err = g.raft.Propose(p.encode())
 	}

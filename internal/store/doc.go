@@ -9,6 +9,7 @@
 //   - A request enters in ranges.go. A write goes on to apply.go and a read to read.go, and both
 //     are answered after bancheck.go.
 //   - Requests and peers' messages wait for the loop in lane.go, which shares it among senders.
+//   - deferral.go shares the time for applying committed entries among ranges.
 //   - group.go drives Raft. quiesce.go stops it for idle ranges, and peerhealth.go notices dead
 //     nodes for all ranges at once.
 //   - session.go and report.go talk to the coordinator. Its commands go through command.go and

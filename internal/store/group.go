@@ -48,6 +48,11 @@ type group struct {
 	// isReplacing says that limitAppend has let an entry through which is not yet stored, so the
 	// log may end before the replica's Last.
 	isReplacing bool
+	// deferred is the committed entries that follow the replica's Applied. isQueued says that the
+	// group is in the node's queue of deferrals.
+	deferred      []*raftpb.Entry
+	deferredBytes int
+	isQueued      bool
 	// lead is the leader's replica ID, as Raft last reported it.
 	lead uint64
 	// floor is an index that every replica's log has reached, so the log may be trimmed up to it.
@@ -169,22 +174,21 @@ func (n *node) stepLocally(r *replica, from uint64, what raftpb.MessageType, m *
 
 // advance handles Raft's Ready for one replica: it adds to the turn all that there is to store,
 // send and apply. Raft may be told at once that the entries are stored, since nothing that follows
-// from that leaves the node before the batch is committed.
+// from that leaves the node before the batch is committed. Applying may be deferred (deferral.go).
 func (n *node) advance(r *replica) {
 	g := r.group
 	before := r.progress
+	var storedChange uint64
 	for g != nil && n.disk.err == nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
 		n.storeReady(r, ready)
 		for _, m := range ready.Messages {
 			n.sendRaft(r, m)
 		}
-		for _, entry := range ready.CommittedEntries {
-			n.apply(r, entry)
-			if r.group != g {
-				return // The entry removed or halted this replica.
-			}
-			n.spill(r)
+		storedChange = max(storedChange, lastMembershipChange(ready.Entries))
+		n.takeCommitted(r, ready.CommittedEntries, storedChange)
+		if r.group != g {
+			return // An entry removed or halted this replica.
 		}
 		n.spill(r)
 		g.raft.Advance(ready)
@@ -322,6 +326,9 @@ func (n *node) stepRaft(r *replica, from *metapb.Peer, m *raftpb.Message, floor 
 			r.noteAck(from.StoreId, n.peers.checkedAt)
 		}
 	}
+	if len(m.Entries) > 0 && g.isOverloaded() {
+		return // Raft sends them again, as it does after any loss.
+	}
 	n.limitAppend(r, m)
 	n.groups.ready[r] = true
 	err := n.catchPanic(func() error {
@@ -361,7 +368,7 @@ func (n *node) tickFollower(r *replica) {
 	}
 	switch {
 	case len(g.waiters) == 0 && r.mayStayQuiesced && r.Applied == r.Last,
-		n.now >= g.busyUntil && !r.Majority(n.alive):
+		len(g.deferred) == 0 && n.now >= g.busyUntil && !r.Majority(n.alive):
 		n.quiesce(r)
 	case leader == nil: // Raft's own timeout sees to it.
 	case n.alive(leader):

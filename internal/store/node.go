@@ -89,6 +89,8 @@ type node struct {
 	peers  peerHealth
 	reads  readQueue
 	copies copyBudget
+
+	deferrals deferrals
 	// highestTimestamp is the highest that any replica here has stored.
 	highestTimestamp uint64
 	// sealings counts the surveys of `meridian range recover` that have asked for a seal.
@@ -262,6 +264,7 @@ func (n *node) loop(ctx context.Context) error {
 func (n *node) endTurn() error {
 	n.bans.sendProbes()
 	n.sendQuorumChecks()
+	n.applyDeferred()
 	for len(n.groups.ready) > 0 && n.disk.err == nil {
 		for r := range n.groups.ready {
 			n.advance(r)
@@ -285,6 +288,7 @@ func (n *node) endTurn() error {
 	if len(n.reports.due) > 0 {
 		n.reports.wakeSender()
 	}
+	n.renewApplySlice()
 	return nil
 }
 

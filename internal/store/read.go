@@ -60,7 +60,9 @@ func (n *node) sendQuorumCheck(r *replica, q *quorumCheck) {
 // readBatch is the reads of one range that arrived in one turn. They share a quorum check.
 type readBatch struct {
 	quorumCheck
-	reads []read
+	// committed is the commit index when the reads arrived. They wait until it is applied.
+	committed uint64
+	reads     []read
 }
 
 type read struct {
@@ -116,7 +118,7 @@ func (n *node) beginRead(r *replica, rd read) {
 	}
 	q := n.reads.unsent[r]
 	if q == nil {
-		q = &readBatch{quorumCheck: n.newQuorumCheck(r)}
+		q = &readBatch{quorumCheck: n.newQuorumCheck(r), committed: r.committed()}
 		n.reads.unsent[r] = q
 		n.reads.waiting[r] = append(n.reads.waiting[r], q)
 	}
@@ -160,7 +162,10 @@ func (n *node) noteQuorumReply(r *replica, from *metapb.Peer, m message) {
 // so that a snapshot of the database has all that the replicas have applied.
 func (n *node) serveReads() {
 	for r := range n.reads.waiting {
-		n.reads.end(r, func(q *readBatch) bool { return r.serves() && r.Majority(q.counts) },
+		mayBeServed := func(q *readBatch) bool {
+			return r.serves() && r.Applied >= q.committed && r.Majority(q.counts)
+		}
+		n.reads.end(r, mayBeServed,
 			func(rd read) readResult {
 				if err := n.checkVersion(r, rd.version); err != nil {
 					return readResult{err: err}

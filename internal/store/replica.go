@@ -25,7 +25,8 @@ type progress struct {
 	Leader uint64
 	// The log holds the entries after Base, up to Last. Base <= Applied <= Last.
 	Base, BaseTerm, Last uint64
-	// Applied is also the commit index: an entry is applied in the batch that learns of its commit.
+	// Applied is also the commit index after a restart. An entry is applied in the batch that
+	// learns of its commit, unless it is deferred (deferral.go).
 	Applied    uint64
 	Watermarks mvcc.Watermarks
 }

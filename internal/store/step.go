@@ -57,7 +57,7 @@ func (n *node) beginStep(r *replica, s *step) {
 	n.refuseStep(r, n.notLeader(r))
 	g.step = s
 	s.quorumCheck = n.newQuorumCheck(r)
-	s.committed = r.Applied
+	s.committed = r.committed()
 	if _, err := n.checkStep(r, s); err != nil {
 		n.refuseStep(r, err)
 		return
