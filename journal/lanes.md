@@ -88,6 +88,34 @@ Three nodes ran as above, with all peers forced into one lane. For 10 s, 3,000 c
 | slice that grows | 57,158 | 0 | 9.4 |
 | slice that grows | 55,399 | 0 | 9.3 |
 
+## Applying committed entries
+
+Applying was at first outside any slice. One gateway's burst of 4,000 heartbeats on a lock of 8 MB
+then stopped the loops of all three nodes for seconds. Only the last of these options was built.
+
+- **Back-pressure at the leader, by measured cost.** A thief can send cheap commands first, and a
+  follower that catches up would still apply thousands together.
+- **The Raft library's asynchronous storage writes.** They change how every entry is stored.
+- **Defer what does not fit into a slice.** `store/deferral.go` has the rules, and says why reads and
+  changes of membership need care.
+
+"Before" is 7fa34eb. Three nodes ran in one process on 6 cores of a very busy machine, with disks in
+memory. Each row is one burst.
+
+| build | longest wait for a loop, s | another range unreadable for, s | elections |
+|---|---|---|---|
+| before | 6.8 | 5.0 | 9 |
+| after | 0.45 | 0.99 | 0 |
+| after | 0.88 | 0.94 | 0 |
+
+With 512 clients that wrote to 30 ranges, the medians of 18 alternating runs of 3 s were 31,900 writes
+a second before, and 32,200 after. Runs of one build ranged from 27,100 to 38,400. The first six pairs
+alone had suggested a loss of 8%.
+
+The simulator's clock stands still while an entry is applied, so it never defers one. Its 300 seeds
+also passed once with a temporary build that let each slice apply a single entry, skipped the first
+slice half of the time, and paused 1 ms to 5 ms before going on with deferred entries.
+
 ## Wrong guesses
 
 - The slice was first timed by the machine's steady clock. That is a system call, and one after each
@@ -102,10 +130,11 @@ Three nodes ran as above, with all peers forced into one lane. For 10 s, 3,000 c
 
 ## Still open
 
-- Applying committed entries happens at the end of a turn, outside any slice. Thousands of lock
-  heartbeats, each of which rewrites megabytes, hold up every range of the node. One burst of 4,000
-  on a lock of 8 MB stopped the loops of all three nodes for 2.6 s to 4.3 s, and one node took the
-  other two for dead. A false leader can also commit splits without end, which was not measured.
+- A false leader can commit costly entries and then two changes of membership, which makes its
+  followers apply those entries without a time limit. To close that, a replica must store its commit
+  index. It can also commit splits without end. Neither was measured.
+- The time for applying is shared among ranges, so a gateway that uses many gets many shares. While
+  it does, turns are long, and every range of the node is slow.
 - Logs are in memory, so a thief that shares thousands of ranges can keep 16 MiB in each.
 - A thief can occupy all 8 places for incoming copies, by sending slowly.
 - Nodes that share a certificate share a lane. If a loop stalls while they have 256 MiB of frames
