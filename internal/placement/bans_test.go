@@ -75,7 +75,8 @@ func accusing(member Member, count rangemap.NodeID) *Leader {
 // Nodes keep their bans for ever, and each read goes through every node's record.
 func TestBansCostOneReadOfTheLog(t *testing.T) {
 	member := new(revoker)
-	if _, _ = accusing(member, 100).bannedRecords(nil); member.reads != 1 {
+	_, _ = accusing(member, 100).bannedRecords(nil)
+	if member.reads != 1 {
 		t.Errorf("the log's records were read %d times", member.reads)
 	}
 }
