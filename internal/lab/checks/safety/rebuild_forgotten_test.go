@@ -185,6 +185,7 @@ func TestFoundersThatStartAfterARebuildDoNotBringTheOldRange(t *testing.T) {
 // reach the restored member. The operator rebuilds other keys.
 func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("a", "", "old") // A rebuild may lose a write that has yet to reach the survivor.
 	s.write("x", "", "old")
 	s.mustRun("range", "split", "--key", "m")
 	backup := s.backUp()
@@ -194,7 +195,7 @@ func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T
 	s.restore(backup)
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.write("a", "", "old")
+	s.mustHold("a", "old")
 	lost := s.Stores[:2]
 	for _, n := range lost {
 		n.Kill()
