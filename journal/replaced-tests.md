@@ -378,4 +378,5 @@ are reverted.**
 | The independent check's `P1/clock` excused old timestamps for 1 s after an outage. | They were 43 s old for 0.4 s after all members had been paused, and nearness to the clock is promised only "normally". | **Reverted.** It excused locks that expire at once, which Meridian tries to prevent. |
 | The new scenario `long-outage` counts the time to resume from the first timestamp, and not from the members' restart. | On crowded cores the members alone needed 13 s. | It matches the promise, but **is looser**: 30 s from the restart at most, where it was 15 s. |
 | The tests of a restore that has forgotten nodes were rewritten from a reviewer's reproductions ([serving-lease.md](serving-lease.md)). | The command now refuses or waits where they expected it to go on. | One had become unable to fail, and is replaced by the reviewer's own. |
-| `TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten` makes its write before it waits for quiescence. | In 2 of 25 crowded runs the write was gone. It killed two of three nodes just after that write, which a rebuild may lose. | Pending. |
+| `TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten` makes its write before it waits for quiescence. | In 2 of 25 crowded runs the write was gone. It killed two of three nodes just after that write, which a rebuild may lose. | The old test was wrong, though the cause is inferred. It is as strict for its purpose, but now reads after the restore where it wrote. |
+| `TestQueuesOfOneCertificateAreBoundedTogether` checks the total that is queued ([lanes.md](lanes.md)). | It asserted the rule that starved healthy peers. | Stricter, except that it no longer checks that room returns. |

@@ -335,7 +335,7 @@ or 60 s with a change of leader. On 7bd130b it began after 12 s, and the old one
 cut ended. In an outage the ranges served for 39 to 40 s, and went on within 0.8 s of the first
 timestamp. The run with seed 7 does not close finding 12.
 
-12. **Open: after all members have been paused, time can stay behind by the length of the pause, for
+12. **Fixed in fe78ec9, except where one wall clock is also far behind: after all members had been paused, time could stay behind by the length of the pause, for
     five minutes.** After a pause of 48 s, timestamps were 48 s old until the scenario ended 20 s
     later, across a change of leader. They were unique and in order, so P1 holds. But locks expire
     by them, and a gap should be [given back](../rejoining.md#a-jump-of-the-steady-clock) when the
@@ -343,7 +343,7 @@ timestamp. The run with seed 7 does not close finding 12.
     them, and run `meridian timestamp`. That gave 2 of 13 clusters with the lease, and 1 of 12 on
     7bd130b. The one that we watched was put right after 300 s, and `status` then called it
     healthy. So the gap is probably taken for [a step of the clocks](../ceiling.md#the-clock).
-    `long-outage` fails whenever this happens.
+    `long-outage` fails whenever this happens. [rejoining.md](../rejoining.md) has the cause and the fix.
 13. **Not explained: with the first design, `recover-five` never became healthy before its first
     fault, and had four timestamps that were about 8 s old.** Up to seven clusters shared the five
     cores. It passed when fewer did. `P1/clock` would still refuse those timestamps.
@@ -359,3 +359,13 @@ timestamp. The run with seed 7 does not close finding 12.
 
 These scenarios do not cover suspended clocks, a survivor on a copied disk, or the handover after
 15 s by a leader that alone is cut off.
+
+## The run with seed 8
+
+All 39 scenarios passed in one run on ddba08b, seven at a time, at a mean load of 55 on 32 cores.
+There were 1,532 faults, 4,828,420 timestamps, 1,015,757 acknowledged writes and 3,494 verdicts of
+`status`, and all 766 controls were caught. In `total-loss` the old range served for 39.6 s after the
+cut, and the new one began at 45.7 s. Finding 12 did not recur, which one run does not prove.
+
+The check does not cover P6's limits at each moment, since it judges only a whole repair's mean rate.
+Nor does it combine a rebuild with `restore` or `recover`.
