@@ -9,8 +9,9 @@
 // # Who may call what
 //
 // A certificate carries a role (package trust). One table says which roles may call each gRPC
-// method (rights.go). A member that passes a call on to the leader names the original caller, so
-// that the call does not gain a member's rights (behalf.go).
+// method (rights.go), and is consulted before a request is read. A member that passes a call on to
+// the leader names the original caller, so that the call does not gain a member's rights
+// (behalf.go).
 //
 // # One caller cannot exhaust the process
 //
@@ -20,7 +21,7 @@
 //
 //   - Connections. A full port takes them from the identity that has the most (conns.go).
 //   - Memory for unfinished requests and unread answers (memory.go). For gRPC, meter.go works that
-//     out from the HTTP/2 frames that pass.
+//     out from the HTTP/2 frames that pass, and codec.go bounds what decoding may add.
 //   - Concurrent calls of the costly methods (concurrency.go).
 //
 // A handshake has no identity yet. Handshakes therefore take turns at the processors, so that a

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/protolimit"
 )
 
 // maxInFlight bounds the requests of one stream that are running or waiting to be sent. At the
@@ -123,7 +124,7 @@ func (b *batchStream) receive(s *server) error {
 // serve charges a request, and then its reply, to the caller's memory for as long as each is held.
 func (b *batchStream) serve(s *server, id uint64, request *batchRequest) {
 	ctx, sent := context.WithCancel(b.Context())
-	requestBytes := requestOverheadBytes + request.Size()
+	requestBytes := requestOverheadBytes + request.Size() + protolimit.Excess(request)
 	b.charge(requestBytes, 0)
 	reply := s.serveBatched(ctx, request)
 	b.charge(-requestBytes, reply.Size())
