@@ -66,23 +66,22 @@ func (r *Router) watchMembers(ctx context.Context) {
 }
 
 // pollMembers waits until the members differ from the known ones, or the poll times out at the
-// server. It returns nil if the process at addr gives no list, or is a relay and so is not trusted.
+// server. It returns nil if the process at addr gives no list, is of another cluster, or is a relay
+// and so is not trusted.
 func (r *Router) pollMembers(ctx context.Context, addr string, known []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, membersTimeout)
 	defer cancel()
 	query := url.Values{"known": {strings.Join(known, ",")}}
-	target := r.scheme + "://" + addr + "/route/v1/members?" + query.Encode()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
-	if err != nil {
-		return nil
-	}
-	answer, err := r.http.Do(request)
+	answer, err := r.call(ctx, http.MethodGet, addr, "/route/v1/members?"+query.Encode())
 	if err != nil {
 		return nil
 	}
 	defer answer.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(answer.Body, maxMembersBytes))
 	if err != nil || answer.StatusCode != http.StatusOK || fastlane.MustProve(answer.TLS) {
+		return nil
+	}
+	if r.checkCluster(ctx, addr, answer) != nil {
 		return nil
 	}
 	members, _ := parseAddrs(strings.Split(string(body), ","))

@@ -41,8 +41,8 @@ func TestHarmfulMessagesAreRefused(t *testing.T) {
 			within(nil, slices.Repeat([]protowire.Number{2, 4}, 100)...),
 			new(etcdserverpb.TxnRequest), errTooDeep,
 		},
-		"a field number that wraps": {alias, new(kvrpcpb.LockInfo), errMalformed},
-		"nested groups":             {bytes.Repeat(group, 1000), new(kvrpcpb.LockInfo), errMalformed},
+		"a number that wraps": {alias, new(kvrpcpb.LockInfo), errMalformed},
+		"nested groups":       {bytes.Repeat(group, 1000), new(kvrpcpb.LockInfo), errMalformed},
 		"empty elements": {
 			bytes.Repeat(within(nil, 2), 1<<20), new(pdpb.ReportBatchSplitRequest), errTooMany,
 		},

@@ -64,6 +64,12 @@ func (c *coordinator) askWhoLeads(ctx context.Context, addr string) leaderReply 
 	}
 	own := c.joined.Load()
 	theirs := answer.GetHeader().GetClusterId()
+	if own == 0 && theirs == 0 {
+		c.choice.Failed(addr)
+	} else if own == 0 && err == nil && theirs != c.onDisk.Load() {
+		err = c.choice.Vote(ctx, addr, theirs, false)
+		own = c.choice.Chosen()
+	}
 	if err == nil && own != 0 && theirs != own {
 		err = fmt.Errorf("it is of cluster %d, and this node of cluster %d: "+
 			"stop it, and see `meridian restore --help`", theirs, own)

@@ -65,6 +65,7 @@ func (s *server) join(ctx context.Context, d *disk) (*start, error) {
 			"version cannot read: go on running that build, or start a new cluster on empty "+
 			"directories (see docs/upgrading.md)", s.Dir)
 	}
+	s.coordinator.onDisk.Store(who.Cluster)
 	err := s.coordinator.retry(ctx, who.Cluster, func(c *leaderConn) error {
 		return s.tryToJoin(ctx, c, d, st)
 	})

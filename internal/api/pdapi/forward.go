@@ -28,6 +28,9 @@ const (
 	// hopsKey counts how often a call has been forwarded. It is a key of gRPC metadata, or an HTTP
 	// header.
 	hopsKey = "meridian-passed-on"
+	// clusterKey is the gRPC metadata in which a forwarded call names the cluster that it is for.
+	// Some requests name none themselves, and another cluster may have taken a member's address.
+	clusterKey = "meridian-cluster"
 	// maxHops allows one member between the first process and the leader. So a call can go around a
 	// broken link, but cannot loop.
 	maxHops = 2
@@ -187,8 +190,25 @@ func (f *Forwarder) onward(
 ) (*grpc.ClientConn, context.Context, error) {
 	caller := trust.CallerFrom(ctx)
 	conn, err := f.conn(addr, caller)
-	ctx = metadata.AppendToOutgoingContext(ctx, hopsKey, strconv.Itoa(hopsFrom(ctx)+1))
+	ctx = metadata.AppendToOutgoingContext(ctx,
+		hopsKey, strconv.Itoa(hopsFrom(ctx)+1), clusterKey, f.clusterText())
 	return conn, port.OnBehalfOf(ctx, caller), err
+}
+
+func (f *Forwarder) clusterText() string { return strconv.FormatUint(f.group.Cluster(), 10) }
+
+// checkSender takes the cluster that a forwarded call or its answer names, if any. Its error has
+// the code of a failure on the way, so that the first process looks for another path.
+func (f *Forwarder) checkSender(named []string) error {
+	if len(named) > 0 && named[0] != f.clusterText() {
+		return status.Errorf(codes.Unavailable, "not leader: this is cluster %s, not %.20s",
+			f.clusterText(), named[0])
+	}
+	return nil
+}
+
+func (f *Forwarder) checkCall(ctx context.Context) error {
+	return f.checkSender(metadata.ValueFromIncomingContext(ctx, clusterKey))
 }
 
 // isFromLeader says whether the outcome of a call is the leader's answer, as opposed to a failure
@@ -235,6 +255,9 @@ func (f *Forwarder) Options() []grpc.ServerOption {
 func (f *Forwarder) interceptUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
 ) (any, error) {
+	if err := f.checkCall(ctx); err != nil {
+		return nil, err
+	}
 	method := info.FullMethod
 	list, isList := request.(*etcdpb.MemberListRequest)
 	if slices.Contains(answeredAnywhere, method) || (isList && !list.Linearizable) {
@@ -254,6 +277,9 @@ func (f *Forwarder) interceptUnary(
 func (f *Forwarder) interceptStream(
 	server any, call grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
 ) error {
+	if err := f.checkCall(call.Context()); err != nil {
+		return err
+	}
 	if f.group.Leads() || slices.Contains(answeredAnywhere, info.FullMethod) {
 		return handle(server, call)
 	}

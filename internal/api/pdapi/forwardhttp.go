@@ -23,6 +23,10 @@ const (
 // passes local, which answers and returns true if the member leads. A relay passes nil.
 func (f *Forwarder) Routes(local func(http.ResponseWriter, *http.Request) bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(placement.ClusterHeader, f.clusterText())
+		if r.Method == http.MethodHead {
+			return // The caller only asks which cluster this is.
+		}
 		if local != nil && local(w, r) {
 			return
 		}
@@ -32,7 +36,7 @@ func (f *Forwarder) Routes(local func(http.ResponseWriter, *http.Request) bool) 
 		err := f.toLeader(r.Context(), hops, true, func(ctx context.Context, addr string) bool {
 			var err error
 			answer, body, err = f.get(ctx, "http://"+addr+r.URL.RequestURI(), hops+1)
-			if err != nil {
+			if err != nil || f.checkSender(answer.Header.Values(placement.ClusterHeader)) != nil {
 				return false
 			}
 			isUnreported := strings.Contains(string(body), placement.ErrUnreported.Error())

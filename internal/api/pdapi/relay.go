@@ -63,6 +63,9 @@ func (r *Relay) Ready(ctx context.Context) bool {
 }
 
 func (r *Relay) handle(_ any, call grpc.ServerStream) error {
+	if err := r.Forwarder.checkCall(call.Context()); err != nil {
+		return err
+	}
 	switch method, _ := grpc.MethodFromServerStream(call); method {
 	case "/pdpb.PD/Tso":
 		return r.serve(r.Frontend, call)

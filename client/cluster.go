@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// A Router asks its seeds for as long as it lives, and another cluster may come to answer at one of
+// them. So every answer names its cluster, and the Router takes only those of the cluster that the
+// seeds chose at its start (fastlane.ClusterChoice).
+
+const clusterHeader = "Meridian-Cluster"
+
+// surveySeed casts a seed's vote. A frontend answers HEAD by itself, even while there is no leader.
+func (r *Router) surveySeed(ctx context.Context, addr string) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	if answer, err := r.call(ctx, http.MethodHead, addr, "/route/v1"); err == nil {
+		answer.Body.Close()
+		_ = r.checkCluster(ctx, addr, answer) // A lookup gets the same error.
+	}
+	r.cluster.Failed(addr) // This takes no vote back, and a later lookup can still cast one.
+}
+
+// checkCluster returns an error if an answer is from another cluster than the Router's own. It may
+// have to wait for the seeds' choice.
+func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Response) error {
+	named := answer.Header.Get(clusterHeader)
+	if named == "" {
+		return nil // An earlier build names no cluster, and must stay usable during an upgrade.
+	}
+	cluster, _ := strconv.ParseUint(named, 10, 64)
+	if cluster == 0 {
+		return fmt.Errorf("%s does not know its cluster yet", addr)
+	}
+	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS))
+	if err == nil {
+		err = r.cluster.Check(cluster)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", addr, err)
+	}
+	return nil
+}
+
+// call makes one request without a body. The caller must close the answer's body.
+func (r *Router) call(ctx context.Context, method, addr, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, r.scheme+"://"+addr+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.http.Do(request)
+}
