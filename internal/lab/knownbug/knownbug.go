@@ -20,6 +20,9 @@ import (
 // test fails like any other.
 const showVariable = "MERIDIAN_SHOW_BUGS"
 
+// AsExpected is what a marked test logs when its bug has shown.
+const AsExpected = "failed as expected"
+
 // Expect must be a test's first statement. It says that the test shows the bug that is described
 // in journal/bugs/NAME.md, by failing with a message that contains the given text.
 //
@@ -35,10 +38,13 @@ func Expect(t *testing.T, name, message string) {
 		t.Skipf("this shows the known bug %s: run it by name, or with `make known-bugs`", name)
 	}
 	output, err := runUnmarked(t)
+	if err == nil && strings.Contains(output, "--- SKIP: "+t.Name()+" ") {
+		t.Skipf("the test of the known bug %s cannot run here:\n%s", name, output)
+	}
 	if err := judge(name, message, output, err); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	t.Skipf("failed as expected, for the known bug %s: %s", name, lineWith(output, message))
+	t.Skipf("%s, for the known bug %s: %s", AsExpected, name, lineWith(output, message))
 }
 
 // runUnmarked runs the calling test in a child process, and returns what that printed.
@@ -47,7 +53,7 @@ func runUnmarked(t *testing.T) (string, error) {
 	for i, level := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
-	args := []string{"-test.run=" + strings.Join(levels, "/")}
+	args := []string{"-test.v", "-test.run=" + strings.Join(levels, "/")}
 	if deadline, ok := t.Deadline(); ok {
 		// The child times out first, so that it is the child's stacks that are shown.
 		args = append(args, fmt.Sprint("-test.timeout=", time.Until(deadline)*9/10))

@@ -1,0 +1,68 @@
+package knownbug
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"io/fs"
+	"path"
+	"strconv"
+	"strings"
+)
+
+// Test is a test that runs only when it is named, because it calls Expect or labtest.Heavy.
+type Test struct {
+	// Dir is its package's directory, from the top of the checkout.
+	Dir  string
+	Name string
+	// Bug is the name that it gives to Expect. It is empty if the test is only heavy.
+	Bug string
+}
+
+// Find returns all such tests in a checkout.
+func Find(tree fs.FS) (tests []Test, err error) {
+	err = fs.WalkDir(tree, "internal", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		code, err := fs.ReadFile(tree, name)
+		if err != nil {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, code, 0)
+		if err != nil {
+			return err
+		}
+		for _, declaration := range file.Decls {
+			function, ok := declaration.(*ast.FuncDecl)
+			if !ok {
+				continue
+			}
+			if bug, found := markOf(function); found {
+				tests = append(tests, Test{Dir: path.Dir(name), Name: function.Name.Name, Bug: bug})
+			}
+		}
+		return nil
+	})
+	return tests, err
+}
+
+// markOf also finds a call in a function that is no test. Running that by name then fails, which
+// is better than a test that never runs.
+func markOf(function *ast.FuncDecl) (bug string, found bool) {
+	for node := range ast.Preorder(function) {
+		call, ok := node.(*ast.CallExpr)
+		if !ok {
+			continue
+		}
+		switch types.ExprString(call.Fun) {
+		case "labtest.Heavy":
+			found = true
+		case "knownbug.Expect":
+			bug, _ = strconv.Unquote(types.ExprString(call.Args[1]))
+			return bug, true
+		}
+	}
+	return "", found
+}
