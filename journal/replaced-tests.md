@@ -380,3 +380,10 @@ are reverted.**
 | The tests of a restore that has forgotten nodes were rewritten from a reviewer's reproductions ([serving-lease.md](serving-lease.md)). | The command now refuses or waits where they expected it to go on. | One had become unable to fail, and is replaced by the reviewer's own. |
 | `TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten` makes its write before it waits for quiescence. | In 2 of 25 crowded runs the write was gone. It killed two of three nodes just after that write, which a rebuild may lose. | The old test was wrong, though the cause is inferred. It is as strict for its purpose, but now reads after the restore where it wrote. |
 | `TestQueuesOfOneCertificateAreBoundedTogether` checks the total that is queued ([lanes.md](lanes.md)). | It asserted the rule that starved healthy peers. | Stricter, except that it no longer checks that room returns. |
+
+## Two tests that failed by chance
+
+| change | why it was made | what keeps it as strict |
+|---|---|---|
+| A hostile peer repeats the registration of its rogue node, and an attack's 4 s count from its first harmful act. | With three suites at once, torture once said "false-handshake sent nothing". The node registered only once, so an election left it without an ID. On a starved machine the 4 s could also pass before the first act. Both causes are inferred. | The guard stays, and fails an attack that has sent nothing after a minute. Honest clients are now timed only once the attack is under way. |
+| `TestRangeIsNotFrozenForAMergeThatDescribesItFalsely` waits until the follower has applied the false entry. | It polled for a state that lasts 145 ms, and could miss it. | It still demands that the entry made the range expect the merge, and watches the other range for the same 2 s. |

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,12 +109,23 @@ func TestRangeIsNotFrozenForAMergeThatDescribesItFalsely(t *testing.T) {
 	c.lead(testKey(0), 1)
 	forged := *c.routeTo(key).Region
 	forged.Peers = c.routeTo(testKey(0)).Region.Peers
+	// The range expects the merge only for a moment, so the test waits for the entry instead.
+	var lieIndex atomic.Uint64
 	c.hosts[0].inspect(func(n *node) {
 		own := n.replicaAt(testKey(0))
 		expect := offer{Source: &forged, TargetEpoch: own.Region.RegionEpoch}.change()
-		n.propose(own, proposal{Change: &expect}, nil)
+		n.propose(own, proposal{Change: &expect}, func(outcome) {
+			if own.Expecting() {
+				lieIndex.Store(own.Applied)
+			}
+		})
 	})
-	c.await("the lie is applied", func() bool { return c.hosts[1].count((*replica).Expecting) > 0 })
+	c.await("the lie is applied", func() (applied bool) {
+		c.hosts[1].inspect(func(n *node) {
+			applied = lieIndex.Load() != 0 && n.replicaAt(testKey(0)).Applied >= lieIndex.Load()
+		})
+		return applied
+	})
 	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
 		c.hosts[1].inspect(func(n *node) {
 			if r := n.replicaAt(key); r.Frozen() || !r.IsAt(forged.RegionEpoch) {

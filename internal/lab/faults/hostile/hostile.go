@@ -85,6 +85,8 @@ type Peer struct {
 	running sync.WaitGroup
 	// building counts the parts of the attack that are not yet in place.
 	building sync.WaitGroup
+	// begun ends the wait for the first act.
+	begun func()
 
 	mu       sync.Mutex
 	breaches []error
@@ -108,6 +110,7 @@ func (a Attack) Start(
 ) (variation string, stop func() Outcome) {
 	ctx, cancel := context.WithCancel(ctx)
 	p := &Peer{Target: target, dialer: dialer, random: random, ctx: ctx}
+	p.begun = p.buildUp()
 	variation = a.start(p)
 	building, built := context.WithTimeout(ctx, maxBuildUp)
 	go func() {
@@ -132,6 +135,7 @@ func (p *Peer) buildUp() (done func()) {
 }
 
 func (p *Peer) acted() {
+	p.begun()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.acts++

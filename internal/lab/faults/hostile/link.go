@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/link"
@@ -80,7 +79,7 @@ func (n *rogueNode) start() {
 	}
 	context.AfterFunc(n.ctx, func() { listening.Close() })
 	n.addr = listening.Addr().String()
-	n.id = n.register(pdpb.NewPDClient(n.grpc(n.Leader)), n.addr, pdext.Join{})
+	n.id = n.registerUntilAccepted(pdpb.NewPDClient(n.grpc(n.Leader)), n.addr)
 	go port.Accept(listening.Magic(link.Magic), n.answer)
 	for _, other := range []net.Listener{listening.GRPC(), listening.HTTP()} {
 		go port.Accept(other, func(conn net.Conn) { conn.Close() })

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/machine"
 )
 
 // These attacks lie to the coordinator. The attacker's nodes hold no replica.
@@ -23,6 +24,17 @@ func (p *Peer) register(coordinator pdpb.PDClient, addr string, join pdext.Join)
 		return 0
 	}
 	return node.Id
+}
+
+// registerUntilAccepted is for an attack that can do nothing without a node. One attempt is not
+// enough, since a busy machine has elections.
+func (p *Peer) registerUntilAccepted(coordinator pdpb.PDClient, addr string) uint64 {
+	for began := time.Now(); ; {
+		id := p.register(coordinator, addr, pdext.Join{})
+		if id != 0 || time.Since(began) > maxBuildUp || !machine.Sleep(p.ctx, retryPause) {
+			return id
+		}
+	}
 }
 
 func (p *Peer) putStore(coordinator pdpb.PDClient, node *metapb.Store) (accepted bool) {
@@ -71,7 +83,7 @@ func (p *Peer) reportFalsely() string {
 	coordinator := pdpb.NewPDClient(p.grpc(p.Leader))
 	var own []*metapb.Peer
 	for i := range 2 {
-		id := p.register(coordinator, deadAddr(p.random.Int()), pdext.Join{})
+		id := p.registerUntilAccepted(coordinator, deadAddr(p.random.Int()))
 		own = append(own, &metapb.Peer{Id: uint64(1<<41 + i), StoreId: id})
 	}
 	lie := oneOf(p.random, "all keys in a new range", "a true range moved to the liar",
