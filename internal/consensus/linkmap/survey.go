@@ -171,9 +171,13 @@ func (m *Map) describeFrontend(now time.Duration, f *frontend) Frontend {
 		HeardAgoMillis: (now - f.heardAt).Milliseconds(),
 		Links:          []LinkView{},
 	}
+	isNamesake := func(member Member) bool { return member.Name == f.Frontend }
 	if member, isMember := m.group.Members.at(f.Frontend); isMember {
 		described.Name = member.Name
 		described.Role = "member"
+	} else if slices.ContainsFunc(m.group.Members, isNamesake) {
+		// A relay announces its own address, and must not pass for the member of that name.
+		described.Name = "relay " + f.Frontend
 	}
 	if !described.Reporting {
 		return described
