@@ -387,3 +387,8 @@ are reverted.**
 |---|---|---|
 | A hostile peer repeats the registration of its rogue node, and an attack's 4 s count from its first harmful act. | With three suites at once, torture once said "false-handshake sent nothing". The node registered only once, so an election left it without an ID. On a starved machine the 4 s could also pass before the first act. Both causes are inferred. | The guard stays, and fails an attack that has sent nothing after a minute. Honest clients are now timed only once the attack is under way. |
 | `TestRangeIsNotFrozenForAMergeThatDescribesItFalsely` waits until the follower has applied the false entry. | It polled for a state that lasts 145 ms, and could miss it. | It still demands that the entry made the range expect the merge, and watches the other range for the same 2 s. |
+## Changes that came with the fixes of requests to storage nodes
+
+| change | why it was made | what keeps it as strict |
+|---|---|---|
+| The registers' scans begin at a neighbouring register, and go in either direction ([reverse-scan](bugs/reverse-scan.md)). | They tested the epoch only because a reverse scan's bound was not checked. | A scan that begins inside a range, and ends at a key that a split has taken away, is still refused by the epoch alone. |

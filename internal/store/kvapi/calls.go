@@ -138,7 +138,8 @@ func (s *server) KvResolveLock(
 		if len(found.Locks) < locksPerPage {
 			return new(kvrpcpb.ResolveLockResponse), nil
 		}
-		page.StartKey = slices.Concat(found.Locks[locksPerPage-1].Key, []byte{0})
+		// The pages overlap by one key, because the key after it may lie in the next range.
+		page.StartKey = found.Locks[locksPerPage-1].Key
 	}
 }
 

@@ -62,6 +62,14 @@ func keyAt(position []byte) ([]byte, bool) {
 	return key, ok && len(rest) == 0
 }
 
+// endPosition is the position of a transactional key that ends a span. An empty key is no bound.
+func endPosition(key []byte) []byte {
+	if len(key) == 0 {
+		return nil
+	}
+	return keycodec.Encode(key)
+}
+
 // Span is the Pebble keys, from lower up to but excluding upper, that hold the data of the range
 // with these bounds.
 func Span(start, end []byte) (lower, upper []byte) {
