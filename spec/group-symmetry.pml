@@ -25,6 +25,7 @@ inline swapWithNext() {
 	SWAP_FIELD(term);
 	SWAP_FIELD(vote);
 	SWAP_FIELD(last);
+	SWAP_FIELD(durable);
 	SWAP_FIELD(applied);
 	SWAP_FIELD(accepted);
 	SWAP_FIELD(votes);

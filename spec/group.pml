@@ -13,6 +13,7 @@
      DEMOTIONS   A leader demotes a voter, whether or not it is silent.
      CHANGES     An operator adds and removes members.
      FULL_DISKS  Some of those that accept a regroup cannot store its term.
+     LATE_DISKS  A leader's disk stores its entries in a step of its own, or loses them in a crash.
    Those that begin with OLD_ restore a rule of commit a3ea655, and those that begin with NO_ remove
    one of today's. In options and traces, a set of members is a bit mask: 7 is 0, 1 and 2. */
 
@@ -77,6 +78,7 @@ typedef Process {
 	unsigned term : 3;
 	unsigned vote : 3;
 	unsigned last : 3;
+	unsigned durable : 3;  /* With LATE_DISKS, the last entry that a leader's disk has. */
 	unsigned applied : 3;  /* The entry whose member list a candidate or a leader uses. */
 	unsigned accepted : 3; /* The term of the regroup that its present voter ID has accepted. */
 	byte votes;
@@ -126,6 +128,7 @@ byte best, bestApplied, newTerm, needed, moving, excused, lost;
 inline stepDown(who) {
 	for (k : 1 .. ENTRIES) { WHEN(PROPOSED(who, k)) entry[k].acks = 0 END };
 	p[who].role = FOLLOWER;
+	p[who].durable = 0;
 	p[who].applied = 0;
 	p[who].votes = 0;
 	p[who].replies = 0
@@ -147,10 +150,18 @@ inline extendLog(parent) {
 	entry[newest].previousChange = entry[parent].previousChange
 }
 
+/* An entry whose acks are zero awaits none, so a late one starts with a bit that is no member's. */
+#ifdef LATE_DISKS
+#define FIRST_ACKS BIT(NOBODY)
+#define IS_DURABLE(leader, e) CONTAINS(p[leader].durable, e)
+#else
+#define FIRST_ACKS BIT(I.name)
+#define IS_DURABLE(leader, e) true
+#endif
 inline propose() {
 	extendLog(I.last);
 	entry[newest].term = I.term;
-	entry[newest].acks = BIT(I.name);
+	entry[newest].acks = FIRST_ACKS;
 	I.last = newest
 }
 
@@ -193,6 +204,9 @@ inline win() {
 	termsWon[x] = termsWon[x] | BIT(I.term);
 	I.role = ELECTED;
 	I.votes = 0;
+#ifdef LATE_DISKS
+	I.durable = I.last;
+#endif
 	propose();
 	printf("%d wins term %d, and proposes entry %d\n", me, I.term, newest)
 }
@@ -298,7 +312,36 @@ inline commit(leader, e) {
 }
 
 inline commitAlone(e) {
-	d_step { PROPOSED(me, e) && IS_MAJORITY(entry[e].acks, VOTERS(me)) -> commit(me, e); skip }
+	d_step {
+		PROPOSED(me, e) && IS_DURABLE(me, e) && IS_MAJORITY(entry[e].acks, VOTERS(me)) ->
+		commit(me, e);
+		skip
+	}
+}
+
+inline storeOwn(e) {
+	d_step {
+		PROPOSED(me, e) && !IS_DURABLE(me, e) ->
+		printf("the disk of %d stores its entry %d\n", me, e);
+		I.durable = e;
+		for (k : 1 .. ENTRIES) {
+			WHEN(CONTAINS(e, k) && PROPOSED(me, k) && entry[k].acks != 0)
+				entry[k].acks = entry[k].acks | BIT(I.name)
+			END
+		};
+		skip
+	}
+}
+
+/* A leader that steps down in any other way finishes its writes before it answers anyone. */
+inline loseOwn() {
+	d_step {
+		LEADS(me) && I.durable != I.last ->
+		printf("%d crashes, and its disk has only entry %d\n", me, I.durable);
+		y = I.durable;
+		stepDown(me);
+		I.last = y
+	}
 }
 
 /* An acknowledgement covers all earlier entries too. */
@@ -310,7 +353,14 @@ inline acknowledge(leader, e) {
 			WHEN(IS_MAJORITY(entry[k].acks, VOTERS(leader))) y = k END
 		END
 	};
-	WHEN(y != 0) commit(leader, y) END
+	if
+	:: y != 0 && IS_DURABLE(leader, y) -> commit(leader, y)
+	:: y != 0 && !IS_DURABLE(leader, y) ->
+		/* The followers may learn of it, but the leader applies it only in commitAlone. */
+		printf("the followers of %d commit entry %d without its disk\n", leader, y);
+		committed = committed | entry[y].log
+	:: else
+	fi
 }
 
 /* The entry may come late, from a leader that has since died, and the reply may be lost. */
@@ -437,6 +487,7 @@ inline move(who) {
 	p[x].term = p[who].term;
 	p[x].vote = p[who].vote;
 	p[x].last = p[who].last;
+	p[x].durable = p[who].durable;
 	p[x].applied = p[who].applied;
 	p[x].votes = p[who].votes;
 	p[x].replies = p[who].replies;
@@ -670,10 +721,16 @@ inline tryEveryRegroup() {
 /* A quorum check that begins after a later leader has served must fail. Replies are collected
    over time, and a member that is yet to be admitted may still reply. */
 #define DEPOSED(i) (p[i].role != FOLLOWER && !CONTAINS(p[i].last, confirmed))
+/* While a change is not applied, a grant names whichever list has an even number of voters. */
+#ifdef NO_BOTH_LISTS
+#define NAMED(i) p[i].applied
+#else
+#define NAMED(i) (COUNT(VOTERS(i)) % 2 == 1 -> entry[p[i].last].change : p[i].applied)
+#endif
 #ifdef NO_IDS_IN_CHECKS
 #define COUNTS_FOR(i, k) (p[k].name != NOBODY)
 #else
-#define COUNTS_FOR(i, k) LISTS(p[i].applied, k)
+#define COUNTS_FOR(i, k) LISTS(NAMED(i), k)
 #endif
 #ifdef NO_ADMISSION_FLOOR
 #define REPLY_TERM(k) (p[k].verified -> p[k].term : 0)
@@ -692,7 +749,7 @@ inline runQuorumChecks() {
 			p[i].replies = ALL;
 #endif
 			REQUIRE(deposedLeaderIsRefused,
-				p[i].role != SERVING || !IS_MAJORITY(p[i].replies, VOTERS(i)))
+				p[i].role != SERVING || !IS_MAJORITY(p[i].replies, entry[NAMED(i)].voters))
 		END
 	}
 }
@@ -730,6 +787,10 @@ proctype process() {
 		:: raiseCeiling()
 		FOR_ANY_ENTRY(storeAndReply)
 		FOR_ANY_ENTRY(commitAlone)
+#ifdef LATE_DISKS
+		FOR_ANY_ENTRY(storeOwn)
+		:: loseOwn()
+#endif
 		FOR_ANY(promote)
 #ifdef DEMOTIONS
 		FOR_ANY(demote)

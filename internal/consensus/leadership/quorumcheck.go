@@ -121,7 +121,7 @@ func (n *Node) currentServingState() *ServingState {
 		s.clock = n.clock
 		s.leaseEnd = n.leaseEnd()
 		s.reply.Voters[0] = n.hardState.Voter
-		for _, m := range n.state.Members {
+		for _, m := range n.confirmingMembers() {
 			if !m.Learner && m.Voter != n.hardState.Voter {
 				s.reply.Voters[s.reply.Voters.Len()] = m.Voter
 			}
@@ -131,6 +131,20 @@ func (n *Node) currentServingState() *ServingState {
 		n.servingState = new(s)
 	}
 	return n.servingState
+}
+
+// confirmingMembers is the list whose voters a grant names.
+//
+// A leader applies a change of members only once its own disk has it, but its followers can commit
+// the change without that disk, and then elect or regroup by the new list. So from the moment that
+// a change is proposed until it is applied, a grant needs a majority of both lists. They differ in
+// at most one voter, and so any majority of the even-numbered one is a majority of the other too.
+// The rule does not rest on the leader's knowing whether the change has been committed.
+func (n *Node) confirmingMembers() Members {
+	if n.changingMembers() && len(n.state.Members.Voters())%2 == 1 {
+		return n.leading.changeTo
+	}
+	return n.state.Members
 }
 
 // QuorumTally counts the replies to one poll. The poll must have left after all the requests in its
