@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -70,5 +71,61 @@ func TestAForgottenNodeIsNotTakenBackAfterARebuild(t *testing.T) {
 		if _, refusal := m.claim(store(id), claim); refusal != nil {
 			t.Errorf("node %d, which is known or new, was refused: %v", id, refusal)
 		}
+	}
+}
+
+// giveUp gives up node 3, which has long been silent, while nodes 1 and 2 run.
+func (m *member) giveUp() (mayReturn bool) {
+	m.skipped.Add(int64(time.Minute))
+	labtest.Await(m.t, func() error {
+		m.beat(header(), 1, 1e12)
+		m.beat(header(), 2, 1e12)
+		returning, err := m.leader().GiveUp(m.ctx, 3)
+		mayReturn = len(returning) > 0
+		return err
+	})
+	return mayReturn
+}
+
+func TestANodeIsGivenUpForGoodOnlyIfTheRoutesShowThatNoRangeNeedsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		// prepare returns the member that leads afterwards.
+		prepare   func(g *group) *member
+		mayReturn bool
+	}{
+		"all ranges have reported": {func(g *group) *member { return g.members[0] }, false},
+		"a route was purged": {func(g *group) *member {
+			labtest.Must(g.t, g.members[0].leader().Purge(g.ctx, []byte("g"), []byte("p")))
+			return g.members[0]
+		}, true},
+		"no range has reported since a failover": {func(g *group) *member {
+			ours := store(3)
+			pdext.AddCorroborates(ours)
+			want(g.t, "registering", g.members[0].put(ours), nil)
+			g.members[1].lead()
+			return g.members[1]
+		}, true},
+		"a learner may have been promoted by the dead leader": {func(g *group) *member {
+			moving := report(200, "g", "p", 3, 2)
+			moving.Leader = moving.Region.Peers[2]
+			moving.Region.Peers = append(moving.Region.Peers,
+				&metapb.Peer{Id: 204, StoreId: 4, Role: metapb.PeerRole_Learner})
+			g.members[0].tell(moving)
+			return g.members[0]
+		}, true},
+		"a rebuild has given it up, and a route was purged": {func(g *group) *member {
+			g.skipped.Add(int64(time.Minute))
+			labtest.Must(g.t, g.members[0].leader().GiveUpForGood(g.ctx, 3))
+			labtest.Must(g.t, g.members[0].leader().Purge(g.ctx, []byte("g"), []byte("p")))
+			return g.members[0]
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			g.members[0].tell(three()...)
+			leader := c.prepare(g)
+			want(t, "it may return", leader.giveUp(), c.mayReturn)
+			want(t, "it is taken back", leader.put(store(3)) == nil, c.mayReturn)
+		})
 	}
 }

@@ -51,7 +51,7 @@ type NodeAction struct {
 // GivenUp is the outcome of removing nodes.
 type GivenUp struct {
 	Nodes []rangemap.NodeID `json:"nodes"`
-	// MayReturn lists those Nodes without which some range has no majority. Such a node is taken
-	// back if it is started again with its disk.
+	// MayReturn lists those Nodes without which some range may have no majority. Such a node is
+	// taken back if it is started again with its disk.
 	MayReturn []rangemap.NodeID `json:"may_return,omitempty"`
 }

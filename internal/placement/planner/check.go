@@ -224,9 +224,7 @@ func (p *Planner) CheckLoss(id rangemap.NodeID, with ...rangemap.NodeID) error {
 		r := p.ranges.RangeOn(n.Node, i)
 		left := 0
 		for _, replica := range r.Replicas {
-			other := p.node(replica.Node)
-			stays := other != n && !slices.Contains(with, other.ID)
-			if stays && !replica.Learner && other.Fresh && !other.overdue && !other.gone() {
+			if !replica.Learner && p.stays(replica.Node, id, with) {
 				left++
 			}
 		}
@@ -237,4 +235,24 @@ func (p *Planner) CheckLoss(id rangemap.NodeID, with ...rangemap.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// MayHidePromotion says whether CheckLoss may have counted the wrong voters for one of a node's
+// ranges. Even a fresh route lacks the promotion of a learner, if the range's leader died before it
+// had reported that.
+func (p *Planner) MayHidePromotion(id rangemap.NodeID, with ...rangemap.NodeID) bool {
+	n := p.node(id)
+	for i := range n.Totals.Replicas {
+		r := p.ranges.RangeOn(n.Node, i)
+		if p.countVoters(&r).learner != 0 && !p.stays(r.Leader, id, with) {
+			return true
+		}
+	}
+	return false
+}
+
+// stays says whether a node is running, and is neither the lost one nor among those lost with it.
+func (p *Planner) stays(id, lost rangemap.NodeID, with []rangemap.NodeID) bool {
+	n := p.node(id)
+	return id != lost && !slices.Contains(with, id) && n.Fresh && !n.overdue && !n.gone()
 }

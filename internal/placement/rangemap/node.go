@@ -35,8 +35,8 @@ type NodeRecord struct {
 	Lost bool `json:"lost,omitempty"`
 	// Displaced means that the node is Lost, but is allowed to return until it has been removed.
 	// There are two ways to get there. A node with an empty disk took its address, perhaps only
-	// because the right disk was not mounted. Or an operator gave it up, but some range has no
-	// majority without it.
+	// because the right disk was not mounted. Or an operator gave it up, but some range may have
+	// no majority without it.
 	Displaced bool `json:"displaced,omitempty"`
 }
 
