@@ -103,16 +103,15 @@ timestamp.
 ## What a stolen store certificate can do
 
 It cannot start a rebuild, or call another node's part of one. In a survey its word counts only for
-keys whose route names it, or of which no named node has a replica. It can hold the command up, by
-not answering or by claiming to hear a lost node. The refusal names it, and it can then be stopped
-and named as lost.
+keys whose route names it, or of which no named node has a replica. A route from before a
+`recover` names no node ([rebuild-old-route](bugs/rebuild-old-route.md)). It can hold the command up,
+by not answering, by claiming to hear a lost node, or by claiming a later replica. The refusal names
+it, and it can then be stopped and named as lost.
 
 ## Limits
 
 - A range whose replicas are all cut off together passes its ban check. It is stopped by the
   [serving lease](serving-lease.md), which was added later and does involve a clock.
-- If both sides of a merge survive on two nodes, the source's keys may come from the node whose
-  target has the shorter log. They are among the listed keys in any case.
 - A certificate that registers many nodes can still make a survey costly, since each is bounded
   apart.
 - It has not been run at full size.

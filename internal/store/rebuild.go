@@ -51,7 +51,21 @@ func (n *node) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, erro
 // follower learns of a commit after the client does, so these may well have been acknowledged.
 func (n *node) replayFor(order pdext.Order) error {
 	r := n.replicas[uint64(order.Source)]
-	if r == nil || !r.sealed || len(order.Ranges) == 0 || r.Applied == r.Last {
+	if r == nil || !r.sealed || len(order.Ranges) == 0 {
+		return nil
+	}
+	if err := n.replayLog(r); err != nil {
+		return err
+	}
+	// The target's log may have later writes to r's keys, even if no order keeps the target's own.
+	if target := n.sealedTargetOf(r); target != nil {
+		return n.replayLog(target)
+	}
+	return nil
+}
+
+func (n *node) replayLog(r *replica) error {
+	if r.Applied == r.Last {
 		return nil
 	}
 	entries := n.disk.loadLog(r)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -147,6 +148,54 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The writes that follow a merge are in its target's log. The survey must show them with the
+// source, whose keys must get them even if the target's own keys are taken from another node.
+func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
+	s := newSurvivor(t, 2)
+	key := testKey(1)
+	s.inspect(func(n *node) {
+		target := n.replicaAt(testKey(0))
+		source := n.replicaAt(key)
+		merge := &rangedesc.Merge{Source: source.Region, Target: target.id(), Attempt: 1}
+		absorb := &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: target.Region.RegionEpoch}
+		absorb.Merge = merge
+		write := proposal{Version: versionOf(target.Region) + 1, Write: rawPut(key)}
+		appendUnapplied(n, source)
+		appendUnapplied(n, target, proposal{Change: absorb}, write)
+		n.setDescriptor(source, rangedesc.Descriptor{Region: source.Region, Merge: merge})
+		n.setDescriptor(target, rangedesc.Descriptor{Region: target.Region, Merge: merge})
+	})
+	replicas := s.sealAll().Replicas
+	byStart := func(a, b pdext.Survivor) int { return bytes.Compare(a.Start, b.Start) }
+	slices.SortFunc(replicas, byStart)
+	target := replicas[0]
+	want := pdext.Progress{
+		Range: target.Range, Version: target.Version + 1,
+		LastTerm: target.LastTerm, LastIndex: target.LastIndex,
+	}
+	if got := replicas[1].Absorbed; got == nil || *got != want {
+		t.Errorf("the source is said to be absorbed by %+v, and not by %+v", got, want)
+	}
+	s.must(s.rebuildEach(s.ballot, replicas[1:]))
+	s.expect(key, "v")
+}
+
+func TestASurveyNamesTheFollowersThatALeaderCountsOn(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.await("the leader names both of its followers", func() bool {
+		for node := range uint64(3) {
+			survey := pdext.Survey{Spans: []pdext.Span{{}}}
+			survey.Ballot = pdext.Ballot{Cluster: testCluster, Node: node + 1}
+			for _, r := range c.hostOf(node + 1).survey(survey).Replicas {
+				if r.Serving && len(r.Followers) == 2 && !slices.Contains(r.Followers, r.Node) {
+					return true
+				}
+			}
+		}
+		return false
+	})
 }
 
 func TestOrdersThatALaterSurveyHasOvertakenAreRefused(t *testing.T) {

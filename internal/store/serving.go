@@ -56,10 +56,12 @@ func (r *replica) leaderNode() uint64 {
 
 // followedSince says whether a live majority that can store writes has followed r since a time.
 func (n *node) followedSince(r *replica, since time.Duration) bool {
-	return r.Majority(func(p *metapb.Peer) bool {
-		acked := r.ackedSince(p, since)
-		return p == r.self || (acked && n.alive(p) && !slices.Contains(r.behind, p.Id))
-	})
+	return r.Majority(func(p *metapb.Peer) bool { return p == r.self || n.follows(r, p, since) })
+}
+
+// follows says whether a replica has acknowledged r as its leader since then, and keeps up.
+func (n *node) follows(r *replica, p *metapb.Peer, since time.Duration) bool {
+	return r.ackedSince(p, since) && n.alive(p) && !slices.Contains(r.behind, p.Id)
 }
 
 func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {

@@ -31,6 +31,22 @@ func serving(node rangemap.NodeID, keys string) pdext.Survivor {
 	return pdext.Survivor{Span: span(keys), Node: node, Range: 99, Version: 99, Serving: true}
 }
 
+// absorbedBy says that the log of a merge's target, on r's node, has later writes to r's keys.
+func absorbedBy(r pdext.Survivor, target rangemap.RangeID, term, index uint64) pdext.Survivor {
+	r.Absorbed = &pdext.Progress{
+		Range: target, Version: r.Version + 1, LastTerm: term, LastIndex: index,
+	}
+	return r
+}
+
+// leading is a replica of range 7 that serves, and counts on these followers.
+func leading(node rangemap.NodeID, keys string, followers ...rangemap.NodeID) pdext.Survivor {
+	return pdext.Survivor{
+		Span: span(keys), Node: node, Range: 7, Version: 2, LastTerm: 2, LastIndex: 60,
+		Serving: true, Followers: followers,
+	}
+}
+
 func TestThePlanTakesEachKeyFromItsBestSurvivor(t *testing.T) {
 	for name, c := range map[string]struct {
 		routes   []route
@@ -57,6 +73,38 @@ func TestThePlanTakesEachKeyFromItsBestSurvivor(t *testing.T) {
 				sealed(2, "-", 7, 3, 2, 11),
 			},
 			"-:2",
+		},
+		"neither has applied a merge, and one has the writes after it": {
+			[]route{strandedRoute("-", 1, 2)},
+			[]pdext.Survivor{
+				sealed(1, "-m", 7, 2, 2, 10), sealed(1, "m-", 8, 2, 9, 90),
+				sealed(2, "-m", 7, 2, 2, 20), absorbedBy(sealed(2, "m-", 8, 2, 8, 89), 7, 2, 20),
+			},
+			"-m:2 m-:2",
+		},
+		"one has applied a merge, and the other has more of the writes after it": {
+			[]route{strandedRoute("-", 1, 2)},
+			[]pdext.Survivor{
+				sealed(1, "-", 7, 3, 2, 12),
+				sealed(2, "-m", 7, 2, 2, 20), absorbedBy(sealed(2, "m-", 8, 2, 8, 89), 7, 2, 20),
+			},
+			"-m:2 m-:2",
+		},
+		"a leader has yet to miss a follower that was sealed behind a split": {
+			[]route{
+				{Span: span("-m"), survivors: []rangemap.NodeID{1, 2}, lost: 1, wanted: 3},
+				strandedRoute("m-", 1),
+			},
+			[]pdext.Survivor{sealed(1, "-", 7, 1, 2, 50), leading(2, "-m", 1)},
+			"-m:2 m-:1",
+		},
+		"a leader does without that follower": {
+			[]route{
+				{Span: span("-m"), survivors: []rangemap.NodeID{1, 2, 3}, wanted: 3},
+				strandedRoute("m-", 1),
+			},
+			[]pdext.Survivor{sealed(1, "-", 7, 1, 2, 50), leading(2, "-m", 3)},
+			"m-:1",
 		},
 		"keys that were split off are served elsewhere": {
 			[]route{strandedRoute("-m", 1), {Span: span("m-"), survivors: []rangemap.NodeID{4, 5}}},
