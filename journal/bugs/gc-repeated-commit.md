@@ -20,7 +20,7 @@ destroys versions too, and is documented as being only for keys that no transact
 **What failed.** The first patch believed a rollback record. But a resolver that finds no version writes
 such a record, also when the version has been collected.
 
-**Cost.** client-go repeats the call until its back-off is used up, about 40 s, before it says
+**Cost.** client-go repeats the call until its back-off is used up, over a minute, before it says
 "undetermined". A transaction that really was rolled back, and commits below the horizon, gets the same
 answer. What a command does to the data is unchanged, so old and new replicas agree.
 

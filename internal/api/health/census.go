@@ -49,6 +49,8 @@ type Census struct {
 	Refused map[rangemap.NodeID]string `json:"refused,omitempty"`
 	// Banned has the nodes that some other says a rebuild gave up, though the log does not.
 	Banned []Ban `json:"banned,omitempty"`
+	// GCHeld says why old versions have not been collected for a while, or is empty.
+	GCHeld string `json:"gc_held,omitempty"`
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
@@ -107,6 +109,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Ahead = ch.nodesAhead(records)
 	c.Refused = refusalsOf(records)
 	c.Banned = bansOf(records)
+	c.GCHeld = describeGCHold(leader.GCHold())
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	err = ch.recount(ctx, leader, nodes, began)

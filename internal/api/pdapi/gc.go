@@ -5,16 +5,26 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 )
 
-// GetGCSafePoint returns the timestamp below which old versions may be collected.
+// GetGCSafePoint returns the timestamp below which old versions may be collected. A storage
+// node adds a report of its search for locks, and learns how far it may really go.
 func (p *Placement) GetGCSafePoint(
 	ctx context.Context, r *pdpb.GetGCSafePointRequest,
 ) (out *pdpb.GetGCSafePointResponse, err error) {
 	out = new(pdpb.GetGCSafePointResponse)
 	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
 		out.SafePoint, err = l.SafePoint(ctx)
+		report, reports := pdext.LockReportOf(r)
+		if err != nil || !reports || out.SafePoint == 0 {
+			return err
+		}
+		clearance, err := l.ReportLocks(ctx, report)
+		if err == nil {
+			pdext.SetClearance(out, clearance)
+		}
 		return err
 	})
 	return out, err

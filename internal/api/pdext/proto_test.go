@@ -72,7 +72,13 @@ func extendedMessages() []any {
 	SetDiffering(&differing, rangemap.BucketSet{})
 	DemandChecks(&demand)
 	holding := AppendHolding(nil, Holding{})
+	lockReport := new(pdpb.GetGCSafePointRequest)
+	clearance := new(pdpb.GetGCSafePointResponse)
+	SetLockReport(lockReport, LockReport{})
+	SetClearance(clearance, Clearance{})
 	return []any{
+		lockReport,
+		clearance,
 		request,
 		response,
 		joining,

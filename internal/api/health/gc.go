@@ -1,0 +1,33 @@
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/placement"
+)
+
+func describeGCHold(hold *placement.GCHold) string {
+	if hold == nil {
+		return ""
+	}
+	if lock := hold.Lock; lock.Range != 0 {
+		return fmt.Sprintf("transaction %d, which began below the GC safe point %d, "+
+			"still locks the key %q in range %d",
+			lock.StartTS, hold.SafePoint, lock.Key, lock.Range)
+	}
+	where := "the first range"
+	if len(hold.Unsearched) > 0 {
+		where = fmt.Sprintf("the range at %s", keytext.Key(hold.Unsearched))
+	}
+	return fmt.Sprintf("no storage node has searched %s for locks below the GC safe point %d",
+		where, hold.SafePoint)
+}
+
+func gcHeld(o *Overview, _ time.Time) string {
+	if o.Census == nil || o.Census.GCHeld == "" {
+		return ""
+	}
+	return "old versions are not being collected: " + o.Census.GCHeld
+}

@@ -1,0 +1,116 @@
+package pdext
+
+import (
+	"encoding/binary"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// These fields turn GetGCSafePoint into the search for locks that comes before a collection.
+// placement/clearance.go explains it.
+const (
+	lockReportField protowire.Number = 7701 + iota
+	oldLockKeyField
+	clearanceField
+)
+
+const (
+	// MaxSearched is how many ranges one LockReport may list.
+	MaxSearched = 4096
+	// maxLockKeyBytes is how much of a locked key is reported. It is only shown to operators.
+	maxLockKeyBytes = 256
+)
+
+// LockReport is what a storage node has found in its search for locks below a safe point.
+type LockReport struct {
+	Node, SafePoint uint64
+	// Clear are ranges that had no such lock.
+	Clear []Searched
+	// Oldest is the oldest such lock in the ranges that the node leads, or is zero.
+	Oldest OldLock
+}
+
+// Searched names a span of keys: that of a range, at one version of its epoch.
+type Searched struct{ Range, Version uint64 }
+
+// OldLock is a lock of a transaction that began below the safe point.
+type OldLock struct {
+	Range, StartTS uint64
+	Key            []byte
+}
+
+// Clearance answers a LockReport.
+type Clearance struct {
+	// Cleared is the safe point at which the nodes may collect, or 0.
+	Cleared uint64
+	// Searching is the safe point below which they must now search for locks, or 0.
+	Searching uint64
+	// Unmatched are the ranges of the report that did not count, and must be reported again.
+	Unmatched []uint64
+}
+
+// SetLockReport adds a report to a request for the safe point.
+func SetLockReport(request *pdpb.GetGCSafePointRequest, r LockReport) {
+	values := []uint64{r.Node, r.SafePoint, r.Oldest.Range, r.Oldest.StartTS}
+	for _, searched := range r.Clear {
+		values = append(values, searched.Range, searched.Version)
+	}
+	extras := field(lockReportField, values...)
+	extras = protowire.AppendTag(extras, oldLockKeyField, protowire.BytesType)
+	request.XXX_unrecognized = protowire.AppendBytes(extras, shortened(r.Oldest.Key))
+}
+
+// LockReportOf returns a request's report, or false if it has none.
+func LockReportOf(request *pdpb.GetGCSafePointRequest) (r LockReport, ok bool) {
+	const fixed = 4
+	values := list(request.XXX_unrecognized, lockReportField, fixed+2*MaxSearched)
+	if len(values) < fixed {
+		return r, false
+	}
+	key, _ := find(request.XXX_unrecognized, oldLockKeyField)
+	r = LockReport{
+		Node:      values[0],
+		SafePoint: values[1],
+		Oldest:    OldLock{Range: values[2], StartTS: values[3], Key: shortened(key)},
+	}
+	for pairs := values[fixed:]; len(pairs) >= 2; pairs = pairs[2:] {
+		r.Clear = append(r.Clear, Searched{Range: pairs[0], Version: pairs[1]})
+	}
+	return r, true
+}
+
+// SetClearance adds a clearance to the answer to a report.
+func SetClearance(answer *pdpb.GetGCSafePointResponse, c Clearance) {
+	values := append([]uint64{c.Cleared, c.Searching}, c.Unmatched...)
+	answer.XXX_unrecognized = field(clearanceField, values...)
+}
+
+// ClearanceOf returns an answer's clearance. If it has none, that is zero, which clears nothing.
+func ClearanceOf(answer *pdpb.GetGCSafePointResponse) Clearance {
+	const fixed = 2
+	values := list(answer.XXX_unrecognized, clearanceField, fixed+MaxSearched)
+	if len(values) < fixed {
+		return Clearance{}
+	}
+	return Clearance{Cleared: values[0], Searching: values[1], Unmatched: values[fixed:]}
+}
+
+// shortened copies the part of a key that is reported.
+func shortened(key []byte) []byte {
+	return append([]byte(nil), key[:min(len(key), maxLockKeyBytes)]...)
+}
+
+// list decodes up to limit of a field's uvarints.
+func list(unknown []byte, number protowire.Number, limit int) (values []uint64) {
+	body, _ := find(unknown, number)
+	for len(values) < limit {
+		value, size := binary.Uvarint(body)
+		if size <= 0 {
+			break
+		}
+		values = append(values, value)
+		body = body[size:]
+	}
+	return values
+}
