@@ -1,0 +1,24 @@
+# stock-start: a stock client never starts if it cannot reach a relay that it was never given
+
+**Status:** open.
+
+**How it showed.** A gateway reaches all three members, and only its link to the one relay is broken. PD's
+client never gets a timestamp, although P8 promises one to a gateway that reaches any member. No answer is
+wrong, and nothing is lost.
+
+**Cause.** A member sends a new stock client to a relay whenever one serves (`wouldKeep` and `assign` in
+`internal/api/pdapi/steer.go`). It judges the relay by its own link to it, and cannot see the gateway's. It
+avoids a frontend for a host only if the client comes back and asks again soon, on the same connection,
+but a client that is starting calls `GetClusterInfo` at the relay for 100 s, and then gives up.
+
+**What may fix it.** Let a new client start at the member that it dialled, and steer it to a relay only
+once it has a stream, since a running client that fails there does come back. Or remember by host, and not
+by connection, which frontend was named and never reached. Either changes how a crowd of starting clients
+is spread, which must then be measured.
+
+Until then, open the gateways' links to every relay, or stop the relay.
+
+**Cost.** None so far.
+
+**Tests.** `TestAStockClientStartsThoughItCannotReachARelay` in `internal/lab/checks/safety`, which is marked
+as expected to fail.
