@@ -392,3 +392,6 @@ are reverted.**
 | change | why it was made | what keeps it as strict |
 |---|---|---|
 | The registers' scans begin at a neighbouring register, and go in either direction ([reverse-scan](bugs/reverse-scan.md)). | They tested the epoch only because a reverse scan's bound was not checked. | A scan that begins inside a range, and ends at a key that a split has taken away, is still refused by the epoch alone. |
+| `TestAnUnknownOutcomeIsNeverARegionError` makes its old checks with a rollback, where it used a raw put ([raw-swap](bugs/raw-swap.md)). | It required a raw put's call to fail, which made the stock client repeat the put. | It also requires a raw put's reply to have an error, and no region error. |
+| The raw writes of the registers, of the tests in `internal/store`, and of four other tests look at the reply's `Error`. | That field now reports an unknown outcome, and they took it for an acknowledgement. | They treat it as they treated the failed call. |
+| The registers have two more clients, which use `rawkv`. | Avoiding that client had hidden raw-swap. | The eight direct clients remain, with their seeds. |

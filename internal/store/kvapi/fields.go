@@ -27,14 +27,14 @@ var treatments = fields.NewTable(
 	message{
 		Of: (*kvrpcpb.Context)(nil),
 		Honoured: "region_id region_epoch peer cluster_id api_version isolation_level " +
-			"resolved_locks committed_locks",
+			"resolved_locks committed_locks is_retry_request",
 		Refused: reasons{"term": "requests that are tied to a Raft term"},
 		Hints: reasons{
 			"priority not_fill_cache task_id busy_threshold_ms resource_control_context " +
 				"max_execution_duration_ms disk_full_opt": "They tune scheduling and load " +
 				"shedding, which may change when a request is served but not its result.",
 			"record_time_stat record_scan_stat trace_context resource_group_tag request_source " +
-				"request_origin source_stmt is_retry_request txn_source": "They label a request " +
+				"request_origin source_stmt txn_source": "They label a request " +
 				"for statistics, tracing and change feeds, none of which this node has.",
 			"replica_read stale_read applied_index": "They allow a weaker read. Only the leader " +
 				"serves, with all acknowledged writes, and other replicas answer NotLeader.",

@@ -255,7 +255,13 @@ func TestAnUnknownOutcomeIsNeverARegionError(t *testing.T) {
 	node := tikvpb.NewTikvClient(conn)
 	route, _ := cluster.Leading(nil)
 	put := &kvrpcpb.RawPutRequest{Context: route, Key: []byte("a")}
-	if reply, err := node.RawPut(t.Context(), put); status.Code(err) != codes.Unavailable {
+	if reply := must(node.RawPut(t.Context(), put)); reply.RegionError != nil ||
+		!strings.Contains(reply.Error, "unknown") {
+		t.Errorf("a raw write got %v", reply)
+	}
+	undo := &kvrpcpb.BatchRollbackRequest{Context: route, StartVersion: 1, Keys: numbered(1)}
+	reply, err := node.KvBatchRollback(t.Context(), undo)
+	if status.Code(err) != codes.Unavailable {
 		t.Errorf("a call got %v, %v", reply, err)
 	}
 
@@ -263,7 +269,7 @@ func TestAnUnknownOutcomeIsNeverARegionError(t *testing.T) {
 	batch := &tikvpb.BatchCommandsRequest{
 		RequestIds: []uint64{7},
 		Requests: []*tikvpb.BatchCommandsRequest_Request{
-			{Cmd: &tikvpb.BatchCommandsRequest_Request_RawPut{RawPut: put}},
+			{Cmd: &tikvpb.BatchCommandsRequest_Request_BatchRollback{BatchRollback: undo}},
 		},
 	}
 	ok(stream.Send(batch))

@@ -130,8 +130,8 @@ func rawPut(ctx context.Context, route *client.Route, key []byte) error {
 			Peer: &metapb.Peer{Id: leader.ID, StoreId: leader.Node},
 		},
 	})
-	if err != nil || answer.RegionError != nil {
-		return fmt.Errorf("%w: %v %v", client.ErrStaleRoute, err, answer.GetRegionError())
+	if err != nil || answer.RegionError != nil || answer.Error != "" {
+		return fmt.Errorf("%w: %v %v", client.ErrStaleRoute, err, answer)
 	}
 	return nil
 }

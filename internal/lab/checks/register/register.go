@@ -1,9 +1,9 @@
 // Package register reads, writes and compare-and-swaps a few raw keys, and uses Porcupine to check
 // that the history of each key is linearizable.
 //
-// It calls the storage nodes directly, and does not use client-go's rawkv client, for two reasons.
-// That client sends a write again when the answer is lost, so the write may take effect twice. It
-// also leaves a deposed range leader so promptly that it would hide a stale read.
+// Some of its clients use client-go's rawkv, which sends a write again when the answer is lost, so
+// that a write which takes effect twice is found. The others call the storage nodes directly,
+// because rawkv leaves a deposed range leader so promptly that it would hide a stale read.
 package register
 
 import (
@@ -23,7 +23,9 @@ import (
 )
 
 const (
-	clients = 8
+	directClients = 8
+	stockClients  = 2
+	clients       = directClients + stockClients
 	// The registers lie in several places of the key space. Each place has several neighbours, so
 	// that a split can come between them.
 	places    = 4
@@ -73,6 +75,11 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer routes.Close()
+	raw, err := stock.Raw(ctx, config.Addrs, config.Certs)
+	if err != nil {
+		return Report{}, err
+	}
+	defer raw.Close()
 	nodes := &nodes{routes: routes, dialer: dialer, conns: map[string]*grpc.ClientConn{}}
 	defer nodes.close()
 	if config.Duration > 0 {
@@ -90,8 +97,12 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	for number := range clients {
 		running.Go(func() {
 			c := newClient(number, nodes, keys, rand.New(rand.NewPCG(config.Seed, uint64(number))))
+			operate := c.operate
+			if number >= directClients {
+				operate = stockClient{c, raw}.operate
+			}
 			for ; ctx.Err() == nil; time.Sleep(pause) {
-				register, op, happened := c.operate(ctx, began)
+				register, op, happened := operate(ctx, began)
 				if !happened {
 					continue
 				}

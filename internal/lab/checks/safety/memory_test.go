@@ -147,8 +147,11 @@ func TestUnreadAnswersDoNotFillAStorageNode(t *testing.T) {
 			node, route := honest.leaderOf("x")
 			key := []byte("x")
 			put := &kvrpcpb.RawPutRequest{Context: route, Key: key, Value: make([]byte, valueBytes)}
-			_, err := node.RawPut(labtest.Context(t), put)
+			written, err := node.RawPut(labtest.Context(t), put)
 			labtest.Must(t, err)
+			if written.Error != "" {
+				t.Fatal(written.Error)
+			}
 			get := &kvrpcpb.RawGetRequest{Context: route, Key: key}
 			request, err := get.Marshal()
 			labtest.Must(t, err)

@@ -75,7 +75,7 @@ func (r *requester) leaderOf(key string) (node tikvpb.TikvClient, route *kvrpcpb
 			RegionId: found.Region.Id, RegionEpoch: found.Region.RegionEpoch, Peer: found.Leader,
 		}
 		put, err := node.RawPut(ctx, &kvrpcpb.RawPutRequest{Context: route, Key: []byte(key)})
-		if err != nil || put.RegionError != nil {
+		if err != nil || put.RegionError != nil || put.Error != "" {
 			return fmt.Errorf("%v %v", put, err)
 		}
 		return nil

@@ -129,6 +129,9 @@ func (r *round) loseAWrite() {
 			erase := func(ctx context.Context, to replica) (*errorpb.Error, error) {
 				request := &kvrpcpb.RawDeleteRequest{Context: to.route, Key: acknowledged[0]}
 				answer, err := to.RawDelete(ctx, request)
+				if answer.GetError() != "" {
+					err = fmt.Errorf("the deletion failed: %s", answer.Error)
+				}
 				return answer.GetRegionError(), err
 			}
 			_, err := l.tryReplicas(ctx, route.Region, nodes, erase)

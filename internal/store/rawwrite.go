@@ -1,0 +1,65 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/resend"
+)
+
+// A raw write must not be carried out twice, although clients send it again. Package resend has the
+// rules, and this file connects them to the log.
+
+// errNewLeader says that a leader cannot judge a raw write yet, since an earlier copy of it may be
+// among the entries that it has not applied.
+var errNewLeader = errors.New("the leader has yet to apply its predecessors' writes")
+
+// uptime is the node's count of ticks as a duration. It stands still while the process is paused.
+func (n *node) uptime() time.Duration { return time.Duration(n.now) * tickInterval }
+
+// proposeOnce is like propose, but refuses a raw write that may be a copy of an earlier one.
+func (n *node) proposeOnce(r *replica, p proposal, raw resend.Write, finish func(outcome)) {
+	if !raw.IsRaw() {
+		n.propose(r, p, finish)
+		return
+	}
+	if !r.serves() {
+		finish(outcome{err: errNewLeader})
+		return
+	}
+	if err := n.rawWrites.Begin(raw, r.Region.StartKey, r.Region.EndKey, n.uptime()); err != nil {
+		finish(outcome{err: err})
+		return
+	}
+	n.propose(r, p, func(result outcome) {
+		_, refused := errors.AsType[*kvapi.Refusal](result.err)
+		n.rawWrites.End(raw, refused || result.written.Outside != nil, n.uptime())
+		finish(result)
+	})
+}
+
+// awaitServing returns once the range's leader has applied all that its predecessors committed, as
+// it must for any read.
+func (n *node) awaitServing(ctx context.Context, route kvapi.Route) error {
+	v := n.readSnapshot(ctx, route)
+	if v.err != nil {
+		return v.err
+	}
+	return v.snapshot.Close()
+}
+
+// noteBrokenCall is for a raw write whose client has gone, and will send it again.
+func (n *node) noteBrokenCall(raw resend.Write) {
+	// This fails only if the node is stopping, and its memory is then lost in any case.
+	_ = n.call(context.Background(), func() { n.rawWrites.Unanswered(raw, n.uptime()) })
+}
+
+// noteForeignWrite is for a write that this node has applied, but does not answer.
+func (n *node) noteForeignWrite(written mvcc.Result) {
+	if written.Outside == nil {
+		n.rawWrites.Unanswered(resend.Describe(written.Request), n.uptime())
+	}
+}

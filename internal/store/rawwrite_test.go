@@ -1,0 +1,150 @@
+package store
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+)
+
+type rawReply interface {
+	GetRegionError() *errorpb.Error
+	GetError() string
+}
+
+// rawWrite changes a key that holds "old".
+type rawWrite func(context.Context, tikvpb.TikvClient, *kvrpcpb.Context, []byte) (rawReply, error)
+
+var rawWrites = map[string]rawWrite{
+	"put": func(
+		ctx context.Context, kv tikvpb.TikvClient, via *kvrpcpb.Context, key []byte,
+	) (rawReply, error) {
+		return kv.RawPut(ctx, &kvrpcpb.RawPutRequest{Context: via, Key: key, Value: []byte("new")})
+	},
+	"delete": func(
+		ctx context.Context, kv tikvpb.TikvClient, via *kvrpcpb.Context, key []byte,
+	) (rawReply, error) {
+		return kv.RawDelete(ctx, &kvrpcpb.RawDeleteRequest{Context: via, Key: key})
+	},
+	"swap": func(
+		ctx context.Context, kv tikvpb.TikvClient, via *kvrpcpb.Context, key []byte,
+	) (rawReply, error) {
+		return kv.RawCompareAndSwap(ctx, &kvrpcpb.RawCASRequest{
+			Context: via, Key: key, PreviousValue: []byte("old"), Value: []byte("new"),
+		})
+	},
+	"batch put": func(
+		ctx context.Context, kv tikvpb.TikvClient, via *kvrpcpb.Context, key []byte,
+	) (rawReply, error) {
+		pairs := []*kvrpcpb.KvPair{{Key: key, Value: []byte("new")}}
+		return kv.RawBatchPut(ctx, &kvrpcpb.RawBatchPutRequest{Context: via, Pairs: pairs})
+	},
+	"batch delete": func(
+		ctx context.Context, kv tikvpb.TikvClient, via *kvrpcpb.Context, key []byte,
+	) (rawReply, error) {
+		keys := [][]byte{key}
+		return kv.RawBatchDelete(ctx, &kvrpcpb.RawBatchDeleteRequest{Context: via, Keys: keys})
+	},
+	"batch delete of a span": func(
+		ctx context.Context, kv tikvpb.TikvClient, via *kvrpcpb.Context, key []byte,
+	) (rawReply, error) {
+		return kv.RawDeleteRange(ctx, &kvrpcpb.RawDeleteRangeRequest{
+			Context: via, StartKey: key, EndKey: []byte(string(key) + "\x00"),
+		})
+	},
+}
+
+// sendRaw follows region errors, and returns the final reply's error.
+func (c *cluster) sendRaw(write rawWrite, key []byte, marked bool) (failure string) {
+	c.t.Helper()
+	c.await("a raw write is answered", func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+		defer cancel()
+		r := c.routeTo(key)
+		via := r.via(r.leader)
+		via.IsRetryRequest = marked
+		reply, err := write(ctx, c.hostOf(r.leader).kv, via, key)
+		failure = reply.GetError()
+		return err == nil && reply.GetRegionError() == nil
+	})
+	return failure
+}
+
+// resendAfter applies a write, has another client undo it, strikes the leader, and sends the write
+// again. It returns what the key then holds.
+func resendAfter(t *testing.T, kind string, marked bool, strike func(*cluster, *host)) string {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.write(key, "", "old")
+	if failure := c.sendRaw(rawWrites[kind], key, false); failure != "" {
+		t.Fatal(failure)
+	}
+	if strings.Contains(kind, "delete") {
+		c.write(key, "", "old")
+	} else {
+		c.write(key, "new", "old")
+	}
+	strike(c, c.hostOf(c.routeTo(key).leader))
+	t.Log("the copy's error:", c.sendRaw(rawWrites[kind], key, marked))
+	var value string
+	c.await("the key is read", func() bool {
+		r := c.routeTo(key)
+		var err error
+		value, err = c.readAt(r, r.leader, key)
+		return err == nil
+	})
+	return value
+}
+
+func killLeader(_ *cluster, leader *host) { leader.cutPower() }
+
+func restartAll(c *cluster, _ *host) {
+	for _, h := range c.hosts {
+		h.cutPower()
+		h.start()
+	}
+}
+
+func TestAResentRawWriteUndoesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	for kind := range rawWrites {
+		scene := func(name string, marked bool, strike func(*cluster, *host)) {
+			t.Run(kind+", "+name, func(t *testing.T) {
+				if value := resendAfter(t, kind, marked, strike); value != "old" {
+					t.Errorf("the write was applied twice, and left %q", value)
+				}
+			})
+		}
+		scene("to the same leader", true, func(*cluster, *host) {})
+		scene("after a restart", true, restartAll)
+		// client-go builds a batch anew, without the mark, when it has looked up the next leader.
+		scene("to the next leader", !strings.HasPrefix(kind, "batch"), killLeader)
+	}
+}
+
+func TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart(t *testing.T) {
+	knownbug.Expect(t, "raw-swap", "the batch was applied twice")
+	if value := resendAfter(t, "batch put", false, restartAll); value != "old" {
+		t.Errorf("the batch was applied twice, and left %q", value)
+	}
+}
+
+// The client marks a write that it sends on after NotLeader, although nothing was written.
+func TestAMarkedRawWriteThatIsNoCopyIsServed(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.write(key, "", "old")
+	c.lead(key, c.routeTo(key).leader%3+1)
+	for range 2 { // The second is a copy, but finds the key as it would leave it.
+		if failure := c.sendRaw(rawWrites["put"], key, true); failure != "" {
+			t.Fatal(failure)
+		}
+	}
+	c.expect(key, "new")
+}

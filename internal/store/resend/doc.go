@@ -1,0 +1,21 @@
+// Package resend keeps a storage node from carrying out a raw write twice.
+//
+// client-go's rawkv sends a write again whenever a call fails, for example because the range's
+// leader was killed after the write was committed. The second copy of a swap would meet its own
+// value, and be answered "not swapped". The second copy of a put or a deletion would undo whatever
+// was written in between.
+//
+// The protocol gives a request no ID. It has only the mark is_retry_request, and the client sets
+// that after a harmless NotLeader too. To refuse every marked write would thus fail writes at each
+// change of leader. Instead every replica remembers, for a few minutes, a fingerprint of each raw
+// write that it applies. A leader refuses a marked write if it has seen the like, or cannot tell,
+// and the client's caller learns that the outcome is unknown.
+//
+// In two cases a copy has no mark. The client builds a batch or a DeleteRange anew whenever it
+// looks up a route. And a first copy may be overtaken by the second. So if a batch's answer may
+// have been lost, or a marked write was carried out, the next write of the same content is taken
+// for a copy. That is a guess, and is made once, so that the caller's own next try succeeds.
+//
+// Only the leader judges, before the log. Nothing here is stored, and nothing changes what an entry
+// does. See journal/bugs/raw-swap.md, also for the cases that remain.
+package resend

@@ -1,0 +1,151 @@
+package resend
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+const (
+	// window is how long a write is remembered at least. client-go waits 30 s for an answer, and
+	// backs off for 20 s in all, so this outlasts three unanswered calls.
+	window = 2 * time.Minute
+	// maxFingerprints bounds each of the two generations, to about 36 MB.
+	maxFingerprints = 1 << 20
+)
+
+// These are the reasons to refuse a write.
+var (
+	// ErrSeen says that a write of the same content has been applied, and that none is under way.
+	ErrSeen = errors.New("the client may have sent this write twice: read the key to find out")
+	// ErrCannotTell says that one is under way, or that the node may have missed it.
+	ErrCannotTell = errors.New("the client has sent this write again, and this node cannot tell " +
+		"what became of the first try: read the key to find out")
+)
+
+// Memory is one node's record of recent raw writes, of all its replicas. Its zero value is that of
+// a node which has missed none. Times are those of a steady clock.
+type Memory struct {
+	mu                sync.Mutex
+	current, previous generation
+	// underWay counts this node's proposals that have not ended, by fingerprint.
+	underWay map[uint64]int
+	gaps     []gap
+}
+
+// generation is a set of fingerprints that are forgotten together.
+type generation struct {
+	// expectsCopy has every fingerprint. It is true if a copy may come without the mark.
+	expectsCopy map[uint64]bool
+	first, last time.Duration
+}
+
+// gap is a span of keys of which the node may have missed recent writes.
+type gap struct {
+	start, end []byte
+	until      time.Duration
+}
+
+// Miss notes that the node has not seen the writes so far to a span of keys, because it has just
+// started or received a copy of them. An empty end is no bound.
+func (m *Memory) Miss(start, end []byte, now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.addGap(gap{start, end, now + window}, now)
+}
+
+func (m *Memory) addGap(g gap, now time.Duration) {
+	m.gaps = slices.DeleteFunc(append(m.gaps, g), func(g gap) bool { return g.until <= now })
+}
+
+// Begin judges a write to the range from start to end, whose leader must have applied all that its
+// predecessors committed. If it returns nil, the write may be proposed, and End must follow.
+func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var seen, expected, underWay bool
+	for _, f := range w.fingerprints {
+		underWay = underWay || m.underWay[f] > 0
+		for _, g := range []*generation{&m.current, &m.previous} {
+			expectsCopy, found := g.expectsCopy[f]
+			if !found || now >= g.last+window {
+				continue
+			}
+			seen = true
+			expected = expected || expectsCopy
+			// A marked copy of a single write does not mean that the first, unmarked one has come.
+			if w.rebuilt || !w.marked {
+				g.expectsCopy[f] = false
+			}
+		}
+	}
+	isCopy := expected || (w.marked && seen)
+	switch {
+	case underWay && (w.marked || isCopy):
+		return ErrCannotTell
+	case isCopy:
+		return ErrSeen
+	case w.marked && m.hasGap(start, end, now):
+		return ErrCannotTell
+	}
+	if m.underWay == nil {
+		m.underWay = map[uint64]int{}
+	}
+	for _, f := range w.fingerprints {
+		m.underWay[f]++
+	}
+	return nil
+}
+
+func (m *Memory) hasGap(start, end []byte, now time.Duration) bool {
+	return slices.ContainsFunc(m.gaps, func(g gap) bool {
+		overlaps := rangemap.BeforeEnd(start, g.end) &&
+			(len(end) == 0 || bytes.Compare(g.start, end) < 0)
+		return overlaps && now < g.until
+	})
+}
+
+// End notes that this node's proposal has ended. Unless refused, it was or may yet be applied.
+func (m *Memory) End(w Write, refused bool, now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, f := range w.fingerprints {
+		m.underWay[f]--
+		if m.underWay[f] == 0 {
+			delete(m.underWay, f)
+		}
+	}
+	if !refused {
+		m.remember(w, w.marked, now)
+	}
+}
+
+// Unanswered notes a write whose answer may not reach its client, because another node proposed it,
+// or because the call has broken.
+func (m *Memory) Unanswered(w Write, now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.remember(w, w.marked || w.rebuilt, now)
+}
+
+func (m *Memory) remember(w Write, expectsCopy bool, now time.Duration) {
+	if !w.IsRaw() {
+		return
+	}
+	size := len(m.current.expectsCopy)
+	if size == 0 || size >= maxFingerprints || now >= m.current.first+window {
+		if len(m.previous.expectsCopy) > 0 {
+			m.addGap(gap{until: m.previous.last + window}, now)
+		}
+		m.previous = m.current
+		m.current = generation{expectsCopy: map[uint64]bool{}, first: now}
+	}
+	m.current.last = max(m.current.last, now)
+	for _, f := range w.fingerprints {
+		m.current.expectsCopy[f] = m.current.expectsCopy[f] || expectsCopy
+	}
+}

@@ -1,0 +1,98 @@
+package resend
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+func put(value string, marked bool) Write {
+	return Describe(&kvrpcpb.RawPutRequest{
+		Context: &kvrpcpb.Context{IsRetryRequest: marked}, Key: []byte("k"), Value: []byte(value),
+	})
+}
+
+func deletion(keys ...string) Write {
+	request := new(kvrpcpb.RawBatchDeleteRequest)
+	for _, key := range keys {
+		request.Keys = append(request.Keys, []byte(key))
+	}
+	return Describe(request)
+}
+
+// leader proposes to the range from "c" to "m".
+type leader struct {
+	*testing.T
+	Memory
+	now time.Duration
+}
+
+func (l *leader) begin(w Write, want error) {
+	l.Helper()
+	if err := l.Begin(w, []byte("c"), []byte("m"), l.now); !errors.Is(err, want) {
+		l.Fatalf("got %v, not %v", err, want)
+	}
+}
+
+func (l *leader) write(w Write) {
+	l.Helper()
+	l.begin(w, nil)
+	l.End(w, false, l.now)
+}
+
+func TestWhichWritesAreTakenForCopies(t *testing.T) {
+	for name, scene := range map[string]func(*leader){
+		"a caller may repeat itself": func(l *leader) {
+			for range 2 {
+				l.write(put("1", false))
+				l.begin(deletion("k"), nil)
+			}
+		},
+		"a copy of an applied write": func(l *leader) {
+			l.Unanswered(put("1", false), 0)
+			l.now = window - 1
+			l.write(put("2", true))
+			l.begin(put("1", true), ErrSeen)
+			l.begin(put("1", true), ErrSeen)
+			l.write(put("1", false))
+		},
+		"a copy of a write that is under way, and then refused": func(l *leader) {
+			l.begin(put("1", false), nil)
+			l.begin(put("1", true), ErrCannotTell)
+			l.End(put("1", false), true, 0)
+			l.write(put("1", true))
+		},
+		"a first copy that was overtaken": func(l *leader) {
+			l.write(put("1", true))
+			l.begin(put("1", true), ErrSeen)
+			l.begin(put("1", false), ErrSeen)
+			l.write(put("1", false))
+		},
+		"a batch that was divided anew": func(l *leader) {
+			l.Unanswered(deletion("d", "e"), 0)
+			l.begin(deletion("d"), ErrSeen)
+			l.begin(deletion("e"), ErrSeen)
+			l.write(deletion("d", "e"))
+		},
+		"writes that were missed": func(l *leader) {
+			l.Miss(nil, []byte("c"), 0)
+			l.Miss([]byte("m"), nil, 0)
+			l.write(put("1", true))
+			l.Miss([]byte("d"), []byte("e"), 0)
+			l.begin(put("2", true), ErrCannotTell)
+			l.write(put("3", false))
+			l.now = window
+			l.write(put("2", true))
+		},
+		"writes that were forgotten early": func(l *leader) {
+			for f := range uint64(2*maxFingerprints + 1) {
+				l.Unanswered(Write{fingerprints: []uint64{f}}, 0)
+			}
+			l.begin(put("1", true), ErrCannotTell)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { scene(&leader{T: t}) })
+	}
+}

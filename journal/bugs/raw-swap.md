@@ -1,0 +1,38 @@
+# raw-swap: a raw write that was sent again took effect twice
+
+**Status:** fixed in part. Some copies without the client's mark are still applied: see **What is open.**
+
+**How it showed.** A swap that had taken effect was answered "not swapped", so a payment was made twice:
+11 of 95,698 swaps under faults. A repeated put or deletion could likewise undo a later write.
+
+**Cause.** `rawkv` sends a write again after any failed call, and our nodes failed the call to say that an
+outcome was unknown. The lab avoided that client, which hid this.
+
+**Fix.** A node that can answer puts "the outcome is unknown" in the reply of all six raw writes, which is
+final. So does a `DeleteRange` that is refused after its first step. For a node that cannot answer, every
+replica remembers fingerprints of the raw writes that it applies, for two minutes or more
+(`internal/store/resend`). A leader gives the same error to a write with `is_retry_request` if it has seen
+the like, or may have missed it. A put or deletion that was seen, and would change nothing, succeeds.
+
+The client loses that mark when it builds a batch or a `DeleteRange` anew after a region error, and an
+overtaken first copy never had it. Where such a copy may come, the next write of that content is refused.
+Two of the registers' clients now use `rawkv`, and the lab's direct clients look at a reply's `Error`.
+
+**What failed.** Two simpler rules were dropped on reading the client. To refuse only a marked swap that
+does not match lets it apply twice if the value has come back. To refuse every marked write fails writes at
+each change of leader, since the client marks a write after a harmless `NotLeader` too.
+
+**What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
+always tell. One is still applied if its leader has started or received the range since the first copy;
+if that leader sent an answer which was lost; or if an equal write has used up the one refusal. A copy that
+comes over two minutes late is applied even with the mark. A full fix needs request IDs in the client.
+
+**Cost.** Raw writes get more errors. A retried one is refused for two minutes after its leader has started
+or received the range, or while the node applies over about a million raw keys in two minutes. A repeat of
+recent content can be refused once after a change of leader. A node keeps up to about 72 MB of fingerprints,
+and decodes each write once more. No format changed, but a leader of an older version does not judge.
+
+**Tests.** `TestAResentRawWriteUndoesNoLaterWrite` and `TestAMarkedRawWriteThatIsNoCopyIsServed` in
+`internal/store`, `TestWhichWritesAreTakenForCopies` in `internal/store/resend`, and the four tests in
+`internal/lab/checks/safety/raw_resend_test.go`. `TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart` shows
+the open part, and is marked as expected to fail.
