@@ -415,6 +415,9 @@ inline replace(leader) {
 	running = running | bit(NEWCOMER)
 }
 
+#if defined(SCENE_CRASH) || defined(SCENE_SPLIT) || defined(SCENE_MOVE)
+#include "storage-changes.pml"
+#else
 /* Each choice is made inside an atomic step, and is forgotten at its end. */
 active proctype world() {
 	byte p, q, quorum;
@@ -562,3 +565,4 @@ active proctype world() {
 	}
 	od
 }
+#endif

@@ -1,0 +1,195 @@
+/*
+ * Three scenes in which a range changes, while its disks stay intact. storage.pml includes this
+ * file, and runs one of them instead of its own world. storage.md maps them to the code.
+ */
+
+#define isMajorityOf(set, voters) (2 * count((set) & (voters)) > count(voters))
+
+#ifdef SCENE_CRASH
+/*
+ * Node 0 leads, and replaces node 2 by node 3 in two changes of membership: into the joint
+ * consensus, and out of it. A follower may commit its batch and crash after any entry.
+ */
+#define OLD_VOTERS 7
+#define NEW_VOTERS 11
+#define isQuorum(set, changes) (((changes) == 2 || isMajorityOf(set, OLD_VOTERS)) && \
+	((changes) == 0 || isMajorityOf(set, NEW_VOTERS)))
+#define logsWhere(comparison) ((storedOnDisk[0] comparison) | (storedOnDisk[1] comparison) << 1 | \
+	(storedOnDisk[2] comparison) << 2 | (storedOnDisk[3] comparison) << 3)
+
+/* These count changes. A turn is open from its first event until its messages are sent. */
+byte stored[4], applied[4], storedOnDisk[4], appliedOnDisk[4];
+bool inTurn[4];
+hidden byte oneLeader;
+
+inline commitBatch(p) {
+	storedOnDisk[p] = stored[p];
+	appliedOnDisk[p] = applied[p]
+}
+
+active proctype crashScene() {
+	byte p, set;
+	do
+	:: atomic {
+		select (p : 1 .. 3);
+		if
+		:: /* The leader proposes a change once it has applied the one before. */
+			stored[0] == applied[0] && stored[0] < 2 -> stored[0]++; commitBatch(0)
+		:: applied[0] < stored[0] && isQuorum(logsWhere(>= stored[0]), applied[0]) -> applied[0]++
+		:: /* A follower stores a change. */
+			stored[p] < stored[0] ->
+#ifndef STORE_BEFORE_APPLYING
+			applied[p] = stored[p];
+#endif
+			stored[p]++;
+			inTurn[p] = true
+		:: applied[p] < stored[p] && applied[p] < applied[0] -> applied[p]++; inTurn[p] = true
+		:: /* A turn ends. By then the earlier of two changes has always been applied. */
+			inTurn[p] ->
+			applied[p] = (applied[p] + 1 < stored[p] -> stored[p] - 1 : applied[p]);
+			commitBatch(p);
+			inTurn[p] = false
+		:: inTurn[p] -> printf("node %d commits its batch early\n", p); commitBatch(p)
+		:: inTurn[p] ->
+			stored[p] = storedOnDisk[p];
+			applied[p] = appliedOnDisk[p];
+			printf("node %d crashes, with %d stored and %d applied\n", p, stored[p], applied[p]);
+#ifndef NO_OVERDUE_CHANGE
+			applied[p] = (applied[p] + 1 < stored[p] -> stored[p] - 1 : applied[p]);
+#endif
+			inTurn[p] = false
+		:: /* A set of nodes elects p. The others must not be a quorum for node 0. */
+			!inTurn[p] ->
+			select (set : 0 .. 15);
+			oneLeader = !(has(set, p) && (set & ~logsWhere(<= stored[p])) == 0 &&
+				isQuorum(set, applied[p]) && !has(set, 0) && isQuorum(15 & ~set, applied[0]));
+			assert(oneLeader)
+		fi;
+		p = 0;
+		set = 0
+	}
+	od
+}
+#endif
+
+#ifdef SCENE_SPLIT
+/*
+ * Two leaders in turn propose a split, and at most one of those entries is committed. The left part
+ * may then replace or remove any replica that has not applied it. A node that stores a split has
+ * every earlier write, so it holds the right part's data until it deletes that.
+ */
+#define ALL (bit(N) - 1)
+byte entry[N];   /* The split in each log: 0 for none, or the term that proposed it. */
+byte piece[N];   /* The split that has made each node's replica of the right part. */
+byte committed;
+byte holders;    /* The nodes that have the right part's data. */
+byte gone;       /* The nodes whose replica from before the split has gone. */
+hidden byte pieceIsReal;
+
+#if defined(NO_SETTLING)
+#define appliesFirst(p) false
+#elif defined(APPLY_ANY_SPLIT)
+#define appliesFirst(p) (entry[p] != 0)
+#else
+#define appliesFirst(p) (entry[p] == committed)
+#endif
+
+active proctype splitScene() {
+	byte p, term;
+	do
+	:: atomic {
+		select (p : 0 .. N - 1);
+		select (term : 1 .. 2);
+		if
+		:: /* Once a split is committed, only that one is sent. */
+			!has(gone, p) && ((committed == 0 && entry[p] < term) || committed == term) ->
+			printf("node %d stores the split of term %d\n", p, term);
+			entry[p] = term;
+			holders = holders | bit(p)
+		:: committed == 0 ->
+			found = 0;
+			for (i : 0 .. N - 1) {
+				found = found + (entry[i] == term)
+			}
+			committed = (found >= MAJORITY -> term : 0)
+		:: committed != 0 && !has(gone, p) && entry[p] == committed ->
+			piece[p] = entry[p];
+			gone = gone | bit(p)
+		:: committed != 0 && !has(gone, p) ->
+			printf("node %d gets a copy of the left part, or is removed from it\n", p);
+			if
+			:: appliesFirst(p) -> piece[p] = entry[p]
+			:: else -> holders = holders & ~bit(p)
+			fi;
+			gone = gone | bit(p)
+		:: /* A copy of the right part needs those keys to be vacant. */
+			has(gone, p) && piece[p] == 0 ->
+			piece[p] = committed;
+			holders = holders | bit(p)
+		:: skip
+		fi;
+		writeSurvives = (committed == 0 || isMajorityOf(holders, ALL));
+		assert(writeSurvives);
+		pieceIsReal = (piece[p] == 0 || piece[p] == committed);
+		assert(pieceIsReal);
+		p = 0;
+		term = 0
+	}
+	od
+}
+#endif
+
+#ifdef SCENE_MOVE
+/*
+ * A range of N voters among six nodes, of which the first DAMAGED are dead. Any of the others may
+ * once have lost power, and not have been attested by the dead. The steps are any at all.
+ */
+#define DEAD (bit(DAMAGED) - 1)
+byte voters = bit(N) - 1;
+byte unattested;
+hidden byte majorityServes, repairWaited;
+
+/* takingPart is the live voters that need not abstain, by the rule of isOnlyOverlap. */
+#define takingPart(voters) ((voters) & ~DEAD & \
+	~(count(voters) % 2 == 1 && ((voters) & DEAD) != 0 -> unattested : 0))
+
+active proctype moveScene() {
+	byte added, removed, after;
+	atomic {
+		select (after : 0 .. 63);
+		unattested = after & ~voters;
+		after = 0
+	}
+	do
+	:: atomic {
+		/* Node 6 stands for none, so this is a promotion, a removal or a replacement. */
+		select (added : DAMAGED .. 6);
+		select (removed : 0 .. 6);
+		after = (voters | bit(added)) & ~bit(removed) & 63;
+#ifdef NO_OUTLOOK
+		/* A learner never waits for a voter. */
+		allowed = isMajorityOf(takingPart(voters) | (bit(added) & ~voters), after);
+#else
+		allowed = isMajorityOf((takingPart(voters) | (bit(added) & ~voters)) & takingPart(after),
+			after);
+#endif
+		if
+		:: allowed && count(after) >= N ->
+			printf("the voters go from set %d to set %d\n", voters, after);
+			voters = after
+		:: else
+		fi;
+		majorityServes = isMajorityOf(takingPart(voters), voters);
+		assert(majorityServes);
+#ifdef PROBE_REPAIR
+		/* This is meant to fail: the dead are replaced, though every spare node is unattested. */
+		repairWaited = !((voters & DEAD) == 0 && unattested == (63 & ~(bit(N) - 1)));
+		assert(repairWaited);
+#endif
+		added = 0;
+		removed = 0;
+		after = 0
+	}
+	od
+}
+#endif
