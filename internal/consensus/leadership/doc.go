@@ -81,10 +81,10 @@
 // # The rest of the package
 //
 // node.go has the Node and its events, raft.go drives etcd's Raft, log.go is what the disk holds,
-// and state.go is what the log adds up to. peer.go has the messages between members, and format.go
-// lets members of different releases work together. election.go, detector.go, watch.go and lag.go
-// decide when to hold an election and who stands first. They affect only how fast a failover is,
-// never whether an answer is right.
+// and state.go is what the log adds up to. peer.go has the messages between members, transfer.go
+// carries a large state in pieces, and format.go lets members of different releases work together.
+// election.go, detector.go, watch.go and lag.go decide when to hold an election and who stands
+// first. They affect only how fast a failover is, never whether an answer is right.
 //
 // The Spin models in spec/ check these rules, and journal/rejoining.md has the designs that failed.
 package leadership

@@ -80,6 +80,9 @@ func (m Message) checkFormat(maxLevel int) error {
 	if m.Admission != nil {
 		states = append(states, *m.Admission)
 	}
+	if m.Piece != nil && m.Piece.Head != nil {
+		states = append(states, *m.Piece.Head)
+	}
 	if m.Evidence != nil {
 		states = append(states, m.Evidence.Log.Last())
 	}

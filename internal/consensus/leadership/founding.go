@@ -96,7 +96,9 @@ func (n *Node) foundingIsStored(best *evidence, members Members) bool {
 		return l.Stale || compareFoundings(l.Base, best.Log.Base) != 0
 	}
 	if lacks(n.self) {
-		n.adopt(Founding(best.Log.Base))
+		if n.fillIn(best) {
+			n.adopt(Founding(best.Log.Base))
+		}
 		return false
 	}
 	return !slices.ContainsFunc(members, lacks)

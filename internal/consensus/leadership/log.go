@@ -2,8 +2,8 @@ package leadership
 
 import (
 	"cmp"
-
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -111,13 +111,26 @@ func (l Log) Last() State { return l.StateAt(l.lastIndex()) }
 // StateAt is the state after the entries up to and including index, committed or not.
 func (l Log) StateAt(index uint64) State {
 	state := l.Base
+	// The records are changed once at the end, because each change copies the table of all of them.
+	changed := map[string][]byte{}
 	for _, e := range l.Entries {
 		if e.GetIndex() <= index {
 			command, _ := decodeEntry(e)
+			maps.Copy(changed, command.Records)
+			command.Records = nil
 			state = state.after(e.GetIndex(), e.GetTerm(), command)
 		}
 	}
-	return state
+	return state.withRecords(changed)
+}
+
+// compacted is the same log with its committed entries added up in the base.
+func (l Log) compacted() Log {
+	l.Base = l.StateAt(l.Commit)
+	l.Entries = slices.DeleteFunc(slices.Clone(l.Entries), func(e *pb.Entry) bool {
+		return e.GetIndex() <= l.Base.Index
+	})
+	return l
 }
 
 // decodeEntry reads Raft's own empty entries as a command that does nothing.
@@ -157,9 +170,9 @@ func newMemoryLog(l Log, applied *State) memoryLog {
 	return m
 }
 
-// Snapshot is made on demand, since the state is small.
+// Snapshot has no data. That is added when it is sent, if the state is small (sendSnapshot).
 func (m memoryLog) Snapshot() (*pb.Snapshot, error) {
-	return &pb.Snapshot{Data: encode(m.applied), Metadata: m.applied.metadata()}, nil
+	return &pb.Snapshot{Metadata: m.applied.metadata()}, nil
 }
 
 func (m memoryLog) lastIndex() uint64 {

@@ -73,6 +73,12 @@ type Node struct {
 	hardState HardState
 	writes    writeQueue
 
+	// download is the large state that this process is fetching, and transfers counts those that it
+	// has begun to fetch. restoring is set only while Raft is given a snapshot that was fetched.
+	download  *download
+	transfers uint64
+	restoring *State
+
 	peers    []*peer
 	election election
 	detector detector
@@ -182,6 +188,7 @@ func (n *Node) Tick(t Time) {
 			n.leaderTick()
 		}
 		n.pingPeers()
+		n.tendTransfers()
 		n.checkPeersFlag()
 	}
 	n.react()

@@ -243,10 +243,15 @@ func (s State) after(index, term uint64, c Command) State {
 		s.Members = c.Members
 		s.Lists = withList(s.Lists, c.Members.String())
 	}
-	if len(c.Records) > 0 {
-		records := make(map[string][]byte, len(s.Records)+len(c.Records))
+	return s.withRecords(c.Records)
+}
+
+// withRecords returns the state with these records stored, or deleted where the value is nil.
+func (s State) withRecords(changed map[string][]byte) State {
+	if len(changed) > 0 {
+		records := make(map[string][]byte, len(s.Records)+len(changed))
 		maps.Copy(records, s.Records)
-		maps.Copy(records, c.Records)
+		maps.Copy(records, changed)
 		maps.DeleteFunc(records, func(_ string, value []byte) bool { return value == nil })
 		s.Records = records
 	}

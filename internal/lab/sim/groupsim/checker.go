@@ -2,6 +2,7 @@ package groupsim
 
 import (
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"time"
 
@@ -58,6 +59,21 @@ func (p position) before(q position) bool {
 type summary struct {
 	term, ids uint64
 	ceiling   timestamp.Timestamp
+	// records is a checksum of the state's records.
+	records uint32
+}
+
+// checksumOfRecords reads the records only if the member's state has changed since the last call.
+func (m *Member) checksumOfRecords(state leadership.State) uint32 {
+	at := [4]uint64{uint64(m.life), state.Generation, state.IndexTerm, state.Index}
+	if m.checksumAt != at {
+		m.checksumAt = at
+		m.checksum = 0
+		for key, value := range state.Records {
+			m.checksum += crc32.Update(crc32.ChecksumIEEE([]byte(key)), crc32.IEEETable, value)
+		}
+	}
+	return m.checksum
 }
 
 func newChecker() checker {
@@ -138,7 +154,7 @@ func (w *World) observe(m *Member, applied []uint64) {
 		return
 	}
 	at := position{state.Generation, state.Index}
-	now := summary{state.IndexTerm, state.IDs, state.Ceiling}
+	now := summary{state.IndexTerm, state.IDs, state.Ceiling, m.checksumOfRecords(state)}
 	if before, known := c.log[at]; known && before != now {
 		w.violatef("P7: %s has %+v at index %d, where another had %+v",
 			m.name, now, state.Index, before)

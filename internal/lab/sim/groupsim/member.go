@@ -28,6 +28,9 @@ type Member struct {
 	wakeAt  time.Duration
 	// lastHeader is what a peer knows the process by when its connection closes.
 	lastHeader leadership.Header
+	// checksum is that of the records in the state that checksumAt names.
+	checksum   uint32
+	checksumAt [4]uint64
 
 	// disk is what is durable, and writing is the write in flight. marker is the rollback marker.
 	disk      leadership.Log
@@ -127,7 +130,7 @@ func (m *Member) act() {
 	for _, message := range ready.Messages {
 		m.lastHeader = message.Header
 		to := w.Members[message.ToAddr[0]-'a']
-		w.send(&m.host, &to.host, func() {
+		w.carry(&m.host, &to.host, message, func(message leadership.Message) {
 			if w.loses != nil && w.loses(m, to, message) {
 				return
 			}

@@ -30,6 +30,10 @@ type World struct {
 	// the chance that a copy of it arrives up to 2 s late.
 	Latency time.Duration
 	Loss    float64
+	// BitsPerSecond, if set, gives the members' messages a cost by their size (wire.go).
+	BitsPerSecond float64
+	// BlocksUDP makes small messages wait behind large ones. It needs BitsPerSecond.
+	BlocksUDP bool
 	// HeartbeatsOnly keeps the frontends' unanswered polls from the failure detector.
 	HeartbeatsOnly bool
 	// RelayWaited, if set, is told how long each request at the relay has waited.
@@ -56,6 +60,7 @@ type World struct {
 	displaced []*Member
 	relay     *host
 	cuts      map[[2]*host]bool
+	wires     map[[2]*host]*wire
 	checker   checker
 	// watch, if set, sees everything that a process asks its shell to do.
 	watch func(*Member, leadership.Ready)
@@ -105,6 +110,7 @@ func New(seed uint64, size int) *World {
 		random:  rand.New(rand.NewPCG(seed, 0)),
 		Latency: 200 * time.Microsecond,
 		cuts:    map[[2]*host]bool{},
+		wires:   map[[2]*host]*wire{},
 		checker: newChecker(),
 	}
 	var peers leadership.Members
