@@ -17,13 +17,26 @@ const oracleInterval = 10 * time.Second
 // followOracle keeps a recent timestamp at hand, so that writes go on if the node is cut off.
 func (c *coordinator) followOracle(ctx context.Context) {
 	for {
-		pause := oracleInterval
-		if err := c.issued.Refresh(ctx); err != nil {
-			pause = maxRetryPause
-		}
-		if !machine.Sleep(ctx, pause) {
+		err := c.issued.Refresh(ctx)
+		if !machine.Sleep(ctx, maxRetryPause) {
 			return
 		}
+		if err != nil {
+			continue
+		}
+		select {
+		case <-time.After(oracleInterval - maxRetryPause):
+		case <-c.issued.Marked():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// markIfLeading notes that r has just taken over keys, which another node may have served so far.
+func (n *node) markIfLeading(r *replica) {
+	if r.leads() {
+		r.ledSince = n.coordinator.issued.Mark()
 	}
 }
 
@@ -43,5 +56,6 @@ func (c *coordinator) timestamp(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return uint64(timestamp.At(answer.Timestamp.GetPhysical())), nil
+	millis := timestamp.At(answer.Timestamp.GetPhysical())
+	return uint64(millis) + uint64(answer.Timestamp.GetLogical()), nil
 }

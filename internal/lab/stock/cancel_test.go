@@ -48,7 +48,18 @@ func TestACancelledCallDoesNotSpoilALaterOne(t *testing.T) {
 			physical, logical, err := pd.GetTS(ctx)
 			return oracle.ComposeTS(physical, logical), err
 		},
+		"PD's client, asynchronously": func(ctx context.Context) (uint64, error) {
+			physical, logical, err := pd.GetTSAsync(ctx).Wait()
+			return oracle.ComposeTS(physical, logical), err
+		},
+		"PD's client, for the lowest": func(ctx context.Context) (uint64, error) {
+			physical, logical, err := pd.GetMinTS(ctx)
+			return oracle.ComposeTS(physical, logical), err
+		},
 		"client-go": txns.GetTimestamp,
+		"client-go, asynchronously": func(ctx context.Context) (uint64, error) {
+			return txns.GetOracle().GetTimestampAsync(ctx, new(oracle.Option)).Wait()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var last uint64

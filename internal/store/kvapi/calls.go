@@ -51,7 +51,11 @@ func (s *server) KvScanLock(
 func (s *server) KvPrewrite(
 	ctx context.Context, req *kvrpcpb.PrewriteRequest,
 ) (*kvrpcpb.PrewriteResponse, error) {
-	reply, err := write[kvrpcpb.PrewriteResponse](ctx, s, req)
+	if reply, err := admit[kvrpcpb.PrewriteResponse](ctx, s, req); reply != nil || err != nil {
+		return reply, err
+	}
+	result, err := s.prewrite(ctx, req)
+	reply, err := answer[kvrpcpb.PrewriteResponse](req.Context, result, err)
 	if err == nil {
 		s.clearExpiredPrimary(ctx, req.Context, reply.Errors)
 	}

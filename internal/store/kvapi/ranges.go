@@ -29,6 +29,7 @@ type Ranges interface {
 	// Propose commits a command, has every replica check the epoch again and call mvcc.Apply, and
 	// returns this one's result. A *Refusal means that it never will be applied; after any other
 	// error it still may be. A raw write that may be a copy gets an error of package resend.
+	// The result's LedSince is filled in.
 	Propose(ctx context.Context, route Route, command []byte) (mvcc.Result, error)
 	// Split cuts the range at these ascending positions, and returns the pieces in order.
 	Split(ctx context.Context, route Route, bounds [][]byte) ([]*metapb.Region, error)

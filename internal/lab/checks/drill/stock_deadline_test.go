@@ -1,0 +1,102 @@
+package drill
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tikv/client-go/v2/oracle"
+	pd "github.com/tikv/pd/client"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/stockclient"
+)
+
+// expiresOnceQueued is a context whose deadline passes at the worst moment. PD's client consults a
+// call's context before it queues the request, and again after. This one has ended at that second
+// look only, so the client's wait then always takes the branch that recycles the request.
+type expiresOnceQueued struct {
+	context.Context
+	looks atomic.Int32
+}
+
+func (c *expiresOnceQueued) Done() <-chan struct{} {
+	if c.looks.Add(1) != 2 {
+		return nil
+	}
+	ended := make(chan struct{})
+	close(ended)
+	return ended
+}
+
+func (c *expiresOnceQueued) Err() error {
+	if c.looks.Load() < 2 {
+		return nil
+	}
+	return context.DeadlineExceeded
+}
+
+// PD's client without the wrapper, with a deadline on some calls. Timestamps must rise (P1).
+func TestStockTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
+	knownbug.Expect(t, "stock-old-timestamp", "with no error")
+	t.Parallel()
+	checkTimestampsAfterExpiredCalls(t, openPD(t))
+}
+
+func TestWrappedTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
+	t.Parallel()
+	client := stockclient.WrapPD(context.Background(), openPD(t))
+	checkTimestampsAfterExpiredCalls(t, client)
+	var callers sync.WaitGroup
+	end := time.Now().Add(15 * time.Second)
+	for range 16 {
+		callers.Go(func() {
+			var last uint64
+			for time.Now().Before(end) && !t.Failed() {
+				ctx, cancel := context.WithTimeout(t.Context(), rand.N(300*time.Microsecond))
+				physical, logical, err := client.GetTS(ctx)
+				cancel()
+				ts := oracle.ComposeTS(physical, logical)
+				if err == nil && ts <= last {
+					t.Errorf("timestamp %d follows %d, with no error", ts, last)
+				}
+				last = max(last, ts)
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func openPD(t *testing.T) pd.Client {
+	stock.Hush()
+	c := labtest.Start(t, cluster.Config{})
+	client, err := pd.NewClientWithContext(context.Background(), c.Addrs(), pd.SecurityOption{})
+	labtest.Must(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// The first expired call normally spoils the next. The scene is repeated only because a sync.Pool
+// may drop a request, or hand out another.
+func checkTimestampsAfterExpiredCalls(t *testing.T, client pd.Client) {
+	var last uint64
+	for range 200 {
+		_, _, _ = client.GetTS(&expiresOnceQueued{Context: context.Background()})
+		time.Sleep(20 * time.Millisecond) // The request that is left in the queue completes.
+		physical, logical, err := client.GetTS(t.Context())
+		ts := oracle.ComposeTS(physical, logical)
+		if err == nil && ts <= last {
+			t.Fatalf("timestamp %d follows %d, with no error", ts, last)
+		}
+		last = max(last, ts)
+	}
+	if last == 0 {
+		t.Fatal("no call has succeeded")
+	}
+}
