@@ -16,6 +16,7 @@
 //     step.go, to copy.go, install.go, merge.go and removal.go. pendingsplit.go says when a replica
 //     that is behind may be deleted.
 //   - join.go and incarnate.go start a node, and diskstate.go decides when it may vote.
+//   - disk.go is the database, and damage.go checks at each start that it has lost no writes.
 //   - survey.go and rebuild.go are the node's part in `meridian range recover`.
 //
 // The rest of this comment explains why an old disk cannot vote. The coordinator's members solve

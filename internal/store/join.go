@@ -147,7 +147,7 @@ func (s *server) initDisk(
 ) (identity, error) {
 	who := identity{Format: diskFormat, Cluster: c.cluster, Replaces: s.nodeAtAddr(nodes)}
 	who.Secret = newSecret()
-	d.fail(d.batch.DeleteRange([]byte{0}, []byte{0xff}, nil)) // A layout may have been cut short.
+	d.clear() // A layout may have been cut short.
 	l := s.Layout
 	if l != nil &&
 		!slices.ContainsFunc(nodes, func(node *metapb.Store) bool { return node.Id == l.Node() }) {

@@ -31,6 +31,13 @@ type firstLine struct {
 	Log    leadership.Log `json:"log"`
 }
 
+// laterLine is one write. Follows is the stamp of the line before, and exposes a line that is
+// missing. Version 0.1.0 neither writes nor reads it.
+type laterLine struct {
+	leadership.Write
+	Follows uint64 `json:"follows,omitempty"`
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // disk is a member's data directory and its rollback marker.
@@ -42,6 +49,8 @@ type disk struct {
 	log leadership.Log
 	// file is nil if the next write must start a new one: at first, and after any failure.
 	file vfs.File
+	// fileStamp is the stamp in the file's last line.
+	fileStamp uint64
 	// marker is named for markerCluster. The log's cluster can change while a group is forming.
 	marker        *machine.MemberMarker
 	markerCluster uint64
@@ -118,7 +127,7 @@ func parseLog(data []byte) (first firstLine, err error) {
 			"directories (see docs/upgrading.md)")
 	}
 	for i := 1; i < len(lines); i++ {
-		var w leadership.Write
+		var w laterLine
 		if !parseLine(lines[i], &w) {
 			// A crash can tear only the last write, and may leave zeros after it. If that write had
 			// been confirmed, the rollback marker no longer matches, and the member rejoins.
@@ -128,7 +137,11 @@ func parseLog(data []byte) (first firstLine, err error) {
 			}
 			return first, corrupt(i)
 		}
-		first.Log, err = first.Log.After(w)
+		// Every write has a stamp, so a line without one is not a write.
+		if w.Stamp == 0 || (w.Follows != 0 && w.Follows != first.Log.Stamp) {
+			return first, corrupt(i)
+		}
+		first.Log, err = first.Log.After(w.Write)
 		if err != nil {
 			return first, corrupt(i)
 		}
@@ -210,6 +223,7 @@ func (d *disk) sync(last *leadership.Write) (err error) {
 		d.closeFile()
 		return fmt.Errorf("cannot write to %s: %w", d.dir, err)
 	}
+	d.fileStamp = d.log.Stamp
 	// A stale log does not move the marker, so that the newest disk still matches if it is put
 	// back. A promise of a later generation does move it, because the disk from before that promise
 	// must not vote again.
@@ -223,7 +237,7 @@ func (d *disk) sync(last *leadership.Write) (err error) {
 }
 
 func (d *disk) append(w *leadership.Write) error {
-	if _, err := d.file.Write(formatLine(w)); err != nil {
+	if _, err := d.file.Write(formatLine(laterLine{*w, d.fileStamp})); err != nil {
 		return err
 	}
 	return d.file.SyncData()

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Stamps prove that a disk has its last write, and not that it has all the earlier ones. Pebble
+// does not prove that either. It takes a damaged record of its MANIFEST for the end of the file,
+// does not miss a write-ahead log that is gone, and replays the newest log on top of whatever is
+// left. It then deletes every table that it has not heard of. The result would pass for current,
+// and serve values that were overwritten long ago.
+//
+// So the batches form a chain. Each sets a key with its own number, its link, and deletes that of
+// the batch before. A whole history leaves one link. If batches are missing from the middle,
+// nothing has deleted the link before the hole, and there are two. The first batch also sets link
+// 0, the anchor, which stays, and is missed if the hole is at the start. A crash or a power cut
+// loses only the last batches, and so leaves a shorter chain that is whole. Whether those batches
+// mattered is for the stamps to say.
+//
+// The check opens the database read-only, so a damaged directory stays as it was found.
+
+// errDamaged is a kind of errOldDisk: the node has forgotten writes, and must join as a new one.
+var errDamaged = fmt.Errorf("%w: one of its files is damaged or missing", errOldDisk)
+
+// link adds the batch to the chain.
+func (d *disk) link() {
+	if d.lastLink == 0 {
+		d.set(key(keyLink, 0), nil)
+	} else {
+		d.delete(key(keyLink, d.lastLink))
+	}
+	d.lastLink++
+	d.set(key(keyLink, d.lastLink), nil)
+}
+
+// links returns the numbers of the stored links, in order. There are none on a new disk, or on one
+// that was written only by a version without the chain.
+func (d *disk) links() (links []uint64) {
+	d.each(keyLink, func(number uint64, _ []byte) error {
+		links = append(links, number)
+		return nil
+	})
+	return links
+}
+
+// checkDirectory fails with errDamaged if the database in dir lacks writes that no crash could have
+// lost, and with another error if it cannot be read. It changes no file.
+func checkDirectory(options *pebble.Options, dir string) error {
+	names, err := options.FS.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	holdsWrites := func(name string) bool {
+		return isTable(name) || strings.HasSuffix(name, ".log")
+	}
+	if !slices.ContainsFunc(names, holdsWrites) {
+		return nil
+	}
+	options = options.Clone()
+	options.ReadOnly = true
+	// The read that meets a bad block returns an error, so the process need not exit.
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(pebble.DataCorruptionInfo) {},
+	}
+	db, err := pebble.Open(dir, options)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) {
+		return errors.New("it has data, but its file marker.manifest.* is missing")
+	}
+	if err != nil {
+		return err
+	}
+	d := &disk{db: db, options: options, batch: db.NewIndexedBatch()}
+	d.checkChain(slices.ContainsFunc(names, isTable))
+	d.checkUnlistedTables(dir, names)
+	return errors.Join(d.err, d.close())
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+func (d *disk) checkChain(hasTables bool) {
+	switch links := d.links(); {
+	case len(links) == 2 && links[0] == 0:
+		// The chain is whole.
+	case len(links) > 0:
+		d.fail(fmt.Errorf("%w, so it has its later writes without some earlier ones", errDamaged))
+	case hasTables && !d.getNumbers(key(keyIdentity)):
+		// Otherwise the node would take the disk for an empty one, and clear it.
+		d.fail(fmt.Errorf("%w, so it has tables but no identity", errDamaged))
+	}
+}
+
+// checkUnlistedTables covers the case in which the MANIFEST has lost a table, and no log has a
+// later batch. The chain is then whole, and although the stamps would expose the disk, Pebble would
+// by then have deleted the table.
+//
+// A crash in a flush or a compaction also leaves a table that is not listed, but the database has
+// that table's writes in other files. It can lack only a synced batch whose sync was under way when
+// the process died, if a power cut has then interrupted the next start. That is one batch at most.
+func (d *disk) checkUnlistedTables(dir string, names []string) {
+	levels, err := d.db.SSTables()
+	d.fail(err)
+	listed := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		listed[table.BackingSSTNum.String()+".sst"] = true
+	}
+	d.getNumbers(key(keyWrites), &d.writes)
+	for _, name := range names {
+		if !isTable(name) || listed[name] {
+			continue
+		}
+		// A table that cannot be read was being written at a crash.
+		writes, err := d.writesInTable(d.options.FS.PathJoin(dir, name))
+		if err == nil && writes > d.writes+1 {
+			d.fail(fmt.Errorf("%w, so it has lost track of the writes in %s", errDamaged, name))
+		}
+	}
+}
+
+// writesInTable returns the count of synced batches that a table holds, or 0 if it holds none.
+func (d *disk) writesInTable(path string) (writes uint64, _ error) {
+	file, err := d.options.FS.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return 0, errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, d.options.MakeReaderOptions())
+	if err != nil {
+		return 0, errors.Join(err, readable.Close())
+	}
+	defer table.Close()
+	entries, err := table.NewIter(sstable.NoTransforms, nil, key(keyWrites+1),
+		sstable.AssertNoBlobHandles)
+	if err != nil {
+		return 0, err
+	}
+	defer entries.Close()
+	entry := entries.SeekGE(key(keyWrites), 0)
+	if entry == nil {
+		return 0, entries.Error()
+	}
+	value, _, err := entry.Value(nil)
+	if err == nil {
+		_, err = readNumbers(value, &writes)
+	}
+	return writes, err
+}

@@ -1,0 +1,34 @@
+# manifest-hole: one damaged file made a storage node serve old data as current
+
+**Status:** fixed.
+
+**How it showed.** After one bit of a node's MANIFEST was flipped, a balance read 200 although 300 had
+been acknowledged. So it did with a MANIFEST that was one byte short, or without an older write-ahead
+log. Without the empty file `marker.manifest.*`, the node deleted all its intact tables.
+
+**Cause.** Pebble takes a bad record for the end of the MANIFEST, misses no log, and replays the newest
+log on top of what is left. Stamps prove only the last write. Pebble then deletes each table that it
+does not know.
+
+**Fix.** Each batch sets a key with its own number and deletes its predecessor's, so a hole leaves two
+(`internal/store/damage.go`). A copy's table is ingested together with such a batch (see bulk-removal).
+A start first opens the directory read-only. It sets it aside if the chain is broken, or if a table that
+the MANIFEST lacks has later writes than the database. It refuses data that has no marker file.
+
+A member's log has a checksum on each line, and its file of routes is a cache. But a line that was
+removed, as an operator might after "corrupt at line 5", could leave an overwritten entry in a log that
+counted as verified. Each line now names the stamp of the line before.
+
+Two limits remain. A hole among batches that 0.1.0 wrote may go unnoticed. And a lost table that holds
+just one synced batch, with nothing written after it, looks like a crash: the stamps expose the disk,
+but that table has been deleted by then.
+
+**Cost.** Two small keys in each batch, and a start reads the logs twice. Version 0.1.0 ignores both the
+new keys and the new field of a member's line, so a rollback still works.
+
+**Tests.** `TestNoDamagedFileGivesOldDataOrDestroysATable` in `internal/store` deletes, cuts, flips,
+zeroes and puts back each file after each of 11 steps, about 2,200 cases.
+`TestNoPowerCutIsTakenForDamageOrLeavesHalfABatch` cuts the power throughout the same steps.
+`TestNoDamagedLogPassesForCurrent` is in `internal/consensus/member`. With real processes there are
+`TestAFlippedBitInTheManifestGivesNoOldValue` and the others in
+`internal/lab/checks/safety/damagedfiles_test.go`.
