@@ -159,7 +159,7 @@ func (n *node) carryOut(order pdext.Order) error {
 	}
 	for _, s := range descriptors {
 		if source == nil {
-			n.disk.deleteData(s) // A crash may have left a copy's table without its replica.
+			n.disk.deleteData(s) // There may be leftovers: see node.install.
 		} else {
 			s.Declared = source.Declared / uint64(len(descriptors))
 		}

@@ -34,7 +34,7 @@ func TestCopyKeepsTheVoteOfTheReplicaThatItReplaces(t *testing.T) {
 			RecipientID: old.self.Id,
 			sender:      1,
 		}
-		verdict := n.install(m, n.disk.stage(old.id(), false))
+		verdict := n.install(m, n.disk.stage(old.Descriptor, true))
 		r := n.replicaAt(nil)
 		if r.Applied != m.Index || r.Term != old.Term || r.Vote != old.Vote {
 			t.Errorf("the copy was %q, and left %+v of %+v", verdict, r.progress, old.progress)

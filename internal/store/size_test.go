@@ -65,9 +65,9 @@ func TestCopyPaysForItsFirstBytes(t *testing.T) {
 }
 
 func TestOnlyACopyInMemoryIsBoundByMemory(t *testing.T) {
-	staged := staging{batch: new(pebble.Batch), spilt: 2 * maxStagedBytes}
+	staged := staging{batch: new(pebble.Batch), spilt: 1 << 30}
 	if !staged.hasRoom() {
-		t.Error("a range of twice the bound on memory cannot be copied into a file")
+		t.Error("a range of 1 GiB cannot be copied into a file")
 	}
 	staged.spilt = maxTableBytes
 	if staged.hasRoom() {

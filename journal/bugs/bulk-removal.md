@@ -1,0 +1,31 @@
+# bulk-removal: removing a replica stopped its node, or crashed it
+
+**Status:** fixed.
+
+**How it showed.** Removing one replica of ten million rows stopped a node for over 5 s. A node that
+returned after its repair panicked with "batch too large", and again at each start.
+
+**Cause.** `deleteData` deleted key by key, in the loop, into the turn's one batch.
+
+**Fix.** A span with over 32 KiB of keys, or over 256 KiB of tables, is deleted by one range tombstone.
+That is part of the turn's batch, so it is atomic with the removal of the replica, and cannot touch what
+a later replica writes. There is no background work to resume after a crash. All callers share it:
+removal, a copy, a split whose piece was removed, and a rebuild. A long log is deleted in the same way.
+
+The reverse had the same cause (install-stall): a copy that replaced a replica waited in memory, and went
+into the batch key by key. Every copy of over 256 KiB is now a table, with a range tombstone for the old
+data. The batch that makes its replica is written as two more tables, and all three are ingested in one
+step. So a crash no longer leaves a table without its replica either.
+
+**What failed.** Pebble's excise would free the space at once, but it takes data from under open
+snapshots, which reads and outgoing copies use. Ingesting the table just after the batch, and redoing
+that after a crash, would leave a replica without data to a version that knows nothing of the redo.
+
+**Cost.** The space of a removed replica comes back after a flush, within about 10 s, and a compaction.
+Until then the node's used size includes it. Each large copy costs one more synced write and a flush of
+the memtable, and one that replaces a replica needs disk space instead of memory.
+
+**Tests.** In `internal/store`: `TestRemovalAddsLittleToTheBatchAndSparesLaterWrites`,
+`TestASnapshotOutlastsTheReplacementOfItsReplica` and `TestNoPowerCutIsTakenForDamageOrLeavesHalfABatch`.
+At full size: `TestRemovingAFullReplicaDoesNotStopItsNode` and
+`TestNodeThatReturnsAfterItsRepairDoesNotPanic`.
