@@ -2,9 +2,7 @@ package machine
 
 import (
 	"encoding/binary"
-
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,10 +17,10 @@ type MemberMarker struct{ file *os.File }
 // OpenMemberMarker opens the marker with this name. The name must identify the member and not its
 // directory, so that a copy of the directory under another path is compared with the same marker.
 func (m *Machine) OpenMemberMarker(name string) (*MemberMarker, error) {
-	err := os.MkdirAll(m.BootDir, 0o700)
+	path, err := m.markerPath(name)
 	var file *os.File
 	if err == nil {
-		file, err = os.OpenFile(filepath.Join(m.BootDir, name), os.O_RDWR|os.O_CREATE, 0o600)
+		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	if err != nil {
 		return nil, markerError(err)

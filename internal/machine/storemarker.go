@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,7 +19,11 @@ type StoreMarker struct{ file *os.File }
 // ReadStoreMarker returns the marker with this name, which is empty if none was written since the
 // machine booted. final says that the process which wrote it has closed it or died.
 func (m *Machine) ReadStoreMarker(name string) (data []byte, final bool, err error) {
-	file, err := os.Open(filepath.Join(m.BootDir, name))
+	path, err := m.markerPath(name)
+	if err != nil {
+		return nil, false, markerError(err)
+	}
+	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	}
@@ -36,7 +39,8 @@ func (m *Machine) ReadStoreMarker(name string) (data []byte, final bool, err err
 // CreateStoreMarker replaces the marker with this name. A process that still has the old one goes
 // on writing to a file that nobody can find.
 func (m *Machine) CreateStoreMarker(name string) (*StoreMarker, error) {
-	if err := os.MkdirAll(m.BootDir, 0o700); err != nil {
+	path, err := m.markerPath(name)
+	if err != nil {
 		return nil, markerError(err)
 	}
 	file, err := os.CreateTemp(m.BootDir, name+".new")
@@ -45,7 +49,7 @@ func (m *Machine) CreateStoreMarker(name string) (*StoreMarker, error) {
 	}
 	err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
 	if err == nil {
-		err = os.Rename(file.Name(), filepath.Join(m.BootDir, name))
+		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
 		return nil, markerError(errors.Join(err, file.Close(), os.Remove(file.Name())))

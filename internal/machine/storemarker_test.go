@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -26,5 +27,25 @@ func TestAStoreMarkerIsFinalOnceClosedThoughItsFileWasCopied(t *testing.T) {
 	}
 	if _, final, err := m.ReadStoreMarker("node"); err != nil || !final {
 		t.Errorf("a closed marker reads as final=%v, with the error %v", final, err)
+	}
+}
+
+func TestAStoreMarkerDoesNotOutlastItsBootEvenOnADisk(t *testing.T) {
+	m := &Machine{BootDir: t.TempDir(), BootID: "first"}
+	marker, err := m.CreateStoreMarker("node")
+	if err == nil {
+		err = errors.Join(marker.Write([]byte("stamp")), marker.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if data, _, err := m.ReadStoreMarker("node"); err != nil || string(data) != "stamp" {
+		t.Errorf("in the same boot the marker is %q, with the error %v", data, err)
+	}
+	m.BootID = "second"
+	for range 2 {
+		if data, _, err := m.ReadStoreMarker("node"); err != nil || len(data) > 0 {
+			t.Errorf("after a reboot the marker is %q, with the error %v", data, err)
+		}
 	}
 }

@@ -85,6 +85,7 @@ func (h *Host) Machine() *machine.Machine {
 		Dial:    h.dial,
 		Hears:   h.hears,
 		BootDir: h.real.BootDir,
+		BootID:  h.real.BootID,
 	}
 }
 
