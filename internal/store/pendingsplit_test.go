@@ -231,7 +231,7 @@ var laggardEnds = map[string]func(*laggard, *rangedesc.History){
 			RecipientID: l.r.self.Id, sender: 1,
 		}
 		m.Descriptor.History = history
-		l.n.install(m, l.n.disk.stage(l.r.id(), false))
+		l.n.install(m, l.n.disk.stage(l.r.Descriptor, false))
 	},
 	"a removal": func(l *laggard, history *rangedesc.History) {
 		m := message{Kind: kindRemoved, Range: l.r.id(), To: l.r.self.Id}
@@ -347,7 +347,7 @@ func TestFrozenSourceWithAPendingSplitIsNotAbsorbedByACopy(t *testing.T) {
 		l.n.install(manifest{
 			Descriptor: rangedesc.Descriptor{Region: &merged}, RecipientID: target.self.Id,
 			Index: 100, Term: 100, SenderTerm: 100, sender: 1,
-		}, l.n.disk.stage(target.id(), false))
+		}, l.n.disk.stage(target.Descriptor, false))
 		l.expect(t, laggardKept)
 	})
 }
