@@ -14,7 +14,8 @@ contain themselves. An empty element takes two bytes to send and up to 200 to ke
 request of over 256 bytes before it is decoded, and refuses one that has over 32 levels, or whose structs would
 take over 64 MiB. It also refuses what it cannot follow: groups, and field numbers of over 32 bits, which a
 generated decoder would cut short and then follow. What a decoded request takes beyond eight times its length
-is charged to its sender, also inside a storage node's `BatchCommands` stream.
+is charged to its sender, also inside a storage node's `BatchCommands` stream. The same walk guards the
+commands in a range's log and the locks in a copy, which a false leader could nest too.
 
 **What failed.** A bound on each message alone would leave 700 kB standing for 64 MiB, as often as an identity
 can send it. A bound on the ratio alone would refuse honest transactions whose keys have a few bytes.
@@ -24,4 +25,5 @@ timestamp is shorter, and is not. A message with over half a million elements is
 
 **Tests.** `TestADeeplyNestedRequestKillsNoProcess` and `TestDecodingARequestTakesOnlySeveralTimesItsSize` in
 `internal/lab/checks/safety`, which now also send as callers that have the right;
-`TestARequestIsChargedForWhatItGrowsTo` in `internal/port`; and the tests of `internal/protolimit`.
+`TestARequestIsChargedForWhatItGrowsTo` in `internal/port`; `TestADeeplyNestedCommandOrLockIsNotDecoded` in
+`internal/store/mvcc`; and the tests of `internal/protolimit`.

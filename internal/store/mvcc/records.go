@@ -30,7 +30,7 @@ func decodeLock(record []byte) (*lock, error) {
 		return nil, errors.New("it is cut short")
 	}
 	l := &lock{LockInfo: new(kvrpcpb.LockInfo), value: record[n+int(size):]}
-	return l, l.Unmarshal(record[n : n+int(size)])
+	return l, decodeSafely(record[n:n+int(size)], l.LockInfo)
 }
 
 // lockAt is nil for a key that is not locked.
