@@ -51,12 +51,6 @@ func (n *node) awaitServing(ctx context.Context, route kvapi.Route) error {
 	return v.snapshot.Close()
 }
 
-// noteBrokenCall is for a raw write whose client has gone, and will send it again.
-func (n *node) noteBrokenCall(raw resend.Write) {
-	// This fails only if the node is stopping, and its memory is then lost in any case.
-	_ = n.call(context.Background(), func() { n.rawWrites.Unanswered(raw, n.uptime()) })
-}
-
 // noteForeignWrite is for a write that this node has applied, but does not answer.
 func (n *node) noteForeignWrite(written mvcc.Result) {
 	if written.Outside == nil {

@@ -3,11 +3,17 @@ package safety
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tikv/client-go/v2/rawkv"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -143,58 +149,95 @@ func TestARawSwapIsNotAnsweredWronglyWhenItsLeaderIsKilled(t *testing.T) {
 	}
 }
 
-// Each key has a writer, which puts every number once, and a taker, which swaps the number away. No
-// number may be taken twice, although the writer's client sends its put again to the next leader.
-func TestARawPutIsNotAppliedTwiceWhenItsLeaderIsKilled(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
-	s.write("x", "", "0")
-	connect := func() *rawkv.Client {
-		raw, err := stock.Raw(t.Context(), s.Addrs(), "")
-		s.must(err)
-		t.Cleanup(func() { raw.Close() })
-		return raw
-	}
-	writer := connect()
-	ctx, stop := context.WithCancel(t.Context())
-	var all sync.WaitGroup
-	defer all.Wait()
-	defer stop()
-	for w := range 32 {
-		key := fmt.Sprint("slot", w)
-		all.Go(func() {
-			for n := 1; ctx.Err() == nil; n++ {
-				// After an error the number is not put again, so any outcome is allowed.
-				if number := fmt.Append(nil, n); w%2 == 0 {
-					_ = writer.Put(ctx, []byte(key), number)
-				} else {
-					_ = writer.BatchPut(ctx, [][]byte{[]byte(key)}, [][]byte{number})
-				}
-			}
-		})
-		all.Go(func() { takeNumbers(ctx, s, key) })
-	}
-	time.Sleep(2 * time.Second)
-	leader, _, _ := s.leaderOf("x")
-	leader.Kill()
-	s.write("x", "0", "1")
-	time.Sleep(4 * time.Second)
+// losingStream breaks once, in place of the first answer that arrives after lose has been set.
+type losingStream struct {
+	grpc.ClientStream
+	target string
+	lose   *atomic.Pointer[func(target string)]
 }
 
-// takeNumbers calls the nodes directly, and so reaches a new leader before the stock client, which
-// backs off.
-func takeNumbers(ctx context.Context, s *storage, key string) {
-	taken := map[string]bool{}
-	for last := ""; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-		found, err := s.swap(key, last, "taken")
-		if err != nil {
-			continue
-		}
-		if found == last && found != "" && found != "taken" {
-			if taken[found] {
-				s.t.Errorf("%s was put to %s once, and taken from it twice", found, key)
+func (s losingStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if err != nil {
+		return err
+	}
+	if meanwhile := s.lose.Swap(nil); meanwhile != nil {
+		(*meanwhile)(s.target)
+		return status.Error(codes.Unavailable, "the connection broke")
+	}
+	return nil
+}
+
+// A write is applied, but its leader is killed before the answer arrives. Another client writes the
+// key, and only then does the stock client find its connection broken, and send the write again.
+func TestARawPutIsNotAppliedTwiceWhenItsLeaderIsKilled(t *testing.T) {
+	t.Parallel()
+	key := []byte("x")
+	keys := [][]byte{key}
+	for name, write := range map[string]func(context.Context, *rawkv.Client) error{
+		"Put":    func(ctx context.Context, c *rawkv.Client) error { return c.Put(ctx, key, key) },
+		"Delete": func(ctx context.Context, c *rawkv.Client) error { return c.Delete(ctx, key) },
+		"BatchPut": func(ctx context.Context, c *rawkv.Client) error {
+			return c.BatchPut(ctx, keys, keys)
+		},
+		"BatchDelete": func(ctx context.Context, c *rawkv.Client) error {
+			return c.BatchDelete(ctx, keys)
+		},
+		"DeleteRange": func(ctx context.Context, c *rawkv.Client) error {
+			return c.DeleteRange(ctx, key, []byte("y"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+			s.write("x", "", "0")
+			var lose atomic.Pointer[func(string)]
+			stock.Hush()
+			client, err := rawkv.NewClientWithOpts(t.Context(), s.Addrs(),
+				rawkv.WithGRPCDialOptions(grpc.WithChainStreamInterceptor(func(
+					ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn,
+					method string, open grpc.Streamer, options ...grpc.CallOption,
+				) (grpc.ClientStream, error) {
+					stream, err := open(ctx, desc, conn, method, options...)
+					return losingStream{stream, conn.Target(), &lose}, err
+				})))
+			s.must(err)
+			defer client.Close()
+
+			answered := make(chan string, 1)
+			overwritten, resume := context.WithCancel(t.Context())
+			defer resume()
+			hold := func(target string) {
+				answered <- target
+				<-overwritten.Done()
 			}
-			taken[found] = true
-		}
-		last = found
+			lose.Store(&hold)
+			ended := make(chan error, 1)
+			go func() { ended <- write(t.Context(), client) }()
+			select {
+			case target := <-answered:
+				isTarget := func(n *cluster.Node) bool { return strings.HasSuffix(target, n.Addr) }
+				s.Stores[slices.IndexFunc(s.Stores, isTarget)].Kill()
+			case err := <-ended:
+				t.Fatalf("the write ended before any node answered: %v", err)
+			}
+			var first string
+			labtest.Await(t, func() (err error) {
+				first, err = s.read("x")
+				return err
+			})
+			s.write("x", first, "later")
+			resume()
+			t.Log("the write's error:", <-ended)
+
+			var last string
+			labtest.Await(t, func() (err error) {
+				last, err = s.read("x")
+				return err
+			})
+			// The lost answer may have been a refusal. Then the second copy is the first to apply.
+			if first != "0" && last != "later" {
+				t.Errorf("x held %q, was overwritten, and holds %q again", first, last)
+			}
+		})
 	}
 }
