@@ -90,6 +90,8 @@ type Node struct {
 	startedAt, nextTick time.Duration
 	// unsettledUntil is unsettledFor after the start, or after the last pause of this process.
 	unsettledUntil time.Duration
+	// proposeAt is the earliest time at which to propose a regrouping, after one that met a rival.
+	proposeAt time.Duration
 	// wokeAt is when the last long pause ended, or zero.
 	wokeAt time.Duration
 	// retiring says that the process is about to stop, and so will not stand for election.

@@ -231,3 +231,67 @@ func TestCrashesBeforeTheMarkerMovesLeaveADiskUnverified(t *testing.T) {
 		s.mustServe(time.Second)
 	})
 }
+
+// The best log is that of the learner d, and removes a. Only b has heard it, and so b proposes. By
+// the logs that a has heard, it is the turn of a. Each has then accepted its own proposal.
+func TestAGroupComesBackIfTwoMembersProposeToRegroup(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		s.handOver(b)
+		s.Run(100 * time.Millisecond)
+		d := s.AddMember(b)
+		s.loses = func(from, _ *Member, message leadership.Message) bool {
+			return from == d && message.Raft.GetType() == pb.MsgAppResp // So it stays a learner.
+		}
+		s.Run(time.Second)
+		s.remove(b, a)
+		best := b.node.RecoveryInfo(b.time()).Log
+		for _, m := range s.Members {
+			m.HangDisk(true)
+			m.Reboot()
+		}
+		best.Voter = 0
+		d.disk = best
+
+		// Both get the evidence that they need, and neither hears the other's proposal in time.
+		racing := true
+		s.loses = func(from, to *Member, message leadership.Message) bool {
+			hidden := from == d && to == a
+			return (hidden && message.Evidence != nil) || (racing && message.Proposal != nil)
+		}
+		s.powerCut(d, b)
+		s.Run(time.Second)
+		s.powerCut(a, c)
+		if !s.RunUntil(time.Second, func() bool {
+			return a.lastHeader.Accepted != 0 || b.lastHeader.Accepted != 0
+		}) {
+			t.Fatal("nobody has proposed")
+		}
+		s.Run(200 * time.Millisecond)
+		racing = false
+		s.mustServe(5 * time.Second)
+	})
+}
+
+// The logs of a and b are equal, but only that of b says that the demotion of c is committed.
+func TestAGroupComesBackIfOnlyTheSecondMemberKnowsOfACommit(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		c.Kill()
+		s.watch = func(m *Member, _ leadership.Ready) {
+			if m == a && countsBy(a, 2) {
+				a.HangDisk(true)
+			}
+		}
+		s.RunUntil(12*time.Second, func() bool {
+			return len(b.disk.StateAt(b.disk.Commit).Members.Voters()) == 2
+		})
+		s.watch = nil
+		b.HangDisk(true)
+		if leadership.CompareLogs(a.disk, b.disk) != 0 || a.disk.Commit >= b.disk.Commit {
+			t.Fatal("the logs differ in more than their commit indexes, or not at all")
+		}
+		s.powerCut(a, b)
+		s.mustServe(2 * time.Second)
+	})
+}
