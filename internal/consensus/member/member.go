@@ -72,9 +72,9 @@ type Member struct {
 	pendingCommands map[uint64]chan<- error
 	lastCommandID   uint64
 	writes          chan *leadership.Write
-	// seen has the serial numbers of recent messages, by the sender's incarnation, so that the
-	// second copy of a message can be dropped.
-	seen map[uint64]*fastlane.ReplayWindow
+	// seen has the serial numbers of recent messages, so that the second copy of a message can be
+	// dropped.
+	seen map[series]*fastlane.ReplayWindow
 	// overdue wakes the loop when the frontend's polls are unanswered.
 	overdue chan struct{}
 
@@ -108,7 +108,7 @@ func Start(config Config) (_ *Member, err error) {
 		pendingCommands: map[uint64]chan<- error{},
 		stopped:         make(chan struct{}),
 	}
-	m.seen = map[uint64]*fastlane.ReplayWindow{}
+	m.seen = map[series]*fastlane.ReplayWindow{}
 	m.overdue = make(chan struct{}, 1)
 	m.disk, err = openDisk(config.Machine, config.Dir, config.Name)
 	if err != nil {
