@@ -2,6 +2,8 @@ package placement_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -220,4 +222,27 @@ func TestScatterAndSplitRegionsSendCommands(t *testing.T) {
 	want(t, "operator", string(operator.Desc), "scatter-region")
 	for a.next(stream).ChangePeer == nil {
 	}
+}
+
+func TestASplitAtALongKeyIsRefused(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	long := []byte(strings.Repeat("k", rangemap.MaxKeyBytes+1))
+	request := &pdpb.SplitRegionsRequest{Header: header(), SplitKeys: [][]byte{long}}
+	want(t, "PD's call", g.refusal(a.pd.SplitRegions(g.ctx, request)).GetType(),
+		pdpb.ErrorType_INVALID_VALUE)
+
+	split := func(_ *rangemap.Map, p *planner.Planner, _ time.Duration) error {
+		return p.Request(planner.Move{Range: 200, Kind: planner.Split, Key: long})
+	}
+	labtest.Await(t, func() error {
+		for node := range uint64(6) {
+			a.beat(header(), node+1, 1e12)
+		}
+		if err := a.leader().Inspect(g.ctx, split); !errors.Is(err, planner.ErrInvalid) {
+			return fmt.Errorf("an operator's request ends with %v", err)
+		}
+		return nil
+	})
 }

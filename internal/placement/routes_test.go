@@ -598,3 +598,18 @@ func TestUncheckedReportDoesNotCountWhereRoutesWereLost(t *testing.T) {
 	labtest.Must(t, err)
 	want(t, "a demand for quorum checks", pdext.DemandsChecks(message), true)
 }
+
+// Earlier versions split ranges at keys of any length. Those ranges need routes to be repaired.
+func TestRangesWithLongBoundsKeepTheirRoutesThroughAFailover(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	b := g.members[1]
+	low := strings.Repeat("g", rangemap.MaxBoundBytes)
+	high := strings.Repeat("p", rangemap.MaxBoundBytes)
+	a.tell(report(100, "", low, 3, 1), report(200, low, high, 3, 1), report(300, high, "", 3, 1))
+	b.lead()
+	want(t, "ranges", idsOf(b.everything()), []uint64{100, 200, 300})
+	if r := b.route("k"); string(r.StartKey) != low || string(r.EndKey) != high {
+		t.Errorf("the bounds have %d and %d bytes", len(r.StartKey), len(r.EndKey))
+	}
+}

@@ -104,6 +104,11 @@ func (p *Placement) SplitRegions(
 				fmt.Errorf("%w: split at %d keys or fewer at a time",
 					placement.ErrInvalid, maxSplitKeys))
 		}
+		isTooLong := func(key []byte) bool { return len(key) > rangemap.MaxKeyBytes }
+		if slices.ContainsFunc(r.SplitKeys, isTooLong) {
+			return l.Confirmed(ctx, fmt.Errorf("%w: split at keys of %d bytes or fewer",
+				placement.ErrInvalid, rangemap.MaxKeyBytes))
+		}
 		keys := slices.Clone(r.SplitKeys)
 		lastSplit := time.Now()
 		for ; len(keys) > 0 && time.Since(lastSplit) < splitTimeout; time.Sleep(splitPoll) {

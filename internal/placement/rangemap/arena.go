@@ -1,11 +1,13 @@
 package rangemap
 
+import "slices"
+
 const (
 	chunkBits = 16
 	chunkLen  = 1 << chunkBits
 	// Offsets are 32 bits. maxChunks stays a little below that, to leave room for the report that
 	// crosses the limit.
-	maxChunks = 1<<(32-chunkBits) - 8
+	maxChunks = 1<<(32-chunkBits) - 8*(1+MaxBoundBytes/chunkLen)
 )
 
 // span locates a slice in an arena. Unlike a slice it has no pointer, so the garbage collector does
@@ -28,6 +30,14 @@ func (a *arena[T]) put(items []T) span {
 		s.at = free[len(free)-1]
 		a.free[s.len] = free[:len(free)-1]
 		copy(a.get(s), items)
+		return s
+	}
+	if len(items) > chunkLen {
+		// It gets a larger chunk of its own. Empty ones follow, so that full counts all of it.
+		s.at = uint32(len(a.chunks) << chunkBits)
+		a.chunks = append(a.chunks, slices.Clone(items))
+		a.chunks = append(a.chunks, make([][]T, len(items)/chunkLen)...)
+		a.chunks[len(a.chunks)-1] = make([]T, 0, chunkLen)
 		return s
 	}
 	last := len(a.chunks) - 1

@@ -7,9 +7,15 @@ import (
 	"slices"
 )
 
+// MaxKeyBytes is the longest key at which a range may be split.
+const MaxKeyBytes = 16 << 10
+
 // A report beyond one of these bounds is rejected as absurd.
 const (
-	MaxKeyBytes   = 16 << 10
+	// MaxBoundBytes is above MaxKeyBytes, because earlier versions split ranges at longer keys, and
+	// a range whose reports are rejected can never be repaired. The manifest of a copy has room for
+	// two such bounds.
+	MaxBoundBytes = 256 << 10
 	MaxReplicas   = 16
 	MaxRangeBytes = 16 << 40
 	maxLoad       = 1 << 40
@@ -142,8 +148,8 @@ func (r *Range) flaw() string {
 	switch {
 	case r.ID == 0:
 		return "has no ID"
-	case len(r.Start) > MaxKeyBytes || len(r.End) > MaxKeyBytes:
-		return fmt.Sprintf("has a bound longer than %d bytes", MaxKeyBytes)
+	case len(r.Start) > MaxBoundBytes || len(r.End) > MaxBoundBytes:
+		return fmt.Sprintf("has a bound longer than %d bytes", MaxBoundBytes)
 	case !BeforeEnd(r.Start, r.End):
 		return fmt.Sprintf("has inverted bounds: %.40q is not before %.40q", r.Start, r.End)
 	case r.Bytes < 0 || r.Bytes > MaxRangeBytes:
