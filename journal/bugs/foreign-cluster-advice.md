@@ -1,0 +1,21 @@
+# foreign-cluster-advice: after a mistaken `init`, every node advised discarding its data
+
+**Status:** fixed.
+
+**How it showed.** The members' disks were lost, and `meridian init` was run where `restore` was needed.
+Each storage node that was then restarted exited with "check --addr, or start with an empty directory".
+The address was right, so an operator who followed that on every node discarded all the data.
+
+**Cause.** The message assumed that the directory was the odd one out. A mismatch of cluster IDs does not
+show which side is wrong.
+
+**Fix.** The node now says to keep the directory, names the mistaken `init` as a likely cause, and gives
+the way back. A member whose old disk turns up gave the same advice, although it may have the only log
+from which the cluster can be recovered. It now names `meridian recover`.
+
+The other messages that mention an empty directory were read too. Each is about one node that was removed
+or whose disk is damaged.
+
+**Cost.** None.
+
+**Tests.** `TestAfterAMistakenInitNobodyAdvisesDiscardingTheData` in `internal/lab/checks/drill`.
