@@ -395,3 +395,9 @@ are reverted.**
 | `TestAnUnknownOutcomeIsNeverARegionError` makes its old checks with a rollback, where it used a raw put ([raw-swap](bugs/raw-swap.md)). | It required a raw put's call to fail, which made the stock client repeat the put. | It also requires a raw put's reply to have an error, and no region error. |
 | The raw writes of the registers, of the tests in `internal/store`, and of four other tests look at the reply's `Error`. | That field now reports an unknown outcome, and they took it for an acknowledgement. | They treat it as they treated the failed call. |
 | The registers have two more clients, which use `rawkv`. | Avoiding that client had hidden raw-swap. | The eight direct clients remain, with their seeds. |
+## The storage simulator's strained runs
+
+| change | why it was made | verdict |
+|---|---|---|
+| The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | Awaits a second reader. |
+| `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Awaits a second reader. |
