@@ -22,8 +22,8 @@ sent. No further breach was found.
 **What failed.** Storing a shorter `Last` at the early commit was rejected. It leaves entries beyond the
 log's end, needs a second sync, and does nothing for a halted replica or an existing disk.
 
-**Cost.** A follower sends one or two more acknowledgements for each change of membership. No format or
-protocol changes.
+**Cost.** A follower sends one or two more acknowledgements for each change of membership, and takes at
+most 8 such changes from one message. No format or protocol changes.
 
 **Tests.** `TestCrashInALargeTurnDoesNotLeaveAReplicaTwoChangesBehind`,
 `TestEveryCommitIsAtMostOneChangeOfMembersBehind` and `TestReplicaThatStartsTwoChangesBehindAppliesTheFirst`
