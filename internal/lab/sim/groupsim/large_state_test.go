@@ -125,6 +125,29 @@ func TestALargeStateTravelsOverAVerySlowLink(t *testing.T) {
 	})
 }
 
+// Without c there is no majority then, so the group waits until c has begun again.
+func TestAnAdmissionIsFetchedFromAnotherMemberIfItsSenderDies(t *testing.T) {
+	play(t, 3, func(s scene) {
+		_, _, c := s.three()
+		s.storeLargeState()
+		s.BitsPerSecond = 50e6
+		var sender *Member
+		s.loses = func(from, _ *Member, message leadership.Message) bool {
+			if sender == nil && message.Piece != nil && message.Piece.At.Record > 50 {
+				sender = from
+			}
+			return false
+		}
+		s.powerCut(c)
+		if !s.RunUntil(time.Second, func() bool { return sender != nil }) {
+			t.Fatal("c fetches nothing")
+		}
+		sender.Kill()
+		s.Run(100 * time.Millisecond)
+		s.mustServe(1500 * time.Millisecond)
+	})
+}
+
 func TestAFollowerCatchesUpThoughTheLogIsCompactedDuringEachTransfer(t *testing.T) {
 	s := scene{New(0, 3), t}
 	s.mustServe(time.Second)
