@@ -66,12 +66,13 @@ func queueMove(
 					m.Range, keytext.Span(before.Start, before.End), m.Key)
 			}
 			return p.Request(planner.Move{
-				Range: m.Range,
-				Kind:  m.Kind,
-				From:  m.From,
-				To:    m.To,
-				Key:   m.Key,
-				Into:  m.Into,
+				Range:   m.Range,
+				Kind:    m.Kind,
+				From:    m.From,
+				To:      m.To,
+				Key:     m.Key,
+				Into:    m.Into,
+				Guarded: true,
 			})
 		})
 	return before, err

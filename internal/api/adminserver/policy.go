@@ -63,7 +63,16 @@ func putRule(p *planner.Policy, r admin.Rule) error {
 		return httpjson.Errorf(http.StatusBadRequest,
 			"%s holds no keys: the start must be before the end", keytext.Span(r.Start, r.End))
 	}
-	p.Rules = p.Rules.With(r.Planned())
+	planned := r.Planned()
+	for _, bound := range []keytext.Key{planned.Start, planned.End} {
+		if keytext.IsRawBound(bound) {
+			return httpjson.Errorf(http.StatusBadRequest, "a rule cannot begin or end at %.80s, "+
+				"because transactional clients fail on such a bound: give raw keys of up to %d "+
+				"bytes, not all zeros, as in --start raw:accounts --end raw:accountt",
+				bound, planner.RawPrefixBytes)
+		}
+	}
+	p.Rules = p.Rules.With(planned)
 	return nil
 }
 

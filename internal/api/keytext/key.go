@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
 // Syntax tells people how to write a Key.
@@ -98,11 +99,24 @@ func Span(start, end Key) string {
 	return fmt.Sprintf("[%s, %s)", cmp.Or(start.String(), "-inf"), cmp.Or(end.String(), "+inf"))
 }
 
-// BoundAt moves a key to a nearby position at which a range may be split. A transactional client
-// fails on a range whose bounds it cannot decode, so not every position will do.
+// BoundAt returns the bound with which a range must begin if key is to be its first. A
+// transactional client fails on a range whose bounds it cannot decode, so the bound of a short raw
+// key is a decodable one just below it. A longer raw key has none, and is its own bound.
 func BoundAt(key Key) Key {
 	if len(key) == 0 {
 		return nil
 	}
-	return keycodec.Bound(key)
+	if _, rest, ok := keycodec.Decode(key); ok {
+		return key[:len(key)-len(rest)] // The rest is a version, as PD's tools print it.
+	}
+	if below := planner.BoundBelow(key); below != nil && len(key) <= planner.RawPrefixBytes {
+		return below
+	}
+	return key
+}
+
+// IsRawBound says whether a transactional client would fail on a range with this bound.
+func IsRawBound(bound Key) bool {
+	_, _, ok := keycodec.Decode(bound)
+	return len(bound) > 0 && !ok
 }

@@ -45,3 +45,25 @@ func FuzzKeysSurviveBeingPrinted(f *testing.F) {
 		}
 	})
 }
+
+func TestABoundPartsTheRawKeysAtItsKey(t *testing.T) {
+	for key, before := range map[string]string{
+		"m":                                "l\xff\xff\xff\xff\xff\xff\xff\xffz",
+		"ledger/":                          "ledger.zzzzzzzzzzzz",
+		"accounts":                         "accountr/9",
+		"accounts/5000":                    "accounts/4999",
+		"\x00\x00\x00\x00\x00\x00\x01\x00": "\x00\x00\x00\x00\x00\x00\x00\xff",
+		"\x00":                             "",
+	} {
+		bound := BoundAt(Key(key))
+		if string(bound) <= before || string(bound) > key {
+			t.Errorf("the bound at %q is %q, which does not part it from %q", key, bound, before)
+		}
+		if isShort := len(key) <= 8 && key != "\x00"; IsRawBound(bound) == isShort {
+			t.Errorf("the bound at %q is %q, and IsRawBound says %t", key, bound, isShort)
+		}
+		if again := BoundAt(bound); !bytes.Equal(again, bound) {
+			t.Errorf("the bound %q is moved on to %q", bound, again)
+		}
+	}
+}

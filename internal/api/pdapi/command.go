@@ -1,6 +1,9 @@
 package pdapi
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/pingcap/kvproto/pkg/eraftpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -49,10 +52,9 @@ func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
 	case planner.Split:
 		switch {
 		case len(c.Key) > 0:
-			out.SplitRegion = &pdpb.SplitRegion{
-				Policy: pdpb.CheckPolicy_USEKEY,
-				Keys:   [][]byte{c.Key},
-			}
+			keys := append([][]byte{c.Key}, c.Guards...)
+			slices.SortFunc(keys, bytes.Compare)
+			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_USEKEY, Keys: keys}
 		case c.Reason.Cause == planner.Hot:
 			// PD's protocol cannot ask for a split by load. The reference storage node takes SCAN
 			// to mean that. TiKV takes it to mean a more exact split by bytes, which does no harm.

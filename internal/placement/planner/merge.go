@@ -73,7 +73,7 @@ func (p *Planner) mergeNeed(r *rangemap.Range) (wait need) {
 		return need{}
 	}
 	for _, other := range p.neighbours(r) {
-		if !p.small.isMergeCandidate(&other, p.now) ||
+		if !p.small.isMergeCandidate(&other, p.now) || meetAtGuard(r, &other) ||
 			p.rules.at(other.Start) != p.rules.at(r.Start) {
 			continue
 		}

@@ -1,0 +1,39 @@
+package planner
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+func TestGuardsEncloseARawBoundAndGoOnlyAfterIt(t *testing.T) {
+	for _, text := range []string{"accounts/5000", "accounts\xff5000"} {
+		raw := []byte(text)
+		guards := guardsWithin(&rangemap.Range{}, raw)
+		if len(guards) != 2 {
+			t.Fatalf("%q has the guards %q", raw, guards)
+		}
+		bounds := [][]byte{nil, guards[0], raw, guards[1], nil}
+		ranges := make([]rangemap.Range, 4)
+		for i := range ranges {
+			ranges[i] = rangemap.Range{Start: bounds[i], End: bounds[i+1]}
+		}
+		if bytes.Compare(guards[0], raw) >= 0 || bytes.Compare(raw, guards[1]) >= 0 ||
+			!ranges[0].Contains(keycodec.Encode([]byte("accountr/z"))) ||
+			!ranges[3].Contains(keycodec.Encode([]byte("accountt"))) {
+			t.Errorf("%q has the guards %q", raw, guards)
+		}
+		if !meetAtGuard(&ranges[0], &ranges[1]) || !meetAtGuard(&ranges[3], &ranges[2]) {
+			t.Errorf("a guard of %q can be merged away", raw)
+		}
+		merged := rangemap.Range{Start: guards[0], End: guards[1]}
+		if meetAtGuard(&ranges[1], &ranges[2]) || meetAtGuard(&ranges[0], &merged) {
+			t.Errorf("the split at %q cannot be undone", raw)
+		}
+		if again := guardsWithin(&merged, raw); len(again) > 0 {
+			t.Errorf("a range between the guards would be split at %q", again)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# raw-bounds: rules and splits at raw keys were put elsewhere
+
+**Status:** fixed.
+
+**How it showed.** A rule for five replicas of `raw:accounts/` was listed as set, and those keys kept
+three. `range split --key raw:accounts/5000` succeeded, and parted nothing.
+
+**Cause.** Transactional clients fail on a bound that they cannot decode, so `keytext.BoundAt` replaced
+a raw key by its transactional encoding. That has 0xFF after the eighth byte, and so lies above every key
+with those 8 bytes that goes on in ASCII. A shorter key was itself left on the wrong side of its bound.
+
+**Fix.** A raw key of up to 8 bytes gets a decodable bound just below it. For a longer one there is none:
+
+- A rule is refused, with the remedy of an 8-byte prefix. Widening it unasked would put other keys under
+  it, perhaps with fewer replicas.
+- A split is made at the very key. Alone, that would cut stock transactional clients off from both
+  halves. So the same change also splits at two decodable guards around the raw keys with that prefix, and
+  no merge removes a guard while its raw bound remains (`planner/rawbound.go`).
+
+That covers `rule set`, `range split`, their admin calls and pd-ctl's `split-region`. PD's
+`SplitRegions`, TiKV's `SplitRegion`, `range purge` and all lookups already took keys as they were.
+
+**Cost.** A transactional scan across a long raw bound fails, as the documents already said. So does a
+transactional key between the guards, which takes a raw prefix that ends in zeros, a raw key whose ninth
+byte is 0xFF, or a key with a long run of 0xFF. The bound of a short raw key is listed in an odd form. A
+rule that an earlier version stored does not say which raw keys were meant, and must be set again.
+
+**Tests.** `TestARuleForALongRawPrefixCoversItsKeys`, `TestARuleForARawPrefixOfEightBytesCoversItsKeys`,
+`TestASplitAtARawKeyPartsTheKeysAroundIt` and `TestASplitAtARawKeyLeavesTransactionalKeysInReach` in
+`internal/lab/checks/safety`. `TestABoundPartsTheRawKeysAtItsKey` in `internal/api/keytext`, and
+`TestGuardsEncloseARawBoundAndGoOnlyAfterIt` in `internal/placement/planner`.
