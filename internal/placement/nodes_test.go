@@ -215,3 +215,17 @@ func TestEtcdKeysAreServedByEveryMember(t *testing.T) {
 		want(t, "keys under another name", got.Count, 0)
 	}
 }
+
+func TestANodeWhoseDescriptionIsNotUTF8IsRefused(t *testing.T) {
+	a := newGroup(t).members[0]
+	for _, node := range []*metapb.Store{
+		{Id: 9, Address: "node\xf1:1"},
+		{Id: 9, Address: "node9:1", Version: "\xf1"},
+		{Id: 9, Address: "node9:1", Labels: []*metapb.StoreLabel{{Key: "rack", Value: "\xf1"}}},
+		{Id: 9, Address: "node9:1", Labels: []*metapb.StoreLabel{{Key: "\xf1", Value: "r1"}}},
+	} {
+		if refusal := a.put(node); !strings.Contains(refusal.GetMessage(), "must be UTF-8") {
+			t.Errorf("%v got %v", node, refusal)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -60,6 +61,13 @@ func (p Program) Run(ctx context.Context, m *machine.Machine, args []string) err
 	if instead, moved := p.Moved[args[0]]; moved {
 		const message = "`%s %s` has moved to another program: run `%s`, with the same flags"
 		return cli.BadInput(fmt.Errorf(message, p.Name, args[0], instead))
+	}
+	for _, arg := range args {
+		if !utf8.ValidString(arg) {
+			// kong passes values through JSON, which would silently replace the offending bytes.
+			return cli.BadInput(
+				fmt.Errorf(`%q is not UTF-8: in a key, write other bytes as \xNN`, arg))
+		}
 	}
 	parser := p.parser(kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(m))
 	parsed, err := parser.Parse(args)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"time"
+	"unicode/utf8"
 
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 )
@@ -56,6 +57,11 @@ func readBody(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, httpjson.Errorf(http.StatusBadRequest,
 			"cannot read the request (%v): send at most %d bytes", err, maxRequestBytes)
+	}
+	if !utf8.Valid(body) {
+		// The JSON decoder would silently replace the offending bytes, in names and keys alike.
+		return nil, httpjson.Errorf(http.StatusBadRequest,
+			`the request is not UTF-8: in a key, write other bytes as \\xNN`)
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return body, nil
