@@ -33,8 +33,8 @@ type Ranges interface {
 	Propose(ctx context.Context, route Route, command []byte) (mvcc.Result, error)
 	// Split cuts the range at these ascending positions, and returns the pieces in order.
 	Split(ctx context.Context, route Route, bounds [][]byte) ([]*metapb.Region, error)
-	// Leading is the route to the range that holds position, if this node believes that it leads
-	// it.
+	// Leading is the route to this node's replica that holds position, or nil if there is none. It
+	// also says whether the node believes that it leads that range.
 	Leading(position []byte) (Route, bool)
 }
 
