@@ -116,6 +116,10 @@ func (l *diskLife) install(s rangedesc.Descriptor, old ...rangedesc.Descriptor) 
 	l.d.set(l.row("a", 1))
 	l.d.set(l.row("z", 1))
 	l.commit(false)
+	if left, err := l.fs.List(l.d.incoming); err != nil || len(left) > 0 {
+		l.t.Errorf("a copy has left the files %v (%v)", left, err)
+	}
+	l.write("y", 1, 1) // A replica that has been installed goes on to vote and acknowledge.
 }
 
 // live takes the steps of the life, and then closes the disk.
@@ -140,6 +144,7 @@ func (l *diskLife) live(afterStep func(name string)) {
 		}},
 	} {
 		step.take()
+		l.d.reclaimer.running.Wait()
 		afterStep(step.name)
 	}
 	l.close()

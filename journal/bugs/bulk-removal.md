@@ -9,8 +9,8 @@ returned after its repair panicked with "batch too large", and again at each sta
 
 **Fix.** A span with over 32 KiB of keys, or over 256 KiB of tables, is deleted by one range tombstone.
 That is part of the turn's batch, so it is atomic with the removal of the replica, and cannot touch what
-a later replica writes. There is no background work to resume after a crash. All callers share it:
-removal, a copy, a split whose piece was removed, and a rebuild. A long log is deleted in the same way.
+a later replica writes. All callers share it: removal, a copy, a split whose piece was removed, and a
+rebuild. A long log is deleted in the same way. A compaction in the background then frees the space.
 
 The reverse had the same cause (install-stall): a copy that replaced a replica waited in memory, and went
 into the batch key by key. Every copy of over 256 KiB is now a table, with a range tombstone for the old
@@ -20,12 +20,14 @@ step. So a crash no longer leaves a table without its replica either.
 **What failed.** Pebble's excise would free the space at once, but it takes data from under open
 snapshots, which reads and outgoing copies use. Ingesting the table just after the batch, and redoing
 that after a crash, would leave a replica without data to a version that knows nothing of the redo.
+Flushing the tombstone did not free the space on an idle node, which is why the compaction is asked for.
 
-**Cost.** The space of a removed replica comes back after a flush, within about 10 s, and a compaction.
-Until then the node's used size includes it. Each large copy costs one more synced write and a flush of
-the memtable, and one that replaces a replica needs disk space instead of memory.
+**Cost.** The space of a removed replica counts as used until its compaction has run. If the node stops
+before that, it counts until Pebble compacts those tables by itself. Each large copy costs one more synced
+write and a flush of the memtable, and one that replaces a replica needs disk instead of memory.
 
 **Tests.** In `internal/store`: `TestRemovalAddsLittleToTheBatchAndSparesLaterWrites`,
+`TestAnIdleDiskGivesBackTheSpaceOfARemovedReplica`,
 `TestASnapshotOutlastsTheReplacementOfItsReplica` and `TestNoPowerCutIsTakenForDamageOrLeavesHalfABatch`.
 At full size: `TestRemovingAFullReplicaDoesNotStopItsNode` and
 `TestNodeThatReturnsAfterItsRepairDoesNotPanic`.

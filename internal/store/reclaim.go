@@ -1,0 +1,42 @@
+package store
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// reclaimer gives back the space under range tombstones, by compacting their spans. Left to itself,
+// Pebble does that only once enough other writes have come, which on an idle node takes days. No
+// answer depends on it, so what a crash or a failure interrupts is left to Pebble.
+type reclaimer struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	// turn admits one compaction at a time. Pebble puts these before its own, and a queue of them
+	// would hold up those that keep writes from stalling.
+	turn chan struct{}
+}
+
+func newReclaimer() *reclaimer {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &reclaimer{ctx: ctx, cancel: cancel, turn: make(chan struct{}, 1)}
+}
+
+// add does not wait.
+func (r *reclaimer) add(db *pebble.DB, s span) {
+	r.running.Go(func() {
+		r.turn <- struct{}{}
+		defer func() { <-r.turn }()
+		if r.ctx.Err() == nil {
+			_ = db.Compact(r.ctx, s.lower, s.upper, false)
+		}
+	})
+}
+
+// stop must come before the database is closed.
+func (r *reclaimer) stop() {
+	r.cancel()
+	r.running.Wait()
+}
