@@ -1,0 +1,280 @@
+package safety
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+// Each of these tests steps outside one assumption that P4 makes about `meridian range recover`.
+
+// routesToEachReplica returns the routes that a gateway would have cached for a range.
+func (s *storage) routesToEachReplica(cached rawRoute) (routes []rawRoute) {
+	for _, p := range cached.region.Peers {
+		to := *cached.context
+		to.Peer = p
+		routes = append(routes, rawRoute{s.Stores[p.StoreId-1].Addr, cached.region, &to})
+	}
+	return routes
+}
+
+// acknowledgesOnOldRoutes offers a first write of key along old routes for a while, and says
+// whether one was acknowledged.
+func (s *storage) acknowledgesOnOldRoutes(
+	routes []rawRoute, key string, lasting time.Duration,
+) bool {
+	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		for _, r := range routes {
+			if _, err := s.swapAt(r, key, "", "acknowledged"); err == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mustLoseNoLateWrite fails if the old range acknowledges a write that the rebuilt one lacks.
+func (s *storage) mustLoseNoLateWrite(routes []rawRoute, lasting time.Duration) {
+	s.t.Helper()
+	if !s.acknowledgesOnOldRoutes(routes, "late", lasting) {
+		return
+	}
+	labtest.Await(s.t, func() error {
+		got, err := s.read("late")
+		if err == nil && got != "acknowledged" {
+			s.t.Errorf("lost write: after the rebuild had finished, the old range acknowledged "+
+				"late=%q, and the rebuilt range reads late=%q", "acknowledged", got)
+		}
+		return err
+	})
+}
+
+// The member's steady clock runs fast. The clocks of all four storage nodes, and every wall clock,
+// are right. The three lost nodes are alive, and cut off together. A gain of a third leaves them
+// only a few seconds of their lease, which a busy machine may miss. Twice the speed leaves more.
+// TestAWholeRangeThatIsCutOffStopsBeforeItIsRebuilt is the control.
+func TestOneFastClockDoesNotEndARebuildsWaitEarly(t *testing.T) {
+	knownbug.Expect(t, "fast-clock", "after the rebuild had finished, the old range")
+	t.Parallel()
+	for name, gain := range map[string]time.Duration{
+		"a third too fast": 10 * time.Millisecond, "twice as fast": 30 * time.Millisecond,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithASpare(t)
+			lost, cached := s.cutOffWhole()
+			ctx, stop := context.WithCancel(t.Context())
+			var leaping sync.WaitGroup
+			defer leaping.Wait()
+			defer stop()
+			leaping.Go(func() {
+				const period = 30 * time.Millisecond
+				began := time.Now()
+				for leaps := 0; ctx.Err() == nil; time.Sleep(period / 3) {
+					for ; leaps < int(time.Since(began)/period); leaps++ {
+						s.Members[0].Host.Leap(gain)
+					}
+				}
+			})
+			cutAt := time.Now()
+			s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
+			t.Logf("the rebuild was done %v after the cut", time.Since(cutAt).Round(time.Second))
+			s.mustLoseNoLateWrite(s.routesToEachReplica(cached), 10*time.Second)
+		})
+	}
+}
+
+// A hypervisor suspends all three of a range's machines with their clocks. They wake after the
+// rebuild, where they reach each other and the gateways. In the control their clocks run.
+func TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne(t *testing.T) {
+	knownbug.Expect(t, "suspended-range", "after the rebuild had finished, the old range")
+	t.Parallel()
+	for name, stopsClocks := range map[string]bool{"control": false, "clocks stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithASpare(t)
+			s.assumedTransact("balance", "100")
+			lost, cached := s.cutOffWhole()
+			for _, n := range lost {
+				n.Freeze()
+				if stopsClocks {
+					n.Host.StopClocks()
+				}
+			}
+			s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
+			committed := s.assumedTransact("balance", "0")
+			for _, n := range lost {
+				n.Host.StartClocks()
+				n.Thaw()
+			}
+			routes := s.routesToEachReplica(cached)
+			s.mustLoseNoLateWrite(routes, 10*time.Second)
+			at := s.assumedTimestamp()
+			for _, r := range routes {
+				if got, err := s.assumedGetAt(r, "balance", at); err == nil && got != "0" {
+					t.Errorf("wrong answer: balance=0 was committed at %d, and a snapshot at %d "+
+						"reads balance=%s from the old range", committed, at, got)
+				}
+			}
+		})
+	}
+}
+
+// P4: `range recover` "may lose writes to the keys that it lists, and to no others". A transaction
+// is acknowledged once its primary key is committed. Here that key's range is rebuilt without the
+// commit, while the lock on its other key, in a range that lost nothing, is still unresolved. That
+// write cannot be saved, so the command must name that key before it rebuilds anything.
+func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
+	knownbug.Expect(t, "rebuild-unlisted-key", "the command did not list that key")
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("a", "", "old")
+	s.mustRun("range", "split", "--key", "m")
+	s.moveToNewNodes("x", 1, 2)
+	lost := s.Stores[:2]
+	survivor := s.Stores[2]
+	start := s.assumedTimestamp()
+	s.assumedPrewrite("a", "debited", "a", start)
+	s.assumedPrewrite("x", "credited", "a", start)
+	s.awaitQuiescence()
+	survivor.Kill()
+	s.assumedCommit("a", start, s.assumedTimestamp())
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.must(survivor.Start())
+	var listed string
+	labtest.Await(t, func() (err error) {
+		listed, err = s.run(s.recoverArgs(lost, "--dry-run")...)
+		return err
+	})
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+
+	// This is what any reader of "x" does when it meets the lock.
+	var status *kvrpcpb.CheckTxnStatusResponse
+	now := s.assumedTimestamp()
+	s.assumedCall("a", func(ctx context.Context, r rawRoute) (err error) {
+		status, err = s.client(r.addr).KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
+			Context: r.context, PrimaryKey: []byte("a"), LockTs: start,
+			CallerStartTs: now, CurrentTs: now,
+		})
+		if err != nil || status.RegionError != nil || status.Error != nil || status.LockTtl != 0 {
+			return fmt.Errorf("status: %v %v", status, err)
+		}
+		return nil
+	})
+	s.assumedCall("x", func(ctx context.Context, r rawRoute) error {
+		reply, err := s.client(r.addr).KvResolveLock(ctx, &kvrpcpb.ResolveLockRequest{
+			Context: r.context, StartVersion: start, CommitVersion: status.CommitVersion,
+			Keys: [][]byte{[]byte("x")},
+		})
+		if err != nil || reply.RegionError != nil || reply.Error != nil {
+			return fmt.Errorf("resolve: %v %v", reply, err)
+		}
+		return nil
+	})
+	got := s.assumedGet("x", s.assumedTimestamp())
+	if got != "credited" && !strings.Contains(listed, `"x"`) {
+		t.Errorf("lost write: the acknowledged x=%q now reads %q, "+
+			"and the command did not list that key:\n%s", "credited", got, listed)
+	}
+}
+
+// The rebuild gives up nodes that a restore had forgotten, and that nobody names. They stay
+// switched off until a second restore of the same backup has heard every survivor, as P4 asks. In
+// the control there is no second restore.
+func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
+	knownbug.Expect(t, "unnamed-nodes-return", "after the rebuild had finished, the old range")
+	t.Parallel()
+	for name, restoresAgain := range map[string]bool{"control": false, "a second restore": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+			s.write("x", "", "old")
+			backup := s.backUp()
+			newer := s.moveToNewNodes("x", 1, 2, 3)
+			s.awaitQuiescence()
+			routes := s.routesTo("x", newer)
+			for _, n := range newer {
+				n.Kill()
+			}
+			restore := func() {
+				s.restore(backup)
+				s.must(s.Members[0].Start())
+				s.findLeader()
+			}
+			restore()
+			s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+			s.write("x", "", "rebuilt")
+			if restoresAgain {
+				restore()
+				s.write("x", "rebuilt", "rebuilt")
+				time.Sleep(5 * time.Second)
+			}
+			for _, n := range newer {
+				s.must(n.Start())
+			}
+			s.mustLoseNoLateWrite(routes, 30*time.Second)
+		})
+	}
+}
+
+// The backup is from before the rebuild. The two nodes that were given up had only been cut off,
+// and reach the restored member while the survivor is down. Their range names the survivor, whom
+// the new generation has never heard. TestASurvivorThatMissedARestoreHasTheLostNodesShutOut is the
+// control.
+func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
+	knownbug.Expect(t, "restore-before-rebuild", "was acknowledged before the restore")
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	backup := s.backUp()
+	lost := s.Stores[:2]
+	cluster.Partition(lost, slices.Concat(s.Members, s.Stores[2:]))
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	s.write("x", "old", "rebuilt")
+
+	s.Stores[2].Kill()
+	s.restore(backup)
+	s.Heal()
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+		if got, err := s.read("x"); err == nil && got != "rebuilt" {
+			t.Fatalf(`"x" reads %q, but "rebuilt" was acknowledged before the restore`, got)
+		}
+	}
+}
+
+// The range is rebuilt on a node that is newer than the backup, and that node is then down. Nothing
+// that the restored member can reach has heard of the rebuild, so no fix is known to be possible.
+func TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite(t *testing.T) {
+	knownbug.Expect(t, "no-witness-left", "was acknowledged before the restore")
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	backup := s.backUp()
+	replacement := s.addMachine()
+	lost, _ := s.cutOffWhole()
+	s.must(replacement.Start())
+	s.nodeID(replacement)
+	s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
+	s.write("x", "", "rebuilt")
+
+	replacement.Kill()
+	s.restore(backup)
+	s.Heal()
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+		if got, err := s.read("x"); err == nil && got != "rebuilt" {
+			t.Fatalf(`"x" reads %q, but "rebuilt" was acknowledged before the restore`, got)
+		}
+	}
+}

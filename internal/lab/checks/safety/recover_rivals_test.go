@@ -1,0 +1,133 @@
+package safety
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// In these tests `meridian recover` is run beside a majority that is only cut off. That may cost
+// time, but never a right answer.
+
+// The old majority is cut off from the third member and the storage node, and `recover` is run on
+// that member. The storage node then reaches the old leader again, and shows it a later fence. The
+// old leader must not move its IDs up among those that the new generation is handing out.
+func TestTwoGroupsAfterRecoverShareNoID(t *testing.T) {
+	knownbug.Expect(t, "old-generation-ids", "by the new generation, and then by the old one")
+	s := startStorage(t, cluster.Config{Members: 3, Stores: 1, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	oldLeader := labtest.Leader(t, s.Cluster)
+	alone := cluster.Except(s.Members, oldLeader)[0]
+	majority := cluster.Except(s.Members, alone)
+	cluster.Partition(majority, []*cluster.Node{alone, s.Stores[0]})
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "recover", "--yes", "--addr", alone.Addr)
+		return err
+	})
+	allocator := func(n *cluster.Node) func() (uint64, error) {
+		conn, err := s.GRPC(n)
+		s.must(err)
+		t.Cleanup(func() { conn.Close() })
+		return func() (uint64, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			got, err := pdpb.NewPDClient(conn).AllocID(ctx, &pdpb.AllocIDRequest{Header: s.header})
+			if err == nil && got.GetId() == 0 {
+				err = errors.New(got.GetHeader().String())
+			}
+			return got.GetId(), err
+		}
+	}
+	fromOld := allocator(oldLeader)
+	fromNew := allocator(alone)
+	labtest.Await(t, func() error { // The split gives the storage node an ID of the new generation.
+		_, err := labtest.Run(t, "range", "split", "--key", "m", "--addr", alone.Addr)
+		return err
+	})
+	given := map[uint64]bool{}
+	for len(given) < 3000 {
+		labtest.Await(t, func() error {
+			id, err := fromNew()
+			given[id] = true
+			return err
+		})
+	}
+	delete(given, 0)
+	if id, err := fromOld(); err == nil && given[id] {
+		t.Fatalf("control: ID %d was given twice before any contact", id)
+	}
+
+	cluster.Rejoin(majority, s.Stores)
+	cluster.Rejoin(s.Stores, majority)
+	cluster.Partition([]*cluster.Node{alone}, s.Stores)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+		if id, err := fromOld(); err == nil && given[id] {
+			t.Fatalf("ID %d was given by the new generation, and then by the old one", id)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// Member a and node 3 are cut off from the other two members and nodes, which serve on. The machine
+// on which the operator types the commands reaches all six, and so could see that.
+func TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach(t *testing.T) {
+	knownbug.Expect(t, "recover-beside-live", "two groups give timestamps")
+	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	_, cached, _ := s.leaderOf("x")
+	alone := s.Members[0]
+	old := &storage{Cluster: s.Cluster, t: t}
+	minority := []*cluster.Node{alone, s.Stores[2]}
+	cluster.Partition(minority, cluster.Except(s.Nodes(), minority...))
+	for labtest.Leader(t, s.Cluster) == alone {
+		time.Sleep(100 * time.Millisecond)
+	}
+	old.findLeader()
+	old.write("x", "old", "old")
+
+	atAlone := func(args ...string) error {
+		args = append(args, "--yes", "--addr", alone.Addr, "--certs", s.Certs(trust.Admin))
+		_, err := labtest.Run(t, args...)
+		return err
+	}
+	// For its first seconds the minority still names the leader that it has lost.
+	err := errors.New("not run")
+	for end := time.Now().Add(time.Minute); err != nil && time.Now().Before(end); {
+		time.Sleep(time.Second)
+		err = atAlone("recover")
+	}
+	if err != nil {
+		t.Logf("recover was refused, as it should be: %v", err)
+		return
+	}
+	conn, err := s.Dialer().GRPC(alone.Addr, labtest.RepeatThroughElections)
+	s.must(err)
+	defer conn.Close()
+	s.pd = pdpb.NewPDClient(conn)
+	old.findLeader()
+	var last uint64
+	for range 100 {
+		for _, group := range []*storage{s, old} {
+			next := group.assumedTimestamp()
+			if next <= last {
+				t.Fatalf("P1: two groups give timestamps: %d was received, and a later request "+
+					"got %d", last, next)
+			}
+			last = next
+		}
+	}
+	labtest.Await(t, func() error {
+		return atAlone("range", "recover", "--accept-total-loss", "1", "2")
+	})
+	s.write("x", "old", "rebuilt")
+	s.mustLoseNoLateWrite(s.routesToEachReplica(cached), 10*time.Second)
+}

@@ -1,0 +1,83 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+)
+
+// Each of these faults looks like a harmless event to every process that can be reached, so no fix
+// is known to be possible. The tests show the harm, and each journal entry has the argument.
+
+// The machine of b is put back with its memory, and so with its rollback marker. It had helped a to
+// commit IDs, while c was cut off. To b and c this is a pause of b, and the death of a.
+func TestAMemberThatIsPutBackWithItsMemoryLosesNoCommit(t *testing.T) {
+	knownbug.Expect(t, "memory-rolled-back", "leads with IDs up to")
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		s.Isolate(c)
+		disk := b.SaveDisk()
+		marker := b.marker
+		s.reserve()
+		a.Kill()
+		b.PutBackDisk(disk)
+		b.marker = marker
+		b.Start()
+		s.Heal()
+		s.Run(5 * time.Second)
+	})
+}
+
+// The disk of a group of one is copied to a second machine, and both run. The copy sees a reboot.
+func TestTwoCopiesOfAnOnlyVoterDoNotBothLead(t *testing.T) {
+	knownbug.Expect(t, "only-voter-copied", "leads with IDs up to")
+	play(t, 1, func(s scene) {
+		twin := s.Members[0].Clone()
+		s.reserve()
+		twin.Start()
+		s.Run(5 * time.Second)
+	})
+}
+
+// Member c has no contact with the others, which serve on, and the operator reaches only c. To both
+// this is the loss of a and b.
+func TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder(t *testing.T) {
+	knownbug.Expect(t, "recover-unreached-majority", " answered from term ")
+	play(t, 3, func(s scene) {
+		_, _, c := s.three()
+		s.Isolate(c)
+		s.Run(5 * time.Second)
+		s.runRecover(c)
+		s.Run(time.Second)
+	})
+}
+
+// The group serves for a minute after its backup, and nothing stores those timestamps. Every disk
+// is then lost, and the machines come back with wall clocks that are an hour behind. To them the
+// group was lost just after the backup.
+func TestARestoreUnderSlowClocksEverywhereKeepsTheOrder(t *testing.T) {
+	knownbug.Expect(t, "restore-slow-clocks", "P1: frontend")
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		backup := a.node.State()
+		s.Run(time.Minute)
+		for _, m := range s.Members {
+			m.PutBackDisk(leadership.Log{})
+			m.WallOffset = -time.Hour
+		}
+		s.Run(2 * time.Second)
+		survey := s.newSurvey()
+		for _, node := range survey.Nodes {
+			node.WallMillis = a.time().WallMillis
+		}
+		plan, err := survey.Restoration(backup, a.peers, a.time().WallMillis)
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.PutBackDisk(leadership.Founding(plan.State))
+		s.powerCut(a, b, c)
+		s.mustServe(10 * time.Second)
+	})
+}

@@ -1,0 +1,64 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+)
+
+// All three members are paused for a minute. One wall clock is an hour behind, and its member wakes
+// before the third. Two right clocks confirm the pause within half a second.
+func TestTimeCatchesUpAfterAPauseThoughOneWallClockIsBehind(t *testing.T) {
+	knownbug.Expect(t, "pause-lag", "behind the true time")
+	for name, offset := range map[string]time.Duration{"control": 0, "a slow clock": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			const pause = time.Minute
+			play(t, 3, func(s scene) {
+				a, b, c := s.three()
+				b.WallOffset = offset
+				s.Run(time.Second)
+				a.Freeze(pause, false)
+				b.Freeze(pause, false)
+				c.Freeze(pause+300*time.Millisecond, false)
+				s.Run(pause + 5*time.Second)
+				s.mustServe(time.Second)
+				if lag := -s.Drift(); lag > maxDrift {
+					began := s.Now()
+					s.RunUntil(10*time.Minute, func() bool { return s.Drift().Abs() < maxDrift })
+					t.Fatalf("5 s after the pause, timestamps are %v behind the true time, and "+
+						"they stay so for another %v", lag, (s.Now() - began).Round(time.Second))
+				}
+			})
+		})
+	}
+}
+
+// journal/recovery.md: an only voter believes its own wall clock if it restarts. After `recover`,
+// a is the only voter. It restarts with a wrong date, beside two learners whose clocks are right.
+// Timestamps can never be taken back, so they stay in the future (tikv/pd 940).
+func TestOneWrongClockAfterARecoveryDoesNotMoveTimeAheadForGood(t *testing.T) {
+	knownbug.Expect(t, "lone-voter-clock", "the one wrong clock was set right")
+	const day = 24 * time.Hour
+	for name, offset := range map[string]time.Duration{"control": 0, "a wrong date": 300 * day} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(s scene) {
+				a, b, c := s.three()
+				s.recoverAlone(a)
+				s.Run(30 * time.Second)
+				a.Kill()
+				a.WallOffset = offset
+				b.Start()
+				c.Start()
+				a.Start()
+				s.mustAllVoteIn(a.Status().Generation)
+				a.WallOffset = 0
+				s.Run(time.Minute)
+				if s.Drift() > maxDrift {
+					t.Fatalf("a minute after the one wrong clock was set right, timestamps are "+
+						"%d days ahead", s.Drift()/day)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# memory-rolled-back: a member that is put back with its memory loses commits
+
+**Status:** open. No fix is possible, for the reason below.
+
+**How it showed.** In the simulator, c was cut off while a and b committed IDs. Then a died, and b was
+put back to before that commit, with its rollback marker, which is kept in memory. b and c elected a
+leader that gave the IDs again.
+
+**Cause.** Every trace of the commit is on a, which is dead, or was erased from b.
+
+**Why no fix can reach it.** Take a second history, in which b was only paused at the moment of the
+snapshot, and a died without committing anything. b and c hold the same bytes and get the same messages
+in both histories. P8 demands that they serve in the second, so they serve in the first. A hypervisor
+that tells its guest of a rollback would part the two, but that is outside the protocol. IDs that are
+derived from the time would lessen the harm, but would not bring back the other lost entries.
+
+**Tests.** `TestAMemberThatIsPutBackWithItsMemoryLosesNoCommit` in
+`internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.

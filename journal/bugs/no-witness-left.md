@@ -1,0 +1,21 @@
+# no-witness-left: old data is served once every witness of the newer data is gone
+
+**Status:** open. No fix is possible, for the reason below.
+
+**How it showed.** A range whose nodes were cut off was rebuilt on a new node, which took a write. That
+node went down, the coordinator was restored from a backup that was older than both, and the old nodes
+came back. They served the old value. A storage node that is rolled back does the same, if every witness
+of its later writes is destroyed.
+
+**Cause.** The rebuild was known only to the members' log, which the restore took back, and to the node
+that is down.
+
+**Why no fix can reach it.** The restored members and the old nodes hold just what they would hold if the
+coordinator had been lost right after the backup, with no rebuild. They cannot wait for the new node,
+since nothing tells them that it exists. A restore must serve in the harmless case, so it serves in this
+one. Take a backup after each rebuild, and keep the nodes that were given up switched off.
+[restore-before-rebuild](restore-before-rebuild.md) is the part that can be fixed.
+
+**Tests.** `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` in
+`internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail. It stages the
+restore, and not the rolled-back node.

@@ -1,0 +1,17 @@
+# recover-unreached-majority: `recover` beside a majority that nobody can reach starts a second group
+
+**Status:** open. No fix is possible, for the reason below.
+
+**How it showed.** In the simulator, one member of three was cut off, and was recovered while the other
+two served on. Clients of the two groups got timestamps out of order.
+
+**Cause.** The recovery cannot tell a majority that is cut off from one that is lost.
+
+**Why no fix can reach it.** If nothing on the operator's side has any contact with the majority, then
+that side sees just what it would see if the majority had been destroyed. `meridian recover` exists to
+serve in that case. The majority sees only the loss of one member, and P8 demands that it serve. So both
+do, until a message passes between them. The same holds for `meridian init`. Stop the old members first.
+[recover-beside-live](recover-beside-live.md) is the part that can be fixed.
+
+**Tests.** `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` in
+`internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.
