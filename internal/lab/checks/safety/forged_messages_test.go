@@ -1,0 +1,253 @@
+package safety
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// In these tests a thief has one storage node's certificate, and forges messages between nodes.
+
+// The threat model says that a thief reads only "what is copied to it", changes only "ranges that
+// it has a replica of", and cannot merge another range into one of its own.
+//
+// Here it sends a node two empty copies, within keys of its own: a source that is frozen, and a
+// target that expects it. The target's record of the merge gives the source false bounds, which
+// neither Descriptor.Validate nor node.absorb compares with the source's own. The Absorb then
+// stretches the target over the keys of other replicas on that node, which share one database.
+func TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf(t *testing.T) {
+	knownbug.Expect(t, "false-merge", "of which the thief has no replica, but the key now reads")
+	for name, lies := range map[string]bool{"control": false, "false bounds": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newForgerScene(t)
+			stolen := false
+			for _, replica := range s.foreign.Peers {
+				node := replica.StoreId
+				victim := s.nodes[node]
+				own := s.ownRangeNotOn(node)
+				epoch := &metapb.RegionEpoch{Version: 2, ConfVer: 2}
+				peers := []*metapb.Peer{
+					{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
+				}
+				middle := append(slices.Clone(own.StartKey), 1)
+				source := &metapb.Region{
+					Id: 1 << 40, StartKey: own.StartKey, EndKey: middle,
+					RegionEpoch: epoch, Peers: peers,
+				}
+				target := &metapb.Region{
+					Id: 1<<40 + 1, StartKey: middle, EndKey: own.EndKey,
+					RegionEpoch: epoch, Peers: peers,
+				}
+				described := *source
+				if lies && bytes.Compare(own.StartKey, s.foreign.StartKey) < 0 {
+					described.StartKey = own.EndKey
+					described.EndKey = s.foreign.EndKey
+				} else if lies {
+					described.StartKey = []byte(s.key)
+				}
+				merge := &rangedesc.Merge{Source: &described, Target: target.Id, Attempt: 1}
+				for _, region := range []*metapb.Region{source, target} {
+					copied := rangedesc.Descriptor{Region: region, Merge: merge}
+					verdict := s.sendEmptyCopy(victim, node, copied)
+					t.Logf("%s answers a copy: %s", victim.Name, verdict)
+				}
+				conn, err := s.open(victim, node, "messages")
+				s.must(err)
+				defer conn.Close()
+				absorb := forgeChange(
+					rangedesc.Change{Kind: rangedesc.Absorb, Epoch: epoch, Merge: merge})
+				_ = sendOnLink(conn, forgeAppend(target, thiefReplica, victimReplica, 5, absorb))
+
+				// A replica that has no leader sends a copy to a voter that says it has none.
+				const kindMissing = 2
+				for i := 0; i < 50 && !stolen; i++ {
+					missing := forgeMessage(kindMissing, target, thiefReplica, victimReplica, nil)
+					_ = sendOnLink(conn, missing)
+					select {
+					case frame := <-s.loot:
+						stolen = bytes.Contains(frame, []byte(savedBalance))
+					case <-time.After(100 * time.Millisecond):
+					}
+				}
+				put := forgeWrite(epoch.Version+1,
+					&kvrpcpb.RawPutRequest{Key: []byte(s.key), Value: []byte("forged")})
+				_ = sendOnLink(conn, forgeAppend(target, thiefReplica, victimReplica, 6, put))
+			}
+			if stolen {
+				t.Errorf("the thief was sent the data of range %d, of which it has no replica: %q",
+					s.foreign.Id, savedBalance)
+			}
+			time.Sleep(time.Second)
+			var value string
+			labtest.Await(t, func() (err error) {
+				value, err = s.read(s.key)
+				return err
+			})
+			if value != savedBalance {
+				t.Errorf("%q was acknowledged in range %d, of which the thief has no replica, "+
+					"but the key now reads %q", savedBalance, s.foreign.Id, value)
+			}
+		})
+	}
+}
+
+// A node adds the sizes that its replicas declare to the disk use in its heartbeats, and the
+// coordinator refuses a heartbeat whose sizes are absurd. So one copy that declares such a size
+// cuts a node off from the coordinator for good, and none of its ranges can then serve.
+func TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator(t *testing.T) {
+	knownbug.Expect(t, "declared-size", "ranges serve nothing")
+	for name, declared := range map[string]uint64{"control": 1 << 20, "absurd size": 1 << 62} {
+		t.Run(name, func(t *testing.T) {
+			s := newForgerScene(t)
+			for node, n := range s.nodes {
+				if node == s.id {
+					continue
+				}
+				region := *s.ownRangeNotOn(node)
+				region.Peers = []*metapb.Peer{
+					{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
+				}
+				s.sendEmptyCopy(n, node, rangedesc.Descriptor{Region: &region, Declared: declared})
+			}
+			s.must(s.readsAfterRevocation(s.key))
+			time.Sleep(45 * time.Second) // A node's first serving lease runs out.
+			unserved := 0
+			for _, route := range s.routes {
+				var err error
+				for range 3 {
+					_, err = s.read(string(route.StartKey))
+					if err == nil {
+						break
+					}
+				}
+				if err != nil {
+					unserved++
+				}
+			}
+			if unserved > 0 {
+				status, _ := s.run("status")
+				t.Errorf("with the thief revoked and all nodes restarted, %d of %d ranges serve "+
+					"nothing:\n%s", unserved, len(s.routes), status)
+			}
+		})
+	}
+}
+
+// Expect demands that both ranges be on the same nodes, so that the thief of one cannot take in a
+// neighbour. But a false leader decides what its followers take its range's nodes to be. Here it
+// makes them those of the neighbour, which has no replica on the thief. The neighbour's leader
+// then freezes it, and the target, which exists on that node alone, can never thaw it. Every entry
+// is valid, and the copy has no merge in it. The control leaves out the Expect.
+func TestOneStoreCertificateCannotFreezeANeighbourThroughItsLog(t *testing.T) {
+	knownbug.Expect(t, "frozen-neighbour", "of which the thief has no replica, serves nothing")
+	for name, expects := range map[string]bool{"control": false, "expects a merge": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newForgerScene(t)
+			var own, neighbour *metapb.Region
+			var node uint64
+			for i := 1; i < len(s.routes) && own == nil; i++ {
+				_, route, _ := s.leaderOf(string(s.routes[i].StartKey))
+				node = route.context.Peer.StoreId
+				left := rangedesc.Descriptor{Region: s.routes[i-1]}
+				isForeign := rangedesc.Descriptor{Region: route.region}.PeerOn(s.id) == nil
+				if isForeign && left.PeerOn(s.id) != nil && left.PeerOn(node) == nil {
+					own = left.Region
+					neighbour = route.region
+				}
+			}
+			if own == nil {
+				t.Fatal("the layout gives the thief no such neighbour")
+			}
+			key := string(neighbour.StartKey) + "balance"
+			s.write(key, "", savedBalance)
+
+			region, commit := s.followerOf(node, *own)
+			epoch := *region.RegionEpoch
+			var entries []*raftpb.Entry
+			add := func(c rangedesc.Change) {
+				c.Epoch = &epoch
+				entries = append(entries, &raftpb.Entry{Data: forgeChange(c)})
+				epoch.ConfVer++
+			}
+			for _, p := range neighbour.Peers {
+				if p.StoreId != node {
+					invented := &metapb.Peer{Id: 1<<42 + p.Id, StoreId: p.StoreId}
+					add(rangedesc.Change{Kind: rangedesc.AddLearner, Peer: invented})
+					add(rangedesc.Change{Kind: rangedesc.Promote, Peer: invented})
+				}
+			}
+			add(rangedesc.Change{Kind: rangedesc.Remove, Peer: region.Peers[1]})
+			if expects {
+				merge := &rangedesc.Merge{Source: neighbour}
+				add(rangedesc.Change{Kind: rangedesc.Expect, Merge: merge})
+			}
+			commit(entries...)
+			time.Sleep(2 * time.Second)
+
+			if err := s.readsAfterRevocation(key); err != nil {
+				t.Errorf("range %d, of which the thief has no replica, %v", neighbour.Id, err)
+			}
+		})
+	}
+}
+
+// isWellFormed bounds the term of a Raft message, but noteQuorumReply makes one of its own from the
+// term of a reply, and the replica stores that. Its next campaign overflows, in a tick, which is
+// outside catchPanic. The thief needs no copy for this, only a range that it shares with the node.
+func TestOneQuorumReplyCannotKeepAStorageNodeFromStarting(t *testing.T) {
+	knownbug.Expect(t, "peer-panics", "panic: term should be set")
+	for name, term := range map[string]uint64{"control": 1 << 40, "highest term": math.MaxUint64} {
+		t.Run(name, func(t *testing.T) {
+			s := startStorage(t, cluster.Config{TLS: true, Members: 1, Stores: 3, Ranges: 1})
+			s.write("x", "", "saved")
+			victims := s.Stores[1:]
+			ids := []uint64{s.nodeID(victims[0]), s.nodeID(victims[1])}
+			thief := newForger(s, s.Stores[0], 1)
+			shared := rangedesc.Descriptor{Region: thief.routes[0]}
+			for i, n := range victims {
+				conn, err := thief.open(n, ids[i], "messages")
+				s.must(err)
+				defer conn.Close()
+				const kindQuorumReply = 7
+				var message []byte
+				for _, number := range []uint64{
+					kindQuorumReply, shared.Region.Id, shared.PeerOn(thief.id).Id,
+					shared.PeerOn(ids[i]).Id, term, shared.Region.RegionEpoch.ConfVer, 0, 0, 0,
+				} {
+					message = binary.AppendUvarint(message, number)
+				}
+				s.must(sendOnLink(conn, message))
+			}
+			deadline := time.Now().Add(15 * time.Second)
+			for _, n := range victims {
+				if why := awaitPanic(t, n, deadline); why != "" {
+					t.Errorf("one message from the thief killed %s: %s", n.Name, why)
+				}
+			}
+			s.mustRun("cert", "revoke", "--role", "store", "--yes",
+				"--name", thief.dialer.Identity.Self().Name)
+			for _, n := range victims {
+				n.Kill()
+				s.must(n.Start())
+			}
+			deadline = time.Now().Add(8 * time.Second)
+			for _, n := range victims {
+				if why := awaitPanic(t, n, deadline); why != "" {
+					t.Errorf("with the thief revoked, %s dies at its next start: %s", n.Name, why)
+				}
+			}
+		})
+	}
+}

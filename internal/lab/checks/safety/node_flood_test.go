@@ -1,0 +1,141 @@
+package safety
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// registerNodes registers nodes from the ID first on, until it has that many or is refused. It
+// returns the IDs that were accepted.
+func registerNodes(
+	t *testing.T, pd pdpb.PDClient, header *pdpb.RequestHeader, first uint64, count int,
+	labels []*metapb.StoreLabel,
+) (ids []uint64) {
+	for id := first; len(ids) < count; id++ {
+		store := &metapb.Store{Id: id, Address: fmt.Sprintf("node%d.invalid:1", id), Labels: labels}
+		var refusal *pdpb.Error
+		labtest.Await(t, func() error {
+			request := &pdpb.PutStoreRequest{Header: header, Store: store}
+			answer, err := pd.PutStore(t.Context(), request)
+			refusal = answer.GetHeader().GetError()
+			if refusal.GetType() == pdpb.ErrorType_NOT_BOOTSTRAPPED {
+				return fmt.Errorf("%v", refusal)
+			}
+			return err
+		})
+		if refusal != nil {
+			t.Logf("after %d nodes the thief is refused: %v", len(ids), refusal)
+			break
+		}
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// A node's record may have 8 KiB of labels, which JSON makes 48 KiB if they are control characters.
+// One certificate may register 2,000 nodes, and no record is ever deleted. The members' state then
+// grows so large that a member which reboots, and needs all of it, stops the others. That takes
+// gigabytes of memory to show, so the test first measures the state after some of the nodes.
+func TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining(t *testing.T) {
+	knownbug.Expect(t, "state-bloat", "have swollen the members' state")
+	const (
+		nodes      = 1100
+		firstNodes = 300
+		// allowedBytes is 4 KiB for each node that one certificate may have.
+		allowedBytes = 8 << 20
+	)
+	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 1})
+	var labels []*metapb.StoreLabel
+	for i := range 16 {
+		text := fmt.Sprintf("%02d%s", i, strings.Repeat("\x01", 254))
+		labels = append(labels, &metapb.StoreLabel{Key: text, Value: text})
+	}
+	thief := guestPD(t, guest(t, c, trust.Store, "thief"), labtest.Leader(t, c))
+	header := guestHeader(t, c)
+	registered := registerNodes(t, thief, header, 1000, firstNodes, labels)
+	backup := filepath.Join(t.TempDir(), "backup")
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "backup", backup,
+			"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))
+		return err
+	})
+	info, err := os.Stat(backup)
+	labtest.Must(t, err)
+	if info.Size() > allowedBytes {
+		t.Fatalf("%d nodes of one certificate have swollen the members' state to %d MB",
+			len(registered), info.Size()/1e6)
+	}
+	registerNodes(t, thief, header, 1000+firstNodes, nodes-firstNodes, labels)
+	labtest.Await(t, func() error {
+		_, err := certCommand(t, c, "revoke", "--role", "store", "--name", "thief", "--yes")
+		return err
+	})
+
+	// Two members are rebooted in turn, as for an update of their kernels.
+	gateway := guestGateway(t, c, "gw")
+	for _, n := range cluster.Except(c.Members, labtest.Leader(t, c)) {
+		labtest.Must(t, n.Reboot())
+		labtest.Must(t, n.Start())
+		minute, cancel := context.WithTimeout(t.Context(), time.Minute)
+		err := cluster.Await(minute, func() error { return c.Current(minute, n) })
+		cancel()
+		if err != nil {
+			t.Errorf("member %s is still out a minute after its reboot: %v", n.Name, err)
+		}
+	}
+	briefly, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := gateway.Timestamp(briefly); err != nil {
+		t.Errorf("all members run, the thief is revoked, and no timestamp comes: %v", err)
+	}
+}
+
+// The leader keeps the five lists of each node's last heartbeat, of 262,144 IDs each, and charges
+// them to nobody. The 2,000 nodes of one certificate can so make it hold over 20 GB.
+// The lists of 100 nodes are 1 GB of live data, however the garbage collector is timed.
+func TestOneStoreCertificatesHeartbeatsDoNotFillTheLeader(t *testing.T) {
+	knownbug.Expect(t, "heartbeat-lists", "has made the leader grow by")
+	const (
+		nodes = 100
+		// allowedMB is twice what the threat model allows one identity's requests.
+		allowedMB = 512
+	)
+	for name, length := range map[string]int{"control": 6000, "long lists": 1 << 18} {
+		t.Run(name, func(t *testing.T) {
+			c := labtest.Start(t, cluster.Config{TLS: true, Members: 1, Stores: 1})
+			leader := c.Members[0]
+			header := guestHeader(t, c)
+			thief := guestPD(t, guest(t, c, trust.Store, "thief"), leader)
+			list := make([]uint64, length)
+			stats := new(pdpb.StoreStats)
+			pdext.SetServing(stats, pdext.Serving{
+				Served: list, Waiting: list, WaitsFor: list, Unheard: list, Banned: list,
+			}, 0)
+			memory := leader.MemoryGauge()
+			before := memory()
+			for i, id := range registerNodes(t, thief, header, 1000, nodes, nil) {
+				stats.StoreId = id
+				_, _ = thief.StoreHeartbeat(labtest.Context(t),
+					&pdpb.StoreHeartbeatRequest{Header: header, Stats: stats})
+				if grownMB := (memory() - before) >> 20; grownMB > allowedMB {
+					t.Fatalf("one heartbeat from each of %d nodes has made the leader grow by "+
+						"%d MB, and the certificate may have 2,000 nodes", i+1, grownMB)
+				}
+			}
+		})
+	}
+}
