@@ -12,4 +12,5 @@ range ID (`internal/placement/claims.go`), and the busy lower half has kept that
 **What may fix it.** A report should keep a route alive only for the keys that it still covers.
 
 **Tests.** `TestBothHalvesOfAForgottenSplitGetRoutesAfterRecover` in
-`internal/lab/checks/safety/recover_routes_test.go` is marked as expected to fail.
+`internal/placement/vacated_route_test.go` is marked as expected to fail. It stages that route in the
+leader, on a simulated clock.
