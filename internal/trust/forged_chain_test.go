@@ -12,8 +12,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // forgedChain is a certificate that no authority has signed, followed by 100 invented authorities
@@ -75,7 +73,6 @@ func allocationsToRefuse(t *testing.T, server *Identity, chain tls.Certificate) 
 // checks, but each makes the same number of allocations. So the test compares two chains that
 // differ only in whether their authorities have the issuer's name.
 func TestAForgedChainCostsAMemberLittleMoreThanAHandshake(t *testing.T) {
-	knownbug.Expect(t, "forged-chain", "made the server check about")
 	const allowedChecks = 10
 	ca := must(NewAuthority(t.TempDir()))
 	server := must(Load(issue(t, ca, t.TempDir(), Caller{Member, "a"}, time.Hour)))

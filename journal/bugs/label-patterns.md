@@ -1,16 +1,18 @@
-# label-patterns: a gateway's regular expressions fill the leader
+# label-patterns: a gateway's regular expressions filled the leader
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Three GETs of `/pd/api/v1/labels/stores` from a gateway made the leader grow by 1.8
 GB.
 
-**Cause.** The leader compiles two regular expressions from the query, with no limit on their size, or on
-how many requests do so at once (`internal/api/pdhttp/labels.go`). `a{1000}` is compiled into 1,000
-instructions.
+**Cause.** The leader compiled two regular expressions from the query, with no limit on their size, or on
+how many requests did so at once. `a{1000}` is compiled into 1,000 instructions.
 
-**What may fix it.** Bound the length of a pattern, and the size of what it is compiled into.
+**Fix.** A pattern may have 256 bytes, and 256 parts once its repetitions are counted. That is checked
+before it is compiled. At most two such searches run at once. No other request takes a regular
+expression.
 
-**Tests.** `TestAGatewaysRegularExpressionsDoNotFillTheLeader` in
-`internal/lab/checks/safety/unmetered_test.go` is marked as expected to fail. It counts the bytes that
-the leader allocates for one request.
+**Cost.** A larger pattern is refused.
+
+**Tests.** `TestAGatewaysRegularExpressionsDoNotFillTheLeader` in `internal/lab/checks/safety`, and
+`TestOnlySmallPatternsAreCompiled` in `internal/api/pdhttp`.

@@ -1,15 +1,17 @@
-# panic-exit-status: systemd never restarts a process that has panicked
+# panic-exit-status: systemd never restarted a process that had panicked
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A storage node's disk was full when Pebble began a new write-ahead log. Pebble
 panicked, and the process exited with status 2. Under the units in `deploy/` it would stay stopped after
 space had been freed.
 
-**Cause.** The units have `RestartPreventExitStatus=2`, because 2 means bad input. It is also Go's status
+**Cause.** The units had `RestartPreventExitStatus=2`, because 2 means bad input. It is also Go's status
 for every panic, and for every fatal error of its runtime.
 
-**What may fix it.** Drop that line from the units, or keep the two statuses apart.
+**Fix.** Both units restart a process whatever its status. The programs' exit codes are unchanged.
 
-**Tests.** `TestSystemdWouldRestartANodeThatAFullDiskHasStopped` in
-`internal/lab/checks/safety/exit_status_test.go` is marked as expected to fail.
+**Cost.** A unit with wrong flags is started again each second, and logs the same error each time. Units
+that are already installed must be replaced.
+
+**Tests.** `TestSystemdWouldRestartANodeThatAFullDiskHasStopped` in `internal/lab/checks/safety`.

@@ -1,14 +1,17 @@
-# relay-metrics: a relay switches off the leader's metrics
+# relay-metrics: a relay could switch off the leader's metrics
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A relay announced itself by the name of a member, and sent a report. The leader's
 `/metrics` then answered 500. All alerts on ranges and nodes rest on those metrics.
 
-**Cause.** A member's series are labelled with its name, and a relay's with whatever it announces
-(`internal/api/metrics/links.go`). Two series with the same labels make the whole scrape fail.
+**Cause.** A member's series are labelled with its name, and a relay's with whatever it announces. Two
+series with the same labels made the whole scrape fail.
 
-**What may fix it.** Keep the labels of relays apart from those of members.
+**Fix.** A relay that announces a member's name is shown with the word "relay" before it, so it cannot
+take over that member's series. And a repeated series, from any source, is now left out of the scrape
+instead of failing it.
 
-**Tests.** `TestARelayCannotSwitchOffTheLeadersMetrics` in
-`internal/lab/checks/safety/stolen_relay_test.go` is marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestARelayCannotSwitchOffTheLeadersMetrics` in `internal/lab/checks/safety`.
