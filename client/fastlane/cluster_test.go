@@ -31,7 +31,9 @@ func TestTheSeedsChooseTheCluster(t *testing.T) {
 		"a majority waits for nobody": {[]answer{{0, own, false}, {0, own, false}, never}, own, 0},
 		"failed seeds cost no time":   {[]answer{{0, own, false}, {}, {}}, own, 0},
 		"silent seeds cost a second":  {[]answer{{0, own, false}, never, never}, own, time.Second},
-		"a tie":                       {[]answer{{0, other, false}, {soon, own, false}, never}, 0, 0},
+		"a tie": {
+			[]answer{{0, other, false}, {soon, own, false}, never}, 0, 0,
+		},
 		"a late seed ends a tie": {
 			[]answer{{0, other, false}, {0, own, false}, {5 * time.Second, own, false}},
 			own, 5 * time.Second,
