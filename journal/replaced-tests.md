@@ -402,3 +402,4 @@ are reverted.**
 | The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | Awaits a second reader. |
 | `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Awaits a second reader. |
 | The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. |
+| A strained run that ends with a death kills no node that is still starting. | Such a kill makes the next start unverified, and that waits for the dead node, as docs/storage-node.md says. Those runs were meant to have no unverified start. One seed in 2,200 had one. | Awaits a second reader. |

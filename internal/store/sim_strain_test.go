@@ -239,7 +239,7 @@ func (s *strainer) longOutage() {
 			time.Sleep(time.Millisecond)
 		}
 		w.note("%s is killed for long", victim)
-		if !victim.process.ended {
+		if victim.node() != nil {
 			w.kill(victim)
 		}
 		within(stormTime/2, func() bool { return !w.stormy })
