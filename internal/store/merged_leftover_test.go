@@ -2,11 +2,12 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
 // A node that was away may come back with a replica of a range that has since been merged away.
@@ -22,10 +23,88 @@ func servesWithinAMinute(c *cluster, key []byte, want string) bool {
 	})
 }
 
-// While node 3 is down, a range splits. Its left part is repaired onto node 4, and merged into its
-// neighbour. Before the right part is repaired too, node 2 dies and node 3 comes back.
+// outgrowLogOf writes more to a key's range than its log keeps for a dead node.
+func outgrowLogOf(c *cluster, key []byte) {
+	value := make([]byte, 1<<20)
+	for range maxLogBytes/len(value) + 4 {
+		c.await("a write is acknowledged", func() bool {
+			ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+			defer cancel()
+			r := c.routeTo(key)
+			put := &kvrpcpb.RawPutRequest{Context: r.via(r.leader), Key: key, Value: value}
+			answer, err := c.hostOf(r.leader).kv.RawPut(ctx, put)
+			return err == nil && answer.RegionError == nil && answer.Error == ""
+		})
+	}
+	c.await("the logs are trimmed", func() bool {
+		isLong := func(r *replica) bool { return r.group != nil && r.group.logBytes > maxLogBytes }
+		return c.hostOf(1).count(isLong)+c.hostOf(2).count(isLong) == 0
+	})
+}
+
+// Node 3 crashes during a merge. The merged range is split again and written to. Then node 2 dies,
+// and node 3 comes back. Nodes 1 and 3 are a majority of both ranges.
+func TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit(t *testing.T) {
+	for _, missesMerge := range []bool{false, true} {
+		name := "control: node 3 crashes just after the merge"
+		if missesMerge {
+			name = "node 3 crashes just before the merge ends"
+		}
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 2)
+			left := testKey(0)
+			right := testKey(1)
+			c.lead(left, 1)
+			c.lead(right, 1)
+			c.write(right, "", "a")
+			source := c.routeTo(right)
+			target := c.routeTo(left)
+			away := c.hostOf(3)
+			merge := c.stamp(source, mergeInto(target))
+			if missesMerge {
+				// Its turns run here until the source is frozen. It says so at its next tick, and
+				// hears nothing more.
+				away.inspect(func(n *node) {
+					n.peers.extraTimeout = maxExtraTimeout
+					c.send(merge)
+					for !n.replicas[source.Region.Id].Frozen() && n.endTurn() == nil {
+						(<-n.inbox)()
+						n.advance(n.replicas[source.Region.Id])
+					}
+					away.deafTo.Store(deafToAll)
+				})
+			}
+			c.insist(right, func(route) command { return mergeInto(c.routeTo(left)) },
+				func(r route) bool { return r.Contains(left) })
+			if !missesMerge {
+				c.await("node 3 has applied the merge", c.replicasMatchRoutes)
+			}
+			away.stop()
+			away.deafTo.Store(0)
+
+			middle := append(testKey(0), 'z')
+			c.insist(right, func(route) command { return split(middle) },
+				func(r route) bool { return bytes.Equal(r.Region.StartKey, middle) })
+			c.write(right, "a", "b")
+			outgrowLogOf(c, left)
+			c.write(append(testKey(0), 'y'), "", "c")
+
+			c.hostOf(2).stop()
+			away.start()
+			c.expect(append(testKey(0), 'y'), "c")
+			if !servesWithinAMinute(c, right, "b") {
+				t.Fatalf("range %d has served nothing for a minute, though two of its three nodes "+
+					"are up and one of them has all its data:\n%s",
+					c.routeTo(right).Region.Id, describeDescriptors(c))
+			}
+		})
+	}
+}
+
+// No timing is needed here. While node 3 is down, a range splits. Its left part is repaired onto
+// node 4, and merged into its neighbour. Before the right part is repaired too, node 2 dies and
+// node 3 comes back.
 func TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge(t *testing.T) {
-	knownbug.Expect(t, "merged-leftover", "has served nothing for a minute")
 	for _, merges := range []bool{false, true} {
 		name := "control: the left part is not merged"
 		if merges {
@@ -57,8 +136,8 @@ func TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge(t *testing.T) {
 			c.hostOf(2).stop()
 			c.hostOf(3).start()
 			if !servesWithinAMinute(c, right, "b") {
-				t.Fatalf("range %d has served nothing for a minute, though two of its three "+
-					"nodes are up and one of them has all its data:\n%s",
+				t.Fatalf("range %d has served nothing for a minute, though two of its three nodes "+
+					"are up and one of them has all its data:\n%s",
 					c.routeTo(right).Region.Id, describeDescriptors(c))
 			}
 		})
@@ -74,4 +153,70 @@ func describeDescriptors(c *cluster) (text string) {
 		})
 	}
 	return text
+}
+
+// Node 3 crashes while the target of a merge expects its source, which has the higher version. The
+// merge is undone, node 3 is replaced, and the target is later merged into its other neighbour. No
+// route of those keys then has a version above the source's, so the sweep never even asks about the
+// leftover. It stays for good with every node up, and node 3 can never be given those keys again.
+func TestTargetOfAnUndoneMergeIsSweptAway(t *testing.T) {
+	for name, sourceSplits := range map[string]int{
+		"control: the source has the same version": 0,
+		"the source has a higher version":          4,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 3)
+			neighbour := testKey(0)
+			target := testKey(1)
+			source := testKey(2)
+			for i := range 3 {
+				c.lead(testKey(i), 1)
+			}
+			for i := range sourceSplits {
+				at := append(testKey(2), 'z'-byte(i))
+				c.insist(source, func(route) command { return split(at) },
+					func(r route) bool { return !r.Contains(at) })
+			}
+			c.awaitQuiescence()
+			away := c.hostOf(3)
+			from := c.routeTo(source)
+			into := c.routeTo(target)
+			away.inspect(func(n *node) {
+				c.send(c.stamp(from, mergeInto(into)))
+				for !n.replicas[into.Region.Id].Expecting() && n.endTurn() == nil {
+					(<-n.inbox)()
+					n.advance(n.replicas[into.Region.Id])
+				}
+				away.deafTo.Store(deafToAll)
+			})
+			away.stop()
+			away.deafTo.Store(0)
+			c.shrink(target, 3)
+			c.shrink(neighbour, 3)
+			c.insist(target, func(route) command { return mergeInto(c.routeTo(neighbour)) },
+				func(r route) bool { return r.Contains(neighbour) })
+
+			away.start()
+			isGone := func() bool {
+				return away.count(func(r *replica) bool { return r.id() == into.Region.Id }) == 0
+			}
+			if !within(time.Minute, isGone) {
+				t.Fatalf("node 3 keeps a replica of range %d, which no longer exists:\n%s",
+					into.Region.Id, describeDescriptors(c))
+			}
+		})
+	}
+}
+
+// A partner that missed the split which made a range never had it, and so knows of no merge.
+func TestFalseRoutesAndADeadPartnerDeleteNothing(t *testing.T) {
+	withLaggard(t, laggardKey, func(l *laggard) {
+		l.n.peers.silent[2] = true
+		answer := message{Kind: kindMissing, Range: l.r.id(), To: l.r.self.Id}
+		l.n.deliver(l.r.PeerOn(1), answer, nil)
+		l.n.destroyIfMerged(l.r, nil)
+		if !l.n.hasReplica(l.r) {
+			t.Error("it was destroyed on the word of a partner that never had the range")
+		}
+	})
 }
