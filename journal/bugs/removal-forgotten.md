@@ -1,16 +1,18 @@
-# removal-forgotten: two healthy voters of a range never elect after a removal
+# removal-forgotten: two healthy voters of a range never elected a leader after a removal
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** A leader removed a fourth voter that was behind. The news of the commit reached that
-voter and the coordinator, but not the other two, and the leader's node died. Those two held the whole
-log, and served nothing.
+**How it showed.** A leader removed one of four voters, and died when only that voter and the coordinator
+had heard of the commit. The two others believed that they were two of four, and never elected a leader.
 
-**Cause.** They believe that they are two of four. The removed voter could tell them of the commit, but
-forgets it when the routes also show its removal (`internal/store/unknownsender.go`).
+**Cause.** A removed voter's node remembers the committed entry, and names it to any replica that still
+asks for its vote. But it stored only the entry that came with the second source of the news. If that source
+was the route, or a copy, there was none.
 
-**What may fix it.** Keep the committed entry in the removed replica's tombstone, whichever way the
-replica learns of its removal.
+**Fix.** The replica keeps the earliest entry that any source has named, and stores that when it is
+destroyed, whichever source comes last.
+
+**Cost.** None.
 
 **Tests.** `TestRangeElectsALeaderThoughOnlyTheRemovedVoterAndTheRoutesHeardOfARemoval` in
-`internal/store/removal_forgotten_test.go` is marked as expected to fail.
+`internal/store`.
