@@ -1,15 +1,17 @@
-# outgoing-leader: an outgoing leader hands over to the same voter for ever
+# outgoing-leader: an outgoing leader handed over to the same lagging voter for ever
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** The voter that was being replaced led during the joint consensus, and the first other
-voter could not hear it. After 30 s the range was still in its joint consensus, and refused 94% of
-writes, though three of its four replicas were healthy.
+**How it showed.** The voter that was being replaced was elected during the joint consensus. The range
+never left that state, and refused 94% of writes, though three of its four replicas were healthy.
 
-**Cause.** It always chooses the first other voter whose node it hears (`internal/store/removal.go`).
-Raft drops all proposals during each transfer.
+**Cause.** Such a leader handed over to the first voter whose node it heard, whether or not that voter
+heard it. Raft drops proposals during a transfer, and each one that failed was followed by the next.
 
-**What may fix it.** Choose a voter that has caught up, and try another after a failure.
+**Fix.** It hands over only to a voter that holds all that it has applied, and has answered in the last
+second. If there is none for a moment, it goes on serving. A transfer that the coordinator commands already
+had such a check.
 
-**Tests.** `TestOutgoingLeaderHandsOverToAVoterThatCanLead` in `internal/store/outgoing_leader_test.go`
-is marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestOutgoingLeaderHandsOverToAVoterThatCanLead` in `internal/store`.
