@@ -26,9 +26,11 @@ back. Nodes do not resolve locks themselves. Each safe point costs one quorum ch
 every range, at most every 10 s. Nodes ask for the safe point every 2 s instead of 10 s. `GetGCSafePoint` has
 three new fields (docs/extensions.proto), and no stored format changes. During an upgrade, new nodes collect
 nothing until the coordinator and every range's leader are new, while old nodes still collect unchecked. Under
-PD there is no search. An outcome that an earlier version has collected cannot be had back.
+PD there is no search. An outcome that an earlier version has collected cannot be had back. A stolen
+storage node's certificate can call the ranges on that node clear, and no others.
 
-**Tests.** `TestMovingTheSafePointLosesNoHalfOfATransaction` and
-`TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` in `internal/lab/checks/safety`.
+**Tests.** `TestMovingTheSafePointLosesNoHalfOfATransaction`,
+`TestAnAbandonedLockHoldsBackTheGCUntilItIsResolved` and
+`TestTheSearchForLocksOutlastsALieARestoreAndAMerge` in `internal/lab/checks/safety`.
 `TestASafePointIsClearedOnlyOnceAllKeysAreSearchedForIt` and `TestASpanSetFindsItsFirstGap` in
 `internal/placement`.

@@ -29,7 +29,8 @@ timestamp wrong, so it was not built.
 **Cost.** Each transactional read takes a mutex, and compares its keys with the open prewrites. A prewrite takes
 a second log entry if a later snapshot read its keys meanwhile. After a change of leader, a split or a merge, a
 node needs one timestamp before it acknowledges a primary's prewrite there, so one that cannot reach the
-coordinator refuses those. No format changes: the commands are ones that old replicas know.
+coordinator refuses those. It does the same after a read that is over 5 s ahead of the oracle. No format
+changes: the commands are ones that old replicas know.
 
 **Tests.** Passing: `TestWrappedTimestampsRiseWhenCallsHaveDeadlines` in `internal/lab/checks/drill`,
 `TestACancelledCallDoesNotSpoilALaterOne` in `internal/lab/stock`,
