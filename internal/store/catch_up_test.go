@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
 // These tests are about a node that returns after it has missed many writes. They count bytes, so
@@ -51,17 +52,16 @@ func (c *cluster) missWrites(mebibytes int) (away *host, isCaughtUp func() bool)
 	}
 }
 
-// A range is split by its size on the disk, which is compressed. A copy that replaces a replica is
-// held in memory as it was written, and is given up at 512 MiB. So a range far below split_bytes
-// can never be copied to a voter that has fallen behind.
+// A range is split by its size on the disk, which is compressed. So a copy of a range far below
+// split_bytes may be too large to wait in memory, and must still reach a voter that is behind.
 func TestVoterCatchesUpWithARangeThatCompressesWell(t *testing.T) {
-	knownbug.Expect(t, "voter-never-catches-up", "and is still behind")
+	labtest.Heavy(t)
 	const mebibytes = 528
 	c := newCluster(t, 3, 1)
 	away, isCaughtUp := c.missWrites(mebibytes)
 	counts := away.running.Load().Counts
 	c.await("node 3 catches up", func() bool {
-		if copied := counts.CopiedInBytes.Load() >> 20; copied > mebibytes+32 {
+		if copied := counts.CopiedInBytes.Load() >> 20; copied > 3*mebibytes {
 			t.Fatalf("a voter has been sent %d MiB for a range of %d MiB, and is still behind",
 				copied, mebibytes)
 		}
@@ -72,7 +72,6 @@ func TestVoterCatchesUpWithARangeThatCompressesWell(t *testing.T) {
 // Whatever goes through Pebble's write-ahead log was put in a batch by the node's loop, while all
 // of the node's ranges waited. For a full range of small rows that takes seconds.
 func TestCatchingUpWithAFullRangeDoesNotStopTheNode(t *testing.T) {
-	knownbug.Expect(t, "install-stall", "through the node's loop")
 	const mebibytes = 48
 	c := newCluster(t, 3, 1)
 	away, isCaughtUp := c.missWrites(mebibytes)

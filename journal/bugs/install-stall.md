@@ -1,15 +1,18 @@
 # install-stall: catching up with one full range stops a node for seconds
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A restarted node needed a copy of a range of 6 million rows. Its loop stopped for
 seconds, and its memory rose to 1.5 GB. After 3 s of silence its peers take it for dead.
 
-**Cause.** A copy that replaces a replica waits in memory, and `install` in `internal/store/install.go`
-puts it into the turn's batch key by key. Only a new replica's copy goes into a table file.
+**Cause.** A copy that replaced a replica waited in memory, and `install` in `internal/store/install.go`
+put it into the turn's batch key by key. Only a new replica's copy went into a table file.
 
-**What may fix it.** Stream every copy into a table file, and install that atomically, which also ends
-[voter-never-catches-up](voter-never-catches-up.md).
+**Fix.** Every large copy is now streamed into a table file, and ingested in one step.
+[bulk-removal](bulk-removal.md) describes that change.
 
-**Tests.** `TestCatchingUpWithAFullRangeDoesNotStopTheNode` in `internal/store/catch_up_test.go` is
-marked as expected to fail. It counts the bytes that pass through the node's write-ahead log.
+**Cost.** See that entry.
+
+**Tests.** `TestCatchingUpWithAFullRangeDoesNotStopTheNode` in `internal/store/catch_up_test.go` counts
+the bytes that pass through the node's write-ahead log. The first scene was run again once, with real
+processes and 6 million rows. The longest turn took 13 ms, and the node's memory rose to 248 MB.

@@ -11,7 +11,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -31,7 +30,6 @@ func (r watchedReader) NewIter(options *pebble.IterOptions) (*pebble.Iterator, e
 // cancels the search just after it has begun, and the node cannot stop until it ends. A real node
 // has billions of rows, so the test counts the blocks that are read from then on.
 func TestANodeStopsOnSIGTERMWhileItLooksForOldVersions(t *testing.T) {
-	knownbug.Expect(t, "gc-stuck", "after it was cancelled")
 	const rows = 200_000
 	db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
 	defer db.Close()

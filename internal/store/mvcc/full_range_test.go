@@ -45,10 +45,8 @@ func blocksReadBy(t *testing.T, db *pebble.DB, request any) int64 {
 }
 
 // client-go settles the locks of a transaction of 16 keys or more with a ResolveLock that names no
-// keys, and the node then searches for them with a ScanLock. That holds one of the caller's 16
-// slots for reads until it ends.
+// keys, and the node then searches for them with a ScanLock. Others wait for that to end.
 func TestAbandonedLocksInAFullRangeDoNotStopTheNodesReads(t *testing.T) {
-	knownbug.Expect(t, "lock-search", "a search for locks read")
 	const rows = 100_000
 	blocks := blocksReadBy(t, openWithRows(t, rows), &kvrpcpb.ScanLockRequest{MaxVersion: latest})
 	if blocks > rows/10 {

@@ -19,13 +19,13 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// registerNodes registers nodes from the ID first on, until it has that many or is refused. It
+// registerNodes registers nodes from the ID 1000 on, until it has that many or is refused. It
 // returns the IDs that were accepted.
 func registerNodes(
-	t *testing.T, pd pdpb.PDClient, header *pdpb.RequestHeader, first uint64, count int,
+	t *testing.T, pd pdpb.PDClient, header *pdpb.RequestHeader, count int,
 	labels []*metapb.StoreLabel,
 ) (ids []uint64) {
-	for id := first; len(ids) < count; id++ {
+	for id := uint64(1000); len(ids) < count; id++ {
 		store := &metapb.Store{Id: id, Address: fmt.Sprintf("node%d.invalid:1", id), Labels: labels}
 		var refusal *pdpb.Error
 		labtest.Await(t, func() error {
@@ -46,18 +46,9 @@ func registerNodes(
 	return ids
 }
 
-// A node's record may have 8 KiB of labels, which JSON makes 48 KiB if they are control characters.
-// One certificate may register 2,000 nodes, and no record is ever deleted. The members' state then
-// grows so large that a member which reboots, and needs all of it, stops the others. That takes
-// gigabytes of memory to show, so the test first measures the state after some of the nodes.
-func TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining(t *testing.T) {
-	knownbug.Expect(t, "state-bloat", "have swollen the members' state")
-	const (
-		nodes      = 1100
-		firstNodes = 300
-		// allowedBytes is 4 KiB for each node that one certificate may have.
-		allowedBytes = 8 << 20
-	)
+// startWithBulkyNodes has a thief register nodes. A node's record may have 8 KiB of labels, which
+// JSON makes 48 KiB if they are control characters.
+func startWithBulkyNodes(t *testing.T, nodes int) *cluster.Cluster {
 	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 1})
 	var labels []*metapb.StoreLabel
 	for i := range 16 {
@@ -65,8 +56,20 @@ func TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining(t *testing.T)
 		labels = append(labels, &metapb.StoreLabel{Key: text, Value: text})
 	}
 	thief := guestPD(t, guest(t, c, trust.Store, "thief"), labtest.Leader(t, c))
-	header := guestHeader(t, c)
-	registered := registerNodes(t, thief, header, 1000, firstNodes, labels)
+	registerNodes(t, thief, guestHeader(t, c), nodes, labels)
+	return c
+}
+
+// One certificate may register 2,000 nodes, and no record is ever deleted. Every member keeps them
+// all, and they are in every backup.
+func TestOneStoreCertificateCannotSwellTheMembersState(t *testing.T) {
+	knownbug.Expect(t, "state-bloat", "have swollen the members' state")
+	const (
+		nodes = 300
+		// allowedBytes is 4 KiB for each node that one certificate may have.
+		allowedBytes = 8 << 20
+	)
+	c := startWithBulkyNodes(t, nodes)
 	backup := filepath.Join(t.TempDir(), "backup")
 	labtest.Await(t, func() error {
 		_, err := labtest.Run(t, "backup", backup,
@@ -76,10 +79,16 @@ func TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining(t *testing.T)
 	info, err := os.Stat(backup)
 	labtest.Must(t, err)
 	if info.Size() > allowedBytes {
-		t.Fatalf("%d nodes of one certificate have swollen the members' state to %d MB",
-			len(registered), info.Size()/1e6)
+		t.Errorf("%d nodes of one certificate have swollen the members' state to %d MB",
+			nodes, info.Size()/1e6)
 	}
-	registerNodes(t, thief, header, 1000+firstNodes, nodes-firstNodes, labels)
+}
+
+// The members' state has outgrown what one message between them can carry, and a member that
+// reboots needs all of it.
+func TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining(t *testing.T) {
+	labtest.Heavy(t)
+	c := startWithBulkyNodes(t, 1100)
 	labtest.Await(t, func() error {
 		_, err := certCommand(t, c, "revoke", "--role", "store", "--name", "thief", "--yes")
 		return err
@@ -127,7 +136,7 @@ func TestOneStoreCertificatesHeartbeatsDoNotFillTheLeader(t *testing.T) {
 			}, 0)
 			memory := leader.MemoryGauge()
 			before := memory()
-			for i, id := range registerNodes(t, thief, header, 1000, nodes, nil) {
+			for i, id := range registerNodes(t, thief, header, nodes, nil) {
 				stats.StoreId = id
 				_, _ = thief.StoreHeartbeat(labtest.Context(t),
 					&pdpb.StoreHeartbeatRequest{Header: header, Stats: stats})
