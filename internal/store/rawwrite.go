@@ -3,7 +3,12 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
@@ -39,6 +44,45 @@ func (n *node) proposeOnce(r *replica, p proposal, raw resend.Write, finish func
 		n.rawWrites.End(raw, refused || result.written.Outside != nil, n.uptime())
 		finish(result)
 	})
+}
+
+// redirectUnmarked replaces the error NotLeader where it would make an honest raw write fail.
+//
+// After NotLeader client-go marks the write as a retry, and a leader that has lately received the
+// range, or has seen the same content, must then refuse it. After an EpochNotMatch that lists no
+// ranges, the client asks the coordinator for the leader, and sends the write without a mark.
+func (n *node) redirectUnmarked(route kvapi.Route, raw resend.Write, err error) error {
+	refused, ok := errors.AsType[*kvapi.Refusal](err)
+	if !ok || refused.Reason.NotLeader == nil || !raw.IsRaw() {
+		return err
+	}
+	r := n.replicas[route.RegionId]
+	// client-go gives every request a time limit. Other clients have no such habit of marking.
+	isStockClient := route.MaxExecutionDurationMs != 0
+	if r == nil || !isStockClient || !n.connectivity.isConnected(n.now) {
+		return err
+	}
+	candidates := r.Region.Peers
+	if leader := refused.Reason.NotLeader.Leader; leader != nil {
+		candidates = []*metapb.Peer{leader}
+	}
+	now := n.uptime()
+	isNew := func(p *metapb.Peer) bool { return now < n.newcomers[p.StoreId] }
+	leaderIsNew := slices.ContainsFunc(candidates, isNew)
+	if !n.rawWrites.ShouldStayUnmarked(raw, r.Region.StartKey, r.Region.EndKey, leaderIsNew, now) {
+		return err
+	}
+	return refusal(errorpb.Error{
+		Message:       "this replica does not lead: look up the range's route again",
+		EpochNotMatch: new(errorpb.EpochNotMatch),
+	})
+}
+
+// noteNewcomer notes that a node has just been given a replica, or may just have restarted.
+func (n *node) noteNewcomer(node uint64) {
+	now := n.uptime()
+	maps.DeleteFunc(n.newcomers, func(_ uint64, until time.Duration) bool { return until <= now })
+	n.newcomers[node] = now + resend.Window
 }
 
 // awaitServing returns once the range's leader has applied all that its predecessors committed, as

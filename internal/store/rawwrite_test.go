@@ -148,3 +148,30 @@ func TestAMarkedRawWriteThatIsNoCopyIsServed(t *testing.T) {
 	}
 	c.expect(key, "new")
 }
+
+// client-go marks a write after NotLeader, and a leader that has just received its range refuses
+// every marked write. So the former leader must send the client to it in another way.
+func TestARawWriteIsNotMarkedOnItsWayToANewReplica(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	c.write(key, "", "old")
+	newcomer := c.hosts[3].id()
+	former := c.hosts[0].id()
+	c.grow(key, newcomer)
+	c.lead(key, newcomer)
+	for _, kind := range []string{"put", "batch put"} {
+		var refused *errorpb.Error
+		// A node that has not heard from the coordinator lately gives NotLeader all the same.
+		c.await("the client is sent to the coordinator", func() bool {
+			c.lead(key, newcomer)
+			via := c.routeTo(key).via(former)
+			via.MaxExecutionDurationMs = 30_000
+			reply, _ := rawWrites[kind](t.Context(), c.hostOf(former).kv, via, key)
+			refused = reply.GetRegionError()
+			return refused.GetEpochNotMatch() != nil
+		})
+		if listed := refused.EpochNotMatch.CurrentRegions; len(listed) > 0 {
+			t.Errorf("the client would ask this node again, since it lists %v", listed)
+		}
+	}
+}

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// window is how long a write is remembered at least. client-go waits 30 s for an answer, and
+	// Window is how long a write is remembered at least. client-go waits 30 s for an answer, and
 	// backs off for 20 s in all, so this outlasts three unanswered calls.
-	window = 2 * time.Minute
+	Window = 2 * time.Minute
 	// maxFingerprints bounds each of the two generations, to about 36 MB.
 	maxFingerprints = 1 << 20
 )
@@ -55,7 +55,7 @@ type gap struct {
 func (m *Memory) Miss(start, end []byte, now time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.addGap(gap{start, end, now + window}, now)
+	m.addGap(gap{start, end, now + Window}, now)
 }
 
 func (m *Memory) addGap(g gap, now time.Duration) {
@@ -71,12 +71,11 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 	for _, f := range w.fingerprints {
 		underWay = underWay || m.underWay[f] > 0
 		for _, g := range []*generation{&m.current, &m.previous} {
-			expectsCopy, found := g.expectsCopy[f]
-			if !found || now >= g.last+window {
+			if !g.has(f, now) {
 				continue
 			}
 			seen = true
-			expected = expected || expectsCopy
+			expected = expected || g.expectsCopy[f]
 			// A marked copy of a single write does not mean that the first, unmarked one has come.
 			if w.rebuilt || !w.marked {
 				g.expectsCopy[f] = false
@@ -99,6 +98,30 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 		m.underWay[f]++
 	}
 	return nil
+}
+
+// ShouldStayUnmarked is for a replica that sends a write on to the range's leader. It says whether
+// the write is no copy, and yet would be refused there if the client marked it on the way.
+// leaderIsNew says that the leader may have missed recent writes.
+func (m *Memory) ShouldStayUnmarked(
+	w Write, start, end []byte, leaderIsNew bool, now time.Duration,
+) bool {
+	if !w.IsRaw() || w.marked {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isKnown := func(f uint64) bool { return m.current.has(f, now) || m.previous.has(f, now) }
+	if slices.ContainsFunc(w.fingerprints, isKnown) || m.hasGap(start, end, now) {
+		// A batch may be a copy that has lost its mark, and then a new mark is welcome.
+		return !w.rebuilt
+	}
+	return leaderIsNew
+}
+
+func (g *generation) has(fingerprint uint64, now time.Duration) bool {
+	_, found := g.expectsCopy[fingerprint]
+	return found && now < g.last+Window
 }
 
 func (m *Memory) hasGap(start, end []byte, now time.Duration) bool {
@@ -137,9 +160,9 @@ func (m *Memory) remember(w Write, expectsCopy bool, now time.Duration) {
 		return
 	}
 	size := len(m.current.expectsCopy)
-	if size == 0 || size >= maxFingerprints || now >= m.current.first+window {
+	if size == 0 || size >= maxFingerprints || now >= m.current.first+Window {
 		if len(m.previous.expectsCopy) > 0 {
-			m.addGap(gap{until: m.previous.last + window}, now)
+			m.addGap(gap{until: m.previous.last + Window}, now)
 		}
 		m.previous = m.current
 		m.current = generation{expectsCopy: map[uint64]bool{}, first: now}

@@ -42,6 +42,26 @@ func (l *leader) write(w Write) {
 	l.End(w, false, l.now)
 }
 
+func TestWhichWritesAreRedirectedWithoutAMark(t *testing.T) {
+	var m Memory
+	expect := func(why string, w Write, leaderIsNew, want bool) {
+		t.Helper()
+		if got := m.ShouldStayUnmarked(w, nil, nil, leaderIsNew, 0); got != want {
+			t.Errorf("%s: got %v", why, got)
+		}
+	}
+	m.Unanswered(put("seen", false), 0)
+	m.Unanswered(deletion("seen"), 0)
+	expect("a mark would do no harm", put("1", false), false, false)
+	expect("a put for a new leader", put("1", false), true, true)
+	expect("a batch for a new leader", deletion("k"), true, true)
+	expect("a put of recent content", put("seen", false), false, true)
+	expect("a write that has the mark", put("1", true), true, false)
+	expect("a batch that may be a copy", deletion("seen"), true, false)
+	m.Miss(nil, nil, 0)
+	expect("a batch of which this node cannot tell", deletion("k"), true, false)
+}
+
 func TestWhichWritesAreTakenForCopies(t *testing.T) {
 	for name, scene := range map[string]func(*leader){
 		"a caller may repeat itself": func(l *leader) {
@@ -52,7 +72,7 @@ func TestWhichWritesAreTakenForCopies(t *testing.T) {
 		},
 		"a copy of an applied write": func(l *leader) {
 			l.Unanswered(put("1", false), 0)
-			l.now = window - 1
+			l.now = Window - 1
 			l.write(put("2", true))
 			l.begin(put("1", true), ErrSeen)
 			l.begin(put("1", true), ErrSeen)
@@ -83,7 +103,7 @@ func TestWhichWritesAreTakenForCopies(t *testing.T) {
 			l.Miss([]byte("d"), []byte("e"), 0)
 			l.begin(put("2", true), ErrCannotTell)
 			l.write(put("3", false))
-			l.now = window
+			l.now = Window
 			l.write(put("2", true))
 		},
 		"writes that were forgotten early": func(l *leader) {
