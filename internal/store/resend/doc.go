@@ -7,14 +7,15 @@
 //
 // The protocol gives a request no ID. It has only the mark is_retry_request, and the client sets
 // that after a harmless NotLeader too. To refuse every marked write would thus fail writes at each
-// change of leader. Instead every replica remembers, for a few minutes, a fingerprint of each raw
+// change of leader. Instead every replica remembers, for 15 minutes, a fingerprint of each raw
 // write that it applies. A leader refuses a marked write if it has seen the like, or cannot tell,
-// and the client's caller learns that the outcome is unknown.
+// and the client's caller learns that the outcome is unknown. Where a harmless mark would lead to
+// that, a replica that does not lead answers with an error after which the client sets none.
 //
 // In two cases a copy has no mark. The client builds a batch or a DeleteRange anew whenever it
 // looks up a route. And a first copy may be overtaken by the second. So if a batch's answer may
-// have been lost, or a marked write was carried out, the next write of the same content is taken
-// for a copy. That is a guess, and is made once, so that the caller's own next try succeeds.
+// have been lost, or a marked write has come, the next write of the same content is taken for a
+// copy. That is a guess, and is made once, so that the caller's own tries succeed after it.
 //
 // Only the leader judges, before the log. Nothing here is stored, and nothing changes what an entry
 // does. See journal/bugs/raw-swap.md, also for the cases that remain.

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// Window is how long a write is remembered at least. client-go waits 30 s for an answer, and
-	// backs off for 20 s in all, so this outlasts three unanswered calls.
-	Window = 2 * time.Minute
+	// Window is how long a write is remembered at least. client-go backs off for 20 s in all, which
+	// allows it up to 24 calls, and a client that is cut off can wait 30 s for each.
+	Window = 15 * time.Minute
 	// maxFingerprints bounds each of the two generations, to about 36 MB.
 	maxFingerprints = 1 << 20
 )
@@ -32,9 +32,15 @@ var (
 type Memory struct {
 	mu                sync.Mutex
 	current, previous generation
-	// underWay counts this node's proposals that have not ended, by fingerprint.
-	underWay map[uint64]int
+	// underWay counts this node's proposals that have not ended.
+	underWay map[attempt]int
 	gaps     []gap
+}
+
+// attempt is one key of a write that has been proposed.
+type attempt struct {
+	fingerprint uint64
+	marked      bool
 }
 
 // generation is a set of fingerprints that are forgotten together.
@@ -69,17 +75,19 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 	defer m.mu.Unlock()
 	var seen, expected, underWay bool
 	for _, f := range w.fingerprints {
-		underWay = underWay || m.underWay[f] > 0
+		// A marked write that is under way may have overtaken this one, its first copy.
+		isOvertaken := m.underWay[attempt{f, true}] > 0
+		expected = expected || isOvertaken
+		underWay = underWay || isOvertaken || m.underWay[attempt{f, false}] > 0
 		for _, g := range []*generation{&m.current, &m.previous} {
 			if !g.has(f, now) {
 				continue
 			}
 			seen = true
 			expected = expected || g.expectsCopy[f]
-			// A marked copy of a single write does not mean that the first, unmarked one has come.
-			if w.rebuilt || !w.marked {
-				g.expectsCopy[f] = false
-			}
+			// What was seen may have been an earlier write of the same content. So after a marked
+			// copy of a single write, which may be told of success, the first can still come.
+			g.expectsCopy[f] = w.marked && !w.rebuilt
 		}
 	}
 	isCopy := expected || (w.marked && seen)
@@ -92,10 +100,10 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 		return ErrCannotTell
 	}
 	if m.underWay == nil {
-		m.underWay = map[uint64]int{}
+		m.underWay = map[attempt]int{}
 	}
 	for _, f := range w.fingerprints {
-		m.underWay[f]++
+		m.underWay[attempt{f, w.marked}]++
 	}
 	return nil
 }
@@ -137,9 +145,10 @@ func (m *Memory) End(w Write, refused bool, now time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, f := range w.fingerprints {
-		m.underWay[f]--
-		if m.underWay[f] == 0 {
-			delete(m.underWay, f)
+		ended := attempt{f, w.marked}
+		m.underWay[ended]--
+		if m.underWay[ended] == 0 {
+			delete(m.underWay, ended)
 		}
 	}
 	if !refused {

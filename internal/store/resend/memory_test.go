@@ -76,6 +76,7 @@ func TestWhichWritesAreTakenForCopies(t *testing.T) {
 			l.write(put("2", true))
 			l.begin(put("1", true), ErrSeen)
 			l.begin(put("1", true), ErrSeen)
+			l.begin(put("1", false), ErrSeen)
 			l.write(put("1", false))
 		},
 		"a copy of a write that is under way, and then refused": func(l *leader) {
@@ -89,6 +90,21 @@ func TestWhichWritesAreTakenForCopies(t *testing.T) {
 			l.begin(put("1", true), ErrSeen)
 			l.begin(put("1", false), ErrSeen)
 			l.write(put("1", false))
+		},
+		"a first copy that is overtaken by a moment": func(l *leader) {
+			l.begin(put("1", true), nil)
+			l.begin(put("1", false), ErrCannotTell)
+		},
+		"a first copy whose second was answered without a write": func(l *leader) {
+			l.write(put("1", false))
+			l.begin(put("1", true), ErrSeen) // The key holds "1", so the caller is told of success.
+			l.write(put("2", false))
+			l.begin(put("1", false), ErrSeen)
+		},
+		"the last copy of a client that was cut off": func(l *leader) {
+			l.Unanswered(put("1", false), 0)
+			l.now = 24*30*time.Second + 20*time.Second
+			l.begin(put("1", true), ErrSeen)
 		},
 		"a batch that was divided anew": func(l *leader) {
 			l.Unanswered(deletion("d", "e"), 0)
