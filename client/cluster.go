@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/ledgerline/meridian/client/fastlane"
@@ -36,6 +37,10 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 	cluster, _ := strconv.ParseUint(named, 10, 64)
 	if cluster == 0 {
 		return fmt.Errorf("%s does not know its cluster yet", addr)
+	}
+	if slices.Contains(*r.members.Load(), addr) && !slices.Contains(r.seeds, addr) {
+		// Without a choice, the list is from a seed of an earlier build, which may never vote.
+		r.cluster.Adopt(cluster)
 	}
 	err := r.cluster.Vote(ctx, addr, cluster, fastlane.MustProve(answer.TLS))
 	if err == nil {

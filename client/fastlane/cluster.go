@@ -67,6 +67,13 @@ func (c *ClusterChoice) Check(cluster uint64) error {
 	return nil
 }
 
+// Adopt chooses a cluster without the seeds' vote, unless the choice has been made.
+func (c *ClusterChoice) Adopt(cluster uint64) {
+	if c.chosen.CompareAndSwap(0, cluster) {
+		c.stopWaiting()
+	}
+}
+
 // Failed notes that an attempt to ask the process at addr has brought no cluster's ID.
 func (c *ClusterChoice) Failed(addr string) {
 	c.update(addr, func(news *seedNews) { news.failed = true })
