@@ -64,6 +64,11 @@ func (w *walk) message(data []byte, l *layout, depth int) error {
 		if n < 0 || kind == protowire.StartGroupType {
 			return errMalformed
 		}
+		f, isKnown := l.fields[number]
+		// Elsewhere a decoder refuses a wrong wire type. In a map's entry it does not look at it.
+		if l.isEntry && isKnown && kind != f.kind {
+			return errMalformed
+		}
 		data = data[n:]
 		var body []byte
 		if kind == protowire.BytesType {
@@ -75,7 +80,7 @@ func (w *walk) message(data []byte, l *layout, depth int) error {
 			return errMalformed
 		}
 		data = data[n:]
-		if err := w.field(l.fields[number], body, depth); err != nil {
+		if err := w.field(f, body, depth); err != nil {
 			return err
 		}
 	}
@@ -90,10 +95,26 @@ func (w *walk) field(f field, body []byte, depth int) error {
 	if w.overheadBytes > MaxOverheadBytes {
 		return errTooMany
 	}
+	if f.packs && !holdsWholeNumbers(body, f.kind) {
+		return errMalformed
+	}
 	if f.message == nil {
 		return nil
 	}
 	return w.message(body, f.message, depth+1)
+}
+
+// holdsWholeNumbers is false if a packed list ends within a number. A decoder would read on past
+// the list's end, and from there find other fields than the walk does.
+func holdsWholeNumbers(list []byte, kind protowire.Type) bool {
+	switch kind {
+	case protowire.Fixed32Type:
+		return len(list)%4 == 0
+	case protowire.Fixed64Type:
+		return len(list)%8 == 0
+	}
+	const continues = 0x80
+	return len(list) == 0 || list[len(list)-1] < continues
 }
 
 // Excess returns how much of a decoded message's overhead is out of proportion to its length. It

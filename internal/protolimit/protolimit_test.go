@@ -59,6 +59,50 @@ func TestHarmfulMessagesAreRefused(t *testing.T) {
 	}
 }
 
+// A generated decoder reads a packed number to its end, even past the end of its list. It then
+// takes for fields what the walk has skipped as the contents of an unknown one.
+func TestNothingCanBeHiddenBehindAPackedNumber(t *testing.T) {
+	locks := within(nil, slices.Repeat([]protowire.Number{12}, 200)...)
+	hidden := within(locks, 1, 16, 2, 1, 1) // requests, raw_batch_put, pairs, error, locked
+	// The decoder takes the unknown field's length for the tag of a number, and 0 for that number.
+	contents := append([]byte{0}, hidden...)
+	for len(contents)%8 != 0 {
+		contents = append(contents, within([]byte{0}, 15)...)
+	}
+	data := slices.Concat(within([]byte{0x80}, 2), within(contents, 15))
+	batch := new(tikvpb.BatchCommandsRequest)
+	if err := batch.Unmarshal(data); err != nil || len(batch.Requests) != 1 {
+		t.Fatalf("control: the decoder found %d requests: %v", len(batch.Requests), err)
+	}
+	if _, err := Check(data, batch); !errors.Is(err, errMalformed) {
+		t.Errorf("got %v for a request that hides 200 levels", err)
+	}
+}
+
+// Within a map's entry a generated decoder ignores wire types, and may take a number for a length.
+func TestAMapsEntryMustHaveItsWireTypes(t *testing.T) {
+	type message struct {
+		M map[string]uint64 `protobuf:"bytes,1" protobuf_key:"bytes,1" protobuf_val:"varint,2"`
+	}
+	number := func(field protowire.Number) []byte {
+		return append(protowire.AppendTag(nil, field, protowire.VarintType), 1)
+	}
+	long := make([]byte, smallBytes)
+	for name, c := range map[string]struct {
+		key, value []byte
+		want       error
+	}{
+		"control":                 {within(long, 1), number(2), nil},
+		"a number for a string":   {number(1), within(long, 3), errMalformed},
+		"some bytes for a number": {within(long, 1), within(nil, 2), errMalformed},
+	} {
+		_, err := Check(within(slices.Concat(c.key, c.value), 1), new(message))
+		if !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
 // client-go puts up to 128 requests in a batch, each with up to 16 KiB of keys and values.
 func TestTheLargestBatchOfTheStockClientIsTakenAndCostsNothingExtra(t *testing.T) {
 	prewrite := new(kvrpcpb.PrewriteRequest)
