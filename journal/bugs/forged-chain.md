@@ -13,6 +13,9 @@ each invented authority.
 `internal/trust`). So it uses no key that an authority has not signed. A chain may have five
 certificates.
 
+**Second reader.** The check was read for a stolen certificate that poses as an authority, and for users
+of the library's verified chains, which are now empty. Nothing was found.
+
 **Cost.** A caller with more than four intermediate authorities is refused.
 
 **Tests.** `TestAForgedChainCostsAMemberLittleMoreThanAHandshake` in `internal/trust`. It counts the

@@ -13,6 +13,9 @@ which the meter ignored.
 **Fix.** The meter counts every stream that it does not know, and leaves it to grpc-go to refuse an ID
 that is reused. And no handler runs for a call that the meter has missed, for whatever reason.
 
+**Second reader.** The meter was read for reused IDs and for headers on a stream that has ended. Nothing
+was found.
+
 **Cost.** None.
 
 **Tests.** `TestAMalformedHeaderDoesNotSwitchOffTheLimitsOnMemory` in `internal/lab/checks/safety`.

@@ -12,6 +12,8 @@ how many requests did so at once. `a{1000}` is compiled into 1,000 instructions.
 before it is compiled. At most two such searches run at once. No other request takes a regular
 expression.
 
+**Second reader.** The bound was read for nested repetitions and large classes. Nothing was found.
+
 **Cost.** A larger pattern is refused.
 
 **Tests.** `TestAGatewaysRegularExpressionsDoNotFillTheLeader` in `internal/lab/checks/safety`, and

@@ -20,6 +20,11 @@ commands in a range's log and the locks in a copy, which a false leader could ne
 **What failed.** A bound on each message alone would leave 700 kB standing for 64 MiB, as often as an identity
 can send it. A bound on the ratio alone would refuse honest transactions whose keys have a few bytes.
 
+**Second reader.** The walk could be bypassed. A generated decoder reads the last number of a packed list
+past the list's end, and then takes for fields what the walk has skipped, so a `BatchCommands` request
+could still be nested without limit. It also ignores wire types in a map's entry. Both are now refused
+(`TestNothingCanBeHiddenBehindAPackedNumber`, `TestAMapsEntryMustHaveItsWireTypes`).
+
 **Cost.** A request of over 256 bytes is walked once before it is decoded, and once after. A request for a
 timestamp is shorter, and is not. A message with over half a million elements is refused.
 

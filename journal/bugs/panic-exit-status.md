@@ -11,6 +11,8 @@ for every panic, and for every fatal error of its runtime.
 
 **Fix.** Both units restart a process whatever its status. The programs' exit codes are unchanged.
 
+**Second reader.** The change was read, and nothing was found.
+
 **Cost.** A unit with wrong flags is started again each second, and logs the same error each time. Units
 that are already installed must be replaced.
 

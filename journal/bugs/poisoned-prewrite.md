@@ -17,6 +17,9 @@ depend on the entry alone, so every replica skips it. An old replica stops at it
 differ from a new one. Any other entry that does not decode still stops its replica: such damage may be one
 replica's alone, and to skip it there would lose a write.
 
+**Second reader.** A cluster of the earlier build was poisoned and restarted, with TLS and without, and
+its range stayed dead. On the same directories this build read the old value and took a new write.
+
 **Cost.** The leader decodes each write once more, outside its loop. This was not timed.
 
 **Tests.** `TestACommandThatCannotBeDecodedIsNotLoggedAndStopsNoReplica` in `internal/store/mvcc`, and

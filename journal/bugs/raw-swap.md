@@ -10,7 +10,7 @@ outcome was unknown. The lab avoided that client, which hid this.
 
 **Fix.** A node that can answer puts "the outcome is unknown" in the reply of all six raw writes, which is
 final. So does a `DeleteRange` that is refused after its first step. For a node that cannot answer, every
-replica remembers fingerprints of the raw writes that it applies, for two minutes or more
+replica remembers fingerprints of the raw writes that it applies, for 15 minutes or more
 (`internal/store/resend`). A leader gives the same error to a write with `is_retry_request` if it has seen
 the like, or may have missed it. A put or deletion that was seen, and would change nothing, succeeds.
 
@@ -25,14 +25,27 @@ each change of leader, since the client marks a write after a harmless `NotLeade
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
 always tell. One is still applied if its leader has started or received the range since the first copy;
 if that leader sent an answer which was lost; or if an equal write has used up the one refusal. A copy that
-comes over two minutes late is applied even with the mark. A full fix needs request IDs in the client.
+comes over 15 minutes late, as from a paused client, is applied even with the mark. A full fix needs
+request IDs in the client.
 
-**Cost.** Raw writes get more errors. A retried one is refused for two minutes after its leader has started
-or received the range, or while the node applies over about a million raw keys in two minutes. A repeat of
-recent content can be refused once after a change of leader. A node keeps up to about 72 MB of fingerprints,
-and decodes each write once more. No format changed, but a leader of an older version does not judge.
+**Second reader.** Four faults were found and mended. A first copy was applied if it came while the
+second was under way, or after the second had been told of success without a write. Writes were
+remembered for two minutes, though by its source a client that is cut off can go on sending for twelve.
+And with no fault at all, 26 of 7,318 writes through `rawkv` failed in a new cluster whose leaders were
+moved. So where a mark would get a write refused, a replica now answers `EpochNotMatch` in place of
+`NotLeader`, after which the client sets none. Then 0 of 6,747 failed. With 23 kills, 20 of 23,397
+failed, and no swap was told that it had met its own value. To refuse every batch after a restart or a
+move would narrow the open part, but would stop all batches there for 15 minutes.
 
-**Tests.** `TestAResentRawWriteUndoesNoLaterWrite` and `TestAMarkedRawWriteThatIsNoCopyIsServed` in
-`internal/store`, `TestWhichWritesAreTakenForCopies` in `internal/store/resend`, and the four tests in
-`internal/lab/checks/safety/raw_resend_test.go`. `TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart` shows
-the open part, and is marked as expected to fail.
+**Cost.** Raw writes get more errors. One that is retried after a failed call is refused for 15 minutes
+after its leader has started or received the range, or while the node applies over about a million raw
+keys in 15 minutes. A repeat of recent content can be refused once after a change of leader or after such
+a refusal. In those periods a redirected write costs a lookup, so a client that cannot reach the
+coordinator must wait. A node keeps up to about 72 MB of fingerprints, and decodes each write once more.
+No format changed, but a leader of an older version does not judge.
+
+**Tests.** `TestAResentRawWriteUndoesNoLaterWrite`, `TestAMarkedRawWriteThatIsNoCopyIsServed` and
+`TestARawWriteIsNotMarkedOnItsWayToANewReplica` in `internal/store`, the tests of
+`internal/store/resend`, and the four tests in `internal/lab/checks/safety/raw_resend_test.go`.
+`TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart` shows the open part, and is marked as expected to
+fail.

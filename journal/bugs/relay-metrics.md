@@ -12,6 +12,8 @@ series with the same labels made the whole scrape fail.
 take over that member's series. And a repeated series, from any source, is now left out of the scrape
 instead of failing it.
 
+**Second reader.** The change was read, and nothing was found.
+
 **Cost.** None.
 
 **Tests.** `TestARelayCannotSwitchOffTheLeadersMetrics` in `internal/lab/checks/safety`.

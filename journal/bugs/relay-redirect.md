@@ -11,6 +11,8 @@ taken for a member's.
 
 **Fix.** The Router follows no redirect. No frontend sends one for a route.
 
+**Second reader.** All of the Router's calls go through the one HTTP client. Nothing was found.
+
 **Cost.** None.
 
 **Tests.** `TestARouterDoesNotTakeARelaysRedirectForAMembersAnswer` in `internal/lab/checks/safety`.

@@ -18,6 +18,9 @@ unless it is empty. Gets, batch gets, forward scans, checksums, and all writes, 
 `ResolveLock` among them, already checked every key. The far end of a scan is still clamped, which is
 right: the client goes on from the end of the range whose epoch it named.
 
+**Second reader.** The checks were read beside the stock clients' scanners, raw and transactional, and
+the paging of `ResolveLock`. Nothing was found.
+
 **Cost.** `IterReverse(nil, ...)` is refused on a cluster of several ranges.
 
 **Tests.** `TestAScanMustBeginInItsRange` in `internal/store/mvcc`; `TestAReverseScanLosesNoKeysToAMerge`

@@ -22,6 +22,12 @@ a healthy cluster of which it reaches one frontend. So a process whose only live
 cluster takes that cluster, as it would if that were the only address it was given. Separate certificate
 authorities rule that out.
 
+**Second reader.** All five callers were read against the vote. Seeds of an earlier build cast none, so
+once they had been replaced, a Router refused every member for good. It now takes the cluster of a member
+that such a seed has listed (`TestARouterOutlivesSeedsOfAnEarlierBuild` in `client`). The limits above
+remain: another cluster is taken if it alone names itself while a process starts, and a Router believes
+any earlier build.
+
 **Cost.** A process starts up to a second later if half or more of its addresses hang. One whose addresses name
 two clusters, neither at most of them, does not start. A Router sends one more request to each address when it
 starts. The new header and gRPC metadata are optional: a Router still believes an earlier build, which names no

@@ -16,6 +16,9 @@ old entries are applied as before, and old and new replicas agree.
 `CheckTxnStatus`, `ResolveLock` and `ScanLock` still take 0. There it means "no caller", "rolled back" or
 "see the list", and they are the only way to clear a lock that an earlier version took at 0.
 
+**Second reader.** Each served request that carries a timestamp was read against the check. Nothing was
+found.
+
 **Cost.** None. The same bug of the client can return an old timestamp, which this check cannot see.
 
 **Tests.** `TestNoTransactionReadsOrWritesAtTimestampZero` and `TestALockAtTimestampZeroIsCleared` in
