@@ -3,7 +3,6 @@ package kvapi
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -86,34 +85,10 @@ func (s *server) clearExpiredPrimary(ctx context.Context, route Route, met []*kv
 	}
 }
 
-var errForgotten = errors.New(
-	"the commit timestamp is below the GC safe point, so the record of an earlier try may be gone")
-
-// KvCommit fails the call itself if the range no longer knows whether the transaction committed. A
-// client takes any error inside a reply as proof that it did not.
-func (s *server) KvCommit(
-	ctx context.Context, req *kvrpcpb.CommitRequest,
-) (*kvrpcpb.CommitResponse, error) {
-	if reply, err := admit[kvrpcpb.CommitResponse](ctx, s, req); reply != nil || err != nil {
-		return reply, err
-	}
-	result, err := propose(ctx, s.ranges, req.Context, req)
-	if err == nil && result.Outside == nil && result.Forgotten {
-		err = errForgotten
-	}
-	return answer[kvrpcpb.CommitResponse](req.Context, result, err)
-}
-
 func (s *server) KvBatchRollback(
 	ctx context.Context, req *kvrpcpb.BatchRollbackRequest,
 ) (*kvrpcpb.BatchRollbackResponse, error) {
 	return write[kvrpcpb.BatchRollbackResponse](ctx, s, req)
-}
-
-func (s *server) KvCheckTxnStatus(
-	ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest,
-) (*kvrpcpb.CheckTxnStatusResponse, error) {
-	return write[kvrpcpb.CheckTxnStatusResponse](ctx, s, req)
 }
 
 // KvResolveLock without keys means the whole range. That is searched here, where it holds up no
