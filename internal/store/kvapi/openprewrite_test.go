@@ -112,3 +112,30 @@ func TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt(t *testing.T) {
 		})
 	}
 }
+
+// A restore may set the oracle back as far as the last write, and so below later reads.
+func TestAReadFromBeforeARestoreHoldsUpNoCommit(t *testing.T) {
+	at := func(millis int64) uint64 { return uint64(timestamp.At(1_000_000 + millis)) }
+	var oracle int64
+	issued := NewIssued(func() time.Duration { return 0 },
+		func(context.Context) (uint64, error) { return at(oracle), nil })
+	marks := &readMarks{issued: issued}
+	commitAbove := func(oracleMillis int64) uint64 {
+		oracle = oracleMillis
+		_ = issued.Refresh(t.Context())
+		p, _ := marks.open(keySpan{})
+		marks.close(p)
+		above, err := marks.commitAbove(t.Context(), p, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return above
+	}
+	commitAbove(0)
+	oracle = time.Hour.Milliseconds()
+	_ = issued.Refresh(t.Context())
+	marks.note(&kvrpcpb.GetRequest{Key: []byte("m"), Version: at(oracle)})
+	if above := commitAbove(3000); above != at(3000) {
+		t.Errorf("a commit must be above %d, and the oracle is at %d", above, at(3000))
+	}
+}

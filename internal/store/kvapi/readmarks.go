@@ -43,8 +43,6 @@ type readMarks struct {
 	mu sync.Mutex
 	// highest is the highest of the timestamps that the oracle had evidently reached.
 	highest uint64
-	// lastReading is the oracle's last answer that has been seen here.
-	lastReading uint64
 	// A read from further ahead follows a failover of the oracle, or is invented. If an invented
 	// one were counted, it would hold up every commit on the node. So the oracle is asked instead,
 	// after the mark doubtedAt. If it is slow, doubted is used, the highest that was plausible.
@@ -125,11 +123,12 @@ func (m *readMarks) noteRead(ts uint64, keys keySpan) {
 func (m *readMarks) open(keys keySpan) (_ *openPrewrite, above uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	last := m.issued.latest()
-	if last.ts < m.lastReading {
-		m.highest = 0 // The coordinator was restored to an earlier time.
+	if m.highest != 0 && !m.issued.within(m.highest, evidentSlack) {
+		// The oracle was restored to an earlier time, or the node's clock had jumped.
+		m.highest = 0
+		m.implausibleAt = m.issued.asks.Load()
 	}
-	m.lastReading = last.ts
+	last := m.issued.latest()
 	p := &openPrewrite{keys: keys, above: max(m.highest, last.ts), asked: last.number}
 	m.prewrites = append(m.prewrites, p)
 	return p, p.above
