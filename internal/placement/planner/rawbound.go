@@ -69,11 +69,18 @@ func guardsWithin(r *rangemap.Range, bound []byte) [][]byte {
 	})
 }
 
-// meetAtGuard says whether merging two neighbours would remove a guard of a bound that remains.
+// meetAtGuard says whether merging two neighbours would join a raw bound that remains to keys beyond
+// its guard. They may also meet at a decodable bound between the guards, which stands in for one.
 func meetAtGuard(a, b *rangemap.Range) bool {
 	if bytes.Compare(a.Start, b.Start) > 0 {
 		return meetAtGuard(b, a)
 	}
-	return slices.ContainsFunc(append(guardsOf(a.Start), guardsOf(b.End)...),
-		func(guard []byte) bool { return bytes.Equal(guard, b.Start) })
+	if _, _, ok := keycodec.Decode(b.Start); !ok {
+		return false
+	}
+	isPassedFromAbove := func(guard []byte) bool {
+		return bytes.Compare(a.Start, guard) < 0 && bytes.Compare(guard, b.Start) <= 0
+	}
+	return slices.ContainsFunc(guardsOf(a.Start), b.Contains) ||
+		slices.ContainsFunc(guardsOf(b.End), isPassedFromAbove)
 }

@@ -37,3 +37,17 @@ func TestGuardsEncloseARawBoundAndGoOnlyAfterIt(t *testing.T) {
 		}
 	}
 }
+
+// A raw prefix that ends in zeros has decodable bounds between its guards. If a range is split at
+// one, merges could take that guard away first, and then the bound that stands in for it.
+func TestNoTwoMergesJoinARawBoundToTransactionalKeys(t *testing.T) {
+	raw := []byte("account\x00/5000")
+	inner := keycodec.Encode([]byte("account"))
+	guarded := &rangemap.Range{Start: raw, End: inner}
+	if !meetAtGuard(guarded, &rangemap.Range{Start: inner}) {
+		t.Errorf("the range from %q may take over all later keys", raw)
+	}
+	if meetAtGuard(guarded, &rangemap.Range{Start: inner, End: guardsOf(raw)[1]}) {
+		t.Error("two ranges between the guards may not be merged")
+	}
+}
