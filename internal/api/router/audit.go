@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"regexp"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -58,11 +60,20 @@ func readBody(r *http.Request) ([]byte, error) {
 		return nil, httpjson.Errorf(http.StatusBadRequest,
 			"cannot read the request (%v): send at most %d bytes", err, maxRequestBytes)
 	}
-	if !utf8.Valid(body) {
+	if !utf8.Valid(body) || hasHalfASurrogatePair(body) {
 		// The JSON decoder would silently replace the offending bytes, in names and keys alike.
 		return nil, httpjson.Errorf(http.StatusBadRequest,
 			`the request is not UTF-8: in a key, write other bytes as \\xNN`)
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	return body, nil
+}
+
+// jsonEscape matches one escape in a JSON string, and takes a surrogate pair as one. Its group
+// matches half a pair, which is how some encoders write a byte that is not UTF-8.
+var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
+
+func hasHalfASurrogatePair(body []byte) bool {
+	return slices.ContainsFunc(jsonEscape.FindAllSubmatchIndex(body, -1),
+		func(match []int) bool { return match[2] >= 0 })
 }
