@@ -7,6 +7,8 @@ wrong guesses.
 - **Decisions** are the other files in this directory. Each opens with a summary of three sentences:
   the problem, the choice and the result. Where a decision has been replaced, a note at its top
   links to its successor.
+- **[Bugs](bugs)**, in `bugs/`, have one short entry each: how it showed, its cause, its fix, what
+  that cost, and its test. [The README](../README.md#known-issues) lists those that are open.
 - **[Runs](#runs-and-checks)**, in `runs/`, are the logs of benchmarks and checks.
 
 The separate commits between a3ea655 and 6d9b616 were lost, and 6d9b616 holds all of their work. The
