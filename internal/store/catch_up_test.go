@@ -35,6 +35,12 @@ func (c *cluster) putMebibytes(after []byte, count int) {
 // missWrites has node 3 miss more of the only range's writes than the logs keep, and then starts it
 // again. isCaughtUp says whether it has applied them all.
 func (c *cluster) missWrites(mebibytes int) (away *host, isCaughtUp func() bool) {
+	return c.missWritesThen(mebibytes, func(*host) {})
+}
+
+func (c *cluster) missWritesThen(
+	mebibytes int, beforeStart func(away *host),
+) (away *host, isCaughtUp func() bool) {
 	key := testKey(0)
 	c.lead(key, 1)
 	away = c.hostOf(3)
@@ -46,6 +52,7 @@ func (c *cluster) missWrites(mebibytes int) (away *host, isCaughtUp func() bool)
 	})
 	var written uint64
 	c.hostOf(c.routeTo(key).leader).inspect(func(n *node) { written = n.replicaAt(key).Applied })
+	beforeStart(away)
 	away.start()
 	return away, func() bool {
 		return away.count(func(r *replica) bool { return r.Applied >= written }) == 1
