@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// reclaimer gives back the space under range tombstones, by compacting their spans. Left to itself,
+// reclaimer gives back the space under tombstones, by compacting their spans. Left to itself,
 // Pebble does that only once enough other writes have come, which on an idle node takes days. No
 // answer depends on it, so what a crash or a failure interrupts is left to Pebble.
 type reclaimer struct {
@@ -24,13 +24,14 @@ func newReclaimer() *reclaimer {
 	return &reclaimer{ctx: ctx, cancel: cancel, turn: make(chan struct{}, 1)}
 }
 
-// add does not wait.
-func (r *reclaimer) add(db *pebble.DB, s span) {
+// add does not wait. then is called once the compaction has ended, or failed.
+func (r *reclaimer) add(db *pebble.DB, s span, then func()) {
 	r.running.Go(func() {
 		r.turn <- struct{}{}
 		defer func() { <-r.turn }()
 		if r.ctx.Err() == nil {
 			_ = db.Compact(r.ctx, s.lower, s.upper, false)
+			then()
 		}
 	})
 }
@@ -39,4 +40,38 @@ func (r *reclaimer) add(db *pebble.DB, s span) {
 func (r *reclaimer) stop() {
 	r.cancel()
 	r.running.Wait()
+}
+
+// minErasedBytes is the least that is worth a compaction. It is chosen, not measured.
+const minErasedBytes = 8 << 20
+
+// erasure is what commands have deleted of a replica's data.
+type erasure struct {
+	// bytes counts from when the last compaction was asked for.
+	bytes        uint64
+	isCompacting bool
+}
+
+// reclaimErased has a replica's span compacted once commands have deleted half as much as it
+// stores. So a compaction rewrites about as much as it frees. Pebble would go by the size of the
+// tombstones, which is nothing beside that of large values.
+func (n *node) reclaimErased(r *replica) {
+	if r.erased.isCompacting || r.erased.bytes < minErasedBytes ||
+		r.erased.bytes < storedBytes(n.disk.db, r.Region.StartKey, r.Region.EndKey)/2 {
+		return
+	}
+	r.erased = erasure{isCompacting: true}
+	keys := dataSpan(r.Descriptor)
+	compacted := func() {
+		r.erased.isCompacting = false
+		if n.hasReplica(r) {
+			// Until the range reports again, the planner takes it for as large as it was.
+			r.measured = measurement{}
+			n.reports.add(r)
+			n.reclaimErased(r)
+		}
+	}
+	n.afterCommit(func() {
+		n.disk.reclaimer.add(n.disk.db, keys, func() { _ = n.post(n.backgroundCtx, compacted) })
+	})
 }

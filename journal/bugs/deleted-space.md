@@ -1,14 +1,24 @@
 # deleted-space: deleting large values frees no disk
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** 200 MB in values of 100 kB were deleted with one DeleteRange. 90 s later the disk held
 as much as before, and the planner took the range for full. With values of 256 bytes the space came back.
 
 **Cause.** Pebble frees space only when it compacts. A few tombstones are too small to start a
-compaction, and the node starts none itself.
+compaction, and the node started none itself.
 
-**What may fix it.** Compact a span after much of it has been deleted, at a bounded rate.
+**Fix.** Each replica adds up what its commands delete. Once that is half of what it stores, and at least
+8 MiB, its span is compacted in the background, and the range reports its size again
+(`internal/store/reclaim.go`). A node runs one such compaction at a time. The siblings count too: raw
+`Delete` and `BatchDelete`, and the collection of old versions. A batch is estimated by its first value.
 
-**Tests.** `TestDeleteRangeGivesTheDiskSpaceBack` in `internal/lab/checks/safety/deleted_space_test.go`
-is marked as expected to fail.
+The count is not stored. So what was deleted before a restart or a copy, or is less than those amounts,
+waits until Pebble compacts those tables by itself.
+
+**Cost.** The compactions, each of which rewrites about as much as it frees. A raw deletion reads one
+value, which it did not before. No format changes, and no command has another effect.
+
+**Tests.** `TestDeleteRangeGivesTheDiskSpaceBack` in `internal/lab/checks/safety/deleted_space_test.go`.
+In `internal/store`, `TestEveryKindOfDeletionGivesTheSpaceBack` and
+`TestSpaceThatASnapshotHeldComesBackToo`.

@@ -10,7 +10,6 @@ import (
 	"github.com/tikv/client-go/v2/rawkv"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 )
@@ -18,7 +17,6 @@ import (
 // An operator deletes 200 MB to free the disk, while a client writes a little elsewhere. The
 // values are large, so their tombstones are too few to start a compaction.
 func TestDeleteRangeGivesTheDiskSpaceBack(t *testing.T) {
-	knownbug.Expect(t, "deleted-space", "after all was deleted it holds")
 	const (
 		totalBytes = 200 << 20
 		valueBytes = 100_000

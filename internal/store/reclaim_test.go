@@ -1,0 +1,134 @@
+package store
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+// mustApply has the only range's leader carry out a write.
+func (c *cluster) mustApply(write mvcc.Write) {
+	command, err := mvcc.Command(write)
+	c.must(err)
+	c.await("a write is applied", func() bool {
+		r := c.routeTo(testKey(0))
+		ranges := c.hostOf(r.leader).running.Load().ranges
+		_, err := ranges.Propose(c.t.Context(), r.via(r.leader), command)
+		return err == nil
+	})
+}
+
+// The values are large, so their tombstones are too few to start a compaction, and nothing else is
+// written afterwards.
+func TestEveryKindOfDeletionGivesTheSpaceBack(t *testing.T) {
+	const (
+		values     = 24
+		valueBytes = 1 << 20
+	)
+	var keys, positions [][]byte
+	for i := range values {
+		keys = append(keys, fmt.Appendf(layout.Key(0), "/large/%02d", i))
+		positions = append(positions, keycodec.Encode(keys[i]))
+	}
+	putRaw := func(c *cluster, i int, value []byte) {
+		c.mustApply(&kvrpcpb.RawPutRequest{Key: positions[i], Value: value})
+	}
+	commit := func(c *cluster, ts uint64, m *kvrpcpb.Mutation) {
+		c.mustApply(&kvrpcpb.PrewriteRequest{
+			Mutations: []*kvrpcpb.Mutation{m}, PrimaryLock: m.Key, StartVersion: ts,
+		})
+		c.mustApply(&kvrpcpb.CommitRequest{
+			Keys: [][]byte{m.Key}, StartVersion: ts, CommitVersion: ts + 1,
+		})
+	}
+	putVersion := func(c *cluster, i int, value []byte) {
+		commit(c, 10, &kvrpcpb.Mutation{Op: kvrpcpb.Op_Put, Key: keys[i], Value: value})
+	}
+	for name, kind := range map[string]struct {
+		put   func(c *cluster, i int, value []byte)
+		erase func(c *cluster)
+	}{
+		"Delete": {putRaw, func(c *cluster) {
+			for _, position := range positions {
+				c.mustApply(&kvrpcpb.RawDeleteRequest{Key: position})
+			}
+		}},
+		"BatchDelete": {putRaw, func(c *cluster) {
+			c.mustApply(&kvrpcpb.RawBatchDeleteRequest{Keys: positions})
+		}},
+		"DeleteRange": {putVersion, func(c *cluster) {
+			end := append(slices.Clone(keys[values-1]), 0)
+			c.mustApply(&kvrpcpb.DeleteRangeRequest{StartKey: keys[0], EndKey: end})
+		}},
+		"garbage collection": {putVersion, func(c *cluster) {
+			for _, key := range keys {
+				commit(c, 20, &kvrpcpb.Mutation{Op: kvrpcpb.Op_Del, Key: key})
+			}
+			c.mustApply(&mvcc.Garbage{SafePoint: 30, Keys: keys})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 1)
+			for i := range values {
+				value := make([]byte, valueBytes)
+				rand.Read(value)
+				kind.put(c, i, value)
+			}
+			c.awaitQuiescence()
+			var disks []*disk
+			for _, h := range c.hosts {
+				h.inspect(func(n *node) { disks = append(disks, n.disk) })
+			}
+			for _, d := range disks {
+				c.must(d.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			}
+			kind.erase(c)
+			for _, d := range disks {
+				c.await("the space is free", func() bool {
+					return storedBytes(d.db, nil, nil) < minErasedBytes+valueBytes
+				})
+			}
+		})
+	}
+}
+
+// An outgoing copy of any range holds a snapshot of the whole disk, for which the reclaimer's
+// compaction must keep the data. Pebble has to drop that by itself once the snapshot is closed.
+func TestSpaceThatASnapshotHeldComesBackToo(t *testing.T) {
+	t.Parallel()
+	for _, byOneTombstone := range []bool{true, false} {
+		l := newDiskLife(t, vfs.NewMem(), func(uint64) {})
+		l.write("c", 20_000, 100)
+		labtest.Must(t, l.d.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		before := storedBytes(l.d.db, nil, nil)
+		snapshot := l.d.db.NewSnapshot()
+		gone := rangeOf("c", "d")
+		if byOneTombstone {
+			l.remove(gone)
+		} else {
+			for key := range l.model {
+				l.d.delete([]byte(key))
+			}
+		}
+		l.commit(true)
+		l.d.reclaimer.add(l.d.db, dataSpan(gone), func() {})
+		l.d.reclaimer.running.Wait()
+		labtest.Must(t, snapshot.Close())
+		labtest.Await(t, func() error {
+			if now := storedBytes(l.d.db, nil, nil); now > before/10 {
+				return fmt.Errorf("%d of %d bytes are still stored", now, before)
+			}
+			return nil
+		})
+		l.close()
+	}
+}
