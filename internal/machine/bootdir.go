@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // markerPath returns the path of a rollback marker, and first deletes that marker if an earlier
@@ -26,7 +27,7 @@ func (m *Machine) markerPath(name string) (string, error) {
 	if string(begunIn) == m.BootID {
 		return path, nil
 	}
-	if len(begunIn) > 0 {
+	if len(begunIn) > 0 || isOlderThanBoot(path) {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
@@ -38,4 +39,11 @@ func (m *Machine) markerPath(name string) (string, error) {
 	}
 	_, err = file.WriteString(m.BootID)
 	return path, errors.Join(err, file.Sync(), file.Close())
+}
+
+// isOlderThanBoot is all that can be asked of a marker that has no boot ID. A wall clock that has
+// jumped ahead may say so wrongly, which costs one unverified start.
+func isOlderThanBoot(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && time.Since(info.ModTime()) > sinceBoot()
 }

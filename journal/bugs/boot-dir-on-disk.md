@@ -18,10 +18,14 @@ restored with its memory. docs/promises.md keeps that part of its assumption.
 **What failed.** Refusing a directory that is not on a tmpfs would close that case too. But it would stop
 installations that run today, and the lab keeps each simulated machine's memory in an ordinary directory.
 
-**Cost.** One small file for each marker. A marker that version 0.1.0 left has no such file, and is
-trusted as before. A container that is given a new boot ID at each start has only unverified starts
+**Second reader.** A marker that 0.1.0 had left, or whose ID file a crash had emptied, was trusted in any
+boot, although docs/promises.md said otherwise. It is now deleted if its file is older than the boot. That
+rests on the wall clock, and only until this version has started once. Real members and nodes went from
+0.1.0 to this version, back, and forward again, and each time served again.
+
+**Cost.** One small file for each marker. A container that is given a new boot ID at each start has only unverified starts
 after a crash, and for a member after any stop.
 
 **Tests.** `TestAMarkerFromAnEarlierBootVerifiesNoDisk` in `internal/consensus/member`, and
 `TestAStoreMarkerDoesNotOutlastItsBootEvenOnADisk` in `internal/machine`. Both change the boot ID in
-`Machine`. No kernel was rebooted.
+`Machine`. No kernel was rebooted. `TestAMarkerWithoutABootIDIsJudgedByItsAge` is in `internal/machine`.
