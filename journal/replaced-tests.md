@@ -403,3 +403,12 @@ are reverted.**
 | `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Awaits a second reader. |
 | The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. Second reader: accepted, though the error was a fault of the fix, and a redirect should no longer cause it. |
 | A strained run that ends with a death kills no node that is still starting. | Such a kill makes the next start unverified, and that waits for the dead node, as docs/storage-node.md says. Those runs were meant to have no unverified start. One seed in 2,200 had one. | Awaits a second reader. |
+
+## Changes that came with the fixes of a storage node's disk
+
+| change | why it was made | verdict |
+|---|---|---|
+| The mutant of `TestLargeCopyReplacesLeftovers` quotes `staging.go`, and not `install.go` ([bulk-removal](bugs/bulk-removal.md)). | Another line now clears the way for a large copy. | It is still caught. But the old line stayed, for small copies, and had no mutant any more. **Restored,** with `TestSmallCopyReplacesLeftovers`. |
+| `TestOnlyACopyInMemoryIsBoundByMemory` uses a literal 1 GiB. | The bound on a copy in memory is gone, and its constant with it. | As strict: twice that bound was 1 GiB. |
+| `TestCatchingUpWithAFullRangeDoesNotStopTheNode` and `TestVoterCatchesUpWithARangeThatCompressesWell` count bytes in one process. | They took minutes with real processes, and the first judged by processor time. | They count the causes. The originals were run once each, and passed. |
+| `TestDeleteRangeDoesNotStopTheNodesOfAFullRange` divides its request as a leader does, and judges the costliest command ([delete-range-stall](bugs/delete-range-stall.md)). | The bound is now in what is proposed, and not in how it is applied. | Awaits a second reader. Its sizes and limit are unchanged, and the scene with real processes passed. |

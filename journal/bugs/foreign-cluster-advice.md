@@ -16,6 +16,10 @@ from which the cluster can be recovered. It now names `meridian recover`.
 The other messages that mention an empty directory were read too. Each is about one node that was removed
 or whose disk is damaged.
 
+**Second reader.** Every other message that advises an empty directory was read again, and none can appear
+on all nodes for one mistake. A member of the mistaken cluster gets the same advice about the true one,
+but it is told only to move directories aside, so nothing is lost. Nothing was changed.
+
 **Cost.** None.
 
 **Tests.** `TestAfterAMistakenInitNobodyAdvisesDiscardingTheData` in `internal/lab/checks/drill`.

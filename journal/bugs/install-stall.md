@@ -11,6 +11,9 @@ put it into the turn's batch key by key. Only a new replica's copy went into a t
 **Fix.** Every large copy is now streamed into a table file, and ingested in one step.
 [bulk-removal](bulk-removal.md) describes that change.
 
+**Second reader.** The first scene passed in its original form, in which the node's longest turn took
+10 ms. The attacks on the ingest are in [bulk-removal](bulk-removal.md).
+
 **Cost.** See that entry.
 
 **Tests.** `TestCatchingUpWithAFullRangeDoesNotStopTheNode` in `internal/store/catch_up_test.go` counts
