@@ -1,15 +1,20 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 // Stamps prove that a disk has its last write, and not that it has all the earlier ones. Pebble
@@ -82,7 +87,9 @@ func checkDirectory(options *pebble.Options, dir string) error {
 	}
 	d := &disk{db: db, options: options, batch: db.NewIndexedBatch()}
 	d.checkChain(slices.ContainsFunc(names, isTable))
+	d.getNumbers(key(keyWrites), &d.writes)
 	d.checkUnlistedTables(dir, names)
+	d.checkCounts(dir)
 	return errors.Join(d.err, d.close())
 }
 
@@ -114,7 +121,6 @@ func (d *disk) checkUnlistedTables(dir string, names []string) {
 	for _, table := range slices.Concat(levels...) {
 		listed[table.BackingSSTNum.String()+".sst"] = true
 	}
-	d.getNumbers(key(keyWrites), &d.writes)
 	for _, name := range names {
 		if !isTable(name) || listed[name] {
 			continue
@@ -123,6 +129,74 @@ func (d *disk) checkUnlistedTables(dir string, names []string) {
 		writes, err := d.writesInTable(d.options.FS.PathJoin(dir, name))
 		if err == nil && writes > d.writes+1 {
 			d.fail(fmt.Errorf("%w, so it has lost track of the writes in %s", errDamaged, name))
+		}
+	}
+}
+
+// checkCounts finds a hole among batches of version 0.1.0, which have no links. The synced ones are
+// numbered all the same, and each that is later than the listed tables must be in a log.
+func (d *disk) checkCounts(dir string) {
+	levels, err := d.db.SSTables()
+	d.fail(err)
+	var flushed uint64
+	for _, table := range slices.Concat(levels...) {
+		if bytes.Compare(table.Smallest.UserKey, key(keyWrites)) <= 0 &&
+			bytes.Compare(key(keyWrites), table.Largest.UserKey) <= 0 {
+			path := d.options.FS.PathJoin(dir, table.BackingSSTNum.String()+".sst")
+			writes, err := d.writesInTable(path)
+			d.fail(err)
+			flushed = max(flushed, writes)
+		}
+	}
+	logs, err := wal.Scan(wal.Dir{FS: d.options.FS, Dirname: dir})
+	d.fail(err)
+	found := flushed
+	for _, log := range logs {
+		logged, err := countSyncedBatches(log, flushed)
+		d.fail(err)
+		found += logged
+	}
+	if found < d.writes {
+		d.fail(fmt.Errorf("%w, so it has only %d of its %d synced writes",
+			errDamaged, found, d.writes))
+	}
+}
+
+// countSyncedBatches counts those of a log that are numbered above after. A copy's batch has its
+// number in a table, so it is always counted, which can only make a disk look whole.
+func countSyncedBatches(log wal.LogicalLog, after uint64) (count uint64, _ error) {
+	records := log.OpenForRead()
+	defer records.Close()
+	for {
+		next, _, err := records.NextRecord()
+		// Pebble has already refused a log that it needs, if that is bad before its end.
+		if errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF) ||
+			errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) {
+			return count, nil
+		}
+		var batch []byte
+		if err == nil {
+			batch, err = io.ReadAll(next)
+		}
+		if err != nil {
+			return count, err
+		}
+		if isSyncedAfter(batchrepr.Read(batch), after) {
+			count++
+		}
+	}
+}
+
+func isSyncedAfter(batch batchrepr.Reader, after uint64) bool {
+	for {
+		kind, name, value, ok, _ := batch.Next()
+		if !ok || kind == pebble.InternalKeyKindIngestSST {
+			return ok
+		}
+		if kind == pebble.InternalKeyKindSet && bytes.Equal(name, key(keyWrites)) {
+			var writes uint64
+			_, err := readNumbers(value, &writes)
+			return err != nil || writes > after
 		}
 	}
 }

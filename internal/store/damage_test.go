@@ -375,3 +375,57 @@ func TestBatchesWithoutLinksAreNotTakenForDamage(t *testing.T) {
 		labtest.Must(t, errors.Join(d.commit(), d.close()))
 	}
 }
+
+// Version 0.1.0 writes no links, so only its counts of synced batches can show a hole.
+func TestAHoleAmongBatchesWithoutLinksIsFound(t *testing.T) {
+	t.Parallel()
+	for _, hasOldChain := range []bool{false, true} {
+		fs := vfs.NewMem()
+		var writes uint64
+		if hasOldChain {
+			l := newDiskLife(t, fs, func(uint64) {})
+			writes = l.d.writes
+			l.close()
+		}
+		// Each start flushes the last run's log to a table, and deletes that log.
+		run := func(batchesOfOwnLog int) {
+			options := diskOptions(fs)
+			options.DisableAutomaticCompactions = true
+			db, err := pebble.Open(currentDir, options)
+			labtest.Must(t, err)
+			for i := range batchesOfOwnLog {
+				if i > 0 { // A batch that does not fit in the memtable begins a new log.
+					labtest.Must(t, db.Set(key(keyLog), make([]byte, 300<<10<<i), nil))
+				}
+				writes++
+				labtest.Must(t, errors.Join(db.Set(key(keyIdentity), nil, nil),
+					db.Set(key(keyWrites), appendNumbers(nil, &writes), nil)))
+			}
+			labtest.Must(t, db.Close())
+		}
+		run(1)
+		run(1)
+		run(3)
+		intact := readFiles(t, fs)
+		labtest.Must(t, checkDirectory(diskOptions(fs), currentDir))
+		var logs []string
+		var manifest string
+		for _, name := range slices.Sorted(maps.Keys(intact)) {
+			if strings.HasSuffix(name, ".log") {
+				logs = append(logs, name)
+			} else if strings.HasPrefix(name, "MANIFEST") {
+				manifest = name
+			}
+		}
+		withoutLog := maps.Clone(intact)
+		delete(withoutLog, logs[0])
+		cutShort := maps.Clone(intact)
+		cutShort[manifest] = intact[manifest][:len(intact[manifest])-1]
+		for how, damaged := range map[string]files{"a log": withoutLog, "a table": cutShort} {
+			err := checkDirectory(diskOptions(damaged.onDisk(t)), currentDir)
+			if !errors.Is(err, errDamaged) {
+				t.Errorf("a disk that has lost %s is not found damaged (%v)", how, err)
+			}
+		}
+	}
+}

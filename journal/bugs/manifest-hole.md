@@ -19,16 +19,24 @@ A member's log has a checksum on each line, and its file of routes is a cache. B
 removed, as an operator might after "corrupt at line 5", could leave an overwritten entry in a log that
 counted as verified. Each line now names the stamp of the line before.
 
-Two limits remain. A hole among batches that 0.1.0 wrote may go unnoticed. And a lost table that holds
-just one synced batch, with nothing written after it, looks like a crash: the stamps expose the disk,
-but that table has been deleted by then.
+Two limits remain. A hole among batches that 0.1.0 wrote goes unnoticed if it has no synced batch, and a
+node makes one every 2 s. And a lost table that holds just one synced batch, with nothing written after
+it, looks like a crash: the stamps expose the disk, but that table has been deleted by then.
 
-**Cost.** Two small keys in each batch, and a start reads the logs twice. Version 0.1.0 ignores both the
-new keys and the new field of a member's line, so a rollback still works.
+**Second reader.** A directory that 0.1.0 had written last still gave old data after the same damage. Now
+each synced batch that is later than the tables must be found in a log (`checkCounts`). No honest crash
+passed for damage, in 360 random crashes of a busy disk, some during a recovery. Nor did one when three
+real nodes were killed together 15 times under load, while they and the members went from 0.1.0 to this
+version, back, and forward again. A bad block that a read or an outgoing copy met gave no wrong answer.
+
+**Cost.** Two small keys in each batch, and a start reads the logs three times. Version 0.1.0 ignores
+both the new keys and the new field of a member's line, so a rollback still works.
 
 **Tests.** `TestNoDamagedFileGivesOldDataOrDestroysATable` in `internal/store` deletes, cuts, flips,
 zeroes and puts back each file after each of 11 steps, about 2,200 cases.
 `TestNoPowerCutIsTakenForDamageOrLeavesHalfABatch` cuts the power throughout the same steps.
+Beside them are `TestRepeatedCrashesOfABusyDiskAreNotTakenForDamage` and
+`TestAHoleAmongBatchesWithoutLinksIsFound`.
 `TestNoDamagedLogPassesForCurrent` is in `internal/consensus/member`. With real processes there are
 `TestAFlippedBitInTheManifestGivesNoOldValue` and the others in
 `internal/lab/checks/safety/damagedfiles_test.go`.
