@@ -69,8 +69,8 @@ func guardsWithin(r *rangemap.Range, bound []byte) [][]byte {
 	})
 }
 
-// meetAtGuard says whether merging two neighbours would join a raw bound that remains to keys beyond
-// its guard. They may also meet at a decodable bound between the guards, which stands in for one.
+// meetAtGuard says whether merging two neighbours would join a raw bound that remains to keys
+// beyond its guard. A decodable bound between the guards can stand in for one.
 func meetAtGuard(a, b *rangemap.Range) bool {
 	if bytes.Compare(a.Start, b.Start) > 0 {
 		return meetAtGuard(b, a)

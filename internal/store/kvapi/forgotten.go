@@ -47,7 +47,8 @@ func (s *server) KvCommit(
 func (s *server) KvCheckTxnStatus(
 	ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest,
 ) (*kvrpcpb.CheckTxnStatusResponse, error) {
-	if reply, err := admit[kvrpcpb.CheckTxnStatusResponse](ctx, s, req); reply != nil || err != nil {
+	reply, err := admit[kvrpcpb.CheckTxnStatusResponse](ctx, s, req)
+	if reply != nil || err != nil {
 		return reply, err
 	}
 	result, err := propose(ctx, s.ranges, req.Context, req)
