@@ -53,13 +53,24 @@ func TestWrappedTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
 	t.Parallel()
 	client := stockclient.WrapPD(context.Background(), openPD(t))
 	checkTimestampsAfterExpiredCalls(t, client)
+	checkConcurrentCallers(t, client,
+		func() time.Duration { return rand.N(300 * time.Microsecond) })
+}
+
+// This is the control: the client needs no wrapper as long as no deadline passes.
+func TestStockTimestampsRiseWhenNoCallExpires(t *testing.T) {
+	t.Parallel()
+	checkConcurrentCallers(t, openPD(t), func() time.Duration { return time.Hour })
+}
+
+func checkConcurrentCallers(t *testing.T, client pd.Client, deadline func() time.Duration) {
 	var callers sync.WaitGroup
 	end := time.Now().Add(15 * time.Second)
 	for range 16 {
 		callers.Go(func() {
 			var last uint64
 			for time.Now().Before(end) && !t.Failed() {
-				ctx, cancel := context.WithTimeout(t.Context(), rand.N(300*time.Microsecond))
+				ctx, cancel := context.WithTimeout(t.Context(), deadline())
 				physical, logical, err := client.GetTS(ctx)
 				cancel()
 				ts := oracle.ComposeTS(physical, logical)
