@@ -395,6 +395,18 @@ are reverted.**
 | `TestAnUnknownOutcomeIsNeverARegionError` makes its old checks with a rollback, where it used a raw put ([raw-swap](bugs/raw-swap.md)). | It required a raw put's call to fail, which made the stock client repeat the put. | It also requires a raw put's reply to have an error, and no region error. Second reader: accepted. The old demand was the bug. |
 | The raw writes of the registers, of the tests in `internal/store`, and of four other tests look at the reply's `Error`. | That field now reports an unknown outcome, and they took it for an acknowledgement. | They treat it as they treated the failed call. Second reader: accepted, on reading the registers' change. |
 | The registers have two more clients, which use `rawkv`. | Avoiding that client had hidden raw-swap. | The eight direct clients remain, with their seeds. Second reader: accepted. |
+| The registers' scans begin at a neighbouring register, and go in either direction ([reverse-scan](bugs/reverse-scan.md)). | They tested the epoch only because a reverse scan's bound was not checked. | A scan that begins inside a range, and ends at a key that a split has taken away, is still refused by the epoch alone. |
+| `TestAnUnknownOutcomeIsNeverARegionError` makes its old checks with a rollback, where it used a raw put ([raw-swap](bugs/raw-swap.md)). | It required a raw put's call to fail, which made the stock client repeat the put. | It also requires a raw put's reply to have an error, and no region error. |
+| The raw writes of the registers, of the tests in `internal/store`, and of four other tests look at the reply's `Error`. | That field now reports an unknown outcome, and they took it for an acknowledgement. | They treat it as they treated the failed call. |
+| The registers have two more clients, which use `rawkv`. | Avoiding that client had hidden raw-swap. | The eight direct clients remain, with their seeds. |
+
+## Tests of old timestamps and of old versions
+
+| change | why it was made | verdict of a second reader |
+|---|---|---|
+| `TestStockTimestampsRiseWhenCallsHaveDeadlines` ends a deadline at exactly the harmful moment, where 16 callers had random ones ([stock-old-timestamp](bugs/stock-old-timestamp.md)). | A test of an open bug must fail every time. | Sound: the assertion is the same, and a real deadline can take that path. The random workload now runs against the wrapped client. **Its control was lost**, and is restored as `TestStockTimestampsRiseWhenNoCallExpires`. |
+| The tests of [lock-search](bugs/lock-search.md) and [gc-stuck](bugs/gc-stuck.md) count blocks, where their first scenes timed real processes with 6 million rows. | Time on crowded cores says little. | **Narrower.** All three first scenes passed once, unchanged. The test of the pace had no successor, and now has one. The separate slots of a search for locks have none. |
+
 ## The storage simulator's strained runs
 
 | change | why it was made | verdict |

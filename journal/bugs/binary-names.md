@@ -23,6 +23,10 @@ The format has not changed, so everything that an earlier version wrote is read 
 point that it stored under a changed name lasts until it expires, or is dropped under that name, which
 `UpdateServiceGCSafePoint` returns while it is the lowest.
 
+**Second reader.** An admin request could still carry such a byte as half of a surrogate pair, as in
+`\udcf1`, which is how Python writes it. A rule then began at another key. That is now refused too
+(`TestAnOperatorsNameWithHalfASurrogatePairIsRefused`).
+
 **Cost.** PD and etcd accept such names, and Meridian does not. Keeping them would need a new format,
 which members of an earlier version would misread during an upgrade.
 

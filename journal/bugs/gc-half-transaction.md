@@ -21,6 +21,12 @@ the argument. If a lock or an unsearched range holds the search up, `meridian st
 that is behind, or a lock that moves between two reports. An index of locks changes the format of every disk
 and copy. Refusing in `CheckTxnStatus` keeps the lock, but the commit is lost all the same.
 
+**Second reader.** Late and repeated prewrites, a transaction that straddles the safe point, a safe point in
+the future, and restores were followed through the code. Random transactions, with every read checked, ran
+through splits, merges, moves and faults while the safe point moved, also without resolving locks. No half
+was lost. Asking for the outcome of a collected transaction did give a wrong answer: see
+[gc-repeated-commit](gc-repeated-commit.md).
+
 **Cost.** One abandoned lock, or one range that is down, stops collection everywhere until it is resolved or
 back. Nodes do not resolve locks themselves. Each safe point costs one quorum check and one sequential read of
 every range, at most every 10 s. Nodes ask for the safe point every 2 s instead of 10 s. `GetGCSafePoint` has

@@ -20,9 +20,21 @@ destroys versions too, and is documented as being only for keys that no transact
 **What failed.** The first patch believed a rollback record. But a resolver that finds no version writes
 such a record, also when the version has been collected.
 
+**Second reader.** The same wrong answer was one call away. A client that is told "undetermined" asks with
+`GetTxnStatus`, and was told "rolled back". It now gets "the outcome is unknown" (`kvapi/forgotten.go`).
+Those who resolve a lock must still get the old answer, which is true of any lock that is left. They are
+known by their habits: they first ask without `RollbackIfNotExist`, or claim that all time has passed. So an
+application that imitates a resolver, or asks just after a stalled one, is still told "rolled back": the
+request names no lock. `BatchRollback` also still succeeds. `client-go` never asks for an outcome that way,
+and a refusal would stop it from removing its own locks. If the leader changes between a resolver's two
+questions about such a lock, its read or write fails once.
+
 **Cost.** client-go repeats the call until its back-off is used up, over a minute, before it says
 "undetermined". A transaction that really was rolled back, and commits below the horizon, gets the same
 answer. What a command does to the data is unchanged, so old and new replicas agree.
 
 **Tests.** `TestACommitThatIsRepeatedAfterGCIsNotCalledLost` in `internal/lab/checks/safety`, and
 `TestACommitWhoseRecordWasCollectedHasAnUnknownOutcome` in `internal/store/kvapi`.
+
+The second reader added `TestACommitWhoseRecordWasCollectedIsNotCalledRolledBack` and
+`TestALockOfAForgottenTransactionCanBeResolved` there.

@@ -13,7 +13,12 @@ had found.
 **Fix.** The search steps over the entries in one pass, and can be cancelled. The keys that share a range
 are found by bisection, and their commands are proposed together.
 
-**Cost.** None.
+**Second reader.** Both first scenes passed unchanged, with the search for locks of
+[gc-half-transaction](gc-half-transaction.md) in place. Nothing in the suite guarded the pace, so
+`TestOldVersionsAreCollectedAsFastAsTheyAreMade` in `internal/store/kvapi` now counts a collection's turns.
+
+**Cost.** Up to 32 commands of a collection can be ahead of a client's write in a range's log. Each safe
+point still makes every node read its whole database once.
 
 **Tests.** `TestANodeStopsOnSIGTERMWhileItLooksForOldVersions` in
 `internal/store/kvapi/collect_cancel_test.go` counts the blocks that are read after the search is

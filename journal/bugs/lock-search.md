@@ -14,7 +14,12 @@ of the caller's 16 slots for reads.
 that no read waits behind it. It still passes over the whole range, which only an index of locks would
 avoid.
 
-**Cost.** None.
+**Second reader.** The first scene passed unchanged on three crowded cores, with 21 s of processor time. A
+search that has begun cannot be cancelled, but covers only one range. Only that scene tests the separate
+slots, and it is not in the suite.
+
+**Cost.** None added. Settling an abandoned transaction of 16 keys or more still takes about 1 s of
+processor time in a range of 6 million rows.
 
 **Tests.** `TestAbandonedLocksInAFullRangeDoNotStopTheNodesReads` in
 `internal/store/mvcc/full_range_test.go` counts the blocks that one search reads. The first scene was run

@@ -23,6 +23,9 @@ covers every key that fits on a command line. A copy's manifest has no room for 
 but a merge needs every replica, and so fails just when a repair is due. Reports could carry shortened
 bounds, but a scan would then be sent to a range that does not have its first key.
 
+**Second reader.** Every source of a split key, and the arena's large chunks, were read again. Nothing was
+found, and no new test was written.
+
 **Cost.** A false route can be 16 times as large as before, within the same limits on all claims and on
 the map. Until all members are upgraded, the older ones lack the routes that have long bounds.
 

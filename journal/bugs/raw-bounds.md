@@ -20,10 +20,16 @@ with those 8 bytes that goes on in ASCII. A shorter key was itself left on the w
 That covers `rule set`, `range split`, their admin calls and pd-ctl's `split-region`. PD's
 `SplitRegions`, TiKV's `SplitRegion`, `range purge` and all lookups already took keys as they were.
 
-**Cost.** A transactional scan across a long raw bound fails, as the documents already said. So does a
-transactional key between the guards, which takes a raw prefix that ends in zeros, a raw key whose ninth
-byte is 0xFF, or a key with a long run of 0xFF. The bound of a short raw key is listed in an odd form. A
-rule that an earlier version stored does not say which raw keys were meant, and must be set again.
+**Second reader.** A decodable bound between two guards let two merges remove both, and so cut transactional
+clients off from the whole result. That is mended (`TestNoTwoMergesJoinARawBoundToTransactionalKeys`).
+`client-go`'s `GC` also fails for as long as a long raw bound exists, because it walks over all ranges. The
+coordinator cannot hide that bound from it, since a raw scan makes the same lookups.
+
+**Cost.** A transactional scan across a long raw bound fails, as the documents already said. So do `GC`, in
+place of which `UpdateGCSafePoint` works, and a transactional key between the guards, which takes a raw
+prefix that ends in zeros, a raw key whose ninth byte is 0xFF, or a key with a long run of 0xFF. The bound
+of a short raw key is listed in an odd form. A rule that an earlier version stored does not say which raw
+keys were meant, and must be set again.
 
 **Tests.** `TestARuleForALongRawPrefixCoversItsKeys`, `TestARuleForARawPrefixOfEightBytesCoversItsKeys`,
 `TestASplitAtARawKeyPartsTheKeysAroundIt` and `TestASplitAtARawKeyLeavesTransactionalKeysInReach` in

@@ -26,6 +26,17 @@ lock that they must see. The primary could refuse the first commit of *every* tr
 timestamp that follows all prewrites. That doubles each commit for all clients, and still leaves the start
 timestamp wrong, so it was not built.
 
+**Second reader.** Repeated and regrouped prewrites hide no lock from a reader. Prewrites went on for 35 s
+with every member dead. But a node may take its timestamp up to 1 s after it takes keys over, so an outage
+that begins in that second stops primary prewrites there. One defect was mended: after a restore to an
+earlier time, a read from before it could keep all of a node's commits refused until the oracle had caught
+up (`TestAReadFromBeforeARestoreHoldsUpNoCommit`).
+
+The open commit timestamp is expensive to fix, and not impossible. Besides refusing every first commit, a
+node could carry a later read's timestamp to the primary's range itself, which makes nodes clients of each
+other. Neither was built or measured. Refusing every first commit also has a danger: `client-go` does not
+repeat its checks of the schema and of an upper bound for the second timestamp.
+
 **Cost.** Each transactional read takes a mutex, and compares its keys with the open prewrites. A prewrite takes
 a second log entry if a later snapshot read its keys meanwhile. After a change of leader, a split or a merge, a
 node needs one timestamp before it acknowledges a primary's prewrite there, so one that cannot reach the
