@@ -424,3 +424,7 @@ are reverted.**
 | `TestOnlyACopyInMemoryIsBoundByMemory` uses a literal 1 GiB. | The bound on a copy in memory is gone, and its constant with it. | As strict: twice that bound was 1 GiB. |
 | `TestCatchingUpWithAFullRangeDoesNotStopTheNode` and `TestVoterCatchesUpWithARangeThatCompressesWell` count bytes in one process. | They took minutes with real processes, and the first judged by processor time. | They count the causes. The originals were run once each, and passed. |
 | `TestDeleteRangeDoesNotStopTheNodesOfAFullRange` divides its request as a leader does, and judges the costliest command ([delete-range-stall](bugs/delete-range-stall.md)). | The bound is now in what is proposed, and not in how it is applied. | Awaits a second reader. Its sizes and limit are unchanged, and the scene with real processes passed. |
+| The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | As strict, says a second reader. A shorter pause gives a node no more time than the limits allow, and a true endless loop still ends at the limit on processor time. |
+| `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Stricter, says a second reader. It only adds a wait for the copy, and the assertion is the same. |
+| The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. |
+| A strained run that ends with a death kills no node that is still starting. | Such a kill makes the next start unverified, and that waits for the dead node, as docs/storage-node.md says. Those runs were meant to have no unverified start. One seed in 2,200 had one. | **Reverted.** The test was right, and had found [killed-while-starting](bugs/killed-while-starting.md). |

@@ -36,9 +36,9 @@ func (m *Machine) ReadStoreMarker(name string) (data []byte, final bool, err err
 	return data, locked == nil, err
 }
 
-// CreateStoreMarker replaces the marker with this name. A process that still has the old one goes
-// on writing to a file that nobody can find.
-func (m *Machine) CreateStoreMarker(name string) (*StoreMarker, error) {
+// CreateStoreMarker replaces the marker with this name, in one step, by one that holds data. A
+// process that still has the old one goes on writing to a file that nobody can find.
+func (m *Machine) CreateStoreMarker(name string, data []byte) (*StoreMarker, error) {
 	path, err := m.markerPath(name)
 	if err != nil {
 		return nil, markerError(err)
@@ -48,6 +48,9 @@ func (m *Machine) CreateStoreMarker(name string) (*StoreMarker, error) {
 		return nil, markerError(err)
 	}
 	err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
+	if err == nil {
+		_, err = file.Write(data)
+	}
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
@@ -62,7 +65,7 @@ func markerError(err error) error {
 		"set MERIDIAN_BOOT_DIR to a directory on a tmpfs", err)
 }
 
-// Write sets the marker. The data must have the same length each time.
+// Write overwrites the marker from its beginning, and never shortens it.
 func (m *StoreMarker) Write(data []byte) error {
 	_, err := m.file.WriteAt(data, 0)
 	return err

@@ -10,7 +10,7 @@ import (
 // A child process has such a copy between its fork and its exec.
 func TestAStoreMarkerIsFinalOnceClosedThoughItsFileWasCopied(t *testing.T) {
 	m := &Machine{BootDir: t.TempDir()}
-	marker, err := m.CreateStoreMarker("node")
+	marker, err := m.CreateStoreMarker("node", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +32,7 @@ func TestAStoreMarkerIsFinalOnceClosedThoughItsFileWasCopied(t *testing.T) {
 
 func TestAStoreMarkerDoesNotOutlastItsBootEvenOnADisk(t *testing.T) {
 	m := &Machine{BootDir: t.TempDir(), BootID: "first"}
-	marker, err := m.CreateStoreMarker("node")
+	marker, err := m.CreateStoreMarker("node", nil)
 	if err == nil {
 		err = errors.Join(marker.Write([]byte("stamp")), marker.Close())
 	}

@@ -55,6 +55,7 @@
 // A start continues the last one if the coordinator has granted no incarnation in between, and the
 // last process is known to have ended at this disk's last write. A clean shutdown records that
 // with the coordinator, and after a crash the rollback marker shows it. Such a start adds no wait.
+// The grant of a process that died before it used it does not count (startmarker.go).
 //
 // Every other start is unverified. After it, a replica abstains: it does not vote, acknowledge
 // entries or answer clients. It does so until the nodes of the range's other replicas have attested

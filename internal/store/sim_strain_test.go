@@ -239,7 +239,7 @@ func (s *strainer) longOutage() {
 			time.Sleep(time.Millisecond)
 		}
 		w.note("%s is killed for long", victim)
-		if victim.node() != nil {
+		if !victim.process.ended {
 			w.kill(victim)
 		}
 		within(stormTime/2, func() bool { return !w.stormy })

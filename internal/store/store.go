@@ -73,6 +73,9 @@ type server struct {
 	listener atomic.Pointer[pdext.ProbeReply]
 	// supersededBy is the last incarnation that this process has had to give way to.
 	supersededBy incarnation.Incarnation
+	// startMarker and marker are nil until the present incarnation has created them. See
+	// startmarker.go for the first. The second is the node's rollback marker.
+	startMarker, marker *machine.StoreMarker
 	// openToClients is called when there is a node to serve them.
 	openToClients func()
 }
@@ -164,6 +167,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, d.close()) }()
 	s.recovery.use(d.db)
 	defer s.recovery.use(nil)
+	s.startMarker = nil
+	s.marker = nil
+	defer s.closeMarkers()
 	st, err := s.join(ctx, d)
 	if err != nil {
 		return err
@@ -171,10 +177,14 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node})
 	s.coordinator.joined.Store(st.who.Cluster)
 	n := newNode(s.Config, s.coordinator, st.who, d)
-	if err := n.incarnate(st); err != nil {
+	err = n.incarnate(st)
+	s.marker = n.marker
+	if err != nil {
 		return err
 	}
-	defer n.marker.Close()
+	if err := s.blankStartMarker(); err != nil {
+		return err
+	}
 
 	shutdown := ctx
 	ctx, stop := context.WithCancelCause(ctx)
