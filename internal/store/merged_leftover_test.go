@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 )
 
 // A node that was away may come back with a replica of a range that has since been merged away.
@@ -219,4 +220,73 @@ func TestFalseRoutesAndADeadPartnerDeleteNothing(t *testing.T) {
 			t.Error("it was destroyed on the word of a partner that never had the range")
 		}
 	})
+}
+
+// Node 3 asks node 1 about a range whose routes say that it was merged, while node 2 is dead. Under
+// TLS a stolen certificate may have forged those routes, and node 3 may be the last live holder of
+// a write. So node 1 must know more than that it has left the range itself.
+func TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne(t *testing.T) {
+	key := testKey(1)
+	for name, test := range map[string]struct {
+		history    func(*cluster)
+		isLeftOver bool
+	}{
+		"node 1 has left, and node 3 is still a voter": {func(c *cluster) {
+			c.grow(key, c.hosts[3].id())
+			c.shrink(key, 1)
+		}, false},
+		"node 1 has left after node 3": {func(c *cluster) {
+			c.grow(key, c.hosts[3].id())
+			c.shrink(key, 3)
+			c.await("node 1 has applied that", func() bool {
+				return c.hostOf(1).count(func(r *replica) bool { return r.PeerOn(3) == nil }) == 1
+			})
+			c.shrink(key, 1)
+		}, true},
+		"node 1 has applied the merge": {func(c *cluster) {
+			c.shrink(key, 3)
+			c.shrink(testKey(0), 3)
+			c.insist(key, func(route) command { return mergeInto(c.routeTo(testKey(0))) },
+				func(r route) bool { return r.Contains(testKey(0)) })
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, 2)
+			c.lead(testKey(0), 2)
+			c.lead(key, 2)
+			id := c.routeTo(key).Region.Id
+			asker := c.hostOf(3)
+			asker.deafTo.Store(deafToAll)
+			var question message
+			var partner *metapb.Peer
+			asker.inspect(func(n *node) {
+				// Only this test tells it anything.
+				n.lookUps = maxLookUps
+				n.replicas[id].ledAt = n.now + 3600*ticksPerSecond
+				partner = n.replicas[id].PeerOn(1)
+				question = n.replicas[id].message(kindWake, partner.Id)
+			})
+			test.history(c)
+			c.await("node 1 has given the range up", func() bool {
+				return c.hostOf(1).count(func(r *replica) bool { return r.id() == id }) == 0
+			})
+
+			var answer message
+			c.hostOf(1).inspect(func(n *node) {
+				n.peersMayLie = true
+				defer func() { n.peersMayLie = false }()
+				n.answerMissing(&metapb.Peer{Id: question.From, StoreId: 3}, question)
+				answer = n.outbox[len(n.outbox)-1].message
+			})
+			asker.inspect(func(n *node) {
+				r := n.replicas[id]
+				n.peers.silent[2] = true
+				n.deliver(partner, answer, nil)
+				n.destroyIfMerged(r, nil)
+				if isGone := !n.hasReplica(r); isGone != test.isLeftOver {
+					t.Errorf("the replica was destroyed: %t, want %t", isGone, test.isLeftOver)
+				}
+			})
+		})
+	}
 }

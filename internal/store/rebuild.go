@@ -154,7 +154,7 @@ func (n *node) carryOut(order pdext.Order) error {
 	var watermarks mvcc.Watermarks
 	if source != nil {
 		watermarks = source.Watermarks
-		n.dropWithTombstone(source)
+		n.dropWithTombstone(source, source.Region.Peers)
 		n.deleteAllBut(source.Region, descriptors)
 	}
 	for _, s := range descriptors {

@@ -1,6 +1,6 @@
 # merged-leftover: a leftover replica kept a range from electing a leader
 
-**Status:** fixed.
+**Status:** fixed. Under TLS one wait is kept on purpose, which is described below.
 
 **How it showed.** A node missed a merge and a split, and came back while another node was dead. A range
 then served nothing, though two of its three nodes were up and one had all its data. The simulator's
@@ -17,10 +17,20 @@ are now each judged by their own range's epoch.
 **What failed.** Taking any partner's word that it lacks the range was rejected. That partner may only have
 missed a split, and false routes from outside the range could then have a true replica deleted.
 
-**Cost.** The answer for a missing replica now says whether there is a tombstone. Release 0.1.0 does not
-say so, and beside such a partner the dead are waited for as before. Whoever can forge a range's routes can
-have a replica deleted if one of its partners is dead, and another has left the range or lies.
+**Second reader.** The first fix gave a stolen certificate a new way to delete data. A partner that had
+merely left the range seconded forged routes, and a true voter was deleted while its other partner was dead.
+A tombstone now lists the range's replicas, or none after a merge. Under TLS a partner stands in for the dead
+only if it applied the merge or the asker's removal. The answer also no longer borrows `ConfVer`, by which it
+passed for a later, empty list of replicas, and wiped the one that the receiver had been given.
+
+**The wait that is kept.** Under TLS, if every live partner left the range before this replica was removed,
+only the dead one knows. Nothing that a thief cannot forge tells that from a range which still counts on this
+replica, so safety wins: it stays until that node is back, or is removed with `meridian node remove`.
+
+**Cost.** The tombstone and the answer for a missing replica are a few bytes longer, which release 0.1.0
+ignores. Beside a partner of that release, or under TLS a tombstone of it, the dead are waited for as before.
 
 **Tests.** `TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit`,
-`TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge`, `TestTargetOfAnUndoneMergeIsSweptAway` and
-`TestFalseRoutesAndADeadPartnerDeleteNothing` in `internal/store`.
+`TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge`, `TestTargetOfAnUndoneMergeIsSweptAway`,
+`TestFalseRoutesAndADeadPartnerDeleteNothing` and
+`TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne` in `internal/store`.
