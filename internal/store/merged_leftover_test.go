@@ -290,3 +290,46 @@ func TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne(t *testing.T) {
 		})
 	}
 }
+
+// This is TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge under TLS. Node 1 leaves the left
+// part before node 3 is removed from it, so it can only say which replica took its place.
+func TestLeftoverIsDisownedByAReplicaThatAPartnerNames(t *testing.T) {
+	c := newCluster(t, 4, 2)
+	neighbour := testKey(0)
+	left := testKey(1)
+	right := append(testKey(1), 'z')
+	c.lead(neighbour, 2)
+	c.lead(left, 2)
+	c.write(right, "", "a")
+	c.hostOf(3).stop()
+	for _, h := range c.hosts {
+		h.inspect(func(n *node) { n.peersMayLie = true })
+	}
+	c.insist(right, func(route) command { return split(right) },
+		func(r route) bool { return bytes.Equal(r.Region.StartKey, right) })
+	c.write(right, "a", "b")
+	spare := c.hosts[3].id()
+	for _, key := range [][]byte{neighbour, left} {
+		c.grow(key, spare)
+		c.await("node 1 knows the new replica", func() bool {
+			return c.hostOf(1).count(func(r *replica) bool {
+				return r.Contains(key) && r.PeerOn(spare) != nil
+			}) == 1
+		})
+		c.shrink(key, 1)
+		c.shrink(key, 3)
+	}
+	c.insist(left, func(route) command { return mergeInto(c.routeTo(neighbour)) },
+		func(r route) bool { return r.Contains(neighbour) })
+	c.await("nodes 1 and 4 have one range each", func() bool {
+		all := func(*replica) bool { return true }
+		return c.hostOf(1).count(all) == 1 && c.hosts[3].count(all) == 1
+	})
+
+	c.hostOf(2).stop()
+	c.hostOf(3).start()
+	if !servesWithinAMinute(c, right, "b") {
+		t.Fatalf("the right part serves nothing, though two of its three nodes are up:\n%s",
+			describeDescriptors(c))
+	}
+}

@@ -1,6 +1,6 @@
 # merged-leftover: a leftover replica kept a range from electing a leader
 
-**Status:** fixed. Under TLS one wait is kept on purpose, which is described below.
+**Status:** fixed.
 
 **How it showed.** A node missed a merge and a split, and came back while another node was dead. A range
 then served nothing, though two of its three nodes were up and one had all its data. The simulator's
@@ -20,17 +20,15 @@ missed a split, and false routes from outside the range could then have a true r
 **Second reader.** The first fix gave a stolen certificate a new way to delete data. A partner that had
 merely left the range seconded forged routes, and a true voter was deleted while its other partner was dead.
 A tombstone now lists the range's replicas, or none after a merge. Under TLS a partner stands in for the dead
-only if it applied the merge or the asker's removal. The answer also no longer borrows `ConfVer`, by which it
-passed for a later, empty list of replicas, and wiped the one that the receiver had been given.
-
-**The wait that is kept.** Under TLS, if every live partner left the range before this replica was removed,
-only the dead one knows. Nothing that a thief cannot forge tells that from a range which still counts on this
-replica, so safety wins: it stays until that node is back, or is removed with `meridian node remove`.
+only if it applied the merge or the asker's removal. Otherwise it names the replicas that it last knew, and
+those are asked in turn. The answer also no longer borrows `ConfVer`, by which it passed for a later, empty
+list of replicas, and wiped the one that the receiver had been given.
 
 **Cost.** The tombstone and the answer for a missing replica are a few bytes longer, which release 0.1.0
 ignores. Beside a partner of that release, or under TLS a tombstone of it, the dead are waited for as before.
+Under TLS they are also if no live replica that can be found in this way knows more than the leftover does.
 
 **Tests.** `TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit`,
 `TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge`, `TestTargetOfAnUndoneMergeIsSweptAway`,
-`TestFalseRoutesAndADeadPartnerDeleteNothing` and
+`TestFalseRoutesAndADeadPartnerDeleteNothing`, `TestLeftoverIsDisownedByAReplicaThatAPartnerNames` and
 `TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne` in `internal/store`.
