@@ -22,6 +22,9 @@ sent. No further breach was found.
 **What failed.** Storing a shorter `Last` at the early commit was rejected. It leaves entries beyond the
 log's end, needs a second sync, and does nothing for a halted replica or an existing disk.
 
+**Second reader.** Nothing was found, by reading `stepAppend` and `applyOwnLog` or in 400 fresh seeds of
+each simulator. The strained simulator catches the old rule at its first seed.
+
 **Cost.** A follower sends one or two more acknowledgements for each change of membership, and takes at
 most 8 such changes from one message. No format or protocol changes.
 

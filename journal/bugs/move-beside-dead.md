@@ -20,6 +20,11 @@ checks are now sent again every 200 ms, since a replica answers as soon as a liv
 the leader itself. It also refuses to promote a learner that would abstain, so a range of five with two dead
 nodes could never be repaired onto nodes that had lost power.
 
+**Second reader.** A forged outlook can only make a node ask for attestations, which any later list
+could, and those requests are bounded. The strained runs had been kept from killing a node as it starts,
+which hid [killed-while-starting](killed-while-starting.md). They pass 400 fresh seeds without that
+exemption.
+
 **Cost.** One or two more small messages to each replica for a change of members. A move beside a dead node
 may keep its source until that node is back or replaced.
 

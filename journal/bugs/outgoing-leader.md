@@ -12,6 +12,8 @@ heard it. Raft drops proposals during a transfer, and each one that failed was f
 second. If there is none for a moment, it goes on serving. A transfer that the coordinator commands already
 had such a check.
 
+**Second reader.** Nothing was found, by reading or in 400 fresh seeds of each simulator.
+
 **Cost.** None.
 
 **Tests.** `TestOutgoingLeaderHandsOverToAVoterThatCanLead` in `internal/store`.

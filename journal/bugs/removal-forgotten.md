@@ -12,6 +12,9 @@ was the route, or a copy, there was none.
 **Fix.** The replica keeps the earliest entry that any source has named, and stores that when it is
 destroyed, whichever source comes last.
 
+**Second reader.** Nothing was found, by reading or in 400 fresh seeds of each simulator. The entry is
+named by one node alone, but a replica acts on it only if its own log has that index and term.
+
 **Cost.** None.
 
 **Tests.** `TestRangeElectsALeaderThoughOnlyTheRemovedVoterAndTheRoutesHeardOfARemoval` in

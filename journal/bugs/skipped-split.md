@@ -20,6 +20,13 @@ replica applies nothing, and is kept until the routes show that it is not needed
 never committed. Reading the splits from the sender's log fails since that log is trimmed, or began with a
 copy. Routes alone fail when the new range has yet to report, which it may need this very replica for.
 
+**Second reader.** A forged history is believed only from a node that the replica would also take for its
+leader, which could commit the split or cut the log through Raft. So a thief gains nothing, but can make
+a node decode the changes that it has left in the log again with each small notice. Writes are not
+decoded. That stall is one which a false leader already had, and docs/threat-model.md now names it.
+Pieces inherit no history. Four minutes of torture under TLS, in which each start of a storage node drew
+this release or 0.1.0, had 46 splits, 51 merges and no violation.
+
 **Cost.** The descriptor has a new optional field, of up to 1.6 kB, and a notice of removal has a body.
 Release 0.1.0 ignores both, and drops the field, which is safe. Where there is no history, a replica with a
 split in its log waits for the routes before it takes a copy. A removed replica may now leave a short-lived
