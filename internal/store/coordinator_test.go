@@ -28,7 +28,7 @@ type fakeCoordinator struct {
 	unanswered sync.Map
 	// beforeHeartbeat has, by node ID, a func() that runs before its heartbeat is answered.
 	beforeHeartbeat sync.Map
-	// afterGrant has, by node ID, a func() that runs before a grant is answered.
+	// afterGrant has, by node ID, a func() bool that says whether the answer to a grant is lost.
 	afterGrant sync.Map
 	pdpb.UnimplementedPDServer
 	addr string
@@ -181,8 +181,8 @@ func (p *fakeCoordinator) PutStore(
 	if claim.AsksForGrant() {
 		p.grants[id] = p.grants[id].Granted(p.fence.Generation, claim.Incarnation.Run, claim.Above)
 		pdext.SetGrant(answer, p.grants[id].Grant)
-		if hook, ok := p.afterGrant.Load(id); ok {
-			hook.(func())()
+		if hook, ok := p.afterGrant.Load(id); ok && hook.(func() bool)() {
+			return nil, context.Canceled
 		}
 	}
 	if old := p.nodes[join.Replaces]; old != nil && old.Address == r.Store.Address {

@@ -24,10 +24,11 @@ func (h *host) abortStart(id uint64, interfere func(kill func())) {
 		h.t.Error("the start was not cut short")
 		kill()
 	}
-	h.afterGrant.Store(id, func() {
+	h.afterGrant.Store(id, func() (isLost bool) {
 		if h.grants[id].Incarnation.Run == s.listener.Load().Run {
 			interfere(kill)
 		}
+		return ctx.Err() != nil
 	})
 	defer h.afterGrant.Delete(id)
 	_ = s.runNode(ctx)
