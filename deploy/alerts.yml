@@ -90,7 +90,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} restarted storage nodes wait for node {{ $labels.node }} to verify their disks."
+          summary: "{{ $value }} storage nodes wait for node {{ $labels.node }} after a reboot, restore or recovery."
           runbook: docs/runbooks.md#meridianstoragenodeawaited
       - alert: MeridianRepairStalled
         expr: max(meridian_ranges_troubled{trouble="degraded"}) > 0 and max(meridian_copies) == 0

@@ -56,7 +56,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, node: "1"}
             exp_annotations:
-              summary: 5 restarted storage nodes wait for node 1 to verify their disks.
+              summary: 5 storage nodes wait for node 1 after a reboot, restore or recovery.
               runbook: docs/runbooks.md#meridianstoragenodeawaited
   - name: ranges that are out of touch are not said to be unavailable until there is evidence
     interval: 15s

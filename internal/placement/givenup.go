@@ -31,7 +31,7 @@ func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) erro
 				return nil, noSuchNode(id)
 			}
 			if !record.gone() && l.heardLately(m, id) {
-				return nil, fmt.Errorf("%w: node %d has come back", ErrRefused, id)
+				return nil, cameBack(id)
 			}
 			records = append(records, record.givenUp())
 		}
@@ -68,6 +68,7 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 			continue
 		case node.acceptedAt != 0 && record.HeardIn != generation && record.BannedBy == 0:
 			record.HeardIn = generation
+			record.BansPending = true
 		case record.BannedBy != 0 && revoked.covers(l.nodes[record.BannedBy].record.Holder):
 			record.BannedBy = accuser // Without a gap, in which the node could be heard.
 		case accuser == 0 || record.BannedBy != 0:

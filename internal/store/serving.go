@@ -159,7 +159,7 @@ func (n *node) serving() pdext.Serving {
 			s.Waiting = append(s.Waiting, id)
 			continue
 		}
-		takesRequests := r.leaderNode() == n.id && r.serves() && !r.Frozen()
+		takesRequests := r.leaderNode() == n.id && r.serves() && !r.Frozen() && !n.awaitsWitness(r)
 		if takesRequests && n.followedSince(r, now-pdext.QuorumWindow) {
 			s.Served = append(s.Served, id)
 		}
@@ -167,6 +167,9 @@ func (n *node) serving() pdext.Serving {
 	for node := range n.peers.shared {
 		if _, silent := n.mesh.Silence(node, now); silent {
 			s.Unheard = append(s.Unheard, node)
+			if n.awaits(node) {
+				s.Witnesses = append(s.Witnesses, node)
+			}
 		}
 	}
 	return s

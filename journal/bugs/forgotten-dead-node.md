@@ -1,6 +1,6 @@
 # forgotten-dead-node: one dead node that a restore forgot stops all its ranges
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A replica moved to a node that had joined after the backup. That node and the
 coordinator were then lost, which is likely in a real disaster. After the restore the range never got a
@@ -11,9 +11,19 @@ that it had been interrupted, `status` named nothing, and no alert fired.
 `internal/placement/rangemap/report.go`), and a dead node never registers. Keys that have no route are in
 no metric (`internal/api/adminserver/watch.go`).
 
-**What may fix it.** Give such a node a record as a silent node, so that routes and repair need no
-operator. That must be squared with [restore-before-rebuild](restore-before-rebuild.md). Keys without a
-route need an alert.
+**Fix.** The wait itself is right, since the dead node may be the only witness of a rebuild
+([restore-before-rebuild](restore-before-rebuild.md)). It is now visible, and has an end. Heartbeats list
+the silent nodes that ranges wait for, with or without a record. `status` says who waits for whom and
+prints the command, and MeridianStorageNodeAwaited fires. `meridian node remove` accepts a node that has
+no record, if another waits for it. The node is recorded as lost, so its ranges report and are repaired,
+and it is taken back if its disk turns up. That also ends the wait of peers that have rebooted.
 
-**Tests.** `TestRangeWithAMajorityIsServedThoughARestoreForgotItsDeadNode` in
-`internal/lab/checks/safety/restore_dead_node_test.go` is marked as expected to fail.
+**What failed.** Giving the node a record automatically, so that no operator is needed. The range would
+then serve beside one that was rebuilt on that node.
+
+**Cost.** The operator must run one command. The alert's summary has new words.
+
+**Tests.** `TestRangeWithAMajorityIsServedThoughARestoreForgotItsDeadNode`,
+`TestARangeOutlivesADestroyedNodeThatARestoreForgot`,
+`TestARebootedRangeOutlivesADestroyedNodeThatARestoreForgot` and
+`TestSomeAlertFiresWhileNoKeyIsServedAfterARestore` in `internal/lab/checks/safety`.

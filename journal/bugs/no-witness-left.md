@@ -14,7 +14,9 @@ that is down.
 coordinator had been lost right after the backup, with no rebuild. They cannot wait for the new node,
 since nothing tells them that it exists. A restore must serve in the harmless case, so it serves in this
 one. Take a backup after each rebuild, and keep the nodes that were given up switched off.
-[restore-before-rebuild](restore-before-rebuild.md) is the part that can be fixed.
+[restore-before-rebuild](restore-before-rebuild.md) is the part that has been fixed. If the node that is
+down is in the backup, but shares no range with the old nodes, the restored cluster could wait for it. It
+does not, since any one dead node would then stop all keys.
 
 **Tests.** `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` in
 `internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail. It stages the

@@ -1,6 +1,7 @@
 # restore-before-rebuild: a restore takes back storage nodes that a rebuild had given up
 
-**Status:** open.
+**Status:** fixed in part. It is open for a range that lost all of its nodes, while every node that took
+part in its rebuild is down ([no-witness-left](no-witness-left.md)).
 
 **How it showed.** Two of a range's nodes were cut off, and `meridian range recover` rebuilt the range on
 the third. The coordinator was then restored from a backup that was older than the rebuild, and heard the
@@ -11,9 +12,24 @@ two old nodes before the survivor. Writes were missing, deleted keys returned, a
 coordinator confirms the old nodes although their range names a node that this generation has not heard
 (`internal/store/bancheck.go`, `internal/placement/givenup.go`).
 
-**What may fix it.** In a new generation, the coordinator's word should count for a range only once each
-of the range's other nodes has been heard or removed. That must be squared with
-[forgotten-dead-node](forgotten-dead-node.md), which is about waiting too long for such a node.
+**Fix.** After the first generation, a range neither serves nor reports until each of its other nodes is
+accounted for (`internal/store/witness.go`). Either that node has answered a probe in this generation, or
+the coordinator has logged that it heard the node and acted on its bans, or the node has been given up.
+Reports wait too, since a repair would take the witness out of the range. A survivor that returns after
+the old nodes were heard stays unaccounted for, so their range stays stopped, also after a failover. A
+node that the backup lists as lost, but free to return, is waited for too.
 
-**Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild` in
-`internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail.
+The wait has no timeout. `status` says who waits for whom, an alert fires, and `node remove` ends it
+([forgotten-dead-node](forgotten-dead-node.md)).
+
+**What failed.** Waiting for every node of the cluster would cover more, but one dead node would then stop
+all keys, and `TestAnOldBanDoesNotStopNodesThatHaveServedSince` requires service in such a case.
+
+**Cost.** A storage node that is down across `restore` or `recover` now stops its ranges until it returns
+or is removed. They used to serve at once. PD's `Store` has a new field, heartbeats a new list, and node
+records two new keys. Release 0.1.0 ignores them, so the rule holds once both sides are upgraded.
+
+**Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild`,
+`TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild` and
+`TestAWitnessThatTheBackupListsAsLostIsWaitedFor` in `internal/lab/checks/safety`, and `witness_test.go`
+in `internal/store` and `internal/placement`, with mutants. No model or simulator covers a rebuild.

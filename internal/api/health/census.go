@@ -41,7 +41,7 @@ type Census struct {
 	// EvidenceAgeMillis is how old the evidence for Safety may be. A more recent failure may not
 	// show yet.
 	EvidenceAgeMillis int64 `json:"evidence_age_ms"`
-	// Waits are the nodes whose disks have yet to be verified.
+	// Waits are the nodes whose disks have yet to be verified, or that wait for witnesses.
 	Waits []NodeWait `json:"waits"`
 	// Apart are the nodes that reach the coordinator, but that one of their peers does not hear.
 	Apart []rangemap.NodeID `json:"apart,omitempty"`

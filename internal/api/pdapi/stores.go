@@ -134,6 +134,7 @@ func storeOf(node placement.Node) *metapb.Store {
 		LastHeartbeat:       time.Now().Add(-node.Silence).UnixNano(),
 	}
 	pdext.SetHolder(store, node.Holder)
+	pdext.SetAccountedIn(store, node.AccountedIn)
 	store.State, store.NodeState = StatesOf(node.NodeRecord)
 	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
 		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})

@@ -55,6 +55,7 @@ func extendedMessages() []any {
 	SetJoin(joining, Join{})
 	AddCorroborates(joining)
 	SetHolder(held, "name")
+	SetAccountedIn(held, 1)
 	claim := new(pdpb.PutStoreRequest)
 	grant := new(pdpb.PutStoreResponse)
 	SetClaim(claim, Claim{})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -13,6 +14,7 @@ import (
 const (
 	servingDigestField protowire.Number = 7201
 	servingListsField  protowire.Number = 7202
+	accountedField     protowire.Number = 7203
 
 	// QuorumWindow is how old a follower's answer may be and still count towards listing its range
 	// as served.
@@ -36,10 +38,16 @@ type Serving struct {
 	Unheard []uint64
 	// Banned are the nodes that a rebuild has had it ban.
 	Banned []uint64
+	// Witnesses are the silent nodes without whose word some of its ranges may not serve in this
+	// generation. See store/witness.go.
+	Witnesses []uint64
 }
 
+// firstLists is how many lists release 0.1.0 sends. It ignores any further ones.
+const firstLists = 5
+
 func (s *Serving) lists() []*[]uint64 {
-	return []*[]uint64{&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned}
+	return []*[]uint64{&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned, &s.Witnesses}
 }
 
 // SetServing adds s to a heartbeat, and returns its digest. It must follow SetNode. The lists are
@@ -77,7 +85,10 @@ func ServingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 	read(stats.XXX_unrecognized, servingDigestField, &digest)
 	body, _ := find(stats.XXX_unrecognized, servingListsField)
 	lists = new(Serving)
-	for _, list := range lists.lists() {
+	for i, list := range lists.lists() {
+		if i == firstLists && len(body) == 0 {
+			break
+		}
 		count, size := binary.Uvarint(body)
 		if size <= 0 || count > maxServingIDs {
 			return nil, digest
@@ -95,4 +106,16 @@ func ServingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 		}
 	}
 	return lists, digest
+}
+
+// SetAccountedIn adds the generation in which a node can tell nothing more of an earlier rebuild,
+// or 0. It must follow SetHolder.
+func SetAccountedIn(store *metapb.Store, generation uint64) {
+	store.XXX_unrecognized = append(store.XXX_unrecognized, field(accountedField, generation)...)
+}
+
+// AccountedIn returns what SetAccountedIn added, or false if the coordinator keeps no such account.
+func AccountedIn(store *metapb.Store) (generation uint64, ok bool) {
+	ok = read(store.XXX_unrecognized, accountedField, &generation)
+	return generation, ok
 }

@@ -230,7 +230,6 @@ func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
 // the new generation has never heard. TestASurvivorThatMissedARestoreHasTheLostNodesShutOut is the
 // control.
 func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
-	knownbug.Expect(t, "restore-before-rebuild", "was acknowledged before the restore")
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -249,6 +248,54 @@ func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
 		if got, err := s.read("x"); err == nil && got != "rebuilt" {
 			t.Fatalf(`"x" reads %q, but "rebuilt" was acknowledged before the restore`, got)
 		}
+	}
+}
+
+// The same, but the survivor returns after the lost nodes have been heard, and then dies again
+// across a restart of the member. Its ban must keep their range stopped throughout.
+func TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild(t *testing.T) {
+	t.Parallel()
+	for name, survivorFirst := range map[string]bool{"control": true, "lost nodes first": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+			s.write("x", "", "old")
+			s.awaitQuiescence()
+			backup := s.backUp()
+			lost := s.Stores[:2]
+			survivor := s.Stores[2]
+			routes := s.routesTo("x", lost)
+			cluster.Partition(lost, slices.Concat(s.Members, s.Stores[2:]))
+			s.mustRun(s.recoverArgs(lost, "--yes")...)
+			s.write("x", "old", "rebuilt")
+			survivor.Kill()
+			s.restore(backup)
+			s.must(s.Members[0].Start())
+			s.findLeader()
+			if survivorFirst {
+				s.must(survivor.Start())
+				s.awaitSaying("which is shut out", "all 2 such nodes")
+			}
+			s.Heal()
+			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); {
+				if got, err := s.read("x"); err == nil && got != "rebuilt" {
+					t.Fatalf(`"x" reads %q, but "rebuilt" was acknowledged`, got)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			if !survivorFirst {
+				s.awaitSaying("wait for node 3 to say whether they were rebuilt", "node remove 3")
+			}
+			s.must(survivor.Start())
+			time.Sleep(10 * time.Second)
+			s.mustLoseNoLateWrite(routes, 5*time.Second)
+			s.mustHold("x", "rebuilt")
+
+			survivor.Kill()
+			s.Members[0].Kill()
+			s.must(s.Members[0].Start())
+			s.findLeader()
+			s.mustNotTakeFirstWrite(routes, "z", 10*time.Second)
+		})
 	}
 }
 

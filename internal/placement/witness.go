@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// A generation after the first may have begun from before a rebuild, of which only storage nodes
+// can tell. So a range waits until each of its nodes is accounted for (store/witness.go). This file
+// keeps that account, and lets an operator give up a witness that has no record.
+
+// accountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
+func (r nodeRecord) accountedIn(generation uint64) uint64 {
+	if generation == 1 || r.gone() || (r.HeardIn == generation && !r.BansPending) {
+		return generation
+	}
+	return 0
+}
+
+// settledRecords clears BansPending of each node whose bans have all taken effect in the log. One
+// that has banned a node which is still let in stays unaccounted for, also under later leaders.
+func (l *Leader) settledRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
+	isLetIn := func(id uint64) bool {
+		banned := l.nodes[rangemap.NodeID(id)]
+		return banned == nil || (!banned.record.goneForGood() && banned.record.BannedBy == 0)
+	}
+	for _, node := range l.nodes {
+		record := node.record
+		if !record.BansPending {
+			continue
+		}
+		lists := node.serving.Serving
+		hasNone := lists == nil && node.serving.Unsupported
+		if hasNone || (lists != nil && !slices.ContainsFunc(lists.Banned, isLetIn)) {
+			record.BansPending = false
+			changed = append(changed, record)
+		}
+	}
+	return changed, nil
+}
+
+// splitForgotten separates the nodes that have no record although another node waits for them.
+func (l *Leader) splitForgotten(
+	ctx context.Context, ids []rangemap.NodeID,
+) (others, forgotten []rangemap.NodeID, _ error) {
+	if l.fence.Generation == 1 {
+		return ids, nil, nil
+	}
+	unusedID, err := l.AllocIDs(ctx, 1)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = l.withMap(func(*rangemap.Map) error {
+		for _, id := range ids {
+			mayExist := id != 0 && uint64(id) < unusedID && len(l.nodes)+len(ids) <= MaxNodes
+			if l.nodes[id] == nil && mayExist && l.nodes.isAwaited(id) {
+				forgotten = append(forgotten, id)
+			} else {
+				others = append(others, id)
+			}
+		}
+		return nil
+	})
+	return others, forgotten, err
+}
+
+// giveUpForgotten records nodes as lost. No route can name them, so nothing shows that their disks
+// are spare, and they may return.
+func (l *Leader) giveUpForgotten(ctx context.Context, ids []rangemap.NodeID) error {
+	giveUp := func(*rangemap.Map) (records []nodeRecord, _ error) {
+		for _, id := range ids {
+			if l.nodes[id] != nil {
+				return nil, cameBack(id)
+			}
+			lost := rangemap.NodeRecord{ID: id, State: rangemap.Serving, Lost: true, Displaced: true}
+			records = append(records, nodeRecord{NodeRecord: lost})
+		}
+		return records, nil
+	}
+	return l.change(ctx, func() error { return l.commitNodes(nil, giveUp) })
+}
