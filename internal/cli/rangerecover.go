@@ -36,7 +36,7 @@ func (rangeRecoverCmd) Help() string {
 	return `This command can lose acknowledged writes. Use it only if the nodes' disks are lost for
 good. If a node can come back with its disk, bring it back instead: that loses nothing. Nodes that
 are only cut off or suspended stop serving the keys before those are rebuilt. For that, the command
-waits until they have been silent for 45 s.
+waits for 45 s after it has given them up.
 
 Each span of keys that has no majority becomes a new range, made from its best surviving replica.
 That replica may lack the last acknowledged writes, so check those spans afterwards. The lost nodes
@@ -125,6 +125,10 @@ func (c rangeRecoverCmd) rebuild(
 		if answer.Wait > lastWait {
 			fmt.Fprintf(os.Stderr, "Waiting %v, so that lost nodes which still run stop serving.\n",
 				answer.Wait.Round(time.Second))
+			if answer.TimedBy != 0 {
+				fmt.Fprintf(os.Stderr, "Node %d times this wait. If it takes much longer, stop "+
+					"that node, or revoke its certificate.\n", answer.TimedBy)
+			}
 		}
 		if err == nil {
 			lastWait = answer.Wait

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 // loseCoordinator has the coordinator answer these nodes no more, and waits until they notice.
@@ -135,6 +136,26 @@ func TestLoneReplicaServesOnlyOnTheCoordinatorsWord(t *testing.T) {
 	}
 	c.regainCoordinator()
 	c.expect(testKey(0), "a")
+}
+
+func TestANodeTimesTheWaitAgainForEachNewLossAndGeneration(t *testing.T) {
+	var w leaseWait
+	for i, step := range []struct {
+		generation uint64
+		lost       []rangemap.NodeID
+		want       time.Duration
+	}{
+		{1, nil, pdext.LeaseWait},
+		{1, nil, 0},
+		{1, []rangemap.NodeID{2}, pdext.LeaseWait},
+		{1, []rangemap.NodeID{2}, 0},
+		{2, []rangemap.NodeID{2}, pdext.LeaseWait},
+	} {
+		now := time.Duration(i+1) * pdext.LeaseWait
+		if got := w.left(now, step.generation, step.lost); got != step.want {
+			t.Errorf("survey %d leaves %v, and not %v", i, got, step.want)
+		}
+	}
 }
 
 func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {

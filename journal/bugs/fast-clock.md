@@ -1,6 +1,6 @@
 # fast-clock: one fast clock ends the wait of `range recover` early
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** All three nodes of a range were cut off together, and the range was rebuilt on a spare
 node. The leader's monotonic clock ran a third too fast, and every other clock was right. The rebuild
@@ -10,10 +10,17 @@ that the rebuilt range does not have.
 **Cause.** A rebuild waits until the lost nodes' leases must have run out, and only the leader times that
 wait (`internal/placement/givenup.go`, `internal/placement/rebuild/attempt.go`).
 
-**What may fix it.** The nodes that take part in the rebuild could each time the wait too, so that one
-right clock is enough. Asking the coordinator for every request would remove the lease and its clocks
-altogether, at a price in availability. That would also end [suspended-range](suspended-range.md).
+**Fix.** Each live storage node times the wait too, from when it is first told of the lost nodes, and
+again in a new generation. The rebuild goes on only when the leader and half of those nodes agree, so
+no one clock can end the wait. Waiting for all of them would let one stopped clock, or one liar, hold the
+rebuild up. The command names the node whose clock it waits for. The sibling, a clock that stands still
+on the lost nodes, is [suspended-range](suspended-range.md).
 
-**Tests.** `TestOneFastClockDoesNotEndARebuildsWaitEarly` in
-`internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail. It runs the clock
-a third too fast, and twice as fast.
+**Cost.** `range recover` now always waits 45 s after it has given the nodes up, even if they died long
+ago, and again if most live nodes restart. A survey's answer has one new optional field. A node of
+release 0.1.0 does not send it, and counts as agreeing.
+
+**Tests.** `TestOneFastClockDoesNotEndARebuildsWaitEarly` in `internal/lab/checks/safety` runs the
+leader's clock a third too fast, and twice as fast. `TestHalfOfTheLiveNodesMustAgreeThatTheWaitIsOver` in
+`internal/placement/rebuild` has a mutant, and `TestANodeTimesTheWaitAgainForEachNewLossAndGeneration` is
+in `internal/store`.

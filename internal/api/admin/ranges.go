@@ -59,6 +59,8 @@ type RangeRecovery struct {
 	GaveUp bool `json:"gave_up"`
 	// Wait is how much longer the rebuild must wait for lost nodes that still run to stop serving.
 	Wait time.Duration `json:"wait_ns"`
+	// TimedBy is the storage node whose clock gave Wait, if the leader's did not.
+	TimedBy rangemap.NodeID `json:"timed_by,omitempty"`
 	// Rebuilt says that this attempt has made new ranges of the Spans.
 	Rebuilt bool `json:"rebuilt"`
 	Done    bool `json:"done"`

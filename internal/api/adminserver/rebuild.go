@@ -32,6 +32,7 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 	answer := admin.RangeRecovery{
 		Lost: append([]rangemap.NodeID{}, outcome.Lost...), Spans: []admin.DeadSpan{},
 		GaveUp: outcome.GaveUp, Wait: outcome.Wait, Rebuilt: outcome.Rebuilt, Done: outcome.Done,
+		TimedBy: outcome.TimedBy,
 	}
 	for _, part := range outcome.Parts {
 		span := admin.DeadSpan{Start: part.Start, End: part.End, TotalLoss: part.TotalLoss}

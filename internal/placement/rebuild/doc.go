@@ -47,6 +47,7 @@
 // such a group, so the serving lease stops it instead. Only the coordinator renews a lease, and a
 // node without one answers no probe. This assumes that the steady clock of one of the group's lost
 // nodes runs. Every rebuild waits, since the coordinator cannot tell which groups are like this.
+// The wait is timed by the leader and by half of the live nodes, so no one fast clock ends it.
 //
 // journal/range-recover.md has the options that were rejected.
 package rebuild

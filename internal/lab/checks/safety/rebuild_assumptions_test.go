@@ -64,7 +64,6 @@ func (s *storage) mustLoseNoLateWrite(routes []rawRoute, lasting time.Duration) 
 // only a few seconds of their lease, which a busy machine may miss. Twice the speed leaves more.
 // TestAWholeRangeThatIsCutOffStopsBeforeItIsRebuilt is the control.
 func TestOneFastClockDoesNotEndARebuildsWaitEarly(t *testing.T) {
-	knownbug.Expect(t, "fast-clock", "after the rebuild had finished, the old range")
 	t.Parallel()
 	for name, gain := range map[string]time.Duration{
 		"a third too fast": 10 * time.Millisecond, "twice as fast": 30 * time.Millisecond,
