@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -85,24 +88,45 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 	return changed, nil
 }
 
-// findAccusers returns, for each node that some other has banned, one of those others. It reads one
-// list for each certificate, which bounds the work that a thief can cause.
-func (l *Leader) findAccusers(revoked revocations) map[rangemap.NodeID]rangemap.NodeID {
+// findAccusers returns, for each node that some other has banned or left off its roll, one of those
+// others. A roll is held against the nodes that have records, and against the joiners. It reads one
+// node's word for each certificate, which bounds the work that a thief can cause.
+func (l *Leader) findAccusers(
+	revoked revocations, joiners ...rangemap.NodeID,
+) map[rangemap.NodeID]rangemap.NodeID {
 	accusers := map[rangemap.NodeID]rangemap.NodeID{}
 	hasSpoken := map[string]bool{}
+	suspects := slices.AppendSeq(joiners, maps.Keys(l.nodes))
 	for id, node := range l.nodes {
 		holder := node.record.Holder
-		lists := node.serving.Serving
-		if lists == nil || len(lists.Banned) == 0 || hasSpoken[holder] || node.record.gone() ||
+		bans, roll := node.testimony()
+		if len(bans)+len(roll) == 0 || hasSpoken[holder] || node.record.gone() ||
 			revoked.covers(holder) {
 			continue
 		}
 		hasSpoken[holder] = holder != ""
-		for _, banned := range lists.Banned[:min(len(lists.Banned), MaxNodes)] {
+		for _, banned := range bans[:min(len(bans), MaxNodes)] {
 			accusers[rangemap.NodeID(banned)] = id
+		}
+		for _, suspect := range suspects {
+			if roll.Excludes(suspect) {
+				accusers[suspect] = id
+			}
 		}
 	}
 	return accusers
+}
+
+// testimony is what a node has said of rebuilds: to this leader, or else to the last recovery.
+func (e *nodeState) testimony() (bans []uint64, roll pdext.Roll) {
+	lists := e.serving.Serving
+	if lists == nil {
+		return nil, e.record.Roll
+	}
+	if lists.Roll.Ballot() < e.record.Roll.Ballot() {
+		return lists.Banned, e.record.Roll
+	}
+	return lists.Banned, lists.Roll
 }
 
 // checkNotBanned refuses a node that bannedRecords has shut out.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -90,4 +91,21 @@ func WithNodesGivenUp(records map[string][]byte, ids []rangemap.NodeID) map[stri
 		changed[nodeKey(id)], _ = json.Marshal(record) // A record always encodes.
 	}
 	return changed
+}
+
+// WithRoll returns a copy of the records in which a node's record has its roll, so that the nodes
+// which that rebuild gave up are shut out before any heartbeat. It returns false unless the node has
+// a record under that holder, and is not gone, since otherwise no revocation would undo a lie.
+func WithRoll(
+	records map[string][]byte, id rangemap.NodeID, holder string, roll pdext.Roll,
+) (_ map[string][]byte, ok bool) {
+	var record nodeRecord
+	if !HasNode(records, id) || decodeRecord(records, nodeKey(id), &record) != nil ||
+		record.gone() || record.Holder != holder {
+		return records, false
+	}
+	record.Roll = roll
+	changed := maps.Clone(records)
+	changed[nodeKey(id)], _ = json.Marshal(record) // A record always encodes.
+	return changed, true
 }

@@ -1,6 +1,6 @@
 # unnamed-nodes-return: nodes that a rebuild gave up without naming them return after a restore
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A range moved to three nodes that were newer than the backup, and those were switched
 off. After a restore, `meridian range recover` rebuilt the range, and gave up all nodes that it did not
@@ -12,7 +12,18 @@ assumptions.
 `GiveUpUnknown` in `internal/placement/givenup.go` is recorded only in the members' log, which a restore
 takes back.
 
-**What may fix it.** Survivors must also store and report that the unknown nodes were given up.
+**Fix.** Every node that takes part in a rebuild stores its roll: who took part, and the ballot. Any other
+node with a lower ID was given up. Heartbeats carry the roll, and the leader shuts out the nodes that it
+excludes, as it does for a ban. `restore` and `recover` also copy it into the new log, so the old nodes
+gain nothing by being heard before the survivors. One node's word is enough, because shutting out destroys
+nothing, and ends when that node's certificate is revoked.
 
-**Tests.** `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` in
-`internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail.
+If every node that took part is down from before the restore until the old nodes are heard, those still
+serve. See [no-witness-left](no-witness-left.md).
+
+**Cost.** One new key on a storage node's disk, and new optional fields in surveys, heartbeats and node
+records. Release 0.1.0 ignores them all, and a rebuild that it ran leaves no roll.
+
+**Tests.** `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` and
+`TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut` in `internal/lab/checks/safety`, and
+`TestARollAccusesExactlyTheOlderNodesThatItLeavesOut` in `internal/placement`.

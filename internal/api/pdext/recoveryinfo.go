@@ -28,4 +28,6 @@ type RecoveryInfo struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Banned are the nodes that `meridian range recover` has told it to give up.
 	Banned []rangemap.NodeID `json:"banned,omitempty"`
+	// Roll is that of the last such command in which it took part.
+	Roll Roll `json:"roll,omitempty"`
 }

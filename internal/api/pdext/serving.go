@@ -24,8 +24,8 @@ const (
 )
 
 // Serving is what a storage node can tell of whether its ranges serve clients. It is evidence for
-// `meridian status` and for alerts, and no decision about data rests on it, except on Banned. Each
-// list is sorted.
+// `meridian status` and for alerts, and no decision about data rests on it, except on Banned and
+// Roll. Each list is sorted.
 type Serving struct {
 	// Served are the ranges that the node leads, and that a majority has followed within
 	// QuorumWindow.
@@ -41,13 +41,18 @@ type Serving struct {
 	// Witnesses are the silent nodes without whose word some of its ranges may not serve in this
 	// generation. See store/witness.go.
 	Witnesses []uint64
+	// Roll is that of the last rebuild in which the node took part.
+	Roll Roll
 }
 
 // firstLists is how many lists release 0.1.0 sends. It ignores any further ones.
 const firstLists = 5
 
 func (s *Serving) lists() []*[]uint64 {
-	return []*[]uint64{&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned, &s.Witnesses}
+	return []*[]uint64{
+		&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned,
+		&s.Witnesses, (*[]uint64)(&s.Roll),
+	}
 }
 
 // SetServing adds s to a heartbeat, and returns its digest. It must follow SetNode. The lists are

@@ -67,3 +67,35 @@ func (s Survey) keepBans(p *Plan) error {
 	}
 	return nil
 }
+
+// keptCopies is how many nodes' records hold the same roll. One may be revoked or removed later.
+const keptCopies = 3
+
+// keepRolls records who took part in the last rebuild, which also gave up nodes that it could not
+// name. One node's word will do, because the nodes that a roll excludes are only shut out, and only
+// until that node's certificate is revoked. One roll is kept for each certificate.
+func (s Survey) keepRolls(p *Plan) {
+	copies := map[string]int{}
+	hasSpoken := map[string]bool{}
+	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
+		n := s.Nodes[addr]
+		if n == nil || n.Cluster != p.Cluster || len(n.Roll) == 0 {
+			continue
+		}
+		holder := s.Holders[addr]
+		isPossible := len(n.Roll) <= placement.MaxNodes+1 && slices.IsSorted(n.Roll)
+		if !isPossible || hasSpoken[holder] {
+			continue
+		}
+		text := fmt.Sprint(n.Roll)
+		if copies[text] == keptCopies {
+			continue
+		}
+		id := rangemap.NodeID(n.Node)
+		if records, kept := placement.WithRoll(p.State.Records, id, holder, n.Roll); kept {
+			p.State.Records = records
+			copies[text]++
+			hasSpoken[holder] = holder != ""
+		}
+	}
+}

@@ -17,7 +17,8 @@
 //     includes any node which a restore or a recovery has made it forget.
 //  2. Have every other node ban them on its disk, so that it never answers them again. If they run
 //     at all, their ranges now fail the ban check (store/bancheck.go), and take no new request.
-//     Then wait until their serving leases have ended.
+//     Each also stores who took part, which tells a later generation of the nodes that had no
+//     name. Then wait until their serving leases have ended.
 //  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
 //     majority. Seal every replica that overlaps one, so that it never votes or changes again.
 //     Repeat this until a survey finds the same spans, and nothing more to seal.

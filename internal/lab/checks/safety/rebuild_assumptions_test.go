@@ -190,7 +190,6 @@ func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
 // switched off until a second restore of the same backup has heard every survivor, as P4 asks. In
 // the control there is no second restore.
 func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
-	knownbug.Expect(t, "unnamed-nodes-return", "after the rebuild had finished, the old range")
 	t.Parallel()
 	for name, restoresAgain := range map[string]bool{"control": false, "a second restore": true} {
 		t.Run(name, func(t *testing.T) {
@@ -220,6 +219,48 @@ func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
 				s.must(n.Start())
 			}
 			s.mustLoseNoLateWrite(routes, 30*time.Second)
+		})
+	}
+}
+
+// The survivors tell only the command of the rebuild, or only the restored member. The unnamed
+// nodes are then started, and need none of them to serve.
+func TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut(t *testing.T) {
+	t.Parallel()
+	for name, answersCommand := range map[string]bool{"the command": true, "a heartbeat": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, TLS: true})
+			s.write("x", "", "old")
+			backup := s.backUp()
+			survivors := slices.Clone(s.Stores)
+			newer := s.moveToNewNodes("x", 1, 2, 3)
+			s.awaitQuiescence()
+			routes := s.routesTo("x", newer)
+			kill := func(nodes []*cluster.Node) {
+				for _, n := range nodes {
+					n.Kill()
+				}
+			}
+			kill(newer)
+			s.restore(backup)
+			s.must(s.Members[0].Start())
+			s.findLeader()
+			s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+			s.write("z", "", "rebuilt")
+			if !answersCommand {
+				kill(survivors)
+			}
+			s.restore(backup)
+			kill(survivors)
+			s.must(s.Members[0].Start())
+			s.findLeader()
+			if !answersCommand {
+				s.must(survivors[0].Start(), survivors[1].Start(), survivors[2].Start())
+				s.mustHold("z", "rebuilt")
+			}
+			s.must(newer[0].Start(), newer[1].Start(), newer[2].Start())
+			s.mustNotTakeFirstWrite(routes, "z", 15*time.Second)
+			s.awaitSaying("which is shut out", "all 3 such nodes")
 		})
 	}
 }
