@@ -92,12 +92,35 @@ func TestLeaseOfTheLeaderEndsOnTime(t *testing.T) {
 	b.noteProbed(2, 101)
 	b.noteProbed(3, 101)
 	now += pdext.ServingLease - 1
-	if _, ok := b.judge(100, region, 1); !ok {
+	if _, ok := b.judge(100, 0, region, 1); !ok {
 		t.Error("a leader with a lease was refused")
 	}
 	now++
-	if _, ok := b.judge(100, region, 1); ok {
+	if _, ok := b.judge(100, 0, region, 1); ok {
 		t.Error("a leader passed after its lease had ended")
+	}
+}
+
+// The node's clock stands still, so only a request's timestamp shows that the lease has ended.
+func TestLeaseEndsByTheOraclesTimeToo(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	region := c.routeTo(testKey(0)).Region
+	b := newBanCheck(100, func() time.Duration { return time.Hour }, func(uint64, message) {})
+	b.renewLease(time.Hour)
+	b.renewLeaseByOracle(1000)
+	b.probe(2)
+	b.noteProbed(2, 101)
+	b.noteProbed(3, 101)
+	end := 1000 + pdext.ServingLease.Milliseconds()
+	if _, ok := b.judge(100, end, region, 1); !ok {
+		t.Error("a request from within the lease was refused")
+	}
+	if _, ok := b.judge(100, end+1, region, 1); ok {
+		t.Error("a request from after the lease passed on the word of peers")
+	}
+	b.coordinator.raise(101)
+	if _, ok := b.judge(100, end+1, region, 1); !ok {
+		t.Error("a request from after the lease was refused despite the coordinator's word")
 	}
 }
 

@@ -1,6 +1,7 @@
 # suspended-range: a range that was suspended whole wakes with its lease
 
-**Status:** open.
+**Status:** fixed in part. It is open for requests that carry no time from after the rebuild: raw
+requests, reads of the latest version, and the steps of older transactions.
 
 **How it showed.** All three nodes of a range were suspended with their clocks, as a hypervisor does, and
 the range was rebuilt elsewhere. They woke where gateways could reach them and the coordinator could not.
@@ -10,8 +11,25 @@ had since been overwritten.
 **Cause.** A node's lease runs on its own monotonic clock (`internal/store/bancheck.go`). If that stops
 on all of a range's nodes, none of them knows that time has passed.
 
-**What may fix it.** A transaction's timestamp carries the oracle's time, so reads could be checked
-against it as writes are. Raw requests carry no time, and would need the coordinator's word each time.
+**Fix.** The lease now also ends at a time of the oracle, 40 s after the last accepted heartbeat. A read
+or write with a later timestamp needs the coordinator's word. So the old range answers no transaction
+that began after the rebuild, and acknowledges no later commit, whatever its clocks did. Writes were
+already checked against the oracle's time, but a node that reached the oracle passed that check.
 
-**Tests.** `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` in
-`internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail.
+**Why the rest is open.** A range that wakes cut off sees just what it sees one second into an outage of
+the coordinator: its peers answer, its clocks have hardly moved, and a raw request tells no time. P8 says
+that it serves then. The marked test itself requires a raw write just after the cut, and forbids one just
+after the wake, so no node can pass it.
+
+**What may fix it.** Only giving up that part of P8, by asking the coordinator for every such request,
+with one call for all that arrived before it. That is one line in `judge`, and was tried. Existing fault
+tests then fail, such as `TestWholeRangeServesWithoutTheCoordinator`, and no test as strict can replace
+them. Raw clients would also stall at every failover, and wait up to 16 ms a request at full size, by
+calculation. Until that is decided, switch the lost machines off before a rebuild.
+
+**Cost.** A request whose timestamp is over 40 s ahead of the oracle waits 5 ms and then for the
+coordinator. Each transactional request allocates one context value.
+
+**Tests.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
+`TestLeaseEndsByTheOraclesTimeToo` in `internal/store`, which has a mutant.
+`TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.

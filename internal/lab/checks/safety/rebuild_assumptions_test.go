@@ -99,31 +99,63 @@ func TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne(t *testing.T
 	t.Parallel()
 	for name, stopsClocks := range map[string]bool{"control": false, "clocks stopped": true} {
 		t.Run(name, func(t *testing.T) {
-			s := startWithASpare(t)
-			s.assumedTransact("balance", "100")
-			lost, cached := s.cutOffWhole()
-			for _, n := range lost {
-				n.Freeze()
-				if stopsClocks {
-					n.Host.StopClocks()
-				}
-			}
-			s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
-			committed := s.assumedTransact("balance", "0")
-			for _, n := range lost {
-				n.Host.StartClocks()
-				n.Thaw()
-			}
-			routes := s.routesToEachReplica(cached)
+			s, routes, committed := wokenAfterARebuild(t, stopsClocks)
 			s.mustLoseNoLateWrite(routes, 10*time.Second)
-			at := s.assumedTimestamp()
-			for _, r := range routes {
-				if got, err := s.assumedGetAt(r, "balance", at); err == nil && got != "0" {
-					t.Errorf("wrong answer: balance=0 was committed at %d, and a snapshot at %d "+
-						"reads balance=%s from the old range", committed, at, got)
-				}
-			}
+			s.mustReadNoOldBalance(routes, committed)
 		})
+	}
+}
+
+// The same, but the old range is sent only requests that carry timestamps.
+func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
+	s, routes, committed := wokenAfterARebuild(t, true)
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
+		s.mustReadNoOldBalance(routes, committed)
+		start := s.assumedTimestamp()
+		for _, r := range routes {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			reply, err := s.client(r.addr).KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
+				Context: r.context, StartVersion: start, PrimaryLock: []byte("k"), LockTtl: 3000,
+				Mutations: []*kvrpcpb.Mutation{{Key: []byte("k"), Value: []byte("late")}},
+			})
+			cancel()
+			if err == nil && reply.RegionError == nil {
+				t.Fatalf("the old range answered a new transaction's prewrite: %v", reply)
+			}
+		}
+	}
+}
+
+// wokenAfterARebuild returns the old range's routes, and when the rebuilt one set "balance" to 0.
+func wokenAfterARebuild(
+	t *testing.T, stopsClocks bool,
+) (_ *storage, routes []rawRoute, committed uint64) {
+	s := startWithASpare(t)
+	s.assumedTransact("balance", "100")
+	lost, cached := s.cutOffWhole()
+	for _, n := range lost {
+		n.Freeze()
+		if stopsClocks {
+			n.Host.StopClocks()
+		}
+	}
+	s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
+	committed = s.assumedTransact("balance", "0")
+	for _, n := range lost {
+		n.Host.StartClocks()
+		n.Thaw()
+	}
+	return s, s.routesToEachReplica(cached), committed
+}
+
+func (s *storage) mustReadNoOldBalance(routes []rawRoute, committed uint64) {
+	s.t.Helper()
+	at := s.assumedTimestamp()
+	for _, r := range routes {
+		if got, err := s.assumedGetAt(r, "balance", at); err == nil && got != "0" {
+			s.t.Fatalf("wrong answer: balance=0 was committed at %d, and a snapshot at %d "+
+				"reads balance=%s from the old range", committed, at, got)
+		}
 	}
 }
 
