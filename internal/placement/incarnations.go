@@ -155,6 +155,7 @@ func (l *Leader) displace(
 	}
 	occupant.Lost = true
 	occupant.Displaced = true
+	occupant.DisplacedIn = l.fence.Generation
 	return occupant, nil
 }
 

@@ -12,8 +12,11 @@ import (
 // keeps that account, and lets an operator give up a witness that has no record.
 
 // accountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
+// A node that an earlier generation let return may have done so, and survived a rebuild since.
 func (r nodeRecord) accountedIn(generation uint64) uint64 {
-	if generation == 1 || r.gone() || (r.HeardIn == generation && !r.BansPending) {
+	isGivenUp := r.goneForGood() || (r.Displaced && r.DisplacedIn == generation)
+	hasSpoken := r.HeardIn == generation && !r.BansPending
+	if generation == 1 || isGivenUp || hasSpoken {
 		return generation
 	}
 	return 0
@@ -75,7 +78,7 @@ func (l *Leader) giveUpForgotten(ctx context.Context, ids []rangemap.NodeID) err
 				return nil, cameBack(id)
 			}
 			lost := rangemap.NodeRecord{ID: id, State: rangemap.Serving, Lost: true, Displaced: true}
-			records = append(records, nodeRecord{NodeRecord: lost})
+			records = append(records, nodeRecord{NodeRecord: lost, DisplacedIn: l.fence.Generation})
 		}
 		return records, nil
 	}

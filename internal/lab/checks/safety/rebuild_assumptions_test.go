@@ -371,6 +371,44 @@ func TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild(t *test
 	}
 }
 
+// The backup lists node 3 as removed, but free to return. It does return, and is then the survivor
+// of a rebuild, so its record must not pass for the operator's word that it is gone.
+func TestAWitnessThatTheBackupListsAsLostIsWaitedFor(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	s.must(s.Stores[0].Stop(), s.Stores[1].Stop(), s.Stores[2].Stop())
+	s.mustRun("range", "purge", "--all", "--yes")
+	removeWitness := func() error {
+		_, err := s.run("node", "remove", "3", "--yes")
+		return err
+	}
+	labtest.Await(t, removeWitness)
+	backup := s.backUp()
+	s.must(s.Stores[0].Start(), s.Stores[1].Start(), s.Stores[2].Start())
+	s.awaitLog(s.Stores[2], "storage node is up", 2)
+	s.mustHold("x", "old")
+	s.awaitQuiescence()
+	lost := s.Stores[:2]
+	cluster.Partition(lost, slices.Concat(s.Members, s.Stores[2:]))
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	s.write("x", "old", "rebuilt")
+
+	s.Stores[2].Kill()
+	s.restore(backup)
+	s.Heal()
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if got, err := s.read("x"); err == nil {
+			t.Fatalf(`"x" reads %q, but "rebuilt" was acknowledged before the restore`, got)
+		}
+	}
+	s.awaitSaying("wait for node 3", "node remove 3")
+	labtest.Await(t, removeWitness)
+	s.mustHold("x", "old") // The operator has now given the rebuilt range up.
+}
+
 // The range is rebuilt on a node that is newer than the backup, and that node is then down. Nothing
 // that the restored member can reach has heard of the rebuild, so no fix is known to be possible.
 func TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite(t *testing.T) {
