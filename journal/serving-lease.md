@@ -85,20 +85,20 @@ revoking one accuser let the node in for a second, although others had banned it
   reach the coordinator and none of a range's nodes does.
 - While one node is without the coordinator for over 40 s, requests to its ranges wait 5 ms for its
   answer and then ask the coordinator.
-- `range recover` waits until the lost nodes have been silent for 45 s. An operator seldom gets
-  there sooner, but a change of leader begins the count again.
+- `range recover` waits for 45 s after it has given the lost nodes up, and a change of leader begins
+  the count again.
 - Every request to a range with one replica waits for the coordinator. A node paces those calls, so
   with 320 nodes that is up to 16 ms, by calculation.
 - A request reads the clock twice more, and the answer to a probe reads it once.
 
 ## What is still assumed
 
-The clock of one of the range's lost nodes runs, and the leader's runs at most 12% faster. A leader
-whose clock ran a third too fast gave two groups. Nodes that were all suspended with their clocks
-could know that time has passed only from a message from outside the range for every request, which
-we chose not to pay for. A rebuild that has a true survivor does not assume this.
+For a request that carries no recent timestamp, the clock of one of the range's lost nodes runs
+([suspended-range](bugs/suspended-range.md)). A rebuild that has a true survivor does not assume
+this. The leader's clock is no longer trusted alone ([fast-clock](bugs/fast-clock.md)).
 
-After going back to before a rebuild, the lost nodes stay stopped until the survivors' bans have
-reached the coordinator.
+After going back to before a rebuild, a range that had no survivor stays stopped until some node that
+took part has been heard. Any other waits by itself
+([restore-before-rebuild](bugs/restore-before-rebuild.md)).
 
 Neither the models nor the simulators cover a rebuild.
