@@ -94,8 +94,8 @@ func WithNodesGivenUp(records map[string][]byte, ids []rangemap.NodeID) map[stri
 }
 
 // WithRoll returns a copy of the records in which a node's record has its roll, so that the nodes
-// which that rebuild gave up are shut out before any heartbeat. It returns false unless the node has
-// a record under that holder, and is not gone, since otherwise no revocation would undo a lie.
+// which that rebuild gave up are shut out before any heartbeat. It returns false unless the node
+// has a record under that holder, and is not gone, since otherwise no revocation would undo a lie.
 func WithRoll(
 	records map[string][]byte, id rangemap.NodeID, holder string, roll pdext.Roll,
 ) (_ map[string][]byte, ok bool) {

@@ -77,7 +77,8 @@ func (l *Leader) giveUpForgotten(ctx context.Context, ids []rangemap.NodeID) err
 			if l.nodes[id] != nil {
 				return nil, cameBack(id)
 			}
-			lost := rangemap.NodeRecord{ID: id, State: rangemap.Serving, Lost: true, Displaced: true}
+			lost := rangemap.NodeRecord{ID: id, State: rangemap.Serving, Lost: true}
+			lost.Displaced = true
 			records = append(records, nodeRecord{NodeRecord: lost, DisplacedIn: l.fence.Generation})
 		}
 		return records, nil
