@@ -44,29 +44,40 @@ func (l *Leader) settledRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 	return changed, nil
 }
 
-// splitForgotten separates the nodes that have no record although another node waits for them.
-func (l *Leader) splitForgotten(
-	ctx context.Context, ids []rangemap.NodeID,
-) (others, forgotten []rangemap.NodeID, _ error) {
-	if l.fence.Generation == 1 {
-		return ids, nil, nil
+// replacedRecords renews the displacement of each node whose stand-in has been heard at its address
+// in this generation. That is the same evidence on which it was first displaced.
+func (l *Leader) replacedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
+	generation := l.fence.Generation
+	isTaken := map[string]bool{}
+	for _, node := range l.nodes {
+		if node.acceptedAt != 0 && !node.record.gone() {
+			isTaken[node.record.Addr] = true
+		}
 	}
-	unusedID, err := l.AllocIDs(ctx, 1)
-	if err != nil {
-		return nil, nil, err
+	for _, node := range l.nodes {
+		record := node.record
+		if record.Displaced && record.accountedIn(generation) == 0 && isTaken[record.Addr] {
+			record.DisplacedIn = generation
+			changed = append(changed, record)
+		}
 	}
-	err = l.withMap(func(*rangemap.Map) error {
+	return changed, nil
+}
+
+// splitForgotten separates the nodes that have no record although another node waits for them. That
+// includes a peer that a range's false leader has invented, since nothing else would end that wait.
+func (l *Leader) splitForgotten(ids []rangemap.NodeID) (others, forgotten []rangemap.NodeID) {
+	l.ranges.with(func(*rangemap.Map) {
+		mayAdd := l.fence.Generation > 1 && len(l.nodes)+len(ids) <= MaxNodes
 		for _, id := range ids {
-			mayExist := id != 0 && uint64(id) < unusedID && len(l.nodes)+len(ids) <= MaxNodes
-			if l.nodes[id] == nil && mayExist && l.nodes.isAwaited(id) {
+			if mayAdd && id != 0 && l.nodes[id] == nil && l.nodes.isAwaited(id) {
 				forgotten = append(forgotten, id)
 			} else {
 				others = append(others, id)
 			}
 		}
-		return nil
 	})
-	return others, forgotten, err
+	return others, forgotten
 }
 
 // giveUpForgotten records nodes as lost. No route can name them, so nothing shows that their disks
