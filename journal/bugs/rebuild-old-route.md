@@ -26,6 +26,10 @@ Two siblings, both suspected earlier, were shown on the plan and fixed.
 **What failed.** Believing every node whenever a route is stale. After any failover, a thief could then
 have had the true replica deleted.
 
+**Second reader.** The plan was read, the tests were run, and a range that had no route was rebuilt after
+`node remove` of its majority ([remove-unrouted](remove-unrouted.md)). Nothing was found. The two siblings
+were not attacked.
+
 **Cost.** After `recover`, `range recover` always needs `--accept-total-loss`, as after `restore`, and
 there a thief's replica is believed. A thief has one more way to hold the command up, and is named. A
 survey's answer has two new optional fields, which old programs ignore.

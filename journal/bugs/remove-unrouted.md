@@ -27,6 +27,13 @@ and `maintenance` still count only what has a route, but those commands delete n
 **What failed.** Distrusting every stale route. A node that speaks only PD's protocol need not report to
 a new leader at once, so for such a node the routes of earlier leaders still count.
 
+**Second reader.** A pair that was free to return was given up by a rebuild, and a backup that still
+listed it as free was restored. It was refused
+(`TestARebuildEndsTheFreedomToReturnAlsoAcrossARestore`). A removal without routes became final by itself
+after the repair (`TestARemovalWithoutRoutesBecomesFinalOnceTheRangeIsRepaired`). One thing followed for
+another fix: a node that a backup lists as lost may have returned since, and so is waited for as a witness
+([restore-before-rebuild](restore-before-rebuild.md)).
+
 **Cost.** A stand-in stays a stand-in while its predecessor may return. Running the command again, once
 all ranges have reported, ends that.
 
