@@ -6,7 +6,14 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-const maxLearnedID = rangemap.MaxLearnedID
+const (
+	maxLearnedID = rangemap.MaxLearnedID
+	// leastRecoveredID is below the IDs of every generation that `recover` or `restore` has begun,
+	// since those are derived from the date.
+	leastRecoveredID = 1 << 40
+	// rivalGap is more IDs than another generation hands out while this one lives beside it.
+	rivalGap = 1 << 32
+)
 
 // idTracker keeps the ID allocator above the IDs that are in use. The allocator is in the consensus
 // log, but storage nodes can have IDs that it does not know: ones that they made up, or that came
@@ -40,7 +47,11 @@ func (l *Leader) AllocIDs(ctx context.Context, n uint64) (first uint64, err erro
 		raisedTo = l.ids.raisedTo
 	})
 	if inUse > raisedTo {
-		if err := l.term.RaiseIDs(ctx, inUse); err != nil {
+		floor, err := l.floorAbove(ctx, inUse)
+		if err != nil {
+			return 0, l.asNotLeader(ctx, err)
+		}
+		if err := l.term.RaiseIDs(ctx, floor); err != nil {
 			return 0, l.asNotLeader(ctx, err)
 		}
 	}
@@ -50,4 +61,22 @@ func (l *Leader) AllocIDs(ctx context.Context, n uint64) (first uint64, err erro
 	}
 	l.ranges.with(func(*rangemap.Map) { l.ids.raisedTo = max(l.ids.raisedTo, first+n-1) })
 	return first, nil
+}
+
+// floorAbove says where the allocator must go on from, given an ID that is in use.
+//
+// A long ID that the allocator has yet to reach is another generation's. That one may be alive
+// beyond a partition, and hand out the IDs that follow, so the allocator leaps far past them. The
+// fence of the node that reported the ID is no guide, since IDs also pass from replica to replica.
+func (l *Leader) floorAbove(ctx context.Context, inUse uint64) (uint64, error) {
+	if inUse < leastRecoveredID {
+		return inUse, nil
+	}
+	next, err := l.term.AllocIDs(ctx, 1)
+	if err != nil || next > inUse {
+		return inUse, err
+	}
+	// Two generations that learn of one ID must not land together. Their low digits are random.
+	const places = 1 << 16
+	return inUse + rivalGap + l.fence.Generation%places*(rivalGap/places), nil
 }

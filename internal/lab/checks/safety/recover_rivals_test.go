@@ -21,7 +21,6 @@ import (
 // that member. The storage node then reaches the old leader again, and shows it a later fence. The
 // old leader must not move its IDs up among those that the new generation is handing out.
 func TestTwoGroupsAfterRecoverShareNoID(t *testing.T) {
-	knownbug.Expect(t, "old-generation-ids", "by the new generation, and then by the old one")
 	s := startStorage(t, cluster.Config{Members: 3, Stores: 1, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	oldLeader := labtest.Leader(t, s.Cluster)
