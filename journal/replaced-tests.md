@@ -429,3 +429,8 @@ are reverted.**
 | The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. |
 | A strained run that ends with a death kills no node that is still starting. | Such a kill makes the next start unverified, and that waits for the dead node, as docs/storage-node.md says. Those runs were meant to have no unverified start. One seed in 2,200 had one. | **Reverted.** The test was right, and had found [killed-while-starting](bugs/killed-while-starting.md). |
 | In three cases of four, the fault that puts back a new node's empty disk first waits up to 1 s for the lagging node to apply the move. | It stopped that node while it was still in joint consensus, so the two were seldom a majority. The mutant "a disk without replicas is trusted" needed 709 of its 2,000 seeds, and any change of the code draws those anew. | No test had failed, and no judge or limit changed. The old order remains in one case of four. Awaits a second reader. |
+## Tests that need `recover` to start a second group
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | Awaits a second reader. |

@@ -1,6 +1,6 @@
 # recover-beside-live: `recover` starts a second group beside a majority that the operator can reach
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** One member and one storage node were cut off from the rest, which served on. The
 operator took that for a loss, and ran `meridian recover` against that member, from a machine that
@@ -10,11 +10,19 @@ was lost.
 **Cause.** Only the member that is asked surveys the others (`internal/cli/recover.go`). What the
 operator's own machine can see is not used.
 
-**What may fix it.** The command should also ask every member from its own machine, and refuse if it
-finds a leader. A notice of the new generation, signed by a member, could also be carried to the old
-group by any node or gateway. `TestAnOldMajorityThatIsStillAliveIsFenced` and the test of
-[old-generation-ids](old-generation-ids.md) rely on the recovery being allowed, so they would need the
-operator to be cut off too.
+**Fix.** The command now asks every member and storage node from its own machine too, and is refused by
+the same rule as on the member: if any reaches a leader, or if a majority runs with verified disks. It
+asks again after the operator has confirmed. `--ignore-store` and the revocations in the members' logs
+apply. `restore` has always asked from the operator's machine. `init` founds a cluster with another ID,
+and only once every listed member has answered that it is empty.
 
-**Tests.** `TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach` in
-`internal/lab/checks/safety/recover_rivals_test.go` is marked as expected to fail.
+The command does not ask gateways or relays, and they carry no notice of a new generation. So if only
+they reach the old majority, this is still [recover-unreached-majority](recover-unreached-majority.md).
+
+**Cost.** `recover` waits once more for members and storage nodes that are silent, at 4 s for each round
+of asking, and twice if it prompts. It is now refused if only the operator's machine reaches a verified
+majority; stop those members first.
+
+**Tests.** `TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach` and
+`TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches` in `internal/lab/checks/safety`. Two tests that
+need a second group [now cut the operator off too](../replaced-tests.md).

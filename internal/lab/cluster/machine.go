@@ -62,6 +62,12 @@ func Partition(side, other []*Node) {
 	Cut(other, side)
 }
 
+// OnMachine returns the arguments that run a command on a node's machine, where it is cut off from
+// whatever the node is. The cluster must be Faulty.
+func (n *Node) OnMachine(args ...string) []string {
+	return append([]string{"faulty", n.pagePath()}, args...)
+}
+
 // Rejoin ends one Cut.
 func Rejoin(from, to []*Node) { setCut(from, to, false) }
 

@@ -345,7 +345,9 @@ func TestAnOldMajorityThatIsStillAliveIsFenced(t *testing.T) {
 	// The relay reaches both sides throughout, and must never go back to the old one.
 	traffic := startTraffic(t, ownClientAt(t, []string{c.Relays[0].Addr}, client.Pinned()))
 	cluster.Partition([]*cluster.Node{survivor}, old)
-	plan := planOf(t, mustRun(t, "recover", "--addr", survivor.Addr, "--yes", "--json"))
+	// The operator is cut off with the survivor, or the command would be refused.
+	plan := planOf(t,
+		mustRun(t, survivor.OnMachine("recover", "--addr", survivor.Addr, "--yes", "--json")...))
 	if !strings.Contains(plan.Caveats[0], "only cut off") {
 		t.Errorf("no warning in %q", plan.Caveats)
 	}

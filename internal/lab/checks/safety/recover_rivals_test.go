@@ -3,13 +3,14 @@ package safety
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -18,8 +19,8 @@ import (
 // time, but never a right answer.
 
 // The old majority is cut off from the third member and the storage node, and `recover` is run on
-// that member. The storage node then reaches the old leader again, and shows it a later fence. The
-// old leader must not move its IDs up among those that the new generation is handing out.
+// that member's machine. The storage node then reaches the old leader again, and shows it a later
+// fence. The old leader must not move its IDs up among those that the new generation hands out.
 func TestTwoGroupsAfterRecoverShareNoID(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 3, Stores: 1, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
@@ -28,7 +29,7 @@ func TestTwoGroupsAfterRecoverShareNoID(t *testing.T) {
 	majority := cluster.Except(s.Members, alone)
 	cluster.Partition(majority, []*cluster.Node{alone, s.Stores[0]})
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "recover", "--yes", "--addr", alone.Addr)
+		_, err := labtest.Run(t, alone.OnMachine("recover", "--yes", "--addr", alone.Addr)...)
 		return err
 	})
 	allocator := func(n *cluster.Node) func() (uint64, error) {
@@ -78,7 +79,6 @@ func TestTwoGroupsAfterRecoverShareNoID(t *testing.T) {
 // Member a and node 3 are cut off from the other two members and nodes, which serve on. The machine
 // on which the operator types the commands reaches all six, and so could see that.
 func TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach(t *testing.T) {
-	knownbug.Expect(t, "recover-beside-live", "two groups give timestamps")
 	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -129,4 +129,27 @@ func TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach(t *test
 	})
 	s.write("x", "old", "rebuilt")
 	s.mustLoseNoLateWrite(s.routesToEachReplica(cached), 10*time.Second)
+}
+
+// The operator's machine is cut off from the majority too, but reaches a storage node that is not.
+func TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches(t *testing.T) {
+	s := startStorage(t, cluster.Config{Stores: 1, Relays: 1, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	alone := cluster.Except(s.Members, labtest.Leader(t, s.Cluster))[0]
+	majority := cluster.Except(s.Members, alone)
+	operator := s.Relays[0]
+	cluster.Partition([]*cluster.Node{alone, operator}, majority)
+	cluster.Partition([]*cluster.Node{alone}, s.Stores)
+	command := []string{"recover", "--dry-run", "--addr", alone.Addr, "--stores", s.Stores[0].Addr}
+	labtest.Await(t, func() error { // The member by itself sees nothing against it.
+		_, err := labtest.Run(t, alone.OnMachine(command...)...)
+		return err
+	})
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, operator.OnMachine(command...)...)
+		if err == nil || !strings.Contains(err.Error(), "the group is alive: the storage node") {
+			return fmt.Errorf("recover was not refused on the storage node's word: %v", err)
+		}
+		return nil
+	})
 }
