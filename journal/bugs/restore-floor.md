@@ -1,6 +1,6 @@
 # restore-floor: timestamps go back across a restore under slow wall clocks
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Every wall clock was stepped back by a minute, which the group rode out. Nobody wrote
 for 25 s, and the group was then restored while the storage nodes ran on. Timestamps went back by 15 s,
@@ -10,8 +10,15 @@ and a snapshot that had read a balance of 100 now read 0.
 They report only those that they have stored (`internal/store/recoveryreader.go`), though a running node
 has taken one from the oracle within the last 10 s.
 
-**What may fix it.** A running node should also report the oracle's time as it knows it.
-[restore-slow-clocks](restore-slow-clocks.md) is the case that would remain.
+**Fix.** A running node also reports the oracle's time as it knows it: its last reading, plus the time
+since. It counts at most 10 s of that, which is the time between two readings, so that a jump of its
+steady clock cannot move the floor far. The figure goes into the field for the highest timestamp, so the
+bounds on a lying node apply to it, and `recover` gains from it too. If no node that answers has run, in
+touch with the old group, since that group's last seconds, only the wall clocks are left: that is
+[restore-slow-clocks](restore-slow-clocks.md).
 
-**Tests.** `TestARestoreStartsAboveATimestampThatStorageNodesHaveServed` in
-`internal/lab/checks/safety/restore_floor_test.go` is marked as expected to fail.
+**Cost.** The floor can be a few seconds higher, by as much as timestamps were ahead of the clock. Under
+TLS, wall clocks that are over a minute behind the oracle now make the command stop until they are set,
+as a stored write did before.
+
+**Tests.** `TestARestoreStartsAboveATimestampThatStorageNodesHaveServed` in `internal/lab/checks/safety`.

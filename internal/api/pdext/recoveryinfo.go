@@ -17,7 +17,8 @@ type RecoveryInfo struct {
 	Fence   leadership.Fence `json:"fence"`
 	// Node is the storage node's own ID, or zero if it has none yet.
 	Node uint64 `json:"node,omitempty"`
-	// Timestamp and ID are the highest on its disk.
+	// Timestamp and ID are the highest on its disk. If the node has read the oracle since it
+	// started, Timestamp is no lower than the oracle's time as the node knows it.
 	Timestamp  uint64 `json:"timestamp,string"`
 	ID         uint64 `json:"id"`
 	WallMillis int64  `json:"wall_ms"`
