@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -14,7 +13,6 @@ import (
 // gives way only after a silence. The lower half keeps the range's ID, and reports often because it
 // is in use. The control leaves it idle.
 func TestBothHalvesOfAForgottenSplitGetRoutesAfterRecover(t *testing.T) {
-	knownbug.Expect(t, "vacated-route", "the upper half has no route")
 	for name, isBusy := range map[string]bool{"control": false, "the lower half is busy": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, true)
