@@ -1,6 +1,6 @@
 # wide-rebuild: `range recover` never finishes for a wide span
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** 1,100 neighbouring ranges lost all their disks. `meridian range recover` never ended,
 and the keys could not be written. With 1,000 ranges it worked.
@@ -9,7 +9,9 @@ and the keys could not be written. With 1,000 ranges it worked.
 But one report may replace at most 1,024 routes (`internal/placement/corroborate.go`), so that range
 never gets its route.
 
-**What may fix it.** Rebuild a wide span as several ranges.
+**Fix.** The plan joins at most 513 neighbouring pieces into one range, so a wide span is rebuilt as
+several. That holds too where all the keys come from one replica.
 
-**Tests.** `TestRangeRecoverFinishesForAWideSpan` in `internal/lab/checks/safety/rebuild_wide_test.go` is
-marked as expected to fail.
+**Cost.** The command lists a wide span in several lines.
+
+**Tests.** `TestRangeRecoverFinishesForAWideSpan` in `internal/lab/checks/safety`.

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // Many neighbouring ranges lose all their disks, as when a rule has kept a table on a few nodes.
-// The command makes one empty range of all their keys, and must end with a route to it. With
-// 1,000 ranges it does.
+// They are more than one report may replace, and the command must still end with routes to their
+// keys.
 func TestRangeRecoverFinishesForAWideSpan(t *testing.T) {
-	knownbug.Expect(t, "wide-rebuild", "the rebuilt keys cannot be written")
 	const ranges = 1100
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: ranges})
 	s.awaitRanges(3)
