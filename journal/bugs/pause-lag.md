@@ -1,6 +1,6 @@
 # pause-lag: time lags for minutes after a pause, and then jumps
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** In the simulator, all three members were paused for a minute. One wall clock was an
 hour behind, and its member woke before the third. Timestamps stayed in order, but were a minute behind
@@ -10,7 +10,15 @@ second.
 **Cause.** The oracle judges a leap of its clock by the first wall clocks that it hears, and does not
 judge again when the others arrive (`internal/tso/oracle/clock.go`).
 
-**What may fix it.** Take the leap as soon as a majority of the wall clocks confirm it.
+**Fix.** The clock takes back as much of the gap as a majority has reached, and drops only what a
+majority has not passed. The part between, about which the clocks that were heard disagree, is kept until
+they agree or more are heard, however late that is. It passes from leader to leader as before. A
+remainder of 5 s or less is dropped, because a step that small is never delayed.
 
-**Tests.** `TestTimeCatchesUpAfterAPauseThoughOneWallClockIsBehind` in
-`internal/lab/sim/groupsim/wrong_clock_test.go` is marked as expected to fail.
+**Cost.** None in speed: the change is in the leader's tick, and not in taking a timestamp. While such a
+disagreement lasts, a majority of the wall clocks can move time ahead without the usual 5 minutes' wait,
+by no more than the gap.
+
+**Tests.** `TestTimeCatchesUpAfterAPauseThoughOneWallClockIsBehind` and
+`TestTimeCatchesUpOnceALateMemberConfirmsAPause` in `internal/lab/sim/groupsim`, and its storms on fresh
+seeds.

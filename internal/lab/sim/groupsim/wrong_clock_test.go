@@ -10,7 +10,6 @@ import (
 // All three members are paused for a minute. One wall clock is an hour behind, and its member wakes
 // before the third. Two right clocks confirm the pause within half a second.
 func TestTimeCatchesUpAfterAPauseThoughOneWallClockIsBehind(t *testing.T) {
-	knownbug.Expect(t, "pause-lag", "behind the true time")
 	for name, offset := range map[string]time.Duration{"control": 0, "a slow clock": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			const pause = time.Minute
@@ -30,6 +29,28 @@ func TestTimeCatchesUpAfterAPauseThoughOneWallClockIsBehind(t *testing.T) {
 						"they stay so for another %v", lag, (s.Now() - began).Round(time.Second))
 				}
 			})
+		})
+	}
+}
+
+// The same, but the third member wakes long after the other two, and any of the three may have the
+// slow clock.
+func TestTimeCatchesUpOnceALateMemberConfirmsAPause(t *testing.T) {
+	const pause = time.Minute
+	const late = 40 * time.Second
+	for slow := range 3 {
+		play(t, 3, func(s scene) {
+			a, b, c := s.three()
+			s.Members[slow].WallOffset = -time.Hour
+			s.Run(time.Second)
+			a.Freeze(pause, false)
+			b.Freeze(pause, false)
+			c.Freeze(pause+late, false)
+			s.Run(pause + late + 5*time.Second)
+			s.mustServe(time.Second)
+			if lag := -s.Drift(); lag > maxDrift {
+				t.Fatalf("with clock %d slow, timestamps are %v behind the true time", slow, lag)
+			}
 		})
 	}
 }
