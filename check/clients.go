@@ -130,6 +130,8 @@ func (l *lab) takeTimestamps(via string, addrs []string, callers int, options []
 				l.add(o)
 				if errors.Is(err, client.ErrWentBack) {
 					l.observe("P1/went-back", "the client %s returned: %v", via, err)
+				} else if via == "gateway" && err != nil && ctx.Err() == nil {
+					l.observe("live/error", "the client %s did not wait, but said: %v", via, err)
 				}
 			})
 		}
@@ -187,6 +189,9 @@ func (l *lab) probe(m *machine) {
 	for _, ask := range []request{l.askTimestamps, l.askID, l.askRoutes} {
 		header := &pdpb.RequestHeader{}
 		l.every(80*time.Millisecond, func() {
+			if m.isForeign.Load() {
+				return
+			}
 			ctx, cancel := context.WithTimeout(l.load, requestTimeout)
 			defer cancel()
 			if ask(ctx, server, header, via) {

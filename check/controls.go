@@ -70,6 +70,44 @@ var controls = map[string]func(r *record){
 		late := r.end() + resumeWithin + time.Millisecond
 		r.Ops = append(r.Ops, op{Kind: kindTimestamp, OK: true, Sent: late, Got: late})
 	},
+	"P1/deadlines": func(r *record) { r.plantLower(kindTimestamp, kindHasty) },
+	"P4/swaps": func(r *record) {
+		r.plant(op{Kind: kindNoSwap, Key: "control", Value: 1 << 62})
+		r.plant(op{Kind: kindRawGet, Key: "control", Value: 1 << 62})
+	},
+	"P4/raw": func(r *record) {
+		// One delete, even of unknown outcome, cannot explain that the key vanishes twice.
+		r.Ops = append(r.Ops, op{Kind: kindRawPut, Key: "control"})
+		for i := range uint64(2) {
+			r.plant(op{Kind: kindRawPut, Key: "control", Value: 1<<62 + i})
+			r.plant(op{Kind: kindRawGet, Key: "control"})
+		}
+	},
+	"state/registers": func(r *record) {
+		r.plant(op{Kind: kindSave, Key: "control", Value: 1 << 62})
+		r.plant(op{Kind: kindLoad, Key: "control"})
+	},
+	"state/safe-point": func(r *record) {
+		r.plant(op{Kind: kindSafePoint, Value: r.last(kindSafePoint).Value + 1})
+		r.plantLower(kindSafePoint, kindSafePoint)
+	},
+	"P4/scans":        plantWrongAnswer(kindScan),
+	"P4/constants":    plantWrongAnswer(kindConstant),
+	"P4/outcomes":     plantWrongAnswer(kindOutcome),
+	"P6/placed":       plantWrongAnswer(kindPlaced),
+	"api/limits":      plantWrongAnswer(kindLimit),
+	"api/refusals":    plantWrongAnswer(kindRefusal),
+	"state/kept":      plantWrongAnswer(kindKept),
+	"security/rights": plantWrongAnswer(kindRight),
+}
+
+func plantWrongAnswer(k kind) func(*record) {
+	return func(r *record) {
+		o := r.last(k)
+		o.Kind = k
+		o.Saw = o.Want + "?"
+		r.plant(o)
+	}
 }
 
 // catchesControl reports whether the judge finds more in a copy of r with a planted violation than

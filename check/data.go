@@ -241,17 +241,29 @@ func (l *lab) readBack() {
 	}
 }
 
-func (l *lab) runBank() {
+func (l *lab) newTxnClient() (c *txnkv.Client) {
 	// A new client takes one timestamp without retrying, which any change of leader can fail.
-	var c *txnkv.Client
-	l.await("connecting txnkv", func() string {
-		var err error
+	l.retry("connecting txnkv", func() (err error) {
 		c, err = txnkv.NewClient(l.seeds())
-		if err != nil {
-			return err.Error()
-		}
-		return ""
+		return err
 	})
+	return c
+}
+
+// commit sets keys in one transaction. Its arguments are a key, its value, the next key, and so on.
+func (l *lab) commit(c *txnkv.Client, pairs ...string) error {
+	txn, err := c.Begin()
+	if err != nil {
+		return err
+	}
+	for pair := range slices.Chunk(pairs, 2) {
+		must(txn.Set([]byte(pair[0]), []byte(pair[1])))
+	}
+	return txn.Commit(l.load)
+}
+
+func (l *lab) runBank() {
+	c := l.newTxnClient()
 	l.await("opening the accounts", func() string {
 		txn, err := c.Begin()
 		if err != nil {

@@ -41,7 +41,7 @@ var judges = []judge{
 	{"P1/clock", judgeClock},
 	{"P2/silence", judgeSilence},
 	{"P3/epochs", judgeEpochs},
-	{"P4/registers", judgeRegisters},
+	{"P4/registers", judgeRegisters(kindRead, kindWrite)},
 	{"P4/inserts", judgeInserts},
 	{"P4/bank", judgeBank},
 	{"P4/commits", judgeCommits},
@@ -55,6 +55,19 @@ var judges = []judge{
 	{"timing/reboot", judgeResumption},
 	{"timing/P8", judgeStalls},
 	{"timing/relay", judgeRelayStalls},
+	{"P1/deadlines", judgeHastyTimestamps},
+	{"P4/swaps", judgeSwaps},
+	{"P4/raw", judgeRawRegisters},
+	{"P4/scans", judgeAnswers(kindScan)},
+	{"P4/constants", judgeAnswers(kindConstant)},
+	{"P4/outcomes", judgeAnswers(kindOutcome)},
+	{"P6/placed", judgeAnswers(kindPlaced)},
+	{"api/limits", judgeAnswers(kindLimit)},
+	{"api/refusals", judgeAnswers(kindRefusal)},
+	{"state/kept", judgeAnswers(kindKept)},
+	{"state/registers", judgeRegisters(kindLoad, kindSave)},
+	{"state/safe-point", judgeSafePoints},
+	{"security/rights", judgeAnswers(kindRight)},
 }
 
 // isTiming reports whether a promise is about speed, which a busy machine can break by itself.
@@ -167,7 +180,7 @@ var registerModel = porcupine.Model{
 	Init: func() any { return uint64(0) },
 	Step: func(state, input, _ any) (bool, any) {
 		o := input.(op)
-		if o.Kind == kindWrite {
+		if o.Kind == kindWrite || o.Kind == kindSave || o.Kind == kindRawPut {
 			return true, o.Value
 		}
 		return o.Value == state, state
@@ -176,18 +189,28 @@ var registerModel = porcupine.Model{
 
 // judgeRegisters checks linearizability. Every written value is unique, so a write whose outcome
 // is unknown either was never read and can be left out, or took effect before its first read ended.
-func judgeRegisters(r *record, fail failFunc) {
-	reads := r.answered(kindRead)
+func judgeRegisters(read, write kind) func(*record, failFunc) {
+	return func(r *record, fail failFunc) {
+		for key, ops := range byKey(r.registerHistory(read, write)) {
+			if result := linearize(ops); result != porcupine.Ok {
+				fail(0, "the linearizability of register %q is: %s", key, result)
+			}
+		}
+	}
+}
+
+// registerHistory returns the reads, and the writes that are known to have taken effect.
+func (r *record) registerHistory(read, write kind) []op {
+	ops := r.answered(read)
 	firstRead := map[uint64]time.Duration{}
-	for _, o := range reads {
+	for _, o := range ops {
 		if at, seen := firstRead[o.Value]; !seen || o.Got < at {
 			firstRead[o.Value] = o.Got
 		}
 	}
-	ops := reads
 	for _, o := range r.Ops {
 		at, wasRead := firstRead[o.Value]
-		if o.Kind != kindWrite || (!o.OK && !wasRead) {
+		if o.Kind != write || (!o.OK && !wasRead) {
 			continue
 		}
 		if !o.OK {
@@ -195,24 +218,35 @@ func judgeRegisters(r *record, fail failFunc) {
 		}
 		ops = append(ops, o)
 	}
-	for key, ops := range byKey(ops) {
-		var history []porcupine.Operation
-		for _, o := range ops {
-			call := porcupine.Operation{Input: o, Call: int64(o.Sent), Return: int64(o.Got)}
-			history = append(history, call)
-		}
-		result := porcupine.CheckOperationsTimeout(registerModel, history, time.Minute)
-		if result != porcupine.Ok {
-			fail(0, "the linearizability of register %s is: %s", key, result)
-		}
+	return ops
+}
+
+func linearize(ops []op) porcupine.CheckResult {
+	var history []porcupine.Operation
+	for _, o := range ops {
+		call := porcupine.Operation{Input: o, Call: int64(o.Sent), Return: int64(o.Got)}
+		history = append(history, call)
 	}
+	return porcupine.CheckOperationsTimeout(registerModel, history, time.Minute)
 }
 
 func judgeInserts(r *record, fail failFunc) {
 	readBack := byKey(r.answered(kindReadBack))
+	isAbsent := func(o op) bool { return o.Value == 0 }
 	for _, o := range r.answered(kindInsert) {
-		if found := readBack[o.Key]; len(found) > 0 && found[0].Value == 0 {
+		if slices.ContainsFunc(readBack[o.Key], isAbsent) {
 			fail(o.Got, "acknowledged and lost: %+v", o)
+		}
+	}
+}
+
+// judgeAnswers judges a kind of question that has only one right answer.
+func judgeAnswers(k kind) func(*record, failFunc) {
+	return func(r *record, fail failFunc) {
+		for _, o := range r.answered(k) {
+			if o.Saw != o.Want {
+				fail(o.Got, "%s: got %q, want %q", o.Key, o.Saw, o.Want)
+			}
 		}
 	}
 }

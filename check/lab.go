@@ -25,6 +25,7 @@ type lab struct {
 	trustsRelays bool
 	rand         *rand.Rand
 	round        int
+	isOver       bool // It is set by a step after which the others cannot be repeated.
 	paths        int
 
 	machines, members, stores []*machine
@@ -154,9 +155,15 @@ func (l *lab) between(least, most time.Duration) time.Duration {
 
 // command runs the command line, and kills it after the limit, as an impatient operator would.
 func (l *lab) command(limit time.Duration, line string) (stdout []byte, stderr string, code int) {
+	return l.commandOf(l.binary, limit, line)
+}
+
+func (l *lab) commandOf(
+	binary string, limit time.Duration, line string,
+) (stdout []byte, stderr string, code int) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, l.binary, strings.Fields(line)...)
+	cmd := exec.CommandContext(ctx, binary, strings.Fields(line)...)
 	cmd.Env = append(os.Environ(), "MERIDIAN_ADDR="+l.memberAddrs(), "GOMAXPROCS=2")
 	cmd.Env = append(cmd.Env, "MERIDIAN_BOOT_DIR=/run/operator")
 	if l.tls {
@@ -216,9 +223,21 @@ func (l *lab) await(what string, lacking func() string) {
 	}
 }
 
+// retry is await for something that returns an error.
+func (l *lab) retry(what string, try func() error) {
+	l.await(what, func() string {
+		if err := try(); err != nil {
+			return fmt.Sprintf("%.300v", err)
+		}
+		return ""
+	})
+}
+
 // overview is what `meridian status --json` prints.
 type overview struct {
 	Summary, Timestamps, Keys, Leader string
+	Term                              uint64
+	Waits                             []struct{ Command string }
 	Survives                          struct {
 		Members, Stores int
 		Rack            bool
@@ -232,7 +251,8 @@ type overview struct {
 		}
 	}
 	Census struct {
-		Short         int
+		Short, Ranges int
+		Paused        bool
 		EvidenceAgeMs int64 `json:"evidence_age_ms"`
 	}
 }
@@ -240,6 +260,8 @@ type overview struct {
 type nodeInfo struct {
 	ID          uint64
 	Addr, State string
+	Intent      string
+	Maintenance string        `json:"maintenance_until"`
 	Silence     time.Duration `json:"silence_ns"`
 }
 
@@ -251,6 +273,7 @@ func (n nodeInfo) isAlive() bool {
 
 type rangeInfo struct {
 	ID, Leader, Bytes uint64
+	Start, End        string
 	Fresh             bool
 	Replicas          []struct {
 		Node    uint64

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -18,7 +20,9 @@ type machine struct {
 	lab            *lab
 	name, role, ip string
 	holder         string   // The name in its certificate, which a clone shares with its original.
+	binary         string   // The release that the next start uses.
 	disk, memory   string   // The directories that the next start uses.
+	seeds          string   // If set, a storage node is given these, and not the members.
 	flags          []string // They are added to the role's usual flags.
 	snapshots      []string // They are earlier copies of its disk.
 
@@ -27,6 +31,8 @@ type machine struct {
 	exited  chan struct{}
 	wanted  bool
 	mayExit bool // It was copied, damaged or removed, so it may refuse to run.
+
+	isForeign atomic.Bool // It has been given to another cluster, so it is no longer probed.
 }
 
 const (
@@ -51,7 +57,7 @@ func makeNetwork() {
 }
 
 func (l *lab) newMachine(name, role string) *machine {
-	m := &machine{lab: l, name: name, role: role, holder: name}
+	m := &machine{lab: l, name: name, role: role, holder: name, binary: l.binary}
 	m.ip = fmt.Sprint(subnet, 10+len(l.machines))
 	m.disk = l.newPath(l.dir, name)
 	m.memory = l.newPath("/run", name)
@@ -81,7 +87,7 @@ func (m *machine) logPath() string { return filepath.Join(m.lab.dir, m.name+".lo
 // start runs the server, with the members of the moment unless its flags name others.
 func (m *machine) start() {
 	l := m.lab
-	args := []string{"--net=/run/netns/" + m.name, l.binary}
+	args := []string{"--net=/run/netns/" + m.name, m.binary}
 	switch m.role {
 	case "member":
 		args = append(args, "serve", "--name", m.holder, "--data", m.disk)
@@ -89,9 +95,9 @@ func (m *machine) start() {
 			args = append(args, "--peers", peerList(l.members))
 		}
 	case "store":
-		args = append(args[:1], l.storeProgram()...)
+		args = append(args[:1], m.storeProgram()...)
 		args = append(args, "--data", m.disk, "--labels", "rack=r"+m.rack())
-		args = append(args, "--addr", l.memberAddrs())
+		args = append(args, "--addr", cmp.Or(m.seeds, l.memberAddrs()))
 	case "relay":
 		args = append(args, "relay", "--addr", l.memberAddrs())
 	}
@@ -116,12 +122,12 @@ func (m *machine) start() {
 
 // storeProgram returns the words that start a storage node. It is the program meridian-store beside
 // the binary. Builds from before that program existed have it as the command `store`.
-func (l *lab) storeProgram() []string {
-	_, err := os.Stat(l.binary + "-store")
+func (m *machine) storeProgram() []string {
+	_, err := os.Stat(m.binary + "-store")
 	if err != nil {
-		return []string{l.binary, "store"}
+		return []string{m.binary, "store"}
 	}
-	return []string{l.binary + "-store"}
+	return []string{m.binary + "-store"}
 }
 
 // launch is called with the mutex held.
@@ -171,6 +177,13 @@ func (m *machine) end(signal syscall.Signal) {
 	case <-time.After(time.Minute):
 		panic(abandoned{"live/stuck", fmt.Sprintf("%s ignored a signal for a minute", m)})
 	}
+}
+
+// exit returns a channel that is closed when the present process has gone.
+func (m *machine) exit() <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.exited
 }
 
 func (m *machine) kill() { m.end(syscall.SIGKILL) }

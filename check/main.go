@@ -41,6 +41,8 @@ var (
 	only     = flag.String("only", "", "a regular expression that selects scenarios")
 	parallel = flag.Int("parallel", 13, "how many scenarios run side by side")
 	out      = flag.String("out", "", "a new directory for logs and records (default: temporary)")
+	previous = flag.String("previous", "", "an earlier release's binary, to upgrade from")
+	bugs     = flag.String("bugs", "journal/bugs", "the directory that says which bugs are open")
 	inside   = flag.String("inside", "", "internal: play this scenario in the present namespaces")
 )
 
@@ -49,6 +51,8 @@ type result struct {
 	Findings         []finding
 	Answers          map[kind]int
 	Faults, Controls int
+	// IsComplete says that the scenario played all of its steps.
+	IsComplete bool
 }
 
 func main() {
@@ -65,6 +69,10 @@ func runAll() (exitCode int) {
 	var err error
 	*binary, err = filepath.Abs(*binary)
 	must(err)
+	if *previous != "" {
+		*previous, err = filepath.Abs(*previous)
+		must(err)
+	}
 	if *out == "" {
 		*out, err = os.MkdirTemp("", "meridian-check-")
 		must(err)
@@ -78,7 +86,7 @@ func runAll() (exitCode int) {
 	var group errgroup.Group
 	group.SetLimit(*parallel)
 	for i, s := range scenarios {
-		if !selected.MatchString(s.name) {
+		if !selected.MatchString(s.name) || (s.name == twoReleases && *previous == "") {
 			continue
 		}
 		group.Go(func() error {
@@ -99,6 +107,11 @@ func runAll() (exitCode int) {
 			total.Answers[k] += count
 		}
 	}
+	byName := map[string]result{}
+	for i, s := range scenarios {
+		byName[s.name] = results[i]
+	}
+	fmt.Print("\n", describePromises(byName))
 	broken, slow := total.count()
 	fmt.Printf("\n%d faults, %d controls caught, answers: %v\n",
 		total.Faults, total.Controls, total.Answers)
@@ -125,7 +138,8 @@ func runIsolated(s scenario) result {
 	ctx, cancel := context.WithTimeout(context.Background(), *duration+10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", "-inside", s.name, "-binary", *binary,
-		"-seed", fmt.Sprint(*seed), "-duration", duration.String(), "-out", dir)
+		"-seed", fmt.Sprint(*seed), "-duration", duration.String(), "-out", dir,
+		"-previous", *previous)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.Stdout = log
 	cmd.Stderr = log
@@ -191,7 +205,11 @@ func play(s scenario) {
 	l := &lab{scenario: s, binary: *binary, dir: *out, load: load, filtered: map[*machine]bool{}}
 	l.rand = rand.New(rand.NewPCG(*seed, nameSum))
 	l.record.Began = time.Now()
+	if s.name == twoReleases {
+		l.binary = *previous
+	}
 
+	isComplete := false
 	l.attempt(func() {
 		l.found()
 		l.startLoad()
@@ -203,12 +221,13 @@ func play(s scenario) {
 		if s.name == liveControl {
 			end = time.Now()
 		}
-		for ; l.round < len(s.steps) || time.Now().Before(end); l.round++ {
+		for ; !l.isOver && (l.round < len(s.steps) || time.Now().Before(end)); l.round++ {
 			s.steps[l.round%len(s.steps)](l)
 		}
 		if s.name != liveControl {
 			l.awaitEveryClient()
 		}
+		isComplete = true
 	})
 	// Lost writes are looked for even if the scenario was abandoned.
 	l.attempt(l.readBack)
@@ -222,6 +241,7 @@ func play(s scenario) {
 	if s.name == liveControl {
 		verdict = judgeLiveControl(verdict)
 	}
+	verdict.IsComplete = isComplete
 	text, err := json.Marshal(verdict)
 	must(err)
 	must(os.WriteFile(filepath.Join(l.dir, "result.json"), text, 0o644))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"sync"
 	"time"
 )
@@ -26,6 +27,30 @@ const (
 	kindStatus    kind = "status"    // Claim is what `meridian status` said.
 )
 
+// These kinds come from clients that only some scenarios run.
+const (
+	kindRawGet    kind = "raw-get"    // The stock raw client found Value in Key, or 0 if nothing.
+	kindRawPut    kind = "raw-put"    // It put Value in Key, or deleted Key if Value is 0.
+	kindSwap      kind = "swap"       // It offered Value in place of Count, and was not refused.
+	kindNoSwap    kind = "no-swap"    // It offered Value in place of Count, and was refused.
+	kindHasty     kind = "hasty"      // Value is a timestamp from a stock client with deadlines.
+	kindSave      kind = "save"       // The coordinator was asked to keep Value under Key.
+	kindLoad      kind = "load"       // It had Value under Key.
+	kindSafePoint kind = "safe-point" // Value is the GC safe point.
+)
+
+// Each of these kinds has only one right answer, which is Want. Key says what was asked.
+const (
+	kindScan     kind = "scan"     // A scan of keys that never change.
+	kindConstant kind = "constant" // A read of a key that was written earlier, and never again.
+	kindOutcome  kind = "outcome"  // The accounts of a transfer, after its gateway failed.
+	kindLimit    kind = "limit"    // A request that must be refused, or else honoured in full.
+	kindKept     kind = "kept"     // What the operator had set, after a fault.
+	kindRefusal  kind = "refusal"  // The same, after a command that says that it changed nothing.
+	kindPlaced   kind = "placed"   // Where a key's replicas are, after a rule or a command.
+	kindRight    kind = "right"    // Whether a certificate was allowed a call.
+)
+
 // op is one request and its answer. All times count from the start of the scenario, on one clock.
 // Sent is read before the request leaves, and Got after its answer has arrived, so a slow checker
 // can only widen the interval, which never turns a right answer into a wrong one.
@@ -38,6 +63,7 @@ type op struct {
 	Sent, Got time.Duration
 	OK        bool
 	Claim     *claim `json:",omitempty"`
+	Saw, Want string `json:",omitempty"`
 }
 
 // claim holds the verdicts of one run of `meridian status`.
@@ -111,6 +137,14 @@ func (r *recorder) update(change func(*record)) {
 func (r *recorder) add(o op) {
 	o.Got = r.now()
 	r.update(func(rec *record) { rec.Ops = append(rec.Ops, o) })
+}
+
+// compare records an answer to a question that has only one right answer.
+func (r *recorder) compare(k kind, sent time.Duration, question string, saw, want any) {
+	o := op{Kind: k, Key: question, Sent: sent, OK: true}
+	o.Saw = fmt.Sprint(saw)
+	o.Want = fmt.Sprint(want)
+	r.add(o)
 }
 
 func (r *recorder) addWindow(w window) {

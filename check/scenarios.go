@@ -25,9 +25,24 @@ const (
 	liveControl = "control"
 
 	sharedRacks = "racks"
+
+	// twoReleases begins with the binary of the flag -previous, and is skipped without that.
+	twoReleases = "upgrade"
 )
 
 func steps(all ...func(*lab)) []func(*lab) { return all }
+
+// once makes a step that does nothing when the steps repeat, such as one that starts clients.
+func once(step func(*lab)) func(*lab) {
+	return func(l *lab) {
+		if l.round < len(l.steps) {
+			step(l)
+		}
+	}
+}
+
+// finish is the last step of a scenario that cannot be repeated. Its cluster may end unhealthy.
+func finish(l *lab) { l.isOver = true }
 
 var scenarios = []scenario{
 	{"long-outage", 3, 6, true, false, 10 * second,
@@ -72,6 +87,36 @@ var scenarios = []scenario{
 	{"ban-check", 3, 3, true, false, never, steps(serveWithoutCoordinator, handOverBesideDeadNode)},
 	{"deposed-store", 3, 3, false, false, never, steps(deposeBesideCoordinator)},
 	{"rolling-restart", 3, 3, true, false, never, steps(restartOneByOne, askReadyWhenCutOff)},
+	{"scans", 3, 3, false, false, never, steps(once(scanAmidChurn), calm, killStores)},
+	{"raw-writes", 3, 3, false, false, never,
+		steps(once(writeRawKeys), killStores, pauseMembersBesideDeadStore)},
+	{"deadlines", 3, 3, false, false, never, steps(callWithDeadlines, calm, storm, finish)},
+	{"gc", 3, 3, false, false, never,
+		steps(watchSafePoint, collectBesideDeadGateways, repeatCommitAfterGC, storm, finish)},
+	{"long-keys", 3, 4, true, false, 5 * second, steps(useLongKeys, loseTwoInTurn, finish)},
+	{"raw-bounds", 3, 5, false, false, never, steps(splitRawKeys, keepFiveReplicas, finish)},
+	{"one-prefix", 3, 4, false, false, 5 * second, steps(fillOnePrefix, finish)},
+	{"limits", 3, 3, false, false, never, steps(exceedLimits, deleteRanges, sendNoise, finish)},
+	{"odd-fields", 3, 3, false, false, never, steps(sendOddFields, finish)},
+	{"nested-requests", 3, 3, true, false, never, steps(sendNestedRequests, finish)},
+	{"binary-names", 3, 3, false, false, never, steps(useBinaryNames, finish)},
+	{"saved-state", 3, 4, true, false, never,
+		steps(once(saveState), once(watchSafePoint), changeAndFail, damageMembers, storm)},
+	{"operator", 3, 3, false, false, never,
+		steps(refuseCommands, purgeRoutes, auditActions, preferMember, removeLiveMember, finish)},
+	{"rights", 3, 3, true, false, never, steps(tryEveryRole, finish)},
+	{"held-repair", 3, 4, false, false, 3 * second, steps(holdRepairBack, startEmptyByMistake)},
+	{"damaged-stores", 3, 3, false, false, 5 * second, steps(damageStoreFiles, finish)},
+	{"damaged-members", 3, 3, false, false, never, steps(once(saveState), damageMemberFiles)},
+	{"power-cuts", 3, 3, false, false, never, steps(once(useRealDisks), dropUnsyncedWrites)},
+	{"slow-members", 3, 3, false, false, never, steps(cutPowerOverSlowLinks, finish)},
+	{"dead-node", 3, 4, false, false, never, steps(moveBesideDeadNode, finish)},
+	{"foreign-cluster", 3, 3, false, false, never, steps(reuseAddress, finish)},
+	{"remove-after-restore", 3, 3, false, false, never, steps(removeUnrouted, finish)},
+	{"rebuild-after-recover", 3, 4, false, false, never, steps(rebuildWithOldRoutes, finish)},
+	{"restore-dead-node", 3, 3, false, false, never, steps(restoreBesideDeadNode, finish)},
+	{"recover-beside-live", 3, 3, false, false, never, steps(recoverBesideLiveGroup, finish)},
+	{twoReleases, 3, 3, true, true, never, steps(once(saveState), upgradeAndRollBack, finish)},
 	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack)},
 }
 

@@ -3,9 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client"
 )
@@ -42,5 +48,64 @@ func revoke(l *lab) {
 	_, err = c.Timestamp(ctx)
 	if err == nil {
 		l.observe("security/revoke", "a revoked certificate got a timestamp")
+	}
+}
+
+// tryEveryRole makes one call for each right in the table of docs/operating.md, with each role.
+func tryEveryRole(l *lab) {
+	_, header := l.coordinator()
+	leader := l.leaderFirst()[0].addr()
+	node, route := l.lastRange()
+	calls := []struct {
+		addr, method string
+		request      message
+		roles        string
+	}{
+		{leader, "/pdpb.PD/GetRegion", &pdpb.GetRegionRequest{Header: header},
+			"gateway relay store admin"},
+		{leader, "/pdpb.PD/AllocID", &pdpb.AllocIDRequest{Header: header}, "store admin"},
+		{leader, "/pdpb.PD/UpdateGCSafePoint",
+			&pdpb.UpdateGCSafePointRequest{Header: header, SafePoint: 1}, "admin"},
+		{leader, "/pdpb.PD/SplitRegions", &pdpb.SplitRegionsRequest{Header: header}, "admin"},
+		{leader, "/pdpb.PD/ScatterRegion", &pdpb.ScatterRegionRequest{Header: header}, "admin"},
+		{node, "/tikvpb.Tikv/RawGet", &kvrpcpb.RawGetRequest{Context: route, Key: []byte("z")},
+			"gateway admin"},
+		{node, "/tikvpb.Tikv/RawPut",
+			&kvrpcpb.RawPutRequest{Context: route, Key: []byte("z"), Value: []byte("1")},
+			"gateway admin"},
+		{node, "/tikvpb.Tikv/KvDeleteRange",
+			&kvrpcpb.DeleteRangeRequest{Context: route, StartKey: []byte("y"), EndKey: []byte("z")},
+			"admin"},
+	}
+	for _, role := range []string{"gateway", "relay", "store", "admin"} {
+		holder := "some-" + role
+		l.issue(role, holder, clientsIP)
+		l.fault("try every call as a %s", role)
+		for _, c := range calls {
+			request, err := c.request.Marshal()
+			must(err)
+			conn := l.dial(c.addr, holder)
+			sent := l.now()
+			err = l.sendEncoded(conn, c.method, request)
+			isDenied := status.Code(err) == codes.PermissionDenied
+			l.compare(kindRight, sent, fmt.Sprintf("whether a %s is denied %s", role, c.method),
+				isDenied, !strings.Contains(c.roles, role))
+			conn.Close()
+		}
+		sent := l.now()
+		isDone := l.operate(20*second, "settings set rack_wait=2h --certs %s", l.certs(holder))
+		l.compare(kindRight, sent, "whether a "+role+" may change a setting",
+			isDone, role == "admin")
+	}
+	for _, c := range calls {
+		request, err := c.request.Marshal()
+		must(err)
+		plain := grpc.WithTransportCredentials(insecure.NewCredentials())
+		conn, err := grpc.NewClient(c.addr, plain)
+		must(err)
+		sent := l.now()
+		l.compare(kindRight, sent, "whether "+c.method+" is answered without a certificate",
+			l.sendEncoded(conn, c.method, request) == nil, false)
+		conn.Close()
 	}
 }

@@ -1,7 +1,11 @@
 package main
 
-// The scenarios in this file follow docs/upgrading.md. The check has only one release, so they show
-// that the procedure keeps the cluster in service, and not that two releases can work together.
+import (
+	"fmt"
+	"slices"
+)
+
+// The scenarios in this file follow docs/upgrading.md. Only upgradeAndRollBack has two releases.
 
 // notReady is the exit code of `meridian ready` for a process that does not do its part.
 const notReady = 3
@@ -25,6 +29,28 @@ func restartOneByOne(l *lab) {
 		}
 	}
 	l.settle()
+}
+
+// upgradeAndRollBack goes from the previous release to the checked one, back, and forth again.
+func upgradeAndRollBack(l *lab) {
+	for _, release := range []string{*binary, *previous, *binary} {
+		for _, m := range slices.Concat(l.shuffled(l.members), []*machine{l.relay}, l.stores) {
+			m.stop()
+			m.binary = release
+			m.start()
+			if !l.operate(2*stuckAfter, "ready %s --wait 1m", m.addr()) {
+				panic(abandoned{"live/ready", fmt.Sprintf("%s is not ready with %s", m, release)})
+			}
+			l.hold(3*second, "two releases work together")
+			l.awaitWrites()
+		}
+		l.settle()
+	}
+	_, stderr, code := l.commandOf(*binary, stuckAfter, "upgrade finalize --yes")
+	if code != 0 {
+		l.observe("live/ready", "the upgrade could not be finalized: %s", stderr)
+	}
+	l.hold(5*second, "the upgrade is final", mustServe)
 }
 
 // askReadyWhenCutOff holds `meridian ready` to P9, with the slack that `status` gets.

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/txnkv"
+
+	"github.com/ledgerline/meridian/client"
+)
+
+// The scenario in this file gives calls deadlines so short that many expire on the way, as those of
+// a busy gateway do. A call may then fail, but no other call may get a wrong answer.
+
+const constantKey = "k0/constant"
+
+// hastyContext draws deadlines from microseconds to a second, so that on any machine some calls
+// expire as they are queued, and others live to get the wrong answer.
+func (l *lab) hastyContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(l.load, rand.N(anyOf(20*time.Microsecond, 300*time.Microsecond,
+		5*time.Millisecond, second)))
+}
+
+func callWithDeadlines(l *lab) {
+	txns := l.newTxnClient()
+	l.retry("writing the key", func() error { return l.commit(txns, constantKey, "100") })
+	ours, err := client.Dial(l.load, l.seeds(), l.options("gateway")...)
+	must(err)
+	stock := l.newTxnClient().GetPDClient()
+	for range 8 {
+		l.every(4*time.Millisecond, func() {
+			ctx, cancel := l.hastyContext()
+			defer cancel()
+			o := op{Kind: kindTimestamp, Via: "hasty", Sent: l.now()}
+			ts, err := ours.Timestamp(ctx)
+			o.Value = uint64(ts)
+			o.OK = err == nil
+			l.add(o)
+		})
+		l.every(time.Millisecond, func() {
+			ctx, cancel := l.hastyContext()
+			defer cancel()
+			o := op{Kind: kindHasty, Sent: l.now()}
+			physical, logical, err := stock.GetTS(ctx)
+			o.Value = uint64(physical<<18 | logical)
+			o.OK = err == nil
+			l.add(o)
+			if o.OK && (o.Value == 0 || rand.N(20) == 0) {
+				l.readConstant(txns, o.Value)
+			}
+		})
+	}
+	// The stock client gives out 0 only now and then, so that case is also made on purpose.
+	l.every(second, func() { l.readConstant(txns, 0) })
+}
+
+func (l *lab) readConstant(c *txnkv.Client, ts uint64) {
+	sent := l.now()
+	entry, err := c.GetSnapshot(ts).Get(l.load, []byte(constantKey))
+	if err == nil || errors.Is(err, tikverr.ErrNotExist) {
+		l.compare(kindConstant, sent, fmt.Sprint("a read at timestamp ", ts),
+			string(entry.Value), "100")
+	}
+}
+
+// judgeHastyTimestamps is judgeOrder for the stock client's calls with deadlines. It is a judge of
+// its own so that a fault in that client cannot hide one in the servers.
+func judgeHastyTimestamps(r *record, fail failFunc) {
+	hasty := r.answered(kindHasty)
+	eachAfter(append(r.answered(kindTimestamp), hasty...), hasty, func(highest, o op) {
+		if o.Value <= highest.Value {
+			fail(o.Got, "%+v is not above %+v", o, highest)
+		}
+	})
+}

@@ -1,0 +1,223 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The scenarios in this file leave a machine dead to the end, give one to another cluster, or run
+// one command for a disaster after another.
+
+// gather pauses the planner, and puts each register's range on its homes.
+func (l *lab) gather(homes func(prefix int) []*machine) {
+	router := l.newRouter()
+	defer router.Close()
+	l.insist("pause")
+	for prefix := range registers {
+		var nodes []uint64
+		for _, m := range homes(prefix) {
+			nodes = append(nodes, l.nodeID(m))
+		}
+		l.await("gathering the ranges", func() string {
+			return l.moveTowards(l.replicasOf(router, prefix), nodes)
+		})
+	}
+	l.settle()
+}
+
+// moveBesideDeadNode moves replicas between two healthy nodes just as a third goes silent for good.
+// Their target once had a power cut, and shares no range with the silent node.
+func moveBesideDeadNode(l *lab) {
+	stores := l.shuffled(l.stores)
+	leader := stores[0]
+	source := stores[1]
+	target := stores[2]
+	dying := stores[3]
+	l.gather(func(prefix int) []*machine {
+		if prefix < registers/2 {
+			return []*machine{leader, source, dying}
+		}
+		return []*machine{leader, source, target}
+	})
+	for _, end := range []func(){target.powerOff, target.stop} {
+		end()
+		target.start()
+		l.settleStores()
+	}
+	l.leadFrom(l.nodeID(leader))
+	move := fmt.Sprintf("--from %d --to %d --no-wait", l.nodeID(source), l.nodeID(target))
+	dying.pause()
+	for prefix := range registers / 2 {
+		l.operate(5*second, "range move --key k%d/ %s", prefix, move)
+	}
+	l.hold(6*second, "replicas move beside a silent node")
+	l.insist("resume")
+	l.hold(long, "one node of four stays silent", keysServed)
+	dying.kill()
+}
+
+// reuseAddress gives the address of a removed member to another cluster. The clients still have it
+// among their seeds, and so has a storage node that restarts.
+func reuseAddress(l *lab) {
+	m := l.leaderFirst()[0]
+	m.isForeign.Store(true)
+	m.powerOff()
+	l.setMembers(without(l.members, m))
+	l.insist("member remove --yes %s", m.name)
+	l.settleStores() // The last probes of its address end meanwhile.
+
+	m.wipe()
+	m.flags = []string{"--peers", peerList([]*machine{m})}
+	m.start()
+	l.insist("init --addr %s", m.addr())
+	foreign := l.newMachine("foreign", "store")
+	foreign.seeds = m.addr()
+	foreign.start()
+	l.insist("ready %s --wait 1m", foreign.addr())
+	since := l.now()
+	l.direct.isRefreshing.Store(true)
+	for _, store := range l.stores {
+		store.seeds = m.addr() + "," + l.memberAddrs()
+		store.kill()
+		store.start()
+		l.hold(6*second, "another cluster answers at a known address")
+	}
+	each(l.members, (*machine).kill)
+	l.hold(6*second, "only the other cluster answers")
+	each(l.members, (*machine).start)
+	var nodes []nodeInfo
+	if l.query(&nodes, "node list --addr "+m.addr()) && len(nodes) > 1 {
+		l.observe("P3/foreign", "the other cluster has the storage nodes %+v", nodes)
+	}
+	isMisled := func(o op) bool { return o.OK && o.Sent >= since && o.Via == foreign.addr() }
+	ops := l.snapshot().Ops
+	if i := slices.IndexFunc(ops, isMisled); i >= 0 {
+		l.observe("P3/foreign", "a Router led its client to the other cluster: %+v", ops[i])
+	}
+	l.settle()
+}
+
+// restoreFrom loses all members, and brings the group back from a backup.
+func (l *lab) restoreFrom(backup string) {
+	each(l.members, (*machine).powerOff)
+	each(l.members, (*machine).wipe)
+	m := l.members[0]
+	l.noteRecovery()
+	l.insist("restore %s --yes --name %s --data %s", backup, m.name, m.disk)
+	each(l.members, (*machine).start)
+	l.await("the members", l.membersLack)
+}
+
+// removeUnrouted has the operator remove the only two nodes that hold the latest writes, with the
+// command that `status` prints after a restore. Their disks then turn up, and must be taken back.
+func removeUnrouted(l *lab) {
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	stores := l.shuffled(l.stores)
+	away := stores[1:]
+	stores[0].powerOff()
+	l.awaitWrites()
+	each(away, (*machine).powerOff)
+	stores[0].start()
+	l.restoreFrom(backup)
+	var line string
+	l.await("a command that ends the wait", func() string {
+		var o overview
+		l.query(&o, "status")
+		for _, wait := range o.Waits {
+			if strings.HasPrefix(wait.Command, "meridian node remove") {
+				line = strings.TrimPrefix(wait.Command, "meridian ")
+				return ""
+			}
+		}
+		return "status names none"
+	})
+	// A refusal is right too, but one for a node that may have been heard lately would pass.
+	for end := l.now() + 20*second; l.now() < end && !l.operate(20*second, "%s --yes", line); {
+		time.Sleep(2 * second)
+	}
+	l.hold(3*second, "two nodes of three were removed", keysDown)
+	each(away, (*machine).excuse)
+	each(away, (*machine).start)
+	l.settleStores()
+}
+
+// rebuildWithOldRoutes recovers from a member that was away while every range left one node for
+// another. Those two nodes survive, and the newer one has every acknowledged write.
+func rebuildWithOldRoutes(l *lab) {
+	stores := l.shuffled(l.stores)
+	left := stores[0]
+	lost := stores[1:3]
+	current := stores[3]
+	members := l.shuffled(l.members)
+	l.gather(func(int) []*machine { return stores[:3] })
+	ids := fmt.Sprint(l.nodeID(lost[0]), l.nodeID(lost[1]))
+	homes := []uint64{l.nodeID(lost[0]), l.nodeID(lost[1]), l.nodeID(current)}
+	time.Sleep(5 * second) // The member stores its routes.
+	members[0].stop()
+	left.stop()
+	router := l.newRouter()
+	defer router.Close()
+	l.await("moving the ranges", func() (lack string) {
+		for prefix := range registers {
+			lack += l.moveTowards(l.replicasOf(router, prefix), homes)
+		}
+		return lack
+	})
+	lost[0].powerOff()
+	l.awaitWrites()
+	lost[1].powerOff()
+	each(members[1:], (*machine).powerOff)
+	each(members[1:], (*machine).wipe)
+	left.excuse()
+	members[0].start()
+	left.start()
+	time.Sleep(2 * second)
+	l.recoverFrom(members[:1])
+	each(members[1:], (*machine).start)
+	line := "range recover --yes --json " + ids
+	l.await(line, func() string {
+		_, lack := l.runRebuild(2*stuckAfter, line)
+		if strings.Contains(lack, "--accept-total-loss") {
+			line = "range recover --yes --json --accept-total-loss " + ids
+		}
+		return lack
+	})
+	l.insist("resume")
+	each(lost, (*machine).wipe)
+	each(lost, (*machine).start)
+	l.settleStores()
+}
+
+// restoreBesideDeadNode restores a backup from before a node joined, and that node is dead for
+// good. Each of its ranges has two good replicas.
+func restoreBesideDeadNode(l *lab) {
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	m := l.newMachine("newer", "store")
+	m.start()
+	l.stores = append(l.stores, m)
+	l.gather(func(int) []*machine { return l.stores[1:] })
+	m.powerOff()
+	l.restoreFrom(backup)
+	l.awaitWrites()
+}
+
+// recoverBesideLiveGroup runs `recover` on a member that is cut off from every other server. The
+// operator's own machine reaches the leader, so the command must be refused.
+func recoverBesideLiveGroup(l *lab) {
+	m := l.leaderFirst()[1]
+	m.excuse()
+	l.isolate(m)
+	l.hold(3*second, "a member reaches no other server")
+	l.noteRecovery()
+	if l.operate(30*second, "recover --yes --addr %s", m.addr()) {
+		l.observe("P1/refusal", "recover ran while the operator could reach a leader")
+	}
+	l.hold(3*second, "the operator took a partition for a loss")
+	l.heal()
+	each(l.members, (*machine).excuse)
+	l.settle()
+}
