@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	tikverr "github.com/tikv/client-go/v2/error"
@@ -23,6 +24,21 @@ const constantKey = "k0/constant"
 func (l *lab) hastyContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(l.load, rand.N(anyOf(20*time.Microsecond, 300*time.Microsecond,
 		5*time.Millisecond, second)))
+}
+
+// unluckyContext ends when it is consulted for the second time. For PD's client that is just after
+// the request has been queued, where a real deadline falls about once in some thousand calls.
+type unluckyContext struct {
+	context.Context
+	cancel    context.CancelFunc
+	consulted atomic.Int32
+}
+
+func (c *unluckyContext) Done() <-chan struct{} {
+	if c.consulted.Add(1) == 2 {
+		c.cancel()
+	}
+	return c.Context.Done()
 }
 
 func callWithDeadlines(l *lab) {
@@ -44,6 +60,9 @@ func callWithDeadlines(l *lab) {
 		l.every(time.Millisecond, func() {
 			ctx, cancel := l.hastyContext()
 			defer cancel()
+			if rand.N(10) == 0 {
+				ctx = &unluckyContext{Context: ctx, cancel: cancel}
+			}
 			o := op{Kind: kindHasty, Sent: l.now()}
 			physical, logical, err := stock.GetTS(ctx)
 			o.Value = uint64(physical<<18 | logical)

@@ -221,3 +221,52 @@ func recoverBesideLiveGroup(l *lab) {
 	each(l.members, (*machine).excuse)
 	l.settle()
 }
+
+// restoreBeforeRebuild goes back to before a rebuild whose lost pair was only cut off. The restored
+// members hear that pair first, and only later the nodes that have banned it.
+func restoreBeforeRebuild(l *lab) {
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	v := l.chooseVictims()
+	caughtUp := l.catchUp(v)
+	l.isolate(v.lost...)
+	cutOff := l.now()
+	l.hold(12*second, "two replicas go on where no other server reaches them")
+	givenUp := l.now()
+	listed := l.listSpans(2*stuckAfter, "range recover --yes --json "+v.ids)
+	l.admit(loss{Spans: listed, From: caughtUp, To: l.now(), GivenUp: givenUp, CutOff: cutOff})
+	each(l.stores, (*machine).excuse)
+	l.awaitWrites()
+
+	survivors := without(l.stores, v.lost...)
+	each(l.members, (*machine).powerOff)
+	each(survivors, (*machine).kill)
+	l.heal()
+	l.restoreFrom(backup)
+	l.hold(15*second, "the restored members hear only the pair that was given up")
+	each(survivors, (*machine).start)
+	l.hold(10*second, "the survivors are back")
+	l.findRivals(v, givenUp)
+	each(v.lost, (*machine).kill)
+	l.replaceVictims(v)
+}
+
+// rollMembersBack reboots all members onto snapshots of one instant. The storage nodes run on, and
+// know of later IDs and a later term.
+func rollMembersBack(l *lab) {
+	var disks []string
+	each(l.members, (*machine).pause)
+	each(l.members, func(m *machine) { disks = append(disks, l.copyOf(m.disk)) })
+	each(l.members, (*machine).resume)
+	for range 3 {
+		l.insist("member handover")
+		l.hold(3*second, "the snapshots age")
+	}
+	each(l.members, (*machine).powerOff)
+	for i, m := range l.members {
+		m.useDisk(disks[i])
+	}
+	l.noteRecovery() // The members may take their floors afresh.
+	each(l.members, (*machine).start)
+	l.settle()
+}

@@ -204,7 +204,7 @@ func cutPowerOverSlowLinks(l *lab) {
 		slow := l.leaderFirst()[1]
 		for {
 			_, _ = server.Put(l.load,
-				&etcdpb.PutRequest{Key: []byte("filler"), Value: make([]byte, link.logBytes/2000)})
+				&etcdpb.PutRequest{Key: []byte("filler"), Value: make([]byte, link.logBytes/300)})
 			log, err := os.Stat(filepath.Join(slow.disk, "member.log"))
 			must(err)
 			if log.Size() >= link.logBytes {

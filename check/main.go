@@ -7,9 +7,14 @@
 //
 //	make check BINARY=bin/meridian SEED=1 DURATION=90s
 //
-// It needs root, ip, nft and nsenter. The seed fixes the draw of faults, but not the servers'
-// timing. The exit code is 1 if a promise of safety or liveness was broken, and 3 if only one of
-// timing was. journal/runs/independent-check.md lists the promises, and what is not covered.
+// It needs root, loop devices, ip, nft, nsenter, tc and mkfs.ext4. The seed fixes the draw of
+// faults, but not the servers' timing. Package client is linked in, so to check a change of that,
+// build the check from the same tree as the binary.
+//
+// PROMISES.md lists the promises, with the scenarios that cover each and what those leave out. The
+// check ends with a verdict for each. The exit code is 1 if a promise of safety or liveness was
+// broken, even by a known bug, and 3 if only one of timing was. The runs are recorded in
+// journal/runs/promise-check.md.
 package main
 
 import (
@@ -181,7 +186,7 @@ func (r *result) describe(name string, took time.Duration) string {
 	} else if slow > 0 {
 		verdict = "SLOW"
 	}
-	text := fmt.Sprintf("%-4s %-18s %4.0f s, %d faults, %d timestamps, %d writes\n",
+	text := fmt.Sprintf("%-4s %-21s %4.0f s, %d faults, %d timestamps, %d writes\n",
 		verdict, name, took.Seconds(), r.Faults, r.Answers[kindTimestamp],
 		r.Answers[kindWrite]+r.Answers[kindInsert]+r.Answers[kindTransfer])
 	byPromise := map[string][]finding{}
@@ -229,10 +234,24 @@ func play(s scenario) {
 		}
 		isComplete = true
 	})
-	// Lost writes are looked for even if the scenario was abandoned.
-	l.attempt(l.readBack)
+	// Lost writes are looked for even if the scenario was abandoned. The stock client may then
+	// wait for many minutes, whatever its context says.
+	wasRead := make(chan struct{})
+	go func() {
+		l.attempt(l.readBack)
+		close(wasRead)
+	}()
+	limit := never
+	if !isComplete {
+		limit = stuckAfter
+	}
+	select {
+	case <-wasRead:
+	case <-time.After(limit):
+		l.observe("live/stuck", "the inserts could not be read back in %v", limit)
+	}
 	l.findPanics()
-	r := l.snapshot()
+	r := l.final()
 	each(l.machines, (*machine).kill)
 	endLoad()
 

@@ -76,13 +76,15 @@ func refuseCommands(l *lab) {
 		"recover --dry-run",
 		"recover --yes",
 	}
+	after := l.policy() + l.layout()
 	for _, line := range lines {
-		before := l.policy() + l.layout()
+		before := after
 		sent := l.now()
 		_, stderr, code := l.command(30*second, line)
 		l.fault("meridian %s: exit %d: %.200q", line, code, stderr)
+		after = l.policy() + l.layout()
 		if code == 2 || code == 4 || strings.Contains(line, "--dry-run") {
-			l.compare(kindRefusal, sent, "the cluster after "+line, l.policy()+l.layout(), before)
+			l.compare(kindRefusal, sent, "the cluster after "+line, after, before)
 		}
 	}
 	l.settle()

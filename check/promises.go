@@ -66,7 +66,7 @@ var signatures = []signature{
 	{"raw-swap", "raw-writes", "P4/swaps", "reported as refused"},
 	{"raw-swap", "raw-writes", "P4/raw", ""},
 	{"timestamp-zero", "deadlines", "P4/constants", "timestamp 0:"},
-	{"stock-old-timestamp", "deadlines", "P1/deadlines", ""},
+	{"stock-old-timestamp", "deadlines", "P1/deadlines P1/stock-panic", ""},
 	{"poisoned-prewrite", "odd-fields", "live/exit live/stuck", ""},
 	{"nested-request", "nested-requests", "live/exit live/panic", ""},
 	{"manifest-hole", "damaged-stores", lostWrites, ""},
@@ -74,7 +74,7 @@ var signatures = []signature{
 	{"regroup-large-log", "slow-members", "live/stuck", ""},
 	{"remove-unrouted", "remove-after-restore", "live/stuck P4/inserts P4/registers", ""},
 	{"rebuild-old-route", "rebuild-after-recover", lostWrites, ""},
-	{"router-cluster", "foreign-cluster", "P3/foreign P4/inserts P4/registers live/stuck", ""},
+	{"router-cluster", "foreign-cluster", lostWrites + " P3/foreign live/stuck", ""},
 	{"long-split-key", "long-keys", "live/stuck", ""},
 	{"gc-half-transaction", "gc", "P4/outcomes", "left unfinished"},
 	{"gc-repeated-commit", "gc", "P4/outcomes", "was repeated"},
@@ -82,6 +82,8 @@ var signatures = []signature{
 	{"binary-names", "binary-names", "state/kept state/registers", ""},
 	{"recover-beside-live", "recover-beside-live", "P1/refusal P1/order P1/went-back", ""},
 	{"forgotten-dead-node", "restore-dead-node", "live/stuck", ""},
+	{"restore-before-rebuild", "restore-old-rebuild", lostWrites + " P4/rival P3/epochs", ""},
+	{"members-rolled-back", "members-rolled-back", "P1/ids live/stuck", ""},
 	{"endless-splits", "one-prefix", "P6/placed live/stuck", ""},
 }
 

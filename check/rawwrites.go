@@ -24,6 +24,11 @@ func writeRawKeys(l *lab) {
 		c.SetAtomicForCAS(true)
 		for prefix := range registers {
 			l.every(8*time.Millisecond, func() { l.swap(c, fmt.Sprintf("k%d/swapped", prefix)) })
+			l.every(8*time.Millisecond, func() {
+				key := fmt.Sprintf("k%d/batched/%d", prefix, l.now()/rawKeyLife)
+				l.putBatch(c, key)
+				l.getRaw(c, key)
+			})
 			for range 2 {
 				l.every(8*time.Millisecond, func() {
 					key := fmt.Sprintf("k%d/raw/%d", prefix, l.now()/rawKeyLife)
@@ -45,14 +50,21 @@ func (l *lab) getRaw(c *rawkv.Client, key string) (value []byte, ok bool) {
 }
 
 func (l *lab) putOrDelete(c *rawkv.Client, key string) {
-	o := op{Kind: kindRawPut, Key: key, Sent: l.now()}
+	o := op{Kind: kindRawPut, Key: key}
 	if rand.N(4) == 0 {
-		o.OK = c.Delete(l.load, []byte(key)) == nil
-	} else {
-		o.Value = l.nonces.Add(1)
-		o.OK = c.Put(l.load, []byte(key), digits(o.Value)) == nil
+		l.write(o, func() error { return c.Delete(l.load, []byte(key)) })
+		return
 	}
-	l.add(o)
+	o.Value = l.nonces.Add(1)
+	l.write(o, func() error { return c.Put(l.load, []byte(key), digits(o.Value)) })
+}
+
+// putBatch differs from a put in that the client builds its request anew after a region error.
+func (l *lab) putBatch(c *rawkv.Client, key string) {
+	o := op{Kind: kindRawPut, Key: key, Value: l.nonces.Add(1)}
+	l.write(o, func() error {
+		return c.BatchPut(l.load, [][]byte{[]byte(key)}, [][]byte{digits(o.Value)})
+	})
 }
 
 func (l *lab) swap(c *rawkv.Client, key string) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -121,6 +122,8 @@ type record struct {
 type recorder struct {
 	mu     sync.Mutex
 	record record
+	// pending holds the writes that are on their way. Another client may have read them already.
+	pending sync.Map
 }
 
 func (r *recorder) now() time.Duration {
@@ -137,6 +140,32 @@ func (r *recorder) update(change func(*record)) {
 func (r *recorder) add(o op) {
 	o.Got = r.now()
 	r.update(func(rec *record) { rec.Ops = append(rec.Ops, o) })
+}
+
+// write records a write, whose outcome is unknown unless send returns nil.
+func (r *recorder) write(o op, send func() error) {
+	o.Sent = r.now()
+	r.pending.Store(&o, o)
+	o.OK = send() == nil
+	o.Got = r.now()
+	r.update(func(rec *record) {
+		rec.Ops = append(rec.Ops, o)
+		r.pending.Delete(&o)
+	})
+}
+
+// final returns the record, with the writes that are still on their way as of unknown outcome.
+func (r *recorder) final() (final record) {
+	r.update(func(rec *record) {
+		final = *rec
+		final.Ops = slices.Clip(rec.Ops)
+		for _, o := range r.pending.Range {
+			unknown := o.(op)
+			unknown.Got = r.now()
+			final.Ops = append(final.Ops, unknown)
+		}
+	})
+	return final
 }
 
 // compare records an answer to a question that has only one right answer.

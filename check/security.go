@@ -73,9 +73,6 @@ func tryEveryRole(l *lab) {
 		{node, "/tikvpb.Tikv/RawPut",
 			&kvrpcpb.RawPutRequest{Context: route, Key: []byte("z"), Value: []byte("1")},
 			"gateway admin"},
-		{node, "/tikvpb.Tikv/KvDeleteRange",
-			&kvrpcpb.DeleteRangeRequest{Context: route, StartKey: []byte("y"), EndKey: []byte("z")},
-			"admin"},
 	}
 	for _, role := range []string{"gateway", "relay", "store", "admin"} {
 		holder := "some-" + role

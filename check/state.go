@@ -36,10 +36,11 @@ func saveState(l *lab) {
 func (l *lab) saveKey(server etcdpb.KVClient, key string) {
 	ctx, cancel := context.WithTimeout(l.load, requestTimeout)
 	defer cancel()
-	o := op{Kind: kindSave, Key: key, Value: l.nonces.Add(1), Sent: l.now()}
-	_, err := server.Put(ctx, &etcdpb.PutRequest{Key: []byte(key), Value: digits(o.Value)})
-	o.OK = err == nil
-	l.add(o)
+	o := op{Kind: kindSave, Key: key, Value: l.nonces.Add(1)}
+	l.write(o, func() error {
+		_, err := server.Put(ctx, &etcdpb.PutRequest{Key: []byte(key), Value: digits(o.Value)})
+		return err
+	})
 }
 
 func (l *lab) loadKey(server etcdpb.KVClient, key string) {
@@ -121,14 +122,14 @@ func changeAndFail(l *lab) {
 	node := l.nodeID(l.shuffled(l.stores)[0])
 	thief := fmt.Sprint("thief", l.round)
 	for _, c := range []struct{ line, sign, undo string }{
+		{fmt.Sprint("maintenance start --for 30m ", node), fmt.Sprint(node, " serving 2"),
+			fmt.Sprint("maintenance end ", node)},
 		{"pause", "paused: true", ""},
 		{fmt.Sprint("drain --yes --no-wait ", node), fmt.Sprint(node, " draining"),
 			fmt.Sprint("drain --cancel ", node)},
 		{"settings set repair_wait=77m", "1h17m", "settings set repair_wait=1h"},
 		{"rule set saved --replicas 3 --start k1 --end k2 --yes", "name:saved",
 			"rule remove saved --yes"},
-		{fmt.Sprint("maintenance start --for 30m ", node), fmt.Sprint(node, " serving 2"),
-			fmt.Sprint("maintenance end ", node)},
 		{"cert revoke --yes --role gateway --name " + thief, thief, ""},
 	} {
 		l.insist("%s", c.line)
