@@ -65,6 +65,8 @@ var signatures = []signature{
 	{"reverse-scan", "scans", "P4/scans", "a reverse scan"},
 	{"raw-swap", "raw-writes", "P4/swaps", "reported as refused"},
 	{"raw-swap", "raw-writes", "P4/raw", ""},
+	{"raw-swap", "raw-writes-churn", "P4/swaps", "reported as refused"},
+	{"raw-swap", "raw-writes-churn", "P4/raw", ""},
 	{"timestamp-zero", "deadlines", "P4/constants", "timestamp 0:"},
 	{"stock-old-timestamp", "deadlines", "P1/deadlines P1/stock-panic", ""},
 	{"poisoned-prewrite", "odd-fields", "live/exit live/stuck", ""},

@@ -44,7 +44,14 @@ func once(step func(*lab)) func(*lab) {
 // finish is the last step of a scenario that cannot be repeated. Its cluster may end unhealthy.
 func finish(l *lab) { l.isOver = true }
 
+// The scenarios start in this order, so the longest come first.
 var scenarios = []scenario{
+	{"gc", 3, 3, false, false, never,
+		steps(watchSafePoint, collectBesideDeadGateways, repeatCommitAfterGC, storm, finish)},
+	{"damaged-stores", 3, 3, false, false, 5 * second, steps(damageStoreFiles, finish)},
+	{"restore-dead-node", 3, 3, false, false, never, steps(restoreBesideDeadNode, finish)},
+	{"restore-old-rebuild", 3, 3, false, false, never, steps(restoreBeforeRebuild, finish)},
+	{"members-rolled-back", 3, 3, false, false, never, steps(rollMembersBack, finish)},
 	{"long-outage", 3, 6, true, false, 10 * second,
 		steps(loseNodeDuringOutage, loseNodeBeforeOutage)},
 	{"total-loss", 3, 6, false, false, never,
@@ -90,9 +97,8 @@ var scenarios = []scenario{
 	{"scans", 3, 3, false, false, never, steps(once(scanAmidChurn), calm, killStores)},
 	{"raw-writes", 3, 3, false, false, never,
 		steps(once(writeRawKeys), killStores, pauseMembersBesideDeadStore)},
+	{"raw-writes-churn", 3, 4, false, true, 5 * second, steps(once(writeRawKeys), storm)},
 	{"deadlines", 3, 3, false, false, never, steps(callWithDeadlines, calm, storm, finish)},
-	{"gc", 3, 3, false, false, never,
-		steps(watchSafePoint, collectBesideDeadGateways, repeatCommitAfterGC, storm, finish)},
 	{"long-keys", 3, 4, true, false, 5 * second, steps(useLongKeys, loseTwoInTurn, finish)},
 	{"raw-bounds", 3, 5, false, false, never, steps(splitRawKeys, keepFiveReplicas, finish)},
 	{"one-prefix", 3, 4, false, false, 5 * second, steps(fillOnePrefix, finish)},
@@ -107,7 +113,6 @@ var scenarios = []scenario{
 		steps(purgeRoutes, auditActions, preferMember, removeLiveMember, finish)},
 	{"rights", 3, 3, true, false, never, steps(tryEveryRole, finish)},
 	{"held-repair", 3, 4, false, false, 3 * second, steps(holdRepairBack, startEmptyByMistake)},
-	{"damaged-stores", 3, 3, false, false, 5 * second, steps(damageStoreFiles, finish)},
 	{"damaged-members", 3, 3, false, false, never, steps(once(saveState), damageMemberFiles)},
 	{"power-cuts", 3, 3, false, false, never, steps(once(useRealDisks), dropUnsyncedWrites)},
 	{"slow-members", 3, 3, false, false, never, steps(cutPowerOverSlowLinks, finish)},
@@ -115,10 +120,7 @@ var scenarios = []scenario{
 	{"foreign-cluster", 3, 3, false, false, never, steps(reuseAddress, finish)},
 	{"remove-after-restore", 3, 3, false, false, never, steps(removeUnrouted, finish)},
 	{"rebuild-after-recover", 3, 4, false, false, never, steps(rebuildWithOldRoutes, finish)},
-	{"restore-dead-node", 3, 3, false, false, never, steps(restoreBesideDeadNode, finish)},
 	{"recover-beside-live", 3, 3, false, false, never, steps(recoverBesideLiveGroup, finish)},
-	{"restore-old-rebuild", 3, 3, false, false, never, steps(restoreBeforeRebuild, finish)},
-	{"members-rolled-back", 3, 3, false, false, never, steps(rollMembersBack, finish)},
 	{twoReleases, 3, 3, true, true, never, steps(once(saveState), upgradeAndRollBack, finish)},
 	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack)},
 }
