@@ -84,7 +84,8 @@ var signatures = []signature{
 	{"binary-names", "binary-names", "state/kept state/registers", ""},
 	{"recover-beside-live", "recover-beside-live", "P1/refusal P1/order P1/went-back", ""},
 	{"forgotten-dead-node", "restore-dead-node", "live/stuck", ""},
-	{"restore-before-rebuild", "restore-old-rebuild", lostWrites + " P4/rival P3/epochs", ""},
+	{"restore-before-rebuild", "restore-old-rebuild",
+		lostWrites + " P4/rival P3/epochs live/service live/stuck", ""},
 	{"members-rolled-back", "members-rolled-back", "P1/ids live/stuck", ""},
 	{"endless-splits", "one-prefix", "P6/placed live/stuck", ""},
 }
