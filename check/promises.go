@@ -86,7 +86,8 @@ var signatures = []signature{
 	{"forgotten-dead-node", "restore-dead-node", "live/stuck", ""},
 	{"restore-before-rebuild", "restore-old-rebuild",
 		lostWrites + " P4/rival P3/epochs live/service live/stuck", ""},
-	{"members-rolled-back", "members-rolled-back", "P1/ids live/stuck", ""},
+	{"members-rolled-back", "members-rolled-back",
+		"P1/ids P1/unique P1/order P1/went-back P1/stock-panic P4/commits live/stuck", ""},
 	{"endless-splits", "one-prefix", "P6/placed live/stuck", ""},
 }
 
