@@ -42,6 +42,14 @@ func (n *node) halt(r *replica, why error) {
 	}
 }
 
+// haltIfForged is for a replica that has been read from the disk. Release 0.1.0 stored descriptors
+// that only a lying peer can make.
+func (n *node) haltIfForged(r *replica) {
+	if err := r.CheckReachable(); err != nil {
+		n.halt(r, err)
+	}
+}
+
 // catchPanic runs work on a replica. Under TLS it returns a panic as an error, since a lying peer
 // can cause one.
 func (n *node) catchPanic(work func() error) (err error) {

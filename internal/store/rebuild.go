@@ -132,7 +132,7 @@ func (n *node) followChange(
 	}
 	if c.Kind == rangedesc.Absorb {
 		source := n.replicas[current.Merge.Source.Id]
-		if source == nil || !source.sealed || !current.Merge.Same(source.Merge) {
+		if source == nil || !source.sealed || !source.IsFrozenFor(current.Merge) {
 			return fmt.Errorf("range %d is not here to be absorbed", current.Merge.Source.Id)
 		}
 		r.Watermarks = r.Watermarks.Max(source.Watermarks)

@@ -1,22 +1,28 @@
-# false-merge: a stolen store certificate reads and changes ranges of which it has no replica
+# false-merge: a stolen store certificate read and changed ranges of which it had no replica
 
-**Status:** open.
+**Status:** fixed. A false leader can still begin a merge through its log, which is
+[frozen-neighbour](frozen-neighbour.md).
 
 **How it showed.** A thief sent a node two empty copies within keys of its own: a frozen source of a
 merge, and a target that expected it. The record of the merge gave the source false bounds. The merge
 then stretched the thief's range over another range's data on that node. The thief was sent that data,
-and overwrote an acknowledged value. A true description of a foreign range in the same record freezes
+and overwrote an acknowledged value. A true description of a foreign range in the same record froze
 that range for good. [The threat model](../../docs/threat-model.md) says that it can do none of this.
 
-**Cause.** A node installs a copy that nobody ordered. `checkNewKeys` in `internal/store/install.go` asks
-only whether the keys are routed to the sender, and accepts the copy if that lookup fails. So a thief can
-give any node a replica with a descriptor of its own making, and lead it. A copied descriptor's `Merge`
-is not held to the rules of `expect`, and `absorb` in `internal/store/merge.go` takes the source's bounds
-from that record.
+**Cause.** A copied descriptor's `Merge` was not held to the rules of `expect`, and `absorb` in
+`internal/store/merge.go` took the source's bounds from that record.
 
-**What may fix it.** First, install only copies that the coordinator has ordered. For the ranges that a
-thief really shares, also hold a copied `Merge` to the rules of `expect`, and take the bounds from the
-source's own descriptor.
+A thief can send such a copy to any node, because a node installs a copy that nobody ordered.
+`checkNewKeys` in `internal/store/install.go` asks only whether the keys are routed to the sender, and
+accepts the copy if that lookup fails. That is still so.
 
-**Tests.** `TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf` in
-`internal/lab/checks/safety/forged_messages_test.go` is marked as expected to fail.
+**Fix.** `Descriptor.CheckReachable` holds a copy's record to the rules of the Expect or the Freeze that
+must have made it. An Absorb halts the target unless the source on that node is exactly the range that
+the record describes (`IsFrozenFor`). The replay of a log in `meridian range recover` had the same gap,
+and makes the same check. A replica whose stored record breaks the rules is halted when its node starts.
+
+**Cost.** None. A range that a thief has already frozen or overwritten under 0.1.0 is not mended.
+
+**Tests.** `TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf` and
+`TestOneStoreCertificateCannotFreezeARangeThatItHasNoReplicaOf` in `internal/lab/checks/safety`, and
+`TestARecordOfAMergeMustBeOneThatTheRulesAllow` in `internal/store/rangedesc`.

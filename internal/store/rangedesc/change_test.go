@@ -103,3 +103,31 @@ func TestMergeEndsOneWayOnly(t *testing.T) {
 	after(t, after(t, frozen, stage(Thaw), true), stage(Freeze), false)
 	after(t, after(t, source, stage(Thaw), true), stage(Freeze), false)
 }
+
+func TestARecordOfAMergeMustBeOneThatTheRulesAllow(t *testing.T) {
+	target := rangeOn(1, "a", "m", 1, 2)
+	source := rangeOn(2, "m", "t", 1, 2)
+	for name, test := range map[string]struct {
+		described Descriptor
+		// expectable says whether a target may have the record, and isTrue whether the source may.
+		expectable, isTrue bool
+	}{
+		"the source":  {source, true, true},
+		"more keys":   {rangeOn(2, "m", "z", 1, 2), true, false},
+		"other keys":  {rangeOn(2, "n", "t", 1, 2), false, false},
+		"other nodes": {rangeOn(2, "m", "t", 1, 3), false, false},
+	} {
+		target.Merge = &Merge{Source: test.described.Region, Target: 1, Attempt: 7}
+		if err := target.CheckReachable(); (err == nil) != test.expectable {
+			t.Errorf("a target whose record has %s: %v", name, err)
+		}
+		source.Merge = target.Merge
+		if err := source.CheckReachable(); (err == nil) != test.isTrue {
+			t.Errorf("a source whose record has %s: %v", name, err)
+		}
+		source.Merge = &Merge{Source: source.Region, Target: 1, Attempt: 7}
+		if source.IsFrozenFor(target.Merge) != test.isTrue {
+			t.Errorf("an honestly frozen source misjudges a target's record that has %s", name)
+		}
+	}
+}

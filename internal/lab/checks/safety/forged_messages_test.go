@@ -24,11 +24,10 @@ import (
 // it has a replica of", and cannot merge another range into one of its own.
 //
 // Here it sends a node two empty copies, within keys of its own: a source that is frozen, and a
-// target that expects it. The target's record of the merge gives the source false bounds, which
-// neither Descriptor.Validate nor node.absorb compares with the source's own. The Absorb then
-// stretches the target over the keys of other replicas on that node, which share one database.
+// target that expects it. The target's record of the merge gives the source false bounds. If those
+// were believed, the Absorb would stretch the target over the keys of other replicas on that node,
+// which share one database.
 func TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf(t *testing.T) {
-	knownbug.Expect(t, "false-merge", "of which the thief has no replica, but the key now reads")
 	for name, lies := range map[string]bool{"control": false, "false bounds": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newForgerScene(t)
@@ -98,6 +97,40 @@ func TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf(t *test
 			if value != savedBalance {
 				t.Errorf("%q was acknowledged in range %d, of which the thief has no replica, "+
 					"but the key now reads %q", savedBalance, s.foreign.Id, value)
+			}
+		})
+	}
+}
+
+// A copy's record of a merge must obey the rules of Expect: that the source is a neighbour, and on
+// the same nodes. Here it gives a true description of a range that the thief has no part in. That
+// range's honest leader would freeze it, and only the target's log could thaw it, which has no
+// majority without the thief. In the control the copy has no such record.
+func TestOneStoreCertificateCannotFreezeARangeThatItHasNoReplicaOf(t *testing.T) {
+	for name, expects := range map[string]bool{"control": false, "expects a merge": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newForgerScene(t)
+			victim, route, _ := s.leaderOf(s.key)
+			node := route.context.Peer.StoreId
+			target := *s.ownRangeNotOn(node)
+			target.Peers = []*metapb.Peer{
+				{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
+			}
+			copied := rangedesc.Descriptor{Region: &target}
+			if expects {
+				copied.Merge = &rangedesc.Merge{Source: route.region, Target: target.Id, Attempt: 1}
+			}
+			t.Logf("%s answers a copy: %s", victim.Name, s.sendEmptyCopy(victim, node, copied))
+			conn, err := s.open(victim, node, "messages")
+			s.must(err)
+			defer conn.Close()
+			for range 20 {
+				_ = sendOnLink(conn, forgeAppend(&target, thiefReplica, victimReplica, 5))
+				time.Sleep(100 * time.Millisecond)
+			}
+
+			if err := s.readsAfterRevocation(s.key); err != nil {
+				t.Errorf("range %d, of which the thief has no replica, %v", route.region.Id, err)
 			}
 		})
 	}
