@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -38,6 +39,8 @@ type identity struct {
 	// LaidOut names the layout that it began with, and HighestLaidOut is the highest ID in that.
 	LaidOut        string `json:",omitempty"`
 	HighestLaidOut uint64 `json:",omitempty"`
+	// JoinedLayout says that it began empty, in a cluster whose first node was laid out.
+	JoinedLayout bool `json:",omitempty"`
 	// Proposed is the first range that it offers a new cluster, until it knows whether the offer
 	// was taken.
 	Proposed *metapb.Region `json:",omitempty"`
@@ -171,6 +174,7 @@ func (s *server) initDisk(
 		return identity{}, err
 	}
 	who.Node = ids[0]
+	who.JoinedLayout = wasLaidOut(nodes)
 	if len(nodes) == 0 {
 		who.Proposed = &metapb.Region{
 			Id: ids[1], RegionEpoch: &metapb.RegionEpoch{Version: 1, ConfVer: 1},
@@ -178,6 +182,13 @@ func (s *server) initDisk(
 		}
 	}
 	return who, saveIdentity(d, who)
+}
+
+// wasLaidOut goes by the node with the lowest ID, since a thief can register later ones with any
+// labels.
+func wasLaidOut(nodes []*metapb.Store) bool {
+	byID := func(a, b *metapb.Store) int { return cmp.Compare(a.Id, b.Id) }
+	return len(nodes) > 0 && labelOf(slices.MinFunc(nodes, byID), pdext.LayoutLabel) != ""
 }
 
 func labelOf(node *metapb.Store, name string) string {

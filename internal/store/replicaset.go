@@ -18,8 +18,6 @@ type replicaSet struct {
 	byStart  *btree.BTreeG[*replica]
 	// merging is the replicas that are the target of a merge.
 	merging map[*replica]bool
-	// declaredBytes is the sum of the replicas' declared sizes.
-	declaredBytes uint64
 	// highestID is the highest ID of any kind that the node has seen. A coordinator that is
 	// restored from a backup must allocate above it.
 	highestID uint64
@@ -36,7 +34,6 @@ func newReplicaSet() replicaSet {
 func (set *replicaSet) add(r *replica) {
 	set.replicas[r.id()] = r
 	set.byStart.Set(r)
-	set.declaredBytes += r.Declared
 	set.highestID = max(set.highestID, r.id())
 	for _, p := range r.Region.Peers {
 		set.highestID = max(set.highestID, p.Id, p.StoreId)
@@ -50,7 +47,6 @@ func (set *replicaSet) remove(r *replica) {
 	delete(set.replicas, r.id())
 	delete(set.merging, r)
 	set.byStart.Delete(r)
-	set.declaredBytes -= r.Declared
 }
 
 func startsBefore(a, b *replica) bool {

@@ -137,10 +137,10 @@ func TestOneStoreCertificateCannotFreezeARangeThatItHasNoReplicaOf(t *testing.T)
 }
 
 // A node adds the sizes that its replicas declare to the disk use in its heartbeats, and the
-// coordinator refuses a heartbeat whose sizes are absurd. So one copy that declares such a size
-// cuts a node off from the coordinator for good, and none of its ranges can then serve.
+// coordinator refuses a heartbeat whose sizes are absurd. So a copy that declares such a size, if
+// believed, would cut a node off from the coordinator for good, and none of its ranges could serve.
 func TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator(t *testing.T) {
-	knownbug.Expect(t, "declared-size", "ranges serve nothing")
+	labtest.Heavy(t)
 	for name, declared := range map[string]uint64{"control": 1 << 20, "absurd size": 1 << 62} {
 		t.Run(name, func(t *testing.T) {
 			s := newForgerScene(t)
