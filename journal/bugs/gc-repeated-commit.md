@@ -1,6 +1,7 @@
 # gc-repeated-commit: a committed transfer was told to run again
 
-**Status:** fixed.
+**Status:** fixed. What a resolver is told is a bug of its own:
+[forgotten-resolver](forgotten-resolver.md).
 
 **How it showed.** The reply to a commit was lost, and the gateway stalled. Meanwhile the primary key was
 overwritten, and its old version was collected with client-go's `GC`. The gateway sent the commit again, and
@@ -25,16 +26,21 @@ such a record, also when the version has been collected.
 Those who resolve a lock must still get the old answer, which is true of any lock that is left. They are
 known by their habits: they first ask without `RollbackIfNotExist`, or claim that all time has passed. So an
 application that imitates a resolver, or asks just after a stalled one, is still told "rolled back": the
-request names no lock. `BatchRollback` also still succeeds. `client-go` never asks for an outcome that way,
-and a refusal would stop it from removing its own locks. If the leader changes between a resolver's two
-questions about such a lock, its read or write fails once.
+request names no lock. If the leader changes between a resolver's two questions about such a lock, its read
+or write fails once.
+
+A third reading mended `BatchRollback`, which confirmed the rollback of a collected commit. Below the horizon
+it now says "the outcome is unknown", unless it has removed one of the transaction's locks. No way was found
+to make a lock stay for good.
 
 **Cost.** client-go repeats the call until its back-off is used up, over a minute, before it says
 "undetermined". A transaction that really was rolled back, and commits below the horizon, gets the same
-answer. What a command does to the data is unchanged, so old and new replicas agree.
+answer. If the rollback of its primary gets that answer, client-go leaves its other locks to resolvers.
+What a command does to the data is unchanged, so old and new replicas agree.
 
 **Tests.** `TestACommitThatIsRepeatedAfterGCIsNotCalledLost` in `internal/lab/checks/safety`, and
 `TestACommitWhoseRecordWasCollectedHasAnUnknownOutcome` in `internal/store/kvapi`.
 
 The second reader added `TestACommitWhoseRecordWasCollectedIsNotCalledRolledBack` and
-`TestALockOfAForgottenTransactionCanBeResolved` there.
+`TestALockOfAForgottenTransactionCanBeResolved` there, and the third
+`TestARollbackOfACollectedCommitIsNotConfirmed`.

@@ -85,12 +85,6 @@ func (s *server) clearExpiredPrimary(ctx context.Context, route Route, met []*kv
 	}
 }
 
-func (s *server) KvBatchRollback(
-	ctx context.Context, req *kvrpcpb.BatchRollbackRequest,
-) (*kvrpcpb.BatchRollbackResponse, error) {
-	return write[kvrpcpb.BatchRollbackResponse](ctx, s, req)
-}
-
 // KvResolveLock without keys means the whole range. That is searched here, where it holds up no
 // other write.
 func (s *server) KvResolveLock(

@@ -12,7 +12,7 @@ import (
 
 // The version of a primary key is the only record of a commit. Below the GC safe point, a range
 // cannot tell a transaction that never committed from one whose version has been collected. This
-// file has the two calls that must then not say "it failed", or the client would run it again.
+// file has the calls that must then not say "it failed", or the client would run it again.
 
 var errForgotten = errors.New(
 	"the commit timestamp is below the GC safe point, so the record of an earlier try may be gone")
@@ -30,6 +30,21 @@ func (s *server) KvCommit(
 		err = errForgotten
 	}
 	return answer[kvrpcpb.CommitResponse](req.Context, result, err)
+}
+
+// KvBatchRollback does not confirm a rollback that may have come after a commit. The keys get their
+// rollback records all the same.
+func (s *server) KvBatchRollback(
+	ctx context.Context, req *kvrpcpb.BatchRollbackRequest,
+) (*kvrpcpb.BatchRollbackResponse, error) {
+	if reply, err := admit[kvrpcpb.BatchRollbackResponse](ctx, s, req); reply != nil || err != nil {
+		return reply, err
+	}
+	result, err := propose(ctx, s.ranges, req.Context, req)
+	if err == nil && result.Forgotten {
+		result.Reply = &kvrpcpb.BatchRollbackResponse{Error: unknownOutcome(req.StartVersion)}
+	}
+	return answer[kvrpcpb.BatchRollbackResponse](req.Context, result, err)
 }
 
 // KvCheckTxnStatus has two kinds of caller, which need different answers about a transaction that
@@ -79,6 +94,10 @@ func (r *resolving) refusal(req *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.KeyErro
 	if req.CurrentTs == math.MaxUint64 || slot.Load() == req.LockTs {
 		return nil
 	}
+	return unknownOutcome(req.LockTs)
+}
+
+func unknownOutcome(startTS uint64) *kvrpcpb.KeyError {
 	return &kvrpcpb.KeyError{Abort: fmt.Sprintf("the outcome is unknown: transaction %d began "+
-		"below the GC safe point, so the record of its commit may be gone", req.LockTs)}
+		"below the GC safe point, so the record of its commit may be gone", startTS)}
 }

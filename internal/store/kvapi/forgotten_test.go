@@ -11,7 +11,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/standin"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 )
 
@@ -121,5 +123,61 @@ func TestALockOfAForgottenTransactionCanBeResolved(t *testing.T) {
 				return nil
 			})
 		})
+	}
+}
+
+// forget commits a transaction on key, has its version collected, and returns its start timestamp.
+func forget(t *testing.T, cluster *standin.Cluster, txns *txnkv.Client, key []byte) uint64 {
+	ctx := t.Context()
+	txn := must(txns.Begin())
+	ok(txn.Set(key, []byte("paid")))
+	ok(txn.Commit(ctx))
+	commitAll(t, txns, [][]byte{key}, []byte("later"))
+	ok(kvapi.Collect(ctx, cluster, cluster.DB, must(txns.GetTimestamp(ctx))))
+	return txn.StartTS()
+}
+
+func TestARollbackOfACollectedCommitIsNotConfirmed(t *testing.T) {
+	cluster, txns, _ := start(t)
+	node, route := direct(t, cluster)
+	ctx := t.Context()
+	paid, locked := []byte("a"), []byte("b")
+	abandoned := must(txns.GetTimestamp(ctx))
+	must(node.KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
+		Context: route, PrimaryLock: locked, StartVersion: abandoned, LockTtl: 1000,
+		Mutations: []*kvrpcpb.Mutation{{Key: locked}},
+	}))
+	committed := forget(t, cluster, txns, paid)
+	rollBack := func(startTS uint64, keys ...[]byte) *kvrpcpb.KeyError {
+		return must(node.KvBatchRollback(ctx, &kvrpcpb.BatchRollbackRequest{
+			Context: route, StartVersion: startTS, Keys: keys,
+		})).Error
+	}
+	for range 2 { // The first leaves a rollback record.
+		says(t, "the outcome is unknown", rollBack(committed, paid))
+	}
+	if err := rollBack(abandoned, locked, paid); err != nil {
+		t.Errorf("the rollback of an old transaction that has its lock got %v", err)
+	}
+	if err := rollBack(must(txns.GetTimestamp(ctx)), paid); err != nil {
+		t.Errorf("the rollback of a recent transaction got %v", err)
+	}
+}
+
+// The resolver met a lock before the transaction was finished and collected, and then stalled.
+func TestAStalledResolverIsNotToldThatACollectedCommitWasRolledBack(t *testing.T) {
+	knownbug.Expect(t, "forgotten-resolver", "a committed transaction was called rolled back")
+	cluster, txns, _ := start(t)
+	node, route := direct(t, cluster)
+	key := []byte("a")
+	question := &kvrpcpb.CheckTxnStatusRequest{
+		Context: route, PrimaryKey: key, LockTs: forget(t, cluster, txns, key),
+		CurrentTs: must(txns.GetTimestamp(t.Context())),
+	}
+	must(node.KvCheckTxnStatus(t.Context(), question))
+	question.RollbackIfNotExist = true
+	reply := must(node.KvCheckTxnStatus(t.Context(), question))
+	if reply.RegionError == nil && reply.Error == nil && reply.CommitVersion == 0 {
+		t.Errorf("a committed transaction was called rolled back: %v", reply)
 	}
 }
