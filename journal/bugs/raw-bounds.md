@@ -1,6 +1,7 @@
 # raw-bounds: rules and splits at raw keys were put elsewhere
 
-**Status:** fixed.
+**Status:** fixed. That `GC` and transactional scans fail across a long raw bound is a bug of its own:
+[raw-bound-scans](raw-bound-scans.md).
 
 **How it showed.** A rule for five replicas of `raw:accounts/` was listed as set, and those keys kept
 three. `range split --key raw:accounts/5000` succeeded, and parted nothing.
