@@ -1,6 +1,7 @@
 # long-split-key: a split at a long key made ranges that the coordinator could never know
 
-**Status:** fixed. A range that an earlier version split at a key of over 256 KiB still has no route.
+**Status:** fixed. A range that an earlier version split at a key of over 256 KiB still has no route:
+see [huge-bound](huge-bound.md).
 
 **How it showed.** A gateway read absent keys of 15,000 bytes for 15 s, and the hot range was split at
 one of them. `range split --key` did the same. Neither half ever had a route, so neither was repaired,

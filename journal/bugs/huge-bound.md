@@ -1,0 +1,21 @@
+# huge-bound: a range that 0.1.0 split at a key of over 256 KiB has no route
+
+**Status:** open.
+
+**How it showed.** The report of a range with a bound of 1 MiB was rejected. Such a range cannot be looked
+up, and is never repaired. Only version 0.1.0 can have made one, by splitting a hot range at a key that was
+read ([long-split-key](long-split-key.md)).
+
+**Cause.** The map takes bounds of up to `rangemap.MaxBoundBytes`. Version 0.1.0 limited a key that is read
+only by the size of a request, which is 16 MiB.
+
+**What failed.** The limit was raised to 16 MiB, and the tests were run. The bound of 1 MiB then got its
+route. But reports with bounds at the new limit ended the whole stream of reports, since a message may have
+only 16 MiB. So any limit leaves some such ranges out. Those that it let in could still not be repaired,
+since a copy's manifest has no room for them, and a stolen certificate's routes could be 64 times as large.
+
+**What may fix it.** Nodes could move such a bound down to its first 8 KiB, by a split there and a merge of
+the sliver. They would have to order that themselves, as the planner does not know these ranges.
+
+**Tests.** `TestARangeWithAHugeBoundGetsARoute` in `internal/placement/huge_bound_test.go` is marked as
+expected to fail.
