@@ -84,4 +84,5 @@ While a group of five has only three voters, two old disks can be all that commi
 nothing can show it (`two-old-while-growing`). Refusing to regroup in that state closes the hole.
 But a power cut while a group grows would then need an operator, so only a lone voter is refused.
 Even that refusal has a gap: if a learner has been wiped, the lone voter regroups, and the
-assumption that its disk is intact is needed after all.
+assumption that its disk is intact is needed after all. Release 0.1.1 closes both holes, and pays that
+price ([two-old-while-growing](bugs/two-old-while-growing.md)).

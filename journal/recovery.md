@@ -90,4 +90,5 @@ run was restored.
 An old majority that nobody can reach keeps serving. Gateways did not know the generation, so one
 that could reach both groups was protected only by its own check that time does not go back
 (`ErrWentBack`). A group's only voter believes its own wall clock if it restarts, or if it stays
-alone for five minutes.
+alone for five minutes. Since 0.1.1 that is so only if it hears no learner
+([lone-voter-clock](bugs/lone-voter-clock.md)).

@@ -434,3 +434,11 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | Awaits a second reader. |
+## A group with few voters waits for `recover`
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestAGroupThatIsGrowingByTwoWaitsForBothAfterAPowerCut` and `TestEmptyMembersWithDifferentListsRegroup` end with `meridian recover`, where they required service without it. They require the status that asks for it, and then service and a vote for all five. | They demanded a regrouping in the very state of [two-old-while-growing](bugs/two-old-while-growing.md), which no member can tell from theirs. | Awaits a second reader. |
+| A group storm runs `meridian recover` at its end if a status asks for that, and the best disk really lists too few voters (`stoppedWithFewVoters`). | The same. Faults, limits and seeds are unchanged. | Awaits a second reader. |
+| The mutant `learners-not-asked` is caught by `TestADiskFromBeforeTheGroupGrewAsksEveryoneInPeers`. | The new rule now guards its old scenario too. | Awaits a second reader. |
+| The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | Awaits a second reader. |

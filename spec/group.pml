@@ -450,8 +450,8 @@ inline remove(j) {
 /* Faults, and new voter IDs. */
 
 /* The assumption: the damaged members are a minority of the members, and no majority of the voters
-   that committed the last entry. The second half matters only while a group has few voters, and
-   ANY_MINORITY drops it. */
+   that committed the last entry. The second half matters only for disks from before members were
+   added, and ANY_MINORITY drops it. */
 #ifdef ANY_MINORITY
 #define SPARES_VOTERS(set) true
 #else
@@ -595,12 +595,12 @@ inline findNeeded() {
 	skip
 }
 
-/* The code refuses to regroup on the log of a lone voter if two learners have logs too. The model
-   leaves that out, and so allows more, unless LEARNERS_HAVE_LOGS says that they always do. */
-#if defined(LEARNERS_HAVE_LOGS) && !defined(NO_LONE_VOTER_RULE)
-#define IS_REFUSED (FEWEST_VOTERS == 1)
-#else
+/* There is no regroup on a list in which a majority of the voters is a minority of the members. */
+#define HAS_FEW_VOTERS(list) (2 * (COUNT(list.voters) / 2 + 1) < COUNT(list.members))
+#if defined(NO_FEW_VOTERS_RULE) || defined(OLD_ASK_ONLY_VOTERS)
 #define IS_REFUSED false
+#else
+#define IS_REFUSED (HAS_FEW_VOTERS(BEST_LIST) || HAS_FEW_VOTERS(OLDER_LIST))
 #endif
 
 #if defined(NO_HIGHEST_TERM)

@@ -18,6 +18,9 @@ Two siblings were found by reading, and have no test of their own. The end of a 
 another member no longer counts as the crash of its sender. And such a connection is closed after a second,
 so that its sender looks the address up again, even if datagrams reach the right member meanwhile.
 
+**Second reader.** The change was read for replies to strangers, and for two names at one address. The three
+tests passed 25 times each on crowded cores. Nothing was found. The two siblings still have no test.
+
 **Cost.** None.
 
 **Tests.** `TestAFollowerIsNotDeafenedByMessagesForAnotherMember`,

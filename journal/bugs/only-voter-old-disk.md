@@ -1,18 +1,20 @@
 # only-voter-old-disk: an only voter on an old disk regroups with empty learners
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** In the simulator, `meridian recover` made one member the only voter, and it gave out
 IDs. Its disk was put back, and it started beside two learners with empty disks. It led again, with IDs
 below those that had been confirmed.
 
-**Cause.** An only voter whose disk is unverified is normally refused a regrouping. It is allowed one if
-a learner has been wiped (`internal/consensus/leadership/regroup.go`), which is the usual state just
-after a recovery.
+**Cause.** An only voter whose disk was unverified was normally refused a regrouping. It was allowed one if
+a learner had been wiped, which is the usual state just after a recovery.
 
-**What may fix it.** Empty learners should not count towards that regrouping, so that the voter waits for
-`meridian recover`. Floors that are derived from the time would also do, as for
-[members-rolled-back](members-rolled-back.md).
+**Fix.** Every listed member counts, whatever its disk holds. An only voter among three or more members waits
+for `meridian recover` (`enoughVoters`). [two-old-while-growing](two-old-while-growing.md) is its sibling.
 
-**Tests.** `TestAnOnlyVoterOnAnOldDiskDoesNotRegroupWithEmptyLearners` in
-`internal/lab/sim/groupsim/old_disks_test.go` is marked as expected to fail.
+**Cost.** Availability. If the only voter reboots before a second member has its vote, `meridian recover`
+must be run again, though the disk may be intact. A restart without a reboot needs nothing.
+
+**Tests.** `TestAnOnlyVoterOnAnOldDiskDoesNotRegroupWithEmptyLearners` in `internal/lab/sim/groupsim`. The
+model's `group/lone-voter` now holds without supposing that learners have logs, and
+`group/no-lone-voter-rule` fails without the rule.

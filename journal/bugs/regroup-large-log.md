@@ -22,6 +22,11 @@ and one of over 64 MiB could never be received. Admissions and Raft's snapshots 
 
 A fetched state is used as if it had come late in one message, which the models in `spec/` already allow.
 
+**Second reader.** 500 ordinary storms ran on fresh seeds over links of 5 Mbit/s to 1 Gbit/s, and 25 hard ones
+with large states. Real groups that mixed 0.1.0 with this release, in either majority, kept their rules, IDs
+and order through reboots, power cuts with a wiped disk, and a return to 0.1.0. The three light tests passed
+25 times each on crowded cores. Nothing was found.
+
 **Cost.** Nothing on the path of a timestamp. Messages between members have new optional keys, and the disk's
 format is unchanged. A state of over 2 kB takes at least one more round trip to send. A member of release
 0.1.0 is still sent everything whole, so the bug is gone only once all members have been upgraded. A rebooted

@@ -20,6 +20,9 @@ other knew that a demotion was committed. It then waited for the demoted member.
 The models need no change: they let a member give up its voter ID at any time, and let a regrouping take the
 last change in its log as committed or not.
 
+**Second reader.** 500 hard storms on fresh seeds all came back, and so did 500 ordinary ones over links of
+5 Mbit/s to 1 Gbit/s. Nothing was found.
+
 **Cost.** None.
 
 **Tests.** `TestAGroupComesBackIfTwoMembersProposeToRegroup` and

@@ -19,6 +19,10 @@ leader does know that in time: a follower learns of a commit either from it, or 
 voters already fail its quorum checks. But that rule would stop timestamps for as long as the leader's disk
 is late, and would rest on this argument. The rule that was chosen does neither.
 
+**Second reader.** The rule was checked by hand for one to seven voters and each kind of change. A leader that
+inherits a change grants nothing until it has applied it. The hard storms now also check the voters that a
+grant names whenever a leader sends a change (`checkGrantsVoters`). Nothing was found.
+
 **Cost.** Nothing on the path of a timestamp: a grant still names one list. While a change from an odd to
 an even number of voters is under way, the new list's majority is needed a little earlier than before. For
 example, the voter that is being demoted no longer confirms grants. No format or protocol has changed.

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
@@ -86,6 +87,8 @@ type Node struct {
 	leading *leaderState
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
+	// floor is a timestamp above which this process starts as leader, whatever the log says.
+	floor timestamp.Timestamp
 
 	startedAt, nextTick time.Duration
 	// unsettledUntil is unsettledFor after the start, or after the last pause of this process.

@@ -267,7 +267,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	}
 	ended := old.term != nil && v.term == nil
 	if v.term == nil && serving.Leads() {
-		v.term = newTerm(m, serving.Fence(), v.state.IDs)
+		v.term = newTerm(m, serving.Fence(), v.state.LastID())
 	}
 	changed := v.term != old.term || v.status.Leader != old.status.Leader ||
 		v.status.DiskState != old.status.DiskState ||

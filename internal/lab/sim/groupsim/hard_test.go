@@ -584,7 +584,7 @@ func (s *hardStorm) finish() {
 	if s.settles() {
 		return
 	}
-	if !s.awaitsOperator() && !s.hasSoleVoter() {
+	if !s.awaitsOperator() && !s.hasSoleVoter() && !s.stoppedWithFewVoters() {
 		s.giveUp("the group did not come back by itself")
 		return
 	}

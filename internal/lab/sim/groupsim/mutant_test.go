@@ -26,8 +26,8 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		"starting below the old ceiling": {
 			[]mutant.Edit{{
 				File: leadership + "leader.go",
-				Old:  "oracle.New(before.Ceiling,",
-				New:  "oracle.New(0*before.Ceiling,",
+				Old:  "oracle.New(max(before.Ceiling,",
+				New:  "oracle.New(0*max(before.Ceiling,",
 			}},
 			"TestStorms",
 			"P1",

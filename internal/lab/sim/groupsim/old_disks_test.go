@@ -1,16 +1,16 @@
 package groupsim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 // spec/group.checks has this as two-old-while-growing. Of five members only two are damaged, which
 // a group of five is meant to survive. In the control the two new members have their votes already.
 func TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows(t *testing.T) {
-	knownbug.Expect(t, "two-old-while-growing", ", where another had ")
 	for name, grown := range map[string]bool{"control": true, "three voters of five": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(s scene) {
@@ -41,10 +41,8 @@ func TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows(t *testing.T) {
 	}
 }
 
-// journal/model-check.md: an only voter is refused a regrouping, unless a learner has been wiped.
-// That is the usual state just after `recover`. Only the voter's disk is put back.
+// Just after `recover` the learners are usually empty. Only the voter's disk is put back.
 func TestAnOnlyVoterOnAnOldDiskDoesNotRegroupWithEmptyLearners(t *testing.T) {
-	knownbug.Expect(t, "only-voter-old-disk", "P7: a leads with IDs up to")
 	play(t, 3, func(s scene) {
 		a, b, c := s.three()
 		s.recoverAlone(a)
@@ -54,5 +52,69 @@ func TestAnOnlyVoterOnAnOldDiskDoesNotRegroupWithEmptyLearners(t *testing.T) {
 		b.Start()
 		c.Start()
 		s.Run(5 * time.Second) // The group may wait for an operator.
+	})
+}
+
+// All disks are put back to one snapshot, three times in quick succession. What was committed since
+// is lost, but no timestamp, fence or ID may come again. One wall clock may be wrong.
+func TestMembersThatAreAllPutBackRepeatNothing(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Hour, -time.Hour, century, -century} {
+		play(t, 3, func(s scene) {
+			a, b, _ := s.three()
+			a.WallOffset = offset
+			var disks []leadership.Log
+			for _, m := range s.Members {
+				disks = append(disks, m.SaveDisk())
+			}
+			s.Run(time.Second)
+			for range 3 {
+				for range 4 {
+					s.handOver(s.followers()[0])
+					s.Run(20 * time.Millisecond)
+				}
+				fence := s.checker.newest
+				given := s.Leader().node.State().LastID() + 100_000
+				for i, m := range s.Members {
+					m.PutBackDisk(disks[i])
+				}
+				clear(s.checker.log)
+				s.powerCut(s.Members...)
+				served := s.Serves(2 * time.Second)
+				if v := s.Violations(); v != nil || !served {
+					t.Fatalf("served: %v\n%s", served, strings.Join(v, "\n"))
+				}
+				s.Run(100 * time.Millisecond)
+				if is := b.serving.Fence(); !fence.Before(is) {
+					t.Fatalf("the fence was %v, and is %v", fence, is)
+				}
+				latest := epochMillis + s.Now().Milliseconds() + leadership.FloorMarginMillis
+				if id := b.node.State().LastID(); id < given || id > leadership.IDFloorAt(latest) {
+					t.Fatalf("IDs up to %d were given, and they go on at %d", given, id)
+				}
+			}
+		})
+	}
+}
+
+// Storage nodes obey the highest fence that they have seen, which may be that of the false group.
+func TestTheGroupOutranksAFounderThatHasLedAlone(t *testing.T) {
+	play(t, 1, func(s scene) {
+		a, old := s.growFromOne()
+		s.Isolate(a)
+		s.rollBack(a, old)
+		s.Run(3 * time.Second)
+		rival := a.serving.Fence()
+		s.Heal()
+		s.Run(3 * time.Second)
+		s.checker.violations = nil // That fault is beyond the assumptions, but its harm must end.
+		for _, m := range s.Members {
+			if is := m.serving.Fence(); !rival.Before(is) {
+				t.Fatalf("a has led under the fence %v, and %s is at %v", rival, m.name, is)
+			}
+		}
+		if !s.Serves(time.Second) {
+			t.Fatal("the group does not serve")
+		}
+		s.checker.violations = nil
 	})
 }

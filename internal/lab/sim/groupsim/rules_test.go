@@ -30,6 +30,7 @@ func (r rules) check(m *Member, ready leadership.Ready) {
 		}
 		if message.Raft.GetType() == pb.MsgApp {
 			checkFirstProposal(m, message.Raft)
+			checkGrantsVoters(m, message.Raft)
 		}
 		if message.Accepted != 0 {
 			r.checkAcceptance(m, message)
@@ -74,6 +75,30 @@ func checkFirstProposal(m *Member, sent *pb.Message) {
 		proposed := entry.GetTerm() == sent.GetTerm() && len(entry.GetData()) > 0
 		if proposed && m.node.State().IndexTerm < sent.GetTerm() {
 			m.world.violatef("rule: %s proposes before it has applied what it inherited", m.name)
+		}
+	}
+}
+
+// checkGrantsVoters requires that a leader which sends a change of members, its own or an inherited
+// one, names voters of whom every majority is one both before and after that change.
+func checkGrantsVoters(m *Member, sent *pb.Message) {
+	isChange := func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
+	if !m.serving.Leads() || !slices.ContainsFunc(sent.GetEntries(), isChange) {
+		return
+	}
+	voters := m.serving.ReplyToPoll(0, 0).Voters
+	named := voters[:voters.Len()]
+	log := m.node.RecoveryInfo(m.node.Time).Log
+	for _, list := range []leadership.Members{log.Base.Members, log.Last().Members} {
+		fewest := len(named)/2 + 1
+		for _, id := range named {
+			isIt := func(voter leadership.Member) bool { return voter.Voter == id }
+			if !slices.ContainsFunc(list.Voters(), isIt) {
+				fewest--
+			}
+		}
+		if fewest <= len(list.Voters())/2 {
+			m.world.violatef("rule: %s grants on the word of a minority of %s", m.name, list)
 		}
 	}
 }

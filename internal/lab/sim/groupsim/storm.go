@@ -3,6 +3,7 @@ package groupsim
 import (
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -232,10 +233,47 @@ func (s *storm) recover() {
 			return
 		}
 	}
+	if s.stoppedWithFewVoters() {
+		s.recoverGeneration()
+		if recovers() {
+			return
+		}
+	}
 	for _, m := range s.Members {
 		s.tracef("%+v", m.Status())
 	}
 	s.violatef("the group did not recover")
+}
+
+// stoppedWithFewVoters says whether the group rightly waits for `meridian recover`: a status says
+// so, and in the best log a majority of the voters really is a minority of the members.
+func (s *storm) stoppedWithFewVoters() bool {
+	var best leadership.Log
+	advised := false
+	for _, m := range s.Members {
+		if m.node != nil && leadership.CompareLogs(m.disk, best) > 0 {
+			best = m.disk
+		}
+		advised = advised || strings.Contains(m.Status().Waiting, "the group stopped while it had")
+	}
+	hasFew := func(members leadership.Members) bool {
+		return 2*(len(members.Voters())/2+1) < len(members)
+	}
+	return advised && s.count(func(m *Member) bool {
+		return leadership.CompareLogs(m.disk, best) == 0 &&
+			(hasFew(m.disk.StateAt(m.disk.Commit).Members) || hasFew(m.disk.Last().Members))
+	}) > 0
+}
+
+// recoverGeneration runs `meridian recover` on one member after another, until there is a leader.
+func (s *storm) recoverGeneration() {
+	s.advised = true
+	for _, m := range s.Members {
+		if s.Leader() == nil && m.node != nil && s.isMember(m) {
+			recoveryRun{asked: m}.begin()
+			s.Run(2 * time.Second)
+		}
+	}
 }
 
 // awaitedOutsiders returns the machines that the group waits for, if that is the wait which

@@ -57,7 +57,7 @@ func TestStorms(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d seeds, %d answers from %d leaderships", *seeds, answers.Load(), terms.Load())
-	t.Logf("%d groups waited for a machine that was removed, or never started", advised.Load())
+	t.Logf("%d groups waited for an operator, as their status said", advised.Load())
 	if !t.Failed() && (answers.Load() < 100**seeds || terms.Load() < 2**seeds) {
 		t.Error(
 			"the storms leave too little service, or cause too few failovers, to prove anything")

@@ -95,8 +95,23 @@ func (s scene) addTwoThatDoNotStart() (added []*Member) {
 	return added
 }
 
+// mustAskForRecovery requires that each member has heard every log, and asks for `meridian recover`
+// because three of five members vote. After that command on m, all five must come to vote.
+func (s scene) mustAskForRecovery(m *Member) {
+	s.t.Helper()
+	s.Run(2 * time.Second)
+	for _, each := range s.Members {
+		if why := each.Status().Waiting; !strings.Contains(why, "it had 3 voters among 5 members") {
+			s.t.Fatalf("%s does not say what is wrong: %q", each.name, why)
+		}
+	}
+	s.runRecover(m)
+	s.mustServe(2 * time.Second)
+	s.mustAllVoteIn(m.Status().Generation)
+}
+
 // A wiped member and two new ones are all empty, and each has a --peers that was right when it was
-// given. The regrouping needs all of them.
+// given. The others need to hear all of them.
 func TestEmptyMembersWithDifferentListsRegroup(t *testing.T) {
 	play(t, 3, func(s scene) {
 		a, b, c := s.three()
@@ -107,7 +122,7 @@ func TestEmptyMembersWithDifferentListsRegroup(t *testing.T) {
 			m.barred = false
 			m.Start()
 		}
-		s.mustServe(2 * time.Second)
+		s.mustAskForRecovery(b)
 	})
 }
 
@@ -141,7 +156,7 @@ func TestAGroupThatIsGrowingByTwoWaitsForBothAfterAPowerCut(t *testing.T) {
 			m.barred = false
 			m.Start()
 		}
-		s.mustServe(2 * time.Second)
+		s.mustAskForRecovery(b)
 	})
 }
 

@@ -3,8 +3,6 @@ package groupsim
 import (
 	"testing"
 	"time"
-
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // All three members are paused for a minute. One wall clock is an hour behind, and its member wakes
@@ -55,11 +53,10 @@ func TestTimeCatchesUpOnceALateMemberConfirmsAPause(t *testing.T) {
 	}
 }
 
-// journal/recovery.md: an only voter believes its own wall clock if it restarts. After `recover`,
-// a is the only voter. It restarts with a wrong date, beside two learners whose clocks are right.
-// Timestamps can never be taken back, so they stay in the future (tikv/pd 940).
+// After `recover`, a is the only voter. It restarts with a wrong date, beside two learners whose
+// clocks are right. Timestamps can never be taken back, so they would stay in the future
+// (tikv/pd 940).
 func TestOneWrongClockAfterARecoveryDoesNotMoveTimeAheadForGood(t *testing.T) {
-	knownbug.Expect(t, "lone-voter-clock", "the one wrong clock was set right")
 	const day = 24 * time.Hour
 	for name, offset := range map[string]time.Duration{"control": 0, "a wrong date": 300 * day} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,63 @@
+package leadership
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+// If all disks are put back together, the members see a power cut, and regroup on a log that lacks
+// the latest terms, IDs and ceilings. Nothing can tell them so. So every regrouping starts above
+// all that the group can have reached by now, as a recovery does:
+//
+//   - Its term is at least the time in Unix milliseconds, which runs faster than elections do.
+//   - Its leaders give no ID below the floor for that time (LastID).
+//   - Its first leader starts above any ceiling that this time can have called for (openTerm).
+//
+// None of this bears on the argument in regroup.go, which holds whatever the clocks say.
+
+const (
+	// FloorMarginMillis is added to the best estimate of the group's clock. It covers the 3 s by
+	// which a timestamp can be ahead of that clock, and the error of the estimate.
+	FloorMarginMillis = 10_000
+	// The floor for IDs grows by IDsPerMilli for each millisecond since idEpochMillis, the start of
+	// 2026. That is faster than a group can hand IDs out.
+	IDsPerMilli   = 1000
+	idEpochMillis = 1_767_225_600_000
+)
+
+// IDFloorAt is the floor for IDs at a time in Unix milliseconds.
+func IDFloorAt(millis int64) uint64 { return IDsPerMilli * uint64(max(millis-idEpochMillis, 0)) }
+
+// LastID is the ID above which a new leader begins. The term of a regrouping that took no floor
+// from the time is too small to matter here.
+func (s State) LastID() uint64 { return max(s.IDs, IDFloorAt(int64(s.RegroupTerm))) }
+
+// termFloor is the least term for a regrouping on this log. It believes the participants' wall
+// clocks as far as a new leader would. A cluster that has never served keeps small terms and IDs.
+func (n *Node) termFloor(best *evidence, participants Members) uint64 {
+	if best.last.Ceiling == 0 {
+		return 0
+	}
+	walls := []int64{n.WallMillis}
+	for _, m := range participants {
+		if m.Name != n.self.Name {
+			walls = append(walls, n.peer(m.ID()).last.WallMillis)
+		}
+	}
+	var clock oracle.Clock
+	clock.Resume(n.Now, best.last.ClockMillis, walls, majorityOf(len(walls)))
+	return uint64(clock.Millis(n.Now) + FloorMarginMillis)
+}
+
+// outrankFormerRival has the group elect a leader above the term of a member that regrouped on an
+// old disk, and has since given that up (isRival). Storage nodes may have seen that member's fence,
+// which the floor has put far above this group's, and would never obey this group again.
+func (n *Node) outrankFormerRival(h Header) {
+	if n.leading == nil || h.DiskState != Stale || h.Applied.RegroupTerm <= n.hardState.Term {
+		return
+	}
+	self := uint64(n.hardState.Voter)
+	n.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &h.Term})
+	n.drainRaft()
+}
