@@ -423,7 +423,7 @@ are reverted.**
 | The mutant of `TestLargeCopyReplacesLeftovers` quotes `staging.go`, and not `install.go` ([bulk-removal](bugs/bulk-removal.md)). | Another line now clears the way for a large copy. | It is still caught. But the old line stayed, for small copies, and had no mutant any more. **Restored,** with `TestSmallCopyReplacesLeftovers`. |
 | `TestOnlyACopyInMemoryIsBoundByMemory` uses a literal 1 GiB. | The bound on a copy in memory is gone, and its constant with it. | As strict: twice that bound was 1 GiB. |
 | `TestCatchingUpWithAFullRangeDoesNotStopTheNode` and `TestVoterCatchesUpWithARangeThatCompressesWell` count bytes in one process. | They took minutes with real processes, and the first judged by processor time. | They count the causes. The originals were run once each, and passed. |
-| `TestDeleteRangeDoesNotStopTheNodesOfAFullRange` divides its request as a leader does, and judges the costliest command ([delete-range-stall](bugs/delete-range-stall.md)). | The bound is now in what is proposed, and not in how it is applied. | Awaits a second reader. Its sizes and limit are unchanged, and the scene with real processes passed. |
+| `TestDeleteRangeDoesNotStopTheNodesOfAFullRange` divides its request as a leader does, and judges the costliest command ([delete-range-stall](bugs/delete-range-stall.md)). | The bound is now in what is proposed, and not in how it is applied. | As strict, says a second reader. Its sizes and limit are unchanged, and it judges every command, not only the first. `TestALargeDeleteRangeIsProposedInPortions` shows that a node divides in the same way. |
 | The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | As strict, says a second reader. A shorter pause gives a node no more time than the limits allow, and a true endless loop still ends at the limit on processor time. |
 | `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Stricter, says a second reader. It only adds a wait for the copy, and the assertion is the same. |
 | The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. |
@@ -442,3 +442,4 @@ are reverted.**
 | A group storm runs `meridian recover` at its end if a status asks for that, and the best disk really lists too few voters (`stoppedWithFewVoters`). | The same. Faults, limits and seeds are unchanged. | Awaits a second reader. |
 | The mutant `learners-not-asked` is caught by `TestADiskFromBeforeTheGroupGrewAsksEveryoneInPeers`. | The new rule now guards its old scenario too. | Awaits a second reader. |
 | The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | Awaits a second reader. |
+| In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | Awaits a second reader. The grant is still recorded, and no assertion has changed. |

@@ -159,7 +159,7 @@ func TestARawWriteIsNotMarkedOnItsWayToANewReplica(t *testing.T) {
 	former := c.hosts[0].id()
 	c.grow(key, newcomer)
 	c.lead(key, newcomer)
-	for _, kind := range []string{"put", "batch put"} {
+	for _, kind := range []string{"put", "batch put", "batch delete of a span"} {
 		var refused *errorpb.Error
 		// A node that has not heard from the coordinator lately gives NotLeader all the same.
 		c.await("the client is sent to the coordinator", func() bool {

@@ -32,7 +32,9 @@ func startMarkerName(who identity) string { return markerName(who) + "-starting"
 
 // continues says whether the start with this grant needs no verification. end is the disk's.
 func (st *start) continues(grant incarnation.Grant, end incarnation.Position) bool {
-	return grant.Continues(end, st.markerEnd) || (st.unused != 0 && grant.PreviousRun == st.unused)
+	// A run that shut down cleanly was used, whatever a machine's restored memory says of it.
+	followsUnused := st.unused != 0 && grant.PreviousRun == st.unused && grant.PreviousEnd == 0
+	return followsUnused || grant.Continues(end, st.markerEnd)
 }
 
 // markStart sets st.unused from the last start marker, and replaces that with this process's own.

@@ -110,6 +110,14 @@ func TestStartThatWasCutShortVouchesForNothingElse(t *testing.T) {
 			h.killAtGrant(3)
 			h.disk = old
 		},
+		// The machine was put back, with its memory, to a snapshot from the start of that run.
+		"a run that went on and shut down": func(h *host) {
+			h.killAtMarker(3)
+			defer h.locked()()
+			record := h.grants[3]
+			record.End = 1 << 20
+			h.grants[3] = record
+		},
 		// Only the blanked start marker tells this run from one that died unused.
 		"a run that went on": func(h *host) {
 			old := h.saveDisk()

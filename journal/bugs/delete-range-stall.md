@@ -20,6 +20,12 @@ dropped still passes over those. A leader of 0.1.0, or a false one, still propos
 **What failed.** Ending a step after a number of entries needs a new command number, which would stop a
 node of 0.1.0 during an upgrade. And it could not count tombstones, in which replicas differ.
 
+**Second reader.** The first read met a replica that does not lead before the proposal could, and answered
+`NotLeader`. So client-go marked an honest raw DeleteRange, and a leader that had just received the range
+refused it ([raw-swap](raw-swap.md)). Such a request is now passed on as a proposal, to be redirected like
+any raw write. If that replica is elected between the two, it proposes the span whole.
+`TestARawWriteIsNotMarkedOnItsWayToANewReplica` covers it.
+
 **Cost.** Each DeleteRange first makes a read, with its round trip to a majority. A span of over 65,536
 entries is no longer deleted atomically even if it has few keys to delete, which was never promised.
 

@@ -21,6 +21,11 @@ coordinator grants only after the successor has looked. The next start is then u
 an incarnation, and neither could be fenced. The simulator was at first kept from killing a node that starts,
 which hid the bug. That is undone.
 
+**Second reader.** Old disks, clones, restores and a rollback to 0.1.0 were followed through the code. One
+gap was found and closed. A machine that was put back with its memory to the moment of a start passed as
+verified, even though that run had gone on and shut down cleanly. If it did not shut down, only the stamps
+expose such a machine, as with a rollback marker. The tests' kill could also lose a race with the grant.
+
 **Cost.** One more small file in the machine's memory, and one more call to the coordinator after a start
 that was cut short. No format or protocol changes, and release 0.1.0 ignores the file.
 

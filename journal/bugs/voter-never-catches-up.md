@@ -20,6 +20,11 @@ replaced. A running copy counts as progress until three have failed.
 twice a second for ever, and was never reported. `watchStall` was added for that. A voter that does gain
 entries, but too slowly, is still only shown as behind.
 
+A third reading found that three copies which a healthy node had refused at the outset made the next one
+count as a stall, for as long as it was throttled. Only copies that fail on the way count now
+(`TestOnlyCopiesThatFailedOnTheWayMakeTheNextOneAStall`). A voter that refuses every copy for 30 s, for any
+reason but being busy, is still reported.
+
 **Cost.** See bulk-removal. The report has no new field, so a coordinator of any release acts on it.
 
 **Tests.** `TestVoterCatchesUpWithARangeThatCompressesWell` in `internal/store/catch_up_test.go` counts

@@ -22,8 +22,14 @@ func proposeInPortions(
 ) (result mvcc.Result, err error) {
 	_, isRaw := request.(*kvrpcpb.RawDeleteRangeRequest)
 	for hasBegun := false; request != nil; hasBegun = true {
+		whole := request
 		var portion mvcc.Write
-		portion, request, err = firstPortion(ctx, ranges, route, request)
+		portion, request, err = firstPortion(ctx, ranges, route, whole)
+		if isRaw && !hasBegun && isNotLeader(err) {
+			// A proposal is refused too, but in a way after which the client does not mark the
+			// request as a retry (see redirectUnmarked in package store).
+			return propose(ctx, ranges, route, whole)
+		}
 		if err == nil {
 			result, err = propose(ctx, ranges, route, portion)
 		}
@@ -36,6 +42,11 @@ func proposeInPortions(
 		break
 	}
 	return result, err
+}
+
+func isNotLeader(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Reason.NotLeader != nil
 }
 
 func firstPortion(
