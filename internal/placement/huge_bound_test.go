@@ -14,7 +14,8 @@ func TestARangeWithAHugeBoundGetsARoute(t *testing.T) {
 	a := newGroup(t).members[0]
 	a.tell(report(100, "", "g", 3, 1))
 	// The stream is in order, and the second report is always rejected.
-	stream := a.send(report(200, "g", strings.Repeat("p", 1<<20), 3, 1), report(300, "z", "y", 3, 1))
+	huge := strings.Repeat("p", 1<<20)
+	stream := a.send(report(200, "g", huge, 3, 1), report(300, "z", "y", 3, 1))
 	rejection, err := stream.Recv()
 	labtest.Must(t, err)
 	if why := rejection.Header.Error.GetMessage(); !strings.Contains(why, "inverted bounds") {

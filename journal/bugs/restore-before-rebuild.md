@@ -1,7 +1,7 @@
 # restore-before-rebuild: a restore takes back storage nodes that a rebuild had given up
 
-**Status:** fixed in part. It is open for a range that lost all of its nodes, while every node that took
-part in its rebuild is down ([no-witness-left](no-witness-left.md)).
+**Status:** fixed. A range that lost all of its nodes, while every node that took part in its rebuild is
+down, is an open bug of its own: [no-witness-left](no-witness-left.md).
 
 **How it showed.** Two of a range's nodes were cut off, and `meridian range recover` rebuilt the range on
 the third. The coordinator was then restored from a backup that was older than the rebuild, and heard the

@@ -141,7 +141,8 @@ func TestARollbackOfACollectedCommitIsNotConfirmed(t *testing.T) {
 	cluster, txns, _ := start(t)
 	node, route := direct(t, cluster)
 	ctx := t.Context()
-	paid, locked := []byte("a"), []byte("b")
+	paid := []byte("a")
+	locked := []byte("b")
 	abandoned := must(txns.GetTimestamp(ctx))
 	must(node.KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
 		Context: route, PrimaryLock: locked, StartVersion: abandoned, LockTtl: 1000,
