@@ -26,6 +26,9 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 )
 
+// update saves editing the vectors by hand. It is off because the test could then not fail, so turn
+// it on only after a deliberate change of the wire format. Nothing was measured, and there is no
+// journal entry.
 var update = flag.Bool("update", false, "write testdata/vectors.json from the code")
 
 const (

@@ -22,8 +22,11 @@ type benchFailoverCmd struct {
 	ServerCores int          `placeholder:"N" help:"The cores that members and relays share; the load has the rest. By default, 10 in 32."`
 	Relays      int          `placeholder:"N" help:"Start this many relays too. Every client is still given only the members."`
 	Ranges      int          `placeholder:"N" help:"Have this many ranges report meanwhile, such as 640000."`
-	TLS         bool         `name:"tls" help:"Use mutual TLS."`
-	Chart       string       `placeholder:"FILE" help:"Draw the wait through the worst fault of each kind, as SVG."`
+	// TLS measures the cluster as it is deployed, at 1.07 to 1.34 times the p99 wait. It is off
+	// because most targets are set for plaintext, so turn it on to see that cost. See
+	// journal/runs/a3ea655.md.
+	TLS   bool   `name:"tls" help:"Use mutual TLS."`
+	Chart string `placeholder:"FILE" help:"Draw the wait through the worst fault of each kind, as SVG."`
 	cli.JSONFlag
 
 	Hold    time.Duration `default:"5s" help:"How long each sickness lasts."`

@@ -31,13 +31,18 @@ type benchRepairCmd struct {
 	Append int64 `name:"append-bytes-per-s" placeholder:"N" help:"Append to one range."`
 	Budget int64 `name:"node-bytes-per-s" placeholder:"N" help:"Replace each node's budget."`
 
+	// SlowNode shows whether repair passes over a slow node. It is off because it is a second
+	// fault, so turn it on after a change to the choice of targets. It gains nothing itself, and
+	// journal/repair-that-finishes.md has the runs.
 	SlowNode      bool          `help:"Have one node copy at 1 MB/s."`
 	HandoverEvery time.Duration `placeholder:"TIME" help:"Change the leader during repair."`
 
 	ServerCores int `placeholder:"N" help:"The cluster's cores. By default, 10 in 32."`
 
 	Watch []string `placeholder:"HOST:PORT" help:"Measure the cluster with this coordinator."`
-	PD    bool     `name:"pd" help:"That coordinator is PD."`
+	// PD gives a baseline to compare with, and no gain of its own. It is off because the watched
+	// coordinator is normally Meridian, so turn it on only to watch PD. See journal/throttle.md.
+	PD bool `name:"pd" help:"That coordinator is PD."`
 	cli.JSONFlag
 }
 

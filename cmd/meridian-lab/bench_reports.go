@@ -17,10 +17,13 @@ type benchReportsCmd struct {
 	cli.AddrFlag
 	cli.CertsFlag
 	cli.JSONFlag
-	Stores int           `default:"320" help:"Storage nodes to make up, each with a connection of its own."`
-	Ranges int           `default:"640000" help:"Ranges that they report."`
-	Plain  bool          `help:"Send one report in each message, as TiKV does, and not in packs, as our storage nodes do."`
-	Stay   time.Duration `help:"Go on for this long after the flood: each range reports once a minute, and all report again to a new leader."`
+	Stores int `default:"320" help:"Storage nodes to make up, each with a connection of its own."`
+	Ranges int `default:"640000" help:"Ranges that they report."`
+	// Plain measures the flood that TiKV would send: 4.4 to 6.8 s for 640,000 ranges, against 2.8
+	// to 4.5 s packed. It is off because our nodes pack, so turn it on to size a cluster of TiKV
+	// nodes. See journal/range-map.md.
+	Plain bool          `help:"Send one report in each message, as TiKV does, and not in packs, as our storage nodes do."`
+	Stay  time.Duration `help:"Go on for this long after the flood: each range reports once a minute, and all report again to a new leader."`
 }
 
 func (c *benchReportsCmd) Help() string {

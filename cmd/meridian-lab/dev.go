@@ -11,13 +11,16 @@ import (
 )
 
 type devCmd struct {
-	Dir    string `default:"meridian-dev" placeholder:"DIR" help:"Keep data and logs here (default: ${default}). The same directory resumes."`
-	Port   *int   `placeholder:"2379" help:"The first member's port on 127.0.0.1. The other nodes take the next free ones."`
-	NoLoad bool   `help:"Leave the cluster idle."`
-	Relays *int   `placeholder:"0" help:"How many relays."`
-	Stores *int   `placeholder:"6" help:"How many storage nodes; 0 for timestamps alone."`
-	Racks  *int   `placeholder:"3" help:"How many racks they stand in."`
-	Ranges *int   `placeholder:"1000" help:"How many ranges a new cluster starts with."`
+	Dir  string `default:"meridian-dev" placeholder:"DIR" help:"Keep data and logs here (default: ${default}). The same directory resumes."`
+	Port *int   `placeholder:"2379" help:"The first member's port on 127.0.0.1. The other nodes take the next free ones."`
+	// NoLoad leaves the processors to your own clients. It is off because an idle dashboard shows
+	// little. Turn it on to measure, as journal/runs/a3ea655.md did for an idle node. The saving
+	// was not measured.
+	NoLoad bool `help:"Leave the cluster idle."`
+	Relays *int `placeholder:"0" help:"How many relays."`
+	Stores *int `placeholder:"6" help:"How many storage nodes; 0 for timestamps alone."`
+	Racks  *int `placeholder:"3" help:"How many racks they stand in."`
+	Ranges *int `placeholder:"1000" help:"How many ranges a new cluster starts with."`
 }
 
 func (c *devCmd) Help() string {

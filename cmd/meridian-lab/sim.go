@@ -16,8 +16,12 @@ type simCmd struct {
 	Seed     uint64 `default:"1" help:"The same seed gives the same run."`
 	Nodes    uint16 `help:"Use this many nodes, in racks of the scenario's size."`
 	Ranges   uint32 `help:"Use this many ranges."`
-	Trace    bool   `help:"Print each step as it takes effect, with its reason."`
-	Source   bool   `help:"Print the scenario and do not run it, as a start for one of your own."`
+	// Trace explains a run. It is off because the output is long, so turn it on when a result
+	// surprises you. Nothing was measured, and there is no journal entry.
+	Trace bool `help:"Print each step as it takes effect, with its reason."`
+	// Source saves writing a scenario from nothing. It is off because nothing then runs, so turn it
+	// on only to make your own. Nothing was measured, and there is no journal entry.
+	Source bool `help:"Print the scenario and do not run it, as a start for one of your own."`
 	cli.JSONFlag
 }
 

@@ -26,7 +26,9 @@ type tortureCmd struct {
 	Dir      string        `placeholder:"DIR" help:"Keep the history, logs and disks in this new directory."`
 
 	Longest *time.Duration `placeholder:"DURATION" help:"The longest that a fault is held."`
-	Once    bool           `help:"End when each fault has been drawn once, if that is sooner."`
+	// Once saves time, by an amount that was not measured. It is off because more draws find more.
+	// Turn it on, with a long duration, to be sure of every fault. See journal/runs/torture.md.
+	Once bool `help:"End when each fault has been drawn once, if that is sooner."`
 	cli.JSONFlag
 }
 

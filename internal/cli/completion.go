@@ -14,6 +14,9 @@ type completionCmd struct {
 	// The completion scripts run this command again with --suggest. They pass the line being typed
 	// in the variable COMP_LINE, as bash does. Bash also appends some arguments, which go in
 	// Ignored.
+	//
+	// It is off, and hidden, because only those scripts have a use for it. Nothing was measured,
+	// and there is no journal entry.
 	Suggest bool     `hidden:""`
 	Ignored []string `arg:"" optional:"" hidden:"" name:"word"`
 }

@@ -15,7 +15,11 @@ import (
 
 type drainCmd struct {
 	nodeChoice
+	// DryRun gives an estimate before anything moves. It is off because the command is for
+	// draining, so turn it on to plan one. Nothing was measured, and there is no journal entry.
 	DryRun bool `xor:"mode" help:"Only say whether it fits, how many bytes would move, and how long it would take."`
+	// Cancel keeps the node. It is off because it is the opposite of a drain, so turn it on only to
+	// take one back. Nothing was measured, and there is no journal entry.
 	Cancel bool `xor:"mode" help:"Cancel a drain. Balancing may then move replicas back."`
 	yesFlag
 	waitFlag

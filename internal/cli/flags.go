@@ -68,6 +68,8 @@ func idMapper(noun string) kong.MapperFunc {
 
 // JSONFlag is taken by every command that prints a result.
 type JSONFlag struct {
+	// JSON gives output with stable keys. It is off because people read most output, so turn it on
+	// in scripts. Nothing was measured, and there is no journal entry.
 	JSON bool `name:"json" help:"Print JSON, for scripts."`
 }
 
@@ -81,6 +83,10 @@ func PrintJSON(value any) error {
 
 // CertsFlag is taken by every command that makes or accepts connections.
 type CertsFlag struct {
+	// Certs turns on TLS, and with it the roles that limit what each caller may do. It is off only
+	// because the certificates must be made first, and until then a server keeps to loopback. Turn
+	// it on for every real cluster. It cost no measurable processor time, and 1.07 to 1.34 times
+	// the p99 wait at the peak load. See journal/one-port-and-roles.md and journal/runs/a3ea655.md.
 	Certs string `env:"MERIDIAN_CERTS" placeholder:"DIR" help:"Use mutual TLS, with a directory made by 'meridian cert'."`
 }
 

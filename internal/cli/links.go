@@ -17,7 +17,10 @@ import (
 
 type memberPreferCmd struct {
 	Member string `arg:"" optional:"" help:"The member that should lead."`
-	None   bool   `help:"Withdraw the preference."`
+	// None lets the quality of the links alone choose the leader again. It is off because the
+	// command is for naming a member, so turn it on only to undo that. Nothing was measured, and
+	// there is no journal entry.
+	None bool `help:"Withdraw the preference."`
 	operatorFlags
 }
 

@@ -10,6 +10,9 @@ import (
 
 type rangePurgeCmd struct {
 	rangeChoice
+	// All clears false routes without their being found first. It is off because no key has a route
+	// until its range reports again. Turn it on if a hostile node has reported many ranges. The
+	// gain was not measured. See journal/corroboration.md.
 	All bool `help:"Forget every route. Keys have none until their ranges have reported again."`
 	yesFlag
 	operatorFlags

@@ -25,9 +25,14 @@ const (
 )
 
 type rangeRecoverCmd struct {
-	Nodes           []rangemap.NodeID `arg:"" optional:"" name:"node" help:"The nodes whose disks are lost. By default, all that are silent."`
-	DryRun          bool              `help:"Only list what would be rebuilt."`
-	AcceptTotalLoss bool              `help:"Go on even if some keys may have no current replica left."`
+	Nodes []rangemap.NodeID `arg:"" optional:"" name:"node" help:"The nodes whose disks are lost. By default, all that are silent."`
+	// DryRun shows the loss at no risk. It is off because the command asks before it acts anyway.
+	// Turn it on to rehearse, or in a script. Nothing was measured. See journal/range-recover.md.
+	DryRun bool `help:"Only list what would be rebuilt."`
+	// AcceptTotalLoss brings keys back into service that may have no current replica, so there is
+	// no gain to measure. It is off because they begin empty or out of date, for good. Turn it on
+	// only once none of their disks can return. See journal/range-recover.md.
+	AcceptTotalLoss bool `help:"Go on even if some keys may have no current replica left."`
 	yesFlag
 	operatorFlags
 }

@@ -16,6 +16,9 @@ import (
 )
 
 type statusCmd struct {
+	// Strict lets a script stop at a warning. It is off because a cluster with warnings may still
+	// serve. Turn it on before a step that needs full health, such as the next restart of an
+	// upgrade. Nothing was measured. See journal/status.md for what a status rests on.
 	Strict bool `help:"Exit with 5 if there is any warning."`
 	operatorFlags
 }

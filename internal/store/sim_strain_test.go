@@ -21,6 +21,9 @@ import (
 // them all. A strained run shrinks those bounds, makes entries costly, and may end with a node
 // that stays dead. The shipped code has no hooks for that: strainEdits compiles them in.
 
+// simStrained reaches those paths. It is off because it needs strainEdits, so only
+// TestSimulatorUnderStrain turns it on. Its gain was not measured. See
+// journal/bugs/early-commit.md.
 var simStrained = flag.Bool("sim.strained", false, "for TestSimulatorUnderStrain alone")
 
 const ciStrainedSeeds = 100

@@ -18,6 +18,9 @@ import (
 
 // showVariable names an environment variable. When it is set, marks have no effect, and a marked
 // test fails like any other.
+//
+// It is off because the open bugs would fail CI. Turn it on to read a bug's whole failure while you
+// fix it. Nothing was measured. journal/bugs has an entry for each bug.
 const showVariable = "MERIDIAN_SHOW_BUGS"
 
 // AsExpected is what a marked test logs when its bug has shown.

@@ -38,8 +38,22 @@ func Program() program.Program {
 
 // stockFlags are taken by members and relays, since both serve stock PD clients.
 type stockFlags struct {
+	// NoSteering sends every stock client to the leader, so that none needs to reach a relay, and a
+	// follower's death gives none an error. It used 5.1 to 5.8 s of processor time for a million
+	// timestamps, against 6.2 to 6.3 s with steering as first built. It is off because a frozen
+	// leader then stalls those clients for 4 to 6 s, against 72 to 146 ms at relays. Turn it on
+	// where a firewall hides the relays from them. See journal/stock-steering.md.
 	NoSteering bool `help:"Do not spread or move stock PD clients. Give it to every server."`
-	NoBypass   bool `help:"Leave PD's timestamp streams to grpc-go, at twice the processor time."`
+	// NoBypass takes our own HTTP/2 code out of the path of a timestamp. No gain from that has been
+	// measured. It is off because a message then costs 25 to 31 µs of processor time, against 13 to
+	// 16 µs, and the p99 wait at the peak load is about 70 ms, against 34 to 39 ms. Turn it on if a
+	// client's timestamp stream fails, to rule that code out. See journal/stock-client.md.
+	NoBypass bool `help:"Leave PD's timestamp streams to grpc-go, at twice the processor time."`
 
+	// TrustRelays lets relays hide a leader's failure from stock clients under TLS too. Without
+	// TLS, that cut their stall from 4 to 6 s to 72 to 146 ms, and the gain under TLS was not
+	// measured. It is off because a stock client cannot check a proof, so a stolen relay
+	// certificate could give it repeated timestamps. Turn it on only if the relays are guarded as
+	// well as the members. See journal/relay-proofs.md and journal/stock-steering.md.
 	TrustRelays bool `help:"With TLS, send stock PD clients to relays too. They cannot detect a relay that lies."`
 }

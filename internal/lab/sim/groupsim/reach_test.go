@@ -11,6 +11,9 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
+// patternsAlone rules out that one gateway helps another. It is off because it is slow, by an
+// amount that was not measured, and its one run found nothing more. Turn it on after a change to
+// how gateways choose. See journal/choosing-a-frontend.md.
 var patternsAlone = flag.Bool("patterns-alone", false,
 	"give each gateway of TestEveryPatternOfBrokenLinks a world of its own, which is slow")
 
