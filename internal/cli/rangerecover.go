@@ -86,7 +86,7 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the recovery is not finished, so run the command again: %v", err)
 	}
 	return present(c.operatorFlags, result, func(result admin.RangeRecovery) {
-		printRecovered(result, len(plan.Spans))
+		printRecovered(result, plan)
 	})
 }
 
@@ -97,6 +97,8 @@ func (c rangeRecoverCmd) rebuild(
 	ctx context.Context, request rebuild.Request, plan admin.RangeRecovery,
 ) (admin.RangeRecovery, error) {
 	result := admin.RangeRecovery{Lost: plan.Lost, Spans: plan.Spans, Rebuilt: true, Done: true}
+	result.Locked = plan.Locked
+	result.Unsearched = plan.Unsearched
 	listed := map[string]bool{}
 	for _, span := range plan.Spans {
 		listed[keytext.Span(span.Start, span.End)] = true
@@ -111,6 +113,8 @@ func (c rangeRecoverCmd) rebuild(
 				result.Spans = append(result.Spans, span)
 			}
 		}
+		result.Locked = appendNew(result.Locked, answer.Locked)
+		result.Unsearched = appendNew(result.Unsearched, answer.Unsearched)
 		switch {
 		case ctx.Err() != nil:
 			return result, errors.New("it was interrupted")
@@ -141,6 +145,20 @@ func (c rangeRecoverCmd) rebuild(
 	}
 }
 
+// appendNew appends the items that do not print like one that the list has.
+func appendNew[T any](list, items []T) []T {
+	listed := map[string]bool{}
+	for _, item := range list {
+		listed[fmt.Sprint(item)] = true
+	}
+	for _, item := range items {
+		if !listed[fmt.Sprint(item)] {
+			list = append(list, item)
+		}
+	}
+	return list
+}
+
 func isTotalLoss(span admin.DeadSpan) bool { return span.TotalLoss }
 
 func lostNodes(plan admin.RangeRecovery) string {
@@ -162,6 +180,7 @@ func printRecoveryPlan(plan admin.RangeRecovery) {
 	}
 	fmt.Printf("Without %s, these keys have no majority:\n\n", lostNodes(plan))
 	printDeadSpans(plan.Spans)
+	printDependents(plan.Locked, plan.Unsearched)
 	fmt.Println("\nA transaction that wrote to these keys may be left half done.")
 	fmt.Println("A lost node that is only cut off or suspended is given up too, with the writes " +
 		"that it alone has.")
@@ -194,13 +213,28 @@ func printDeadSpans(spans []admin.DeadSpan) {
 	}
 }
 
-// printRecovered reports success. The first planned spans were shown before the command began, so
-// it lists only the others.
-func printRecovered(result admin.RangeRecovery, planned int) {
-	if unplanned := result.Spans[planned:]; len(unplanned) > 0 {
+func printDependents(locked []keytext.Key, unsearched []admin.Unsearched) {
+	if len(locked) > 0 {
+		fmt.Println("\nThese other keys may lose a write too, since they have a lock whose " +
+			"primary key is in those spans:")
+	}
+	for _, key := range locked {
+		fmt.Printf("    \"%s\"\n", key)
+	}
+	for _, u := range unsearched {
+		fmt.Printf("\nNode %d did not finish its search for locks, so any of its keys in %s may "+
+			"lose a write too.\n", u.Node, keytext.Span(u.From, nil))
+	}
+}
+
+// printRecovered reports success. The result's lists begin with those of the plan, which were shown
+// before the command began, so it lists only the rest.
+func printRecovered(result, plan admin.RangeRecovery) {
+	if unplanned := result.Spans[len(plan.Spans):]; len(unplanned) > 0 {
 		fmt.Println("These keys turned out to need it too:")
 		printDeadSpans(unplanned)
 	}
+	printDependents(result.Locked[len(plan.Locked):], result.Unsearched[len(plan.Unsearched):])
 	fmt.Printf("Rebuilt %s, and every key has a route.\n", words.Count(len(result.Spans), "span"))
 	fmt.Println(
 		"Each new range has only one replica: " +

@@ -102,6 +102,7 @@ func (s *server) run(ctx context.Context) error {
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET "+pdext.RecoveryInfoPath, s.serveMemory)
 	mux.Handle("PUT "+pdext.SurveyPath, forMembers(s, (*node).survey))
+	mux.Handle("PUT "+pdext.LocksPath, forMembers(s, (*node).searchLocks))
 	mux.Handle("PUT "+pdext.RebuildPath, forMembers(s, (*node).rebuild))
 	if s.Watch != nil {
 		mux.Handle("/", s.Watch(s.ranges.stats))

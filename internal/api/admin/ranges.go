@@ -55,6 +55,10 @@ type Home struct {
 type RangeRecovery struct {
 	Lost  []rangemap.NodeID `json:"lost_nodes"`
 	Spans []DeadSpan        `json:"spans"`
+	// Locked are the keys outside the Spans that may lose a write too, because their transaction's
+	// primary key is inside. There may be more among the Unsearched.
+	Locked     []keytext.Key `json:"locked_keys,omitempty"`
+	Unsearched []Unsearched  `json:"unsearched,omitempty"`
 	// GaveUp says that this attempt has given the Lost nodes up for good, and done nothing else.
 	GaveUp bool `json:"gave_up"`
 	// Wait is how much longer the rebuild must wait for lost nodes that still run to stop serving.
@@ -64,6 +68,13 @@ type RangeRecovery struct {
 	// Rebuilt says that this attempt has made new ranges of the Spans.
 	Rebuilt bool `json:"rebuilt"`
 	Done    bool `json:"done"`
+}
+
+// Unsearched is the keys of one storage node, beginning at From, that a search for locks has not
+// reached.
+type Unsearched struct {
+	Node rangemap.NodeID `json:"node"`
+	From keytext.Key     `json:"from"`
 }
 
 // DeadSpan is a span of keys that has no majority, and may have lost its last writes.

@@ -23,6 +23,10 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 	dialer := s.dialer
 	dialer.Expect = []trust.Role{trust.Store}
 	outcome, err := rebuild.Attempt(r.Context(), leader, dialer.HTTP(), request)
+	if !request.DryRun {
+		// Even an attempt that has failed may have rebuilt some spans.
+		logDependents(outcome.Dependents)
+	}
 	if errors.Is(err, rebuild.ErrUnsettled) {
 		return nil, httpjson.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
@@ -49,5 +53,21 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 		}
 		answer.Spans = append(answer.Spans, span)
 	}
+	for _, key := range outcome.Dependents.Keys {
+		answer.Locked = append(answer.Locked, key)
+	}
+	for _, u := range outcome.Dependents.Unsearched {
+		answer.Unsearched = append(answer.Unsearched, admin.Unsearched{Node: u.Node, From: u.From})
+	}
 	return answer, nil
+}
+
+func logDependents(d rebuild.Dependents) {
+	for _, key := range d.Keys {
+		slog.Warn("a rebuild may lose a write to a key outside its spans", "key", keytext.Key(key))
+	}
+	for _, u := range d.Unsearched {
+		slog.Warn("a rebuild may lose writes to keys that it has not searched for locks",
+			"node", u.Node, "span", keytext.Span(u.From, nil))
+	}
 }

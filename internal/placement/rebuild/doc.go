@@ -24,6 +24,7 @@
 //     Repeat this until a survey finds the same spans, and nothing more to seal.
 //  4. Choose the best sealed replica for each key (plan.go). Its node applies the rest of its log,
 //     and in one write replaces it by a new range, with a new ID and itself as the only voter.
+//     Before that, list the keys elsewhere whose locks depend on these keys (locks.go).
 //  5. Once a later attempt finds its keys served, delete each sealed replica that was not chosen.
 //
 // The new ranges report like any other, and the planner gives them their other replicas.

@@ -16,7 +16,10 @@ import (
 )
 
 func openDB(t testing.TB) *pebble.DB {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, err := pebble.Open("", &pebble.Options{
+		FS:                      vfs.NewMem(),
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{NewLockCollector},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -164,7 +164,6 @@ func (s *storage) mustReadNoOldBalance(routes []rawRoute, committed uint64) {
 // commit, while the lock on its other key, in a range that lost nothing, is still unresolved. That
 // write cannot be saved, so the command must name that key before it rebuilds anything.
 func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
-	knownbug.Expect(t, "rebuild-unlisted-key", "the command did not list that key")
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("a", "", "old")
 	s.mustRun("range", "split", "--key", "m")

@@ -188,6 +188,7 @@ func (s *storage) checkThatOnlyAdminsRebuild(survivor *cluster.Node) {
 	calls := []struct{ method, url string }{
 		{http.MethodPost, s.Members[0].Addr + "/api/ranges/recover"},
 		{http.MethodPut, survivor.Addr + pdext.SurveyPath},
+		{http.MethodPut, survivor.Addr + pdext.LocksPath},
 		{http.MethodPut, survivor.Addr + pdext.RebuildPath},
 	}
 	for _, role := range []trust.Role{trust.Store, trust.Gateway, trust.Relay} {
