@@ -434,12 +434,15 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | Awaits a second reader. |
+
 ## A group with few voters waits for `recover`
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestAGroupThatIsGrowingByTwoWaitsForBothAfterAPowerCut` and `TestEmptyMembersWithDifferentListsRegroup` end with `meridian recover`, where they required service without it. They require the status that asks for it, and then service and a vote for all five. | They demanded a regrouping in the very state of [two-old-while-growing](bugs/two-old-while-growing.md), which no member can tell from theirs. | Awaits a second reader. |
-| A group storm runs `meridian recover` at its end if a status asks for that, and the best disk really lists too few voters (`stoppedWithFewVoters`). | The same. Faults, limits and seeds are unchanged. | Awaits a second reader. |
-| The mutant `learners-not-asked` is caught by `TestADiskFromBeforeTheGroupGrewAsksEveryoneInPeers`. | The new rule now guards its old scenario too. | Awaits a second reader. |
-| The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | Awaits a second reader. |
+| `TestAGroupThatIsGrowingByTwoWaitsForBothAfterAPowerCut` and `TestEmptyMembersWithDifferentListsRegroup` end with `meridian recover`, where they required service without it. They require the status that asks for it, and then service and a vote for all five. | They demanded a regrouping in the very state of [two-old-while-growing](bugs/two-old-while-growing.md), which no member can tell from theirs. | Rightly replaced, says a second reader. The old demand was the bug. They ask for less availability, but check the status of every member, and the votes, which they did not. |
+| A group storm runs `meridian recover` at its end if a status asks for that, and the best disk really lists too few voters (`stoppedWithFewVoters`). | The same. Faults, limits and seeds are unchanged. | As strict in every other state, says a second reader. The excuse is worked out from the disks, and not from the status alone. |
+| The mutant `learners-not-asked` is caught by `TestADiskFromBeforeTheGroupGrewAsksEveryoneInPeers`. | The new rule now guards its old scenario too. | As strict, says a second reader. The same line is broken, and the old scenario still runs. |
+| The model's `group/no-demotion-limit` also leaves out the rule about few voters. | With that rule, a group of five that demoted would wait for `recover`, and lose no commit. The limit now serves availability. | Awaits a second reader. |
+| The mutant `only-voter-does-not-listen` is caught by `TestAnOnlyVoterWaitsToHearItsLearnersClocks`. | Its first test did not catch it, and still runs. | Awaits a second reader. |
+| The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | As strict, says a second reader. The tests that catch them pass with only the floor left out, so none is caught by its lack. |
 | In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | Awaits a second reader. The grant is still recorded, and no assertion has changed. |

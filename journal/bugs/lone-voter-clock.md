@@ -16,6 +16,9 @@ later. After a restart it waits for up to 0.5 s to hear them.
 If no other member runs then, it has one clock, like a group of one. A wrong date looks to it just like a
 long outage, so [the guide](../../docs/recovery.md) still says to replace lost members soon.
 
+**Second reader.** The rule is right, but its test passed without the wait, since the learners were heard before
+the election had ended. `TestAnOnlyVoterWaitsToHearItsLearnersClocks` starts them later, and catches the mutant.
+
 **Cost.** An only voter whose learners are down serves 0.5 s later after a restart. Nothing is added to the
 path of a timestamp.
 

@@ -29,6 +29,15 @@ clocks were put back too ([restore-slow-clocks](restore-slow-clocks.md)).
 leader now moves above that term as soon as it meets the founder again (`outrankFormerRival`). Until then,
 nodes that reach the founder prefer it, where they used to ignore it.
 
+**Second reader.** Two gaps were found and mended. A member that had been cut off, and so had kept the group's
+time, took no floor as the first leader after a regrouping. Timestamps then went back by 2 s
+(`TestAMemberThatKeptTheTimeStartsAboveTheFloorToo`). And `recover` and `restore` overlooked a floor for IDs
+that a log shows only by its term (`TestTheFloorForIDsIsAboveThatOfTheLastRegrouping`).
+
+Every use of a term or an ID was read for its width. All have 64 bits, and both stay below 2^52 for a century,
+so JavaScript reads them exactly. Disks from before a `recover` or `restore` are still not obeyed, because
+their generation is below the storage nodes'.
+
 **Cost.** After a power cut or a restore, terms have 13 digits and IDs 14. After any restart of the whole
 group, the physical part of timestamps stands still for 3 s, as it does after a failover. IDs now depend on
 the clocks at a later `restore` just as they do after an earlier one. Release 0.1.0 takes no floors when it

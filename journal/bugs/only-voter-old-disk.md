@@ -12,6 +12,9 @@ a learner had been wiped, which is the usual state just after a recovery.
 **Fix.** Every listed member counts, whatever its disk holds. An only voter among three or more members waits
 for `meridian recover` (`enoughVoters`). [two-old-while-growing](two-old-while-growing.md) is its sibling.
 
+**Second reader.** `recover` is accepted whenever the rule refuses, since the only voter is then not verified.
+Nothing was found.
+
 **Cost.** Availability. If the only voter reboots before a second member has its vote, `meridian recover`
 must be run again, though the disk may be intact. A restart without a reboot needs nothing.
 

@@ -23,6 +23,11 @@ shows the growth. That is two old disks in a group of three, as in
 **What failed.** Floors from the time alone would keep IDs from repeating, but would lose the other commits
 in silence, such as a rule or a revoked certificate.
 
+**Second reader.** The rule was checked by hand for one to seven members. It refuses no group of three or five
+that is replacing one member, or one voter ID. But the model's `no-demotion-limit` no longer failed, since
+the new rule guards that case too. And one storm in 700 fresh ones ended where the status asked for `recover`,
+which refused to run. That is a form of [removal-no-election](removal-no-election.md).
+
 **Cost.** Availability. A power cut while only three of five members vote now needs `meridian recover`, even
 if every disk is intact. That state lasts for a few round trips once the new members run. Two tests and the
 storms' endings demanded a regrouping there, and [were replaced](../replaced-tests.md). A member of release

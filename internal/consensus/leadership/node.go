@@ -89,6 +89,8 @@ type Node struct {
 	clock oracle.Clock
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
+	// regrouped says that this process has agreed to a regrouping, and applied no ceiling since.
+	regrouped bool
 
 	startedAt, nextTick time.Duration
 	// unsettledUntil is unsettledFor after the start, or after the last pause of this process.

@@ -234,3 +234,14 @@ func TestAnInventedIDDoesNotHideATrueWrite(t *testing.T) {
 		t.Errorf("%+v (%v)", p, err)
 	}
 }
+
+// A log shows the floor of its last regrouping only by that regrouping's term, until a leader has
+// reserved IDs. Leaders may have given IDs above that floor since, whatever the clocks say now.
+func TestTheFloorForIDsIsAboveThatOfTheLastRegrouping(t *testing.T) {
+	regrouped := backup
+	regrouped.RegroupTerm = now + hour
+	plan, err := nodes().Restoration(regrouped, members, now)
+	if err != nil || plan.ID <= regrouped.LastID() {
+		t.Fatalf("IDs went on from %d, and now start at %d: %v", regrouped.LastID(), plan.ID, err)
+	}
+}

@@ -118,3 +118,27 @@ func TestTheGroupOutranksAFounderThatHasLedAlone(t *testing.T) {
 		s.checker.violations = nil
 	})
 }
+
+// Member c has been cut off, and has kept the group's time. The other two give timestamps that are
+// 3 s ahead, as after any change of leader, and are then put back. Any of the three may lead next.
+func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		s.handOver(b)
+		s.Run(time.Second)
+		s.Isolate(a)
+		disks := []leadership.Log{b.SaveDisk(), c.SaveDisk()}
+		s.Run(6 * time.Second)
+		s.handOver(c)
+		s.Run(100 * time.Millisecond)
+		b.PutBackDisk(disks[0])
+		c.PutBackDisk(disks[1])
+		clear(s.checker.log)
+		s.powerCut(b, c)
+		s.Heal()
+		s.mustServe(2 * time.Second)
+		if s.Leader() != a {
+			t.Fatal("the member that kept the time does not lead")
+		}
+	})
+}

@@ -80,3 +80,21 @@ func TestOneWrongClockAfterARecoveryDoesNotMoveTimeAheadForGood(t *testing.T) {
 		})
 	}
 }
+
+// An only voter elects itself within milliseconds. Its learners may take longer to be heard.
+func TestAnOnlyVoterWaitsToHearItsLearnersClocks(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		s.recoverAlone(a)
+		s.Run(30 * time.Second)
+		a.Kill()
+		a.WallOffset = time.Hour
+		a.Start()
+		s.Run(200 * time.Millisecond)
+		b.Start()
+		c.Start()
+		s.mustAllVoteIn(a.Status().Generation)
+		s.mustServe(time.Second)
+		s.onTime()
+	})
+}
