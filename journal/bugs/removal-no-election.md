@@ -1,6 +1,6 @@
 # removal-no-election: two of three members never elect after a removal
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** In the simulator, a group of four removed its dead member. The leader committed that,
 and died before its followers learned of the commit. They gave no timestamp for 5 minutes, which breaks
@@ -9,9 +9,20 @@ P8. `meridian recover` was refused, because they were a majority.
 **Cause.** Candidates count votes by the list of members that they have applied, which has four.
 `internal/consensus/recovery/plan.go` counts by the last list in the log, which has three.
 
-**What may fix it.** Let the candidates use the later list where that is safe. At the least,
-`meridian recover` must count as they do.
+**Fix.** `member remove` now succeeds only once a majority of the new voters has applied the change
+(`confirmChanges`). From then on any majority of them has a candidate that counts by the new list. If the leader
+dies earlier, the command fails, and the group is still one of four that has lost two.
 
-**Tests.** `TestTwoOfThreeServeAfterTheLeaderDiesWhileRemovingADeadVoter` in
-`internal/lab/sim/groupsim/removal_election_test.go` is marked as expected to fail. It accepts either: an
-election, or a recovery that works.
+`meridian recover` now counts as candidates do, by the applied list as well as the last one, and by voter IDs.
+So it runs in that state. A fresh storm had found a sibling, in which an uncommitted replacement of a voter ID
+made the two lists differ.
+
+**What failed.** On paper, letting candidates count by a list that they have not applied. Two of four do not show
+that a change is committed, because the leader's own disk may lack it. The leader and the fourth member may then
+still elect by a list from before the last change.
+
+**Cost.** A change of members is confirmed up to one heartbeat later. If the leader dies between the commit and
+that confirmation, the group needs the leader back, or `meridian recover`.
+
+**Tests.** The three in `internal/lab/sim/groupsim/removal_election_test.go`, and the mutants
+`alive-by-the-last-list` and `removal-confirmed-early`. Elections and commits are unchanged, and so are the models.

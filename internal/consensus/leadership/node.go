@@ -253,6 +253,7 @@ func (n *Node) react() {
 	n.drainRaft()
 	n.watchLeader()
 	n.openTerm()
+	n.confirmChanges()
 	n.drainRaft()
 }
 

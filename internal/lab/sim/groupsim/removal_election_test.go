@@ -1,11 +1,12 @@
 package groupsim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // A group of four has lost d, and the operator removes it. The leader commits that and dies before
@@ -13,7 +14,6 @@ import (
 // reach each other, so P8 promises timestamps. The test asks for less: that they serve, or that
 // `meridian recover` can make them. In the control they learn of the commit first.
 func TestTwoOfThreeServeAfterTheLeaderDiesWhileRemovingADeadVoter(t *testing.T) {
-	knownbug.Expect(t, "removal-no-election", "no timestamp for 5 minutes")
 	for name, told := range map[string]bool{"control": true, "the commit is not told": false} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 4, func(s scene) {
@@ -44,4 +44,64 @@ func TestTwoOfThreeServeAfterTheLeaderDiesWhileRemovingADeadVoter(t *testing.T) 
 			})
 		})
 	}
+}
+
+// Once the operator has been told that d is removed, the group is one of three, and must survive
+// the loss of its leader without help. Here the followers learn of the commit late.
+func TestARemovalIsNotConfirmedUntilTheRestCanElectWithoutTheLeader(t *testing.T) {
+	const commandID = 1
+	play(t, 4, func(s scene) {
+		a, _, _ := s.three()
+		s.reserve() // The checker takes a command's ID for the IDs that it reserves.
+		d := s.Members[3]
+		d.Kill()
+		s.Run(time.Second)
+		confirmed := false
+		s.watch = func(_ *Member, ready leadership.Ready) {
+			confirmed = confirmed || slices.Contains(ready.Applied, commandID)
+		}
+		lateUntil := s.Now() + 50*time.Millisecond
+		s.loses = func(from, _ *Member, _ leadership.Message) bool {
+			return from == a && !countsBy(a, 4) && s.Now() < lateUntil
+		}
+		a.Do(func(n *leadership.Node, now leadership.Time) {
+			if err := n.RemoveMember(now, commandID, d.name); err != nil {
+				t.Fatal(err)
+			}
+		})
+		if !s.RunUntil(time.Second, func() bool { return confirmed }) {
+			t.Fatal("the removal was not confirmed")
+		}
+		a.Kill()
+		s.mustServe(time.Second)
+	})
+}
+
+// A group of four has a fifth member that has yet to vote. The leader has begun to replace the
+// voter ID of d when it restarts, and a second voter reboots. The two that are verified are a
+// majority of the last list, but not of the one by which they count. The status asks for `meridian
+// recover`.
+func TestRecoverRunsIfTheVerifiedAreAMajorityOnlyOfAnUncommittedList(t *testing.T) {
+	play(t, 4, func(s scene) {
+		a, b, c := s.three()
+		d := s.Members[3]
+		added := s.AddMember(a)
+		added.barred = true
+		s.Run(time.Second)
+		c.HangDisk(true)
+		s.powerCut(d)
+		s.Run(100 * time.Millisecond)
+		s.powerCut(c)
+		c.HangDisk(false)
+		a.Kill()
+		a.Start()
+		added.barred = false
+		added.Start()
+		s.Run(2 * time.Second)
+		if why := d.Status().Waiting; !strings.Contains(why, "it had 3 voters among 5 members") {
+			t.Fatalf("d does not ask for a recovery: %q", why)
+		}
+		s.runRecover(b)
+		s.mustServe(2 * time.Second)
+	})
 }
