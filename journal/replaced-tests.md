@@ -446,3 +446,11 @@ are reverted.**
 | The mutant `only-voter-does-not-listen` is caught by `TestAnOnlyVoterWaitsToHearItsLearnersClocks`. | Its first test did not catch it, and still runs. | Awaits a second reader. |
 | The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | As strict, says a second reader. The tests that catch them pass with only the floor left out, so none is caught by its lack. |
 | In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | Awaits a second reader. The grant is still recorded, and no assertion has changed. |
+
+## A group that grows needs a longer `--peers`
+
+| change | why it was made | verdict |
+|---|---|---|
+| `growToThree` and `growFromOne` restart the founder with the new `--peers`, and then give it the first one again for its next start. | The third vote now waits for that restart ([outgrown-peers](bugs/outgrown-peers.md)). Their tests meet the same three voters and the same short `--peers` as before. | Awaits a second reader. |
+| `mustAskForRecovery` and the control of `TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows` restart the earlier members before they require five votes. | The same, for the fifth vote. | Awaits a second reader. |
+| `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` waits until the third member is admitted, and one second more, where it waited for its vote. | Its own comment foresaw that. Its fault, limits and checks are unchanged. | Awaits a second reader. |

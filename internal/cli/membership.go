@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
@@ -168,13 +169,18 @@ type addedMember struct {
 	leadership.Member
 	Peers   string `json:"peers"`
 	Command string `json:"command"`
+	// Restart names the members that must run with Peers before the new member gets its vote.
+	Restart []string `json:"restart,omitempty"`
 }
 
 func (a addedMember) String() string {
+	others := "The others keep running. Give them the same --peers for their next start."
+	if len(a.Restart) > 0 {
+		others = "The group has outgrown the --peers of " + strings.Join(a.Restart, ", ") +
+			". Restart each with the same --peers, one at a time: the new vote waits for that."
+	}
 	return fmt.Sprintf("Member %s is added, and gets its vote once it has caught up. "+
-		"Start it with an empty directory:\n\n    %s\n\n"+
-		"The others keep running. Give them the same --peers for their next start.\n",
-		a.Name, a.Command)
+		"Start it with an empty directory:\n\n    %s\n\n%s\n", a.Name, a.Command, others)
 }
 
 // addMember adds a member as a learner. It succeeds if the member is there already, so that a
@@ -191,9 +197,17 @@ func addMember(
 		return f.api.Post(ctx, "/api/members", member, &group)
 	})
 	peers := group.Peers()
-	return addedMember{
-		member, peers.String(), serveCommand(member, defaultData(member), peers, f.Certs != ""),
-	}, err
+	added := addedMember{
+		Member:  member,
+		Peers:   peers.String(),
+		Command: serveCommand(member, defaultData(member), peers, f.Certs != ""),
+	}
+	for _, m := range group.Members {
+		if m.PeersOutgrown {
+			added.Restart = append(added.Restart, m.Name)
+		}
+	}
+	return added, err
 }
 
 func removeMember(

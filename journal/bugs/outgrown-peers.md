@@ -1,6 +1,6 @@
 # outgrown-peers: a founder on an old disk leads a second group
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A group was grown from one member to three, as
 [the recovery guide](../../docs/recovery.md) describes. The founder's `--peers` still listed only itself.
@@ -12,8 +12,29 @@ grown from three to five can do the same.
 ordinary reboot. The group lets new members vote without checking that the founder's `--peers` has been
 brought up to date.
 
-**What may fix it.** Give a new member no vote until every voter's `--peers` names it. A warning in
-`status` would leave the fault as harmful as it is.
+**Fix.** Members tell each other how long their `--peers` is. The leader gives no vote that would make a majority
+of an earlier list a minority of the voters, until each remaining member of that list runs with a `--peers` that
+is long enough to make it ask the others (`outgrownBy`). So the third vote of a group of one waits for a restart
+of the founder, and the fifth of a group of three for a restart of all three. Until then the new members cannot
+serve without the old ones, so there is no second group. `member add` and `status` name the members to restart.
 
-**Tests.** `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` in
-`internal/lab/checks/safety/member_rollback_test.go` is marked as expected to fail.
+Until that restart, the group is no safer than before it grew. Old disks can lose it commits, but repeat no
+timestamp or ID ([members-rolled-back](members-rolled-back.md)).
+
+**What failed.** On paper, three ways to spare the restart. Whatever the group writes is undone with the disk.
+To refuse a lone member's regrouping would stop a group of one at every reboot. And to wait until all three
+founders have stored the growth misses disks from a time when one of them was demoted.
+
+The assumption that remains is that nobody starts a member with its short `--peers` again, or starts a removed
+founder on an old disk. That cannot be told from a reboot of the small group. A group that grew under 0.1.0 keeps
+its votes, and its `status` is degraded until the restarts are done.
+
+**Cost.** Growing from one to three, or from three to five, now takes a rolling restart. So does the last vote
+after a `recover`, if the restart was never made. In a group that has grown, an old member that is down, or runs
+0.1.0, holds such a vote back until it is heard, upgraded or removed. Replacing a member of a group of three, or
+of one that began as five, needs nothing. Messages between members and the status have one new optional key each.
+
+**Tests.** `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` in `internal/lab/checks/safety`. In
+`internal/lab/sim/groupsim`, `TestFoundersWhosePeersAreOutgrownLeadNoSecondGroup`,
+`TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted` and the mutant `vote-despite-outgrown-peers`. The rule
+only withholds a promotion, which the model already lets a leader do.

@@ -84,6 +84,8 @@ type Member struct {
 	// CutOff means that the member answers, but the leader does not hear it.
 	CutOff     bool  `json:"cut_off"`
 	SkewMillis int64 `json:"skew_ms"`
+	// PeersOutgrown means that the leader wants it restarted with a longer --peers.
+	PeersOutgrown bool `json:"peers_outgrown,omitempty"`
 	// stopped means that its address refused the connection, so the process is not running.
 	stopped bool
 }
@@ -141,6 +143,7 @@ func (o *Overview) findLeader() (leader *Status) {
 		}
 		m := &o.Members[i]
 		m.Learner = heard.Learner
+		m.PeersOutgrown = heard.PeersOutgrown
 		m.CutOff = !heard.Up && m.Status != nil
 		m.SkewMillis = heard.SkewMillis
 	}

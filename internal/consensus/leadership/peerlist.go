@@ -3,6 +3,7 @@ package leadership
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // The log says who the members are, so --peers is needed only to find the others at first. But a
@@ -76,4 +77,39 @@ func (n *Node) peerApplied() (index uint64) {
 		}
 	}
 	return index
+}
+
+// outgrownBy lists the members whose --peers is not known to be long enough for so many voters.
+//
+// Suppose that a majority of some earlier list is a minority of those voters. If its disks are put
+// back to that time, it regroups alone, and leads a second group beside the true one. Nothing that
+// the group writes can prevent that, since the writes are what is undone. Only a longer --peers
+// makes such members ask the others (neededWith).
+func (n *Node) outgrownBy(voters int) (outgrown Members) {
+	for _, m := range n.state.Members {
+		isTooShortFor := func(list string) bool {
+			doubled := 2 * majorityOf(strings.Count(list, "="))
+			return doubled < voters && doubled >= n.peerCount(m) && listNames(list, m)
+		}
+		if slices.ContainsFunc(n.state.Lists, isTooShortFor) {
+			outgrown = append(outgrown, m)
+		}
+	}
+	return outgrown
+}
+
+// peerCount is the length of a member's --peers when it was last heard, or zero if that is unknown.
+func (n *Node) peerCount(m Member) int {
+	if m.Name == n.self.Name {
+		return len(n.config.Peers)
+	}
+	if p := n.peer(m.ID()); p != nil {
+		return p.last.PeerCount
+	}
+	return 0
+}
+
+// listNames says whether a --peers, given as text, has this member.
+func listNames(list string, m Member) bool {
+	return strings.Contains(","+list+",", ","+Members{m}.String()+",")
 }

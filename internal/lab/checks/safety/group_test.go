@@ -161,15 +161,32 @@ func setFlag(n *cluster.Node, flag, value string) { n.Args[slices.Index(n.Args, 
 
 func flagOf(n *cluster.Node, flag string) string { return n.Args[slices.Index(n.Args, flag)+1] }
 
-// growToThree adds two members to a group of one, whose --peers still lists only itself.
-func growToThree(t *testing.T, c *cluster.Cluster) {
+// addTwo adds two members to a group of one, whose --peers still lists only itself. It returns what
+// the second command printed, once the second member has been admitted.
+func addTwo(t *testing.T, c *cluster.Cluster) (printed string) {
 	for range 2 {
 		n, err := c.Add(cluster.Member)
 		labtest.Must(t, err)
-		mustOperate(t, "member", "add", n.Name+"="+n.Addr, "--addr", c.Members[0].Addr)
+		printed = mustOperate(t, "member", "add", n.Name+"="+n.Addr, "--addr", c.Members[0].Addr)
 		labtest.Must(t, n.Start())
-		awaitVoterCount(t, c, len(c.Members), c.Members...)
+		labtest.Await(t, func() error { return c.Current(t.Context(), n) })
+		awaitVoterCount(t, c, 2, c.Members[:2]...)
 	}
+	return printed
+}
+
+// growToThree makes three voters of a group of one. The founder's next start is with its first
+// --peers again, which lists only itself.
+func growToThree(t *testing.T, c *cluster.Cluster) {
+	founder := c.Members[0]
+	if printed := addTwo(t, c); !strings.Contains(printed, "outgrown the --peers of a.") {
+		t.Fatalf("`member add` does not ask for a restart: %s", printed)
+	}
+	defer setFlag(founder, "--peers", flagOf(founder, "--peers"))
+	labtest.Must(t, founder.Stop())
+	setFlag(founder, "--peers", flagOf(c.Members[2], "--peers"))
+	labtest.Must(t, founder.Start())
+	awaitVoterCount(t, c, 3, c.Members...)
 }
 
 func TestAWipedMemberThatListsOnlyItselfFoundsNothing(t *testing.T) {

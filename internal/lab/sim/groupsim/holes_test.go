@@ -192,7 +192,18 @@ func TestADiskFromJustAfterARecoveryDoesNotLeadAlone(t *testing.T) {
 	})
 }
 
+// restartWithAllPeers gives the members the --peers of the one that was added last.
+func (s scene) restartWithAllPeers(members ...*Member) {
+	for _, m := range members {
+		m.Kill()
+		m.peers = s.Members[len(s.Members)-1].peers
+		m.Start()
+		s.Run(time.Second)
+	}
+}
+
 // growFromOne returns the first member of a group that has grown to three, and its earlier disk.
+// By an operator's mistake, that member's next start is with its first --peers again.
 func (s scene) growFromOne() (*Member, leadership.Log) {
 	a := s.Members[0]
 	old := a.SaveDisk()
@@ -200,6 +211,10 @@ func (s scene) growFromOne() (*Member, leadership.Log) {
 		s.AddMember(a)
 		s.Run(time.Second)
 	}
+	first := a.peers
+	s.restartWithAllPeers(a)
+	s.mustAllVoteIn(a.Status().Generation)
+	a.peers = first
 	s.reserve()
 	return a, old
 }

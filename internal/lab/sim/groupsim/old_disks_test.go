@@ -24,7 +24,9 @@ func TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows(t *testing.T) {
 				}
 				if grown {
 					startAdded()
+					s.restartWithAllPeers(a, b, c)
 					s.mustAllVoteIn(1)
+					s.three()
 				}
 				oldA := a.SaveDisk()
 				oldB := b.SaveDisk()
@@ -140,5 +142,59 @@ func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
 		if s.Leader() != a {
 			t.Fatal("the member that kept the time does not lead")
 		}
+	})
+}
+
+// The founders keep their first --peers while the group grows by two. As many of them as are a
+// minority are then put back, and reach only a founder that has been cut off since.
+func TestFoundersWhosePeersAreOutgrownLeadNoSecondGroup(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		play(t, size, func(s scene) {
+			founders := s.Members[:size]
+			damaged := founders[:size/2+1]
+			if s.Leader() != founders[0] {
+				s.handOver(founders[0])
+				s.Run(time.Second)
+			}
+			var disks []leadership.Log
+			for _, m := range damaged {
+				disks = append(disks, m.SaveDisk())
+			}
+			if size > 1 {
+				s.Isolate(founders[2])
+			}
+			for range 2 {
+				s.AddMember(founders[0])
+				s.Run(time.Second)
+			}
+			// Entries are lost, as they would have been before the growth. The order must hold.
+			s.watch = func(*Member, leadership.Ready) { clear(s.checker.log) }
+			s.Heal()
+			s.Isolate(founders...)
+			for i, m := range damaged {
+				s.rollBack(m, disks[i])
+			}
+			s.Run(5 * time.Second)
+		})
+	}
+}
+
+func TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted(t *testing.T) {
+	play(t, 3, func(s scene) {
+		for range 2 {
+			s.AddMember(s.Leader())
+			s.Run(time.Second)
+		}
+		for i, founder := range s.Members[:3] {
+			s.mustServe(time.Second)
+			status := s.Leader().Status()
+			for j, m := range status.Members {
+				if m.PeersOutgrown != (i <= j && j < 3) || m.Learner != (j == 4) {
+					t.Fatalf("after %d restarts, the leader says %+v", i, m)
+				}
+			}
+			s.restartWithAllPeers(founder)
+		}
+		s.mustAllVoteIn(s.Leader().Status().Generation)
 	})
 }

@@ -107,6 +107,7 @@ func (s scene) mustAskForRecovery(m *Member) {
 	}
 	s.runRecover(m)
 	s.mustServe(2 * time.Second)
+	s.restartWithAllPeers(s.Members[:4]...)
 	s.mustAllVoteIn(m.Status().Generation)
 }
 
