@@ -454,3 +454,8 @@ are reverted.**
 | `growToThree` and `growFromOne` restart the founder with the new `--peers`, and then give it the first one again for its next start. | The third vote now waits for that restart ([outgrown-peers](bugs/outgrown-peers.md)). Their tests meet the same three voters and the same short `--peers` as before. | Awaits a second reader. |
 | `mustAskForRecovery` and the control of `TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows` restart the earlier members before they require five votes. | The same, for the fifth vote. | Awaits a second reader. |
 | `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` waits until the third member is admitted, and one second more, where it waited for its vote. | Its own comment foresaw that. Its fault, limits and checks are unchanged. | Awaits a second reader. |
+## A change that came with the fix of frozen-neighbour
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestMergeThatCannotFinishIsUndone` also tells the source's leader that it made the offer ([frozen-neighbour](bugs/frozen-neighbour.md)). | The test writes the Expect by hand. Without an offer the source would no longer freeze, and the test would pass with nothing to undo. | As strict. The added line gives the source the state that a real offer leaves, and no assertion or wait has changed. |

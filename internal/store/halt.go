@@ -43,18 +43,36 @@ func (n *node) halt(r *replica, why error) {
 }
 
 // haltIfForged is for a replica that has been read from the disk. Release 0.1.0 stored descriptors
-// that only a lying peer can make.
+// and terms that only a lying peer can cause.
 func (n *node) haltIfForged(r *replica) {
 	if err := r.CheckReachable(); err != nil {
 		n.halt(r, err)
+	} else if r.Term >= maxLogPosition {
+		n.halt(r, fmt.Errorf("no honest range reaches term %d", r.Term))
 	}
 }
 
+// guard runs work that calls r's Raft state machine, and halts r if that panics. A lie may do its
+// harm long after its message was stepped, so every call into Raft must be under a guard.
+func (n *node) guard(r *replica, work func()) (finished bool) {
+	err := n.catchPanic(func() error {
+		work()
+		return nil
+	})
+	if err != nil {
+		n.halt(r, err)
+	}
+	return err == nil
+}
+
 // catchPanic runs work on a replica. Under TLS it returns a panic as an error, since a lying peer
-// can cause one.
+// can cause one. A panic in a commit leaves the disk in doubt, and so still ends the process.
 func (n *node) catchPanic(work func() error) (err error) {
 	if n.peersMayLie {
 		defer func() {
+			if n.isSpilling {
+				return
+			}
 			if cause := recover(); cause != nil {
 				err = fmt.Errorf("panic: %v", cause)
 			}

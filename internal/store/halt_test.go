@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -150,4 +153,77 @@ func TestPeerCannotRaiseANodesFence(t *testing.T) {
 			t.Errorf("its fence is now %v", n.fence)
 		}
 	})
+}
+
+// Release 0.1.0 stored each of these at a peer's word, and then panicked at every start.
+func TestNodeStartsAndHaltsAReplicaThatALieWasStoredIn(t *testing.T) {
+	withPeers := func(change func(self, other *metapb.Peer)) func(*replica) {
+		return func(r *replica) {
+			self := *r.self
+			other := *r.PeerOn(1)
+			change(&self, &other)
+			region := *r.Region
+			region.Peers = []*metapb.Peer{&self, &other}
+			r.Region = &region
+		}
+	}
+	for name, lie := range map[string]func(*replica){
+		"the highest term": func(r *replica) { r.Term = math.MaxUint64 },
+		"a reserved ID":    withPeers(func(self, _ *metapb.Peer) { self.Id = math.MaxUint64 }),
+		"no voter that stays": withPeers(func(self, other *metapb.Peer) {
+			self.Role = metapb.PeerRole_Learner
+			other.Role = metapb.PeerRole_DemotingVoter
+		}),
+		"a merge with a stranger": func(r *replica) {
+			r.Merge = &rangedesc.Merge{Source: r.Region, Target: r.id()}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 2)
+			c.write(testKey(1), "", "a")
+			c.awaitQuiescence()
+			victim := c.hosts[1]
+			victim.inspect(func(n *node) {
+				r := n.replicaAt(testKey(0))
+				n.halt(r, errors.New("the test is about to change its records"))
+				stored := &replica{Descriptor: r.Descriptor, progress: r.progress, self: r.self}
+				lie(stored)
+				n.disk.saveDescriptor(stored)
+				n.disk.saveProgress(stored)
+				n.disk.mustSync = true
+			})
+			victim.stop()
+			victim.start()
+			victim.inspect(func(n *node) {
+				if !n.replicaAt(testKey(0)).halted || n.replicaAt(testKey(1)).halted {
+					t.Error("the node did not halt that replica, and no other")
+				}
+			})
+			c.write(testKey(1), "a", "b")
+		})
+	}
+}
+
+// No check on messages is taken to be complete. So here the lie is put straight into the replica.
+func TestPanicOfRaftOutsideAStepHaltsOnlyTheReplica(t *testing.T) {
+	c := newCluster(t, 3, 2)
+	c.write(testKey(1), "", "a")
+	c.awaitQuiescence()
+	victim := c.hosts[1]
+	victim.inspect(func(n *node) {
+		n.peersMayLie = true
+		r := n.replicaAt(testKey(0))
+		n.dropGroup(r)
+		n.depose(r)
+		r.Term = math.MaxUint64 // It overflows at the next campaign.
+		n.wake(r)
+	})
+	c.await("the replica is halted", func() (halted bool) {
+		victim.inspect(func(n *node) {
+			r := n.replicaAt(testKey(0))
+			halted = r.halted
+		})
+		return halted
+	})
+	c.write(testKey(1), "a", "b")
 }

@@ -133,7 +133,7 @@ func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
 	var state voterState
 	_, err := readNumbers(m.Body, state.numbers()...)
 	if err == nil && n.diskState.recovering[r] && m.Index == r.recovery.Floor &&
-		r.PeerOn(from) != nil {
+		r.PeerOn(from) != nil && state.Term < maxLogPosition {
 		r.recovery.Answers[from] = state
 	}
 }

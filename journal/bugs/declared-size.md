@@ -26,3 +26,7 @@ still make a node look full, but cannot cut it off.
 **Tests.** `TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator` in
 `internal/lab/checks/safety`, and `TestADeclaredSizeCountsOnlyInALaidOutClusterAndIfItFits` in
 `internal/store`.
+
+**Second reader.** No other figure from a peer was found that gets a heartbeat refused. Two are passed on
+unchecked, which was seen in the code and not tried: the newest timestamp of a copy, and the IDs in its
+descriptor. So `recover` may blame an honest node for a write far in the future that a thief gave it.

@@ -1,6 +1,6 @@
 # false-merge: a stolen store certificate read and changed ranges of which it had no replica
 
-**Status:** fixed. A false leader can still begin a merge through its log, which is
+**Status:** fixed. A merge that a false leader begins through its log is
 [frozen-neighbour](frozen-neighbour.md).
 
 **How it showed.** A thief sent a node two empty copies within keys of its own: a frozen source of a
@@ -26,3 +26,7 @@ and makes the same check. A replica whose stored record breaks the rules is halt
 **Tests.** `TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf` and
 `TestOneStoreCertificateCannotFreezeARangeThatItHasNoReplicaOf` in `internal/lab/checks/safety`, and
 `TestARecordOfAMergeMustBeOneThatTheRulesAllow` in `internal/store/rangedesc`.
+
+**Second reader.** No way to stretch a range over foreign data was found. A copy cannot overlap another
+replica, a split only narrows a range, and an Absorb now takes the bounds of a frozen replica that is
+here. A rebuilt range drops its record of a merge, so no honest replica is halted at a start.

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -180,11 +179,10 @@ func TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator(t *test
 
 // Expect demands that both ranges be on the same nodes, so that the thief of one cannot take in a
 // neighbour. But a false leader decides what its followers take its range's nodes to be. Here it
-// makes them those of the neighbour, which has no replica on the thief. The neighbour's leader
-// then freezes it, and the target, which exists on that node alone, can never thaw it. Every entry
-// is valid, and the copy has no merge in it. The control leaves out the Expect.
+// makes them those of the neighbour, which has no replica on the thief. If the neighbour's leader
+// froze it, the target, which exists on that node alone, could never thaw it. Every entry is valid,
+// and the copy has no merge in it. The control leaves out the Expect.
 func TestOneStoreCertificateCannotFreezeANeighbourThroughItsLog(t *testing.T) {
-	knownbug.Expect(t, "frozen-neighbour", "of which the thief has no replica, serves nothing")
 	for name, expects := range map[string]bool{"control": false, "expects a merge": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newForgerScene(t)
@@ -236,11 +234,10 @@ func TestOneStoreCertificateCannotFreezeANeighbourThroughItsLog(t *testing.T) {
 	}
 }
 
-// isWellFormed bounds the term of a Raft message, but noteQuorumReply makes one of its own from the
-// term of a reply, and the replica stores that. Its next campaign overflows, in a tick, which is
-// outside catchPanic. The thief needs no copy for this, only a range that it shares with the node.
+// A leader turns the term of a quorum reply into a Raft message of its own making. If the replica
+// stored the highest term, its next campaign would overflow, at this start and at every later one.
+// The thief needs no copy for this, only a range that it shares with the node.
 func TestOneQuorumReplyCannotKeepAStorageNodeFromStarting(t *testing.T) {
-	knownbug.Expect(t, "peer-panics", "panic: term should be set")
 	for name, term := range map[string]uint64{"control": 1 << 40, "highest term": math.MaxUint64} {
 		t.Run(name, func(t *testing.T) {
 			s := startStorage(t, cluster.Config{TLS: true, Members: 1, Stores: 3, Ranges: 1})
@@ -283,4 +280,128 @@ func TestOneQuorumReplyCannotKeepAStorageNodeFromStarting(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The threat model says that a thief can halt the replicas of its own ranges "but not the nodes".
+// Here it sends every other node an empty copy of one of its own ranges. The copy gives the
+// recipient a replica ID that the Raft library reserves, and at which raft.NewRawNode panics.
+func TestOneStoreCertificateCannotKeepEveryOtherNodeFromStarting(t *testing.T) {
+	labtest.Heavy(t)
+	const ranges = 36
+	for name, replicaID := range map[string]uint64{"control": 1 << 40, "reserved": math.MaxUint64} {
+		t.Run(name, func(t *testing.T) {
+			config := cluster.Config{TLS: true, Members: 1, Stores: 6, Racks: 6, Ranges: ranges}
+			s := startStorage(t, config)
+			s.write("x", "", "saved")
+			victims := s.Stores[1:]
+			var ids []uint64
+			for _, n := range victims {
+				ids = append(ids, s.nodeID(n))
+			}
+			thief := newForger(s, s.Stores[0], ranges)
+			for i, n := range victims {
+				region := *thief.ownRangeNotOn(ids[i])
+				region.Peers = []*metapb.Peer{
+					{Id: replicaID, StoreId: ids[i]},
+					{Id: 1 << 41, StoreId: thief.id, Role: metapb.PeerRole_Learner},
+				}
+				verdict := thief.sendEmptyCopy(n, ids[i], rangedesc.Descriptor{Region: &region})
+				t.Logf("%s answers a copy of range %d: %s", n.Name, region.Id, verdict)
+			}
+			for _, n := range victims {
+				if why := panicSoon(t, n); why != "" {
+					t.Errorf("one copy from the thief killed %s: %s", n.Name, why)
+				}
+			}
+
+			// The operator does what the threat model says, and starts whatever has died.
+			s.mustRun("cert", "revoke", "--role", "store", "--yes",
+				"--name", thief.dialer.Identity.Self().Name)
+			running := 0
+			for _, n := range victims {
+				s.must(n.Start())
+				if why := panicSoon(t, n); why != "" {
+					t.Errorf("with the thief revoked, %s dies at its next start: %s", n.Name, why)
+				} else {
+					running++
+				}
+			}
+			if running < len(victims) {
+				t.Fatalf("%d of %d honest nodes can start, so the acknowledged write of %q "+
+					"cannot be read", running, len(victims), "x")
+			}
+			s.write("x", "saved", "again")
+		})
+	}
+}
+
+// Each of these makes Raft panic in a later part of the turn, and not while a message is stepped or
+// an entry applied.
+func TestNothingThatAPeerSendsKillsAStorageNode(t *testing.T) {
+	const (
+		kindQuiesce = 4
+		term        = 5
+		last        = 5
+	)
+	quiesceFrom := func(sender uint64) func(forgerScene, uint64) {
+		return func(s forgerScene, node uint64) {
+			region, _ := s.followerOf(node, *s.ownRangeNotOn(node))
+			conn, err := s.open(s.nodes[node], node, "messages")
+			s.must(err)
+			s.t.Cleanup(func() { conn.Close() })
+			var message []byte
+			for _, number := range []uint64{
+				kindQuiesce, region.Id, sender, victimReplica, term, region.RegionEpoch.ConfVer,
+				0, last, 0,
+			} {
+				message = binary.AppendUvarint(message, number)
+			}
+			s.must(sendOnLink(conn, message))
+		}
+	}
+	for name, attack := range map[string]func(s forgerScene, node uint64){
+		"control":                       quiesceFrom(thiefReplica),
+		"a call to quiesce from nobody": quiesceFrom(0),
+		"a split with a reserved ID": func(s forgerScene, node uint64) {
+			region, commit := s.followerOf(node, *s.ownRangeNotOn(node))
+			commit(&raftpb.Entry{Data: forgeChange(rangedesc.Change{
+				Kind: rangedesc.Split, Epoch: region.RegionEpoch,
+				Pieces: []rangedesc.Piece{{
+					Start: append(slices.Clone(region.StartKey), 1),
+					ID:    1 << 42, PeerIDs: []uint64{math.MaxUint64, 1 << 43},
+				}},
+			})})
+		},
+		"a copy whose only voter is leaving": func(s forgerScene, node uint64) {
+			region := *s.ownRangeNotOn(node)
+			region.Peers = []*metapb.Peer{
+				{Id: victimReplica, StoreId: node, Role: metapb.PeerRole_Learner},
+				{Id: thiefReplica, StoreId: s.id, Role: metapb.PeerRole_DemotingVoter},
+			}
+			s.t.Log(s.sendEmptyCopy(s.nodes[node], node, rangedesc.Descriptor{Region: &region}))
+			conn, err := s.open(s.nodes[node], node, "messages")
+			s.must(err)
+			s.t.Cleanup(func() { conn.Close() })
+			_ = sendOnLink(conn, forgeAppend(&region, thiefReplica, victimReplica, last))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newForgerScene(t)
+			node := s.foreign.Peers[0].StoreId
+			victim := s.nodes[node]
+			attack(s, node)
+			if why := panicSoon(t, victim); why != "" {
+				t.Errorf("the thief killed %s: %s", victim.Name, why)
+				s.must(victim.Start())
+				if why := panicSoon(t, victim); why != "" {
+					t.Errorf("%s dies again at its next start: %s", victim.Name, why)
+				}
+			}
+		})
+	}
+}
+
+// panicSoon is awaitPanic with a deadline of a few seconds.
+func panicSoon(t *testing.T, n *cluster.Node) (why string) {
+	return awaitPanic(t, n, time.Now().Add(4*time.Second))
 }
