@@ -1,6 +1,6 @@
 # compressed-move: ranges that compress well are never repaired or drained
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A range below `split_bytes` held 2 GB of padded rows. Its copy needed 98 s at the
 default rate, and was given up before that, every time. `meridian drain` never ended, and neither did the
@@ -10,9 +10,13 @@ repair after a node's death.
 (`internal/placement/planner/supervise.go`). The copy is sent and paced uncompressed. By reading, the
 budgets of bytes in flight are exceeded by the same factor.
 
-**What may fix it.** Count the bytes that a copy really carries, and never give up a copy that makes
-progress, as for [slow-copies](slow-copies.md). Only keeping new ranges from growing so large is not
-enough.
+**Fix.** The planner waits for a copy that advances ([slow-copies](slow-copies.md)). The sender also says
+how many bytes it has sent, so such a copy does not count as late, and neither node is blamed for it.
 
-**Tests.** `TestANodeWhoseRowsCompressWellCanBeDrained` in
-`internal/lab/checks/safety/compressed_move_test.go` is marked as expected to fail.
+A range still reports its compressed size. The planner works out from it how full each disk is, so with the
+uncompressed size it would refuse repairs on disks that are a tenth full. The budgets of bytes in flight
+therefore count what a copy takes on the two disks. The rates count what is sent.
+
+**Tests.** `TestRangesThatCompressWellAreCopiedOnce` in the placement simulator. On real processes there are
+`TestANodeWhoseRowsCompressWellCanBeDrained` and `TestRangesWhoseRowsCompressWellAreRepaired` in
+`internal/lab/checks/safety/compressed_move_test.go`, which run only when named.

@@ -197,6 +197,7 @@ func statsOf(s *pdpb.StoreStats, extras pdext.Node) rangemap.NodeStats {
 		CopiesIn:            int(s.GetReceivingSnapCount()),
 		CopiesOut:           int(s.GetSendingSnapCount()),
 		Inherited:           pdext.InheritedCopiesOf(s),
+		Advancing:           pdext.AdvancingCopiesOf(s),
 		DetectsDownReplicas: extras.DetectsDownReplicas,
 	}
 }

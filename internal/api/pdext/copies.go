@@ -9,7 +9,10 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-const inheritedCopiesField protowire.Number = 7008
+const (
+	inheritedCopiesField protowire.Number = 7008
+	advancingCopiesField protowire.Number = 7009
+)
 
 // maxCopyBytes caps a listed size or rate, so that no sum of them overflows. It is no error to
 // exceed it, because a recipient repeats what its sender said, and must not be refused for a lie.
@@ -34,16 +37,12 @@ func InheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 	if stats == nil {
 		return nil
 	}
-	body, _ := find(stats.XXX_unrecognized, inheritedCopiesField)
+	body, found := find(stats.XXX_unrecognized, inheritedCopiesField)
 	for len(copies) < rangemap.MaxInherited {
 		var values [5]uint64
-		for i := range values {
-			value, size := binary.Uvarint(body)
-			if size <= 0 {
-				return copies
-			}
-			values[i] = value
-			body = body[size:]
+		body, found = cutValues(body, values[:])
+		if !found {
+			break
 		}
 		copies = append(copies, rangemap.Copy{
 			Range:     rangemap.RangeID(values[0]),
@@ -54,4 +53,52 @@ func InheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 		})
 	}
 	return copies
+}
+
+// AddAdvancingCopies adds to a heartbeat the copies that the node sends and that make progress. It
+// must follow SetNode.
+func AddAdvancingCopies(stats *pdpb.StoreStats, copies []rangemap.CopyProgress) {
+	var values []uint64
+	for _, c := range copies {
+		values = append(values, uint64(c.Range), uint64(c.SentBytes))
+	}
+	list := field(advancingCopiesField, values...)
+	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
+}
+
+// AdvancingCopiesOf returns the first rangemap.MaxAdvancing of those, or nil if there is no list.
+func AdvancingCopiesOf(stats *pdpb.StoreStats) []rangemap.CopyProgress {
+	if stats == nil {
+		return nil
+	}
+	body, found := find(stats.XXX_unrecognized, advancingCopiesField)
+	if !found {
+		return nil
+	}
+	copies := []rangemap.CopyProgress{}
+	for len(copies) < rangemap.MaxAdvancing {
+		var values [2]uint64
+		body, found = cutValues(body, values[:])
+		if !found {
+			break
+		}
+		copies = append(copies, rangemap.CopyProgress{
+			Range:     rangemap.RangeID(values[0]),
+			SentBytes: int64(min(values[1], maxCopyBytes)),
+		})
+	}
+	return copies
+}
+
+// cutValues fills values from the start of a list. It returns false if the list is too short.
+func cutValues(list []byte, values []uint64) (rest []byte, ok bool) {
+	for i := range values {
+		value, size := binary.Uvarint(list)
+		if size <= 0 {
+			return nil, false
+		}
+		values[i] = value
+		list = list[size:]
+	}
+	return list, true
 }

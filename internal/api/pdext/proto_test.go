@@ -65,6 +65,7 @@ func extendedMessages() []any {
 	SetStamp(heartbeat, incarnation.Stamp{})
 	SetNode(stats, Node{})
 	AddInheritedCopies(stats, []rangemap.Copy{{}})
+	AddAdvancingCopies(stats, []rangemap.CopyProgress{{}})
 	SetServing(stats, Serving{}, 0)
 	var command, questions, differing, demand pdpb.RegionHeartbeatResponse
 	SetCopyRate(&command, 1)

@@ -20,8 +20,11 @@ type task struct {
 	// reportedAt is when the planner last saw a report of the range. The report says for how long
 	// each replica has been down, and the time since then is added to that.
 	reportedAt time.Duration
-	// stalled is set from when a move of the range is late until one succeeds.
+	// stalled is set from when a move of the range is late, and makes no progress, until one
+	// succeeds or makes progress.
 	stalled bool
+	// swaps counts the range's copies that made progress, and were replaced in hope of faster ones.
+	swaps int
 
 	// enqueue sets the remaining fields. The queues are sorted by them and by need, and
 	// taskTable.counts sums them, so they may change only while the task is in no queue.

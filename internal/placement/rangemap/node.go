@@ -60,11 +60,17 @@ type NodeStats struct {
 	CopiesOut     int   `json:"copies_out"`
 	// Inherited has the copies that the node sends or receives on an earlier leader's orders.
 	Inherited []Copy `json:"-"`
+	// Advancing has the ranges that the node leads and whose learner is getting nearer to having
+	// their data. It is nil, and not just empty, if the node never says.
+	Advancing []CopyProgress `json:"-"`
 }
 
 const (
 	// MaxInherited bounds NodeStats.Inherited. A storage node runs 8 copies each way at most.
 	MaxInherited = 16
+	// MaxAdvancing bounds NodeStats.Advancing, which also has the learners that are catching up
+	// with the log after their copies.
+	MaxAdvancing = 64
 	// GrantLasts is how long a storage node copies to a learner after the last command that gave it
 	// a rate. Such commands come every 8 s, so a copy outlasts a failover of up to 20 s.
 	GrantLasts = 30 * time.Second
@@ -77,6 +83,13 @@ type Copy struct {
 	// Bytes is the size of the range when the copy began. BytesPerS is the rate that the copy may
 	// use, which only its sender knows.
 	Bytes, BytesPerS int64
+}
+
+// CopyProgress says how much of a range has been sent to its learner. The bytes are not compressed,
+// so they may come to many times the size that the range reports.
+type CopyProgress struct {
+	Range     RangeID
+	SentBytes int64
 }
 
 // Totals sums up the ranges that the map has on one node, whether or not they are fresh.

@@ -5,10 +5,10 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -19,12 +19,11 @@ func paddedStatement(to []byte, row int) []byte {
 	return append(to, bytes.Repeat([]byte{' '}, 4096-len(to))...)
 }
 
-// The planner gives up a copy at a deadline that it takes from the range's size on the disk, which
-// is compressed. The copy is sent, and paced, as it was written. Every setting here is the default.
-// The range reports less than split_bytes. Its copy takes 98 s at its rate of 20 MB/s, and is given
-// up before that, every time.
+// A copy's first deadline comes from the range's size on the disk, which is compressed. The copy is
+// sent, and paced, as it was written. Every setting here is the default. The range reports less
+// than split_bytes, and its copy takes 98 s at its rate of 20 MB/s, which is past that deadline.
 func TestANodeWhoseRowsCompressWellCanBeDrained(t *testing.T) {
-	knownbug.Expect(t, "compressed-move", "has not been drained of one range")
+	labtest.Heavy(t)
 	s, gateway := startWithRowRange(t)
 	s.fillRowRange(gateway, 480_000, paddedStatement)
 	spare := s.addMachine()
@@ -45,4 +44,38 @@ func TestANodeWhoseRowsCompressWellCanBeDrained(t *testing.T) {
 			time.Since(began).Round(time.Second), list, moves, said[max(len(said)-300, 0):])
 	}
 	t.Logf("drained in %v", time.Since(began).Round(time.Second))
+}
+
+// A node dies, and four such ranges share the default budget of the node that replaces it.
+func TestRangesWhoseRowsCompressWellAreRepaired(t *testing.T) {
+	labtest.Heavy(t)
+	const (
+		ranges   = 4
+		rowsEach = 480_000
+	)
+	s, gateway := startWithRowRange(t)
+	for i := 1; i < ranges; i++ {
+		s.mustRun("range", "split", "--key", string(rowKey(i*rowsEach)))
+	}
+	s.fillRowRange(gateway, ranges*rowsEach, paddedStatement)
+	spare := s.addMachine()
+	spare.SetFlag("--labels", "rack=r3")
+	s.must(spare.Start())
+	s.nodeID(spare)
+	s.Stores[2].Kill()
+	s.mustRun("settings", "set", "repair_wait=5s")
+	time.Sleep(10 * time.Second)
+	s.mustRun("resume")
+
+	// At the budget of 80 MB/s, all the rows can be copied in 98 s.
+	for end := time.Now().Add(4 * time.Minute); time.Now().Before(end); {
+		short, err := s.run("range", "list", "--state", "short", "--json")
+		if err == nil && !strings.Contains(short, `"replicas"`) {
+			return
+		}
+		time.Sleep(2 * time.Second)
+	}
+	list, _ := s.run("range", "list")
+	moves, _ := s.run("moves")
+	t.Fatalf("after 4 minutes of repair, ranges still have two replicas:\n%s\n%s", list, moves)
 }

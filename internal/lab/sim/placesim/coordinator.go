@@ -131,6 +131,7 @@ func (w *World) statsOf(n *node) rangemap.NodeStats {
 		CopiesIn:            n.in.copies,
 		CopiesOut:           n.out.copies,
 		Inherited:           w.inheritedCopies(n),
+		Advancing:           w.advancingCopies(n),
 	}
 }
 

@@ -68,6 +68,8 @@ func (w *World) followWrites(c *copying) {
 	if c.left <= 0 && c.backlog > kept {
 		c.left = c.r.bytes
 		c.backlog = 0
+		c.sentBytes = 0
+		c.restarts++
 	}
 }
 

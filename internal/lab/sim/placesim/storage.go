@@ -17,6 +17,8 @@ const (
 	noticeAfter = 3 * time.Second
 	// measureFor is how long a range's leader takes to notice a load.
 	measureFor = 5 * time.Second
+	// maxRestarts is how often a copy may begin again and still count as advancing.
+	maxRestarts = 3
 )
 
 // applyStep carries out a step from the coordinator of this term, as a storage node would. It
@@ -222,6 +224,9 @@ type copying struct {
 	rangeTerm uint64
 	// backlog is what has been written to the range since the copy began.
 	backlog int64
+	// sentBytes is what has been sent since the last of its restarts.
+	sentBytes int64
+	restarts  int
 }
 
 // A flow sums the copies that cross a node, a rack or the cluster in one direction.
@@ -250,7 +255,7 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 		return
 	}
 	w.copies = append(w.copies, &copying{
-		r: r, from: r.leader, to: to, bytes: r.bytes, left: r.bytes,
+		r: r, from: r.leader, to: to, bytes: r.bytes, left: r.bytes + r.paddingBytes,
 		limitBytesPerS: bytesPerS, rangeTerm: r.term,
 		begunIn: term, grantedIn: term, lapsesAt: w.now + rangemap.GrantLasts,
 	})
@@ -277,6 +282,20 @@ func (w *World) inheritedCopies(n *node) (copies []rangemap.Copy) {
 			listed.BytesPerS = c.limitBytesPerS
 		}
 		copies = append(copies, listed)
+	}
+	return copies
+}
+
+// advancingCopies lists the copies that a node sends and that are getting somewhere.
+func (w *World) advancingCopies(n *node) []rangemap.CopyProgress {
+	copies := []rangemap.CopyProgress{}
+	if n.out.copies == 0 {
+		return copies
+	}
+	for _, c := range w.copies {
+		if c.from == n && c.bytesPerS > 0 && c.restarts <= maxRestarts {
+			copies = append(copies, rangemap.CopyProgress{Range: c.r.id, SentBytes: c.sentBytes})
+		}
 	}
 	return copies
 }
@@ -315,6 +334,7 @@ func (w *World) advanceCopies() {
 		moved := min(c.left, rate/int64(time.Second/tick))
 		c.bytesPerS = rate
 		c.left -= moved
+		c.sentBytes += moved
 		w.report.CopiedBytes += moved
 		return over
 	})

@@ -105,6 +105,8 @@ type keyRange struct {
 	leader     *node
 	replicas   []replica
 	bytes      int64
+	// paddingBytes is what a copy carries beyond bytes, because the range is compressed on disk.
+	paddingBytes int64
 	// reads and writes are keys a second. With oneKey they are all for its first key.
 	reads, writes int64
 	oneKey        bool
