@@ -88,7 +88,6 @@ var signatures = []signature{
 		lostWrites + " P4/rival P3/epochs live/service live/stuck", ""},
 	{"members-rolled-back", "members-rolled-back",
 		"P1/ids P1/unique P1/order P1/went-back P1/stock-panic P4/commits live/stuck", ""},
-	{"endless-splits", "one-prefix", "P6/placed live/stuck", ""},
 }
 
 // blame names the known bug that a finding looks like, or else the finding itself.

@@ -1,6 +1,6 @@
 # endless-splits: a range that no bound divides is split without end
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** 20 MB of raw keys such as `account/000123` became over 1,000 ranges. With
 `split_bytes` at 2 MB, 3 MB of one key's versions became 410. In both cases the range that held the data
@@ -11,8 +11,14 @@ key divides a small range, `internal/store/command.go` cuts halfway between its 
 succeeds and makes an empty range, and the planner ranks the next split above the repair
 (`internal/placement/planner/need.go`).
 
-**What may fix it.** Split only at a bound that has data on both sides. A range that cannot be split must
-still be repaired, at any size.
+**Fix.** `Middle` offers only a bound with data on both sides. A cut between the bounds is made only if the
+range declares more than it holds, or holds less than any `split_bytes`. And a range that lacks a replica
+waits only 10 s for its split. It used to wait a minute under each new leader, so frequent failovers kept it
+from ever being repaired.
 
-**Tests.** `TestOneKeysVersionsAreNotSplitForEver` in `internal/lab/checks/safety/endless_split_test.go`
-is marked as expected to fail. It covers one key's versions.
+**Cost.** A range whose split takes over 10 s to find its key is repaired whole, and split afterwards.
+
+**Tests.** `TestMiddleHasDataOnBothSides` in `internal/store/mvcc`, and
+`TestARangeThatCannotBeSplitIsRepairedThroughFailovers` in the placement simulator. On real processes there
+are `TestOneKeysVersionsAreNotSplitForEver`, and `TestRawKeysWithOnePrefixAreNotSplitForEver`, which runs only
+when named.

@@ -23,6 +23,9 @@ const (
 	// learnerSettlesWithin is long enough for a transfer of leadership, and for the new leader's
 	// first two reports.
 	learnerSettlesWithin = 5 * time.Second
+	// splitBeforeRepair is how long a range that lacks a replica waits for its split. It may have
+	// no key to split at, and each new leader has to find that out again.
+	splitBeforeRepair = 10 * time.Second
 	// admissionRetry is how often an adopted learner's copy asks whether it may have a grant.
 	admissionRetry = 100 * time.Millisecond
 )
@@ -42,6 +45,13 @@ func (p *Planner) advance(r *rangemap.Range, t *task) {
 			p.meter.finishedBytes += t.bytes
 		}
 		t.stalled = t.stalled && m.abandoned
+		p.endMove(t)
+		return
+	}
+	splitIsOverdue := m.Kind == Split && m.Reason.Cause == TooLarge &&
+		p.now-m.Began >= splitBeforeRepair
+	if splitIsOverdue && p.lacksReplicas(r) {
+		p.pins.extend(r.ID, p.now).repairFirst = true
 		p.endMove(t)
 		return
 	}

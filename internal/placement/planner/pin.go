@@ -28,6 +28,8 @@ type pin struct {
 	firm bool
 	// unsplittable is set after a split got stuck, as happens when the range is one huge key.
 	unsplittable bool
+	// repairFirst is set after a split has kept a repair waiting for splitBeforeRepair.
+	repairFirst bool
 	// partner is the neighbour that the range is being merged with. Of the two, only the one that
 	// proposed the merge moves.
 	partner  rangemap.RangeID

@@ -176,6 +176,21 @@ func TestMiddleHalvesTheDataAndSparesASingleKey(t *testing.T) {
 	}
 }
 
+func TestMiddleHasDataOnBothSides(t *testing.T) {
+	db := openDB(t)
+	for i := range 100 {
+		Seed(db, fmt.Appendf(nil, "account/%06d", i), []byte("value"))
+	}
+	if middle, err := Middle(db, nil, nil); middle != nil || err != nil {
+		t.Fatalf("raw keys with one prefix were split at %q, %v", middle, err)
+	}
+	Seed(db, []byte("a"), nil)
+	middle, err := Middle(db, nil, nil)
+	if left, _, _ := Measure(db, nil, middle); err != nil || left != 1 {
+		t.Fatalf("%d keys are before %q, and only one can be split off: %v", left, middle, err)
+	}
+}
+
 // Any command, from the log or as a client's request, must either fail to decode or stay inside its
 // range.
 func FuzzApply(f *testing.F) {
