@@ -9,7 +9,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -91,10 +90,9 @@ func TestCatchingUpWithAFullRangeDoesNotStopTheNode(t *testing.T) {
 }
 
 // The other nodes keep in their logs what node 3 misses, and the ranges then quiesce. Its return
-// wakes them all, and each loads its whole log. A real node has thousands of ranges, so the test
-// asks that a node load only a part of what was missed, until some of that has been taken.
+// wakes them all. A real node has thousands of ranges, so the test asks that a node load only a
+// part of what was missed, until some of that has been taken.
 func TestANodesReturnDoesNotFillTheOtherNodesMemory(t *testing.T) {
-	knownbug.Expect(t, "kept-logs", "of logs into memory")
 	const (
 		ranges        = 24
 		mebibytesEach = 12

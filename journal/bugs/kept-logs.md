@@ -1,6 +1,6 @@
 # kept-logs: a node's return makes the others load all that it missed
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A node was away while each of 128 ranges took 12 MiB of writes. When it returned,
 another node's memory rose by 1.0 to 1.3 GB. A real node has thousands of ranges.
@@ -9,9 +9,12 @@ another node's memory rose by 1.0 to 1.3 GB. A real node has thousands of ranges
 wakes (`loadLog` in `internal/store/disk.go`). The bound in `internal/store/backlog.go` covers only logs
 that are longer than that.
 
-**What may fix it.** Read entries from the disk as they are sent, or wake ranges only while the logs in
-memory are within a budget for the node.
+**Fix.** A replica that wakes keeps in memory only the entries that it has yet to apply. Older ones are read
+from the disk as they are sent, at most 32 MiB in a tick (`internal/store/keptlog.go`). A budget for waking
+would not have been enough, because clients and leaders wake replicas too.
 
-**Tests.** `TestANodesReturnDoesNotFillTheOtherNodesMemory` in `internal/store/catch_up_test.go` is
-marked as expected to fail. It counts the bytes that are loaded, in a scene of 288 MiB. A fix with a
-larger budget must enlarge the scene.
+**Cost.** A leader reads those entries twice: once on waking, for their terms and sizes, and once to send
+them. A range that stays awake still has in memory what it has written since it woke, up to 16 MiB.
+
+**Tests.** `TestANodesReturnDoesNotFillTheOtherNodesMemory` in `internal/store/catch_up_test.go` counts the
+bytes that are loaded. `internal/store/keptlog_test.go` has the log itself, and a voter that catches up from it.

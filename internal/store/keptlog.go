@@ -1,0 +1,150 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Each range keeps up to maxLogBytes of log for a node that is away, and that node's return wakes
+// thousands of ranges at once. So a replica that wakes loads only the entries that it has yet to
+// apply. The older ones can never change, and only a replica that is behind wants them. They stay
+// on the disk, and are read as they are sent.
+
+// maxLogReadBytes bounds what a node reads of those entries in one tick, since its loop waits for
+// that. It is as much as one turn sends to a node.
+const maxLogReadBytes = maxOutboxBytes
+
+// logReads counts those bytes for one tick.
+type logReads struct {
+	at    tick
+	bytes int
+}
+
+// raftLog is an awake replica's log. The MemoryStorage has the entries after the kept ones.
+type raftLog struct {
+	*raft.MemoryStorage
+	node    *node
+	rangeID uint64
+	// The kept entries follow base. keptSizes has the sizeOf each, and keptBytes is their sum.
+	base      uint64
+	keptSizes []int32
+	keptBytes int
+	// terms has the first entry of each term, from base or earlier up to the last kept entry.
+	terms []entryID
+}
+
+// openLog reads a replica's log from the disk, and returns the bytes that stay in memory.
+func (n *node) openLog(r *replica) (_ *raftLog, loadedBytes int, err error) {
+	l := &raftLog{
+		MemoryStorage: raft.NewMemoryStorage(),
+		node:          n,
+		rangeID:       r.id(),
+		base:          r.Base,
+		terms:         []entryID{{r.Base, r.BaseTerm}},
+	}
+	term := r.BaseTerm
+	var loaded []*raftpb.Entry
+	for index := r.Base + 1; index <= r.Last; index++ {
+		entry := n.disk.loadEntry(r.id(), index)
+		if entry == nil {
+			break
+		}
+		if index > r.Applied {
+			loaded = append(loaded, entry)
+			continue
+		}
+		size := sizeOf([]*raftpb.Entry{entry})
+		l.keptSizes = append(l.keptSizes, int32(size))
+		l.keptBytes += size
+		if entry.GetTerm() != term {
+			term = entry.GetTerm()
+			l.terms = append(l.terms, entryID{index, term})
+		}
+	}
+	err = n.disk.err
+	if err == nil {
+		last := &raftpb.SnapshotMetadata{Index: new(l.lastKept()), Term: &term}
+		err = l.ApplySnapshot(&raftpb.Snapshot{Metadata: last})
+	}
+	if err == nil {
+		err = l.Append(loaded)
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("cannot load the log of range %d: %w", r.id(), err)
+	}
+	return l, sizeOf(loaded), nil
+}
+
+// lastKept is base if no entry is kept.
+func (l *raftLog) lastKept() uint64 { return l.base + uint64(len(l.keptSizes)) }
+
+func (l *raftLog) FirstIndex() (uint64, error) { return l.base + 1, nil }
+
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	if index < l.base {
+		return 0, raft.ErrCompacted
+	}
+	if index >= l.lastKept() {
+		return l.MemoryStorage.Term(index)
+	}
+	next := slices.IndexFunc(l.terms, func(first entryID) bool { return first.index > index })
+	if next < 0 {
+		next = len(l.terms)
+	}
+	return l.terms[next-1].term, nil
+}
+
+// Entries returns either kept entries or later ones, but never both. It answers ErrCompacted if the
+// kept ones cannot be read now. Raft then asks for a snapshot, is told to wait, and tries again at
+// the follower's next answer to a heartbeat.
+func (l *raftLog) Entries(from, upTo, maxBytes uint64) (entries []*raftpb.Entry, _ error) {
+	if from > l.lastKept() {
+		return l.MemoryStorage.Entries(from, upTo, maxBytes)
+	}
+	reads := &l.node.logReads
+	if reads.at != l.node.now {
+		*reads = logReads{at: l.node.now}
+	}
+	if from <= l.base || reads.bytes >= maxLogReadBytes {
+		return nil, raft.ErrCompacted
+	}
+	bytes := 0
+	for index := from; index < upTo && index <= l.lastKept(); index++ {
+		size := int(l.keptSizes[index-l.base-1])
+		if len(entries) > 0 && uint64(bytes+size) > maxBytes {
+			break
+		}
+		entry := l.node.disk.loadEntry(l.rangeID, index)
+		if entry == nil {
+			return nil, raft.ErrCompacted
+		}
+		entries = append(entries, entry)
+		bytes += size
+	}
+	reads.bytes += bytes
+	return entries, nil
+}
+
+// trim drops the entries up to an index, and returns the bytes of those that were in memory.
+func (l *raftLog) trim(through uint64) (loadedBytes int, err error) {
+	if lastKept := l.lastKept(); through > lastKept {
+		gone, err := l.MemoryStorage.Entries(lastKept+1, through+1, ^uint64(0))
+		if err == nil {
+			err = l.Compact(through)
+		}
+		if err != nil {
+			return 0, err
+		}
+		loadedBytes = sizeOf(gone)
+	}
+	count := min(through-l.base, uint64(len(l.keptSizes)))
+	for _, size := range l.keptSizes[:count] {
+		l.keptBytes -= int(size)
+	}
+	l.keptSizes = l.keptSizes[count:]
+	l.base = through
+	return loadedBytes, nil
+}
