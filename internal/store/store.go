@@ -40,6 +40,8 @@ type Config struct {
 	// CapacityBytes and CopyBytesPerS must be above zero. Both count declared bytes: a range's real
 	// data plus the size that it only claims to have, which lets a test stand for a large cluster.
 	CapacityBytes, CopyBytesPerS uint64
+	// CapacityIsStated has the node report CapacityBytes even if it can tell the size of its disk.
+	CapacityIsStated bool
 	// Counts is where the node keeps its totals.
 	Counts *Counts
 	// Watch, if not nil, makes the handler for the node's other HTTP paths, such as its metrics. It

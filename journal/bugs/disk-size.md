@@ -1,6 +1,6 @@
 # disk-size: a storage node reports 1 TB, whatever its disk has
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A node on a disk that was 85% full was listed as 0% full. Three ranges of 176 MB were
 moved to a node that had 300 MiB, and filled it. With an unfinished copy on the full disk, the node could
@@ -10,9 +10,16 @@ not start. `deploy/kubernetes.yaml` gives each node 100 Gi.
 (`internal/store/session.go`). It takes a copy without looking for room. It deletes unfinished copies
 only after Pebble has opened, which needs space (`internal/store/disk.go`).
 
-**What may fix it.** Report the real disk, refuse a copy for which there is no room, and delete
-unfinished copies first. The lab's nodes then need a stated disk, or tests will depend on how full the
-host's own disk is.
+**Fix.** All three are in `internal/store/space.go`. A node reports the size and use of its file system,
+unless `--capacity-bytes` is given or its ranges declare sizes, as in a trial. It refuses a copy that would
+leave under 256 MiB, before the copy begins and at each chunk. And it deletes unfinished copies before Pebble
+opens. A copy may now exceed 16 GiB while 5% of the disk stays free, so a range that cannot be split is
+repaired at any size.
 
-**Tests.** `TestADiskThatIsNearlyFullIsNotCalledEmpty` in `internal/store/disk_size_test.go` is marked as
-expected to fail. It covers the reported size. The other two parts have no test in the repository.
+**Cost.** Other files on the same file system now count. A node on a disk that is 85% full gets replicas only
+for repairs, and none at 95%. The lab states 1 TB for nodes that share the host's disk. A copy's manifest has a
+new field.
+
+**Tests.** `internal/store/disk_size_test.go` has one for each part. The three in
+`internal/lab/checks/safety/small_disk_test.go` use real processes and a small file system, and run only when
+named.
