@@ -459,3 +459,8 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | `TestMergeThatCannotFinishIsUndone` also tells the source's leader that it made the offer ([frozen-neighbour](bugs/frozen-neighbour.md)). | The test writes the Expect by hand. Without an offer the source would no longer freeze, and the test would pass with nothing to undo. | As strict. The added line gives the source the state that a real offer leaves, and no assertion or wait has changed. |
+## Copies that finish
+
+| change | why it was made | verdict |
+|---|---|---|
+| The transcript `mostly-silent` expects no step for 14 minutes after most nodes die, where it asked for 30. Its first scene revives them after 10. A new scene expects none for 2 hours if they are only cut off. | It demanded the very hold of [large-rack](bugs/large-rack.md). | Awaits a second reader. |

@@ -1,6 +1,6 @@
 # large-rack: nothing is repaired after the loss of a rack with most of the nodes
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** In the simulator, a rack with 7 of 13 nodes died. Every range kept its majority, and
 the other nodes could meet the rule. After 24 hours none had been repaired, which breaks P6.
@@ -8,8 +8,14 @@ the other nodes could meet the rule. After 24 hours none had been repaired, whic
 **Cause.** When most nodes are silent, the planner suspects its own network, and holds all repair
 (`internal/placement/planner/node.go`). That hold has no end.
 
-**What may fix it.** End the hold after `rack_wait`, for the ranges whose leaders also report those nodes
-as down.
+**Fix.** The hold ends for a range once one of its nodes has been silent for `rack_wait`, and its leader
+reports that replica as down too (`isOutwaited` in `internal/placement/planner/repair.go`). Silence is kept in
+the log, so a failover does not begin the wait again. Nodes that have lost only the coordinator are still
+waited for without end.
 
-**Tests.** `TestRepairFinishesAfterTheLossOfARackWithMostOfTheNodes` in
-`internal/lab/sim/placesim/unfinished_repair_test.go` is marked as expected to fail.
+**Cost.** A split of the network that lasts beyond `rack_wait` now causes copies on the coordinator's side,
+as it always did if fewer nodes were cut off.
+
+**Tests.** `TestRepairFinishesAfterTheLossOfARackWithMostOfTheNodes` and
+`TestALargeRackIsRepairedThroughFailovers` in `internal/lab/sim/placesim/unfinished_repair_test.go`, and the
+planner's transcript `mostly-silent`.

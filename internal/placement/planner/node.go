@@ -82,7 +82,8 @@ type nodeTable struct {
 	racks map[string]*rack
 
 	// mostlySilent means that over half of the nodes are Silent. The fault is then probably in the
-	// network or at the coordinator, so no move begins.
+	// network or at the coordinator, so no move begins, except for a range that has
+	// outwaited one of them. See Planner.isOutwaited.
 	mostlySilent bool
 	// mostlySilentUntil is when that was last so. Waits before repair start again from there,
 	// because the nodes do not all come back in the same second.

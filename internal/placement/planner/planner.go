@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -137,7 +138,7 @@ func (p *Planner) Plan(now time.Duration) []Step {
 	p.continueScan()
 
 	p.restoreAdoptedRates()
-	if !p.nodes.mostlySilent {
+	if !p.nodes.mostlySilent || slices.ContainsFunc(p.nodes.all, p.isLongSilent) {
 		p.serveQueues()
 	}
 	if surveyed && p.globalHold().Cause == "" {

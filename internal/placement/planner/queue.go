@@ -228,7 +228,10 @@ func (p *Planner) serve(t *task) bool {
 		p.review(t.id, false)
 		return true
 	}
-	if current.Kind == AddLearner {
+	if p.nodes.mostlySilent && !slices.ContainsFunc(r.Replicas, p.isOutwaited) {
+		current.hold = Reason{Cause: MostlySilent}
+		current.retry = recheckAfter
+	} else if current.Kind == AddLearner {
 		target, exists := p.chooseTarget(&r, &current.Move)
 		if target == nil && exists {
 			return false

@@ -65,6 +65,9 @@ func (p *Planner) repairNeed(
 			longestAway = max(longestAway, counted)
 		}
 		left := wait - counted
+		if replica.Down() && n.gone() && counted < away {
+			left = min(left, max(wait-away, p.untilLongSilent(n)))
+		}
 		switch {
 		case why == InMaintenance:
 			if !soonest.exists() {
@@ -89,6 +92,22 @@ func (p *Planner) repairNeed(
 		soonest.retry = min(soonest.retry, flapping.retry)
 	}
 	return soonest
+}
+
+// isOutwaited says whether a replica is replaced even while most nodes are silent. That points at
+// the coordinator's own network. But a large rack may really have died, and the range's leader
+// misses this replica too.
+func (p *Planner) isOutwaited(replica rangemap.Replica) bool {
+	return replica.Down() && p.isLongSilent(p.node(replica.Node))
+}
+
+// isLongSilent says whether a node with replicas has been silent for as long as a rack may be.
+func (p *Planner) isLongSilent(n *node) bool {
+	return n.gone() && n.Totals.Replicas > 0 && p.untilLongSilent(n) <= 0
+}
+
+func (p *Planner) untilLongSilent(n *node) time.Duration {
+	return n.HeardAt + max(p.policy.Settings.RackWait, p.policy.Settings.RepairWait) - p.now
 }
 
 // repairWaitFor returns how long a replica on n may be away before it is replaced, and the reason
