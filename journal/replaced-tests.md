@@ -464,3 +464,11 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | The transcript `mostly-silent` expects no step for 14 minutes after most nodes die, where it asked for 30. Its first scene revives them after 10. A new scene expects none for 2 hours if they are only cut off. | It demanded the very hold of [large-rack](bugs/large-rack.md). | Awaits a second reader. |
+
+## Changes that came with the fix of delete-range-half-transaction
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestNoStepUncoversAnOldValue` does not count the records of commits that a DeleteRange leaves ([why](bugs/delete-range-half-transaction.md)). | It demanded that they go, which was the bug. Any value, deletion or lock that is left still fails it. | Awaits a second reader. |
+| `TestPortionsDeleteAllAndSkipTombstones` runs GC before it counts what is left. | The same. Its counts and limits are unchanged. | Awaits a second reader. |
+| `TestAClientGetsPastALockWhoseEndWasLost` loses its commit by deleting it from the database. | It used the bug to lose that commit. | Awaits a second reader. |

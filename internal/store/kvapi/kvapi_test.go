@@ -309,8 +309,8 @@ func TestAClientGetsPastALockWhoseEndWasLost(t *testing.T) {
 	txn := must(txns.Begin())
 	must(txn.Get(ctx, secondary))
 
-	lose := &kvrpcpb.DeleteRangeRequest{Context: route, StartKey: primary, EndKey: secondary}
-	must(node.KvDeleteRange(ctx, lose))
+	lower, upper := mvcc.Span(keycodec.Encode(primary), keycodec.Encode(secondary))
+	ok(cluster.DB.DeleteRange(lower, upper, nil))
 	prewrite.Mutations = prewrite.Mutations[:1]
 	if reply := must(node.KvPrewrite(ctx, prewrite)); len(reply.Errors) > 0 {
 		t.Fatalf("the lock did not come back: %v", reply)

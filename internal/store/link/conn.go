@@ -37,6 +37,9 @@ const (
 	stallTimeout = 30 * time.Second
 )
 
+// lastCommandOfFirstRelease is the Config.LastCommand of release 0.1.0.
+const lastCommandOfFirstRelease = 14
+
 // hello is the first frame from the node that dialled.
 type hello struct {
 	Version  int
@@ -70,6 +73,8 @@ type welcome struct {
 	// Record is what the answering node remembers of the one that dialled. If its StartStamp is not
 	// the dialler's own, the dialler has been fenced.
 	Record incarnation.PeerRecord `json:"Memory"`
+	// LastCommand is as in Config. Release 0.1.0 does not tell it.
+	LastCommand int `json:",omitempty"`
 }
 
 // Stream is a connection between two nodes that carries frames, each a length and that many bytes.
@@ -232,6 +237,7 @@ func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error
 		return nil, err
 	}
 	m.noteBarrier(p, barrier, answer.Record)
+	p.lastCommand.Store(int64(max(answer.LastCommand, lastCommandOfFirstRelease)))
 	s.remote = answer.StartStamp.Incarnation
 	return s, nil
 }
@@ -321,6 +327,7 @@ func (m *Mesh) answerHello(ctx context.Context, conn net.Conn) (*Stream, hello, 
 		return nil, h, err
 	}
 	answer := welcome{Version: version, Cluster: m.Cluster, Node: m.Node, StartStamp: m.startStamp}
+	answer.LastCommand = m.LastCommand
 	if h.Version != version || h.Cluster != m.Cluster || h.To != m.Node || h.From == m.Node {
 		_ = s.sendJSON("", answer) // It tells the other node what is wrong.
 		return nil, h, fmt.Errorf("node %d wanted another node or version", h.From)

@@ -61,6 +61,8 @@ type Config struct {
 	Records map[uint64]incarnation.PeerRecord
 	// Grace is added to the time that other nodes have to be heard from, after this one starts.
 	Grace time.Duration
+	// LastCommand is the highest number of a command in a range's log that this node can apply.
+	LastCommand int
 
 	// Receive takes a message. While it blocks, nothing more is read from that node. Here and in
 	// Stream and Sync, ctx ends if this side closes the connection, and trust.CallerFrom finds the
@@ -113,6 +115,9 @@ type peer struct {
 	// attested says that this process has checked its disk against what the peer remembers.
 	attested atomic.Bool
 	wake     chan struct{}
+	// lastCommand is what the peer last said of its Config.LastCommand, or 0 if it has not
+	// answered.
+	lastCommand atomic.Int64
 	// secret signs the stamps that this peer is sent.
 	secret incarnation.Secret
 
@@ -178,6 +183,21 @@ func (m *Mesh) peer(node uint64) *peer {
 		m.peers[node] = p
 	}
 	return p
+}
+
+// LacksCommand says whether a node is known to run a release that would stop at this command.
+func (m *Mesh) LacksCommand(node uint64, command int) bool {
+	if command <= lastCommandOfFirstRelease {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peers[node]
+	if p == nil {
+		return false
+	}
+	last := int(p.lastCommand.Load())
+	return last != 0 && last < command
 }
 
 // SetAddr says where a node listens. That node has evidently started, so Config.Grace no longer

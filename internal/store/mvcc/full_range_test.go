@@ -3,6 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -108,6 +109,15 @@ func TestPortionsDeleteAllAndSkipTombstones(t *testing.T) {
 	}
 	mustHold := func(want int) {
 		t.Helper()
+		// GC turns the records of commits into tombstones. It would keep any value that is left.
+		keys, err := FindGarbage(db, nil, latest, rows)
+		for some := range slices.Chunk(keys, 10_000) {
+			_, failure := do(db, new(Range), &Garbage{SafePoint: latest, Keys: some})
+			err = errors.Join(err, failure)
+		}
+		if err := errors.Join(err, db.Flush()); err != nil {
+			t.Fatal(err)
+		}
 		left := 0
 		a := &access{data: db}
 		a.iterate([]byte{dataPrefix}, []byte{dataPrefix + 1}, func(entries *pebble.Iterator) {

@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
@@ -46,8 +48,46 @@ func TestNoStepUncoversAnOldValue(t *testing.T) {
 		}
 		entries := 0
 		walk(db, nil, nil, func([]byte, int) bool { entries++; return true })
+		if _, isGC := request.(*Garbage); !isGC {
+			entries -= bareCommits(t, db)
+		}
 		if steps < 2 || entries > 0 {
 			t.Errorf("%T: %d steps left %d entries", request, steps, entries)
+		}
+	}
+}
+
+// bareCommits counts the versions of which a DeleteRange has left only the fact of the commit.
+func bareCommits(t *testing.T, db *pebble.DB) (count int) {
+	a := &access{data: db}
+	a.iterate([]byte{dataPrefix}, []byte{dataPrefix + 1}, func(entries *pebble.Iterator) {
+		for ok := entries.First(); ok; ok = entries.Next() {
+			var v version
+			_, kind, _ := parseKey(entries.Key())
+			isVersion := kind == kindVersion && v.Unmarshal(entries.Value()) == nil
+			if isVersion && v.Type == kvrpcpb.Op_Lock && len(v.ShortValue) == 0 {
+				count++
+			}
+		}
+	})
+	if a.err != nil {
+		t.Fatal(a.err)
+	}
+	return count
+}
+
+// Replicas of both releases must apply an entry of release 0.1.0 alike.
+func TestOnlyTheOldDeleteRangeInALogErasesCommits(t *testing.T) {
+	for number, want := range map[byte]int{14: 0, 15: 10} {
+		db := openWithRows(t, 10)
+		batch := db.NewIndexedBatch()
+		_, err := Apply(batch, new(Range), []byte{number})
+		if err := errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
+			t.Fatal(err)
+		}
+		keys, _, err := Measure(db, nil, nil)
+		if got := bareCommits(t, db); got != want || keys != int64(want) || err != nil {
+			t.Errorf("command %d left %d commits among %d keys (%v)", number, got, keys, err)
 		}
 	}
 }

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+// deleteRange follows region errors, but for the one that ends a client's tries, and returns the
+// text of the final reply's error.
+func (c *cluster) deleteRange(start []byte, marked bool) (failure string) {
+	c.t.Helper()
+	c.await("a DeleteRange is answered", func() bool {
+		r := c.routeTo(testKey(0))
+		via := r.via(r.leader)
+		via.IsRetryRequest = marked
+		reply, err := c.hostOf(r.leader).kv.KvDeleteRange(c.t.Context(),
+			&kvrpcpb.DeleteRangeRequest{Context: via, StartKey: start})
+		refused := reply.GetRegionError()
+		failure = reply.GetError() + refused.GetMessage()
+		return err == nil && (refused == nil || refused.RaftEntryTooLarge != nil)
+	})
+	return failure
+}
+
+func TestNoCommandIsProposedThatWouldStopAnOlderPeer(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.write(testKey(0), "", "old")
+	c.await("a command of the next release is refused", func() bool {
+		var known, unknown error
+		c.hostOf(1).inspect(func(n *node) {
+			r := n.replicaAt(testKey(0))
+			known = n.checkPeersKnow(r, []byte{byte(mvcc.LastCommand)})
+			unknown = n.checkPeersKnow(r, []byte{byte(mvcc.LastCommand + 1)})
+		})
+		c.must(known)
+		return unknown != nil && strings.Contains(unknown.Error(), "finish the upgrade")
+	})
+	if failure := c.deleteRange([]byte("a"), false); failure != "" {
+		t.Errorf("among nodes of one release, a DeleteRange failed: %s", failure)
+	}
+}
