@@ -43,3 +43,36 @@ func TestNoCommandIsProposedThatWouldStopAnOlderPeer(t *testing.T) {
 		t.Errorf("among nodes of one release, a DeleteRange failed: %s", failure)
 	}
 }
+
+// The request has no timestamp, so a first copy that arrives late would destroy later commits.
+func TestALateCopyOfADeleteRangeDestroysNoLaterCommit(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.write(testKey(0), "", "old")
+	key := []byte("audit/new")
+	if failure := c.deleteRange([]byte("audit/"), true); failure != "" {
+		t.Fatal(failure)
+	}
+	c.mustApply(&kvrpcpb.PrewriteRequest{
+		StartVersion: 1, PrimaryLock: key,
+		Mutations: []*kvrpcpb.Mutation{{Key: key, Value: []byte("committed")}},
+	})
+	c.mustApply(&kvrpcpb.CommitRequest{StartVersion: 1, CommitVersion: 2, Keys: [][]byte{key}})
+	read := func() (value string) {
+		c.await("the key is read", func() bool {
+			r := c.routeTo(testKey(0))
+			reply, err := c.hostOf(r.leader).kv.KvGet(t.Context(),
+				&kvrpcpb.GetRequest{Context: r.via(r.leader), Key: key, Version: 3})
+			value = string(reply.GetValue())
+			return err == nil && reply.RegionError == nil
+		})
+		return value
+	}
+	failure := c.deleteRange([]byte("audit/"), false)
+	if value := read(); value != "committed" {
+		t.Fatalf("after the late copy, whose error is %q, the key holds %q", failure, value)
+	}
+	// The caller's own next try is served.
+	if failure := c.deleteRange([]byte("audit/"), false); failure != "" || read() != "" {
+		t.Errorf("a new DeleteRange left the key, with the error %q", failure)
+	}
+}

@@ -25,7 +25,7 @@ func proposeInPortions(
 		whole := request
 		var portion mvcc.Write
 		portion, request, err = firstPortion(ctx, ranges, route, whole)
-		if isRaw && !hasBegun && isNotLeader(err) {
+		if !hasBegun && isNotLeader(err) {
 			// A proposal is refused too, but in a way after which the client does not mark the
 			// request as a retry (see redirectUnmarked in package store).
 			return propose(ctx, ranges, route, whole)

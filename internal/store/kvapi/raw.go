@@ -16,7 +16,7 @@ func isRawWrite[Reply any]() bool {
 	switch any((*Reply)(nil)).(type) {
 	case *kvrpcpb.RawPutResponse, *kvrpcpb.RawBatchPutResponse, *kvrpcpb.RawCASResponse,
 		*kvrpcpb.RawDeleteResponse, *kvrpcpb.RawBatchDeleteResponse,
-		*kvrpcpb.RawDeleteRangeResponse:
+		*kvrpcpb.RawDeleteRangeResponse, *kvrpcpb.DeleteRangeResponse:
 		return true
 	}
 	return false

@@ -48,6 +48,12 @@ func Describe(request any) (w Write) {
 		// A split or a merge moves the end of the piece that is sent again, but not its start.
 		w.rebuilt = true
 		add("delete range", r.StartKey)
+	case *kvrpcpb.DeleteRangeRequest:
+		// This is the one write of transactional keys that has no timestamp, so it counts as raw.
+		if r.Context != nil && !r.NotifyOnly {
+			w.rebuilt = true
+			add("delete transactional range", r.StartKey)
+		}
 	}
 	if r, ok := request.(interface{ GetContext() *kvrpcpb.Context }); ok {
 		w.marked = r.GetContext().GetIsRetryRequest()
