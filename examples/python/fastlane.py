@@ -20,7 +20,7 @@ import ssl
 import struct
 import sys
 import time
-from collections import namedtuple
+from collections import Counter, namedtuple
 
 MAGIC = b"MRFL"
 VERSION = 2
@@ -177,13 +177,31 @@ class Client:
             self.session.close()
             self.session = None
 
+    def _choose_cluster(self):
+        """Addresses are reused, so another cluster may answer at some of them."""
+        votes = Counter()
+        for address in self.addresses:
+            try:
+                session = Session(address, self.tls)
+            except (OSError, ProtocolError) as error:
+                failure = error
+                continue
+            session.close()
+            votes[session.cluster] += 1
+        if not votes:
+            raise failure
+        cluster, count = votes.most_common(1)[0]
+        if len(votes) > 1 and 2 * count <= len(self.addresses):
+            raise ProtocolError("the addresses name several clusters, and none at most of them")
+        return cluster
+
     def _ask_with_retries(self, count, deadline):
         pause = 0.01
         while True:
             address = self.addresses[0]
             try:
+                self.cluster = self.cluster or self._choose_cluster()
                 self.session = self.session or Session(address, self.tls)
-                self.cluster = self.cluster or self.session.cluster
                 if self.session.cluster != self.cluster:
                     raise ProtocolError("it belongs to another cluster")
                 return self.session.ask(count)

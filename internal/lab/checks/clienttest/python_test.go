@@ -121,3 +121,18 @@ func TestPythonBelievesNoRelayUnderTLS(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPythonTakesTheClusterThatMostOfItsAddressesName(t *testing.T) {
+	group := labtest.Start(t, cluster.Config{})
+	other := labtest.Start(t, cluster.Config{Members: 1})
+	fromPython := startPythonClient(t, append(other.Addrs(), group.Addrs()...)...)
+	fromGo := dial(t, group.Addrs())
+	for range 500 {
+		first := fromPython(1)
+		next, err := fromGo.Timestamp(labtest.Context(t))
+		labtest.Must(t, err)
+		if last := fromPython(1); next <= first || last <= next {
+			t.Fatalf("Python got %d, Go %d, and Python %d", first, next, last)
+		}
+	}
+}
