@@ -224,6 +224,22 @@ func TestScatterAndSplitRegionsSendCommands(t *testing.T) {
 	}
 }
 
+func TestSplitRegionsCutsASuffixOffAnEncodedKey(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	a.heartbeatAll(1)
+	labtest.Must(t, a.leader().ChangePolicy(g.ctx, func(p *planner.Policy) error {
+		p.Paused = true
+		return nil
+	}))
+	stream := a.tell(three()...)
+	const encoded = "k\x00\x00\x00\x00\x00\x00\x00\xf8"
+	go a.pd.SplitRegions(g.ctx, &pdpb.SplitRegionsRequest{
+		Header: header(), SplitKeys: [][]byte{[]byte(encoded + "\x00")},
+	})
+	want(t, "the bound", a.next(stream).SplitRegion.GetKeys(), [][]byte{[]byte(encoded)})
+}
+
 func TestASplitAtALongKeyIsRefused(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]

@@ -109,7 +109,10 @@ func (p *Placement) SplitRegions(
 			return l.Confirmed(ctx, fmt.Errorf("%w: split at keys of %d bytes or fewer",
 				placement.ErrInvalid, rangemap.MaxKeyBytes))
 		}
-		keys := slices.Clone(r.SplitKeys)
+		var keys [][]byte
+		for _, key := range r.SplitKeys {
+			keys = append(keys, rangemap.CutSuffix(key))
+		}
 		lastSplit := time.Now()
 		for ; len(keys) > 0 && time.Since(lastSplit) < splitTimeout; time.Sleep(splitPoll) {
 			// A region takes one split at a time. In key order, all remaining keys would always be

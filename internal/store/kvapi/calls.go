@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -230,8 +231,10 @@ func (s *server) SplitRegion(
 		return decline[kvrpcpb.SplitRegionResponse]("a split without split_keys")
 	}
 	bounds := req.SplitKeys
-	if !req.IsRawKv {
-		for i, key := range bounds {
+	for i, key := range bounds {
+		if req.IsRawKv {
+			bounds[i] = rangemap.CutSuffix(key)
+		} else {
 			bounds[i] = keycodec.Encode(key)
 		}
 	}
