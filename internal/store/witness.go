@@ -6,6 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 // The ban check (bancheck.go) lets the coordinator speak for a range's absent nodes, because its
@@ -14,10 +15,12 @@ import (
 // that the nodes which are present were given up.
 //
 // So after the first generation, a range neither serves nor reports until each of its other nodes
-// is accounted for, in one of two ways:
+// is accounted for, in one of these ways:
 //
 //   - It has answered a probe that was sent in this generation, and so has not banned this node.
 //   - The coordinator has heard it in this generation and acted on its bans, or lists it as gone.
+//   - It was accounted for in the last generation, and this node's serving lease has outlasted that
+//     generation. A rebuild waits for the lease to end, so none can have been forgotten.
 //
 // Reports wait too, or else a repair would take the witness out of the range. Only the witness's
 // return or `meridian node remove` ends the wait, and `meridian status` says so. See
@@ -30,15 +33,28 @@ type witnesses struct {
 	generation, since uint64
 	// accountedIn is the generation in which the coordinator last listed a node as accounted for.
 	accountedIn map[uint64]uint64
+	// carried is the nodes whose account passes on from the last generation. It counts only for
+	// those that the coordinator lists, since the operator must hear of one that it has forgotten.
+	carried map[uint64]bool
 }
 
 func (b *banCheck) enterGeneration(generation uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if generation > b.witnesses.generation {
-		b.witnesses.generation = generation
-		b.witnesses.since = b.serial.Load()
+	w := &b.witnesses
+	if generation <= w.generation {
+		return
 	}
+	carried := map[uint64]bool{}
+	// Both clocks must agree, since this machine may have been suspended with its own.
+	if b.holdsLease() && leadership.BeganBy(generation) <= b.leaseEndsMillis.Load() {
+		for node := range w.accountedIn {
+			carried[node] = b.isAccountedFor(node)
+		}
+	}
+	w.generation = generation
+	w.since = b.serial.Load()
+	w.carried = carried
 }
 
 // noteListed takes the coordinator's list of nodes. PD and release 0.1.0 keep no account, so all
@@ -46,9 +62,10 @@ func (b *banCheck) enterGeneration(generation uint64) {
 func (b *banCheck) noteListed(nodes []*metapb.Store) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	clear(b.witnesses.accountedIn)
 	for _, node := range nodes {
 		generation, says := pdext.AccountedIn(node)
-		if !says {
+		if !says || b.witnesses.carried[node.Id] {
 			generation = b.witnesses.generation
 		}
 		b.witnesses.accountedIn[node.Id] = generation

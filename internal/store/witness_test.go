@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 func TestTheCoordinatorSpeaksOnlyForPeersThatAreAccountedFor(t *testing.T) {
@@ -44,4 +45,48 @@ func TestTheCoordinatorSpeaksOnlyForPeersThatAreAccountedFor(t *testing.T) {
 	b.enterGeneration(4)
 	b.noteListed([]*metapb.Store{{Id: 2}})
 	expect("under a coordinator that keeps no account", true)
+}
+
+// Node 2 is silent across two recoveries, and neither coordinator has heard it.
+func TestAnAccountPassesOnlyUnderALeaseThatOutlastsTheGeneration(t *testing.T) {
+	const heardMillis = 1_800_000_000_000
+	generationAfter := func(d time.Duration) uint64 {
+		return uint64(heardMillis+d.Milliseconds()) / 1000 * leadership.GenerationsPerSecond
+	}
+	for name, c := range map[string]struct {
+		// The time from the last heartbeat to the recovery, by two clocks.
+		own, groups                    time.Duration
+		wasAwaited, isForgotten, waits bool
+	}{
+		"a prompt recovery":          {own: 30 * time.Second, groups: 30 * time.Second},
+		"the node was suspended":     {own: time.Second, groups: pdext.ServingLease, waits: true},
+		"the wall clocks are slow":   {own: pdext.ServingLease, groups: time.Second, waits: true},
+		"the wait had begun":         {groups: time.Second, wasAwaited: true, waits: true},
+		"the peer has no record now": {groups: time.Second, isForgotten: true, waits: true},
+	} {
+		var now time.Duration
+		b := newBanCheck(100, func() time.Duration { return now }, func(uint64, message) {})
+		list := func(generation uint64) {
+			peer := &metapb.Store{Id: 2}
+			pdext.SetAccountedIn(peer, generation)
+			b.noteListed([]*metapb.Store{peer})
+		}
+		last := generationAfter(-time.Hour)
+		b.enterGeneration(last)
+		list(last)
+		if c.wasAwaited {
+			list(0)
+		}
+		b.renewLease(0)
+		b.renewLeaseByOracle(heardMillis)
+		now = c.own
+		b.enterGeneration(generationAfter(c.groups))
+		list(0)
+		if c.isForgotten {
+			b.noteListed(nil)
+		}
+		if waits := !b.isAccountedFor(2); waits != c.waits {
+			t.Errorf("%s: the node waits for its peer: %v", name, waits)
+		}
+	}
 }

@@ -22,6 +22,14 @@ type Fence struct {
 	Term       uint64 `json:"term"`
 }
 
+// GenerationsPerSecond makes room for a random part in a generation's number, whose other part is
+// the time. The whole stays below 2^53, which JSON carries without rounding.
+const GenerationsPerSecond = 1_000_000
+
+// BeganBy is a time in Unix milliseconds by which a generation after the first had been planned,
+// and so by which the group before it had been found dead.
+func BeganBy(generation uint64) int64 { return int64(generation/GenerationsPerSecond+1) * 1000 }
+
 // Compare returns -1, 0 or 1.
 func (f Fence) Compare(g Fence) int {
 	return cmp.Or(cmp.Compare(f.Generation, g.Generation), cmp.Compare(f.Term, g.Term))

@@ -67,9 +67,7 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 	return plan, nil
 }
 
-// generationsPerSecond makes room for a random part in a generation's number. The whole stays below
-// 2^53, which JSON carries without rounding.
-const generationsPerSecond = 1_000_000
+const generationsPerSecond = leadership.GenerationsPerSecond
 
 // nextGeneration is derived from the time, so that it outranks even an earlier restore of which
 // nobody here has heard. Its random part keeps two recoveries apart that begin in the same second,
