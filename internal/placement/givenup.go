@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -97,6 +98,10 @@ func (l *Leader) findAccusers(
 	accusers := map[rangemap.NodeID]rangemap.NodeID{}
 	hasSpoken := map[string]bool{}
 	suspects := slices.AppendSeq(joiners, maps.Keys(l.nodes))
+	loggedBallot := sync.OnceValue(func() uint64 {
+		below, _ := l.unknownBelow() // It is 0 if it cannot be read, and every roll then counts.
+		return uint64(below)
+	})
 	for id, node := range l.nodes {
 		holder := node.record.Holder
 		bans, roll := node.testimony()
@@ -109,12 +114,19 @@ func (l *Leader) findAccusers(
 			accusers[rangemap.NodeID(banned)] = id
 		}
 		for _, suspect := range suspects {
-			if roll.Excludes(suspect) {
+			// If this log has the rebuild, it has let in no node which that gave up. One that has
+			// registered all the same had taken its ID before the rebuild, and joined after it.
+			if roll.Excludes(suspect) &&
+				(roll.Ballot() > loggedBallot() || !l.nodes.hasRegistered(suspect)) {
 				accusers[suspect] = id
 			}
 		}
 	}
 	return accusers
+}
+
+func (t nodeTable) hasRegistered(id rangemap.NodeID) bool {
+	return t[id] != nil && t[id].record.Addr != ""
 }
 
 // testimony is what a node has said of rebuilds: to this leader, or else to the last recovery.

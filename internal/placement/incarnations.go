@@ -155,7 +155,9 @@ func (l *Leader) displace(
 	}
 	occupant.Lost = true
 	occupant.Displaced = true
-	occupant.DisplacedIn = l.fence.Generation
+	if !l.holdsBackAccused(occupant.ID) {
+		occupant.DisplacedIn = l.fence.Generation
+	}
 	return occupant, nil
 }
 

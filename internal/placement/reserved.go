@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"strings"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -107,5 +108,26 @@ func WithRoll(
 	record.Roll = roll
 	changed := maps.Clone(records)
 	changed[nodeKey(id)], _ = json.Marshal(record) // A record always encodes.
+	shutOutExcluded(changed, id, roll)
 	return changed, true
+}
+
+// shutOutExcluded acts on a roll at once for the nodes that have records. The new leader would hear
+// them before it first looks at the roll, and would then spare them.
+func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, roll pdext.Roll) {
+	var loggedBallot uint64
+	_ = decodeRecord(records, unknownBelowKey, &loggedBallot) // If it is unreadable, rolls count.
+	if roll.Ballot() <= loggedBallot {
+		return // See findAccusers.
+	}
+	for key := range records {
+		var record nodeRecord
+		if !strings.HasPrefix(key, nodePrefix) || decodeRecord(records, key, &record) != nil {
+			continue
+		}
+		if roll.Excludes(record.ID) && !record.goneForGood() && record.BannedBy == 0 {
+			record.BannedBy = accuser
+			records[key], _ = json.Marshal(record) // A record always encodes.
+		}
+	}
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -56,12 +57,53 @@ func (l *Leader) replacedRecords(*rangemap.Map) (changed []nodeRecord, _ error) 
 	}
 	for _, node := range l.nodes {
 		record := node.record
-		if record.Displaced && record.accountedIn(generation) == 0 && isTaken[record.Addr] {
+		isReplaced := record.Displaced && isTaken[record.Addr]
+		if isReplaced && record.accountedIn(generation) == 0 && !l.holdsBackAccused(record.ID) {
 			record.DisplacedIn = generation
 			changed = append(changed, record)
 		}
 	}
 	return changed, nil
+}
+
+// accusedWaiters lists the nodes that wait for a witness, although another node has told of a
+// rebuild that gave them up. They were heard too early to be shut out, so only that wait keeps
+// their ranges from serving beside the rebuilt ones, and the witness must not be given up first.
+//
+// A thief can use this only to prolong a wait that has begun, and only until it is revoked.
+func (l *Leader) accusedWaiters(witness rangemap.NodeID) (waiters []rangemap.NodeID) {
+	if node := l.nodes[witness]; node != nil && node.record.accountedIn(l.fence.Generation) != 0 {
+		return nil
+	}
+	for id, node := range l.nodes {
+		lists := node.serving.Serving
+		isAccused := node.accuser != 0 && !node.record.gone()
+		if isAccused && lists != nil && slices.Contains(lists.Witnesses, uint64(witness)) {
+			waiters = append(waiters, id)
+		}
+	}
+	slices.Sort(waiters)
+	return waiters
+}
+
+func (l *Leader) holdsBackAccused(witness rangemap.NodeID) bool {
+	return len(l.accusedWaiters(witness)) > 0
+}
+
+// checkAccusedWaiters refuses to give up a witness unless its accused waiters are given up too.
+func (l *Leader) checkAccusedWaiters(ids []rangemap.NodeID) error {
+	for _, witness := range ids {
+		for _, waiter := range l.accusedWaiters(witness) {
+			if slices.Contains(ids, waiter) {
+				continue
+			}
+			return fmt.Errorf("%w: node %d waits for node %d, and node %d says that its ranges "+
+				"were rebuilt without it, so two groups would serve them: stop node %[2]d and "+
+				"remove it too, or if node %[4]d lies, revoke its certificate's name",
+				ErrRefused, waiter, witness, l.nodes[waiter].accuser)
+		}
+	}
+	return nil
 }
 
 // splitForgotten separates the nodes that have no record although another node waits for them. That

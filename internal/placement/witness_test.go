@@ -1,9 +1,12 @@
 package placement
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 // Node 1 has banned node 2, which was heard first and so is not shut out.
@@ -67,5 +70,78 @@ func TestARollAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
 	accusers := l.findAccusers(nil, 7, 8, 9, 10)
 	if len(accusers) != 2 || accusers[2] != 1 || accusers[8] != 1 {
 		t.Errorf("the accusers are %v", accusers)
+	}
+}
+
+// rebuiltLog is a member whose log has a rebuild with this ballot.
+type rebuiltLog struct {
+	Member
+	ballot string
+}
+
+func (r rebuiltLog) Records(string) map[string][]byte {
+	return map[string][]byte{unknownBelowKey: []byte(r.ballot)}
+}
+
+// Node 2 has registered, although it is not on the roll of the rebuild with the ballot 9.
+func TestARollThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {
+	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
+		l := accusing(rebuiltLog{ballot: logged}, 1)
+		l.nodes[1].serving.Serving = &pdext.Serving{Roll: pdext.Roll{1, 9}}
+		l.nodes[2].record.Addr = "a:1"
+		l.nodes[3] = new(nodeState) // It was removed while it had no record.
+		if got := l.findAccusers(nil); got[2] != accuser || got[3] != 1 {
+			t.Errorf("if the log has the ballot %s, the accusers are %v", logged, got)
+		}
+	}
+}
+
+// Node 2 was heard first, and waits for node 3. Node 1 has banned node 2, and stands in for node 3.
+func TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt(t *testing.T) {
+	member := new(revoker)
+	l := accusing(member, 1)
+	l.nodes[1].record.Addr = "a:1"
+	l.nodes[1].acceptedAt = 1
+	l.nodes[2].record.HeardIn = 2
+	l.nodes[2].serving.Serving = &pdext.Serving{Witnesses: []uint64{3, 4}}
+	l.nodes[3] = new(nodeState)
+	l.nodes[3].record.NodeRecord = rangemap.NodeRecord{ID: 3, Addr: "a:1", Lost: true}
+	l.nodes[3].record.Displaced = true
+	expect := func(when string, holds bool) {
+		t.Helper()
+		_, _ = l.bannedRecords(nil)
+		for _, witness := range []rangemap.NodeID{3, 4} {
+			err := l.checkAccusedWaiters([]rangemap.NodeID{witness})
+			if errors.Is(err, ErrRefused) != holds {
+				t.Errorf("%s, the removal of node %d gets %v", when, witness, err)
+			}
+		}
+		if changed, _ := l.replacedRecords(nil); (len(changed) == 0) != holds {
+			t.Errorf("%s, the stand-in causes the changes %+v", when, changed)
+		}
+	}
+	expect("while the waiter is accused", true)
+	if err := l.checkAccusedWaiters([]rangemap.NodeID{2, 3, 4}); err != nil {
+		t.Errorf("the waiter cannot be removed with them: %v", err)
+	}
+	member.name = "n1"
+	expect("once the accuser is revoked", false)
+}
+
+// Node 1 answers a restore with a roll that leaves out node 2, which the backup knows.
+func TestARestoreShutsOutTheRecordedNodesThatARollExcludes(t *testing.T) {
+	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
+		records := map[string][]byte{unknownBelowKey: []byte(logged)}
+		for _, id := range []rangemap.NodeID{1, 2, 10} {
+			record := nodeRecord{NodeRecord: rangemap.NodeRecord{ID: id}}
+			records[nodeKey(id)], _ = json.Marshal(record)
+		}
+		records, _ = WithRoll(records, 1, "", pdext.Roll{1, 9})
+		for id, want := range map[rangemap.NodeID]rangemap.NodeID{1: 0, 2: accuser, 10: 0} {
+			var record nodeRecord
+			if decodeRecord(records, nodeKey(id), &record) != nil || record.BannedBy != want {
+				t.Errorf("if the log has the ballot %s, node %d is %+v", logged, id, record)
+			}
+		}
 	}
 }

@@ -1,0 +1,121 @@
+package safety
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+// The pair that a rebuild gave up is heard first after a restore, and waits for the survivor, whose
+// disk has been lost since. The other nodes that took part then tell of the rebuild. Neither the
+// command that `status` prints nor an empty node in the survivor's place may now start the pair.
+func TestGivingUpAWitnessDoesNotStartARangeThatOthersSayWasRebuilt(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	backup := s.backUp()
+	lost := slices.Clone(s.Stores[:2])
+	survivor := s.Stores[2]
+	routes := s.routesTo("x", lost)
+	heirs := []*cluster.Node{s.addMachine(), s.addMachine()}
+	cluster.Partition(lost, cluster.Except(s.Nodes(), lost...))
+	for i, n := range heirs {
+		n.SetFlag("--labels", lost[i].Flag("--labels"))
+		s.must(n.Start())
+		s.nodeID(n)
+	}
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	s.write("z", "", "rebuilt")
+	s.mustRun("resume")
+	s.awaitRanges(3)
+	s.awaitQuiescence()
+
+	for _, n := range append(heirs, survivor) {
+		n.Kill()
+	}
+	s.must(survivor.Wipe())
+	s.restore(backup)
+	s.Heal()
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	s.awaitSaying("ranges of nodes 1 and 2 wait for node 3", "node remove 3")
+	s.must(heirs[0].Start(), heirs[1].Start())
+	s.awaitSaying("two groups may serve its keys", "all 2 such nodes")
+	s.mustRefuse("were rebuilt", "node", "remove", "3", "--yes")
+	s.must(survivor.Start())
+	s.nodeID(survivor)
+	s.mustNotTakeFirstWrite(routes, "z", 10*time.Second)
+
+	for _, n := range lost {
+		n.Kill()
+	}
+	labtest.Await(t, func() error {
+		_, err := s.run("node", "remove", "1", "2", "3", "--yes")
+		return err
+	})
+	s.must(lost[0].Start(), lost[1].Start())
+	s.mustHold("z", "rebuilt")
+	s.mustNotTakeFirstWrite(routes, "z", 5*time.Second)
+}
+
+// A node takes its ID, is refused for its address, and is stopped. It joins only after a rebuild,
+// so its ID is older than that although it was never given up.
+func TestANodeThatJoinedLateIsNotShutOutByARebuildThatTheLogKnows(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	lost := slices.Clone(s.Stores[:2])
+	late := s.addMachine()
+	late.SetFlag("--advertise", lost[0].Addr)
+	s.must(late.Start())
+	s.awaitLog(late, "duplicate address", 1)
+	late.Kill()
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	late.SetFlag("--advertise", late.Addr)
+	s.must(late.Start())
+	s.nodeID(late)
+	s.mustRun("resume")
+	s.awaitRanges(2)
+
+	s.must(late.Stop())
+	s.restore(s.backUp())
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	time.Sleep(3 * time.Second) // A node that is heard at once is spared.
+	s.must(late.Start())
+	s.write("x", "old", "new")
+}
+
+// A rebuild after the restore of an older backup gives up nodes that it cannot name. A newer backup
+// has their records, and is restored next. Every survivor answers that command.
+func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s.write("x", "", "old")
+	older := s.backUp()
+	unnamed := s.moveToNewNodes("x", 1, 2, 3)
+	s.awaitQuiescence()
+	routes := s.routesTo("x", unnamed)
+	newer := s.backUp()
+	for _, n := range unnamed {
+		n.Kill()
+	}
+	s.restore(older)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+	s.write("z", "", "rebuilt")
+	s.restore(newer)
+	s.must(unnamed[0].Start(), unnamed[1].Start(), unnamed[2].Start(), s.Members[0].Start())
+	s.findLeader()
+	s.mustNotTakeFirstWrite(routes, "z", 20*time.Second)
+	s.mustHold("z", "rebuilt")
+}
