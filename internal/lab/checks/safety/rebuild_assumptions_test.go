@@ -3,6 +3,7 @@ package safety
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -108,6 +110,7 @@ func TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne(t *testing.T
 
 // The same, but the old range is sent only requests that carry timestamps.
 func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
+	before := uint64(timestamp.At(time.Now().UnixMilli()))
 	s, routes, committed := wokenAfterARebuild(t, true)
 	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
 		s.mustReadNoOldBalance(routes, committed)
@@ -122,6 +125,18 @@ func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
 			if err == nil && reply.RegionError == nil {
 				t.Fatalf("the old range answered a new transaction's prewrite: %v", reply)
 			}
+		}
+	}
+	// A reader of the latest version names no start of its own when it asks about a lock.
+	for _, r := range routes {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		reply, err := s.client(r.addr).KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
+			Context: r.context, PrimaryKey: []byte("k"), LockTs: before, RollbackIfNotExist: true,
+			CallerStartTs: math.MaxUint64, CurrentTs: s.assumedTimestamp(),
+		})
+		cancel()
+		if err == nil && reply.RegionError == nil {
+			t.Fatalf("the old range decided a transaction at a time after the rebuild: %v", reply)
 		}
 	}
 }
