@@ -20,6 +20,10 @@ on the lost nodes, is [suspended-range](suspended-range.md).
 ago, and again if most live nodes restart. A survey's answer has one new optional field. A node of
 release 0.1.0 does not send it, and counts as agreeing.
 
+**Second reader.** The wait was read against a restart of a live node, a new generation, a node that
+is lost meanwhile, one or two live nodes, a liar, and nodes of 0.1.0. Each can only lengthen it, or
+leaves it to the leader's clock as before. Nothing was changed, and only the tests below were run.
+
 **Tests.** `TestOneFastClockDoesNotEndARebuildsWaitEarly` in `internal/lab/checks/safety` runs the
 leader's clock a third too fast, and twice as fast. `TestHalfOfTheLiveNodesMustAgreeThatTheWaitIsOver` in
 `internal/placement/rebuild` has a mutant, and `TestANodeTimesTheWaitAgainForEachNewLossAndGeneration` is

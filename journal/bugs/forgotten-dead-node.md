@@ -23,6 +23,11 @@ then serve beside one that was rebuilt on that node.
 
 **Cost.** The operator must run one command. The alert's summary has new words.
 
+**Second reader.** The new list was read as a thief would use it. Awaited nodes that have no record
+now reached the metrics and the printed command, and one heartbeat could invent 262,144 of them. At
+most 1,000 are now listed in all (`TestAThiefCannotFillTheStatusWithInventedNodes`). Torture with
+emptied, removed and added nodes across restores met no wait for a forgotten node.
+
 **Tests.** `TestRangeWithAMajorityIsServedThoughARestoreForgotItsDeadNode`,
 `TestARangeOutlivesADestroyedNodeThatARestoreForgot`,
 `TestARebootedRangeOutlivesADestroyedNodeThatARestoreForgot` and

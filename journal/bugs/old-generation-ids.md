@@ -23,5 +23,10 @@ on paper: a replica gets IDs from its peers, so a node can have them without tha
 and the registration of a node that has one, take one more quorum check. The two generations stay apart
 only while neither hands out 2^32 IDs beside the other.
 
+**Second reader.** Every way in which an ID raises the allocator was read, with a failover in
+between and with a thief's IDs, and no shared ID was found. A leap puts IDs one to three hours ahead
+of the floor that a restore derives from the date, so in that time a restore relies on the storage
+nodes' answers.
+
 **Tests.** `TestTwoGroupsAfterRecoverShareNoID` in `internal/lab/checks/safety`, and
 `TestALeaderKeepsClearOfAnotherGenerationsIDs` in `internal/placement`.

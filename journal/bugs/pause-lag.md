@@ -19,6 +19,11 @@ remainder of 5 s or less is dropped, because a step that small is never delayed.
 disagreement lasts, a majority of the wall clocks can move time ahead without the usual 5 minutes' wait,
 by no more than the gap.
 
+**Second reader.** The kept gap was followed through a change of leader, a second pause and a leap
+of the steady clock. While it is kept, a later pause holds timestamps back for the whole second that
+`behindAfterPause` allows. An only voter that wakes with a slow clock before its learners still
+drops the gap, since it is then a majority. Neither affects order, and nothing was changed.
+
 **Tests.** `TestTimeCatchesUpAfterAPauseThoughOneWallClockIsBehind` and
 `TestTimeCatchesUpOnceALateMemberConfirmsAPause` in `internal/lab/sim/groupsim`, and its storms on fresh
 seeds.

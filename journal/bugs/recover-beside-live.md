@@ -23,6 +23,10 @@ they reach the old majority, this is still [recover-unreached-majority](recover-
 of asking, and twice if it prompts. It is now refused if only the operator's machine reaches a verified
 majority; stop those members first.
 
+**Second reader.** Torture ran the command twice, interrupted, and on every machine at once, beside
+frozen members and cut-off storage nodes. It always had its effect, and a needless one was refused.
+The check is in the command, so the command of 0.1.0, or a direct call of the API, does not make it.
+
 **Tests.** `TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach` and
 `TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches` in `internal/lab/checks/safety`. Two tests that
 need a second group [now cut the operator off too](../replaced-tests.md).

@@ -27,8 +27,25 @@ The wait has no timeout. `status` says who waits for whom, an alert fires, and `
 all keys, and `TestAnOldBanDoesNotStopNodesThatHaveServedSince` requires service in such a case.
 
 **Cost.** A storage node that is down across `restore` or `recover` now stops its ranges until it returns
-or is removed. They used to serve at once. PD's `Store` has a new field, heartbeats a new list, and node
-records two new keys. Release 0.1.0 ignores them, so the rule holds once both sides are upgraded.
+or is removed, unless the group is back within 40 s. They used to serve at once. PD's `Store` has a new
+field, heartbeats a new list, and node records two new keys. Release 0.1.0 ignores them, so the rule holds
+once both sides are upgraded.
+
+**Second reader.** Torture was run with storage nodes under `recover` and `restore`. It found that a
+node which died just before a recovery stopped its ranges (`--faults recover,stays-dead`), so the
+wait is now skipped where that is safe. A rebuild outlasts a lease, so a node whose lease outlasted
+the old generation, by its own clock and by the time in the new generation's number, keeps its
+account of its peers (`TestAPromptRestoreDoesNotWaitForADeadNode`,
+`TestAnAccountPassesOnlyUnderALeaseThatOutlastsTheGeneration`). After a longer outage, or a restart
+of the node, the harmless case cannot be told from this bug, so the range waits. Torture runs no
+`node remove` for that, and would call it a violation of liveness.
+
+The remedy could also start the old range. If the old nodes were heard first, and others then told
+of the rebuild, `status` advised removing the dead survivor, and that was carried out. It is now
+refused unless the old nodes are removed too, and neither a stand-in nor the end of a drain ends
+such a wait (`TestGivingUpAWitnessDoesNotStartARangeThatOthersSayWasRebuilt`,
+`TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt`). If the survivor is given up before any such
+node is heard, that is [no-witness-left](no-witness-left.md).
 
 **Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild`,
 `TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild` and

@@ -21,4 +21,9 @@ touch with the old group, since that group's last seconds, only the wall clocks 
 TLS, wall clocks that are over a minute behind the oracle now make the command stop until they are set,
 as a stored write did before.
 
+**Second reader.** Torture restored and recovered under TLS with stepped, leaping and stopped
+clocks, and up to five times in three minutes. No timestamp went back, and the command never stopped
+for the floor. Those runs found [relay-ban-adds-up](relay-ban-adds-up.md), which is older than this
+fix.
+
 **Tests.** `TestARestoreStartsAboveATimestampThatStorageNodesHaveServed` in `internal/lab/checks/safety`.

@@ -30,6 +30,12 @@ calculation. Until that is decided, switch the lost machines off before a rebuil
 **Cost.** A request whose timestamp is over 40 s ahead of the oracle waits 5 ms and then for the
 coordinator. Each transactional request allocates one context value.
 
+**Second reader.** Every request was checked for a time that the lease overlooks. `CheckTxnStatus`
+tells the time in `current_ts`, which is all that it tells for a reader of the latest version, and
+the old range rolled a transaction back on such a request. That time now counts, and the first test
+below sends one. By calculation, a fast clock on the node, which adds at most 10 s to the lease,
+still leaves it inside the 55 s that a rebuild takes.
+
 **Tests.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
 `TestLeaseEndsByTheOraclesTimeToo` in `internal/store`, which has a mutant.
 `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.

@@ -15,5 +15,9 @@ about a claim.
 
 **Cost.** None.
 
+**Second reader.** The rule was read for a split whose upper half keeps the ID, a route that has
+been merged away, and a thief's claim to the vacated keys. Such a claim still needs another
+certificate's word, as it did beside an idle half. Nothing was changed.
+
 **Tests.** `TestBothHalvesOfAForgottenSplitGetRoutesAfterRecover` in `internal/placement` stages that
 route in the leader, on a simulated clock.

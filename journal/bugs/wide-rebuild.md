@@ -14,4 +14,9 @@ several. That holds too where all the keys come from one replica.
 
 **Cost.** The command lists a wide span in several lines.
 
+**Second reader.** A part has at least as many pieces as routes, so the bound holds for any
+survivor. The same limit meets a range that honest merges have made of over 1,024 routes which a
+stale member still has after `recover`. By the code, that report is refused with the advice to run
+`meridian range purge`. It was not staged.
+
 **Tests.** `TestRangeRecoverFinishesForAWideSpan` in `internal/lab/checks/safety`.
