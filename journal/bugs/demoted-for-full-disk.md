@@ -1,6 +1,6 @@
 # demoted-for-full-disk: a healthy voter is dropped in favour of one whose disk is full
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** One follower's disk was full. The other follower was away for 13 s, and was demoted on
 its return. The voters that were left could commit nothing, so timestamps stopped at the ceiling. That
@@ -9,8 +9,14 @@ breaks P8. `meridian member remove` of the healthy follower was accepted, with t
 **Cause.** Both checks that a change leaves a running majority count a member whose disk is full,
 although it can store no entry (`internal/consensus/leadership/membership.go`).
 
-**What may fix it.** Count only the members that can write, and do not demote a member that has returned.
+**Fix.** Both count only the voters that can write (`writers`), the leader included. A silent voter is demoted
+only while both others can. A voter that can write is removed only if a majority of the rest can. A member that
+is down, or whose own disk is full, can be removed as before.
 
-**Tests.** `TestARemovalThatLeavesAFullDiskInEveryMajorityIsRefused` in
-`internal/lab/checks/safety/full_follower_test.go` is marked as expected to fail. It covers the removal.
-The demotion has no test in the repository.
+**Cost.** A disk whose writes take over 0.4 s counts as unable to write, so it puts a demotion off too. A disk
+that fills just as the demotion is proposed, or after it, still stops a group that has only two voters.
+
+**Tests.** `TestARemovalThatLeavesAFullDiskInEveryMajorityIsRefused` and
+`TestAMemberThatReturnsIsNotDemotedInFavourOfAFullDisk` in `internal/lab/checks/safety`.
+`TestAFullDiskCostsNoHealthyMemberItsVote` in `internal/lab/sim/groupsim`, with two mutants. The rule only
+withholds changes, so the model is unchanged.

@@ -8,7 +8,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -58,7 +57,6 @@ func takePastTheCeiling(
 // docs/recovery.md: "A removal that would leave no running majority is refused." A member whose
 // disk is full can commit nothing, so it is no part of such a majority.
 func TestARemovalThatLeavesAFullDiskInEveryMajorityIsRefused(t *testing.T) {
-	knownbug.Expect(t, "demoted-for-full-disk", "ended with <nil>, and timestamps have stopped")
 	t.Parallel()
 	c, leader, healthy := startWithAFullFollower(t)
 	_, refusal := labtest.Run(t, "member", "remove", healthy.Name, "--yes", "--addr", leader.Addr)
@@ -66,5 +64,32 @@ func TestARemovalThatLeavesAFullDiskInEveryMajorityIsRefused(t *testing.T) {
 	if got, wanted := takePastTheCeiling(t, c, leader, 20*time.Second); got < wanted {
 		t.Errorf("the removal of %s ended with %v, and timestamps have stopped after %d",
 			healthy.Name, refusal, got)
+	}
+}
+
+// One follower's disk is full. The other follower is away for a while, and comes back with its
+// verified disk. It and the leader are then a healthy majority, and the group must serve (P8).
+func TestAMemberThatReturnsIsNotDemotedInFavourOfAFullDisk(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]time.Duration{
+		"control, away for 5 s": 5 * time.Second,
+		"away for 13 s":         13 * time.Second,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, leader, returning := startWithAFullFollower(t)
+			returning.Kill()
+			time.Sleep(away)
+			labtest.Must(t, returning.Start())
+			labtest.Await(t, func() error { return c.Current(t.Context(), returning) })
+			time.Sleep(2 * time.Second)
+			got, wanted := takePastTheCeiling(t, c, leader, 30*time.Second)
+			if got < wanted {
+				listed, _ := labtest.Status(t, c, leader).Member(returning.Name)
+				t.Errorf("P8: %s and %s are verified and healthy, but timestamps have stopped "+
+					"after %d, for the rest of 30 s. %[2]s is up: %[4]v, and demoted: %v",
+					leader.Name, returning.Name, got, listed.Up, listed.Demoted)
+			}
+		})
 	}
 }

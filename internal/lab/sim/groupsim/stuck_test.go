@@ -311,3 +311,33 @@ func TestAGroupComesBackIfOnlyTheSecondMemberKnowsOfACommit(t *testing.T) {
 		s.mustServe(2 * time.Second)
 	})
 }
+
+// The two members that can write are a majority, and stay one, whichever of the others is full.
+func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
+	for _, leaderIsFull := range []bool{false, true} {
+		play(t, 3, func(s scene) {
+			a, b, full := s.three()
+			if leaderIsFull {
+				full = a
+			}
+			b.Kill()
+			s.Run(8 * time.Second)
+			full.HangDisk(true)
+			s.Run(5 * time.Second)
+			b.Start()
+			s.Run(5 * time.Second)
+			s.reserve()
+			leader := s.Leader()
+			for _, m := range s.followers() {
+				leader.Do(func(n *leadership.Node, now leadership.Time) {
+					if m != full && n.RemoveMember(now, 0, m.name) == nil {
+						t.Fatalf("%s is removed, though the disk of %s is full", m.name, full.name)
+					}
+				})
+			}
+			s.remove(leader, full)
+			s.Run(time.Second)
+			s.reserve()
+		})
+	}
+}
