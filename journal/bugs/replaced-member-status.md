@@ -1,6 +1,6 @@
 # replaced-member-status: a member whose copy leads says that timestamps are refused
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** `meridian-lab torture --duration 14m --seed 9004 --tls --members 5` failed after 814
 s, under `clone-member`, in its only run. The copy of a led in a later term, and the other four members
@@ -10,8 +10,10 @@ followed it. The old process said that timestamps were refused, which breaks P9.
 `internal/api/health/overview.go` believes the members that follow a leader only if the process of that
 name is silent or unverified. The old process answers, and its disk is verified.
 
-**What may fix it.** Say that it is not known, whenever a member follows a leader in a later term than
-the process of that name has.
+**Fix.** The overview says that it is not known, whenever a member follows a leader in a later generation or
+term than the process that answered under that name has (`mayFollowACopy`).
 
-**Tests.** `TestAReplacedMemberDoesNotSayThatTimestampsAreRefused` in
-`internal/api/health/replaced_member_test.go` is marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestAReplacedMemberDoesNotSayThatTimestampsAreRefused` in `internal/api/health`. The run of
+`torture` that first showed it was not repeated.

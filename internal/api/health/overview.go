@@ -212,17 +212,13 @@ func (o *Overview) timestamps() availability.Availability {
 		return availability.Served
 	}
 	mayRun := map[string]bool{}
-	// A process with an unverified disk may be a clone that has taken over the address of a member
-	// which still runs, and leads.
-	unverified := map[string]bool{}
 	for _, m := range o.Members {
-		unverified[m.Name] = m.Status != nil && m.Status.DiskState != leadership.Verified
 		if m.Status == nil && !m.stopped {
 			mayRun[m.Name] = true
 		}
 	}
 	followed := slices.ContainsFunc(o.Members, func(m Member) bool {
-		return m.Status != nil && (mayRun[m.Status.Leader] || unverified[m.Status.Leader])
+		return m.Status != nil && (mayRun[m.Status.Leader] || o.mayFollowACopy(m.Status))
 	})
 	_, need := o.votes()
 	if followed || len(mayRun) >= need {
@@ -232,6 +228,22 @@ func (o *Overview) timestamps() availability.Availability {
 		return availability.Unknown
 	}
 	return availability.Unavailable
+}
+
+// mayFollowACopy says whether a member's leader may be another process than the one that answered
+// under that name. One with an unverified disk may be a clone that has taken over the leader's
+// address. One that has not heard of the follower's term may have been replaced by its copy.
+func (o *Overview) mayFollowACopy(follower *Status) bool {
+	fenceOf := func(s *Status) leadership.Fence {
+		return leadership.Fence{Generation: s.Generation, Term: s.Term}
+	}
+	return slices.ContainsFunc(o.Members, func(m Member) bool {
+		if m.Status == nil || m.Name != follower.Leader {
+			return false
+		}
+		isBehind := fenceOf(m.Status).Before(fenceOf(follower))
+		return isBehind || m.Status.DiskState != leadership.Verified
+	})
 }
 
 // restsOnOneUnverifiedDisk says whether only one member answered, and its disk may be old or empty.

@@ -4,14 +4,12 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // A copy of a has taken its place, and leads in a later term. The old process still answers at the
 // address that is asked, with a verified disk, and knows of no leader. In the control the others
 // know of none either.
 func TestAReplacedMemberDoesNotSayThatTimestampsAreRefused(t *testing.T) {
-	knownbug.Expect(t, "replaced-member-status", "four members follow a in a later term")
 	othersFollow := func(leader string) availability.Availability {
 		o := healthyOverview()
 		o.Census = nil
