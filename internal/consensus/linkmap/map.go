@@ -29,6 +29,9 @@ type Report struct {
 	// and host. Whoever receives a report from the frontend itself fills both in.
 	Frontend string `json:"frontend,omitempty"`
 	Source   string `json:"source,omitempty"`
+	// OfMember says that the frontend runs in a member. Without TLS nothing else tells a relay from
+	// a member that has been removed, or is yet to be added.
+	OfMember bool `json:"member,omitempty"`
 	// Load is in timestamps a second.
 	Load uint32 `json:"load,omitempty"`
 	// Helper is the member through which it polls, if any.
@@ -111,12 +114,16 @@ type Map struct {
 }
 
 // Note takes a report, and says whether it was accepted. It refuses one in which a relay poses as a
-// member, or uses the address of another source's relay that is still reporting.
+// member, or uses the address of another source's relay that is still reporting. It also refuses
+// that of a member which is not in the group, since that would pass for a relay's.
 func (m *Map) Note(now time.Duration, r Report) bool {
 	_, isMember := m.group.Members.at(r.Frontend)
 	old := m.frontends[r.Frontend]
 	takenByOther := old != nil && old.Source != r.Source && now-old.heardAt < freshFor
 	if isMember != (r.Source == "") || (takenByOther && !isMember) {
+		return false
+	}
+	if r.OfMember && !isMember {
 		return false
 	}
 	if r.Leaving {

@@ -149,6 +149,7 @@ func (fe *Frontend) report(ctx context.Context) {
 				countedAt = now
 			}
 			report.Gateways = gateways
+			report.OfMember = member != nil
 			if member != nil {
 				report.Handover = member.Announcement()
 			}
