@@ -16,6 +16,11 @@ once it has a stream, since a running client that fails there does come back. Or
 by connection, which frontend was named and never reached. Either changes how a crowd of starting clients
 is spread, which must then be measured.
 
+**What failed.** The first was tried, and this bug's test passed. But every client of a cluster with a relay must
+then be moved once, and a move can fail a batch. Of 100 clients that started under load with no fault, 5 had an
+error, against none before, in one run each. So it was not kept. The second would help only a gateway's next
+start, since a starting client never asks again.
+
 Until then, open the gateways' links to every relay, or stop the relay.
 
 **Cost.** None so far.
