@@ -6,6 +6,9 @@ permission to copy is a lease which the sender enforces, and both ends list thei
 a new leader. In scenarios that are made to hide copies, breaches fell from 22 of 400 seeds to none
 of 4,000, and repair is no slower.
 
+> A lapsed grant now pauses its copy, and the findings of the review below are mended:
+> [copy-grants](bugs/copy-grants.md) and [thief-holds-repair](bugs/thief-holds-repair.md).
+
 Figures are from the placement simulator, unless they say otherwise. "Before" is 7bd130b.
 [getting-through-ci.md](getting-through-ci.md#two-copy-budgets) has the attempts before this one.
 

@@ -54,7 +54,10 @@ func (c *connectivity) isConnected(now tick) bool {
 	return c.acceptedAt != 0 && c.cutFor(now) <= connectedTicks
 }
 
-func (n *node) noteAcceptedHeartbeat() { n.connectivity.noteAccepted(n.now) }
+func (n *node) noteAcceptedHeartbeat() {
+	n.connectivity.noteAccepted(n.now)
+	n.copies.heartbeats++
+}
 
 func (n *node) answerCutOff(from uint64) {
 	if n.connectivity.isConnected(n.now) && n.peers.shared[from] > 0 {

@@ -1,35 +1,80 @@
 package store
 
 import (
+	"cmp"
+	"context"
+	"time"
+
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 // The coordinator keeps copies within its budgets (P6) by reserving a rate for each. It cannot keep
 // a reservation for ever, and cannot always reach this node to stop the copy. So a command that
-// gives a learner's copy a rate is a lease, called a grant, and the sender ends a copy whose grant
-// has not been renewed. planner/grant.go has the other side. PD gives no rates, and a copy that it
-// has asked for needs no grant.
+// gives a learner's copy a rate is a lease, called a grant, and the sender pauses a copy whose
+// grant has not been renewed. planner/grant.go has the other side. PD gives no rates, and a copy
+// that it has asked for needs no grant.
+//
+// The copy is not ended at once, because the coordinator may only be away, and a long copy would
+// then never fit between two outages. It ends when the coordinator has been there, and silent about
+// it, for as long as a grant lasts.
 
-// setCopyRate begins or renews the grant of a learner's copy, which may have yet to begin.
+// heartbeatsPerGrant measures that time in accepted heartbeats.
+const heartbeatsPerGrant = uint64(rangemap.GrantLasts / heartbeatInterval)
+
+// setCopyRate begins or renews the grant of a learner's copy, which may have yet to begin. The rate
+// 0 is a grant without a limit, unless the copy has never had a rate and so needs no grant.
 func (n *node) setCopyRate(r *replica, learner, bytesPerS uint64) {
-	if r.group == nil || bytesPerS == 0 {
+	if r.group == nil {
 		return
 	}
 	f := n.follower(r, learner)
+	if bytesPerS == 0 && r.CopyBytesPerS == 0 && f.copyBytesPerS == 0 {
+		return
+	}
 	f.grantedUnder = n.fence
 	f.grantLapsesAt = n.Machine.Now() + rangemap.GrantLasts
+	f.grantedAtHeartbeat = n.copies.heartbeats
 	f.copyBytesPerS = bytesPerS
 	if f.copying != nil {
-		f.copying.limiter.SetLimit(rate.Limit(bytesPerS))
+		f.copying.limiter.SetLimit(rate.Limit(cmp.Or(bytesPerS, n.CopyBytesPerS)))
+		f.copying.isPaused.Store(false)
 	}
 }
 
-// lacksGrant says whether a copy must wait, or end. The rate was reserved at one sending node, so a
+// suspendCopy pauses or ends a copy that lacks a grant.
+func (n *node) suspendCopy(f *follower) {
+	if n.copies.heartbeats-f.grantedAtHeartbeat >= heartbeatsPerGrant {
+		f.cancelCopy()
+	} else if f.copying != nil {
+		f.copying.isPaused.Store(true)
+	}
+}
+
+// awaitGrant returns once a copy is not paused. Meanwhile it sends chunks with no charge and no
+// data, so that the recipient does not take the link for stalled.
+func awaitGrant(ctx context.Context, s *link.Stream, job *outgoingCopy) error {
+	for waits := 0; job.isPaused.Load(); waits++ {
+		if waits%int(ticksPerSecond) == 0 {
+			if err := s.Send(appendNumbers(nil, new(uint64))); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-time.After(tickInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// lacksGrant says whether a copy must wait. The rate was reserved at one sending node, so a
 // new leader, or a range that has just been split off, waits for a grant of its own.
 func (n *node) lacksGrant(r *replica, to *metapb.Peer, f *follower) bool {
 	return !rangedesc.Votes(to) && r.CopyBytesPerS > 0 && n.Machine.Now() >= f.grantLapsesAt
@@ -43,7 +88,8 @@ func (n *node) isStaleGrant(grantedUnder leadership.Fence) bool {
 }
 
 // inheritedCopies lists the copies that run here on an earlier coordinator's orders, so that the
-// present one can charge them to its budgets.
+// present one can charge them to its budgets. The sender leaves out a paused copy, whose rate may
+// have been given to another.
 func (n *node) inheritedCopies() (copies []rangemap.Copy) {
 	for id, m := range n.copies.receiving {
 		if n.isStaleGrant(m.GrantedUnder) {
@@ -60,7 +106,7 @@ func (n *node) inheritedCopies() (copies []rangemap.Copy) {
 	}
 	for r := range n.groups.awake {
 		for id, f := range r.group.followers {
-			if f.copying != nil && n.isStaleGrant(f.grantedUnder) {
+			if f.copying != nil && !f.copying.isPaused.Load() && n.isStaleGrant(f.grantedUnder) {
 				copies = append(copies, rangemap.Copy{
 					Range:     rangemap.RangeID(r.id()),
 					From:      rangemap.NodeID(n.id),

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
@@ -117,4 +118,62 @@ func TestGrantIsForOneTermOfItsRange(t *testing.T) {
 		})
 		return taken
 	})
+}
+
+// The grant lapses although the node has had hardly any heartbeat accepted since, as in an outage.
+func TestCopyPausesWhileTheCoordinatorIsAway(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	to := c.hosts[3]
+	at := c.beginSlowCopy(key, to)
+	from := c.hostOf(c.routeTo(key).leader)
+	var job *outgoingCopy
+	c.await("the copy pauses", func() bool {
+		from.inspect(func(n *node) {
+			if r := n.replicaAt(key); r.leads() && r.group != nil {
+				f := n.follower(r, r.PeerOn(to.id()).Id)
+				f.grantLapsesAt = 0
+				job = f.copying
+			}
+		})
+		return job != nil && job.isPaused.Load()
+	})
+	sent := job.sentBytes.Load()
+	time.Sleep(2 * time.Second)
+	// One frame, of a tenth of a second's bytes, may have been waiting for its turn.
+	if more := job.sentBytes.Load() - sent; more > 101 {
+		t.Errorf("%d bytes were sent without a grant", more)
+	}
+	c.insist(key, at(1<<30), func(r route) bool { return len(r.pending) == 0 })
+	if copied := job.sentBytes.Load(); copied < c.routeTo(key).Declared {
+		t.Errorf("the copy ended after %d bytes, and had to begin again", copied)
+	}
+}
+
+// P6: the operator lifts every limit on the rate while a copy runs, and the range's leader changes.
+// The planner's commands then have the rate 0, which leaves the rate to the nodes.
+func TestCommandWithoutARateLetsACopyBegin(t *testing.T) {
+	for name, bytesPerS := range map[string]uint64{"control": 1 << 30, "rate 0": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, 1)
+			key := testKey(0)
+			c.lead(key, 1)
+			to := c.hosts[3]
+			at := c.beginSlowCopy(key, to)
+			c.lead(key, 2)
+			for range 20 {
+				r := c.routeTo(key)
+				order := at(0)(r)
+				order.XXX_unrecognized = nil
+				pdext.SetCopyRate(&order, bytesPerS)
+				c.send(c.stamp(r, order))
+				time.Sleep(time.Second)
+				if to.count(func(*replica) bool { return true }) > 0 {
+					return
+				}
+			}
+			t.Fatalf("the learner has no data after 20 commands to copy (behind: %t)",
+				slices.Contains(c.routeTo(key).pending, to.id()))
+		})
+	}
 }

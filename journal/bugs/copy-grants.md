@@ -1,6 +1,6 @@
 # copy-grants: the grants for copies can keep a repair from finishing
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** [The grants for copies](../copy-grants.md) brought four regressions. In the simulator,
 a copy of 90 s never ended while the coordinator was away for 30 s in every 77. Nodes that list no
@@ -13,10 +13,20 @@ new leader believes an empty list of copies, and charges a node that it has not 
 budget (`internal/placement/planner/takeover.go`). A rate of 0 grants nothing
 (`internal/store/grant.go`).
 
-**What may fix it.** Pause a copy whose grant has lapsed. Tell a node that lists no copies from one that
-has none. Charge an unheard node only for the copies that it could have, and let a rate of 0 grant a
-copy.
+**Fix.** A lapsed grant pauses its copy. The copy ends only once the coordinator has accepted 30 s of
+heartbeats without renewing it, so nothing changes for a copy that the planner has given up. Nodes send their
+list of copies even if it is empty. One that sends none is taken to use its whole budget until it counts no
+copy, for up to a minute. An unheard node is charged only if a recipient names it, or another node has yet to
+list its copies. And a rate of 0 is a grant.
 
-**Tests.** `TestRepairFinishesThoughOutagesOfTheCoordinatorRecur` in
-`internal/lab/sim/placesim/unfinished_repair_test.go` is marked as expected to fail. It covers the
-recurring outages. The other three have no test in the repository.
+Two more causes showed on the way. The unheard node made its rack count as silent, which suspended the repair
+of a node that had died long before. That wait now covers only nodes that went with the rack. And a listed copy
+was charged at its throttled rate until it was adopted, so further copies took the difference. It is now
+charged a slot's rate.
+
+**Cost.** A paused copy keeps its snapshot and its unfinished file, and no budget counts those. Only the limit
+of 8 copies for each node bounds them. An unheard node that really was sending still holds its whole budget.
+
+**Tests.** `TestRepairFinishesThoughOutagesOfTheCoordinatorRecur`, `TestOneUnheardNodeDoesNotHaltRepair` and
+`TestBudgetsHoldAfterAFailoverThoughNodesListNoCopies` in the placement simulator, and
+`TestCopyPausesWhileTheCoordinatorIsAway` and `TestCommandWithoutARateLetsACopyBegin` in `internal/store`.

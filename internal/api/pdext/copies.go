@@ -26,18 +26,20 @@ func AddInheritedCopies(stats *pdpb.StoreStats, copies []rangemap.Copy) {
 		values = append(values,
 			uint64(c.Range), uint64(c.From), uint64(c.To), uint64(c.Bytes), uint64(c.BytesPerS))
 	}
-	if len(values) > 0 {
-		list := field(inheritedCopiesField, values...)
-		stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
-	}
+	list := field(inheritedCopiesField, values...)
+	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
 }
 
-// InheritedCopiesOf returns the first rangemap.MaxInherited copies that a heartbeat lists.
+// InheritedCopiesOf returns the first rangemap.MaxInherited copies that a heartbeat lists, or nil
+// if it has no list.
 func InheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 	if stats == nil {
 		return nil
 	}
 	body, found := find(stats.XXX_unrecognized, inheritedCopiesField)
+	if found {
+		copies = []rangemap.Copy{}
+	}
 	for len(copies) < rangemap.MaxInherited {
 		var values [5]uint64
 		body, found = cutValues(body, values[:])

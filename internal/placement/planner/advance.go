@@ -151,6 +151,10 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		return p.copyStep(r, m, step)
 	case needsReservation:
 		if !p.reserve(r, m, added) {
+			if _, isPaused := p.progressOf(r); added && isPaused {
+				// Its sender keeps what has been sent for a while, in which there may be room.
+				return Step{}, false
+			}
 			p.abandon(m, OverBudget)
 			return p.copyStep(r, m, step)
 		}

@@ -12,7 +12,7 @@ import (
 // reservation for ever would stop other repairs, and to drop it would break the budgets.
 //
 // So the permission to copy is a lease, called a grant. Each AddLearner step begins or renews it,
-// and the sending node ends a copy whose grant has not been renewed in time. A reservation is
+// and the sending node stops a copy whose grant has not been renewed in time. A reservation is
 // kept until a report shows that its copy is over, or else until the last grant must have
 // lapsed. journal/copy-grants.md has the designs that were weighed.
 

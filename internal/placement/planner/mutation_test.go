@@ -46,7 +46,7 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 		{"rate of an adopted copy", "planner.go", "p.restoreAdoptedRates()", "",
 			"TestFailoversDoNotStarveThrottledCopies", "crowd the budget"},
 		{"throttling of an adopted copy", "throttle.go", "m.Reason.Cause == Adopted", "false",
-			"TestFailoversDoNotStarveThrottledCopies", "starved"},
+			"TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow", "starved"},
 		{"split before a new reservation", "advance.go", "m.reservation != nil && p.tooLarge(r)",
 			"false",
 			"TestRangeThatOutgrowsItsMoveIsSplitBeforeItIsCopied", "over split_bytes"},

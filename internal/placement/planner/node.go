@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -31,6 +32,9 @@ type node struct {
 	out, in   account
 	throttle  throttle
 	copySpeed copySpeed
+	// mayHideOut and mayHideIn are for a node that lists no copies. They are set until it has first
+	// counted none in that direction.
+	mayHideOut, mayHideIn bool
 	// pending is what the moves under way have yet to add to the node's totals in the range map.
 	pending weight
 
@@ -55,6 +59,8 @@ func newNode(known *rangemap.Node) *node {
 		health:        newHealth(),
 		surveyedState: known.State,
 		drainingSince: longAgo,
+		mayHideOut:    true,
+		mayHideIn:     true,
 		throttle:      throttle{share: 1},
 		copyQueue:     newTaskQueue(goesBefore),
 		lightQueue:    newTaskQueue(goesBefore),
@@ -70,8 +76,12 @@ type rack struct {
 	out, in account
 	// silent means that the rack has several nodes, and that most of them are missing.
 	silent bool
-	// nodes counts its nodes, and missing those of them that are Silent or Unheard.
-	nodes, missing int
+	// silentSince is when the node was last heard that made it so.
+	silentSince time.Duration
+	// nodes counts its nodes. missing has the time at which each was last heard that is Silent or
+	// Unheard.
+	nodes   int
+	missing []time.Duration
 }
 
 // nodeTable has all storage nodes and their racks, and notices when many fall silent together.
@@ -188,7 +198,7 @@ func (t *nodeTable) locate(n *node) {
 func (t *nodeTable) countSilence(now time.Duration) (changed bool) {
 	for _, r := range t.racks {
 		r.nodes = 0
-		r.missing = 0
+		r.missing = r.missing[:0]
 	}
 	var nodes, silent int
 	for _, n := range t.all {
@@ -202,12 +212,16 @@ func (t *nodeTable) countSilence(now time.Duration) (changed bool) {
 			silent++
 		}
 		if n.trouble == Silent || n.trouble == Unheard {
-			n.rack.missing++
+			n.rack.missing = append(n.rack.missing, n.HeardAt)
 		}
 	}
 	for _, r := range t.racks {
 		was := r.silent
-		r.silent = r.nodes > 1 && 2*r.missing > r.nodes
+		r.silent = r.nodes > 1 && 2*len(r.missing) > r.nodes
+		if r.silent {
+			slices.Sort(r.missing)
+			r.silentSince = r.missing[r.nodes/2]
+		}
 		changed = changed || r.silent != was
 	}
 	if t.mostlySilent {

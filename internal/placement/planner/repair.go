@@ -124,7 +124,8 @@ func (p *Planner) repairWaitFor(n *node, atRisk, leaderHearsIt bool) (time.Durat
 		return s.RepairWait / 10, MayReturn
 	case n.Maintenance:
 		return 0, InMaintenance
-	case n.rack.silent:
+	case n.rack.silent && n.rack.silentSince < n.HeardAt+s.RepairWait:
+		// A node whose repair was due before its rack fell silent did not go with the rack.
 		return max(s.RackWait, s.RepairWait), RackSilent
 	}
 	return s.RepairWait, MayReturn

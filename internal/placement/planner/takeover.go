@@ -18,7 +18,8 @@ import (
 //
 // Second, how much of the budgets is in use. Unknown must not count as zero, so it starts by
 // assuming that every node's whole budget is in use. A node's first heartbeat lists the copies that
-// it really runs. A node that stays silent is charged until its grants have lapsed (grant.go).
+// it really runs. A node that stays silent is charged until its grants have lapsed (grant.go),
+// unless all the nodes that it could be sending to have denied that.
 //
 // Third, when it knows enough to balance. A node whose ranges are not all known looks emptier than
 // it is, so balancing waits. Repair needs only the one range, and does not wait.
@@ -119,7 +120,17 @@ func (p *Planner) inheritsCopies() bool { return p.now-p.ranges.TermStart() < gr
 func (p *Planner) mayHideCopies(n *node) bool {
 	hasNoLearner := (n.Confirmed && len(n.Learners) == 0) ||
 		(p.ranges.AllFresh() && n.Totals.LedWithLearner == 0)
-	return p.isUnlisted(n) && !hasNoLearner
+	return (p.isUnlisted(n) && !hasNoLearner) || (p.onlyCounts(n) && n.mayHideOut)
+}
+
+// onlyCounts says whether a node's heartbeats give the number of its copies, but no list.
+func (p *Planner) onlyCounts(n *node) bool {
+	return p.inheritsCopies() && n.Fresh && n.Stats.Inherited == nil
+}
+
+// mayHideIncoming says whether a node may be receiving copies that it has not listed.
+func (p *Planner) mayHideIncoming(n *node) bool {
+	return p.isUnlisted(n) || (p.onlyCounts(n) && n.mayHideIn)
 }
 
 // isUnlisted says whether a node has yet to list its copies, and may have some.
@@ -139,6 +150,13 @@ func (p *Planner) chargeInherited() {
 		return
 	}
 	mayReceiveHidden := map[*node]bool{}
+	isNamedAsSender := map[rangemap.NodeID]bool{}
+	for _, n := range p.nodes.all {
+		if n.Fresh {
+			n.mayHideOut = n.mayHideOut && n.Stats.CopiesOut > 0
+			n.mayHideIn = n.mayHideIn && n.Stats.CopiesIn > 0
+		}
+	}
 	for _, n := range p.nodes.all {
 		for _, c := range n.Stats.Inherited {
 			isHidden := c.To == n.ID && p.mayHideCopies(p.node(c.From))
@@ -146,6 +164,10 @@ func (p *Planner) chargeInherited() {
 				continue
 			}
 			mayReceiveHidden[n] = mayReceiveHidden[n] || isHidden
+			isNamedAsSender[c.From] = true
+			// What a throttle withholds from the copy must not go to further ones before it is
+			// adopted.
+			c.BytesPerS = max(c.BytesPerS, p.budgets.slotBytesPerS(p.node(c.From), p.node(c.To)))
 			for _, a := range p.reservationFor(c).accounts {
 				a.inherited++
 				a.assume(Budget{c.BytesPerS, c.Bytes})
@@ -155,10 +177,13 @@ func (p *Planner) chargeInherited() {
 	largest := p.ranges.MaxRangeBytes()
 	anyHidden := slices.ContainsFunc(p.nodes.all, p.mayHideCopies)
 	for _, n := range p.nodes.all {
-		if p.mayHideCopies(n) {
+		// A node that has sent its list accepts no more copies on an earlier leader's orders.
+		mayBeRecipient := func(other *node) bool { return other != n && p.mayHideIncoming(other) }
+		if p.mayHideCopies(n) &&
+			(n.Fresh || isNamedAsSender[n.ID] || slices.ContainsFunc(p.nodes.all, mayBeRecipient)) {
 			n.out.assumeFull(largest, &n.rack.out, &p.budgets.cluster)
 		}
-		if mayReceiveHidden[n] || (anyHidden && p.isUnlisted(n)) {
+		if mayReceiveHidden[n] || (anyHidden && p.mayHideIncoming(n)) {
 			n.in.assumeFull(largest, &n.rack.in)
 		}
 	}

@@ -58,7 +58,8 @@ type NodeStats struct {
 	CopyBytesPerS int64 `json:"copy_bytes_per_s"`
 	CopiesIn      int   `json:"copies_in"`
 	CopiesOut     int   `json:"copies_out"`
-	// Inherited has the copies that the node sends or receives on an earlier leader's orders.
+	// Inherited has the copies that the node sends or receives on an earlier leader's orders. It
+	// is nil, and not just empty, if the node has sent no list.
 	Inherited []Copy `json:"-"`
 	// Advancing has the ranges that the node leads and whose learner is getting nearer to having
 	// their data. It is nil, and not just empty, if the node never says.
@@ -72,7 +73,7 @@ const (
 	// with the log after their copies.
 	MaxAdvancing = 64
 	// GrantLasts is how long a storage node copies to a learner after the last command that gave it
-	// a rate. Such commands come every 8 s, so a copy outlasts a failover of up to 20 s.
+	// a rate. Such commands come every 8 s, so only a failover of over 20 s pauses a copy.
 	GrantLasts = 30 * time.Second
 )
 

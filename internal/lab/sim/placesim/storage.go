@@ -220,6 +220,8 @@ type copying struct {
 	// that of grantedIn, and lapses at lapsesAt.
 	begunIn, grantedIn uint64
 	lapsesAt           time.Duration
+	// unrenewedFor is how long the sender has been in touch with a coordinator since that grant.
+	unrenewedFor time.Duration
 	// rangeTerm is the term in which the sender leads the range.
 	rangeTerm uint64
 	// backlog is what has been written to the range since the copy began.
@@ -241,8 +243,13 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 	if !r.on(to).behind {
 		return
 	}
-	for _, c := range w.copies {
+	for _, c := range slices.Concat(w.copies, w.paused) {
 		if c.r == r && c.to == to && c.rangeTerm == r.term {
+			if i := slices.Index(w.paused, c); i >= 0 {
+				w.paused = slices.Delete(w.paused, i, i+1)
+				w.startFlow(c)
+			}
+			c.unrenewedFor = 0
 			c.limitBytesPerS = bytesPerS
 			c.grantedIn = term
 			c.lapsesAt = w.now + rangemap.GrantLasts
@@ -254,25 +261,34 @@ func (w *World) beginCopy(r *keyRange, to *node, bytesPerS int64, term uint64) {
 		// accepts no more on an earlier one's orders.
 		return
 	}
-	w.copies = append(w.copies, &copying{
+	w.startFlow(&copying{
 		r: r, from: r.leader, to: to, bytes: r.bytes, left: r.bytes + r.paddingBytes,
 		limitBytesPerS: bytesPerS, rangeTerm: r.term,
 		begunIn: term, grantedIn: term, lapsesAt: w.now + rangemap.GrantLasts,
 	})
-	for _, f := range w.flowsOf(w.copies[len(w.copies)-1]) {
+}
+
+func (w *World) startFlow(c *copying) {
+	w.copies = append(w.copies, c)
+	for _, f := range w.flowsOf(c) {
 		f.copies++
-		f.bytes += r.bytes
+		f.bytes += c.bytes
 	}
 }
 
 // inheritedCopies lists the copies that a node sends or receives for an earlier coordinator.
 // A recipient knows neither the rate of a copy, nor that its grant has been renewed.
-func (w *World) inheritedCopies(n *node) (copies []rangemap.Copy) {
-	if n.out.copies+n.in.copies == 0 {
-		return nil
+func (w *World) inheritedCopies(n *node) []rangemap.Copy {
+	copies := []rangemap.Copy{}
+	if n.out.copies+n.in.copies+len(w.paused) == 0 {
+		return copies
 	}
-	for _, c := range w.copies {
-		sends := c.from == n && c.grantedIn < n.link.storedFence
+	all := w.copies
+	if len(w.paused) > 0 {
+		all = slices.Concat(w.copies, w.paused)
+	}
+	for i, c := range all {
+		sends := c.from == n && c.grantedIn < n.link.storedFence && i < len(w.copies)
 		receives := c.to == n && c.begunIn < n.link.storedFence
 		if !sends && !receives {
 			continue
@@ -289,6 +305,11 @@ func (w *World) inheritedCopies(n *node) (copies []rangemap.Copy) {
 // advancingCopies lists the copies that a node sends and that are getting somewhere.
 func (w *World) advancingCopies(n *node) []rangemap.CopyProgress {
 	copies := []rangemap.CopyProgress{}
+	for _, c := range w.paused {
+		if c.from == n {
+			copies = append(copies, rangemap.CopyProgress{Range: c.r.id, SentBytes: c.sentBytes})
+		}
+	}
 	if n.out.copies == 0 {
 		return copies
 	}
@@ -304,15 +325,37 @@ func (w *World) flowsOf(c *copying) [5]*flow {
 	return [...]*flow{&c.from.out, &c.to.in, &c.from.rack.out, &c.to.rack.in, &w.cluster}
 }
 
+func (c *copying) isSpoilt() bool {
+	deposed := c.r.leader != c.from || c.r.term != c.rangeTerm
+	return c.r.on(c.to) == nil || deposed || c.to.dead
+}
+
+// followGrant counts one tick, and says whether the copy ends, and does not just pause, if it has
+// no grant.
+func (w *World) followGrant(c *copying) (ends bool) {
+	if w.connected(c.from) {
+		c.unrenewedFor += tick
+	}
+	return c.isSpoilt() || c.unrenewedFor >= rangemap.GrantLasts
+}
+
 // advanceCopies runs the copies for one tick. Each runs at its limit, or at its equal share of the
 // slower of its two links if that is less.
 func (w *World) advanceCopies() {
+	w.paused = slices.DeleteFunc(w.paused, func(c *copying) bool {
+		w.followWrites(c)
+		return w.followGrant(c)
+	})
 	w.copies = slices.DeleteFunc(w.copies, func(c *copying) bool {
 		learner := c.r.on(c.to)
 		w.followWrites(c)
 		lapsed := c.limitBytesPerS > 0 && w.now >= c.lapsesAt
-		deposed := c.r.leader != c.from || c.r.term != c.rangeTerm
-		over := c.left <= 0 || learner == nil || deposed || c.to.dead || lapsed
+		isCancelled := w.followGrant(c)
+		over := c.left <= 0 || c.isSpoilt() || lapsed
+		// A copy to a stalled node does not outlast its link's timeout.
+		if lapsed && c.left > 0 && !isCancelled && !c.to.stalled {
+			w.paused = append(w.paused, c)
+		}
 		var rate int64
 		if !over && !c.to.stalled {
 			rate = min(w.linkBytesPerS(c.from)/int64(c.from.out.copies),

@@ -133,3 +133,24 @@ func TestFailoversDoNotStarveThrottledCopies(t *testing.T) {
 	})
 	w.then(t, "run 1s")
 }
+
+// The copies began at a low rate, so there are too many of them for each to get a slot's rate back.
+func TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow(t *testing.T) {
+	w := play(t, 1, `
+		cluster --nodes 12 --racks 4 --ranges 400 --load 0 --foreground 0.9 --link-mb 20
+		set --repair-wait 30s --rack-wait 30s --cluster 30,40000 --source 8,1000
+		run 5s
+		kill --node 1
+		run 45s
+		set --source 100,1000
+		coordinator start --every 6s`)
+	w.runUntil(5*time.Minute, func() bool {
+		for _, c := range w.copies {
+			if c.limitBytesPerS < 10_000 {
+				t.Fatalf("a copy is starved at %d bytes a second", c.limitBytesPerS)
+			}
+		}
+		return false
+	})
+	w.then(t, "run 1s")
+}

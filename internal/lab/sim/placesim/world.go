@@ -50,6 +50,8 @@ type World struct {
 	ranges  []*keyRange
 	copies  []*copying
 	cluster flow
+	// paused has the copies whose grant has lapsed for want of a coordinator. They are in no flow.
+	paused []*copying
 	// written has the ranges that grow.
 	written []*keyRange
 	// unreported has, for each node, the ranges that changed while it could not reach a
