@@ -1,6 +1,6 @@
 # thief-holds-repair: one store certificate holds up all repair
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** In the simulator, a thief added a learner to its own range, sent it nothing, and
 reported a huge range and a slow node. Another range, which shared no node with it, was still short of a
@@ -10,8 +10,23 @@ replica after 24 hours. A lie about an inherited copy after a failover does the 
 (`internal/placement/planner/move.go`). So that move holds the cluster's whole budget, until a deadline
 that is worked out from the lie.
 
-**What may fix it.** Charge one copy at most a share of each budget. Mind that a copy which makes
-progress must never be given up ([slow-copies](slow-copies.md)).
+**Fix.** One sender's copies are confined to half of each budget that it shares with others
+(`internal/placement/planner/share.go`). A copy of over 16 times `split_bytes` counts for that share of the
+bytes from the start. Any copy that has lasted 10 minutes while others wait also gives up its slot at the
+target, and is slowed to its share of the rates. No copy is given up for this.
 
-**Tests.** `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges` in
-`internal/lab/sim/placesim/thief_test.go` is marked as expected to fail.
+The same lie had a second way to stop repair: a range's size counted in full towards the disk of each of its
+nodes, so they all looked full. A node now counts as little fuller than it says itself (`fullness` in
+`weight.go`).
+
+**What failed.** To charge every copy only a share would have let ordinary copies exceed the budgets of bytes.
+
+**Cost.** The rates stay hard limits. The bytes in flight can exceed a budget by what huge or long copies are
+not charged. A long copy that has made room stays slow to its end.
+
+**Not covered.** A thief that begins new copies every few minutes is never confined by time. It then holds one
+node's worth of the budgets: a fortieth of the cluster's rate by default, but all of one target's. Shares are
+for each node, and one certificate may have many. The threat model says both.
+
+**Tests.** `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges` and
+`TestAThiefsCopiesLeaveAShareOfEveryBudget` in `internal/lab/sim/placesim/thief_test.go`, and their mutants.

@@ -106,7 +106,10 @@ func (p *Planner) nextStep(r *rangemap.Range, m *move) (step Step, done bool) {
 		return step, r.Leader != m.From || !ok || !p.healthy(to)
 	case AddLearner:
 		replica, ok := r.On(m.To)
-		m.added = m.added || ok
+		if ok && !m.added {
+			m.added = true
+			m.addedAt = p.now
+		}
 		// Either our learner has been removed, or another learner got into the range first.
 		if !ok && (m.added || p.countVoters(r).learner != 0) {
 			return step, true

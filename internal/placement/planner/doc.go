@@ -56,6 +56,7 @@
 // is told that rate, so the bound does not depend on timely feedback. Below that bound, a throttle
 // slows copies that are shown to delay clients. The permission to copy is a lease, so a copy that
 // the planner can no longer reach ends by itself, and its reservation can be given back (grant.go).
+// A copy that makes progress may take any time, but not more than a share of a budget (share.go).
 //
 // A failover loses no work. A move keeps only its goal, and reads its progress from the range's
 // latest report, so a successor can adopt any learner that it finds. Until the successor knows

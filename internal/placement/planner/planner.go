@@ -129,6 +129,7 @@ func (p *Planner) Plan(now time.Duration) []Step {
 		p.survey()
 		p.meter.sample(now, p.tasks.counts.BytesLeft > 0 && p.globalHold().Cause == "")
 		p.surveyThrottles()
+		p.confineCopies()
 	}
 	surveyed = p.followTakeover(surveyed)
 

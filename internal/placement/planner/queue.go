@@ -169,9 +169,11 @@ func (n *node) hasLongerBacklogThan(other *node) bool {
 // saves the search for a target.
 func (p *Planner) maySend(n *node) bool {
 	first, ok := n.copyQueue.Min()
+	admitsShare := func(a *account) bool {
+		return a.admits(a.shareOf(first.bytes, p.budgets.partsFor(first.bytes)))
+	}
 	return ok && n.Fresh && n.out.hasFreeSlot() && p.drainMayUseSlot(n, first) &&
-		n.out.admits(first.bytes) && n.rack.out.admits(first.bytes) &&
-		p.budgets.cluster.admits(first.bytes)
+		n.out.admits(first.bytes) && admitsShare(&n.rack.out) && admitsShare(&p.budgets.cluster)
 }
 
 // drainMayUseSlot gives a drain a slow start, by opening a source's slots to it one at a time. A

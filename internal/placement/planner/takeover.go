@@ -213,6 +213,7 @@ func (p *Planner) inheritedReservation(r *rangemap.Range, to rangemap.NodeID) (r
 		return reservation{}, false
 	}
 	inherited := p.reservationFor(source.Stats.Inherited[i])
+	inherited.BytesPerS = min(inherited.BytesPerS, source.out.limit.BytesPerS)
 	inherited.noteGrant(r.Epoch, p.ranges.TermStart())
 	return inherited, true
 }

@@ -65,9 +65,13 @@ func (p *Planner) diskUse(n *node) float64 {
 	return n.diskShare(n.Totals.Bytes + int64(n.Totals.Replicas)*replicaBytes + n.pending.bytes)
 }
 
-// fullness is like diskUse, but also counts whatever else is on the disk.
+// fullness is like diskUse, but also counts whatever else is on the disk. The ranges' sizes are
+// their leaders' word, so they may exceed the node's own figure only by what can have been on its
+// way to the node since then. Otherwise one leader could make every node that it knows look full.
 func (p *Planner) fullness(n *node) float64 {
-	return max(p.diskUse(n), n.diskShare(n.Stats.UsedBytes+n.pending.bytes))
+	own := n.diskShare(n.Stats.UsedBytes + n.pending.bytes)
+	onItsWay := n.diskShare(n.in.reserved.BytesInFlight + n.in.limit.BytesInFlight)
+	return min(max(p.diskUse(n), own), own+onItsWay)
 }
 
 func (n *node) diskShare(bytes int64) float64 {

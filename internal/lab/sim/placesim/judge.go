@@ -144,6 +144,9 @@ func (w *World) judgeBudgets() {
 			b := budgets[i]
 			tooFast := b.BytesPerS > 0 && f.bytesPerS > b.BytesPerS
 			tooMuch := b.BytesInFlight > 0 && f.bytes > b.BytesInFlight && f.copies > 1
+			if tooMuch && f != &c.from.out {
+				tooMuch = w.exceedsBesideConfined(i, f, b)
+			}
 			if tooFast || tooMuch {
 				w.report.BudgetBreaches++
 				w.trace("BREACH of %+v by %+v, with range %d from node %d to node %d",
@@ -152,6 +155,22 @@ func (w *World) judgeBudgets() {
 			}
 		}
 	}
+}
+
+// exceedsBesideConfined judges the bytes of a flow that several senders share, which is at index i
+// of flowsOf. It leaves out the huge and the long copies, which P6 counts only for a share.
+func (w *World) exceedsBesideConfined(i int, f *flow, b planner.Budget) bool {
+	var rest flow
+	for _, c := range w.copies {
+		isHuge := c.bytes > planner.HugeSplits*w.policy.Settings.SplitBytes
+		learner := c.r.on(c.to)
+		isLong := learner != nil && w.now-learner.addedAt >= planner.LongCopy
+		if w.flowsOf(c)[i] == f && !isHuge && !isLong {
+			rest.copies++
+			rest.bytes += c.bytes
+		}
+	}
+	return rest.bytes > b.BytesInFlight && rest.copies > 1
 }
 
 // noteLoss records how much must be copied for some nodes that have just died, and from when.

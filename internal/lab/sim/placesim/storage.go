@@ -70,7 +70,8 @@ func (w *World) replicasAfter(r *keyRange, step planner.Step) (_ []replica, chan
 	after := slices.Clone(r.replicas)
 	switch {
 	case step.Kind == planner.AddLearner && i < 0:
-		return append(after, replica{node: w.nodes[step.Node-1], learner: true, behind: true}), true
+		learner := replica{node: w.nodes[step.Node-1], learner: true, behind: true, addedAt: w.now}
+		return append(after, learner), true
 	case step.Kind == planner.Promote && i >= 0 && after[i].learner:
 		after[i].learner = false
 		return slices.DeleteFunc(after, func(r replica) bool {

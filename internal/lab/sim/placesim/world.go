@@ -128,6 +128,8 @@ type replica struct {
 	learner, behind bool
 	// brokenAt is when the replica failed on a node that lives on, or zero.
 	brokenAt time.Duration
+	// addedAt is when it became a learner.
+	addedAt time.Duration
 }
 
 // NewWorld returns an empty world, which the cluster command fills.

@@ -1,0 +1,101 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A copy's size, its progress and its sender's speed are all the sender's word, and a copy that
+// makes progress has no deadline. So a stolen certificate could hold whole budgets for ever, and so
+// could one very slow link. The planner cannot tell the two apart, and need not: it lets such a
+// copy go on, within a share.
+//
+// A sender's own budget is always charged in full. Of each budget that it shares with other
+// senders, its copies that are confined have half between them. A copy's bytes are confined from
+// the start if its range is huge. Its rate and its slot are confined too, once it has lasted for
+// long while others wait.
+
+const (
+	// HugeSplits times split_bytes is a size that only a range which cannot be split reaches.
+	HugeSplits = 16
+	// LongCopy is over forty times what a full range takes at the default budgets.
+	LongCopy = 10 * time.Minute
+)
+
+// confinement is how a reservation is held to a share. The zero value is not held to any.
+type confinement struct {
+	// parts divides the limit of each shared account.
+	parts int64
+	// isLong is set once the copy has had to make room for others.
+	isLong bool
+	// The copy has been told a lower rate than it has reserved. An earlier command may still be in
+	// force until lowersAt, so the difference is given back only then.
+	lowersAt time.Duration
+}
+
+// partsFor is 2 for a huge range, and otherwise 0.
+func (b *budgets) partsFor(bytes int64) int64 {
+	if bytes/HugeSplits > withHeadroom(b.settings.SplitBytes) {
+		return 2
+	}
+	return 0
+}
+
+// shareOf is what a copy that is confined to some parts counts for in a shared account.
+func (a *account) shareOf(bytes, parts int64) int64 {
+	if parts == 0 {
+		return bytes
+	}
+	return min(bytes, a.limit.BytesInFlight/parts)
+}
+
+// bytesIn is what the reservation takes of one of its accounts.
+func (r *reservation) bytesIn(a *account) int64 {
+	if a == &r.source.out {
+		return r.BytesInFlight
+	}
+	return a.shareOf(r.BytesInFlight, r.parts)
+}
+
+// confineCopies holds the huge copies, and the long ones that others wait for, to their shares.
+func (p *Planner) confineCopies() {
+	waitingSources := 0
+	for _, n := range p.nodes.all {
+		waitingSources += min(n.copyQueue.Len(), 1)
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.copying)) {
+		m := p.copying[id]
+		r := m.reservation
+		if r == nil {
+			continue
+		}
+		othersWait := waitingSources > min(r.source.copyQueue.Len(), 1)
+		isLong := r.isLong || (othersWait && m.added && p.now-m.addedAt >= LongCopy)
+		if !isLong && r.parts == 0 {
+			continue
+		}
+		r.charge(-1)
+		r.isLong = isLong
+		r.parts = max(r.parts, 2*int64(r.source.out.copies+1))
+		if isLong {
+			p.confineRate(m)
+		}
+		r.charge(+1)
+	}
+}
+
+// confineRate lowers a copy's rate to its share. The reservation must not be charged meanwhile.
+func (p *Planner) confineRate(m *move) {
+	r := m.reservation
+	if p.now < r.lowersAt {
+		return
+	}
+	r.BytesPerS = m.BytesPerS
+	for _, a := range r.accounts[1:] {
+		m.BytesPerS = min(m.BytesPerS, max(a.limit.BytesPerS/r.parts, 1))
+	}
+	if m.BytesPerS < r.BytesPerS {
+		r.lowersAt = p.now + grantLapsesWithin
+	}
+}
