@@ -13,7 +13,9 @@ that is worked out from the lie.
 **Fix.** One sender's copies are confined to half of each budget that it shares with others
 (`internal/placement/planner/share.go`). A copy of over 16 times `split_bytes` counts for that share of the
 bytes from the start. Any copy that has lasted 10 minutes while others wait also gives up its slot at the
-target, and is slowed to its share of the rates. No copy is given up for this.
+target, and is slowed to its share of the rates. No copy is given up for this. A sender could still begin
+new copies all the time. So one that has held over half of a budget for 10 minutes, while others waited, gets
+no new reservation for 5.
 
 The same lie had a second way to stop repair: a range's size counted in full towards the disk of each of its
 nodes, so they all looked full. A node now counts as little fuller than it says itself (`fullness` in
@@ -22,11 +24,10 @@ nodes, so they all looked full. A node now counts as little fuller than it says 
 **What failed.** To charge every copy only a share would have let ordinary copies exceed the budgets of bytes.
 
 **Cost.** The rates stay hard limits. The bytes in flight can exceed a budget by what huge or long copies are
-not charged. A long copy that has made room stays slow to its end.
+not charged. A long copy that has made room stays slow to its end. An honest sender can be given a break too.
 
-**Not covered.** A thief that begins new copies every few minutes is never confined by time. It then holds one
-node's worth of the budgets: a fortieth of the cluster's rate by default, but all of one target's. Shares are
-for each node, and one certificate may have many. The threat model says both.
+**Not covered.** Shares are for each node, and one certificate may have many. The planner does not know which
+those are. A new leader also begins the 10 minutes again.
 
 **Tests.** `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges` and
 `TestAThiefsCopiesLeaveAShareOfEveryBudget` in `internal/lab/sim/placesim/thief_test.go`, and their mutants.

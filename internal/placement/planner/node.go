@@ -32,6 +32,7 @@ type node struct {
 	out, in   account
 	throttle  throttle
 	copySpeed copySpeed
+	dominance dominance
 	// mayHideOut and mayHideIn are for a node that lists no copies. They are set until it has first
 	// counted none in that direction.
 	mayHideOut, mayHideIn bool

@@ -129,7 +129,7 @@ func (p *Planner) Plan(now time.Duration) []Step {
 		p.survey()
 		p.meter.sample(now, p.tasks.counts.BytesLeft > 0 && p.globalHold().Cause == "")
 		p.surveyThrottles()
-		p.confineCopies()
+		p.surveyShares()
 	}
 	surveyed = p.followTakeover(surveyed)
 

@@ -14,7 +14,8 @@ import (
 // A sender's own budget is always charged in full. Of each budget that it shares with other
 // senders, its copies that are confined have half between them. A copy's bytes are confined from
 // the start if its range is huge. Its rate and its slot are confined too, once it has lasted for
-// long while others wait.
+// long while others wait. A sender could avoid that by beginning new copies all the time. So one
+// that has held over half of a budget for long, while others wait, must also take a break.
 
 const (
 	// HugeSplits times split_bytes is a size that only a range which cannot be split reaches.
@@ -32,6 +33,22 @@ type confinement struct {
 	// The copy has been told a lower rate than it has reserved. An earlier command may still be in
 	// force until lowersAt, so the difference is given back only then.
 	lowersAt time.Duration
+}
+
+// dominance is how much longer a sender has held over half of some shared budget than not, while
+// others waited. It is on a break, and gets no reservation, from LongCopy until that has halved.
+type dominance struct {
+	lasted    time.Duration
+	isOnBreak bool
+}
+
+func (d *dominance) observe(dominates bool) {
+	if dominates {
+		d.lasted = min(d.lasted+surveyEvery, LongCopy)
+	} else {
+		d.lasted = max(d.lasted-surveyEvery, 0)
+	}
+	d.isOnBreak = d.lasted == LongCopy || (d.isOnBreak && d.lasted > LongCopy/2)
 }
 
 // partsFor is 2 for a huge range, and otherwise 0.
@@ -58,20 +75,57 @@ func (r *reservation) bytesIn(a *account) int64 {
 	return a.shareOf(r.BytesInFlight, r.parts)
 }
 
-// confineCopies holds the huge copies, and the long ones that others wait for, to their shares.
-func (p *Planner) confineCopies() {
+// surveyShares must be called once in each surveyEvery.
+func (p *Planner) surveyShares() {
 	waitingSources := 0
 	for _, n := range p.nodes.all {
 		waitingSources += min(n.copyQueue.Len(), 1)
 	}
+	othersWait := func(n *node) bool { return waitingSources > min(n.copyQueue.Len(), 1) }
+	p.confineCopies(othersWait)
+	dominant := p.dominantSenders()
+	for _, n := range p.nodes.all {
+		n.dominance.observe(dominant[n] && othersWait(n))
+	}
+}
+
+// dominantSenders returns those that have over half of a shared account's rate or bytes, or of a
+// target's slots.
+func (p *Planner) dominantSenders() map[*node]bool {
+	type holding struct {
+		*node
+		*account
+	}
+	held := map[holding]account{}
+	dominant := map[*node]bool{}
+	for _, m := range p.copying {
+		r := m.reservation
+		for i := 1; r != nil && i < len(r.accounts); i++ {
+			a := r.accounts[i]
+			sum := held[holding{r.source, a}]
+			sum.reserved.add(Budget{r.BytesPerS, r.chargedBytes[i]}, +1)
+			if a == &r.target.in && !r.isLong {
+				sum.copies++
+			}
+			held[holding{r.source, a}] = sum
+			if sum.reserved.BytesPerS > a.limit.BytesPerS/2 || sum.copies > copySlots/2 ||
+				sum.reserved.BytesInFlight > a.limit.BytesInFlight/2 {
+				dominant[r.source] = true
+			}
+		}
+	}
+	return dominant
+}
+
+// confineCopies holds the huge copies, and the long ones that others wait for, to their shares.
+func (p *Planner) confineCopies(othersWait func(sender *node) bool) {
 	for _, id := range slices.Sorted(maps.Keys(p.copying)) {
 		m := p.copying[id]
 		r := m.reservation
 		if r == nil {
 			continue
 		}
-		othersWait := waitingSources > min(r.source.copyQueue.Len(), 1)
-		isLong := r.isLong || (othersWait && m.added && p.now-m.addedAt >= LongCopy)
+		isLong := r.isLong || (othersWait(r.source) && m.added && p.now-m.addedAt >= LongCopy)
 		if !isLong && r.parts == 0 {
 			continue
 		}
