@@ -17,8 +17,8 @@ const gainTicks = 5 * ticksPerSecond
 
 // gain is when a range's learner last came nearer to having its data.
 type gain struct {
-	at        tick
-	sentBytes uint64
+	at               tick
+	bytes, sentBytes uint64
 }
 
 // watchGain is for a learner that lacks lag entries of the log. A copy that has been accepted is
@@ -32,6 +32,7 @@ func (n *node) watchGain(r *replica, f *follower, lag uint64) {
 	switch {
 	case f.copying != nil && f.copying.accepted.Load():
 		last.sentBytes = f.copying.sentBytes.Load()
+		last.bytes = f.copying.bytes
 		f.leastLag = math.MaxUint64
 	case lag < f.leastLag:
 		f.leastLag = lag
@@ -48,6 +49,7 @@ func (n *node) advancingCopies() (copies []rangemap.CopyProgress) {
 		copies = append(copies, rangemap.CopyProgress{
 			Range:     rangemap.RangeID(id),
 			SentBytes: int64(n.copies.gains[id].sentBytes),
+			Bytes:     int64(n.copies.gains[id].bytes),
 		})
 	}
 	return copies

@@ -24,6 +24,10 @@ of a node that had died long before. That wait now covers only nodes that went w
 was charged at its throttled rate until it was adopted, so further copies took the difference. It is now
 charged a slot's rate.
 
+**What failed.** A paused copy was first resumed with a reservation for its range's present size. Seed 510070
+of `TestBudgetsHoldWhileCopiesAreOutOfSight` had a range that had shrunk meanwhile. The sender now gives the
+copy's own size.
+
 **Cost.** A paused copy keeps its snapshot and its unfinished file, and no budget counts those. Only the limit
 of 8 copies for each node bounds them. An unheard node that really was sending still holds its whole budget.
 

@@ -62,7 +62,7 @@ func InheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 func AddAdvancingCopies(stats *pdpb.StoreStats, copies []rangemap.CopyProgress) {
 	var values []uint64
 	for _, c := range copies {
-		values = append(values, uint64(c.Range), uint64(c.SentBytes))
+		values = append(values, uint64(c.Range), uint64(c.SentBytes), uint64(c.Bytes))
 	}
 	list := field(advancingCopiesField, values...)
 	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
@@ -79,7 +79,7 @@ func AdvancingCopiesOf(stats *pdpb.StoreStats) []rangemap.CopyProgress {
 	}
 	copies := []rangemap.CopyProgress{}
 	for len(copies) < rangemap.MaxAdvancing {
-		var values [2]uint64
+		var values [3]uint64
 		body, found = cutValues(body, values[:])
 		if !found {
 			break
@@ -87,6 +87,7 @@ func AdvancingCopiesOf(stats *pdpb.StoreStats) []rangemap.CopyProgress {
 		copies = append(copies, rangemap.CopyProgress{
 			Range:     rangemap.RangeID(values[0]),
 			SentBytes: int64(min(values[1], maxCopyBytes)),
+			Bytes:     int64(min(values[2], maxCopyBytes)),
 		})
 	}
 	return copies

@@ -91,6 +91,8 @@ type Copy struct {
 type CopyProgress struct {
 	Range     RangeID
 	SentBytes int64
+	// Bytes is the size of the range when the copy began.
+	Bytes int64
 }
 
 // Totals sums up the ranges that the map has on one node, whether or not they are fresh.

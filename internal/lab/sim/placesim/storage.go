@@ -308,7 +308,7 @@ func (w *World) advancingCopies(n *node) []rangemap.CopyProgress {
 	copies := []rangemap.CopyProgress{}
 	for _, c := range w.paused {
 		if c.from == n {
-			copies = append(copies, rangemap.CopyProgress{Range: c.r.id, SentBytes: c.sentBytes})
+			copies = append(copies, c.progress())
 		}
 	}
 	if n.out.copies == 0 {
@@ -316,10 +316,14 @@ func (w *World) advancingCopies(n *node) []rangemap.CopyProgress {
 	}
 	for _, c := range w.copies {
 		if c.from == n && c.bytesPerS > 0 && c.restarts <= maxRestarts {
-			copies = append(copies, rangemap.CopyProgress{Range: c.r.id, SentBytes: c.sentBytes})
+			copies = append(copies, c.progress())
 		}
 	}
 	return copies
+}
+
+func (c *copying) progress() rangemap.CopyProgress {
+	return rangemap.CopyProgress{Range: c.r.id, SentBytes: c.sentBytes, Bytes: c.bytes}
 }
 
 func (w *World) flowsOf(c *copying) [5]*flow {
