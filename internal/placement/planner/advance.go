@@ -125,6 +125,7 @@ func (p *Planner) nextStep(r *rangemap.Range, m *move) (step Step, done bool) {
 // copyStep takes a move as far as the promotion of its learner.
 func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done bool) {
 	learner, added := r.On(m.To)
+	source := p.node(r.Leader)
 	// A new leader begins the copy again, from its own node. And a range that has outgrown its
 	// reservation refuses to start the copy.
 	needsReservation := m.reservation == nil || m.reservation.source.ID != r.Leader ||
@@ -143,9 +144,10 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		return p.promoteStep(r, m, step), false
 	case !p.commandable(r), added && p.now < m.settlesAt:
 		return Step{}, false
-	case needsReservation && added && p.mayHideCopies(p.node(r.Leader)):
+	case needsReservation && added && (!source.Fresh || p.mayHideCopies(source)):
 		// The copy may be running, and is charged as part of all that its source is assumed to
-		// send. The source's first heartbeat will tell.
+		// send. Or it may be paused, with a size of its own. The source's first heartbeat will
+		// tell.
 		return Step{}, false
 	case needsReservation && m.reservation != nil && p.tooLarge(r):
 		// The copy has yet to begin, or must begin again, so nothing is lost if the range is split
