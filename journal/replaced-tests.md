@@ -477,3 +477,8 @@ are reverted.**
 | The simulated nodes pause a copy whose grant lapses in an outage, and the judge does not count its bytes meanwhile. | The real nodes do so ([copy-grants](bugs/copy-grants.md)). Such a copy used to end, and was not counted either. | Awaits a second reader. |
 | The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | Awaits a second reader. |
 | The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. Awaits a second reader. |
+## Changes that came with the fixes for stolen certificates
+
+| change | why it was made | verdict |
+|---|---|---|
+| In `TestAGatewayTakesNoTimestampFromARevokedMember` the cluster has a relay, and the thief also answers polls, and sends a list that revokes the honest members ([revoked-member](bugs/revoked-member.md)). | The test of a relay shares that thief. No assertion has changed. | Awaits a second reader. |

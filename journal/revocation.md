@@ -32,6 +32,5 @@ The leader refuses to revoke its own certificate, since all members may share it
 refuses to revoke its caller's. Neither mistake would be final: certificates are read again at each
 handshake, so a new one brings a process back without a restart, and a test shows that for a member.
 
-Gateways do not get the list. A revoked relay leaves the roster and gets no timestamps, but its
-thief can go on answering gateways that were given its address. [The threat
-model](../docs/threat-model.md) says so.
+At first gateways did not get the list, and every server took one member's word as final. A revoked
+member could use both ([revoked-member](bugs/revoked-member.md)).

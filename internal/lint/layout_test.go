@@ -32,7 +32,7 @@ var (
 	layers = [][]string{
 		cores,
 		{"internal/version", "internal/machine", "internal/trust", "internal/port",
-			"internal/protolimit", "stockclient",
+			"internal/protolimit", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",
 			"internal/api/pdext", "internal/store", "internal/revocation"},

@@ -9,5 +9,7 @@
 // backup can make a process accept a certificate again. Members and storage nodes also keep the
 // list in a file, because after a restart they accept connections before they hear from a leader.
 //
-// Only members are believed, since anyone else could revoke the admins. See journal/revocation.md.
+// Only members are believed, since anyone else could revoke the admins. What a single member says
+// is obeyed, but joins the list only when it is confirmed, because that member may itself be
+// revoked (package revoked). See journal/revocation.md.
 package revocation

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -37,7 +37,10 @@ type Record struct {
 
 // List is the revocations that one process knows. Without TLS it does nothing.
 type List struct {
-	dialer port.Dialer
+	machine  *machine.Machine
+	identity *trust.Identity
+	tally    *revoked.Tally
+	watcher  *revoked.Watcher
 	// path is empty in a relay, which has no disk.
 	path   string
 	saving sync.Mutex
@@ -49,11 +52,10 @@ type List struct {
 
 // Open applies the revocations that are kept in dir, which is empty for a relay. Call it before the
 // port is served. A file that cannot be read is only logged, since the members have the list too.
-func Open(m *machine.Machine, id *trust.Identity, dir string) *List {
-	l := &List{
-		dialer: port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}},
-		grew:   make(chan struct{}),
-	}
+// The seeds are the members' addresses, as the operator gave them.
+func Open(m *machine.Machine, id *trust.Identity, dir string, seeds []string) *List {
+	l := &List{machine: m, identity: id, grew: make(chan struct{})}
+	l.tally = revoked.NewTally(seeds, l.obey)
 	if id == nil || dir == "" {
 		return l
 	}
@@ -67,29 +69,39 @@ func Open(m *machine.Machine, id *trust.Identity, dir string) *List {
 		slog.Warn("revoked certificates are accepted until a member answers",
 			"file", l.path, "why", err)
 	}
-	id.Revoke(kept...)
+	id.Revoke(kept...) // This comes first, so that the file is not written again.
+	l.tally.Confirm(convert[string](kept))
 	return l
 }
 
 // FollowLog applies the revocations in a member's own log, until ctx ends.
 func (l *List) FollowLog(ctx context.Context, records func(prefix string) map[string][]byte) {
-	for l.dialer.Identity != nil && machine.Sleep(ctx, readLogEvery) {
-		l.learn(Among(records(RecordPrefix)))
+	for l.identity != nil && machine.Sleep(ctx, readLogEvery) {
+		l.tally.Confirm(convert[string](Among(records(RecordPrefix))))
 	}
 }
 
 // Among returns the revocations in the records of a log or a backup.
 func Among(records map[string][]byte) (found []trust.Revocation) {
 	for key := range records {
-		if revoked, ok := strings.CutPrefix(key, RecordPrefix); ok {
-			found = append(found, trust.Revocation(revoked))
+		if entry, ok := strings.CutPrefix(key, RecordPrefix); ok {
+			found = append(found, trust.Revocation(entry))
 		}
 	}
 	return found
 }
 
-func (l *List) learn(revocations []trust.Revocation) {
-	grew := l.dialer.Identity.Revoke(revocations...)
+func convert[To, From ~string](list []From) (converted []To) {
+	for _, entry := range list {
+		converted = append(converted, To(entry))
+	}
+	return converted
+}
+
+// obey takes the tally's result. Only what is confirmed is kept for good.
+func (l *List) obey(confirmed, unconfirmed []string) {
+	grew := l.identity.Revoke(convert[trust.Revocation](confirmed)...)
+	l.identity.Suspend(convert[trust.Revocation](unconfirmed))
 	if !grew {
 		return
 	}
@@ -105,7 +117,7 @@ func (l *List) learn(revocations []trust.Revocation) {
 func (l *List) save() {
 	l.saving.Lock()
 	defer l.saving.Unlock()
-	encoded, _ := json.Marshal(l.dialer.Identity.Revoked()) // It is a list of strings.
+	encoded, _ := json.Marshal(l.identity.Revoked()) // It is a list of strings.
 	if err := replaceFile(l.path, encoded); err != nil {
 		slog.Warn("cannot keep the revoked certificates for the next start", "why", err)
 	}

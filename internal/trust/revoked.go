@@ -102,12 +102,14 @@ func CertificateOf(conn net.Conn) *x509.Certificate {
 type revoked struct {
 	mu    sync.Mutex
 	known map[Revocation]bool
-	open  map[io.Closer]*x509.Certificate
+	// suspended is refused like known, but may be taken back.
+	suspended map[Revocation]bool
+	open      map[io.Closer]*x509.Certificate
 }
 
 func (r *revoked) checkLocked(cert *x509.Certificate) error {
 	for _, revocation := range revocationsOf(cert) {
-		if r.known[revocation] {
+		if r.known[revocation] || r.suspended[revocation] {
 			return fmt.Errorf("the certificate of %s, with the serial number %s, %w",
 				holderOf(cert), SerialOf(cert), ErrRevoked)
 		}
@@ -158,10 +160,38 @@ func (id *Identity) Revoke(revocations ...Revocation) (grew bool) {
 		r.known[revocation] = true
 	}
 	total := len(r.known)
+	r.mu.Unlock()
 	if total == before {
-		r.mu.Unlock()
 		return false
 	}
+	closed := r.closeRevoked()
+	slog.Info("learned of revoked certificates", "revocations", total, "closed", closed)
+	if err := r.check(id.current.Load().cert.Leaf); err != nil {
+		slog.Error("others refuse this process until it is issued a new certificate", "why", err)
+	}
+	return true
+}
+
+// Suspend refuses these certificates, and closes their connections, as Revoke does. But they are
+// refused only until the next call, and Revoked does not list them.
+func (id *Identity) Suspend(revocations []Revocation) {
+	r := &id.revoked
+	r.mu.Lock()
+	r.suspended = map[Revocation]bool{}
+	for _, revocation := range revocations {
+		r.suspended[revocation] = true
+	}
+	r.mu.Unlock()
+	if len(revocations) > 0 {
+		closed := r.closeRevoked()
+		slog.Info("refusing certificates that one member says are revoked",
+			"revocations", len(revocations), "closed", closed)
+	}
+}
+
+// closeRevoked closes the connections of all refused certificates, and counts them.
+func (r *revoked) closeRevoked() int {
+	r.mu.Lock()
 	var ended []io.Closer
 	for conn, cert := range r.open {
 		if r.checkLocked(cert) != nil {
@@ -176,11 +206,7 @@ func (id *Identity) Revoke(revocations ...Revocation) (grew bool) {
 	for _, conn := range ended {
 		_ = conn.Close()
 	}
-	slog.Info("learned of revoked certificates", "revocations", total, "closed", len(ended))
-	if err := r.check(id.current.Load().cert.Leaf); err != nil {
-		slog.Error("others refuse this process until it is issued a new certificate", "why", err)
-	}
-	return true
+	return len(ended)
 }
 
 // Revoked lists, in order, the revocations that this process knows.

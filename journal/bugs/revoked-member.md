@@ -1,19 +1,34 @@
-# revoked-member: a revoked member goes on giving timestamps
+# revoked-member: a revoked member went on giving timestamps
 
-**Status:** open.
+**Status:** fixed. A process that hears no honest member is [revoked-member-alone](revoked-member-alone.md).
 
 **How it showed.** A member's certificate was revoked, and every server knew of it. The thief listened at
 that member's address, and 17 of 40 gateways took a repeated timestamp from it. A relay that restarted
 and met the thief first believed the thief's list of revocations. That list revoked the honest members,
 and the relay never recovered.
 
-**Cause.** Gateways never get the list of revoked certificates, and keep a session with every member that
-they know of. A relay keeps no list across a restart, and believes the first member that answers
-(`internal/revocation/watch.go`).
+**Found by.** A tester, on real processes.
 
-**What may fix it.** Send the list to gateways too. A list that only an admin's certificate can sign
-could be taken from anyone, and could not be forged by one member.
+**Cause.** Gateways never got the list of revoked certificates, and keep a session with every member that
+they know of. A relay keeps no list across a restart, and believed the first member that answered. So did
+a storage node or a member that had been down during the revocation, and those kept the lie on disk.
 
-**Tests.** `TestAGatewayTakesNoTimestampFromARevokedMember` in
-`internal/lab/checks/safety/revoked_member_test.go` is marked as expected to fail. It covers the
-gateways. The relay has no test in the repository.
+**Fix.** Our client and all servers now follow the list with one package, `client/revoked`. It keeps each
+member's list apart, and goes on listening to a member that another has accused. A revocation is final
+once it is listed under two names, or at most of the addresses that the operator gave. Until then it is
+obeyed, but not stored or passed on, and it is dropped if its source turns out to be revoked. A gateway,
+a relay or a storage node that starts believes no member until it has heard that many, or the others
+have failed or been silent for 2 s.
+
+**What failed.** Lists that an admin signs were not built: revocations that 0.1.0 recorded have no
+signature, and a thief would still leave its own revocation out.
+
+**Cost.** Under TLS each `client.Client` keeps one more connection to each member, with a long poll every
+5 s. That was not measured with 10,000 gateways. A start takes up to 2 s longer if only one of several
+members answers. A process that hears only the thief and one honest member refuses both. A revocation that a
+storage node has heard from only one of several members does not outlast its restart. Any certificate may
+now read the list. A member of 0.1.0 does not give it to gateways.
+
+**Tests.** `TestAGatewayTakesNoTimestampFromARevokedMember`, `TestANewGatewayDoesNotFallToARevokedMember`
+and `TestARestartedRelayDoesNotFallToARevokedMember` in `internal/lab/checks/safety`, and those of
+`client/revoked`.

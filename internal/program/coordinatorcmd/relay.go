@@ -52,6 +52,10 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return cli.BadInput(err)
 	}
 	machine.PaceCollector()
+	// A relay has no list of its own, so it asks for one before it believes any member.
+	revoked := revocation.Open(m, id, "", c.Addr)
+	revoked.FollowMembers(ctx)
+	revoked.AwaitSurvey(ctx)
 	d, err := frontend.Open(frontend.Config{
 		Machine:  m,
 		Identity: id,
@@ -64,7 +68,6 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return err
 	}
 	defer d.Close()
-	revocation.Open(m, id, "").FollowMembers(ctx, c.Addr)
 
 	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
 	group := pdapi.GroupOfRelay(d, c.Addr)

@@ -2,8 +2,11 @@ package safety
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -29,7 +32,7 @@ type revokedMember struct {
 }
 
 func newRevokedMember(t *testing.T) revokedMember {
-	c := labtest.Start(t, cluster.Config{TLS: true})
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
 	awaitPasses(t, c)
 	r := revokedMember{Cluster: c, clusterID: guestHeader(t, c).ClusterId}
 	r.robbed = cluster.Except(c.Members, labtest.Leader(t, c))[0]
@@ -43,12 +46,12 @@ func newRevokedMember(t *testing.T) revokedMember {
 	labtest.Must(t, err)
 	thief := c.Dialer()
 	thief.Identity = id
-	awaitRefusal(t, c.Dialer(), thief, r.honest...)
+	awaitRefusal(t, c.Dialer(), thief, append(r.honest, c.Relays[0])...)
 	return r
 }
 
 // impersonate serves at the robbed member's address, with its revoked certificate. It gives every
-// gateway the same old timestamp.
+// gateway and relay the same old timestamp, and says that the other members are revoked.
 func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
 	id, err := r.robbed.Identity()
 	labtest.Must(t, err)
@@ -67,13 +70,31 @@ func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
 		session.Send(fastlane.Frame{Kind: fastlane.Roster, Body: roster})
 		for f, err := session.Read(); err == nil; f, err = session.Read() {
 			answer := fastlane.Frame{Kind: fastlane.Roster, Serial: f.Serial, Body: roster}
-			if f.Kind == fastlane.Ask {
+			switch f.Kind {
+			case fastlane.Ask:
 				answer.Kind = fastlane.Answer
 				answer.Body = fastlane.Reply{Last: uint64(old)}.Append(nil, false)
+			case fastlane.Poll: // The reply of the leader, and only voter, of a group.
+				answer.Kind = fastlane.PollReply
+				answer.Body = nil
+				for _, number := range []uint64{1, r.clusterID, 1, 1 << 20, uint64(old), 1} {
+					answer.Body = binary.LittleEndian.AppendUint64(answer.Body, number)
+				}
 			}
 			session.Send(answer)
 		}
 	})
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /revocations", func(w http.ResponseWriter, request *http.Request) {
+		if request.FormValue("known") != "" {
+			time.Sleep(time.Second)
+		}
+		_ = json.NewEncoder(w).Encode(map[string]any{
+			"version": "1",
+			"revoked": []string{"member/" + r.honest[0].Name, "member/" + r.honest[1].Name},
+		})
+	})
+	go port.NewHTTPServer(mux).Serve(thief.HTTP())
 	go thief.Serve()
 }
 
@@ -97,11 +118,9 @@ func askAsStockClient(t *testing.T, r revokedMember, n *cluster.Node) (ts timest
 	return ts
 }
 
-// Gateways never get the list of revoked certificates, and keep a session with every member that
-// they know of. So revoking a member's certificate does not stop its thief from serving them.
+// A gateway keeps a session with every member that it knows of, and believes each without a proof.
 // Which member a gateway asks is a matter of chance, so for the last one the honest members pause.
 func TestAGatewayTakesNoTimestampFromARevokedMember(t *testing.T) {
-	knownbug.Expect(t, "revoked-member", "by a member whose certificate is revoked")
 	r := newRevokedMember(t)
 	received := askAsStockClient(t, r, r.honest[0])
 	r.impersonate(t, received)
@@ -128,5 +147,81 @@ func TestAGatewayTakesNoTimestampFromARevokedMember(t *testing.T) {
 			t.Fatalf("gateway %d was given the timestamp %d, which another had received "+
 				"before, by a member whose certificate is revoked", i+1, ts)
 		}
+	}
+}
+
+// The honest members pause while the gateway starts, so that the thief surely answers first. The
+// gateway must take neither its timestamps, nor its list for good.
+func TestANewGatewayDoesNotFallToARevokedMember(t *testing.T) {
+	r := newRevokedMember(t)
+	received := askAsStockClient(t, r, r.honest[0])
+	r.impersonate(t, received)
+	certificates, err := client.LoadCertificates(r.Certs(trust.Gateway))
+	labtest.Must(t, err)
+	for _, n := range r.honest {
+		n.Freeze()
+		time.AfterFunc(100*time.Millisecond, n.Thaw)
+	}
+	gateway, err := client.Dial(labtest.Context(t), r.Addrs(),
+		client.WithTLS(certificates.CoordinatorTLS()))
+	labtest.Must(t, err)
+	defer gateway.Close()
+	for range 100 {
+		ts, err := gateway.Timestamp(labtest.Context(t))
+		if err != nil || ts <= received {
+			t.Fatalf("after %d had been received, a gateway gets %d and the error %v",
+				received, ts, err)
+		}
+	}
+}
+
+// A relay keeps no list of revoked certificates across a restart. A revoked member that answers
+// first must not get it to revoke the honest ones.
+func TestARestartedRelayDoesNotFallToARevokedMember(t *testing.T) {
+	r := newRevokedMember(t)
+	relay := r.Relays[0]
+	received := askAsStockClient(t, r, relay)
+	r.impersonate(t, received)
+	// The honest members pause until the relay serves, so that it has heard only the thief.
+	for _, n := range r.honest {
+		n.Freeze()
+	}
+	relay.Kill()
+	labtest.Must(t, relay.Start())
+	labtest.Await(t, func() error { return knock(t, r.Dialer(), relay) })
+	time.Sleep(500 * time.Millisecond)
+	for _, n := range r.honest {
+		n.Thaw()
+	}
+	askAsStockClient(t, r, r.honest[0])
+	time.Sleep(10 * time.Second)
+	if ts := askAsStockClient(t, r, relay); ts <= received {
+		t.Errorf("10 s after the honest members are back, the relay gives the timestamp %d, "+
+			"after %d had been received", ts, received)
+	}
+}
+
+// To a gateway that starts while the honest members cannot be reached, the thief looks like the one
+// member that a cluster has been recovered on.
+func TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp(t *testing.T) {
+	knownbug.Expect(t, "revoked-member-alone", "by a member whose certificate is revoked")
+	r := newRevokedMember(t)
+	received := askAsStockClient(t, r, r.honest[0])
+	r.impersonate(t, received)
+	for _, n := range r.honest {
+		n.Kill()
+	}
+	certificates, err := client.LoadCertificates(r.Certs(trust.Gateway))
+	labtest.Must(t, err)
+	briefly, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	gateway, err := client.Dial(briefly, r.Addrs(), client.WithTLS(certificates.CoordinatorTLS()))
+	if err != nil {
+		return
+	}
+	defer gateway.Close()
+	if ts, err := gateway.Timestamp(briefly); err == nil && ts <= received {
+		t.Errorf("a gateway was given the timestamp %d, which another had received before, "+
+			"by a member whose certificate is revoked", ts)
 	}
 }

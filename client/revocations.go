@@ -1,0 +1,73 @@
+package client
+
+// The thief of a member's certificate can answer at that member's address, and a member's answer
+// needs no proof. So with TLS the client follows the list of revoked certificates (package
+// revoked), opens no session before it has that list, and ends those of a certificate that is added
+// to it.
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/revoked"
+)
+
+// watchRevocations must be called before the first session is dialled.
+func (c *Client) watchRevocations() {
+	c.revoked = revoked.NewTally(c.seeds, func(_, _ []string) { c.endRevokedSessions() })
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1}, Config: c.tls.Clone()}
+	dialer.Config.NextProtos = nil
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	c.watcher = revoked.Watch(c.life, c.revoked, dial, c.pinned)
+}
+
+// watchListedMembers is for a client that was given only relays' addresses. The lock must be held.
+func (c *Client) watchListedMembers() {
+	for _, listing := range c.links.listings {
+		if c.watcher != nil && listing.Member {
+			c.watcher.Add(listing.Addr)
+		}
+	}
+}
+
+// checkRevocation judges the other end of a connection that has finished its handshake.
+func (c *Client) checkRevocation(conn *tls.Conn) error {
+	certs := conn.ConnectionState().PeerCertificates
+	if len(certs) > 0 && c.revoked.Refuses(certs[0]) {
+		return fmt.Errorf("the certificate of %q has been revoked", certs[0].Subject.CommonName)
+	}
+	return nil
+}
+
+// admit decides whether a session may open on a connection, and if so keeps watch over it. A relay
+// need not wait for the list, since its answers are checked.
+func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
+	if state := conn.ConnectionState(); !fastlane.MustProve(&state) {
+		c.watcher.Add(addr)
+		if err := c.watcher.AwaitSurvey(ctx); err != nil {
+			return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err // The link may have been closed, and another may have its address by now.
+	}
+	c.links.conns[addr] = conn
+	return c.checkRevocation(conn)
+}
+
+func (c *Client) endRevokedSessions() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.links.conns {
+		if c.checkRevocation(conn) != nil {
+			conn.NetConn().Close() // Closing the TLS connection could wait for the thief to read.
+		}
+	}
+}

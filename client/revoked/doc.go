@@ -1,0 +1,14 @@
+// Package revoked learns from the members which certificates have been revoked.
+//
+// Only members are believed, but a member's own certificate may be the one that was revoked. Its
+// thief can answer at that member's address, leave itself off the list, and put the honest members
+// on it. A process that has just started cannot tell who is right from whoever answers first.
+//
+// So a Watcher listens to every member, also to one that another has accused, and a Tally keeps
+// their lists apart. A revocation is confirmed, for good, once it is listed under two names or at
+// most of the addresses that the operator gave. One stolen certificate can do neither. What a
+// member lists alone is obeyed too, until a confirmed revocation covers that member. If two members
+// accuse each other, both are therefore refused until a third is heard.
+//
+// A process that reaches only the thief cannot know better. See docs/threat-model.md.
+package revoked

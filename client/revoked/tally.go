@@ -1,0 +1,146 @@
+package revoked
+
+import (
+	"crypto/x509"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+)
+
+const (
+	// These bound what a thief's list can take of the memory. An honest entry has under 80 bytes.
+	maxUnconfirmed = 1 << 16
+	maxEntryBytes  = 128
+)
+
+// entries are the two ways in which a list can name a certificate.
+type entries struct{ serial, holder string }
+
+func entriesOf(cert *x509.Certificate) entries {
+	role := strings.Join(cert.Subject.OrganizationalUnit, ",")
+	return entries{"serial/" + cert.SerialNumber.Text(16), role + "/" + cert.Subject.CommonName}
+}
+
+func (e entries) areIn(list map[string]bool) bool { return list[e.serial] || list[e.holder] }
+
+// claims holds what one certificate has listed and nobody has confirmed. Each entry has the seeds
+// at which it was heard.
+type claims map[string][]string
+
+// Tally decides which revocations to obey. It is safe for concurrent use.
+type Tally struct {
+	seeds   []string
+	changed func(confirmed, unconfirmed []string)
+	// changing keeps the calls of changed in order.
+	changing sync.Mutex
+
+	mu          sync.Mutex
+	confirmed   map[string]bool
+	unconfirmed map[string]bool
+	claims      map[entries]claims
+}
+
+// NewTally returns an empty tally. The seeds are the members' addresses as the operator gave them.
+// It calls changed with all that is to be obeyed, whenever that has changed.
+func NewTally(seeds []string, changed func(confirmed, unconfirmed []string)) *Tally {
+	return &Tally{
+		seeds:     slices.Compact(slices.Sorted(slices.Values(seeds))),
+		changed:   changed,
+		confirmed: map[string]bool{},
+		claims:    map[entries]claims{},
+	}
+}
+
+// Refuses says whether a certificate is taken to be revoked.
+func (t *Tally) Refuses(cert *x509.Certificate) bool {
+	named := entriesOf(cert)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return named.areIn(t.confirmed) || named.areIn(t.unconfirmed)
+}
+
+// Confirm adds revocations that are beyond doubt, such as those on the process's own disk.
+func (t *Tally) Confirm(list []string) {
+	t.update(func() {
+		for _, entry := range list {
+			t.confirmed[entry] = true
+		}
+	})
+}
+
+// Hear takes the list of the member at addr. It returns false if a confirmed revocation covers that
+// member, whose word then counts for nothing.
+func (t *Tally) Hear(addr string, member *x509.Certificate, list []string) (counts bool) {
+	source := entriesOf(member)
+	t.update(func() {
+		if source.areIn(t.confirmed) {
+			return
+		}
+		counts = true
+		if t.claims[source] == nil {
+			t.claims[source] = claims{}
+		}
+		own := t.claims[source]
+		for _, entry := range list {
+			if t.confirmed[entry] || len(entry) > maxEntryBytes || len(own) >= maxUnconfirmed {
+				continue
+			}
+			seeds := own[entry]
+			if slices.Contains(t.seeds, addr) && !slices.Contains(seeds, addr) {
+				seeds = append(seeds, addr)
+			}
+			own[entry] = seeds
+			if t.isBacked(entry) {
+				t.confirmed[entry] = true
+			}
+		}
+	})
+	return counts
+}
+
+// isBacked says whether more members list an entry than one thief can pose as.
+func (t *Tally) isBacked(entry string) bool {
+	holders := map[string]bool{}
+	seeds := map[string]bool{}
+	for source, claimed := range t.claims {
+		if heardAt, ok := claimed[entry]; ok {
+			holders[source.holder] = true
+			for _, addr := range heardAt {
+				seeds[addr] = true
+			}
+		}
+	}
+	return t.areEnough(holders, seeds)
+}
+
+// areEnough counts names, and not certificates, since a thief may have a holder's older ones too.
+// The seeds are for a cluster that has one member, or whose members share a name.
+func (t *Tally) areEnough(holders, seeds map[string]bool) bool {
+	return len(holders) >= 2 || 2*len(seeds) > len(t.seeds)
+}
+
+// update makes a change under the lock, and works out what follows from it.
+func (t *Tally) update(change func()) {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	t.mu.Lock()
+	confirmedBefore := len(t.confirmed)
+	change()
+	unconfirmed := map[string]bool{}
+	maps.DeleteFunc(t.claims, func(source entries, _ claims) bool {
+		return source.areIn(t.confirmed)
+	})
+	for _, claimed := range t.claims {
+		maps.DeleteFunc(claimed, func(entry string, _ []string) bool { return t.confirmed[entry] })
+		for entry := range claimed {
+			unconfirmed[entry] = true
+		}
+	}
+	isSame := len(t.confirmed) == confirmedBefore && maps.Equal(unconfirmed, t.unconfirmed)
+	t.unconfirmed = unconfirmed
+	t.mu.Unlock()
+	if !isSame { // Only the holder of t.changing writes to the maps.
+		t.changed(slices.Sorted(maps.Keys(t.confirmed)), slices.Sorted(maps.Keys(unconfirmed)))
+	}
+}
