@@ -7,8 +7,8 @@ and all nodes restarted, 36 of 36 ranges served nothing.
 
 **Cause.** A node added the `Declared` sizes of its replicas to the disk use in its heartbeats
 (`internal/store/session.go`). The coordinator refuses a heartbeat whose sizes are absurd, so the node's
-lease ran out, and the node did not log why. Any node takes a copy from the thief, as
-[false-merge](false-merge.md) explains.
+lease ran out, and the node did not log why. Any node took a copy from the thief, as
+[unordered-copy](unordered-copy.md) explains.
 
 **Fix.** Heartbeats, reports and the charge for a copy all take the size from `node.declared`. Under TLS
 that is zero unless the cluster was laid out for a benchmark, and zero for a size above the node's

@@ -12,9 +12,7 @@ that range for good. [The threat model](../../docs/threat-model.md) says that it
 **Cause.** A copied descriptor's `Merge` was not held to the rules of `expect`, and `absorb` in
 `internal/store/merge.go` took the source's bounds from that record.
 
-A thief can send such a copy to any node, because a node installs a copy that nobody ordered.
-`checkNewKeys` in `internal/store/install.go` asks only whether the keys are routed to the sender, and
-accepts the copy if that lookup fails. That is still so.
+A thief could send such a copy to any node, which is [unordered-copy](unordered-copy.md).
 
 **Fix.** `Descriptor.CheckReachable` holds a copy's record to the rules of the Expect or the Freeze that
 must have made it. An Absorb halts the target unless the source on that node is exactly the range that

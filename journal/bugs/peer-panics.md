@@ -9,8 +9,8 @@ halt the replicas of its own ranges, but not the nodes.
 **Cause.** `catchPanic` did not cover `NewRawNode`, `Tick` or `sendRaft`, and five inputs reached a panic
 there. They were a term of 2^64-1 in a quorum reply (`internal/store/read.go`), a replica ID of 2^64-1 in
 a copy or in a split, a copy whose only voter is being demoted, and a `kindQuiesce` from replica 0. The
-node stored the term or the descriptor before it panicked. Any node takes a copy from the thief, as
-[false-merge](false-merge.md) explains.
+node stored the term or the descriptor before it panicked. Any node took a copy from the thief, as
+[unordered-copy](unordered-copy.md) explains.
 
 **Fix.** There are three layers, in `internal/store/halt.go` and `rangedesc`.
 

@@ -34,7 +34,7 @@ func TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf(t *test
 			for _, replica := range s.foreign.Peers {
 				node := replica.StoreId
 				victim := s.nodes[node]
-				own := s.ownRangeNotOn(node)
+				own := s.roomOn(node)
 				epoch := &metapb.RegionEpoch{Version: 2, ConfVer: 2}
 				peers := []*metapb.Peer{
 					{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
@@ -111,7 +111,7 @@ func TestOneStoreCertificateCannotFreezeARangeThatItHasNoReplicaOf(t *testing.T)
 			s := newForgerScene(t)
 			victim, route, _ := s.leaderOf(s.key)
 			node := route.context.Peer.StoreId
-			target := *s.ownRangeNotOn(node)
+			target := *s.roomOn(node)
 			target.Peers = []*metapb.Peer{
 				{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
 			}
@@ -147,7 +147,7 @@ func TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator(t *test
 				if node == s.id {
 					continue
 				}
-				region := *s.ownRangeNotOn(node)
+				region := *s.roomOn(node)
 				region.Peers = []*metapb.Peer{
 					{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
 				}
@@ -193,7 +193,7 @@ func TestOneStoreCertificateCannotFreezeANeighbourThroughItsLog(t *testing.T) {
 				node = route.context.Peer.StoreId
 				left := rangedesc.Descriptor{Region: s.routes[i-1]}
 				isForeign := rangedesc.Descriptor{Region: route.region}.PeerOn(s.id) == nil
-				if isForeign && left.PeerOn(s.id) != nil && left.PeerOn(node) == nil {
+				if isForeign && left.PeerOn(s.id) != nil && left.PeerOn(node) != nil {
 					own = left.Region
 					neighbour = route.region
 				}
@@ -204,7 +204,7 @@ func TestOneStoreCertificateCannotFreezeANeighbourThroughItsLog(t *testing.T) {
 			key := string(neighbour.StartKey) + "balance"
 			s.write(key, "", savedBalance)
 
-			region, commit := s.followerOf(node, *own)
+			region, commit := s.followerOf(node, *s.forger.roomOn(s.nodes[node], node, own))
 			epoch := *region.RegionEpoch
 			var entries []*raftpb.Entry
 			add := func(c rangedesc.Change) {
@@ -299,8 +299,10 @@ func TestOneStoreCertificateCannotKeepEveryOtherNodeFromStarting(t *testing.T) {
 				ids = append(ids, s.nodeID(n))
 			}
 			thief := newForger(s, s.Stores[0], ranges)
+			scene := forgerScene{forger: thief, nodes: map[uint64]*cluster.Node{}}
 			for i, n := range victims {
-				region := *thief.ownRangeNotOn(ids[i])
+				scene.nodes[ids[i]] = n
+				region := *scene.roomOn(ids[i])
 				region.Peers = []*metapb.Peer{
 					{Id: replicaID, StoreId: ids[i]},
 					{Id: 1 << 41, StoreId: thief.id, Role: metapb.PeerRole_Learner},
@@ -345,7 +347,7 @@ func TestNothingThatAPeerSendsKillsAStorageNode(t *testing.T) {
 	)
 	quiesceFrom := func(sender uint64) func(forgerScene, uint64) {
 		return func(s forgerScene, node uint64) {
-			region, _ := s.followerOf(node, *s.ownRangeNotOn(node))
+			region, _ := s.followerOf(node, *s.roomOn(node))
 			conn, err := s.open(s.nodes[node], node, "messages")
 			s.must(err)
 			s.t.Cleanup(func() { conn.Close() })
@@ -363,7 +365,7 @@ func TestNothingThatAPeerSendsKillsAStorageNode(t *testing.T) {
 		"control":                       quiesceFrom(thiefReplica),
 		"a call to quiesce from nobody": quiesceFrom(0),
 		"a split with a reserved ID": func(s forgerScene, node uint64) {
-			region, commit := s.followerOf(node, *s.ownRangeNotOn(node))
+			region, commit := s.followerOf(node, *s.roomOn(node))
 			commit(&raftpb.Entry{Data: forgeChange(rangedesc.Change{
 				Kind: rangedesc.Split, Epoch: region.RegionEpoch,
 				Pieces: []rangedesc.Piece{{
@@ -373,7 +375,7 @@ func TestNothingThatAPeerSendsKillsAStorageNode(t *testing.T) {
 			})})
 		},
 		"a copy whose only voter is leaving": func(s forgerScene, node uint64) {
-			region := *s.ownRangeNotOn(node)
+			region := *s.roomOn(node)
 			region.Peers = []*metapb.Peer{
 				{Id: victimReplica, StoreId: node, Role: metapb.PeerRole_Learner},
 				{Id: thiefReplica, StoreId: s.id, Role: metapb.PeerRole_DemotingVoter},
@@ -404,4 +406,22 @@ func TestNothingThatAPeerSendsKillsAStorageNode(t *testing.T) {
 // panicSoon is awaitPanic with a deadline of a few seconds.
 func panicSoon(t *testing.T, n *cluster.Node) (why string) {
 	return awaitPanic(t, n, time.Now().Add(4*time.Second))
+}
+
+// The thief offers a node a range of its own that nobody has placed there.
+func TestANodeInstallsNoCopyOfKeysThatAreNotRoutedToIt(t *testing.T) {
+	s := newForgerScene(t)
+	node := s.foreign.Peers[0].StoreId
+	offer := func(region metapb.Region) string {
+		region.Peers = []*metapb.Peer{
+			{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
+		}
+		return s.sendEmptyCopy(s.nodes[node], node, rangedesc.Descriptor{Region: &region})
+	}
+	if offer(*s.ownRangeNotOn(node)) == "held" {
+		t.Error("the node installed a copy of keys that are not routed to it")
+	}
+	if verdict := offer(*s.roomOn(node)); verdict != "held" {
+		t.Errorf("the control, a copy of keys that are routed to both, is refused: %s", verdict)
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -176,15 +177,64 @@ func (f *forger) ownRangeNotOn(nodes ...uint64) *metapb.Region {
 	return nil
 }
 
+// roomOn makes room on a node for replicas that the thief makes up, and returns a range that fits.
+// A node takes a copy only of keys that are routed to it. So the thief replaces that node's replica
+// of a range which they share with one that has hardly any keys, and uses the rest.
+func (f *forger) roomOn(victim *cluster.Node, id uint64, shared *metapb.Region) *metapb.Region {
+	described := rangedesc.Descriptor{Region: shared}
+	narrow := *shared
+	narrow.EndKey = keycodec.Encode(append(firstKeyOf(shared), 'a'))
+	narrow.Peers = []*metapb.Peer{described.PeerOn(id), described.PeerOn(f.id)}
+	labtest.Await(f.t, func() error {
+		const far = 1 << 20
+		verdict := f.sendEmptyCopyAt(victim, id, rangedesc.Descriptor{Region: &narrow}, far)
+		if verdict != "held" {
+			return fmt.Errorf("%s answers a copy of a shared range: %s", victim.Name, verdict)
+		}
+		return nil
+	})
+	room := *shared
+	room.Id += 1 << 39
+	room.StartKey = narrow.EndKey
+	return &room
+}
+
+// firstKeyOf returns a transactional key at, or just after, the start of a laid-out range.
+func firstKeyOf(r *metapb.Region) []byte {
+	key, _, _ := keycodec.Decode(r.StartKey)
+	return slices.Clone(key)
+}
+
+// roomOn is forger.roomOn, with any range that the thief shares with the node.
+func (s forgerScene) roomOn(node uint64) *metapb.Region {
+	for _, route := range s.routes {
+		described := rangedesc.Descriptor{Region: route}
+		isInner := len(route.StartKey) > 0 && len(route.EndKey) > 0
+		if isInner && described.PeerOn(s.id) != nil && described.PeerOn(node) != nil {
+			return s.forger.roomOn(s.nodes[node], node, route)
+		}
+	}
+	s.t.Fatalf("the layout gives node %d no range that is also on node %d", s.id, node)
+	return nil
+}
+
 // sendEmptyCopy offers a node a copy without data, and returns the node's last verdict.
 func (f *forger) sendEmptyCopy(victim *cluster.Node, id uint64, of rangedesc.Descriptor) string {
+	return f.sendEmptyCopyAt(victim, id, of, 5)
+}
+
+// sendEmptyCopyAt uses one number for the copy's index and its term.
+func (f *forger) sendEmptyCopyAt(
+	victim *cluster.Node, id uint64, of rangedesc.Descriptor, position uint64,
+) string {
 	conn, err := f.open(victim, id, "stream")
 	if err != nil {
 		return err.Error()
 	}
 	defer conn.Close()
 	manifest, _ := json.Marshal(map[string]any{
-		"Shape": of, "Index": 5, "Term": 5, "SenderTerm": 5, "RecipientID": of.PeerOn(id).Id,
+		"Shape": of, "Index": position, "Term": position, "SenderTerm": position,
+		"RecipientID": of.PeerOn(id).Id,
 	})
 	verdict := "send"
 	for _, frame := range [][]byte{manifest, nil} {
@@ -316,7 +366,10 @@ func (s forgerScene) followerOf(
 	region.Peers = []*metapb.Peer{
 		{Id: victimReplica, StoreId: node}, {Id: thiefReplica, StoreId: s.id},
 	}
-	s.sendEmptyCopy(s.nodes[node], node, rangedesc.Descriptor{Region: &region})
+	verdict := s.sendEmptyCopy(s.nodes[node], node, rangedesc.Descriptor{Region: &region})
+	if verdict != "held" {
+		s.t.Fatalf("node %d answers the thief's copy: %s", node, verdict)
+	}
 	conn, err := s.open(s.nodes[node], node, "messages")
 	s.must(err, conn.SetDeadline(time.Now().Add(time.Minute)))
 	s.t.Cleanup(func() { conn.Close() })

@@ -37,7 +37,7 @@ func TestRandomCopiesAndMessagesKillNoStorageNode(t *testing.T) {
 			continue
 		}
 		l := &liar{
-			scene: s, node: node, own: s.ownRangeNotOn(node),
+			scene: s, node: node, own: s.roomOn(node),
 			Rand: rand.New(rand.NewPCG(*liarSeed, node)),
 		}
 		liars.Go(func() {
@@ -72,7 +72,7 @@ type liar struct {
 	*rand.Rand
 	scene forgerScene
 	node  uint64
-	// own is a range of the thief's that the node does not have. All copies lie within its keys.
+	// own is a range of the thief's for which the node has room. All copies lie within its keys.
 	own       *metapb.Region
 	conn      net.Conn
 	installed []rangedesc.Descriptor
