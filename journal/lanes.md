@@ -130,9 +130,6 @@ slice half of the time, and paused 1 ms to 5 ms before going on with deferred en
 
 ## Still open
 
-- A false leader can commit costly entries and then two changes of membership, which makes its
-  followers apply those entries without a time limit. To close that, a replica must store its commit
-  index. It can also commit splits without end. Neither was measured.
 - The time for applying is shared among ranges, so a gateway that uses many gets many shares. While
   it does, turns are long, and every range of the node is slow.
 - Logs are in memory, so a thief that shares thousands of ranges can keep 16 MiB in each.

@@ -15,10 +15,9 @@ import (
 // that range. These tests count what such a leader can make a follower do.
 
 // Entries can be made to cost milliseconds each, so a node that has used its slice defers them. Two
-// changes of membership after them, which need not even be valid, make it apply them all in one
-// turn, while its other ranges wait. The control has the same entries without the two changes.
+// changes of membership after them, which need not even be valid, must not make it apply them all
+// in one turn, while its other ranges wait. The control has the same entries without the changes.
 func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) {
-	knownbug.Expect(t, "false-leader-stall", "after its slice was spent")
 	for name, changes := range map[string]int{"control": 0, "two changes": 2} {
 		t.Run(name, func(t *testing.T) {
 			asBusyFollower(t, func(_ *node, r *replica, commit func(*raftpb.Entry)) {
@@ -37,6 +36,65 @@ func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) 
 			})
 		})
 	}
+}
+
+// A replica that woke with two changes in its log would apply all entries up to the first. So the
+// second must stay out of the log, also if a false leader has not committed the first.
+func TestSecondChangeOfMembersWaitsUntilTheFirstIsApplied(t *testing.T) {
+	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
+		for range 100 {
+			commit(new(raftpb.Entry))
+		}
+		first := r.Last + 1
+		offerChanges := func(committed uint64) {
+			inner := &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), Index: new(first - 1), LogTerm: new(r.Term),
+				Commit: &committed, Entries: []*raftpb.Entry{staleChange(), staleChange()},
+			}
+			for i, entry := range inner.Entries {
+				entry.Index = new(first + uint64(i))
+				entry.Term = new(r.Term)
+			}
+			leader := n.id%3 + 1
+			n.deliver(r.PeerOn(leader), raftMessage(r, leader, r.Term, inner), inner)
+			n.advance(r)
+		}
+		for _, committed := range []uint64{first - 1, first} {
+			offerChanges(committed)
+			if r.Last != first {
+				t.Errorf("with %d applied and a change at %d, the log ends at %d",
+					r.Applied, first, r.Last)
+			}
+		}
+		n.applyNow(r, first)
+		offerChanges(first)
+		if r.Last != first+1 {
+			t.Error("the second change is still refused after the first has been applied")
+		}
+	})
+}
+
+// A notice of removal can have a replica apply its log up to a split, which a false leader can put
+// behind any number of costly entries.
+func TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime(t *testing.T) {
+	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
+		commit(new(raftpb.Entry))
+		n.dropGroup(r)
+		// Each takes milliseconds to decode, and then has no effect.
+		costly := proposal{Change: &rangedesc.Change{Pieces: make([]rangedesc.Piece, 20_000)}}
+		data := costly.encode()
+		for range 60 {
+			r.Last++
+			n.disk.saveEntry(r.id(), &raftpb.Entry{Index: new(r.Last), Term: &r.Term, Data: data})
+		}
+		calls := 0
+		for ; r.Applied < r.Last && calls < 100; calls++ {
+			n.applyOwnLog(r, r.Last)
+		}
+		if calls == 1 || r.Applied != r.Last {
+			t.Errorf("in %d calls it has applied %d of %d entries", calls, r.Applied, r.Last)
+		}
+	})
 }
 
 // Nothing bounds the replicas that a range's leader can have its followers make, by splits with IDs

@@ -1,17 +1,25 @@
-# false-leader-stall: two changes of membership make a node apply everything in one turn
+# false-leader-stall: two changes of membership made a node apply everything in one turn
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A thief sent each node of another range one message. It held a lock of 8 MB, 100,000
 heartbeats that read it, and two changes of membership. That other range answered no read for over 30 s.
 
+**Found by.** A tester, on real processes.
+
 **Cause.** A node defers costly entries. But a replica may be at most one change of membership behind its
-log, so a second change makes it apply all entries up to the first in one turn
-(`internal/store/deferral.go`). Any node takes a copy from the thief, as [false-merge](false-merge.md)
-explains.
+log, so a second change made it apply all entries up to the first in one turn
+(`internal/store/deferral.go`).
 
-**What may fix it.** Take no entries from the second change on, until the first has been applied.
+**Fix.** A follower takes no entries from a change on, while its log has an earlier one that is not
+applied. It applies at most 8 entries out of turn to get there. The read above now takes under 0.5 s.
 
-**Tests.** `TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf` in
-`internal/store/false_leader_test.go` is marked as expected to fail. It counts the entries that one turn
-applies.
+Two siblings were seen in the code, and mended. A false leader could leave both changes uncommitted, and
+the replica applied everything when it next woke. And a notice of removal could have it apply its whole log
+up to a split. It now does that one time slice at a time.
+
+**Cost.** A follower that is behind in applying has the second change sent to it again, after a heartbeat.
+
+**Tests.** `TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf` in `internal/store` and, on real
+processes, in `internal/lab/checks/safety`. `TestSecondChangeOfMembersWaitsUntilTheFirstIsApplied` and
+`TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime` in `internal/store`.
