@@ -3,11 +3,11 @@ package store
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -97,10 +97,9 @@ func TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime(t *testing.T) {
 	})
 }
 
-// Nothing bounds the replicas that a range's leader can have its followers make, by splits with IDs
-// of its own choosing. They are stored, so they outlast the thief's revocation and a restart.
+// A range's leader can have its followers make replicas, by splits with IDs of its own choosing.
+// They are stored, so they outlast the thief's revocation and a restart.
 func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {
-	knownbug.Expect(t, "split-flood", "that the coordinator never ordered")
 	const (
 		splits = 15
 		pieces = 2000
@@ -108,6 +107,7 @@ func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {
 		allowed = 24_000
 	)
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
+		n.peersMayLie = true
 		for left := uint64(splits); left > 0; left-- {
 			change := rangedesc.Change{Kind: rangedesc.Split, Epoch: r.Region.RegionEpoch}
 			for i := range uint64(pieces) {
@@ -125,6 +125,41 @@ func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {
 		if len(n.replicas) > allowed {
 			t.Errorf("%d splits that the coordinator never ordered have given a node %d replicas",
 				splits, len(n.replicas))
+		}
+	})
+}
+
+func TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded(t *testing.T) {
+	newCluster(t, 1, 0).asLeader(func(n *node, r *replica) {
+		const (
+			thief   = 101
+			sibling = 102
+			honest  = 103
+		)
+		n.peersMayLie = true
+		n.coordinator.holders.Store(uint64(thief), "thief")
+		n.coordinator.holders.Store(uint64(sibling), "thief")
+		n.coordinator.holders.Store(uint64(honest), "honest")
+		if !n.allowReplicas(thief, maxAllowance) || n.allowReplicas(sibling, maxAllowance/2) {
+			t.Error("the nodes of one certificate do not have one allowance")
+		}
+		if !n.allowReplicas(honest, maxAllowance) {
+			t.Error("one certificate has used up the allowance of another")
+		}
+		anHourAgo := allowance{used: maxAllowance, at: n.uptime() - time.Hour}
+		n.allowances["thief"] = anHourAgo
+		if !n.allowReplicas(thief, maxAllowance) {
+			t.Error("an allowance is never earned again")
+		}
+		genuine := n.replicas
+		defer func() { n.replicas = genuine }()
+		n.replicas = map[uint64]*replica{}
+		for id := range uint64(crowdedReplicas) {
+			n.replicas[id] = r
+		}
+		n.allowances["thief"] = anHourAgo
+		if n.allowReplicas(thief, 1) {
+			t.Error("a thief that waits can fill a node without end")
 		}
 	})
 }

@@ -1,17 +1,27 @@
-# split-flood: a false leader fills a node's memory with splits
+# split-flood: a false leader filled a node's memory with splits
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A thief led a range on another node, and split it into 2,000 pieces with each entry.
 The node grew by 25 MB a second. The replicas are stored, so they outlasted the thief's revocation and a
 restart.
 
-**Cause.** A follower applies any split, with IDs of the leader's choosing, and nothing bounds its
-replicas (`internal/store/apply.go`). Any node takes a copy from the thief, as
-[false-merge](false-merge.md) explains.
+**Found by.** A tester, on real processes.
 
-**What may fix it.** Bound the replicas that the coordinator has not confirmed, and sweep away those that
-it never gave IDs for.
+**Cause.** A follower applies any split, with IDs of the leader's choosing, and nothing bounded its
+replicas (`internal/store/apply.go`).
 
-**Tests.** `TestOneStoreCertificateCannotFillAnotherNodeWithSplits` in
-`internal/store/false_leader_test.go` is marked as expected to fail. It counts the replicas.
+**Fix.** Under TLS each certificate may have a node make 12,500 replicas, by splits and copies, and 10 more
+each second while the node has under 50,000 (`internal/store/allowance.go`). A follower does not take a split
+beyond that into its log, so what a committed entry does has not changed.
+
+**What is left.** The replicas that a thief has made are not swept away. They can come to about 62,500 on a
+node, and to 12,500 more after each restart while the certificate is not revoked.
+
+**Cost.** An honest leader that splits faster than that waits, and so do the writes behind its split: up to
+7 minutes for 4,096 keys. Nodes that share a certificate share the allowance, which is twice the replicas of
+a node at the design's size. On a node with over 50,000 replicas, only a restart renews it.
+
+**Tests.** `TestOneStoreCertificateCannotFillAnotherNodeWithSplits` in `internal/store` and, on real
+processes, in `internal/lab/checks/safety`. `TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded`
+in `internal/store`.

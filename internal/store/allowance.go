@@ -1,0 +1,81 @@
+package store
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Each replica takes up to 8 kB of memory, and a false leader can split its range into as many as
+// it likes. A follower cannot tell whether the coordinator ordered a split, and must apply one that
+// is committed. But it need not take the split into its log.
+//
+// So under TLS each certificate has an allowance, a token bucket, for the replicas that it has this
+// node make by splits and copies. A split beyond it looks like a lost message to the leader, which
+// sends it again. Other certificates are not affected.
+
+const (
+	// maxAllowance is twice the replicas of a node at the design's size, or three of the largest
+	// splits.
+	maxAllowance = 12_500
+	// allowanceEvery is how often one more replica is allowed, while the node has fewer than
+	// crowdedReplicas. So waiting does not let a thief go beyond that by more than one allowance.
+	allowanceEvery  = 100 * time.Millisecond
+	crowdedReplicas = 50_000
+)
+
+// allowance is how much of its bucket a certificate had used, at an uptime.
+type allowance struct {
+	used int
+	at   time.Duration
+}
+
+// allowReplicas charges the certificate of another node for new replicas, if it can afford them.
+func (n *node) allowReplicas(from uint64, count int) bool {
+	if !n.peersMayLie {
+		return true
+	}
+	holder, _ := n.coordinator.holders.Load(from)
+	name, _ := holder.(string) // Nodes that are bound to no certificate share one allowance.
+	a := n.allowances[name]
+	earned := (n.uptime() - a.at) / allowanceEvery
+	a.at += earned * allowanceEvery
+	if len(n.replicas) < crowdedReplicas {
+		a.used = max(a.used-int(earned), 0)
+	}
+	isAllowed := a.used+count <= maxAllowance
+	if isAllowed {
+		a.used += count
+	}
+	n.allowances[name] = a
+	return isAllowed
+}
+
+// limitSplits cuts a leader's message before the first split that it cannot afford. Entries that
+// Raft will reject, or has already, cost nothing. r may lose its group.
+func (n *node) limitSplits(r *replica, from uint64, m *raftpb.Message) {
+	if !n.peersMayLie {
+		return
+	}
+	g := r.group
+	isInLog := func(index, term uint64) bool {
+		found, err := g.log.Term(index)
+		return err == nil && found == term
+	}
+	for i, entry := range m.Entries {
+		p, err := proposalIn(entry)
+		if err != nil || p.Change == nil || len(p.Change.Pieces) == 0 {
+			continue
+		}
+		n.advance(r) // The log must have the entries of this turn's earlier messages.
+		if r.group != g || !isInLog(m.GetIndex(), m.GetLogTerm()) {
+			m.Entries = m.Entries[:i]
+			return
+		}
+		isNew := !isInLog(entry.GetIndex(), entry.GetTerm())
+		if isNew && !n.allowReplicas(from, len(p.Change.Pieces)) {
+			m.Entries = m.Entries[:i]
+			return
+		}
+	}
+}
