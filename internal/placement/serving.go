@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 
 // EvidenceLifetime is how long a heartbeat counts as evidence. It is four heartbeat intervals.
 const EvidenceLifetime = 2 * time.Second
+
+// maxListedOfHolder bounds the IDs that are kept from the heartbeats of one certificate's nodes, at
+// 64 MiB. All nodes may share a certificate, so it is four times the replicas of the design's size.
+const maxListedOfHolder = 1 << 23
 
 // Evidence is what a storage node has lately said of whether its ranges are served.
 type Evidence struct {
@@ -53,6 +58,14 @@ func (l *Leader) HeartbeatServing(id rangemap.NodeID, lists *pdext.Serving, dige
 			return noSuchNode(id)
 		}
 		last := node.serving
+		growth := lists.Len() - last.Len()
+		holder := node.record.Holder
+		if growth > 0 && holder != "" && l.nodes.listedBy(holder)+growth > maxListedOfHolder {
+			// The heartbeat fails, so that no node gets a lease while its bans go unheard.
+			return fmt.Errorf("%w: the nodes of the certificate %q list over %d ranges and nodes: "+
+				"give each node a certificate with its own name",
+				ErrInvalid, holder, maxListedOfHolder)
+		}
 		heard := heardServing{digest: digest, at: l.now(), since: l.now(), stamp: m.Stamp()}
 		heard.Evidence = Evidence{Serving: lists, Stamp: m.Stamp(), Unsupported: digest == 0}
 		if lists == nil && digest == last.digest {
@@ -68,6 +81,16 @@ func (l *Leader) HeartbeatServing(id rangemap.NodeID, lists *pdext.Serving, dige
 		node.serving = heard
 		return nil
 	})
+}
+
+// listedBy counts the IDs that are kept from the heartbeats of a certificate's nodes.
+func (t nodeTable) listedBy(holder string) (ids int) {
+	for _, node := range t {
+		if node.record.Holder == holder {
+			ids += node.serving.Len()
+		}
+	}
+	return ids
 }
 
 // Evidence returns what a node has lately said. The caller must hold the map lock, as it does

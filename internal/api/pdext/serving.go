@@ -55,6 +55,17 @@ func (s *Serving) lists() []*[]uint64 {
 	}
 }
 
+// Len counts the IDs in all lists. s may be nil.
+func (s *Serving) Len() (ids int) {
+	if s == nil {
+		return 0
+	}
+	for _, list := range s.lists() {
+		ids += len(*list)
+	}
+	return ids
+}
+
 // SetServing adds s to a heartbeat, and returns its digest. It must follow SetNode. The lists are
 // sorted and delta-encoded. They take a few kB and seldom change, so only the digest is sent if it
 // equals knownDigest, that of the lists which the coordinator already has.
@@ -95,10 +106,11 @@ func ServingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 			break
 		}
 		count, size := binary.Uvarint(body)
-		if size <= 0 || count > maxServingIDs {
+		if size <= 0 || count > min(maxServingIDs, uint64(len(body))) {
 			return nil, digest
 		}
 		body = body[size:]
+		*list = slices.Grow(*list, int(count))
 		var id uint64
 		for range count {
 			step, size := binary.Uvarint(body)

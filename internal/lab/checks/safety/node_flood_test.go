@@ -113,11 +113,10 @@ func TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining(t *testing.T)
 	}
 }
 
-// The leader keeps the five lists of each node's last heartbeat, of 262,144 IDs each, and charges
-// them to nobody. The 2,000 nodes of one certificate can so make it hold over 20 GB.
+// The leader keeps the lists of each node's last heartbeat, of up to 262,144 IDs each. Without a
+// budget, the 2,000 nodes of one certificate could make it hold over 20 GB.
 // The lists of 100 nodes are 1 GB of live data, however the garbage collector is timed.
 func TestOneStoreCertificatesHeartbeatsDoNotFillTheLeader(t *testing.T) {
-	knownbug.Expect(t, "heartbeat-lists", "has made the leader grow by")
 	const (
 		nodes = 100
 		// allowedMB is twice what the threat model allows one identity's requests.
