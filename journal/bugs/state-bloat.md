@@ -1,6 +1,6 @@
-# state-bloat: one store certificate swells the members' state until a reboot stops timestamps
+# state-bloat: one store certificate swelled the members' state until a reboot stopped timestamps
 
-**Status:** fixed in part. A member now rejoins, but the state can still be swollen for good.
+**Status:** fixed.
 
 **How it showed.** A thief registered 1,100 nodes with long labels, within every limit, and was revoked.
 When one member later rebooted, it could not rejoin, timestamps stopped, and a member grew to 18 GB.
@@ -12,10 +12,13 @@ members' loops, for each ping to the one that was rejoining.
 **Fix.** A large state is now sent in pieces, and not with each ping.
 [regroup-large-log](regroup-large-log.md) describes that change and its cost.
 
-**What may fix the rest.** Bound a node's record as it is encoded, and shrink the record of a removed
-node.
+A node's labels and version may now take 2 KiB as JSON, and its address 256 bytes. A node may keep longer
+ones that 0.1.0 has recorded, and such labels are dropped when it is removed.
 
-**Tests.** Both are in `internal/lab/checks/safety/node_flood_test.go`.
-`TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining` passes.
-`TestOneStoreCertificateCannotSwellTheMembersState` is marked as expected to fail: 300 nodes make a
-backup of 19 MB.
+**Cost.** A new node with over 2 KiB of labels is refused. The record of a node that was removed under
+0.1.0 is not shrunk.
+
+**Tests.** `TestOneStoreCertificateCannotSwellTheMembersState` and
+`TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining` in `internal/lab/checks/safety`, and
+`TestANodesRecordIsBoundedAsItIsEncoded` in `internal/placement`. The second no longer gets a large state,
+for which see the tests of regroup-large-log.

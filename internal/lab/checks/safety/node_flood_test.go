@@ -14,7 +14,6 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -46,8 +45,8 @@ func registerNodes(
 	return ids
 }
 
-// startWithBulkyNodes has a thief register nodes. A node's record may have 8 KiB of labels, which
-// JSON makes 48 KiB if they are control characters.
+// startWithBulkyNodes has a thief try to register nodes with 8 KiB of labels, which JSON makes
+// 48 KiB because they are control characters.
 func startWithBulkyNodes(t *testing.T, nodes int) *cluster.Cluster {
 	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 1})
 	var labels []*metapb.StoreLabel
@@ -63,7 +62,6 @@ func startWithBulkyNodes(t *testing.T, nodes int) *cluster.Cluster {
 // One certificate may register 2,000 nodes, and no record is ever deleted. Every member keeps them
 // all, and they are in every backup.
 func TestOneStoreCertificateCannotSwellTheMembersState(t *testing.T) {
-	knownbug.Expect(t, "state-bloat", "have swollen the members' state")
 	const (
 		nodes = 300
 		// allowedBytes is 4 KiB for each node that one certificate may have.

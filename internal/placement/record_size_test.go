@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+func TestANodesRecordIsBoundedAsItIsEncoded(t *testing.T) {
+	escaped := strings.Repeat("<", maxNameBytes)
+	plain := strings.Repeat("a", maxNameBytes)
+	long := map[string]string{plain: plain}
+	bulky := map[string]string{escaped: escaped}
+	old := nodeRecord{NodeRecord: rangemap.NodeRecord{Addr: escaped, Labels: bulky}}
+	for name, test := range map[string]struct {
+		joiner Joiner
+		old    nodeRecord
+		fits   bool
+	}{
+		"long plain text":    {Joiner{Addr: plain, Labels: long}, old, true},
+		"escaped labels":     {Joiner{Addr: "a:1", Labels: bulky}, nodeRecord{}, false},
+		"an escaped address": {Joiner{Addr: escaped}, nodeRecord{}, false},
+		"what 0.1.0 took":    {Joiner{Addr: escaped, Labels: bulky, Version: "2"}, old, true},
+	} {
+		if err := test.joiner.checkSize(test.old); (err == nil) != test.fits {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	for _, state := range []rangemap.State{rangemap.Serving, rangemap.Removed} {
+		old.State = state
+		old.shrinkIfRemoved()
+		if (old.Labels == nil) != (state == rangemap.Removed) {
+			t.Errorf("a node in the state %v has %d bulky labels", state, len(old.Labels))
+		}
+	}
+}
