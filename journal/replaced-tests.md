@@ -485,3 +485,9 @@ are reverted.**
 | The thief of `forged_messages_test.go` and `random_messages_test.go` makes up its replicas within a range that it shares with the node, and no longer in one that the node lacks ([unordered-copy](bugs/unordered-copy.md)). | Its copies would all be refused, and the tests could not fail. `followerOf` now fails if its copy is refused. No assertion has changed. | Awaits a second reader. |
 | The mutant "two changes of members are deferred" quotes the new form of its line ([false-leader-stall](bugs/false-leader-stall.md)). | The line has changed. A further mutant removes the new check. | Awaits a second reader. |
 | `TestOneStoreCertificateCannotFillAnotherNodeWithSplits` in `internal/store` sets `peersMayLie` ([split-flood](bugs/split-flood.md)). | The limit holds only under TLS, where a certificate can be stolen. Its load and its bound have not changed. | Awaits a second reader. |
+
+## A change that came with the fix of slow-flicker
+
+| change | why it was made | verdict |
+|---|---|---|
+| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | Awaits a second reader. |

@@ -12,6 +12,9 @@ const (
 	maxSilence = 15 * time.Second
 	// minOverdue is the shortest time without a heartbeat that can make a node overdue.
 	minOverdue = 2 * time.Second
+	// slowLasts is how long a node counts as slow after it last said so. Nodes that are all near
+	// the threshold cross it in turn, and would otherwise pass their leaders round every heartbeat.
+	slowLasts = 15 * time.Second
 )
 
 // health is the planner's failure detector for one storage node. It has two thresholds. A node is
@@ -27,6 +30,8 @@ type health struct {
 	// lastHeartbeatAt is the time of the latest heartbeat that a survey has seen, and
 	// heartbeatInterval how long after the one before it came.
 	lastHeartbeatAt, heartbeatInterval time.Duration
+	// slowUntil is slowLasts after the node last called itself slow.
+	slowUntil time.Duration
 	// backoffUntil is set when the node fails to take a replica or the lead. See backOffFrom.
 	backoffUntil time.Duration
 }
@@ -48,6 +53,9 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 		h.lastHeartbeatAt = n.HeardAt
 	}
 	h.overdue = now-n.HeardAt > max(minOverdue, 3*h.heartbeatInterval)
+	if n.Stats.Slow {
+		h.slowUntil = now + slowLasts
+	}
 	returnedTwiceLately := now-h.returnedAt[0] < 2*repairWait
 	switch {
 	case n.State == rangemap.Removed:
@@ -62,7 +70,7 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 		h.trouble = Draining
 	case n.Maintenance:
 		h.trouble = InMaintenance
-	case n.Stats.Slow:
+	case now < h.slowUntil:
 		h.trouble = Slow
 	case returnedTwiceLately:
 		h.trouble = Flapping
