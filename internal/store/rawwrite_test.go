@@ -175,3 +175,32 @@ func TestARawWriteIsNotMarkedOnItsWayToANewReplica(t *testing.T) {
 		}
 	}
 }
+
+// client-go deletes a span range by range, and stops at the first error.
+func TestARepeatedDeleteRangeIsRefusedOnceAtMost(t *testing.T) {
+	knownbug.Expect(t, "delete-range-refused-per-range", "was refused 3 times")
+	const ranges = 3
+	c := newCluster(t, 3, ranges)
+	deleteAll := func() bool {
+		for i := range ranges {
+			if c.sendRaw(rawWrites["batch delete of a span"], testKey(i), false) != "" {
+				return false
+			}
+		}
+		return true
+	}
+	if !deleteAll() {
+		t.Fatal("the first deletion has failed")
+	}
+	for i := range ranges {
+		c.write(testKey(i), "", "new")
+		c.lead(testKey(i), c.routeTo(testKey(i)).leader%3+1)
+	}
+	refusals := 0
+	for refusals <= ranges && !deleteAll() {
+		refusals++
+	}
+	if refusals > 1 {
+		t.Errorf("a deletion that is no copy was refused %d times", refusals)
+	}
+}
