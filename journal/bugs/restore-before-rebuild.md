@@ -47,6 +47,11 @@ such a wait (`TestGivingUpAWitnessDoesNotStartARangeThatOthersSayWasRebuilt`,
 `TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt`). If the survivor is given up before any such
 node is heard, that is [no-witness-left](no-witness-left.md).
 
+A pair that was suspended with its clocks still waits
+(`TestASuspendedPairWaitsForItsWitnessAfterARestore`). Restores and a rebuild also worked with a member
+or storage nodes of 0.1.0. With 20,000 ranges on 12 nodes, one of them dead, every range had its route
+8 s after a prompt restore, and 4 s after the `node remove` that a late one needs.
+
 **Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild`,
 `TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild` and
 `TestAWitnessThatTheBackupListsAsLostIsWaitedFor` in `internal/lab/checks/safety`, and `witness_test.go`

@@ -119,3 +119,31 @@ func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T
 	s.mustNotTakeFirstWrite(routes, "z", 20*time.Second)
 	s.mustHold("z", "rebuilt")
 }
+
+// The pair is suspended with its clocks, so it wakes after the restore with its leases intact. That
+// must not pass for a recovery which was too quick for a rebuild.
+func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	backup := s.backUp()
+	lost := s.Stores[:2]
+	routes := s.routesTo("x", lost)
+	for _, n := range lost {
+		n.Freeze()
+		n.Host.StopClocks()
+	}
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	s.write("z", "", "rebuilt")
+	s.Stores[2].Kill()
+	s.restore(backup)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	for _, n := range lost {
+		n.Host.StartClocks()
+		n.Thaw()
+	}
+	s.mustNotTakeFirstWrite(routes, "z", 20*time.Second)
+	s.awaitSaying("wait for node 3", "node remove 3")
+}
