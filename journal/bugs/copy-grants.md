@@ -34,3 +34,4 @@ of 8 copies for each node bounds them. An unheard node that really was sending s
 **Tests.** `TestRepairFinishesThoughOutagesOfTheCoordinatorRecur`, `TestOneUnheardNodeDoesNotHaltRepair` and
 `TestBudgetsHoldAfterAFailoverThoughNodesListNoCopies` in the placement simulator, and
 `TestCopyPausesWhileTheCoordinatorIsAway` and `TestCommandWithoutARateLetsACopyBegin` in `internal/store`.
+`TestACopyGoesOnAfterEachOutageOfTheCoordinator` uses real processes, and runs only when named.
