@@ -157,6 +157,9 @@ func TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator(t *test
 			time.Sleep(45 * time.Second) // A node's first serving lease runs out.
 			unserved := 0
 			for _, route := range s.routes {
+				if slices.Contains(s.ruined, route.Id) {
+					continue
+				}
 				var err error
 				for range 3 {
 					_, err = s.read(string(route.StartKey))

@@ -47,6 +47,8 @@ type forger struct {
 	ticket incarnation.Stamp
 	// routes are those of all ranges at the time of the theft.
 	routes []*metapb.Region
+	// ruined has the IDs of the shared ranges that roomOn has damaged, as a thief is able to.
+	ruined []uint64
 	// loot gets the frames of each copy that a node sends to the thief.
 	loot chan []byte
 }
@@ -193,6 +195,7 @@ func (f *forger) roomOn(victim *cluster.Node, id uint64, shared *metapb.Region) 
 		}
 		return nil
 	})
+	f.ruined = append(f.ruined, shared.Id)
 	room := *shared
 	room.Id += 1 << 39
 	room.StartKey = narrow.EndKey
