@@ -5,6 +5,8 @@
 **How it showed.** A put of the etcd key `backup-\xf1` was acknowledged, and a read did not find it. Two
 services whose IDs differed only in such a byte shared one safe point, so the GC passed the lower one.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Records and their keys are JSON in the log, in snapshots and in backups. Go's encoder
 replaces every byte that is not UTF-8 by U+FFFD.
 

@@ -6,6 +6,8 @@
 and the machine boots from an old snapshot. A member whose log lacked three writes then counted as
 verified, and so would vote at once. A storage node likewise found a marker that matched its old disk.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The code relied on a reboot to empty the directory, and nothing checked that it had.
 
 **Fix.** A file beside each marker holds the kernel's boot ID. A marker from another boot is deleted

@@ -5,6 +5,8 @@
 **How it showed.** Removing one replica of ten million rows stopped a node for over 5 s. A node that
 returned after its repair panicked with "batch too large", and again at each start.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `deleteData` deleted key by key, in the loop, into the turn's one batch.
 
 **Fix.** A span with over 32 KiB of keys, or over 256 KiB of tables, is deleted by one range tombstone.

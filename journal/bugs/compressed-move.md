@@ -6,6 +6,8 @@
 default rate, and was given up before that, every time. `meridian drain` never ended, and neither did the
 repair after a node's death.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A copy's deadline comes from the range's compressed size, and is the same at each retry
 (`internal/placement/planner/supervise.go`). The copy is sent and paced uncompressed. By reading, the
 budgets of bytes in flight are exceeded by the same factor.

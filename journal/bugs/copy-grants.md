@@ -8,6 +8,8 @@ copies, like those of the last release, ran at 80 MB/s under a budget of 40. One
 leader late doubled the time of a repair in which it had no part. And on real nodes, a command with a
 rate of 0, which means no limit, began no copy.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A grant that lapses cancels its copy, and does not pause it (`internal/store/leader.go`). A
 new leader believes an empty list of copies, and charges a node that it has not heard with its whole
 budget (`internal/placement/planner/takeover.go`). A rate of 0 grants nothing

@@ -6,6 +6,8 @@
 coordinator. The third became the range's leader. Its reports were rejected, and the dead replica was
 never replaced, although there were nodes to spare. That breaks P6.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A new leader's report needs the word of a second replica
 (`internal/placement/corroborate.go`), and the coordinator can reach none. The planner's simulator does
 not model that.

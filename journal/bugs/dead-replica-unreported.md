@@ -6,6 +6,8 @@
 for 2 s at a time, as on a sick disk. After a minute the leader had not reported the replica as down,
 which is due after 10 s.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A copy that had run for over a second counted as a sign of life (`internal/store/leader.go`),
 even if it was only waiting to be refused.
 

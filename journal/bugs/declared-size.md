@@ -5,6 +5,8 @@
 **How it showed.** A thief sent each node an empty copy that declared 2^62 bytes. With the thief revoked
 and all nodes restarted, 36 of 36 ranges served nothing.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A node added the `Declared` sizes of its replicas to the disk use in its heartbeats
 (`internal/store/session.go`). The coordinator refuses a heartbeat whose sizes are absurd, so the node's
 lease ran out, and the node did not log why. Any node took a copy from the thief, as

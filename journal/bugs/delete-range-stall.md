@@ -6,6 +6,8 @@
 the other ranges of those nodes waited for seconds. The same happens to any DeleteRange that is run
 again, over the tombstones of the first.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A step of the command is bounded by what it deletes, and not by what it passes over
 (`internal/store/mvcc/deleterange.go`). Every replica applies it in its node's loop.
 

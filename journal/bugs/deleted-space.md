@@ -5,6 +5,8 @@
 **How it showed.** 200 MB in values of 100 kB were deleted with one DeleteRange. 90 s later the disk held
 as much as before, and the planner took the range for full. With values of 256 bytes the space came back.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Pebble frees space only when it compacts. A few tombstones are too small to start a
 compaction, and the node started none itself.
 

@@ -6,6 +6,8 @@
 its return. The voters that were left could commit nothing, so timestamps stopped at the ceiling. That
 breaks P8. `meridian member remove` of the healthy follower was accepted, with the same result.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Both checks that a change leaves a running majority count a member whose disk is full,
 although it can store no entry (`internal/consensus/leadership/membership.go`).
 

@@ -6,6 +6,8 @@
 moved to a node that had 300 MiB, and filled it. With an unfinished copy on the full disk, the node could
 not start. `deploy/kubernetes.yaml` gives each node 100 Gi.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A node reports its configured capacity until under 256 MiB are really left
 (`internal/store/session.go`). It takes a copy without looking for room. It deletes unfinished copies
 only after Pebble has opened, which needs space (`internal/store/disk.go`).

@@ -5,6 +5,8 @@
 **How it showed.** A follower crashed while it caught up, and was then cut off together with a voter that
 had been replaced. Both sides acknowledged a swap of the same value. No disk was damaged.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A replica may be at most one change of membership behind its own log. That rule was broken as
 entries were stored, and restored before the turn ended. A turn of over 64 MiB commits its batch halfway,
 so a crash could keep two unapplied changes. The replica then campaigned with a list two changes old.

@@ -6,6 +6,8 @@
 `split_bytes` at 2 MB, 3 MB of one key's versions became 410. In both cases the range that held the data
 was not repaired after a node died.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `Middle` in `internal/store/mvcc/measure.go` offered a bound above all the raw data. When no
 key divides a small range, `internal/store/command.go` cuts halfway between its bounds. Each such split
 succeeds and makes an empty range, and the planner ranks the next split above the repair

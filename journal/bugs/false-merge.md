@@ -9,6 +9,8 @@ then stretched the thief's range over another range's data on that node. The thi
 and overwrote an acknowledged value. A true description of a foreign range in the same record froze
 that range for good. [The threat model](../../docs/threat-model.md) says that it can do none of this.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A copied descriptor's `Merge` was not held to the rules of `expect`, and `absorb` in
 `internal/store/merge.go` took the source's bounds from that record.
 

@@ -7,6 +7,8 @@ node. The leader's monotonic clock ran a third too fast, and every other clock w
 ended after 35 s instead of 47 s. The old range still had its lease of 40 s, and acknowledged a write
 that the rebuilt range does not have.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A rebuild waits until the lost nodes' leases must have run out, and only the leader times that
 wait (`internal/placement/givenup.go`, `internal/placement/rebuild/attempt.go`).
 

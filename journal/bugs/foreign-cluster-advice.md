@@ -6,6 +6,8 @@
 Each storage node that was then restarted exited with "check --addr, or start with an empty directory".
 The address was right, so an operator who followed that on every node discarded all the data.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The message assumed that the directory was the odd one out. A mismatch of cluster IDs does not
 show which side is wrong.
 

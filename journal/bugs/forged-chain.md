@@ -6,6 +6,8 @@
 its issuer's name. Refusing it cost a member 215 ms of processor time, against 1.4 ms for an ordinary
 handshake. So five a second take a whole core.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The TLS library verified a chain of any length from the caller's end, and so tried the key of
 each invented authority.
 

@@ -7,6 +7,8 @@ coordinator were then lost, which is likely in a real disaster. After the restor
 route. `meridian node remove` said that there was no such node, `meridian range recover` falsely said
 that it had been interrupted, `status` named nothing, and no alert fired.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A range does not report while one of its nodes is unregistered (`internal/store/report.go`,
 `internal/placement/rangemap/report.go`), and a dead node never registers. Keys that have no route are in
 no metric (`internal/api/adminserver/watch.go`).

@@ -7,6 +7,8 @@
 since such a transaction has no lock left. But an application that imitates a resolver gets that answer.
 So does `GetTxnStatus` after a stalled resolver has asked about the same transaction.
 
+**Found by** a second reader of gc-repeated-commit.
+
 **Cause.** Below the GC safe point, the primary's range cannot tell a collected commit from a transaction
 that never committed ([gc-repeated-commit](gc-repeated-commit.md)). The second kind can still have a lock
 in another range, which only the answer "rolled back" removes. The request names no lock, so the two kinds

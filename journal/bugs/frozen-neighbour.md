@@ -8,6 +8,8 @@ honest leader froze it. It still served nothing after the thief was revoked and 
 A frozen range can also be absorbed, so this was a second way to the harm of
 [false-merge](false-merge.md). That was seen in the code, and not tried.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A source froze on the word of the target's replica on the same node
 (`internal/store/merge.go`). Only the target's log can thaw it, and the false target has no majority.
 

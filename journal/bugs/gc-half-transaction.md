@@ -6,6 +6,8 @@
 was overwritten, and an admin called `UpdateGCSafePoint` without resolving locks. The next reader of the second
 key was told that the transaction had never committed, and rolled that key back.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The primary's version is the only record of the outcome, and each node collected at the safe point
 without knowing of locks in other ranges.
 

@@ -7,6 +7,8 @@
 overwritten, and its old version was collected with client-go's `GC`. The gateway sent the commit again, and
 was told "run it again", although the money had moved.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The version of the primary key is the only record of a commit. `lockToCommit` took "no lock and no
 version" as proof that the transaction had failed, even below the range's horizon.
 

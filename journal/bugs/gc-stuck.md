@@ -6,6 +6,8 @@
 clients that wrote and deleted 1,000 rows a transaction, collection fell ever further behind, so the disk
 would fill.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The search in `internal/store/mvcc/garbage.go` took no context, and could read the whole
 database. `internal/store/kvapi/collect.go` then waited one turn of the node's loop for each key that it
 had found.

@@ -6,6 +6,8 @@
 ID. 50 unfinished requests on that connection then took 790 MB, where the limit is 64 or 128 MiB. A
 connection may have 4,096 of them.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The meter in `internal/port/meter.go` took a stream for new only if its ID was above all that
 it had seen. grpc-go does not count the ID of a malformed block, and so went on accepting lower IDs,
 which the meter ignored.

@@ -6,6 +6,8 @@
 up, and is never repaired. Only version 0.1.0 can have made one, by splitting a hot range at a key that was
 read ([long-split-key](long-split-key.md)).
 
+**Found by** a second reader of long-split-key.
+
 **Cause.** The map takes bounds of up to `rangemap.MaxBoundBytes`. Version 0.1.0 limited a key that is read
 only by the size of a request, which is 16 MiB.
 

@@ -5,6 +5,8 @@
 **How it showed.** A restarted node needed a copy of a range of 6 million rows. Its loop stopped for
 seconds, and its memory rose to 1.5 GB. After 3 s of silence its peers take it for dead.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A copy that replaced a replica waited in memory, and `install` in `internal/store/install.go`
 put it into the turn's batch key by key. Only a new replica's copy went into a table file.
 

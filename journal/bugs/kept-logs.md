@@ -5,6 +5,8 @@
 **How it showed.** A node was away while each of 128 ranges took 12 MiB of writes. When it returned,
 another node's memory rose by 1.0 to 1.3 GB. A real node has thousands of ranges.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Each range keeps up to 16 MiB of log for a node that is away, and loads all of it when it
 wakes (`loadLog` in `internal/store/disk.go`). The bound in `internal/store/backlog.go` covers only logs
 that are longer than that.

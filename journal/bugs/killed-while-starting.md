@@ -6,6 +6,8 @@
 again, with no reboot. It then waited for the dead node to verify its disk, so the range served nothing
 with two of three nodes up. The simulator's strained runs met it in one seed of 2,200.
 
+**Found by** the storage simulator.
+
 **Cause.** A start needs no verification if the coordinator's previous grant went to the run that the
 rollback marker or a clean shutdown vouches for. A process that died between its grant and its first marker
 broke that chain, though it had promised nothing. Its grant had also consumed the record of a clean shutdown.

@@ -5,6 +5,8 @@
 **How it showed.** Three GETs of `/pd/api/v1/labels/stores` from a gateway made the leader grow by 1.8
 GB.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The leader compiled two regular expressions from the query, with no limit on their size, or on
 how many requests did so at once. `a{1000}` is compiled into 1,000 instructions.
 

@@ -5,6 +5,8 @@
 **How it showed.** In the simulator, a rack with 7 of 13 nodes died. Every range kept its majority, and
 the other nodes could meet the rule. After 24 hours none had been repaired, which breaks P6.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** When most nodes are silent, the planner suspects its own network, and holds all repair
 (`internal/placement/planner/node.go`). That hold has no end.
 

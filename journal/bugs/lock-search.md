@@ -6,6 +6,8 @@
 range of 6 million rows. Other transactions then met their locks. Reads of unlocked keys, in other ranges
 of that node, waited for over a minute.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `client-go` settles a transaction of 16 keys or more with a ResolveLock that names no keys.
 The node then looked up every key of the range (`internal/store/mvcc/resolve.go`). That search held one
 of the caller's 16 slots for reads.

@@ -6,6 +6,8 @@
 days ahead, beside two learners whose clocks were right. Timestamps jumped by 300 days, and stayed there
 after the clock was set right, since they can never go back.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A leader follows the wall clocks of the voters, and an only voter believed its own
 (`internal/consensus/leadership/leader.go`).
 

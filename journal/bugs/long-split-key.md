@@ -7,6 +7,8 @@ see [huge-bound](huge-bound.md).
 one of them. `range split --key` did the same. Neither half ever had a route, so neither was repaired,
 and a second dead node took their majority.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Only keys that are written had a limit. A key that was read could become a hot range's bound,
 and the coordinator rejects a report with a bound of over 16 KiB.
 

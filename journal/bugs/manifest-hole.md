@@ -6,6 +6,8 @@
 been acknowledged. So it did with a MANIFEST that was one byte short, or without an older write-ahead
 log. Without the empty file `marker.manifest.*`, the node deleted all its intact tables.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Pebble takes a bad record for the end of the MANIFEST, misses no log, and replays the newest
 log on top of what is left. Stamps prove only the last write. Pebble then deletes each table that it
 does not know.

@@ -7,6 +7,8 @@ rebooted. Many operators would try that before `meridian restore`. The storage n
 group then gave IDs a second time. The nodes refused all of its commands, while `status` said that this
 passes within seconds.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** To the members this is a power cut, so they regrouped at the old log's term and IDs
 (`internal/consensus/leadership/regroup.go`). That term was below the fence that the storage nodes have
 stored.

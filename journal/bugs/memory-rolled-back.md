@@ -6,6 +6,8 @@
 put back to before that commit, with its rollback marker, which is kept in memory. b and c elected a
 leader that gave the IDs again.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Every trace of the commit is on a, which is dead, or was erased from b.
 
 **Why no fix can reach it.** Take a second history, in which b was only paused at the moment of the

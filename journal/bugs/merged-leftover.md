@@ -6,6 +6,8 @@
 then served nothing, though two of its three nodes were up and one had all its data. The simulator's
 strained runs found it in one seed of 2,200. The target of an undone merge could also stay for good.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The replica of the merged range kept its node from taking a copy of those keys, and was not swept
 without the dead node's word. For a merge's target, the sweep wanted every route to be above the versions of
 both ranges, which need never happen if the merge was undone.

@@ -7,6 +7,8 @@ given an address of an existing member. A follower that got a message for somebo
 sender again. A leader that got its own ping exited, marked its intact disk as stale, and said that
 timestamps may have repeated.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A sender numbers its messages for each address, but a receiver kept one window of recent numbers
 for each sender. One number from another series moved the window past all the right ones. And a leader
 looked for a second leader under its own fence before it looked at whom a message was from.

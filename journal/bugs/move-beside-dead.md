@@ -5,6 +5,8 @@
 **How it showed.** One node of a range went silent as a replica moved between two healthy nodes. The range
 then took no write, against P4. The move's target had once lost power, however long ago.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The leader asked which replicas were healthy in the range as it was. Whether a replica must
 abstain depends on the list of voters, though. As a learner, or as one voter of four, the target waits for
 nobody. As one of three it waits until every other voter's node has attested its disk, and one was dead.

@@ -6,6 +6,8 @@
 overflow. Any certificate could send it, even one without the right to call that method. A request of 8 MB of
 empty list elements made a process grow by 564 MB, of which 8 MB were charged to the sender.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** gRPC decodes a unary request before it runs the interceptor that checked the caller's role. The
 decoders that gogo/protobuf generates have no limit on depth, and etcd's `TxnRequest` and TiKV's `LockInfo`
 contain themselves. An empty element takes two bytes to send and up to 200 to keep.

@@ -7,6 +7,8 @@ node went down, the coordinator was restored from a backup that was older than b
 came back. They served the old value. A storage node that is rolled back does the same, if every witness
 of its later writes is destroyed.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The rebuild was known only to the members' log, which the restore took back, and to the node
 that is down.
 

@@ -6,6 +6,8 @@
 later reached the old leader again. 12 IDs were then given by both generations, although a recovery
 starts far above the old IDs just to prevent that.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A leader takes the highest ID that a storage node reports as a floor for its own. It does so
 even if that node knows a later fence, and so has the ID from another generation
 (`internal/placement/nodes.go`, `internal/placement/ids.go`).

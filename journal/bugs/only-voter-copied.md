@@ -5,6 +5,8 @@
 **How it showed.** In the simulator, the disk of a group of one was copied to a second machine. Both led,
 and the copy began below IDs that the original had confirmed.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A group of one needs nobody else's word to lead.
 
 **Why no fix can reach it.** The copy sees just what it would see if the member had been stopped and

@@ -6,6 +6,8 @@
 IDs. Its disk was put back, and it started beside two learners with empty disks. It led again, with IDs
 below those that had been confirmed.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** An only voter whose disk was unverified was normally refused a regrouping. It was allowed one if
 a learner had been wiped, which is the usual state just after a recovery.
 

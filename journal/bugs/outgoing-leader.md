@@ -5,6 +5,8 @@
 **How it showed.** The voter that was being replaced was elected during the joint consensus. The range
 never left that state, and refused 94% of writes, though three of its four replicas were healthy.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Such a leader handed over to the first voter whose node it heard, whether or not that voter
 heard it. Raft drops proposals during a transfer, and each one that failed was followed by the next.
 

@@ -8,6 +8,8 @@ It was cut off, and rebooted onto a disk from when it was alone. It gave ID 1 ag
 timestamps were out of order. Only one member of three was damaged. Two founders of a group that has
 grown from three to five can do the same.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The old disk and the old `--peers` agree that the founder is the whole group, so it sees an
 ordinary reboot. The group lets new members vote without checking that the founder's `--peers` has been
 brought up to date.

@@ -6,6 +6,8 @@
 panicked, and the process exited with status 2. Under the units in `deploy/` it would stay stopped after
 space had been freed.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The units had `RestartPreventExitStatus=2`, because 2 means bad input. It is also Go's status
 for every panic, and for every fatal error of its runtime.
 

@@ -7,6 +7,8 @@ hour behind, and its member woke before the third. Timestamps stayed in order, b
 the true time for nearly 5 minutes, although two right clocks had confirmed the pause within half a
 second.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The oracle judges a leap of its clock by the first wall clocks that it hears, and does not
 judge again when the others arrive (`internal/tso/oracle/clock.go`).
 

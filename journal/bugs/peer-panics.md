@@ -6,6 +6,8 @@
 after the thief had been revoked. [The threat model](../../docs/threat-model.md) says that a thief can
 halt the replicas of its own ranges, but not the nodes.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `catchPanic` did not cover `NewRawNode`, `Tick` or `sendRaft`, and five inputs reached a panic
 there. They were a term of 2^64-1 in a quorum reply (`internal/store/read.go`), a replica ID of 2^64-1 in
 a copy or in a split, a copy whose only voter is being demoted, and a `kindQuiesce` from replica 0. The

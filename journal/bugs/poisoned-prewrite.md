@@ -5,6 +5,8 @@
 **How it showed.** After a prewrite of under 100 bytes, all three replicas of its range halted under TLS,
 and without TLS their nodes exited. Both recurred at every start.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The leader encodes a request again for the log. For a negative `pessimistic_actions`, kvproto
 reserves ten bytes and writes one, so the entry began with nine zeros and lacked its end. It was committed,
 and no replica could decode it.

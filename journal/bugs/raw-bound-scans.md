@@ -6,6 +6,8 @@
 failed with "failed to decode region range key". So did client-go's `GC`, which walks over all ranges.
 Neither gives a wrong answer. `UpdateGCSafePoint` works in place of `GC`, but resolves no locks.
 
+**Found by** a second reader of raw-bounds.
+
 **Cause.** A transactional client decodes both bounds of each route. An encoding has a byte of 0xF7 or more
 in ninth place, so no decodable bound parts raw keys that share 8 bytes and go on in ASCII. The guards of
 [raw-bounds](raw-bounds.md) keep transactional keys out of the two ranges beside such a bound. But a walk

@@ -6,6 +6,8 @@
 **How it showed.** A rule for five replicas of `raw:accounts/` was listed as set, and those keys kept
 three. `range split --key raw:accounts/5000` succeeded, and parted nothing.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Transactional clients fail on a bound that they cannot decode, so `keytext.BoundAt` replaced
 a raw key by its transactional encoding. That has 0xFF after the eighth byte, and so lies above every key
 with those 8 bytes that goes on in ASCII. A shorter key was itself left on the wrong side of its bound.

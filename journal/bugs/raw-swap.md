@@ -5,6 +5,8 @@
 **How it showed.** A swap that had taken effect was answered "not swapped", so a payment was made twice:
 11 of 95,698 swaps under faults. A repeated put or deletion could likewise undo a later write.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `rawkv` sends a write again after any failed call, and our nodes failed the call to say that an
 outcome was unknown. The lab avoided that client, which hid this.
 

@@ -6,6 +6,8 @@
 After a disaster the operator ran `recover` on that member, and then `range recover`. The range came
 back from the replica that it had long given up, and the one with every write was deleted.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** To keep a stolen certificate from offering a false replica, the plan believed only the nodes
 that the route names. It did so however old the route was.
 

@@ -8,6 +8,8 @@ The next reader of the other key found its lock, and rolled it back. The command
 transactions may be left half done, but listed only the primary's range. P4 says that it loses writes to
 the keys that it lists, "and to no others".
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The fate of a lock is stored only at its primary key. The rebuild looked only at the ranges
 that had lost their majority, and not at locks elsewhere that point into them.
 

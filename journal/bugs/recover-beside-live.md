@@ -7,6 +7,8 @@ operator took that for a loss, and ran `meridian recover` against that member, f
 reached all of them. 3,978 timestamps were then out of order, and after `meridian range recover` a write
 was lost.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Only the member that is asked surveys the others (`internal/cli/recover.go`). What the
 operator's own machine can see is not used.
 

@@ -5,6 +5,8 @@
 **How it showed.** In the simulator, one member of three was cut off, and was recovered while the other
 two served on. Clients of the two groups got timestamps out of order.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The recovery cannot tell a majority that is cut off from one that is lost.
 
 **Why no fix can reach it.** If nothing on the operator's side has any contact with the majority, then

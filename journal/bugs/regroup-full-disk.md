@@ -6,6 +6,8 @@
 Another member was cut off for a second during the first attempt to regroup. There was no leader a minute
 later, though all had intact logs and two could write.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `considerProposal` in `internal/consensus/leadership/regroup.go` waits for every pending
 write. The member with the full disk never finishes its write for the first attempt, so it never
 considers a second.

@@ -6,6 +6,8 @@
 217 kB at 10 Mbit/s was enough, or 1.2 MB at 100 Mbit/s, or 400 rules on loopback. With 320 storage nodes a
 log has 0.3 to 1 MB. `meridian status` said to start members that were running.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The protocol took every log and state to be small. A log went whole over TCP, its sender's pings
 overtook it as datagrams, and an overtaken message was ignored. Each ping had the log encoded and sent again,
 and one of over 64 MiB could never be received. Admissions and Raft's snapshots were sent in the same way.

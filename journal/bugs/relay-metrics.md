@@ -5,6 +5,8 @@
 **How it showed.** A relay announced itself by the name of a member, and sent a report. The leader's
 `/metrics` then answered 500. All alerts on ranges and nodes rest on those metrics.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A member's series are labelled with its name, and a relay's with whatever it announces. Two
 series with the same labels made the whole scrape fail.
 

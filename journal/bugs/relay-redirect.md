@@ -6,6 +6,8 @@
 server's list of members, and took its refusal as final, though it knew three healthy members.
 [The threat model](../../docs/threat-model.md) says that a relay can do neither.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The Router's HTTP client followed redirects, even to plain HTTP, and an answer without TLS is
 taken for a member's.
 

@@ -5,6 +5,8 @@
 **How it showed.** A leader removed one of four voters, and died when only that voter and the coordinator
 had heard of the commit. The two others believed that they were two of four, and never elected a leader.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A removed voter's node remembers the committed entry, and names it to any replica that still
 asks for its vote. But it stored only the entry that came with the second source of the news. If that source
 was the route, or a copy, there was none.

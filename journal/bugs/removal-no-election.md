@@ -6,6 +6,8 @@
 and died before its followers learned of the commit. They gave no timestamp for 5 minutes, which breaks
 P8. `meridian recover` was refused, because they were a majority.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Candidates count votes by the list of members that they have applied, which has four.
 `internal/consensus/recovery/plan.go` counts by the last list in the log, which has three.
 

@@ -6,6 +6,8 @@
 `range purge`, `status` printed a `node remove` command for them, whose prompt said that they held 0
 replicas. When their disks came back, they were told to start with empty directories.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** `CheckLoss` and the prompt read only routes. Only a range's leader reports, so a range
 without a majority is just the one whose route is missing or old.
 

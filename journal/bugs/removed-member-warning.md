@@ -6,6 +6,8 @@
 called the cluster degraded, said that the leader got no more reports from a relay at that address, and
 advised starting it again. That breaks P9.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The member sends a few more reports before it learns of its removal. It is no longer in the
 list of members, so those pass for a relay's (`internal/tso/frontend/report.go`).
 

@@ -6,6 +6,8 @@
 s, under `clone-member`, in its only run. The copy of a led in a later term, and the other four members
 followed it. The old process said that timestamps were refused, which breaks P9.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** This is by reading, and a test of that function agrees. `timestamps` in
 `internal/api/health/overview.go` believes the members that follow a leader only if the process of that
 name is silent or unverified. The old process answers, and its disk is verified.

@@ -8,6 +8,8 @@ the third. The coordinator was then restored from a backup that was older than t
 two old nodes before the survivor. Writes were missing, deleted keys returned, and a bank whose total was
 24,000 read 24,002. That breaks P4.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The backup knows nothing of the rebuild, and only the survivor can tell of it. The restored
 coordinator confirms the old nodes although their range names a node that this generation has not heard
 (`internal/store/bancheck.go`, `internal/placement/givenup.go`).

@@ -6,6 +6,8 @@
 for 25 s, and the group was then restored while the storage nodes ran on. Timestamps went back by 15 s,
 and a snapshot that had read a balance of 100 now read 0.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A restore starts above the wall clocks, and above the timestamps that storage nodes report.
 They report only those that they have stored (`internal/store/recoveryreader.go`), though a running node
 has taken one from the oracle within the last 10 s.

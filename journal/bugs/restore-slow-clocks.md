@@ -6,6 +6,8 @@
 disk. The machines came back with wall clocks an hour behind, and the restored group gave timestamps
 below those that clients had received.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A timestamp that only a reader used is stored nowhere but in the members' log. Without that
 log, only the wall clocks bound it.
 

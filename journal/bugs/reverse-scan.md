@@ -5,6 +5,8 @@
 **How it showed.** With 94 merges in 90 s and no fault, 6 of 1,374 reverse scans lacked keys.
 `IterReverse(nil, nil)` needed no merge: it returned the first range only.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A forward scan had to start inside its range, but a reverse scan was only clamped to it. The
 stock clients find a reverse scan's range with `GetRegion` and then `GetPrevRegion`. After a merge between
 the two they scan a lower range at its current epoch, and take the reply for all keys below their bound.

@@ -6,6 +6,8 @@
 [regroup-large-log](regroup-large-log.md) had changed the order of its events. Every member ran, and said
 that the members were agreeing on the group's log.
 
+**Found by** the group simulator.
+
 **Cause.** The first participant by name that the best log lists proposes. But a log need not be heard by
 all, if it is that of a learner. Here a learner's log removed a, and only b had heard it, so both a and b
 proposed. Each had accepted its own proposal, and a proposer withdrew only if a participant fell silent or

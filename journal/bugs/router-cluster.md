@@ -5,6 +5,8 @@
 **How it showed.** A member was retired, and a member of another cluster later got its address. A running
 `client.Router` still asked that address, read the other cluster's data, and had writes acknowledged there.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A route named no cluster, and storage nodes accept a request that names none. The timestamp client,
 a relay, a new storage node and the operator's commands had a related fault: given addresses of two clusters,
 each took whichever answered first.

@@ -6,6 +6,8 @@
 part then deleted its whole old span. It had been one of the two holders of the right part's writes, so one
 lost disk of three lost them. Removal from the left part did the same.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A new range has a majority only because a majority has the split in its log. Nothing kept such a
 replica from being replaced or destroyed before it had applied that entry.
 

@@ -5,6 +5,8 @@
 **How it showed.** In the simulator, both survivors of a range of 240 MB sent at 2 MB/s, as between two
 sites. 170 GB were copied in 24 hours, and the range still lacked a replica. That breaks P6.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A copy's deadline comes from an assumed rate, and is the same at each retry
 (`internal/placement/planner/supervise.go`). The planner can choose a faster sender, but here there is
 none.

@@ -5,6 +5,8 @@
 **How it showed.** A thief registered 1,100 nodes with long labels, within every limit, and was revoked.
 When one member later rebooted, it could not rejoin, timestamps stopped, and a member grew to 18 GB.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** JSON makes the labels of one node 49 kB, one certificate may have 2,000 nodes, and records are
 never shrunk (`internal/placement/nodes.go`). The whole state of 72 MB was then encoded on the healthy
 members' loops, for each ping to the one that was rejoining.

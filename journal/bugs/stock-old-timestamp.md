@@ -6,6 +6,8 @@ old start timestamp, and an old commit timestamp that is below a read of a key o
 **How it showed.** Sixteen callers gave `GetTS` deadlines of up to 300 µs. Later calls returned 0, or a
 timestamp below one that the same caller had already had, with no error.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** If a call's context ends just after its request was queued, PD's client puts the request back in its
 pool while it is still in the queue (tikv/pd 11274). Every answer that the server sends is right. The lab had a
 wrapper, which users could not import, and which left out the asynchronous calls.

@@ -6,6 +6,8 @@
 client never gets a timestamp, although P8 promises one to a gateway that reaches any member. No answer is
 wrong, and nothing is lost.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A member sends a new stock client to a relay whenever one serves (`wouldKeep` and `assign` in
 `internal/api/pdapi/steer.go`). It judges the relay by its own link to it, and cannot see the gateway's. It
 avoids a frontend for a host only if the client comes back and asks again soon, on the same connection,

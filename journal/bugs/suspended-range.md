@@ -8,6 +8,8 @@ the range was rebuilt elsewhere. They woke where gateways could reach them and t
 They acknowledged a write that the rebuilt range does not have, and a new snapshot read a balance that
 had since been overwritten.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A node's lease runs on its own monotonic clock (`internal/store/bancheck.go`). If that stops
 on all of a range's nodes, none of them knows that time has passed.
 

@@ -6,6 +6,8 @@
 reported a huge range and a slow node. Another range, which shared no node with it, was still short of a
 replica after 24 hours. A lie about an inherited copy after a failover does the same.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The planner adopts the learner's move, and believes its size and rate
 (`internal/placement/planner/move.go`). So that move holds the cluster's whole budget, until a deadline
 that is worked out from the lie.

@@ -6,6 +6,8 @@
 error: 471 times in 1,145,394 calls with deadlines of 0 to 5 ms. A transaction that started there read an
 empty database.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The client's bug is tikv/pd 11274. Ours was that storage nodes served a timestamp which no
 coordinator issues.
 

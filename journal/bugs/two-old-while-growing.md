@@ -7,6 +7,8 @@ Two of the voters committed IDs while the third was cut off. Their disks were pu
 machines lost power. The group came back without the commit, although a group of five is meant to survive
 two damaged members. The Spin model was told to expect this failure.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The two were a majority of the three that voted, so no other disk has the entry. The
 regrouping takes the best of the logs that are left, and resumes at its IDs
 (`internal/consensus/leadership/regroup.go`).

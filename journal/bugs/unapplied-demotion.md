@@ -6,6 +6,8 @@
 Members b and c committed the demotion of c while the disk of the leader a was late. A partition left a
 with c, and a copy of a regrouped with b. The original a went on granting, and c confirmed its grants.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** A leader applies an entry only once its own disk has it, but its followers can commit the entry
 without that disk. Its grants named the list that it had applied, with three voters, while b already acted
 on the list with two. The Spin model left out exactly this case, and said so.

@@ -8,6 +8,8 @@ know. The same backup was restored again, and every survivor answered. The three
 on, and acknowledged a write that the rebuilt range does not have. That breaks P4 even within its
 assumptions.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Survivors store the nodes that a rebuild names, and tell a restored coordinator of them.
 `GiveUpUnknown` in `internal/placement/givenup.go` is recorded only in the members' log, which a restore
 takes back.

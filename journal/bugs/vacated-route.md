@@ -6,6 +6,8 @@
 moved, and one of the old nodes had died. After `meridian recover`, the upper half had no route for as
 long as clients used the lower half.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The old route defends the upper keys until it has been silent for a while. Silence is kept by
 range ID (`internal/placement/claims.go`), and the busy lower half has kept that ID.
 

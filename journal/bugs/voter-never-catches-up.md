@@ -6,6 +6,8 @@
 `split_bytes`, and its rows compressed better than about 2 to 1. 4.3 GB were copied in 3 minutes, while
 `status` said "Moving nothing". The restart of a second node then stopped the range.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Ranges are split by their compressed size (`internal/store/disk.go`). But a copy that replaced
 a replica was held in memory, and was refused at 512 MiB uncompressed (`internal/store/staging.go`).
 And the planner replaces only a voter that is down, which one that answers its leader never was.

@@ -5,6 +5,8 @@
 **How it showed.** 1,100 neighbouring ranges lost all their disks. `meridian range recover` never ended,
 and the keys could not be written. With 1,000 ranges it worked.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The rebuild makes one empty range of the whole span (`internal/placement/rebuild/plan.go`).
 But one report may replace at most 1,024 routes (`internal/placement/corroborate.go`), so that range
 never gets its route.
