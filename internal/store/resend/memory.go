@@ -85,9 +85,9 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 			}
 			seen = true
 			expected = expected || g.expectsCopy[f]
-			// What was seen may have been an earlier write of the same content. So after a marked
-			// copy of a single write, which may be told of success, the first can still come.
-			g.expectsCopy[f] = w.marked && !w.rebuilt
+			// What was seen may have been a later copy, or an earlier write of the same content. So
+			// after any marked copy, the first can still come.
+			g.expectsCopy[f] = w.marked
 		}
 	}
 	isCopy := expected || (w.marked && seen)

@@ -101,6 +101,15 @@ func TestWhichWritesAreTakenForCopies(t *testing.T) {
 			l.write(put("2", false))
 			l.begin(put("1", false), ErrSeen)
 		},
+		"two late copies of a batch in reverse order": func(l *leader) {
+			first := deletion("k")
+			resent := first
+			resent.marked = true
+			l.write(resent)
+			l.begin(resent, ErrSeen)
+			l.begin(first, ErrSeen)
+			l.write(first)
+		},
 		"the last copy of a client that was cut off": func(l *leader) {
 			l.Unanswered(put("1", false), 0)
 			l.now = 24*30*time.Second + 20*time.Second
