@@ -103,7 +103,8 @@ func ExampleRouter_Do() {
 	position := keycodec.Encode([]byte("account/7"))
 	err = router.Do(context.Background(), position, func(route *client.Route) error {
 		// Send the request here, with the key itself and route.Epoch. If the storage node refuses
-		// the route, or cannot be reached, return client.ErrStaleRoute.
+		// the route, or cannot be reached, return client.ErrStaleRoute. After a call that has
+		// failed, a raw write must have is_retry_request.
 		fmt.Println("range", route.Range, "is led from", route.Replicas[0].Addr)
 		return nil
 	})

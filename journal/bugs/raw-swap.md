@@ -39,10 +39,17 @@ moved. So where a mark would get a write refused, a replica now answers `EpochNo
 failed, and no swap was told that it had met its own value. To refuse every batch after a restart or a
 move would narrow the open part, but would stop all batches there for 15 minutes.
 
+A third reading found two more, both on real processes. A proxy held the first two copies of a `BatchPut`,
+and delivered them in reverse order after the third had succeeded. The marked one used up the one refusal,
+and the first then undid a later write. A marked copy now leaves that refusal in place, for every kind of
+write ("two late copies of a batch in reverse order" in `internal/store/resend`). And the recipe for
+`Router.Do` in `client/README.md` sent a swap again without the mark, which was answered "not swapped". It
+now sets the mark. No test runs that text, and `Do` cannot enforce it, since it does not see the request.
+
 **Cost.** Raw writes get more errors. One that is retried after a failed call is refused for 15 minutes
 after its leader has started or received the range, or while the node applies over about a million raw
-keys in 15 minutes. A repeat of recent content can be refused once after a change of leader or after such
-a refusal. In those periods a redirected write costs a lookup, so a client that cannot reach the
+keys in 15 minutes. A repeat of recent content can be refused after a change of leader or after such
+a refusal: once for each range, or twice if a redirection has marked it. In those periods a redirected write costs a lookup, so a client that cannot reach the
 coordinator must wait. A node keeps up to about 72 MB of fingerprints, and decodes each write once more.
 No format changed, but a leader of an older version does not judge.
 
