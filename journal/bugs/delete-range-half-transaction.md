@@ -22,6 +22,13 @@ peers which commands it knows, and a leader refuses one that a peer is known to 
 **What failed.** These were considered, and not built. A flag in the old command would make replicas of two
 releases differ. A search for locks before each deletion would read the whole cluster.
 
+**Second reader.** The first case now loses 0 of 20. A sibling was found on real processes, and mended. A
+DeleteRange destroyed the lock of a committed transaction, and a copy of its prewrite that came 5 s late
+brought the deleted value back. Command 15 now leaves a rollback record for each lock
+(`TestALatePrewriteDoesNotBringBackALockThatADeleteRangeDestroyed`). In a rolling upgrade no node stopped, and
+an upgraded leader refused the request. But a leader that still runs 0.1.0 serves it in the old way, and lost
+the balance. So run none until the upgrade is over.
+
 **Cost.** The keys of a deleted span, though not their values, take space until a GC safe point passes them,
 and scans step over them until then. A transaction that began before a deleted version's commit now conflicts
 with it. During an upgrade from 0.1.0 this request is refused, and

@@ -107,3 +107,32 @@ func TestAnOversizedCommandInTheLogHasNoEffect(t *testing.T) {
 		return false
 	})
 }
+
+// The transaction has committed at its primary key, so a lock that came back would be committed.
+func TestALatePrewriteDoesNotBringBackALockThatADeleteRangeDestroyed(t *testing.T) {
+	db := openDB(t)
+	run := func(request any) any {
+		result, err := do(db, new(Range), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result.Reply
+	}
+	primary := []byte("a")
+	secondary := []byte("b")
+	prewrite := func(key []byte) []*kvrpcpb.KeyError {
+		return run(&kvrpcpb.PrewriteRequest{
+			StartVersion: 1, PrimaryLock: primary,
+			Mutations: []*kvrpcpb.Mutation{{Key: key, Value: []byte("deleted")}},
+		}).(*kvrpcpb.PrewriteResponse).Errors
+	}
+	prewrite(primary)
+	prewrite(secondary)
+	run(&kvrpcpb.CommitRequest{StartVersion: 1, CommitVersion: 2, Keys: [][]byte{primary}})
+	run(&kvrpcpb.DeleteRangeRequest{StartKey: secondary})
+	refusals := prewrite(secondary)
+	got := run(&kvrpcpb.GetRequest{Key: secondary, Version: latest}).(*kvrpcpb.GetResponse)
+	if len(refusals) == 0 || !got.NotFound {
+		t.Errorf("the late prewrite got %v, and then a read got %v", refusals, got)
+	}
+}
