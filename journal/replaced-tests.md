@@ -447,7 +447,7 @@ are reverted.**
 | The model's `group/no-demotion-limit` also leaves out the rule about few voters. | With that rule, a group of five that demoted would wait for `recover`, and lose no commit. The limit now serves availability. | Awaits a second reader. |
 | The mutant `only-voter-does-not-listen` is caught by `TestAnOnlyVoterWaitsToHearItsLearnersClocks`. | Its first test did not catch it, and still runs. | Awaits a second reader. |
 | The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | As strict, says a second reader. The tests that catch them pass with only the floor left out, so none is caught by its lack. |
-| In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | Awaits a second reader. The grant is still recorded, and no assertion has changed. |
+| In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | As strict, says a second reader. A killed process hears no answer, and the test still fails if the start goes on. The grant is still recorded, and no assertion has changed. |
 
 ## A group that grows needs a longer `--peers`
 
@@ -471,9 +471,9 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestNoStepUncoversAnOldValue` does not count the records of commits that a DeleteRange leaves ([why](bugs/delete-range-half-transaction.md)). | It demanded that they go, which was the bug. Any value, deletion or lock that is left still fails it. | Awaits a second reader. |
-| `TestPortionsDeleteAllAndSkipTombstones` runs GC before it counts what is left. | The same. Its counts and limits are unchanged. | Awaits a second reader. |
-| `TestAClientGetsPastALockWhoseEndWasLost` loses its commit by deleting it from the database. | It used the bug to lose that commit. | Awaits a second reader. |
+| `TestNoStepUncoversAnOldValue` does not count the records of commits that a DeleteRange leaves ([why](bugs/delete-range-half-transaction.md)). | It demanded that they go, which was the bug. Any value, deletion or lock that is left still fails it. | As strict, says a second reader: only records without a value are excused, and every step is still read. |
+| `TestPortionsDeleteAllAndSkipTombstones` runs GC before it counts what is left. | The same. Its counts and limits are unchanged. | As strict, says a second reader. Each row has one version, so GC hides no value that was left. |
+| `TestAClientGetsPastALockWhoseEndWasLost` loses its commit by deleting it from the database. | It used the bug to lose that commit. | As strict, says a second reader. It reaches the same state, and still requires that the lock came back. |
 | The simulated nodes pause a copy whose grant lapses in an outage, and the judge does not count its bytes meanwhile. | The real nodes do so ([copy-grants](bugs/copy-grants.md)). Such a copy used to end, and was not counted either. | Awaits a second reader. |
 | The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | Awaits a second reader. |
 | The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. Awaits a second reader. |
@@ -491,4 +491,4 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | Awaits a second reader. |
+| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | As strict, says a second reader. Six counts differ by one or two, and `expect still` is unchanged. |

@@ -14,6 +14,11 @@ the transactional client, and was overlooked (`internal/store/resend/write.go`).
 **Fix.** It is remembered and judged like the raw DeleteRange. Every other write of a transactional key has
 a timestamp.
 
-**Cost.** It can now end in "the outcome is unknown", where the client used to retry by itself.
+**Second reader.** The first case now keeps its key. Two late copies that came in reverse order got past
+the refusal, as they did for a raw batch. That is mended in [raw-swap](raw-swap.md). A request that meets a
+region error between two portions is still begun again by its client, but only before its caller is answered.
+
+**Cost.** It can now end in "the outcome is unknown", where the client used to retry by itself. After
+changes of leader, a repeat of the same span can fail once or twice for each range whose leader has moved.
 
 **Tests.** `TestALateCopyOfADeleteRangeDestroysNoLaterCommit` in `internal/store`.

@@ -12,6 +12,9 @@ this example out.
 
 **Fix.** It asks all its addresses first, and follows rule 7 of [the fast lane](../../docs/fast-lane.md).
 
+**Second reader.** The first case now gives 0 of 500. The rule was compared with the Go client's. Both take
+the other cluster if it alone answers at the start.
+
 **Cost.** Its first request opens one more connection to each address, and waits for those that are silent.
 
 **Tests.** `TestPythonTakesTheClusterThatMostOfItsAddressesName` in `internal/lab/checks/clienttest`

@@ -22,6 +22,10 @@ search skips the others (`internal/store/mvcc/lockblocks.go`). A search ends aft
 The command then lists the rest of that node's keys as a span, and goes on, because the dead keys are out of
 service meanwhile. That happens with large tables that 0.1.0 wrote, and on a node that still runs 0.1.0.
 
+**Second reader.** On real processes, a range was rebuilt from a replica that had missed 20 payments. All 20
+balances that this lost in another range were listed. A live node of 0.1.0 was named as unsearched. Nothing was
+found. TLS and large nodes were not tried.
+
 **Cost.** The command can take 10 s longer, twice. Tables have one more property, which 0.1.0 ignores, and
 each key that is written to a table is tested for it. That was not timed. Nodes have a new call, and the
 command's JSON two new keys.
