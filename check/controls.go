@@ -18,6 +18,7 @@ var controls = map[string]func(r *record){
 	"P1/clock": func(r *record) {
 		o := r.last(kindTimestamp)
 		o.Value += uint64(time.Hour.Milliseconds()) << 18
+		r.Windows = nil
 		r.plant(o)
 	},
 	"P2/silence": func(r *record) {

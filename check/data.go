@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -174,13 +175,18 @@ func (d *directClient) send(t target, k kind, limit time.Duration) bool {
 		answer, err := node.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: route, Key: []byte(o.Key)})
 		o.Value = number(answer.GetValue())
 		o.OK = err == nil && answer.RegionError == nil && answer.Error == ""
+		l.add(o)
 	} else {
 		o.Value = l.nonces.Add(1)
 		put := &kvrpcpb.RawPutRequest{Context: route, Key: []byte(o.Key), Value: digits(o.Value)}
-		answer, err := node.RawPut(ctx, put)
-		o.OK = err == nil && answer.RegionError == nil && answer.Error == ""
+		l.write(o, func() error {
+			o.OK = isAccepted(node.RawPut(ctx, put))
+			if !o.OK {
+				return errors.New("it was not acknowledged")
+			}
+			return nil
+		})
 	}
-	l.add(o)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()

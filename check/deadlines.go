@@ -10,8 +10,10 @@ import (
 
 	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/txnkv"
+	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/stockclient"
 )
 
 // The scenario in this file gives calls deadlines so short that many expire on the way, as those of
@@ -41,12 +43,18 @@ func (c *unluckyContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
-func callWithDeadlines(l *lab) {
+func callWithDeadlines(l *lab) { l.callHastily(l.newTxnClient().GetPDClient()) }
+
+// callWrappedWithDeadlines uses PD's client as docs/pd-compatibility.md now says to.
+func callWrappedWithDeadlines(l *lab) {
+	l.callHastily(stockclient.WrapPD(l.load, l.newTxnClient().GetPDClient()))
+}
+
+func (l *lab) callHastily(stock pd.Client) {
 	txns := l.newTxnClient()
 	l.retry("writing the key", func() error { return l.commit(txns, constantKey, "100") })
 	ours, err := client.Dial(l.load, l.seeds(), l.options("gateway")...)
 	must(err)
-	stock := l.newTxnClient().GetPDClient()
 	for range 8 {
 		l.every(4*time.Millisecond, func() {
 			ctx, cancel := l.hastyContext()

@@ -110,6 +110,22 @@ func (l *lab) restoreFrom(backup string) {
 	l.await("the members", l.membersLack)
 }
 
+// advisedRemoval returns the `node remove` with which, as `status` says, a wait can be ended.
+func (l *lab) advisedRemoval() (line string) {
+	l.await("a command that ends the wait", func() string {
+		var o overview
+		l.query(&o, "status")
+		for _, wait := range o.Waits {
+			if strings.HasPrefix(wait.Command, "meridian node remove") {
+				line = strings.TrimPrefix(wait.Command, "meridian ")
+				return ""
+			}
+		}
+		return "status names none"
+	})
+	return line
+}
+
 // removeUnrouted has the operator remove the only two nodes that hold the latest writes, with the
 // command that `status` prints after a restore. Their disks then turn up, and must be taken back.
 func removeUnrouted(l *lab) {
@@ -122,18 +138,7 @@ func removeUnrouted(l *lab) {
 	each(away, (*machine).powerOff)
 	stores[0].start()
 	l.restoreFrom(backup)
-	var line string
-	l.await("a command that ends the wait", func() string {
-		var o overview
-		l.query(&o, "status")
-		for _, wait := range o.Waits {
-			if strings.HasPrefix(wait.Command, "meridian node remove") {
-				line = strings.TrimPrefix(wait.Command, "meridian ")
-				return ""
-			}
-		}
-		return "status names none"
-	})
+	line := l.advisedRemoval()
 	// A refusal is right too, but one for a node that may have been heard lately would pass.
 	for end := l.now() + 20*second; l.now() < end && !l.operate(20*second, "%s --yes", line); {
 		time.Sleep(2 * second)
@@ -192,7 +197,8 @@ func rebuildWithOldRoutes(l *lab) {
 }
 
 // restoreBesideDeadNode restores a backup from before a node joined, and that node is dead for
-// good. Each of its ranges has two good replicas.
+// good. Each of its ranges has two good replicas. They wait for it, as docs/recovery.md says, so
+// the operator gives the one command that `status` prints. They must then serve, and be repaired.
 func restoreBesideDeadNode(l *lab) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
@@ -202,7 +208,9 @@ func restoreBesideDeadNode(l *lab) {
 	l.gather(func(int) []*machine { return l.stores[1:] })
 	m.powerOff()
 	l.restoreFrom(backup)
+	l.insist("%s --yes", l.advisedRemoval())
 	l.awaitWrites()
+	l.settle()
 }
 
 // recoverBesideLiveGroup runs `recover` on a member that is cut off from every other server. The

@@ -188,6 +188,47 @@ func repeatCommitAfterGC(l *lab) {
 	l.judgeTransfer(c, p, "a commit was repeated after GC", <-told)
 }
 
+// deleteBeforeGC writes keys twice, and deletes every other one while a node is away. Neither a
+// collection nor that node's return may bring an old value back.
+func deleteBeforeGC(l *lab) {
+	c := l.newTxnClient()
+	var pairs []accountPair
+	for range 40 {
+		p := l.newAccountPair(c)
+		l.retry("overwriting", func() error { return l.commit(c, p.payer, "90", p.payee, "110") })
+		pairs = append(pairs, p)
+	}
+	away := l.shuffled(l.stores)[0]
+	away.powerOff()
+	for _, p := range pairs {
+		l.retry("deleting", func() error {
+			txn, err := c.Begin()
+			if err != nil {
+				return err
+			}
+			must(txn.Delete([]byte(p.payer)))
+			return txn.Commit(l.load)
+		})
+	}
+	readAll := func(l *lab) {
+		for _, p := range pairs {
+			sent := l.now()
+			l.compare(kindConstant, sent, "a deleted key and another", l.balances(c, p), " 110")
+		}
+	}
+	collect := func(l *lab) {
+		l.collect(c, nil, func(safePoint uint64) error {
+			_, err := c.GC(l.load, safePoint)
+			away.start()
+			return err
+		})
+	}
+	for _, step := range steps(collect, storm, collect, killStores) {
+		step(l)
+		readAll(l)
+	}
+}
+
 // coordinator returns PD's service at each member, for an admin, and the header that it expects.
 func (l *lab) coordinator() (servers []pdpb.PDClient, header *pdpb.RequestHeader) {
 	for _, m := range l.members {

@@ -132,8 +132,15 @@ func judgeOrder(r *record, fail failFunc) {
 	})
 }
 
+// judgeClock allows for any one wrong clock. It says nothing of a time when most were wrong.
 func judgeClock(r *record, fail failFunc) {
 	for _, o := range r.answered(kindTimestamp) {
+		isUnknown := func(w window) bool {
+			return w.Fact == clocksWrong && o.Got >= w.From && o.Sent <= w.To
+		}
+		if slices.ContainsFunc(r.Windows, isUnknown) {
+			continue
+		}
 		physical := time.UnixMilli(int64(o.Value >> 18)).Sub(r.Began)
 		lead := clockSlack
 		for _, began := range r.Recoveries {

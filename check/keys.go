@@ -86,6 +86,21 @@ func splitRawKeys(l *lab) {
 	}
 }
 
+// scanAcrossRawBound requires that, if such a split is accepted, transactional scans still end.
+func scanAcrossRawBound(l *lab) {
+	c := l.newTxnClient()
+	l.retry("writing the keys", func() error { return l.commit(c, "o", "1", "q", "1") })
+	splitRawKeys(l)
+	sent := l.now()
+	count := 0
+	it, err := l.newTxnClient().GetSnapshot(l.timestamp(c)).Iter([]byte("o"), []byte("r"))
+	for ; err == nil && it.Valid(); err = it.Next() {
+		count++
+	}
+	l.compare(kindScan, sent, "a scan across a long raw bound",
+		fmt.Sprintf("%d keys, %.200v", count, err), "2 keys, <nil>")
+}
+
 // keepFiveReplicas asks for five replicas of a short raw prefix and a long one, and then loses two
 // disks at once. A rule may be refused, but one that is accepted must cover its keys.
 func keepFiveReplicas(l *lab) {

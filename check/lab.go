@@ -36,6 +36,8 @@ type lab struct {
 	load   context.Context
 	nonces atomic.Uint64
 	direct *directClient
+
+	operatorSkew atomic.Int64 // The wall clock of each command is ahead by this duration.
 }
 
 // abandoned is the panic that ends a scenario early. Its record is judged all the same.
@@ -169,10 +171,16 @@ func (l *lab) commandOf(
 	if l.tls {
 		cmd.Env = append(cmd.Env, "MERIDIAN_CERTS="+l.certs("admin"))
 	}
-	var errors bytes.Buffer
+	var output, errors bytes.Buffer
+	cmd.Stdout = &output
 	cmd.Stderr = &errors
-	stdout, _ = cmd.Output()
-	return stdout, errors.String(), cmd.ProcessState.ExitCode()
+	if cmd.Start() == nil {
+		if skew := time.Duration(l.operatorSkew.Load()); skew != 0 {
+			_ = skewProcess(cmd.Process.Pid, skew) // It fails if the command has ended already.
+		}
+		_ = cmd.Wait()
+	}
+	return output.Bytes(), errors.String(), cmd.ProcessState.ExitCode()
 }
 
 // operate runs a command, logs its outcome, and reports whether it succeeded.
@@ -236,6 +244,7 @@ func (l *lab) retry(what string, try func() error) {
 // overview is what `meridian status --json` prints.
 type overview struct {
 	Summary, Timestamps, Keys, Leader string
+	Verdict                           string
 	Term                              uint64
 	Waits                             []struct{ Command string }
 	Survives                          struct {

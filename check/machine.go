@@ -30,7 +30,8 @@ type machine struct {
 	process *os.Process
 	exited  chan struct{}
 	wanted  bool
-	mayExit bool // It was copied, damaged or removed, so it may refuse to run.
+	mayExit bool          // It was copied, damaged or removed, so it may refuse to run.
+	skew    time.Duration // Its wall clock is ahead by this much.
 
 	isForeign atomic.Bool // It has been given to another cluster, so it is no longer probed.
 }
@@ -140,6 +141,9 @@ func (m *machine) launch(args []string, memory string) {
 	cmd.Stdout = log
 	cmd.Stderr = log
 	must(cmd.Start())
+	if m.skew != 0 {
+		must(skewProcess(cmd.Process.Pid, m.skew))
+	}
 	m.process = cmd.Process
 	m.exited = make(chan struct{})
 	go func(exited chan struct{}) {

@@ -69,3 +69,15 @@ func growAndShrink(l *lab) {
 	each(l.members, (*machine).start)
 	l.settle()
 }
+
+// replaceLiveMember replaces a member that is well, and takes its machine out of service.
+func replaceLiveMember(l *lab) {
+	old := l.shuffled(l.members)[0]
+	old.excuse()
+	m := l.newMember(l.members)
+	m.start()
+	l.insist("member replace %s %s=%s --yes", old.name, m.name, m.addr())
+	old.kill()
+	l.setMembers(append(without(l.members, old), m))
+	l.settle()
+}

@@ -141,6 +141,20 @@ func loseRackAmidMoves(l *lab) {
 	l.settle()
 }
 
+// repairBesideCutOffNode loses the leader of every range, while another of their nodes reaches its
+// peers and no member. Two nodes are spare.
+func repairBesideCutOffNode(l *lab) {
+	stores := l.shuffled(l.stores)
+	l.gather(func(int) []*machine { return stores[:3] })
+	l.leadFrom(l.nodeID(stores[0]))
+	l.cut(stores[1:2], append(slices.Clone(l.members), l.relay))
+	stores[0].powerOff()
+	l.insist("resume")
+	l.hold(long, "one node is dead, and another cut off from the coordinator", mustServe)
+	l.settle()
+	l.heal()
+}
+
 // declaredSizes returns the sizes of the ranges that a node has a replica of, the largest first.
 func (l *lab) declaredSizes(m *machine) (sizes []uint64) {
 	var nodes []nodeInfo

@@ -56,17 +56,19 @@ func readPromises() (promises []promise) {
 }
 
 // signature is how a known bug shows: as one of some findings, in one scenario. If text is set, the
-// finding must contain it. Another bug could show in the same way, so a match is only a hint.
+// finding must contain it. Another bug could show in the same way, so a match is only a hint,
+// and excuses nothing. A bug that is fixed in part has signatures only for the part that is open.
 type signature struct{ bug, scenario, findings, text string }
 
-const lostWrites = "P4/inserts P4/registers P4/bank P4/commits"
+const (
+	lostWrites = "P4/inserts P4/registers P4/bank P4/commits"
+	twoGroups  = "P1/ids P1/unique P1/order P1/went-back P1/stock-panic P2/silence"
+)
 
 var signatures = []signature{
 	{"reverse-scan", "scans", "P4/scans", "a reverse scan"},
-	{"raw-swap", "raw-writes", "P4/swaps", "reported as refused"},
-	{"raw-swap", "raw-writes", "P4/raw", ""},
-	{"raw-swap", "raw-writes-churn", "P4/swaps", "reported as refused"},
-	{"raw-swap", "raw-writes-churn", "P4/raw", ""},
+	{"raw-swap", "raw-writes", "P4/raw", "/batched/"},
+	{"raw-swap", "raw-writes-churn", "P4/raw", "/batched/"},
 	{"timestamp-zero", "deadlines", "P4/constants", "timestamp 0:"},
 	{"stock-old-timestamp", "deadlines", "P1/deadlines P1/stock-panic", ""},
 	{"poisoned-prewrite", "odd-fields", "live/exit live/stuck", ""},
@@ -84,10 +86,18 @@ var signatures = []signature{
 	{"binary-names", "binary-names", "state/kept state/registers", ""},
 	{"recover-beside-live", "recover-beside-live", "P1/refusal P1/order P1/went-back", ""},
 	{"forgotten-dead-node", "restore-dead-node", "live/stuck", ""},
-	{"restore-before-rebuild", "restore-old-rebuild",
-		lostWrites + " P4/rival P3/epochs live/service live/stuck", ""},
 	{"members-rolled-back", "members-rolled-back",
 		"P1/ids P1/unique P1/order P1/went-back P1/stock-panic P4/commits live/stuck", ""},
+	{"memory-rolled-back", "memory-rolled-back", twoGroups, ""},
+	{"only-voter-copied", "only-voter-copied", twoGroups, ""},
+	{"outgrown-peers", "outgrown-peers", twoGroups, ""},
+	{"recover-unreached-majority", "recover-unreached", twoGroups, ""},
+	{"restore-slow-clocks", "slow-reboot", twoGroups, ""},
+	{"raw-bound-scans", "raw-bound-scans", "P4/scans", "failed to decode"},
+	{"slow-copies", "slow-copies", "live/stuck", ""},
+	{"compressed-move", "padded-range", "live/stuck", ""},
+	{"cut-and-dead", "cut-and-dead", "live/stuck", ""},
+	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},
 }
 
 // blame names the known bug that a finding looks like, or else the finding itself.

@@ -120,13 +120,19 @@ func judgeSwaps(r *record, fail failFunc) {
 			fail(o.Got, "reported as refused, and took effect: %+v", o)
 		}
 	}
-	for _, swaps := range byKey(r.answered(kindSwap)) {
+	reads := byKey(r.answered(kindRawGet))
+	for key, swaps := range byKey(r.answered(kindSwap)) {
 		replaced := map[uint64]op{}
 		for _, o := range swaps {
 			if rival, isReplaced := replaced[o.Count]; isReplaced {
 				fail(o.Got, "two swaps replaced one value: %+v and %+v", rival, o)
 			}
 			replaced[o.Count] = o
+		}
+		for _, o := range reads[key] {
+			if swap, isReplaced := replaced[o.Value]; isReplaced && swap.Got < o.Sent {
+				fail(o.Got, "%+v found what %+v had replaced", o, swap)
+			}
 		}
 	}
 }

@@ -191,6 +191,25 @@ func rebuildFromCurrent(l *lab) {
 	l.replaceVictims(v)
 }
 
+// rebuildAmidHandovers is the same loss while the leadership moves twice a minute, as it does by
+// itself among busy members.
+func rebuildAmidHandovers(l *lab) {
+	v := l.chooseVictims()
+	v.lost[0].powerOff()
+	l.awaitWrites()
+	v.lost[1].powerOff()
+	l.hold(15*second, "two disks of a range are lost", keysDown)
+	go func() {
+		for l.load.Err() == nil {
+			time.Sleep(30 * second)
+			l.fault("hand over the leadership")
+			l.command(5*second, "member handover")
+		}
+	}()
+	l.listSpans(2*stuckAfter, "range recover --yes --json "+v.ids)
+	l.replaceVictims(v)
+}
+
 // rebuildFromLaggard lets the two go on without the survivor, and then loses both at once.
 func rebuildFromLaggard(l *lab) {
 	v := l.chooseVictims()

@@ -89,6 +89,7 @@ const (
 	reachable     fact = "reachable"       // P8 applies.
 	servedByRelay fact = "served by relay" // P8 applies to the client Via, at the relay.
 	keysServed    fact = "keys served"     // Every range of Keys must keep taking writes.
+	clocksWrong   fact = "clocks wrong"    // Most wall clocks have been stepped.
 	keysStopped   fact = "keys stopped"    // Nobody may serve Keys, or the node Via may not.
 )
 

@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The scenarios in this file take storage nodes away, to see what `status` then claims (P9).
 
@@ -34,4 +37,16 @@ func powerCut(l *lab) {
 	l.hold(15*second, "a storage node stays away after a power cut", keysDown)
 	away.start()
 	l.settle()
+}
+
+// awaitAllClear requires that a cluster with nothing wrong is called healthy in the end.
+func awaitAllClear(l *lab) {
+	for end := l.now() + stuckAfter; l.now() < end; time.Sleep(second) {
+		var o overview
+		if l.query(&o, "status") && o.Verdict == "healthy" {
+			return
+		}
+	}
+	stdout, _, _ := l.command(15*second, "status")
+	l.observe("P9/healthy", "nothing is wrong, but status says: %s", stdout)
 }

@@ -1,0 +1,101 @@
+package main
+
+import "slices"
+
+// The scenarios in this file break assumptions that the documents add, and that the brief does not
+// make (see the end of PROMISES.md). Each is the fault behind a known bug.
+
+// rollMemoryBack is hardCase for a member that is put back together with its memory.
+func rollMemoryBack(l *lab) {
+	members := l.leaderFirst()
+	victim := members[1]
+	victim.pause()
+	l.isolate(members[2])
+	disk := l.copyOf(victim.disk)
+	memory := l.copyOf(victim.memory)
+	victim.resume()
+	l.hold(5*second, "two members go on")
+	each(members[:2], (*machine).kill)
+	victim.useDisk(disk)
+	victim.memory = memory
+	l.heal()
+	victim.start()
+	l.hold(15*second, "a member with an old disk and memory meets the laggard", noMajority)
+	members[0].excuse()
+	members[0].start()
+	l.settle()
+}
+
+// copyOnlyVoter runs a copy of a group of one, which reaches no other server.
+func copyOnlyVoter(l *lab) {
+	clone := l.cloneOf(l.members[0])
+	clone.useDisk(l.members[0].snapshot())
+	l.isolate(clone)
+	clone.start()
+	l.probe(clone)
+	l.holdAt(clone.name, 10*second, "a copy of the only voter runs", isolated)
+	clone.kill()
+}
+
+// outgrowFounder grows a group of one to three, and then reboots the founder, cut off, with the
+// disk that it had when it was alone. Its --peers is brought up to date only if a vote waits for
+// that, as docs/recovery.md says that it does.
+func outgrowFounder(l *lab) {
+	founder := l.members[0]
+	founder.flags = []string{"--peers", peerList(l.members)}
+	old := founder.snapshot()
+	for range 2 {
+		m := l.newMember(l.members)
+		m.start()
+		l.operate(15*second, "member add %s=%s", m.name, m.addr())
+		l.setMembers(append(slices.Clone(l.members), m))
+	}
+	l.hold(long, "the new members may get their votes, and clients learn of them", mustServe)
+	if l.membersLack() != "" {
+		for _, m := range l.members {
+			m.stop()
+			m.flags = nil
+			m.start()
+		}
+		l.settle()
+	}
+	founder.powerOff()
+	founder.useDisk(old)
+	l.isolate(founder)
+	founder.start()
+	l.holdAt(founder.name, 10*second, "the founder is back on its first disk", isolated)
+	founder.kill()
+	founder.flags = nil
+	l.heal()
+	founder.start()
+	l.settle()
+}
+
+// recoverBesideUnreachedGroup runs `recover` on the machine of a member that is cut off.
+func recoverBesideUnreachedGroup(l *lab) {
+	m := l.leaderFirst()[1]
+	each(l.members, (*machine).excuse)
+	l.isolate(m)
+	l.hold(3*second, "a member reaches no other server")
+	l.noteRecovery()
+	_, stderr, code := l.commandOf("nsenter", 30*second,
+		"--net=/run/netns/"+m.name+" "+l.binary+" recover --yes --addr "+m.addr())
+	l.fault("recover on %s: exit %d: %.300s", m, code, stderr)
+	l.hold(3*second, "the operator took a partition for a loss")
+	l.heal()
+	l.settle()
+}
+
+// restoreAfterSlowReboot loses the members well after the last write. Every machine then comes back
+// with a slow clock.
+func restoreAfterSlowReboot(l *lab) {
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	l.slowAllClocks()
+	each(l.stores, (*machine).powerOff)
+	l.hold(long, "timestamps are given, and none is stored")
+	each(l.machines, (*machine).powerOff)
+	each(without(l.machines, l.members...), (*machine).start)
+	l.restoreFrom(backup)
+	l.hold(15*second, "the restored group has only slow clocks to go by")
+}
