@@ -94,6 +94,9 @@ func runAll() (exitCode int) {
 		if !selected.MatchString(s.name) || (s.name == twoReleases && *previous == "") {
 			continue
 		}
+		if s.name == firstHeavy {
+			must(group.Wait())
+		}
 		group.Go(func() error {
 			began := time.Now()
 			results[i] = runIsolated(s)

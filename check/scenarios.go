@@ -26,6 +26,9 @@ const (
 
 	sharedRacks = "racks"
 
+	// firstHeavy and the scenarios after it need several cores each, so they wait for the others.
+	firstHeavy = "many-ranges"
+
 	// twoReleases begins with the binary of the flag -previous, and is skipped without that.
 	twoReleases = "upgrade"
 )
@@ -44,12 +47,10 @@ func once(step func(*lab)) func(*lab) {
 // finish is the last step of a scenario that cannot be repeated. Its cluster may end unhealthy.
 func finish(l *lab) { l.isOver = true }
 
-// The scenarios start in this order, so the longest come first.
+// The scenarios start in this order, so the longest come first, apart from the heavy ones.
 var scenarios = []scenario{
-	{"many-ranges", 3, 3, false, false, 5 * second, steps(crowdNodes, finish)},
 	{"slow-copies", 3, 4, false, false, 5 * second,
 		steps(repairFullRange(230, 1, "20mbit"), finish)},
-	{"padded-range", 3, 4, false, false, 5 * second, steps(repairFullRange(1500, 16, ""), finish)},
 	{"rebuild-handovers", 3, 3, false, false, never, steps(rebuildAmidHandovers, finish)},
 	{"one-clock", 3, 3, false, false, never, steps(stepOneClock(300*day), stepOneClock(-time.Hour),
 		stepOneClock(20*second), recoverBesideWrongClock, finish)},
@@ -145,6 +146,8 @@ var scenarios = []scenario{
 	{"raw-bound-scans", 3, 3, false, false, never, steps(scanAcrossRawBound, finish)},
 	{twoReleases, 3, 3, true, true, never, steps(once(saveState), upgradeAndRollBack, finish)},
 	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack)},
+	{firstHeavy, 3, 3, false, false, 5 * second, steps(crowdNodes, finish)},
+	{"padded-range", 3, 4, false, false, 5 * second, steps(repairFullRange(1500, 16, ""), finish)},
 }
 
 // rollEverythingBack puts back every server together with its memory, which cannot be detected.
