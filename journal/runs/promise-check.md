@@ -1,0 +1,168 @@
+# The check of every promise
+
+[The check](../../check/main.go) runs each server as a process of its own, breaks them under load, and holds what clients
+sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
+here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md).
+
+    check/run COMMIT SEED -parallel 6 -duration 30s
+
+| | run 1 | run 2 |
+|---|---|---|
+| commit | 5c993f7 | 30c3006 |
+| seed | 1057141788 | 987850648 |
+| minutes, on 8 saturated cores | 23 | 28 |
+| scenarios | 71 | 89 |
+| faults | 1,182 | 1,449 |
+| controls caught | 2,179 | 2,573 |
+| answers with timestamps | 2,297,956 | 3,084,443 |
+| writes to registers | 261,592 | 366,086 |
+| inserts | 309,129 | 389,221 |
+| transfers | 13,822 | 21,233 |
+
+**In run 2, of promises 1 to 85, 63 held, 20 were broken, and 2 were not checked.** No acknowledged write was lost,
+beyond what `range recover` had listed.
+
+## The breaches and their causes
+
+| scenario | run | what showed | cause |
+|---|---|---|---|
+| `rebuild-churn` | 1 | `range recover` had not ended after 150 s. | **A new bug.** Each new leader begins the wait of 45 s again, and busy members hand over by themselves: here 8 times in 205 s. |
+| `total-loss` | 2 | The same, after 75 s. `status` called keys unavailable that the given-up nodes still served. | The same bug. The check excuses that status only once the command has ended. |
+| `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
+| `deadlines` | 1, 2 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 | Answers without a true majority, which `status` called served. The former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). Why the learner stays one was not traced. |
+| `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md) |
+| `raw-bound-scans` | 2 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
+| `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
+| `many-ranges`, `padded-range` | 2 | Neither ended in its 630 s, so neither was judged. | A starved machine. They now wait until the other scenarios are over. |
+| `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
+| `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
+
+## Runs of single scenarios
+
+`reboots` and `total-loss` were run once more after run 2, with its servers and seed, and with nothing else on the 8 cores. Both passed.
+That takes back no breach of promise 72, which `rebuild-handovers` breaks without any handover of the members' own.
+
+
+The new scenarios were first tried on 5c993f7, with the seed of run 1:
+
+- `slow-copies` and `outgrown-peers` failed there, and pass since their bugs were fixed.
+- `many-ranges` passed in 346 s, `padded-range` in 171 s, and `restore-dead-node` with its new operator. So `padded-range`
+  does not show [compressed-move](../bugs/compressed-move.md), which was then open.
+- The other scenarios that are new in run 2 had the same outcome as there.
+- First drafts of `slow-copies`, `only-voter-copied` and `slow-reboot` passed, because their faults missed. That of `forged-commands`
+  failed its own control after a change of leader. All four were corrected.
+
+## What "held" does not cover
+
+Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
+[raw-swap](../bugs/raw-swap.md) for a batch that is sent again, [suspended-range](../bugs/suspended-range.md),
+[no-witness-left](../bugs/no-witness-left.md), and all that need a stolen certificate. Steady clocks are never changed.
+
+## Each promise, in run 2
+
+This is the check's own output. "UNKNOWN" means that no signature matched, and the first table gives the cause. Promises
+86 to 96 were added to the list in a second reading.
+
+| # | promise | verdict | cause, or limits |
+|---|---|---|---|
+| 1 | No timestamp is given twice, through crashes, pauses, … | broken | only-voter-copied (open); restore-slow-clocks (open) |
+| 2 | Each timestamp is above every one that any … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 3 | A wall clock that jumps or goes back, … | broken | restore-slow-clocks (open) |
+| 4 | A storm of timestamp requests causes no repeated … | held | left out: the peak load |
+| 5 | With no reachable majority, requests for timestamps and … | held | left out: changes of placement |
+| 6 | A deposed leader never answers them. … | held |  |
+| 7 | A placement command applies only if its range's … | held | left out: merges, transfers and additions |
+| 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open) |
+| 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
+| 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
+| 11 | No scheduling action leaves a range with fewer … | held | not played to the end: cut-and-dead |
+| 12 | Acknowledged writes are never lost. … | held | left out: a whole range that is suspended with its clocks; a rebuild whose witnesses are all gone |
+| 13 | A dead node or rack sets off no … | held | left out: the limits at each moment; not played to the end: many-ranges, padded-range |
+| 14 | Replicas and leaders are moved as nodes die, … | broken | cut-and-dead (open) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | cut-and-dead (open); live/stuck in memory-rolled-back (UNKNOWN); live/stuck in rebuild-handovers (UNKNOWN); live/stuck in total-loss (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
+| 17 | So does a storage node. … | held |  |
+| 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
+| 19 | IDs are unique, also across recover and restore. … | held |  |
+| 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open) |
+| 21 | The physical part stays near real time. No … | held | left out: most clocks wrong at once |
+| 22 | PD's Go client and client-go work unchanged, at … | broken | raw-bound-scans (open); stock-old-timestamp (open in part) |
+| 23 | To our client a failover is no error: … | held |  |
+| 24 | Our client refuses a timestamp below one that … | broken | recover-unreached-majority (open); restore-slow-clocks (open) |
+| 25 | Clients, relays and storage nodes use only their … | held | left out: clients and relays that start among two clusters |
+| 26 | With TLS, our client keeps 1 and 2 … | held | left out: a relay that lies |
+| 27 | While a majority with verified disks is connected, … | held | left out: a stock client that starts |
+| 28 | One slow, lossy or frozen member, relay or … | held | left out: stalls of under 5 s |
+| 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
+| 30 | A route contains its key, routes never overlap, … | held |  |
+| 31 | Router.Do gets a fresh route after a stale … | held | left out: `Do` itself: the check calls `Locate` |
+| 32 | A rebooted member needs no operator if a … | broken | timing/reboot in reboots (UNKNOWN) |
+| 33 | Of three, one that is down for over … | held |  |
+| 34 | A copy of a member's disk, a swapped … | broken | only-voter-copied (open) |
+| 35 | serve never founds a cluster. init does so … | held |  |
+| 36 | A new member costs no majority until it … | held |  |
+| 37 | A removal that would leave no running majority … | held | left out: a removal that must be refused |
+| 38 | A removed member stops by itself within a … | held | left out: a delay of under 5 s |
+| 39 | Gateways, stock clients, relays and storage nodes learn … | held | left out: replacing all members |
+| 40 | A rolling restart that waits for ready costs … | held | left out: stock clients |
+| 41 | A member whose disk hangs or is full … | held | left out: hung disks; one full disk beside another fault |
+| 42 | A write is acknowledged only once a majority … | held |  |
+| 43 | A read sees every write that was acknowledged … | held |  |
+| 44 | Optimistic transactions are atomic and read one snapshot, … | broken | raw-bound-scans (open) |
+| 45 | A crash leaves no split, merge, copy or … | held |  |
+| 46 | A range survives the loss of any minority … | held |  |
+| 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
+| 48 | A second process, from a copied volume or … | held |  |
+| 49 | A node that was stopped cleanly, or crashed … | broken | timing/reboot in reboots (UNKNOWN) |
+| 50 | A node that was started empty by mistake … | held |  |
+| 51 | Ranges whose nodes are all alive serve through … | held |  |
+| 52 | No range serves later than 40 s into … | held |  |
+| 53 | A range leader that is cut off from … | held |  |
+| 54 | Every field of a request is honoured or … | held | left out: whether most options are honoured |
+| 55 | DeleteRange of rawkv and of txnkv each leave … | held |  |
+| 56 | The GC safe point never goes back, and … | held |  |
+| 57 | Repair finishes unaided, through failovers, if each range … | broken | cut-and-dead (open) |
+| 58 | The budgets are hard limits on ordered copies, … | held | left out: all but the mean rate |
+| 59 | Replicas follow the rules and lie in different … | held | left out: labels in rules |
+| 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
+| 61 | drain empties a node without loss, and is … | held |  |
+| 62 | A range without a majority is never shrunk … | held |  |
+| 63 | range purge touches no data, and the routes … | held |  |
+| 64 | After recover or restore, even twice from one … | broken | restore-slow-clocks (open) |
+| 65 | recover is refused while a leader or a … | broken | recover-unreached-majority (open) |
+| 66 | restore refuses a damaged or foreign file, a … | held | left out: damaged or foreign files; a directory that is not empty |
+| 67 | Members of the old generation are shut out … | held |  |
+| 68 | After either command, ranges report again and newer … | held | left out: a large cluster. Beside a dead node, the operator gives the `node remove` that `status` prints |
+| 69 | range recover loses writes only to the keys … | held | left out: a lock whose primary key is lost |
+| 70 | It never lets two groups serve one key, … | held | left out: stopped or fast clocks; not played to the end: total-loss |
+| 71 | It refuses a node that was heard within … | held | not played to the end: total-loss |
+| 72 | It can be run again after an interruption … | broken | live/stuck in rebuild-handovers (UNKNOWN); live/stuck in total-loss (UNKNOWN) |
+| 73 | Nodes that it gave up never return as … | held | left out: nodes that were given up unnamed |
+| 74 | status calls keys or timestamps served only on … | broken | P9/too-good in memory-rolled-back (UNKNOWN) |
+| 75 | It calls them unavailable only if they are, … | broken | P9/too-bad in total-loss (UNKNOWN) |
+| 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy |
+| 77 | status works without a majority, and says who … | held | left out: most kinds of wait |
+| 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: HTTP without the command line |
+| 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback |
+| 80 | A revoked certificate loses its connections at every … | held | left out: renewal; revoked servers |
+| 81 | A stolen gateway, relay or store certificate cannot … | not checked |  |
+| 82 | A stolen store certificate cannot speak for another's … | not checked |  |
+| 83 | No one identity can use up a process's … | held | left out: floods; memory |
+| 84 | Every admin action is in the audit log, … | held | left out: changes of members, and the commands for disasters |
+| 85 | A cluster can be upgraded and rolled back … | held | left out: formats that must be refused |
+| 86 | recover and restore stop at a storage node's … | not checked |  |
+| 87 | A member's name cannot be used again at … | not checked |  |
+| 88 | A write of pd-ctl is refused, audited and … | not checked |  |
+| 89 | Reads and requests for IDs are held through … | not checked |  |
+| 90 | With TLS and without --trust-relays, no stock client … | not checked |  |
+| 91 | A command that would destroy something asks first. … | held | left out: Ctrl-C |
+| 92 | The error code not-begun means that the request … | not checked |  |
+| 93 | Certificate files that are half written or wrong … | not checked |  |
+| 94 | With TLS, a log entry that cannot be … | not checked |  |
+| 95 | A backup does not hold the secret for … | not checked |  |
+| 96 | upgrade finalize is refused unless every member is … | not checked |  |
