@@ -142,6 +142,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [against-pd](runs/against-pd.md) | The peak load and a lost leader on nine machines, against PD. |
 | [thousand-machines](runs/thousand-machines.md) | The run at full size on 1,000 machines, beginning with its plan. |
 | [release-checks](runs/release-checks.md) | Long searches, fuzzing and torture before the release, with the failures that are open. |
+| [promise-check](runs/promise-check.md) | The same check, extended for release 0.1.1, with a verdict on each promise. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
 | [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |

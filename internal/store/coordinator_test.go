@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -30,6 +32,8 @@ type fakeCoordinator struct {
 	beforeHeartbeat sync.Map
 	// afterGrant has, by node ID, a func() bool that says whether the answer to a grant is lost.
 	afterGrant sync.Map
+	// hasSlowOracle makes it give timestamps, each after a pause. Otherwise it gives none.
+	hasSlowOracle atomic.Bool
 	pdpb.UnimplementedPDServer
 	addr string
 
@@ -407,4 +411,14 @@ func (p *fakeCoordinator) send(command *pdpb.RegionHeartbeatResponse) {
 		default:
 		}
 	}
+}
+
+func (p *fakeCoordinator) Tso(stream pdpb.PD_TsoServer) error {
+	if !p.hasSlowOracle.Load() {
+		return p.UnimplementedPDServer.Tso(stream)
+	}
+	time.Sleep(200 * time.Millisecond)
+	return stream.Send(&pdpb.TsoResponse{
+		Count: 1, Timestamp: &pdpb.Timestamp{Physical: time.Now().UnixMilli()},
+	})
 }

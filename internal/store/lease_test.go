@@ -232,3 +232,20 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 		})
 	}
 }
+
+// The coordinator may fail just after a node's first heartbeat, which is then its only lease.
+func TestTheFirstLeaseCoversThePresentTimestamps(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	h := c.hostOf(1)
+	h.stop()
+	c.hasSlowOracle.Store(true)
+	h.start()
+	var endsMillis int64
+	c.await("the node holds a lease", func() bool {
+		h.inspect(func(n *node) { endsMillis = n.bans.leaseEndsMillis.Load() })
+		return endsMillis != 0
+	})
+	if ends := time.UnixMilli(endsMillis); ends.Year() == 1970 {
+		t.Errorf("the first lease covers timestamps up to %v", ends)
+	}
+}

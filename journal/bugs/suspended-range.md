@@ -38,6 +38,11 @@ the old range rolled a transaction back on such a request. That time now counts,
 below sends one. By calculation, a fast clock on the node, which adds at most 10 s to the lease,
 still leaves it inside the 55 s that a rebuild takes.
 
+The fix had a bug of its own, which failed `TestAnInventedTimestampDoesNotMoveARecovery` in most runs on
+crowded cores. A node's first heartbeat could precede its first reading of the oracle. That lease covered no
+timestamp, so an outage just then stopped transactions at once. The node now reads the oracle first
+(`TestTheFirstLeaseCoversThePresentTimestamps`).
+
 **Tests.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
 `TestLeaseEndsByTheOraclesTimeToo` in `internal/store`, which has a mutant.
 `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.
