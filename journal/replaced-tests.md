@@ -435,7 +435,7 @@ are reverted.**
 |---|---|---|
 | `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | Awaits a second reader. |
 | `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | **As strict.** Only the place of the command changed, and `TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach` covers the old one. |
-| `TestARangeThatWasSuspendedWholeServesNoNewTransaction` also asks the old range for a transaction's status ([suspended-range](bugs/suspended-range.md)). | That request told a time which the lease overlooked. | One check was added at its end, and nothing else changed. |
+| `TestARangeThatWasSuspendedWholeServesNoNewTransaction` also asks the old range for a transaction's status ([suspended-range](bugs/suspended-range.md)). | That request told a time which the lease overlooked. | **Stricter.** One check was added at its end, and nothing else changed. Its lock is older than the lease, so only the current time can stop it. |
 
 ## A group with few voters waits for `recover`
 

@@ -128,22 +128,43 @@ func (l *Leader) heardLately(m *rangemap.Map, id rangemap.NodeID) bool {
 	return l.now()-max(m.Node(id).HeardAt, l.nodes[id].grantedAt) < aliveWithin
 }
 
-// displace returns the changed record of the node whose address j takes. Anyone can claim an
+// checkShares lets j have an address that only an earlier generation knew as the occupant's. The
+// occupant may have been removed or have moved since, so j is no sign that its disk is lost. Its
+// record stays as it is, and any range that needs its word goes on waiting for that.
+func (l *Leader) checkShares(m *rangemap.Map, occupant *nodeState, j Joiner, found probes) error {
+	generation := l.fence.Generation
+	if generation == 1 || occupant.record.HeardIn == generation || occupant.acceptedAt != 0 {
+		return fmt.Errorf("%w: duplicate address: %s belongs to node %d: "+
+			"listen elsewhere, or remove that node first",
+			ErrRefused, j.Addr, occupant.record.ID)
+	}
+	return l.checkVacated(m, occupant.record, j, found)
+}
+
+// checkVacated says whether the occupant has left the address that j asks for. Anyone can claim an
 // address, so j must have answered the probe there, and the occupant must have fallen silent.
-func (l *Leader) displace(
-	m *rangemap.Map, occupant nodeRecord, j Joiner, found probes,
-) (nodeRecord, error) {
+func (l *Leader) checkVacated(m *rangemap.Map, occupant nodeRecord, j Joiner, found probes) error {
 	run := j.Claim.Incarnation.Run
 	if run == 0 || found.atClaimed.Run != run {
-		return occupant, l.refuseRival(occupant.ID,
+		return l.refuseRival(occupant.ID,
 			"duplicate address: %s belongs to node %d, "+
 				"and the process that claims it does not answer there: correct its --advertise, "+
 				"or if node %[2]d is gone for good, run `meridian node remove %[2]d`",
 			j.Addr, occupant.ID)
 	}
 	if l.heardLately(m, occupant.ID) {
-		return occupant, fmt.Errorf("%w: duplicate address: %s belongs to node %d, "+
+		return fmt.Errorf("%w: duplicate address: %s belongs to node %d, "+
 			"which was heard a moment ago", ErrRefused, j.Addr, occupant.ID)
+	}
+	return nil
+}
+
+// displace returns the changed record of the node whose address j takes.
+func (l *Leader) displace(
+	m *rangemap.Map, occupant nodeRecord, j Joiner, found probes,
+) (nodeRecord, error) {
+	if err := l.checkVacated(m, occupant, j, found); err != nil {
+		return occupant, err
 	}
 	if occupant.FormerAddr != "" && !l.stamps.hasStamped(occupant) &&
 		!l.nodes.addrIsTaken(occupant.FormerAddr) {

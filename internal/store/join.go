@@ -132,15 +132,16 @@ func (d *disk) anyRegion() (found *metapb.Region) {
 
 func newSecret() incarnation.Secret { return incarnation.Secret(rand.Text()) }
 
-// nodeAtAddr returns the node that the coordinator lists at this process's address, or 0.
-func (s *server) nodeAtAddr(nodes []*metapb.Store) uint64 {
+// nodeAtAddr returns the node that the coordinator lists at this process's address, or 0. After a
+// restore it may list an earlier one there too.
+func (s *server) nodeAtAddr(nodes []*metapb.Store) (latest uint64) {
 	for _, node := range nodes {
 		if node.Address == s.Addr && node.State != metapb.StoreState_Tombstone &&
 			!node.PhysicallyDestroyed {
-			return node.Id
+			latest = max(latest, node.Id)
 		}
 	}
-	return 0
+	return latest
 }
 
 // initDisk gives an empty disk its identity. If the node that the layout names has never existed,

@@ -1,0 +1,46 @@
+package safety
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+// A disk dies, its node is removed, and the machine joins again, empty. The backup is older.
+func TestANodeAtARetiredNodesAddressOutlivesARestore(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s.write("x", "", "kept")
+	s.mustRun("resume")
+	backup := s.backUp()
+	machine := s.Stores[0]
+	s.must(machine.Wipe())
+	labtest.Await(t, func() error {
+		_, err := s.run("node", "remove", "1", "--yes")
+		return err
+	})
+	replace := func(old uint64) (heir uint64) {
+		s.must(machine.Start())
+		labtest.Await(t, func() error {
+			heir = s.nodeID(machine)
+			for _, p := range s.awaitRanges(3)[0].Peers {
+				if p.StoreId == heir && heir != old {
+					return nil
+				}
+			}
+			return fmt.Errorf("no node has taken the place of node %d", old)
+		})
+		return heir
+	}
+	heir := replace(1)
+	s.restore(backup)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	s.mustHold("x", "kept")
+
+	// Two nodes are now listed at the address, and an empty one must still be let in there.
+	s.must(machine.Wipe())
+	replace(heir)
+}

@@ -1,0 +1,38 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// The backup lists node 2 at the address at which node 9 has run since.
+func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
+	for name, c := range map[string]struct {
+		generation, heardIn, answers uint64
+		isAdmitted                   bool
+	}{
+		"after a restore":              {2, 0, 7, true},
+		"without a restore":            {1, 0, 7, false},
+		"the occupant has been heard":  {2, 2, 7, false},
+		"the claimant does not answer": {2, 0, 0, false},
+	} {
+		l := accusing(new(revoker), 1)
+		l.fence.Generation = c.generation
+		l.now = func() time.Duration { return time.Minute }
+		l.nodes[2].record.Addr = "a:1"
+		l.nodes[2].record.HeardIn = c.heardIn
+		m := rangemap.New()
+		m.PutNode(l.nodes[2].record.NodeRecord, 0)
+		j := Joiner{ID: 9, Addr: "a:1"}
+		j.Claim.Incarnation = incarnation.Incarnation{Number: 1, Run: 7}
+		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: c.answers}})
+		// The occupant must not count as lost, since it may be the witness of a rebuild.
+		if (err == nil) != c.isAdmitted || len(changed) > 1 {
+			t.Errorf("%s, the changes are %+v, and the error is %v", name, changed, err)
+		}
+	}
+}
