@@ -133,7 +133,7 @@ func (t nodeTable) hasRegistered(id rangemap.NodeID) bool {
 func (e *nodeState) testimony() (bans []uint64, roll pdext.Roll) {
 	lists := e.serving.Serving
 	if lists == nil {
-		return nil, e.record.Roll
+		return e.record.ForgottenBans, e.record.Roll
 	}
 	if lists.Roll.Ballot() < e.record.Roll.Ballot() {
 		return lists.Banned, e.record.Roll

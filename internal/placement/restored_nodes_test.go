@@ -36,3 +36,33 @@ func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 has banned node 2, which is newer than the backup.
+func TestABanOfANodeWithoutARecordIsSettledAndOutlastsItsWitness(t *testing.T) {
+	l := accusing(new(revoker), 1)
+	delete(l.nodes, 2)
+	l.nodes[1].record.HeardIn = 2
+	l.nodes[1].record.BansPending = true
+	changed, _ := l.settledRecords(nil)
+	if len(changed) != 1 || changed[0].accountedIn(2) != 2 {
+		t.Fatalf("the witness is not accounted for: %+v", changed)
+	}
+	l.nodes[1] = &nodeState{record: changed[0]} // It dies, and another member leads.
+	j := Joiner{ID: 2, Addr: "2:1", Claim: pdext.Claim{Above: 1}}
+	if changed, err := l.admit(nil, j, probes{}); err != nil || changed[0].BannedBy != 1 {
+		t.Errorf("the banned node is let in: %+v, %v", changed, err)
+	}
+}
+
+func TestAThiefsBansOfInventedNodesDoNotSwellItsRecord(t *testing.T) {
+	l := accusing(new(revoker), 1)
+	l.nodes[1].record.BansPending = true
+	lists := new(pdext.Serving)
+	for id := range uint64(maxForgottenBans + 1) {
+		lists.Banned = append(lists.Banned, 100+id)
+	}
+	l.nodes[1].serving.Serving = lists
+	if changed, _ := l.settledRecords(nil); len(changed) != 0 {
+		t.Errorf("the changes are %+v", changed)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // can tell. So a range waits until each of its nodes is accounted for (store/witness.go). This file
 // keeps that account, and lets an operator give up a witness that has no record.
 
+// maxForgottenBans bounds what a thief can add to each of its nodes' records.
+const maxForgottenBans = 128
+
 // accountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
 // A node that an earlier generation let return may have done so, and survived a rebuild since.
 func (r nodeRecord) accountedIn(generation uint64) uint64 {
@@ -25,20 +28,31 @@ func (r nodeRecord) accountedIn(generation uint64) uint64 {
 
 // settledRecords clears BansPending of each node whose bans have all taken effect in the log. One
 // that has banned a node which is still let in stays unaccounted for, also under later leaders.
+//
+// A ban of a node that has no record is logged with the accuser, so that it meets that node if it
+// ever registers. Records for such nodes would let a thief use up MaxNodes.
 func (l *Leader) settledRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 	isLetIn := func(id uint64) bool {
 		banned := l.nodes[rangemap.NodeID(id)]
-		return banned == nil || (!banned.record.goneForGood() && banned.record.BannedBy == 0)
+		return banned != nil && !banned.record.goneForGood() && banned.record.BannedBy == 0
 	}
+	hasRecord := func(id uint64) bool { return l.nodes[rangemap.NodeID(id)] != nil }
 	for _, node := range l.nodes {
 		record := node.record
 		if !record.BansPending {
 			continue
 		}
-		lists := node.serving.Serving
-		hasNone := lists == nil && node.serving.Unsupported
-		if hasNone || (lists != nil && !slices.ContainsFunc(lists.Banned, isLetIn)) {
+		if node.serving.Serving == nil && !node.serving.Unsupported {
+			continue
+		}
+		bans, _ := node.testimony()
+		if len(bans) > len(l.nodes)+maxForgottenBans || slices.ContainsFunc(bans, isLetIn) {
+			continue
+		}
+		forgotten := slices.DeleteFunc(slices.Clone(bans), hasRecord)
+		if len(forgotten) <= maxForgottenBans {
 			record.BansPending = false
+			record.ForgottenBans = slices.Clone(forgotten) // This frees the room of the others.
 			changed = append(changed, record)
 		}
 	}
