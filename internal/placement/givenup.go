@@ -198,3 +198,20 @@ func (l *Leader) wasForgotten(j Joiner) (bool, error) {
 	below, err := l.unknownBelow()
 	return j.ID < below, err
 }
+
+// checkIDIsCurrent has a new node take another ID if a rebuild may have run since it took this one.
+// Otherwise, after a restore, it could not be told from a node which that rebuild gave up. This log
+// may lack the rebuilds of earlier generations. The caller holds recordsMu.
+func (l *Leader) checkIDIsCurrent(j Joiner) error {
+	if j.TakenIn == 0 || j.mayHoldKeys() {
+		return nil
+	}
+	return l.withMap(func(*rangemap.Map) error {
+		below, err := l.unknownBelow()
+		if l.nodes[j.ID] == nil && (j.ID < below || j.TakenIn < l.fence.Generation) {
+			return fmt.Errorf("%w: node %d has yet to join, and %s after a rebuild or a recovery",
+				ErrRefused, j.ID, pdext.OutdatedID)
+		}
+		return err
+	})
+}

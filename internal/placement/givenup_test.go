@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,5 +128,19 @@ func TestANodeIsGivenUpForGoodOnlyIfTheRoutesShowThatNoRangeNeedsIt(t *testing.T
 			want(t, "it may return", leader.giveUp(), c.mayReturn)
 			want(t, "it is taken back", leader.put(store(3)) == nil, c.mayReturn)
 		})
+	}
+}
+
+func TestANewNodeWhoseIDIsOlderThanARebuildIsToldToTakeAnother(t *testing.T) {
+	g := newGroup(t)
+	m := g.members[0]
+	labtest.Must(t, m.leader().GiveUpUnknown(g.ctx, 9))
+	for id, isOutdated := range map[uint64]bool{1: false, 8: true, 10: false} {
+		node := store(id)
+		pdext.AddTakenIn(node, 1)
+		refusal := m.startAtItsAddress(node)
+		if strings.Contains(refusal.GetMessage(), pdext.OutdatedID) != isOutdated {
+			t.Errorf("node %d gets %v", id, refusal)
+		}
 	}
 }

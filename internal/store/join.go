@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -36,6 +37,8 @@ type identity struct {
 	Secret        incarnation.Secret
 	// Replaces is the node that had this address before, or 0.
 	Replaces uint64 `json:",omitempty"`
+	// TakenIn is as in pdext.AddTakenIn.
+	TakenIn uint64 `json:",omitempty"`
 	// LaidOut names the layout that it began with, and HighestLaidOut is the highest ID in that.
 	LaidOut        string `json:",omitempty"`
 	HighestLaidOut uint64 `json:",omitempty"`
@@ -111,6 +114,11 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 			return errors.Join(err, c.bootstrap(ctx, s.describe(*who), first))
 		}
 	}
+	isOutdated := errors.Is(err, errRefused) && strings.Contains(err.Error(), pdext.OutdatedID)
+	if isOutdated && who.TakenIn != 0 && st.last.Run == 0 {
+		*st = start{isNew: true} // It has never run, so the next try loses nothing but the ID.
+		return err
+	}
 	successor := s.nodeAtAddr(nodes)
 	if errors.Is(err, errRemoved) && successor != 0 && successor != who.Node {
 		return fatal{fmt.Errorf("%w: node %d has since taken its place", errOldDisk, successor)}
@@ -175,6 +183,7 @@ func (s *server) initDisk(
 		return identity{}, err
 	}
 	who.Node = ids[0]
+	who.TakenIn = c.fence.Generation
 	who.JoinedLayout = wasLaidOut(nodes)
 	if len(nodes) == 0 {
 		who.Proposed = &metapb.Region{
@@ -253,6 +262,7 @@ func (s *server) bootstrap(
 	}
 	if taken.Region.GetId() == who.Proposed.Id {
 		saveNewRange(d, rangedesc.Descriptor{Region: who.Proposed})
+		who.TakenIn = 0
 	}
 	who.Proposed = nil
 	return saveIdentity(d, *who)
@@ -276,5 +286,6 @@ func (c Config) describe(who identity) *metapb.Store {
 	}
 	pdext.SetJoin(node, pdext.Join{Replaces: who.Replaces, IDFloor: who.HighestLaidOut})
 	pdext.AddCorroborates(node)
+	pdext.AddTakenIn(node, who.TakenIn)
 	return node
 }

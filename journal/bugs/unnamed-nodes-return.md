@@ -36,8 +36,8 @@ keep every node out until it is revoked.
 A roll also accused an honest node that had taken its ID before the rebuild and joined after it, and
 a later recovery shut that node out. A roll that the log knows now counts only against nodes that
 never registered in it (`TestANodeThatJoinedLateIsNotShutOutByARebuildThatTheLogKnows`,
-`TestARollThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn`). A restore from before the rebuild still
-shuts such a node out, and it must then be removed.
+`TestARollThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn`). The rest of that is
+[roll-late-joiner](roll-late-joiner.md).
 
 **Tests.** `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` and
 `TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut` in `internal/lab/checks/safety`, and

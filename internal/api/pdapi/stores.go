@@ -64,7 +64,7 @@ func joinerOf(ctx context.Context, store *metapb.Store) placement.Joiner {
 	j := placement.Joiner{
 		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
 		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
-		Corroborates: pdext.Corroborates(store),
+		Corroborates: pdext.Corroborates(store), TakenIn: pdext.TakenIn(store),
 	}
 	for _, label := range store.GetLabels() {
 		if j.Labels == nil {

@@ -37,6 +37,8 @@ const (
 	copyBytesField
 )
 
+const takenInField protowire.Number = 7010
+
 // LayoutLabel is the key of a label that a reference storage node gives itself. Its value names the
 // synthetic layout of ranges that the node was first started with.
 const LayoutLabel = "layout"
@@ -87,6 +89,24 @@ func JoinOf(store *metapb.Store) (j Join) {
 		read(store.XXX_unrecognized, joinField, &j.Replaces, &j.IDFloor)
 	}
 	return j
+}
+
+// OutdatedID is in the refusal of a node that has yet to run, and whose ID is older than a rebuild
+// may be. That rebuild's Roll would exclude it.
+const OutdatedID = "must take a new ID"
+
+// AddTakenIn says, in a node's description, which generation gave it its ID, and that it takes
+// another if it is refused with OutdatedID. It must follow SetJoin.
+func AddTakenIn(store *metapb.Store, generation uint64) {
+	store.XXX_unrecognized = append(store.XXX_unrecognized, field(takenInField, generation)...)
+}
+
+// TakenIn is 0 for a node that would keep its ID.
+func TakenIn(store *metapb.Store) (generation uint64) {
+	if store != nil {
+		read(store.XXX_unrecognized, takenInField, &generation)
+	}
+	return generation
 }
 
 // SetHolder adds, to the coordinator's description of a node, the name of the certificate that may

@@ -2,7 +2,9 @@ package safety
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -43,4 +45,37 @@ func TestANodeAtARetiredNodesAddressOutlivesARestore(t *testing.T) {
 	// Two nodes are now listed at the address, and an empty one must still be let in there.
 	s.must(machine.Wipe())
 	replace(heir)
+}
+
+// A node takes its ID, is refused for its address, and joins only after a rebuild. The backup is
+// from before all that, so only the survivor's roll tells of the rebuild.
+func TestANodeThatJoinedLateIsNotShutOutByARebuildThatARestoreForgot(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s.write("x", "", "old")
+	s.awaitQuiescence()
+	backup := s.backUp()
+	lost := slices.Clone(s.Stores[:2])
+	late := s.addMachine()
+	late.SetFlag("--advertise", lost[0].Addr)
+	s.must(late.Start())
+	s.awaitLog(late, "duplicate address", 1)
+	late.Kill()
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	late.SetFlag("--advertise", late.Addr)
+	s.must(late.Start())
+	s.nodeID(late)
+	s.mustRun("resume")
+	s.awaitRanges(2)
+
+	s.must(late.Stop())
+	s.restore(backup)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	time.Sleep(3 * time.Second) // A node that is heard at once is spared.
+	s.must(late.Start())
+	s.write("x", "old", "new")
 }
