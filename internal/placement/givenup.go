@@ -16,7 +16,20 @@ import (
 // This file has what a rebuild of ranges needs in order to know that no lost node still serves.
 // Package rebuild has the protocol.
 
-const unknownBelowKey = recordPrefix + "unknown-below"
+const (
+	unknownBelowKey = recordPrefix + "unknown-below"
+	giveUpKey       = recordPrefix + "last-give-up"
+	// carriedMargin is taken off a wait that is carried across terms, which several clocks time.
+	carriedMargin = 10 * time.Second
+)
+
+// lastGiveUp says that these nodes were gone for good in the log by the uptime At. No leader of the
+// generation accepts a heartbeat that they sent later. Another generation may.
+type lastGiveUp struct {
+	Generation uint64            `json:"generation"`
+	Nodes      []rangemap.NodeID `json:"nodes"`
+	At         time.Duration     `json:"at_ns"`
+}
 
 // GiveUpForGood declares silent nodes lost even if some ranges have no majority without them, so
 // that they can never come back under their IDs. It is the first step of rebuilding those ranges.
@@ -41,7 +54,28 @@ func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) erro
 		}
 		return records, nil
 	}
-	return l.change(ctx, func() error { return l.commitNodes(nil, giveUp) })
+	return l.change(ctx, func() error {
+		if err := l.commitNodes(nil, giveUp); err != nil {
+			return err
+		}
+		if last, ok := l.lastGiveUp(); ok && slices.Equal(last.Nodes, ids) {
+			return nil
+		}
+		return l.commit(map[string]any{
+			giveUpKey: lastGiveUp{Generation: l.fence.Generation, Nodes: ids, At: l.uptime.now()},
+		})
+	})
+}
+
+func (l *Leader) lastGiveUp() (last lastGiveUp, inThisGeneration bool) {
+	err := decodeRecord(l.member.Records(giveUpKey), giveUpKey, &last)
+	return last, err == nil && last.Generation == l.fence.Generation
+}
+
+// awaitsLeases says whether the uptime must be logged for a later leader to end a rebuild's wait.
+func (l *Leader) awaitsLeases() bool {
+	last, ok := l.lastGiveUp()
+	return ok && l.loggedUptime < last.At+carriedMargin+pdext.LeaseWait
 }
 
 func (r nodeRecord) givenUp() nodeRecord {
@@ -152,10 +186,13 @@ func (r nodeRecord) checkNotBanned() error {
 }
 
 // UnheardFor is a time within which no leader has accepted a heartbeat from any of these nodes. It
-// is counted on the uptime, which a jump of the clock does not advance. It never exceeds the length
-// of this term, since an earlier leader may have heard them until its end.
+// is counted on the uptime, which a jump of the clock does not advance. An earlier leader may have
+// heard them until this term began, unless the log says when they were given up.
 func (l *Leader) UnheardFor(ids ...rangemap.NodeID) time.Duration {
 	latest := l.beganAt
+	if last, ok := l.lastGiveUp(); ok && slices.Equal(last.Nodes, ids) {
+		latest = min(latest, last.At+carriedMargin)
+	}
 	l.ranges.with(func(*rangemap.Map) {
 		for _, id := range ids {
 			if node := l.nodes[id]; node != nil {

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -142,5 +143,38 @@ func TestANewNodeWhoseIDIsOlderThanARebuildIsToldToTakeAnother(t *testing.T) {
 		if strings.Contains(refusal.GetMessage(), pdext.OutdatedID) != isOutdated {
 			t.Errorf("node %d gets %v", id, refusal)
 		}
+	}
+}
+
+// No term is as long as the wait, and the last begins after the leases have ended.
+func TestTheWaitOfARebuildIsCarriedAcrossTerms(t *testing.T) {
+	g := newGroup(t)
+	first := g.members[0].leader()
+	g.skipped.Add(int64(time.Minute))
+	labtest.Must(t, first.GiveUpForGood(g.ctx, 3))
+	labtest.Await(t, func() error {
+		if len(g.Records("placement/uptime")) == 0 {
+			return errors.New("the uptime is not logged during the wait")
+		}
+		return nil
+	})
+	g.members[0].stop()
+	g.mu.Lock()
+	g.records["placement/uptime"] = []byte(fmt.Sprint(int64(time.Hour)))
+	g.mu.Unlock()
+	g.members[1].lead()
+	next := g.members[1].leader()
+	labtest.Must(t, next.GiveUpForGood(g.ctx, 3))
+	if got := next.UnheardFor(3); got < 30*time.Minute {
+		t.Errorf("the wait has begun again: the node has been unheard for %v", got)
+	}
+	if got := next.UnheardFor(2, 3); got > 30*time.Minute {
+		t.Errorf("a node that was not given up has been unheard for %v", got)
+	}
+	g.mu.Lock()
+	g.records["placement/last-give-up"] = []byte(`{"generation":7,"nodes":[3]}`)
+	g.mu.Unlock()
+	if got := next.UnheardFor(3); got > 30*time.Minute {
+		t.Errorf("another generation's wait counts: the node has been unheard for %v", got)
 	}
 }

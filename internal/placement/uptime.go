@@ -83,5 +83,5 @@ func (l *Leader) hasDeadlines() (found bool) {
 			found = found || node.record.Maintenance
 		}
 	})
-	return found
+	return found || l.awaitsLeases()
 }
