@@ -21,3 +21,10 @@ as it always did if fewer nodes were cut off.
 **Tests.** `TestRepairFinishesAfterTheLossOfARackWithMostOfTheNodes` and
 `TestALargeRackIsRepairedThroughFailovers` in `internal/lab/sim/placesim/unfinished_repair_test.go`, and the
 planner's transcript `mostly-silent`.
+
+**Second reader.** The fix had undone the rule that waits begin again after most nodes were silent.
+In the simulator, all 12 nodes lost power for 30 minutes and came back 10 s apart. 52 GB were copied
+to replace the late ones, where none had been before. The wait now starts again when a survivor
+returns that fell silent with the missing node (`returnFromOutage`). A new leader does not know of
+returns before its term. `TestNodesThatReturnInTurnFromALongOutageKeepTheirReplicas` shows it, and
+`TestALargeRackIsRepairedBesideAFlappingNode` that later returns put nothing off.

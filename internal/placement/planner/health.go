@@ -27,6 +27,8 @@ type health struct {
 	overdue bool
 	// returnedAt has the last two times at which the node stopped being Silent, the later one last.
 	returnedAt [2]time.Duration
+	// leftAt is when the node was last heard before it was last Silent.
+	leftAt time.Duration
 	// lastHeartbeatAt is the time of the latest heartbeat that a survey has seen, and
 	// heartbeatInterval how long after the one before it came.
 	lastHeartbeatAt, heartbeatInterval time.Duration
@@ -64,6 +66,7 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 		h.trouble = Lost
 	case silent:
 		h.trouble = Silent
+		h.leftAt = n.HeardAt
 	case !n.Fresh:
 		h.trouble = Unheard
 	case n.State == rangemap.Draining:

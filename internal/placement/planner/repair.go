@@ -66,7 +66,8 @@ func (p *Planner) repairNeed(
 		}
 		left := wait - counted
 		if replica.Down() && n.gone() && counted < away {
-			left = min(left, max(wait-away, p.untilLongSilent(n)))
+			sinceReturn := p.now - p.returnFromOutage(n, survivors)
+			left = min(left, max(wait-min(away, sinceReturn), p.untilLongSilent(n)))
 		}
 		switch {
 		case why == InMaintenance:
@@ -99,6 +100,19 @@ func (p *Planner) repairNeed(
 // misses this replica too.
 func (p *Planner) isOutwaited(replica rangemap.Replica) bool {
 	return replica.Down() && p.isLongSilent(p.node(replica.Node))
+}
+
+// returnFromOutage is when the last survivor came back that had fallen silent with n. Their outage
+// may be ending, as when a hall's power returns, so n's wait starts again from there. Later
+// silences do not count, or a flapping survivor would put the repair off for ever.
+func (p *Planner) returnFromOutage(n *node, survivors []*node) time.Duration {
+	at := longAgo
+	for _, s := range survivors {
+		if s.leftAt < n.HeardAt+p.policy.Settings.RepairWait {
+			at = max(at, s.returnedAt[1])
+		}
+	}
+	return at
 }
 
 // isLongSilent says whether a node with replicas has been silent for as long as a rack may be.

@@ -54,6 +54,37 @@ func TestLateRackKeepsItsReplicasDuringADrain(t *testing.T) {
 	}
 }
 
+// All storage nodes lose power for longer than rack_wait, and then start one after another.
+func TestNodesThatReturnInTurnFromALongOutageKeepTheirReplicas(t *testing.T) {
+	for _, outage := range []string{"14m", "30m"} {
+		w := play(t, 1, "cluster --nodes 12 --racks 3 --ranges 600 --load 0\nrun 20m")
+		before := w.report.CopiedBytes
+		w.then(t, "kill --node 1,2,3,4,5,6,7,8,9,10,11,12\nrun %s", outage)
+		for id := 1; id <= 12; id++ {
+			w.then(t, "revive --node %d\nrun 10s", id)
+		}
+		w.then(t, "run 10m")
+		if copied := w.report.CopiedBytes - before; copied > 0 {
+			t.Errorf("%d MB were copied after an outage of %s", copied/megabyte, outage)
+		}
+	}
+}
+
+// A node that keeps restarting must not make the wait for a large rack begin again each time.
+func TestALargeRackIsRepairedBesideAFlappingNode(t *testing.T) {
+	w := play(t, 1, "cluster --nodes 9 --racks 3 --ranges 90 --load 0\nrun 10s")
+	for range 6 {
+		w.then(t, "add --nodes 1")
+	}
+	w.then(t, "run 1h\nkill --rack 1")
+	for range 15 {
+		w.then(t, "kill --node 2\nrun 20s\nrevive --node 2\nrun 100s")
+	}
+	if !w.everyRangeRepaired() {
+		t.Errorf("%d ranges are still short", w.coordinator.planner.Progress().Degraded)
+	}
+}
+
 // flap has nodes 1 to 5 fall silent and return.
 const flap = "kill --node 1,2,3,4,5\nrun 20s\nrevive --node 1,2,3,4,5\nrun 10s\n"
 
