@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/placement"
 )
@@ -17,7 +16,6 @@ import (
 // sets that delay on the members' clock, so that the machine's speed does not matter. All the nodes
 // are honest, and each report that is rejected would join the queue again.
 func TestEveryRangeHasARouteSoonAfterARestore(t *testing.T) {
-	knownbug.Expect(t, "restore-flood", "honest reports were rejected")
 	const (
 		nodes       = 6
 		ranges      = nodes * 2000 // Each node leads as many as at the design size.

@@ -1,6 +1,6 @@
 # restore-flood: the flood of reports after a restore chokes on itself
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** 320 simulated nodes reported 640,000 ranges to a restored member. On a few crowded
 cores, 2,989 ranges had a route after 92 s, and 685,464 honest reports had been rejected. With 32 cores
@@ -11,8 +11,21 @@ the same flood. `meridian-lab bench reports` cannot show it, because its nodes d
 (`internal/api/pdapi/heartbeat.go`). A claim is asked about again and again, and is rejected after 10 s
 (`internal/placement/claims.go`). Its node then reports again, so the queue never drains.
 
-**What may fix it.** Send answers on a stream of their own, and bound the claims of the whole cluster.
+**Fix.** While over 8,192 claims wait, one that has had no answer is shelved. It is not rejected, and is
+asked about again only after 10 s, at no more than 5,000 claims a second. Its lifetime begins again when
+it comes off the shelf. An answer still settles it at once. The rule that accepts a claim is unchanged,
+and one certificate cannot make that many claims.
 
-**Tests.** `TestEveryRangeHasARouteSoonAfterARestore` in `internal/placement/report_flood_test.go` is
-marked as expected to fail. It holds the answers back on a simulated clock, and counts the rejections. So
-it shows the rejections and not the queue, and a fix must also be tried at full size.
+With the nodes and the member together on 3 cores, all 640,000 ranges had routes after 30 s, and after
+36 s with three members. No report was rejected. With 32 real nodes and 112,000 ranges on the same cores,
+it took 20 s.
+
+**What failed.** A bound on the whole cluster's claims would have to stop reading reports, and so the
+answers behind them. A stream of their own would not help nodes of release 0.1.0. Neither was built.
+
+**Cost.** During a flood, a false claim that nobody answers is rejected later, and a true one that is
+first denied waits 10 s or more for its second question. The leader may hold a claim for every range.
+
+**Tests.** `TestEveryRangeHasARouteSoonAfterARestore` in `internal/placement` holds the answers back on a
+simulated clock, and counts the rejections. Its namesake in `internal/lab/checks/fullsize` runs at full
+size, and allows none.
