@@ -54,6 +54,7 @@ func extendedMessages() []any {
 	held := new(metapb.Store)
 	SetJoin(joining, Join{})
 	AddCorroborates(joining)
+	AddTakenIn(joining, 1)
 	SetHolder(held, "name")
 	SetAccountedIn(held, 1)
 	claim := new(pdpb.PutStoreRequest)
