@@ -492,3 +492,10 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | As strict, says a second reader. Six counts differ by one or two, and `expect still` is unchanged. |
+| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | Awaits a second reader. |
+
+## A restored cluster's first range
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestTheFirstStorageNodeJoinsARestoredCluster` runs the command that the node and `status` must name, before the same minute begins ([first-node-after-restore](bugs/first-node-after-restore.md)). It also requires that the node joins, and serves nothing, before that. | It demanded that an empty node serve every key with no word from the operator. `TestAnEmptyNodeHidesNoDataFromARestoreThatIsOlderThanAllOfIt` shows the coordinator the same backup and the same node, and there that is a wrong answer. | Awaits a second reader. |

@@ -66,3 +66,12 @@ func TestAThiefsBansOfInventedNodesDoNotSwellItsRecord(t *testing.T) {
 		t.Errorf("the changes are %+v", changed)
 	}
 }
+
+// A node with data brings the first range after the restore of an early backup.
+func TestABootstrapDoesNotAccountForAWitness(t *testing.T) {
+	l := accusing(new(revoker), 0)
+	changed, err := l.admit(nil, Joiner{ID: 9, Addr: "9:1"}, probes{})
+	if err != nil || changed[0].accountedIn(2) != 0 {
+		t.Errorf("before its bans are heard, the node is %+v, %v", changed, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -252,6 +253,14 @@ func (s *server) bootstrap(
 	}
 	if err := c.bootstrap(ctx, s.describe(*who), who.Proposed); err != nil {
 		return err
+	}
+	if c.fence.Generation > 1 {
+		// The coordinator may have forgotten the nodes that hold the data. A new range would then
+		// serve all their keys as empty.
+		slog.Warn("a recovered or restored cluster takes no first range, so this node is empty: "+
+			pdext.FirstRangeRemedy, "node", who.Node)
+		who.Proposed = nil
+		return saveIdentity(d, *who)
 	}
 	taken, err := callPD(ctx, c.pd.GetRegionByID, &pdpb.GetRegionByIDRequest{
 		Header:   c.header(),

@@ -78,6 +78,10 @@ type Join struct {
 	IDFloor uint64
 }
 
+// FirstRangeRemedy tells an operator how a recovered or restored cluster gets its first range.
+const FirstRangeRemedy = "start the storage nodes that have the data; only if none has ever had " +
+	"any, run `meridian range recover --accept-total-loss`"
+
 // SetJoin adds a node's extras to its description.
 func SetJoin(store *metapb.Store, j Join) {
 	store.XXX_unrecognized = field(joinField, j.Replaces, j.IDFloor)
