@@ -19,19 +19,22 @@ func TestUnderTLSACopyNeedsRoutesThatNameBothEnds(t *testing.T) {
 		}
 		return route
 	}
+	unreported := errors.New("range 8 has not reported to this leader, whose route")
 	for name, test := range map[string]struct {
 		routes    []*pdpb.Region
 		lookupErr error
 		role      metapb.PeerRole
 		isTaken   bool
 	}{
-		"both are named":         {routes: []*pdpb.Region{on(1, 2, 3)}, isTaken: true},
-		"only the sender":        {routes: []*pdpb.Region{on(1, 3)}},
-		"only the recipient":     {routes: []*pdpb.Region{on(2, 3)}},
-		"some keys are not ours": {routes: []*pdpb.Region{on(1, 2), on(1, 3)}},
-		"the lookup fails":       {lookupErr: errors.New("no leader")},
-		"no route, for a voter":  {isTaken: true},
-		"no route, for another":  {role: metapb.PeerRole_Learner},
+		"both are named":          {routes: []*pdpb.Region{on(1, 2, 3)}, isTaken: true},
+		"only the sender":         {routes: []*pdpb.Region{on(1, 3)}},
+		"only the recipient":      {routes: []*pdpb.Region{on(2, 3)}},
+		"some keys are not ours":  {routes: []*pdpb.Region{on(1, 2), on(1, 3)}},
+		"the lookup fails":        {lookupErr: errors.New("no leader")},
+		"no route, for a voter":   {isTaken: true},
+		"no route, for another":   {role: metapb.PeerRole_Learner},
+		"unreported, for a voter": {lookupErr: unreported, isTaken: true},
+		"unreported, for another": {lookupErr: unreported, role: metapb.PeerRole_Learner},
 	} {
 		copied := on(1, 2).Region
 		copied.Peers[1].Role = test.role

@@ -27,3 +27,9 @@ without a leader cannot give a voter its first copy while an outdated route omit
 
 **Tests.** `TestANodeInstallsNoCopyOfKeysThatAreNotRoutedToIt` in `internal/lab/checks/safety`, and
 `TestUnderTLSACopyNeedsRoutesThatNameBothEnds` in `internal/store`.
+
+**Second reader.** The fix had left an honest range unserved for good, as was shown on real processes. After
+`meridian recover`, a lookup fails for a range that has not reported. If that range needed the vote of a node
+which had skipped its split, that node refused the copy. Such keys now count as having no route, so a thief
+can place a voter there too until they report (`TestAVoterTakesTheCopyThatItsRangeNeedsToReportAfterARecovery`).
+Seven minutes of rebuilds, recoveries, restores, drains and moves under TLS and load found nothing else.

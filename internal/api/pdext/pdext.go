@@ -43,6 +43,10 @@ const takenInField protowire.Number = 7010
 // synthetic layout of ranges that the node was first started with.
 const LayoutLabel = "layout"
 
+// Unreported is part of the error with which a lookup fails after a recovery, if it meets a range
+// whose route may be outdated.
+const Unreported = "has not reported to this leader"
+
 // SetFence adds the leader's fence to an answer or a command.
 func SetFence(h *pdpb.ResponseHeader, f leadership.Fence) {
 	h.XXX_unrecognized = field(fenceField, f.Generation, f.Term)
