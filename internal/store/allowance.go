@@ -62,6 +62,8 @@ func (n *node) limitSplits(r *replica, from uint64, m *raftpb.Message) {
 		found, err := g.log.Term(index)
 		return err == nil && found == term
 	}
+	// Raft keeps the entries before the first that its log lacks, and replaces all the others.
+	kept := 0
 	for i, entry := range m.Entries {
 		p, err := proposalIn(entry)
 		if err != nil || p.Change == nil || len(p.Change.Pieces) == 0 {
@@ -72,8 +74,10 @@ func (n *node) limitSplits(r *replica, from uint64, m *raftpb.Message) {
 			m.Entries = m.Entries[:i]
 			return
 		}
-		isNew := !isInLog(entry.GetIndex(), entry.GetTerm())
-		if isNew && !n.allowReplicas(from, len(p.Change.Pieces)) {
+		for kept <= i && isInLog(m.Entries[kept].GetIndex(), m.Entries[kept].GetTerm()) {
+			kept++
+		}
+		if kept <= i && !n.allowReplicas(from, len(p.Change.Pieces)) {
 			m.Entries = m.Entries[:i]
 			return
 		}

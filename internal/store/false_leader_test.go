@@ -129,6 +129,40 @@ func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {
 	})
 }
 
+// Raft replaces all entries from the first that conflicts. So a split is new if an entry before it
+// is, even though the log has something else with its index and term.
+func TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm(t *testing.T) {
+	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
+		n.peersMayLie = true
+		commit(new(raftpb.Entry))
+		base := n.entryAt(r, r.Last)
+		leader := n.id%3 + 1
+		term := base.term + 2
+		offer := func(firstTerm uint64, data []byte) {
+			inner := &raftpb.Message{
+				Type: raftpb.MsgApp.Enum(), Index: &base.index, LogTerm: &base.term,
+				Entries: []*raftpb.Entry{
+					{Index: new(base.index + 1), Term: &firstTerm},
+					{Index: new(base.index + 2), Term: &term, Data: data},
+				},
+			}
+			n.deliver(r.PeerOn(leader), raftMessage(r, leader, term, inner), inner)
+			n.advance(r)
+		}
+		offer(term-1, nil)
+		if r.Last != base.index+2 || !n.allowReplicas(leader, maxAllowance) {
+			t.Error("the scene is not set")
+		}
+		split := proposal{Change: &rangedesc.Change{
+			Kind: rangedesc.Split, Pieces: make([]rangedesc.Piece, 2000),
+		}}
+		offer(term, split.encode())
+		if r.Last != base.index+1 {
+			t.Error("a split beyond the allowance has entered the log")
+		}
+	})
+}
+
 func TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded(t *testing.T) {
 	newCluster(t, 1, 0).asLeader(func(n *node, r *replica) {
 		const (

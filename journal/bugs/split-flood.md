@@ -25,3 +25,8 @@ a node at the design's size. On a node with over 50,000 replicas, only a restart
 **Tests.** `TestOneStoreCertificateCannotFillAnotherNodeWithSplits` in `internal/store` and, on real
 processes, in `internal/lab/checks/safety`. `TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded`
 in `internal/store`.
+
+**Second reader.** A false leader could split for free. It first sent an empty entry with the split's index
+and term, and then replaced the entry before that, so the split looked as if it were in the log already. Every
+split after the first entry that the log lacks is now charged. That was shown on one node, and not on real
+processes (`TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm`).
