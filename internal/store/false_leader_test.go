@@ -97,6 +97,33 @@ func TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime(t *testing.T) {
 	})
 }
 
+// Release 0.1.0 could leave two changes of membership in a log. Such a replica needs several tries
+// to wake if its entries are costly, and meanwhile a copy must not take what it has acknowledged.
+func TestACopyDoesNotReplaceALongerLogThatIsStillWaking(t *testing.T) {
+	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
+		commit(new(raftpb.Entry))
+		n.dropGroup(r)
+		costly := proposal{Change: &rangedesc.Change{Pieces: make([]rangedesc.Piece, 20_000)}}
+		data := costly.encode()
+		var entries []*raftpb.Entry
+		for range 60 {
+			entries = append(entries, &raftpb.Entry{Data: data})
+		}
+		for _, entry := range append(entries, staleChange(), staleChange()) {
+			r.Last++
+			entry.Index = new(r.Last)
+			entry.Term = new(r.Term)
+			n.disk.saveEntry(r.id(), entry)
+		}
+		if !n.hasEntry(r, r.Last-1, r.Term) {
+			t.Error("a copy would replace a log that goes beyond it")
+		}
+		if n.hasEntry(r, r.Last, r.Term+1) {
+			t.Error("an entry of another term is taken for the copy's")
+		}
+	})
+}
+
 // A range's leader can have its followers make replicas, by splits with IDs of its own choosing.
 // They are stored, so they outlast the thief's revocation and a restart.
 func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {

@@ -23,3 +23,8 @@ up to a split. It now does that one time slice at a time.
 **Tests.** `TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf` in `internal/store` and, on real
 processes, in `internal/lab/checks/safety`. `TestSecondChangeOfMembersWaitsUntilTheFirstIsApplied` and
 `TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime` in `internal/store`.
+
+**Second reader.** A replica whose log has two changes, as 0.1.0 could leave it, may now need several tries
+to wake. A copy that came meanwhile took it to lack the copy's entry, and could replace later entries that it
+had acknowledged. The entry is now looked up on the disk. That was shown on one node, and not on real processes
+(`TestACopyDoesNotReplaceALongerLogThatIsStillWaking`).
