@@ -22,7 +22,8 @@ func TestAVoterTakesTheCopyThatItsRangeNeedsToReportAfterARecovery(t *testing.T)
 			s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, TLS: secured})
 			s.awaitRanges(3)
 			survivor, _, others := s.leaderOf("z")
-			late, dead := others[0], others[1]
+			late := others[0]
+			dead := others[1]
 			deadID := fmt.Sprint(s.nodeID(dead))
 			s.must(late.Stop())
 			s.mustRun("range", "split", "--key", "m")
