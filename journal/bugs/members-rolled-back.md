@@ -36,6 +36,11 @@ time, took no floor as the first leader after a regrouping. Timestamps then went
 (`TestAMemberThatKeptTheTimeStartsAboveTheFloorToo`). And `recover` and `restore` overlooked a floor for IDs
 that a log shows only by its term (`TestTheFloorForIDsIsAboveThatOfTheLastRegrouping`).
 
+A third reader found that a member which had been paused took its floor by a clock that was behind by that pause.
+On real processes, timestamps went back by 2 s in three runs of five. The first leader after a regrouping now
+believes a majority of the wall clocks even if it has kept the time, as one that has restarted does
+(`TestAMemberThatWasPausedStartsAboveTheFloorToo`).
+
 Every use of a term or an ID was read for its width. All have 64 bits, and both stay below 2^52 for a century,
 so JavaScript reads them exactly. Disks from before a `recover` or `restore` are still not obeyed, because
 their generation is below the storage nodes'.

@@ -93,6 +93,7 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	s.Participants = nil
 	// Without this, the only voter would be a majority of the wall clocks, and believe its own.
 	n.clock.Follow(n.Now, s.ClockMillis, 0)
+	n.regrouped = false
 	n.adoptState(s)
 	return nil
 }

@@ -198,3 +198,29 @@ func TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted(t *testing.T) {
 		s.mustAllVoteIn(s.Leader().Status().Generation)
 	})
 }
+
+// The same, but the member was paused, so the time that it kept is far behind.
+func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
+	for _, stopClocks := range []bool{false, true} {
+		play(t, 3, func(s scene) {
+			a, b, c := s.three()
+			s.handOver(b)
+			s.Run(time.Second)
+			s.Isolate(a)
+			a.Freeze(8*time.Second, stopClocks)
+			disks := []leadership.Log{b.SaveDisk(), c.SaveDisk()}
+			s.Run(9 * time.Second)
+			s.handOver(c)
+			s.Run(100 * time.Millisecond)
+			b.PutBackDisk(disks[0])
+			c.PutBackDisk(disks[1])
+			clear(s.checker.log)
+			s.powerCut(b, c)
+			s.Heal()
+			s.mustServe(2 * time.Second)
+			if s.Leader() != a {
+				t.Fatal("the member that was paused does not lead")
+			}
+		})
+	}
+}
