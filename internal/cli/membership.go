@@ -194,6 +194,7 @@ func addMember(
 		if known, _ := group.Member(member.Name); err != nil || known.Addr == member.Addr {
 			return err
 		}
+		group = health.Status{} // Decoding would keep the keys that the answer omits.
 		return f.api.Post(ctx, "/api/members", member, &group)
 	})
 	peers := group.Peers()

@@ -31,6 +31,16 @@ The assumption that remains is that nobody starts a member with its short `--pee
 founder on an old disk. That cannot be told from a reboot of the small group. A group that grew under 0.1.0 keeps
 its votes, and its `status` is degraded until the restarts are done.
 
+**Second reader.** Real groups grew from one to three to five as the guide says, under TLS and from a founder of
+0.1.0, and `torture` passed its faults that change members. Two things were mended. A group of two has one voter
+just after a `recover`, but never had a list of one. It could grow to three without a restart, and that disk then
+led a second group. A recovery of an even group now records a list that is one shorter
+(`TestARecoveredMemberWhosePeersAreOutgrownLeadsNoSecondGroup`). And `member add` could name the wrong member
+for a restart (`TestMemberAddNamesOnlyTheMembersThatMustRestart`).
+
+By reading, the same gap is left if a group that began with two or four loses a voter to `member remove` while a
+new member has yet to vote. `member replace` never does that.
+
 **Cost.** Growing from one to three, or from three to five, now takes a rolling restart. So does the last vote
 after a `recover`, if the restart was never made. In a group that has grown, an old member that is down, or runs
 0.1.0, holds such a vote back until it is heard, upgraded or removed. Replacing a member of a group of three, or

@@ -87,6 +87,12 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 		}
 	}
 	s.Lists = withList(s.Lists, n.config.Peers.String())
+	if len(s.Members)%2 == 0 {
+		// Such a group may regroup while it lacks a vote (enoughVoters). So it counts as having
+		// been one member smaller, or it could outgrow a --peers unnoticed (outgrownBy).
+		other := slices.IndexFunc(s.Members, func(m Member) bool { return m.Learner })
+		s.Lists = withList(s.Lists, slices.Delete(slices.Clone(s.Members), other, other+1).String())
+	}
 	s.Index = 1
 	s.IndexTerm = max(aboveTerm, foundingTerm) + 1
 	s.RegroupTerm = s.IndexTerm

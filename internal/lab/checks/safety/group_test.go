@@ -189,6 +189,19 @@ func growToThree(t *testing.T, c *cluster.Cluster) {
 	awaitVoterCount(t, c, 3, c.Members...)
 }
 
+// The last name sorts before the founder's, and takes its place in the list.
+func TestMemberAddNamesOnlyTheMembersThatMustRestart(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1})
+	var printed string
+	for _, listed := range []string{"b=127.0.0.1:1", "c=127.0.0.1:2", "0=127.0.0.1:3"} {
+		printed = mustOperate(t, "member", "add", listed, "--addr", c.Members[0].Addr)
+	}
+	if !strings.Contains(printed, "outgrown the --peers of a.") {
+		t.Fatal(printed)
+	}
+}
+
 func TestAWipedMemberThatListsOnlyItselfFoundsNothing(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1, Faulty: true})

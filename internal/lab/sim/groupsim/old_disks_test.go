@@ -224,3 +224,21 @@ func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
 		})
 	}
 }
+
+// Just after a recovery, a group of two has one voter, although it never had a list of one.
+func TestARecoveredMemberWhosePeersAreOutgrownLeadsNoSecondGroup(t *testing.T) {
+	play(t, 2, func(s scene) {
+		a := s.Members[0]
+		b := s.Members[1]
+		s.recoverAlone(a)
+		old := a.SaveDisk()
+		b.Start()
+		s.mustAllVoteIn(a.Status().Generation)
+		s.AddMember(s.Leader())
+		s.Run(time.Second)
+		s.watch = func(*Member, leadership.Ready) { clear(s.checker.log) }
+		s.Isolate(a)
+		s.rollBack(a, old)
+		s.Run(5 * time.Second)
+	})
+}
