@@ -13,7 +13,12 @@ although it can store no entry (`internal/consensus/leadership/membership.go`).
 
 **Fix.** Both count only the voters that can write (`writers`), the leader included. A silent voter is demoted
 only while both others can. A voter that can write is removed only if a majority of the rest can. A member that
-is down, or whose own disk is full, can be removed as before.
+is down, or whose own disk is full, can be removed for as long as the group commits.
+
+**Second reader.** A member that was down could still be removed beside a full disk. The removal waited in the log,
+the member committed it on its return, and the group stopped. That is now refused once the ceiling has run out
+(`TestAMemberThatIsDownIsNotRemovedInFavourOfAFullDisk`). Disks that are merely slow still allow it. The
+simulator's first test now also requires its reservations to be committed.
 
 **Cost.** A disk whose writes take over 0.4 s counts as unable to write, so it puts a demotion off too. A disk
 that fills just as the demotion is proposed, or after it, still stops a group that has only two voters.

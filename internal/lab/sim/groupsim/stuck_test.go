@@ -312,6 +312,17 @@ func TestAGroupComesBackIfOnlyTheSecondMemberKnowsOfACommit(t *testing.T) {
 	})
 }
 
+func (s scene) mustCommit() {
+	s.t.Helper()
+	s.mustServe(time.Second)
+	leader := s.Leader()
+	before := leader.node.State().IDs
+	s.reserve()
+	if leader.node.State().IDs == before {
+		s.t.Fatal("the group commits nothing")
+	}
+}
+
 // The two members that can write are a majority, and stay one, whichever of the others is full.
 func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 	for _, leaderIsFull := range []bool{false, true} {
@@ -326,7 +337,7 @@ func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 			s.Run(5 * time.Second)
 			b.Start()
 			s.Run(5 * time.Second)
-			s.reserve()
+			s.mustCommit()
 			leader := s.Leader()
 			for _, m := range s.followers() {
 				leader.Do(func(n *leadership.Node, now leadership.Time) {
@@ -337,7 +348,23 @@ func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 			}
 			s.remove(leader, full)
 			s.Run(time.Second)
-			s.reserve()
+			s.mustCommit()
 		})
 	}
+}
+
+// The removal would wait in the log until b returned and committed it. Nothing could be committed
+// after that, although two healthy members reach each other.
+func TestAMemberThatIsDownIsNotRemovedInFavourOfAFullDisk(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, full := s.three()
+		b.Kill()
+		full.HangDisk(true)
+		s.Run(4 * time.Second)
+		a.Do(func(n *leadership.Node, now leadership.Time) { _ = n.RemoveMember(now, 0, b.name) })
+		s.Run(time.Second)
+		b.Start()
+		s.Run(5 * time.Second)
+		s.mustCommit()
+	})
 }
