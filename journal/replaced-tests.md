@@ -135,7 +135,7 @@ read each test as it now stands, and did not run them.
 
 `TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne` failed in its setup before it first
 landed, because the lab looks for a leader among a majority of the original members. It now starts
-the other two after the recovery. That is this reader's own change, and has had no second opinion.
+the other two after the recovery. That is this reader's own change, and [another has reviewed it](#a-second-opinion-on-the-last-changes).
 
 ## The control for torture's check of a greedy gateway
 
@@ -387,6 +387,7 @@ are reverted.**
 |---|---|---|
 | A hostile peer repeats the registration of its rogue node, and an attack's 4 s count from its first harmful act. | With three suites at once, torture once said "false-handshake sent nothing". The node registered only once, so an election left it without an ID. On a starved machine the 4 s could also pass before the first act. Both causes are inferred. | The guard stays, and fails an attack that has sent nothing after a minute. Honest clients are now timed only once the attack is under way. Second reader: accepted. The attack lasts as long, and the time that is no longer judged has no harmful act in it. |
 | `TestRangeIsNotFrozenForAMergeThatDescribesItFalsely` waits until the follower has applied the false entry. | It polled for a state that lasts 145 ms, and could miss it. | It still demands that the entry made the range expect the merge, and watches the other range for the same 2 s. Second reader: accepted. An entry has the same effect on every replica, so the follower has expected the merge too. |
+
 ## Changes that came with the fixes of requests to storage nodes
 
 | change | why it was made | what keeps it as strict |
@@ -395,10 +396,6 @@ are reverted.**
 | `TestAnUnknownOutcomeIsNeverARegionError` makes its old checks with a rollback, where it used a raw put ([raw-swap](bugs/raw-swap.md)). | It required a raw put's call to fail, which made the stock client repeat the put. | It also requires a raw put's reply to have an error, and no region error. Second reader: accepted. The old demand was the bug. |
 | The raw writes of the registers, of the tests in `internal/store`, and of four other tests look at the reply's `Error`. | That field now reports an unknown outcome, and they took it for an acknowledgement. | They treat it as they treated the failed call. Second reader: accepted, on reading the registers' change. |
 | The registers have two more clients, which use `rawkv`. | Avoiding that client had hidden raw-swap. | The eight direct clients remain, with their seeds. Second reader: accepted. |
-| The registers' scans begin at a neighbouring register, and go in either direction ([reverse-scan](bugs/reverse-scan.md)). | They tested the epoch only because a reverse scan's bound was not checked. | A scan that begins inside a range, and ends at a key that a split has taken away, is still refused by the epoch alone. |
-| `TestAnUnknownOutcomeIsNeverARegionError` makes its old checks with a rollback, where it used a raw put ([raw-swap](bugs/raw-swap.md)). | It required a raw put's call to fail, which made the stock client repeat the put. | It also requires a raw put's reply to have an error, and no region error. |
-| The raw writes of the registers, of the tests in `internal/store`, and of four other tests look at the reply's `Error`. | That field now reports an unknown outcome, and they took it for an acknowledgement. | They treat it as they treated the failed call. |
-| The registers have two more clients, which use `rawkv`. | Avoiding that client had hidden raw-swap. | The eight direct clients remain, with their seeds. |
 
 ## Tests of old timestamps and of old versions
 
@@ -411,10 +408,10 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | Awaits a second reader. |
-| `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Awaits a second reader. |
+| The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | As strict, says a second reader. A shorter pause gives a node no more time than the limits allow, and a true endless loop still ends at the limit on processor time. |
+| `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Stricter, says a second reader. It only adds a wait for the copy, and the assertion is the same. |
 | The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. Second reader: accepted, though the error was a fault of the fix, and a redirect should no longer cause it. |
-| A strained run that ends with a death kills no node that is still starting. | Such a kill makes the next start unverified, and that waits for the dead node, as docs/storage-node.md says. Those runs were meant to have no unverified start. One seed in 2,200 had one. | Awaits a second reader. |
+| A strained run that ends with a death kills no node that is still starting. | Such a kill then made the next start unverified, which waits for the dead node. Those runs were meant to have no unverified start. One seed in 2,200 had one. | **Reverted.** The test was right, and had found [killed-while-starting](bugs/killed-while-starting.md). |
 
 ## Changes that came with the fixes of a storage node's disk
 
@@ -424,18 +421,15 @@ are reverted.**
 | `TestOnlyACopyInMemoryIsBoundByMemory` uses a literal 1 GiB. | The bound on a copy in memory is gone, and its constant with it. | As strict: twice that bound was 1 GiB. |
 | `TestCatchingUpWithAFullRangeDoesNotStopTheNode` and `TestVoterCatchesUpWithARangeThatCompressesWell` count bytes in one process. | They took minutes with real processes, and the first judged by processor time. | They count the causes. The originals were run once each, and passed. |
 | `TestDeleteRangeDoesNotStopTheNodesOfAFullRange` divides its request as a leader does, and judges the costliest command ([delete-range-stall](bugs/delete-range-stall.md)). | The bound is now in what is proposed, and not in how it is applied. | As strict, says a second reader. Its sizes and limit are unchanged, and it judges every command, not only the first. `TestALargeDeleteRangeIsProposedInPortions` shows that a node divides in the same way. |
-| The seeded runtime's pause for a goroutine that seems to spin is at most 2 ms. | It doubled without limit, so a busy node could sleep through the whole recovery and fail its seed falsely. The faults, limits and seeds of `TestSimulator` are unchanged, and the strained runs are a test of their own. | As strict, says a second reader. A shorter pause gives a node no more time than the limits allow, and a true endless loop still ends at the limit on processor time. |
-| `TestCopyOfALeftPartDoesNotDeleteTheLastSpareOfTheRightPart` also waits until the copy is installed ([bugs/skipped-split.md](bugs/skipped-split.md)). | The replica now has the left part's bounds before the copy arrives, so the old wait could end before the step that did the harm. | Stricter, says a second reader. It only adds a wait for the copy, and the assertion is the same. |
-| The independent check puts its ballast once more if the outcome is unknown. | A redirected raw write can now get that error from a leader that has just received its range. | The ballast only prepares the scenario, and any other error still ends it. |
-| A strained run that ends with a death kills no node that is still starting. | Such a kill makes the next start unverified, and that waits for the dead node, as docs/storage-node.md says. Those runs were meant to have no unverified start. One seed in 2,200 had one. | **Reverted.** The test was right, and had found [killed-while-starting](bugs/killed-while-starting.md). |
-| In three cases of four, the fault that puts back a new node's empty disk first waits up to 1 s for the lagging node to apply the move. | It stopped that node while it was still in joint consensus, so the two were seldom a majority. The mutant "a disk without replicas is trusted" needed 709 of its 2,000 seeds, and any change of the code draws those anew. | No test had failed, and no judge or limit changed. The old order remains in one case of four. Awaits a second reader. |
+| In three cases of four, the fault that puts back a new node's empty disk first waits up to 1 s for the lagging node to apply the move. | It stopped that node while it was still in joint consensus, so the two were seldom a majority. The mutant "a disk without replicas is trusted" needed 709 of its 2,000 seeds, and any change of the code draws those anew. | No test had failed, and no judge or limit changed. The old order remains in one case of four. As strict, says a second reader. The wait only aims the fault, and the put-back disk is judged as before. |
+
 ## Tests that need `recover` to start a second group
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | Awaits a second reader. |
 | `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | **As strict.** Only the place of the command changed, and `TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach` covers the old one. |
 | `TestARangeThatWasSuspendedWholeServesNoNewTransaction` also asks the old range for a transaction's status ([suspended-range](bugs/suspended-range.md)). | That request told a time which the lease overlooked. | **Stricter.** One check was added at its end, and nothing else changed. Its lock is older than the lease, so only the current time can stop it. |
+| `TestARangeThatWasSuspendedWholeServesNoNewTransaction` also asks the old range for a transaction's status ([suspended-range](bugs/suspended-range.md)). | That request told a time which the lease overlooked. | Stricter, says a second reader. One check was added at its end, and nothing else changed. |
 
 ## A group with few voters waits for `recover`
 
@@ -444,23 +438,32 @@ are reverted.**
 | `TestAGroupThatIsGrowingByTwoWaitsForBothAfterAPowerCut` and `TestEmptyMembersWithDifferentListsRegroup` end with `meridian recover`, where they required service without it. They require the status that asks for it, and then service and a vote for all five. | They demanded a regrouping in the very state of [two-old-while-growing](bugs/two-old-while-growing.md), which no member can tell from theirs. | Rightly replaced, says a second reader. The old demand was the bug. They ask for less availability, but check the status of every member, and the votes, which they did not. |
 | A group storm runs `meridian recover` at its end if a status asks for that, and the best disk really lists too few voters (`stoppedWithFewVoters`). | The same. Faults, limits and seeds are unchanged. | As strict in every other state, says a second reader. The excuse is worked out from the disks, and not from the status alone. |
 | The mutant `learners-not-asked` is caught by `TestADiskFromBeforeTheGroupGrewAsksEveryoneInPeers`. | The new rule now guards its old scenario too. | As strict, says a second reader. The same line is broken, and the old scenario still runs. |
-| The model's `group/no-demotion-limit` also leaves out the rule about few voters. | With that rule, a group of five that demoted would wait for `recover`, and lose no commit. The limit now serves availability. | Awaits a second reader. |
-| The mutant `only-voter-does-not-listen` is caught by `TestAnOnlyVoterWaitsToHearItsLearnersClocks`. | Its first test did not catch it, and still runs. | Awaits a second reader. |
+| The model's `group/no-demotion-limit` also leaves out the rule about few voters. | With that rule, a group of five that demoted would wait for `recover`, and lose no commit. The limit now serves availability. | As strict, says a second reader. The check starts with five voters, so it still fails only through a demotion. The mutant `demote-in-five` guards the limit alone. |
+| The mutant `only-voter-does-not-listen` is caught by `TestAnOnlyVoterWaitsToHearItsLearnersClocks`. | Its first test did not catch it, and still runs. | Stricter, says a second reader. The same line is broken, and is now caught. |
 | The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | As strict, says a second reader. The tests that catch them pass with only the floor left out, so none is caught by its lack. |
 | In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | As strict, says a second reader. A killed process hears no answer, and the test still fails if the start goes on. The grant is still recorded, and no assertion has changed. |
+| In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | As strict, says a second reader. A killed process hears no answer, so the old test was wrong. The grant is still recorded, and no assertion has changed. |
 
 ## A group that grows needs a longer `--peers`
 
 | change | why it was made | verdict |
 |---|---|---|
-| `growToThree` and `growFromOne` restart the founder with the new `--peers`, and then give it the first one again for its next start. | The third vote now waits for that restart ([outgrown-peers](bugs/outgrown-peers.md)). Their tests meet the same three voters and the same short `--peers` as before. | Awaits a second reader. |
-| `mustAskForRecovery` and the control of `TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows` restart the earlier members before they require five votes. | The same, for the fifth vote. | Awaits a second reader. |
-| `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` waits until the third member is admitted, and one second more, where it waited for its vote. | Its own comment foresaw that. Its fault, limits and checks are unchanged. | Awaits a second reader. |
+| `growToThree` and `growFromOne` restart the founder with the new `--peers`, and then give it the first one again for its next start. | The third vote now waits for that restart ([outgrown-peers](bugs/outgrown-peers.md)). Their tests meet the same three voters and the same short `--peers` as before. | As strict, says a second reader. The old helpers demanded the very vote that was the bug. They now also check the votes after the restart. |
+| `mustAskForRecovery` and the control of `TestTwoOldDisksOfFiveLoseNothingWhileTheGroupGrows` restart the earlier members before they require five votes. | The same, for the fifth vote. | As strict, says a second reader. Service is still required before the restarts, and five votes after them. |
+| `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` waits until the third member is admitted, and one second more, where it waited for its vote. | Its own comment foresaw that. Its fault, limits and checks are unchanged. | As strict, says a second reader. It still fails if the vote is given at once. On a starved machine that second may be too short, but the simulator's test and its mutant do not depend on it. |
+
+## A removal beside a full disk
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestAFullDiskCostsNoHealthyMemberItsVote` requires its reservations to be committed, and the mutant `remove-beside-a-full-disk` quotes the new form of its line ([demoted-for-full-disk](bugs/demoted-for-full-disk.md)). | The test made them, and never looked. | Checks were only added. Awaits a second reader. |
+
 ## A change that came with the fix of frozen-neighbour
 
 | change | why it was made | verdict |
 |---|---|---|
 | `TestMergeThatCannotFinishIsUndone` also tells the source's leader that it made the offer ([frozen-neighbour](bugs/frozen-neighbour.md)). | The test writes the Expect by hand. Without an offer the source would no longer freeze, and the test would pass with nothing to undo. | As strict. The added line gives the source the state that a real offer leaves, and no assertion or wait has changed. |
+
 ## Copies that finish
 
 | change | why it was made | verdict |
@@ -477,6 +480,7 @@ are reverted.**
 | The simulated nodes pause a copy whose grant lapses in an outage, and the judge does not count its bytes meanwhile. | The real nodes do so ([copy-grants](bugs/copy-grants.md)). Such a copy used to end, and was not counted either. | Awaits a second reader. |
 | The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | Awaits a second reader. |
 | The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. Awaits a second reader. |
+
 ## Changes that came with the fixes for stolen certificates
 
 | change | why it was made | verdict |

@@ -19,6 +19,9 @@ is stale. A majority must still store the new term before the regrouping counts.
 A full disk still holds a regrouping up if it has a verified voter ID, or is in the middle of storing one, because
 a restart could bring that ID back. Freeing that disk, or rebooting its machine, ends the wait.
 
+**Second reader.** Each kind of write that can be pending was read against the argument in `regroup.go`. A term
+counts as stored only once every write has ended, so the shorter wait bears on no commit. Nothing was found.
+
 **Cost.** None.
 
 **Tests.** The two in `internal/lab/sim/groupsim/regroup_full_disk_test.go`, and the mutant

@@ -23,6 +23,10 @@ made the two lists differ.
 that a change is committed, because the leader's own disk may lack it. The leader and the fourth member may then
 still elect by a list from before the last change.
 
+**Second reader.** Live and dead members were removed from real groups, and the leader was then killed. `torture`
+interrupted and repeated removals. Nothing was found. A repeated `member remove` succeeds as soon as a new leader
+has applied the change, which by reading can be one round trip before the rest have.
+
 **Cost.** A change of members is confirmed up to one heartbeat later. If the leader dies between the commit and
 that confirmation, the group needs the leader back, or `meridian recover`.
 

@@ -15,6 +15,9 @@ list of members, so those pass for a relay's (`internal/tso/frontend/report.go`)
 the group. The session could not tell, since without TLS every frontend passes for a member. This also covers a
 removed member that is started again, and one that starts before it is added.
 
+**Second reader.** After a live and a dead member had been removed from real groups, with and without TLS, `status`
+was healthy. Nothing was found.
+
 **Cost.** Reports have one new optional key. A removed member of release 0.1.0 can still pass for a relay.
 
 **Tests.** `TestRemovedMemberIsNotReportedAsALostRelay` in `internal/lab/checks/drill`.

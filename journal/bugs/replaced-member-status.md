@@ -15,6 +15,9 @@ name is silent or unverified. The old process answers, and its disk is verified.
 **Fix.** The overview says that it is not known, whenever a member follows a leader in a later generation or
 term than the process that answered under that name has (`mayFollowACopy`).
 
+**Second reader.** `torture --tls --members 5` passed with three rounds of `clone-member`, on the same seed but
+with fewer kinds of fault. The change can only turn "refused" into "not known". Nothing was found.
+
 **Cost.** None.
 
 **Tests.** `TestAReplacedMemberDoesNotSayThatTimestampsAreRefused` in `internal/api/health`. The run of
