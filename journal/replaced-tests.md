@@ -503,3 +503,9 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | `TestTheFirstStorageNodeJoinsARestoredCluster` runs the command that the node and `status` must name, before the same minute begins ([first-node-after-restore](bugs/first-node-after-restore.md)). It also requires that the node joins, and serves nothing, before that. | It demanded that an empty node serve every key with no word from the operator. `TestAnEmptyNodeHidesNoDataFromARestoreThatIsOlderThanAllOfIt` shows the coordinator the same backup and the same node, and there that is a wrong answer. | Awaits a second reader. |
+
+## A change that came with the fix of suffixed-bound
+
+| Change | Why | Verdict |
+|---|---|---|
+| The tests in `merged_leftover_test.go` and `pendingsplit_test.go` split at `boundAfter`, and not at an encoded key and one more byte ([suffixed-bound](bugs/suffixed-bound.md)). | A node now refuses such a bound. The keys keep their order, and no fault, limit or assertion has changed. | Awaits a second reader. |

@@ -83,7 +83,7 @@ func TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit(t *testing.T) {
 			away.stop()
 			away.deafTo.Store(0)
 
-			middle := append(testKey(0), 'z')
+			middle := boundAfter(0, 'z')
 			c.insist(right, func(route) command { return split(middle) },
 				func(r route) bool { return bytes.Equal(r.Region.StartKey, middle) })
 			c.write(right, "a", "b")
@@ -115,7 +115,7 @@ func TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge(t *testing.T) {
 			c := newCluster(t, 4, 2)
 			neighbour := testKey(0)
 			left := testKey(1)
-			right := append(testKey(1), 'z')
+			right := boundAfter(1, 'z')
 			spare := c.hosts[3].id()
 			c.lead(neighbour, 1)
 			c.lead(left, 1)
@@ -174,7 +174,7 @@ func TestTargetOfAnUndoneMergeIsSweptAway(t *testing.T) {
 				c.lead(testKey(i), 1)
 			}
 			for i := range sourceSplits {
-				at := append(testKey(2), 'z'-byte(i))
+				at := boundAfter(2, 'z'-byte(i))
 				c.insist(source, func(route) command { return split(at) },
 					func(r route) bool { return !r.Contains(at) })
 			}
@@ -297,7 +297,7 @@ func TestLeftoverIsDisownedByAReplicaThatAPartnerNames(t *testing.T) {
 	c := newCluster(t, 4, 2)
 	neighbour := testKey(0)
 	left := testKey(1)
-	right := append(testKey(1), 'z')
+	right := boundAfter(1, 'z')
 	c.lead(neighbour, 2)
 	c.lead(left, 2)
 	c.write(right, "", "a")

@@ -170,7 +170,7 @@ type laggard struct {
 
 const laggardValue = "in the piece"
 
-var laggardKey = append(testKey(1), 'z')
+var laggardKey = boundAfter(1, 'z')
 
 // withLaggard runs in one turn of node 3, while the two other nodes are stopped. Of the two ranges,
 // the second holds laggardKey.
