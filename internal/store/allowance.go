@@ -1,9 +1,13 @@
 package store
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 // Each replica takes up to 8 kB of memory, and a false leader can split its range into as many as
@@ -30,7 +34,7 @@ type allowance struct {
 	at   time.Duration
 }
 
-// allowReplicas charges the certificate of another node for new replicas, if it can afford them.
+// allowReplicas charges the certificate of a node for new replicas, if it can afford them.
 func (n *node) allowReplicas(from uint64, count int) bool {
 	if !n.peersMayLie {
 		return true
@@ -49,6 +53,21 @@ func (n *node) allowReplicas(from uint64, count int) bool {
 	}
 	n.allowances[name] = a
 	return isAllowed
+}
+
+// chargeOwnSplit holds an honest leader to the allowance that its followers keep for it. A split
+// that they turned away would hold up every later write of the range, so it is better not proposed.
+func (n *node) chargeOwnSplit(r *replica, change rangedesc.Change) error {
+	pieces := len(change.Pieces)
+	if pieces == 0 || len(r.Region.Peers) == 1 || n.allowReplicas(n.id, pieces) {
+		return nil
+	}
+	// This is the one region error that clients hand to their caller at once.
+	return refusal(errorpb.Error{
+		Message: fmt.Sprintf("node %d may make %d ranges at once, and then one every %v: "+
+			"split later, or at fewer keys", n.id, maxAllowance, allowanceEvery),
+		RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: r.id()},
+	})
 }
 
 // limitSplits cuts a leader's message before the first split that it cannot afford. Entries that

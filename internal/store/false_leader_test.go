@@ -1,10 +1,12 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -188,6 +190,32 @@ func TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm(t *testing.T) {
 			t.Error("a split beyond the allowance has entered the log")
 		}
 	})
+}
+
+// Followers would keep such a split out of their logs for minutes, and every write behind it.
+func TestALeaderRefusesASplitThatItsFollowersCannotAfford(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.write(key, "", "a")
+	for _, h := range c.hosts {
+		h.inspect(func(n *node) {
+			n.peersMayLie = true
+			n.allowReplicas(n.id, maxAllowance)
+		})
+	}
+	request := new(kvrpcpb.SplitRegionRequest)
+	for i := range uint64(2000) {
+		request.SplitKeys = append(request.SplitKeys, binary.BigEndian.AppendUint64(testKey(0), i))
+	}
+	c.await("the split is refused", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		r := c.routeTo(key)
+		request.Context = r.via(r.leader)
+		answer, _ := c.hostOf(r.leader).kv.SplitRegion(ctx, request)
+		return answer.GetRegionError().GetRaftEntryTooLarge() != nil
+	})
+	c.write(key, "a", "b")
 }
 
 func TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded(t *testing.T) {

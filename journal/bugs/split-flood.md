@@ -18,7 +18,8 @@ beyond that into its log, so what a committed entry does has not changed.
 **What is left.** The replicas that a thief has made are not swept away. They can come to about 62,500 on a
 node, and to 12,500 more after each restart while the certificate is not revoked.
 
-**Cost.** An honest leader that splits faster than that waits, and so do the writes behind its split: up to
+**Cost.** An honest leader refuses to split faster than that. A leader of 0.1.0 does not, and neither does one
+whose count differs from its followers', as after its restart. Its split then waits, and so do the writes behind it: up to
 7 minutes for 4,096 keys. Nodes that share a certificate share the allowance, which is twice the replicas of
 a node at the design's size. On a node with over 50,000 replicas, only a restart renews it.
 
@@ -30,3 +31,7 @@ in `internal/store`.
 and term, and then replaced the entry before that, so the split looked as if it were in the log already. Every
 split after the first entry that the log lacks is now charged. That was shown on one node, and not on real
 processes (`TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm`).
+
+On real processes, an honest client that split at 14,000 keys stopped the last range's writes, while `status`
+said that all was well. A leader now keeps the same count for itself, and refuses such a split at once
+(`TestALeaderRefusesASplitThatItsFollowersCannotAfford`).
