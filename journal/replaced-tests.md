@@ -485,11 +485,11 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| In `TestAGatewayTakesNoTimestampFromARevokedMember` the cluster has a relay, and the thief also answers polls, and sends a list that revokes the honest members ([revoked-member](bugs/revoked-member.md)). | The test of a relay shares that thief. No assertion has changed. | Awaits a second reader. |
-| The thief of `forged_messages_test.go` and `random_messages_test.go` makes up its replicas within a range that it shares with the node, and no longer in one that the node lacks ([unordered-copy](bugs/unordered-copy.md)). | Its copies would all be refused, and the tests could not fail. `followerOf` now fails if its copy is refused. No assertion has changed. | Awaits a second reader. |
-| `TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator` no longer reads the ranges in which the thief has replaced a replica, at most 5 of 36. | The thief shares those, and must now ruin them to place its copies. Its control failed for that reason. Without the fix of declared-size it still fails. | Awaits a second reader. |
-| The mutant "two changes of members are deferred" quotes the new form of its line ([false-leader-stall](bugs/false-leader-stall.md)). | The line has changed. A further mutant removes the new check. | Awaits a second reader. |
-| `TestOneStoreCertificateCannotFillAnotherNodeWithSplits` in `internal/store` sets `peersMayLie` ([split-flood](bugs/split-flood.md)). | The limit holds only under TLS, where a certificate can be stolen. Its load and its bound have not changed. | Awaits a second reader. |
+| In `TestAGatewayTakesNoTimestampFromARevokedMember` the cluster has a relay, and the thief also answers polls, and sends a list that revokes the honest members ([revoked-member](bugs/revoked-member.md)). | The test of a relay shares that thief. No assertion has changed. | Second reader: stricter, since the thief does more. The old test was not wrong. |
+| The thief of `forged_messages_test.go` and `random_messages_test.go` makes up its replicas within a range that it shares with the node, and no longer in one that the node lacks ([unordered-copy](bugs/unordered-copy.md)). | Its copies would all be refused, and the tests could not fail. `followerOf` now fails if its copy is refused. No assertion has changed. | Second reader: as strict. The old tests would have passed without reaching their targets, and a control shows that the new copies are installed. |
+| `TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator` no longer reads the ranges in which the thief has replaced a replica, at most 5 of 36. | The thief shares those, and must now ruin them to place its copies. Its control failed for that reason. Without the fix of declared-size it still fails. | Second reader: as strict for its bug, which stops all of a node's ranges. The old form counted damage that the threat model allows. |
+| The mutant "two changes of members are deferred" quotes the new form of its line ([false-leader-stall](bugs/false-leader-stall.md)). | The line has changed. A further mutant removes the new check. | Second reader: as strict. It removes the same call. |
+| `TestOneStoreCertificateCannotFillAnotherNodeWithSplits` in `internal/store` sets `peersMayLie` ([split-flood](bugs/split-flood.md)). | The limit holds only under TLS, where a certificate can be stolen. Its load and its bound have not changed. | Second reader: as strict for a stolen certificate. Without TLS the old test demanded what nothing promises. |
 
 ## A change that came with the fix of slow-flicker
 

@@ -19,3 +19,6 @@ of the design's size. A heartbeat whose lists have grown costs a walk over the t
 
 **Tests.** `TestOneStoreCertificatesHeartbeatsDoNotFillTheLeader` in
 `internal/lab/checks/safety/node_flood_test.go`.
+
+**Second reader.** The code was read, and the test run again. A heartbeat whose lists do not grow is never refused, and
+the other lists in a heartbeat have bounds of their own. The lists of dead nodes count until the next leader. Nothing was found.

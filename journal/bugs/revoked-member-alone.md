@@ -10,7 +10,7 @@ gateway took a repeated timestamp from the thief, which listened at that member'
 **Cause.** A gateway or a relay keeps nothing across a start. If it reaches only the thief, it sees a valid
 certificate of a member that says it is the only one. A cluster that has been recovered on one member looks
 the same, and must be served. A gateway or a relay stops believing the thief as soon as it hears another
-member. A stock client never asks for the list.
+member, unless the thief's is the only address that it was given. A stock client never asks for the list.
 
 **What avoids it.** Keep the thief from that member's address, or take the address out of the gateways'
 and relays' lists.

@@ -32,3 +32,11 @@ now read the list. A member of 0.1.0 does not give it to gateways.
 **Tests.** `TestAGatewayTakesNoTimestampFromARevokedMember`, `TestANewGatewayDoesNotFallToARevokedMember`
 and `TestARestartedRelayDoesNotFallToARevokedMember` in `internal/lab/checks/safety`, and those of
 `client/revoked`.
+
+**Second reader.** Gateways, relays and storage nodes were started beside silent members, of this release and of
+0.1.0. All came up, in at most 2 s more for a gateway and 3.3 s for a relay. With one member of 0.1.0 silent, a gateway
+waits the 2 s, since the others give it no list. About 2,500 gateways and 100 revocations doubled each member's
+connections, and took 110 MB more of its memory. No request failed through a revocation and a member's restart, but the
+machine was saturated, so the cost in time is not known. A gateway opens a new connection about every 22 s to each
+relay in its list, and to each member of 0.1.0. The threat model now says that a process with a single address takes that
+member's word as final, and that a gateway which reaches only relays gets no list.

@@ -24,3 +24,6 @@ ones that 0.1.0 has recorded, and such labels are dropped when it is removed.
 `TestOneStoreCertificateCannotKeepARebootedMemberFromRejoining` in `internal/lab/checks/safety`, and
 `TestANodesRecordIsBoundedAsItIsEncoded` in `internal/placement`. The second no longer gets a large state,
 for which see the tests of regroup-large-log.
+
+**Second reader.** The code was read, and the tests of the limit run again. Nothing was found. A node with over 2 KiB of
+labels counts as new if a restore has forgotten it, and must then shorten them.
