@@ -36,7 +36,7 @@ type diskState struct {
 	// start which continues this one need not ask them again.
 	attestedBy map[uint64]bool
 	// gone is the nodes whose disks are lost or given up. They remember nothing, and are not
-	// awaited.
+	// awaited. It follows the coordinator's list, since a lost node may be taken back.
 	gone map[uint64]bool
 	// requestedUntil is the nodes that are being asked to attest although they may share no range
 	// with this one, each with the tick at which the asking stops.
