@@ -514,3 +514,10 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | Four tests in `internal/store/merged_leftover_test.go` split at encoded keys, where they used an encoded key and one more byte. | Such a bound is now refused ([suffixed-bound](bugs/suffixed-bound.md)), so their splits never came. The keys keep their order, and no assertion or limit has changed. | Awaits a second reader. |
+
+## Changes that came with the fix of unmounted-witness
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestAStandInDoesNotAccountForItsPredecessor` replaces `TestAStandInThatIsHeardAccountsForItsPredecessor` ([unmounted-witness](bugs/unmounted-witness.md)). | The old test demanded the bug. | Awaits a second reader. |
+| `TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt` no longer asks when a stand-in ends the wait. | It never does now, and the function that the test called is gone. | Awaits a second reader. |

@@ -45,6 +45,8 @@ type group struct {
 	clock   *stallFreeClock
 	// skipped is added to every member's clock.
 	skipped atomic.Int64
+	// recoveries is added to the generation, which is 1 at first.
+	recoveries atomic.Uint64
 	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
 	listeners sync.Map
 
@@ -332,7 +334,7 @@ func (m *member) AwaitTerm(ctx context.Context) (placement.Term, error) {
 }
 
 func (t *term) Fence() leadership.Fence {
-	return leadership.Fence{Generation: 1, Term: t.number}
+	return leadership.Fence{Generation: 1 + t.recoveries.Load(), Term: t.number}
 }
 func (t *term) Done() <-chan struct{}         { return t.done }
 func (t *term) Confirm(context.Context) error { return t.ifCurrent(func() {}) }

@@ -176,9 +176,6 @@ func (l *Leader) displace(
 	}
 	occupant.Lost = true
 	occupant.Displaced = true
-	if !l.holdsBackAccused(occupant.ID) {
-		occupant.DisplacedIn = l.fence.Generation
-	}
 	return occupant, nil
 }
 

@@ -151,6 +151,25 @@ func TestClaimingAnAddressDisplacesNobody(t *testing.T) {
 	want(t, "the occupant's heartbeat", a.beat(header(), 3, 1e12), nil)
 }
 
+// After a recovery, an empty node takes the address of node 3, which may know of a rebuild.
+func TestAStandInDoesNotAccountForItsPredecessor(t *testing.T) {
+	g := newGroup(t)
+	g.members[0].startProcess(store(3))
+	g.members[0].stop()
+	g.recoveries.Add(1)
+	b := g.members[1]
+	b.lead()
+	empty := &metapb.Store{Id: 9, Address: store(3).Address}
+	pdext.SetJoin(empty, pdext.Join{Replaces: 3})
+	want(t, "the empty node", b.startAtItsAddress(empty), nil)
+	want(t, "its heartbeat", b.beat(header(), 9, 1e12), nil)
+	time.Sleep(2 * time.Second) // The leader reviews its records once a second.
+	node, err := b.leader().Node(g.ctx, 3)
+	labtest.Must(t, err)
+	want(t, "node 3 is lost", node.Lost, true)
+	want(t, "the generation in which it is accounted for", node.AccountedIn, uint64(0))
+}
+
 func TestOldCopyThatMovedANodeDoesNotGetItCountedAsLost(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]

@@ -17,6 +17,7 @@ const maxForgottenBans = 128
 
 // accountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
 // A node that an earlier generation let return may have done so, and survived a rebuild since.
+// An empty node at its address accounts for nothing, since its disk may only be unmounted.
 func (r nodeRecord) accountedIn(generation uint64) uint64 {
 	isGivenUp := r.goneForGood() || (r.Displaced && r.DisplacedIn == generation)
 	hasSpoken := r.HeardIn == generation && !r.BansPending
@@ -53,27 +54,6 @@ func (l *Leader) settledRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 		if len(forgotten) <= maxForgottenBans {
 			record.BansPending = false
 			record.ForgottenBans = slices.Clone(forgotten) // This frees the room of the others.
-			changed = append(changed, record)
-		}
-	}
-	return changed, nil
-}
-
-// replacedRecords renews the displacement of each node whose stand-in has been heard at its address
-// in this generation. That is the same evidence on which it was first displaced.
-func (l *Leader) replacedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
-	generation := l.fence.Generation
-	isTaken := map[string]bool{}
-	for _, node := range l.nodes {
-		if node.acceptedAt != 0 && !node.record.gone() {
-			isTaken[node.record.Addr] = true
-		}
-	}
-	for _, node := range l.nodes {
-		record := node.record
-		isReplaced := record.Displaced && isTaken[record.Addr]
-		if isReplaced && record.accountedIn(generation) == 0 && !l.holdsBackAccused(record.ID) {
-			record.DisplacedIn = generation
 			changed = append(changed, record)
 		}
 	}

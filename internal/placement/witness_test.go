@@ -47,22 +47,6 @@ func TestANodeThatMayReturnIsAccountedForOnlyInTheGenerationThatGaveItUp(t *test
 	}
 }
 
-// Node 1 stands in for node 2, which an earlier generation displaced.
-func TestAStandInThatIsHeardAccountsForItsPredecessor(t *testing.T) {
-	l := accusing(new(revoker), 1)
-	l.nodes[1].record.Addr = "a:1"
-	l.nodes[2].record.Addr = "a:1"
-	l.nodes[2].record.Lost = true
-	l.nodes[2].record.Displaced = true
-	if changed, _ := l.replacedRecords(nil); len(changed) != 0 {
-		t.Errorf("before the stand-in is heard, the changes are %+v", changed)
-	}
-	l.nodes[1].acceptedAt = 1
-	if changed, _ := l.replacedRecords(nil); len(changed) != 1 || changed[0].accountedIn(2) != 2 {
-		t.Errorf("once the stand-in is heard, the changes are %+v", changed)
-	}
-}
-
 // Nodes 1 and 7 took part in a rebuild with the ballot 9. Node 2 has a record, and the rest do not.
 func TestARollAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
 	l := accusing(new(revoker), 1)
@@ -115,9 +99,6 @@ func TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt(t *testing.T) {
 			if errors.Is(err, ErrRefused) != holds {
 				t.Errorf("%s, the removal of node %d gets %v", when, witness, err)
 			}
-		}
-		if changed, _ := l.replacedRecords(nil); (len(changed) == 0) != holds {
-			t.Errorf("%s, the stand-in causes the changes %+v", when, changed)
 		}
 	}
 	expect("while the waiter is accused", true)

@@ -19,8 +19,8 @@ accounted for (`internal/store/witness.go`). Either that node has answered a pro
 the coordinator has logged that it heard the node and acted on its bans, or the node has been given up.
 Reports wait too, since a repair would take the witness out of the range. A survivor that returns after
 the old nodes were heard stays unaccounted for, so their range stays stopped, also after a failover. A
-node that the backup lists as lost, but free to return, is waited for too, unless an empty node is heard
-at its address.
+node that the backup lists as lost, but free to return, is waited for too, even if an empty node is heard
+at its address ([unmounted-witness](unmounted-witness.md)).
 
 The wait has no timeout. `status` says who waits for whom, an alert fires, and `node remove` ends it
 ([forgotten-dead-node](forgotten-dead-node.md)).
