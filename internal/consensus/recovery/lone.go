@@ -83,7 +83,8 @@ func (s Survey) checkWrites(cluster uint64, knownMillis int64) error {
 	return fmt.Errorf("each storage node at %s claims a write that no clock and no log "+
 		"comes near, "+
 		"the latest at %s: if that time is right, set the clocks, and otherwise stop those nodes "+
-		"until this command has run%s",
+		"until this command has run. They may be honest, since a thief can store such a write "+
+		"on the other replicas of its ranges%s",
 		list(ahead), formatMillis(highestMillis), s.ifItLies(ahead...))
 }
 

@@ -211,6 +211,9 @@ func TestUnderTLSStorageNodesMoveTimeByAMinuteAtMost(t *testing.T) {
 			nodes(honest, node(now, now+hour), node(now, now+hour)), "abc",
 			"at 2, 3 claims a write",
 		},
+		"the thief has gone, and its lie is left": {
+			nodes(honest, node(now, now+hour)), "ab", "may be honest",
+		},
 	} {
 		c.survey.Holders = map[string]string{}
 		for i, holder := range c.holders {
