@@ -521,3 +521,14 @@ are reverted.**
 |---|---|---|
 | `TestAStandInDoesNotAccountForItsPredecessor` replaces `TestAStandInThatIsHeardAccountsForItsPredecessor` ([unmounted-witness](bugs/unmounted-witness.md)). | The old test demanded the bug. | Awaits a second reader. |
 | `TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt` no longer asks when a stand-in ends the wait. | It never does now, and the function that the test called is gone. | Awaits a second reader. |
+
+## Changes to the check of every promise
+
+They are described in [the record of its runs](runs/promise-check.md).
+
+| change | why it was made | verdict |
+|---|---|---|
+| A write to a register that is still on its way when the record ends is recorded, with an unknown outcome. | A read of its value looked invented. | As strict, says a second reader, and the old check was wrong. The write is recorded with its true start, and an acknowledgement is judged as before. A value that nobody sent is still caught. |
+| In `restore-dead-node` the operator gives the `node remove` that `status` prints. | The ranges now wait for the dead node ([restore-before-rebuild](bugs/restore-before-rebuild.md)). | Weaker in one respect, says a second reader, and the old scenario was not wrong. It required service with no operator, which release 0.1.0 promised and that fix gave up for safety. The new one is right for the present promise, and also requires the advice and the repair. No scenario requires the old promise any more. |
+| In `outgrown-peers` the operator restarts the members with the new `--peers`, if the group is not complete after a wait. | The last new member now gets its vote only then ([outgrown-peers](bugs/outgrown-peers.md)). | As strict about timestamps, says a second reader. The scenario is new. Servers that give the vote without a restart meet the original fault, and the founder may still answer nothing. It does not require that a group grows without a restart, which is the cost of that fix. It restarts whatever the group lacks, so it would miss another cause of a late vote. |
+| The judge `P1/clock` skips timestamps from the moment that most clocks are stepped. | Timestamps then follow no true clock, and none is promised. | As strict in every earlier scenario, says a second reader: only `all-clocks`, `slow-clocks` and `slow-reboot` open that window. Uniqueness and order are still judged there. The window never closes, so those three would miss a jump far beyond the step. |
