@@ -96,7 +96,6 @@ var signatures = []signature{
 	{"raw-bound-scans", "raw-bound-scans", "P4/scans", "failed to decode"},
 	{"slow-copies", "slow-copies", "live/stuck", ""},
 	{"compressed-move", "padded-range", "live/stuck", ""},
-	{"cut-and-dead", "cut-and-dead", "live/stuck", ""},
 	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},
 }
 

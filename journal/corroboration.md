@@ -76,7 +76,8 @@ each confirmed under two certificates (`store/successors.go`).
 
 ## The price
 
-A route changes only when a second replica can reach the coordinator too. Until then clients follow
+A route changes only when a second replica can reach the coordinator too, or can send it a signed
+confirmation through the reporter ([cut-and-dead](bugs/cut-and-dead.md)). Until then clients follow
 the storage nodes' own redirections. After a power cut of all storage nodes, every range has a new
 term and so needs to be corroborated, as it does after a `restore`. Those floods have not been
 measured at full size.

@@ -532,3 +532,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 | In `restore-dead-node` the operator gives the `node remove` that `status` prints. | The ranges now wait for the dead node ([restore-before-rebuild](bugs/restore-before-rebuild.md)). | Weaker in one respect, says a second reader, and the old scenario was not wrong. It required service with no operator, which release 0.1.0 promised and that fix gave up for safety. The new one is right for the present promise, and also requires the advice and the repair. No scenario requires the old promise any more. |
 | In `outgrown-peers` the operator restarts the members with the new `--peers`, if the group is not complete after a wait. | The last new member now gets its vote only then ([outgrown-peers](bugs/outgrown-peers.md)). | As strict about timestamps, says a second reader. The scenario is new. Servers that give the vote without a restart meet the original fault, and the founder may still answer nothing. It does not require that a group grows without a restart, which is the cost of that fix. It restarts whatever the group lacks, so it would miss another cause of a late vote. |
 | The judge `P1/clock` skips timestamps from the moment that most clocks are stepped. | Timestamps then follow no true clock, and none is promised. | As strict in every earlier scenario, says a second reader: only `all-clocks`, `slow-clocks` and `slow-reboot` open that window. Uniqueness and order are still judged there. The window never closes, so those three would miss a jump far beyond the step. |
+
+## A change that came with the fix of cut-and-dead
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator` has a fifth case, with TLS ([cut-and-dead](bugs/cut-and-dead.md)). | Only then is a confirmation signed. The other cases have not changed. | Awaits a second reader. |

@@ -21,18 +21,28 @@ func (n *node) answerCorroborationRequests(requests []pdext.CorroborationRequest
 		}
 	}
 	n.reports.wakeSender()
+	n.askPeersToConfirm(requests)
+}
+
+// holds says whether a replica here has exactly that descriptor, term and leader.
+func (n *node) holds(claimed *rangemap.Range) bool {
+	r := n.replicas[uint64(claimed.ID)]
+	if r == nil {
+		return false
+	}
+	own := pdext.RangeOf(r.Region)
+	own.Term = r.Term
+	own.Leader = rangemap.NodeID(r.Peer(r.Leader).GetStoreId())
+	return claimed.SameRoute(&own)
 }
 
 // verdictOn compares a range that another node has reported with the replicas here.
 func (n *node) verdictOn(claimed *rangemap.Range) pdext.Verdict {
+	if n.holds(claimed) {
+		return pdext.Holds
+	}
 	affected := n.overlapping(claimed.Start, claimed.End)
 	if r := n.replicas[uint64(claimed.ID)]; r != nil {
-		own := pdext.RangeOf(r.Region)
-		own.Term = r.Term
-		own.Leader = rangemap.NodeID(r.Peer(r.Leader).GetStoreId())
-		if claimed.SameRoute(&own) {
-			return pdext.Holds
-		}
 		affected = append(affected, r)
 	}
 	verdict := pdext.Unaffected

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
@@ -34,7 +36,7 @@ func (p *Placement) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error 
 	// Recv and Send block, and only the handler's return interrupts them. So they run in goroutines
 	// of their own, and the handler returns as soon as the term ends.
 	ended := make(chan error, 2)
-	go func() { ended <- receiveReports(stream, l, session) }()
+	go func() { ended <- p.receiveReports(stream, l, session) }()
 	go func() { ended <- sendMessages(stream, l, session) }()
 	defer session.Close()
 	select {
@@ -47,9 +49,10 @@ func (p *Placement) RegionHeartbeat(stream pdpb.PD_RegionHeartbeatServer) error 
 
 // receiveReports feeds a stream's messages to the session. Besides reports, a message may carry
 // answers to the leader's questions, or a digest. Package pdext describes both.
-func receiveReports(
+func (p *Placement) receiveReports(
 	stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, session *placement.Session,
 ) error {
+	signatures := rate.NewLimiter(maxSignaturesPerS, maxSignaturesPerS)
 	for first := true; ; first = false {
 		message, err := stream.Recv()
 		if err == io.EOF {
@@ -76,6 +79,12 @@ func receiveReports(
 		if err != nil {
 			session.Reject(0, err)
 		}
+		if signed, found := pdext.SignedConfirmationOf(message); found && signatures.Allow() {
+			// The sender has only passed it on, so a bad one is not held against the sender.
+			if err := p.takeConfirmation(l, signed); err != nil {
+				slog.Debug("ignored a confirmation", "why", err)
+			}
+		}
 		node, digest, err := pdext.DigestOf(message)
 		// A digest counts only if the node made it after storing this leader's fence (promise P5).
 		known, _ := pdext.KnownFence(message.Header)
@@ -97,6 +106,22 @@ func receiveReports(
 			session.Reject(0, err)
 		}
 	}
+}
+
+// maxSignaturesPerS bounds the checks of signatures that one stream can cause. A confirmation that
+// is dropped is asked for again.
+const maxSignaturesPerS = 50
+
+func (p *Placement) takeConfirmation(l *placement.Leader, signed []byte) error {
+	statement, signer, err := p.Identity.Verify(signed)
+	if err != nil {
+		return err
+	}
+	confirmed, err := pdext.DecodeConfirmation(statement)
+	if err != nil {
+		return err
+	}
+	return l.TakeConfirmation(signer, confirmed)
 }
 
 func sendMessages(

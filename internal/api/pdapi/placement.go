@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Placement is the part of PD's service that is about ranges and storage nodes. Only the leader
@@ -18,6 +19,8 @@ import (
 type Placement struct {
 	pdpb.UnimplementedPDServer
 	Service *placement.Service
+	// Identity checks what storage nodes have signed. It is nil only without TLS.
+	Identity *trust.Identity
 
 	clusterVersion cachedVersion
 }

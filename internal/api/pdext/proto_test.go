@@ -96,6 +96,7 @@ func extendedMessages() []any {
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: holding},
 		PackAnswers(nil, 1, nil),
+		PackConfirmation(nil, nil),
 		PackDigest(nil, 1, new(rangemap.Digest)),
 		&demand,
 	}
