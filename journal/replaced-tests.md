@@ -508,13 +508,7 @@ are reverted.**
 
 | Change | Why | Verdict |
 |---|---|---|
-| The tests in `merged_leftover_test.go` and `pendingsplit_test.go` split at `boundAfter`, and not at an encoded key and one more byte ([suffixed-bound](bugs/suffixed-bound.md)). | A node now refuses such a bound. The keys keep their order, and no fault, limit or assertion has changed. | Awaits a second reader. |
-## A change to the tests of merged-leftover
-
-| change | why it was made | verdict |
-|---|---|---|
-| Four tests in `internal/store/merged_leftover_test.go` split at encoded keys, where they used an encoded key and one more byte. | Such a bound is now refused ([suffixed-bound](bugs/suffixed-bound.md)), so their splits never came. The keys keep their order, and no assertion or limit has changed. | Awaits a second reader. |
-
+| The tests in `merged_leftover_test.go` and `pendingsplit_test.go` split at `boundAfter`, and not at an encoded key and one more byte ([suffixed-bound](bugs/suffixed-bound.md)). | A node now refuses such a bound. The keys keep their order, and no fault, limit or assertion has changed. | As strict, says a second reader. Another author had made the same change independently. |
 ## Changes that came with the fix of unmounted-witness
 
 | change | why it was made | verdict |

@@ -9,20 +9,11 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
-
-	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/store/layout"
 )
 
 // A node that was away may come back with a replica of a range that has since been merged away.
 // That leftover keeps it from being sent a copy of any range that now has those keys. If another
 // node of such a range is dead, the range needs exactly that copy to elect a leader.
-
-// boundAfter is a key a little above testKey(i) at which a range may be split. A byte that is
-// appended to testKey(i) would follow its encoding, and such a bound is refused.
-func boundAfter(i int, last byte) []byte {
-	return keycodec.Encode(append(layout.Key(i), '/', 'x', last))
-}
 
 // servesWithinAMinute says whether a key reads as it was written, within a minute.
 func servesWithinAMinute(c *cluster, key []byte, want string) bool {

@@ -23,7 +23,6 @@ import (
 // inOwnMountNamespace runs the test again in a mount namespace of its own, and returns true
 // only in there.
 func inOwnMountNamespace(t *testing.T) bool {
-	labtest.Heavy(t)
 	const inside = "MERIDIAN_TEST_OWN_MOUNTS"
 	if os.Getenv(inside) != "" {
 		return true
@@ -56,6 +55,7 @@ func startOnSmallDisk(s *storage, size string) *cluster.Node {
 
 // Pebble needs space to open, so the directory of unfinished copies must be emptied first.
 func TestANodeStartsOnADiskThatItsOwnUnfinishedCopyHasFilled(t *testing.T) {
+	labtest.Heavy(t)
 	if !inOwnMountNamespace(t) {
 		return
 	}
@@ -82,6 +82,7 @@ func TestANodeStartsOnADiskThatItsOwnUnfinishedCopyHasFilled(t *testing.T) {
 
 // Three ranges of 176 MB are asked to move to a node that has 300 MiB.
 func TestMovesDoNotFillADisk(t *testing.T) {
+	labtest.Heavy(t)
 	if !inOwnMountNamespace(t) {
 		return
 	}
@@ -128,6 +129,7 @@ func TestMovesDoNotFillADisk(t *testing.T) {
 
 // docs/runbooks.md: MeridianDiskFilling means that a disk is more than 80% full.
 func TestADiskThatIsNearlyFullIsNotCalledEmpty(t *testing.T) {
+	labtest.Heavy(t)
 	if !inOwnMountNamespace(t) {
 		return
 	}
