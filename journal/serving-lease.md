@@ -85,8 +85,8 @@ revoking one accuser let the node in for a second, although others had banned it
   reach the coordinator and none of a range's nodes does.
 - While one node is without the coordinator for over 40 s, requests to its ranges wait 5 ms for its
   answer and then ask the coordinator.
-- `range recover` waits for 45 s after it has given the lost nodes up, and a change of leader begins
-  the count again.
+- `range recover` waits for 45 s after it has given the lost nodes up, and a change of leader
+  [lengthens that](bugs/rebuild-starved.md).
 - Every request to a range with one replica waits for the coordinator. A node paces those calls, so
   with 320 nodes that is up to 16 ms, by calculation.
 - A request reads the clock twice more, and the answer to a probe reads it once.

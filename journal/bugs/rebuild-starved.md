@@ -30,4 +30,5 @@ handovers, and keep a sick leader. That was not built.
 **Cost.** One new record in the log, which release 0.1.0 ignores, and about 28 commits for each rebuild.
 A term of under 2 s adds nothing to the wait.
 
-**Tests.** `TestTheWaitOfARebuildIsCarriedAcrossTerms` in `internal/placement`.
+**Tests.** `TestTheWaitOfARebuildIsCarriedAcrossTerms` in `internal/placement`. On real processes, the
+outside check now ends a rebuild amid handovers, and `total-loss` still finds the wait long enough.

@@ -16,4 +16,7 @@ count towards the next. A relay that only claims a recovery gains nothing.
 
 **Cost.** None.
 
+**Second reader.** Read only. A relay that lies about a recovery is forgiven once for each real one, and
+its answers are still checked. Nothing was changed.
+
 **Tests.** `TestARecoveryForgivesOnlyTheRelaysThatToldOfIt` in `client`, and the run above.

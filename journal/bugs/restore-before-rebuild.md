@@ -49,6 +49,10 @@ such a wait (`TestGivingUpAWitnessDoesNotStartARangeThatOthersSayWasRebuilt`,
 `TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt`). If the survivor is given up before any such
 node is heard, that is [no-witness-left](no-witness-left.md).
 
+A further reader checked the skipped wait against two recoveries in a row, a suspended node and an
+interrupted rebuild, by reading, and found no fault. It does lean on the old group being dead
+([recover-unreached-majority](recover-unreached-majority.md)).
+
 A pair that was suspended with its clocks still waits
 (`TestASuspendedPairWaitsForItsWitnessAfterARestore`). Restores and a rebuild also worked with a member
 or storage nodes of 0.1.0. With 20,000 ranges on 12 nodes, one of them dead, every range had its route
