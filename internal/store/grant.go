@@ -56,6 +56,13 @@ func (n *node) suspendCopy(f *follower) {
 	}
 }
 
+// isPausedForGood finds a paused copy that no grant will resume. Its learner has been promoted, or
+// has caught up from the log, after which the range may quiesce. Or the range has lost its rate.
+func (n *node) isPausedForGood(r *replica, to *metapb.Peer, f *follower, match uint64) bool {
+	return f.copying != nil && f.copying.isPaused.Load() &&
+		(match == r.Last || !n.lacksGrant(r, to, f))
+}
+
 // awaitGrant returns once a copy is not paused. Meanwhile it sends chunks with no charge and no
 // data, so that the recipient does not take the link for stalled.
 func awaitGrant(ctx context.Context, s *link.Stream, job *outgoingCopy) error {

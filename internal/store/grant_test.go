@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -147,6 +148,52 @@ func TestCopyPausesWhileTheCoordinatorIsAway(t *testing.T) {
 	c.insist(key, at(1<<30), func(r route) bool { return len(r.pending) == 0 })
 	if copied := job.sentBytes.Load(); copied < c.routeTo(key).Declared {
 		t.Errorf("the copy ended after %d bytes, and had to begin again", copied)
+	}
+}
+
+// A learner may catch up from the log beside a copy, as when an earlier leader's copy has arrived.
+// No command then renews the grant, and a paused copy would keep its slots at both nodes for ever.
+func TestAPausedCopyEndsOnceItNeedsNoGrant(t *testing.T) {
+	for _, name := range []string{"caught up", "no rate"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, 1)
+			key := testKey(0)
+			to := c.hosts[3]
+			c.beginSlowCopy(key, to)
+			from := c.hostOf(c.routeTo(key).leader)
+			var job *outgoingCopy
+			c.await("the copy pauses", func() (isPaused bool) {
+				from.inspect(func(n *node) {
+					r := n.replicaAt(key)
+					if !r.leads() || r.group == nil {
+						return
+					}
+					learner := r.PeerOn(to.id()).Id
+					f := n.follower(r, learner)
+					f.grantLapsesAt = 0
+					job = f.copying
+					isPaused = job != nil && job.isPaused.Load()
+					if !isPaused {
+						return
+					}
+					if name == "no rate" {
+						r.CopyBytesPerS = 0
+					} else {
+						ack := &raftpb.Message{Index: new(r.Last)}
+						n.stepLocally(r, learner, raftpb.MsgAppResp, ack)
+					}
+				})
+				return isPaused
+			})
+			c.await("the paused copy ends", func() (hasEnded bool) {
+				from.inspect(func(n *node) {
+					r := n.replicaAt(key)
+					hasEnded = n.copies.sending == 0 ||
+						(r.group != nil && n.follower(r, r.PeerOn(to.id()).Id).copying != job)
+				})
+				return hasEnded
+			})
+		})
 	}
 }
 

@@ -37,3 +37,11 @@ of 8 copies for each node bounds them. An unheard node that really was sending s
 `TestBudgetsHoldAfterAFailoverThoughNodesListNoCopies` in the placement simulator, and
 `TestCopyPausesWhileTheCoordinatorIsAway` and `TestCommandWithoutARateLetsACopyBegin` in `internal/store`.
 `TestACopyGoesOnAfterEachOutageOfTheCoordinator` uses real processes, and runs only when named.
+
+**Second reader.** Only a new grant or a count of heartbeats ended a pause, and both were looked at
+only while the learner lacked a grant and the range was awake. If the learner caught up from the log
+beside the copy, and was promoted or the range quiesced, the copy stayed paused for good. It kept a
+snapshot and a slot at each node, and blocked later copies of the range to that node. Such a copy
+now ends (`isPausedForGood`). This was found by reading, and `TestAPausedCopyEndsOnceItNeedsNoGrant`
+sets the state up by hand. By reading, a recipient of release 0.1.0 takes the empty chunks of a
+pause.
