@@ -468,7 +468,7 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| The transcript `mostly-silent` expects no step for 14 minutes after most nodes die, where it asked for 30. Its first scene revives them after 10. A new scene expects none for 2 hours if they are only cut off. | It demanded the very hold of [large-rack](bugs/large-rack.md). | Awaits a second reader. |
+| The transcript `mostly-silent` expects no step for 14 minutes after most nodes die, where it asked for 30. Its first scene revives them after 10. A new scene expects none for 2 hours if they are only cut off. | It demanded the very hold of [large-rack](bugs/large-rack.md). | A second reader agrees: the old scene demanded the bug, and the hold is still required up to `rack_wait`. No scene had nodes return in turn after a longer outage, which hid a regression. A new test has that. |
 
 ## Changes that came with the fix of delete-range-half-transaction
 
@@ -481,6 +481,12 @@ are reverted.**
 | The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | Awaits a second reader. |
 | The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. Awaits a second reader. |
 
+| `TestNoStepUncoversAnOldValue` does not count the records of commits that a DeleteRange leaves ([why](bugs/delete-range-half-transaction.md)). | It demanded that they go, which was the bug. Any value, deletion or lock that is left still fails it. | Awaits a second reader. |
+| `TestPortionsDeleteAllAndSkipTombstones` runs GC before it counts what is left. | The same. Its counts and limits are unchanged. | Awaits a second reader. |
+| `TestAClientGetsPastALockWhoseEndWasLost` loses its commit by deleting it from the database. | It used the bug to lose that commit. | Awaits a second reader. |
+| The simulated nodes pause a copy whose grant lapses in an outage, and the judge does not count its bytes meanwhile. | The real nodes do so ([copy-grants](bugs/copy-grants.md)). Such a copy used to end, and was not counted either. | A second reader agrees: a paused copy sends nothing, and is judged in full again once it resumes. The room that its file takes meanwhile is not judged. |
+| The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | A second reader agrees: the edit and the harm are the same, and the mutant is caught. |
+| The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. A second reader confirms that it is weaker, and that the old judge was not wrong: the promise changed. It leaves such copies out altogether, where P6 counts them for a share. Other copies are judged as strictly. |
 ## Changes that came with the fixes for stolen certificates
 
 | change | why it was made | verdict |

@@ -22,3 +22,5 @@ therefore count what a copy takes on the two disks. The rates count what is sent
 **Tests.** `TestRangesThatCompressWellAreCopiedOnce` in the placement simulator. On real processes there are
 `TestANodeWhoseRowsCompressWellCanBeDrained` and `TestRangesWhoseRowsCompressWellAreRepaired` in
 `internal/lab/checks/safety/compressed_move_test.go`, which run only when named.
+
+**Second reader.** Both tests on real processes passed. Nothing was found.

@@ -25,3 +25,7 @@ new field.
 **Tests.** `internal/store/disk_size_test.go` has one for each part. The three in
 `internal/lab/checks/safety/small_disk_test.go` use real processes and a small file system, and run only when
 named.
+
+**Second reader.** The tests on real, small file systems passed, and reading found no flaw.
+Unfinished copies were already deleted at each start, so doing it earlier loses nothing. Release
+0.1.0 ignores the manifest's new field, and copies ran during an upgrade from it.

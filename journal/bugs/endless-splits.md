@@ -24,3 +24,7 @@ from ever being repaired.
 `TestARangeThatCannotBeSplitIsRepairedThroughFailovers` in the placement simulator. On real processes there
 are `TestOneKeysVersionsAreNotSplitForEver`, and `TestRawKeysWithOnePrefixAreNotSplitForEver`, which runs only
 when named.
+
+**Second reader.** Both tests on real processes passed. By reading, each split now divides the data,
+or halves a declared size that exceeds it, so they end. Raw keys that share their first 8 bytes
+still stay in one range, however large.

@@ -20,3 +20,10 @@ them. A range that stays awake still has in memory what it has written since it 
 
 **Tests.** `TestANodesReturnDoesNotFillTheOtherNodesMemory` in `internal/store/catch_up_test.go` counts the
 bytes that are loaded. `internal/store/keptlog_test.go` has the log itself, and a voter that catches up from it.
+
+**Second reader.** No lost or wrong entry was found. Every reader of the log but Raft's sending
+begins after the applied index, and Raft allows a short answer there. The storage simulator passed
+800 fresh seeds (400 each from 7710000 and 7720000). Real nodes lost nothing under kills and power
+cuts with values of 100 KB, nor during an upgrade from 0.1.0 under faults. By reading, all followers
+share the bound for each tick, so a false one that keeps rejecting can slow the others' catching up.
+That was not tried.

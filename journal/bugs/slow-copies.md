@@ -26,3 +26,7 @@ thief can claim progress for ever ([thief-holds-repair](thief-holds-repair.md)).
 
 **Tests.** `TestRepairFinishesOverSlowLinks` and the four after it in
 `internal/lab/sim/placesim/unfinished_repair_test.go`, and `internal/store/gain_test.go`.
+
+**Second reader.** Reading found no way for an honest sender to list progress for ever, but for the
+endless pause in [copy-grants](copy-grants.md). A copy that is refused at the outset lists none. No
+slow link was tried on real processes.

@@ -33,3 +33,7 @@ those are. A new leader also begins the 10 minutes again.
 
 **Tests.** `TestOneStoreCertificateCannotHoldUpTheRepairOfOtherRanges` and
 `TestAThiefsCopiesLeaveAShareOfEveryBudget` in `internal/lab/sim/placesim/thief_test.go`, and their mutants.
+
+**Second reader.** Ten honest repairs of 9 to 46 minutes, on 4 to 12 simulated nodes with various
+budgets, were run with and without the break. Nine took the same time. One took 19 minutes for 14,
+where each node's budget had room for only one copy. No new lie was tried.
