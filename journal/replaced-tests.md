@@ -538,3 +538,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator` has a fifth case, with TLS ([cut-and-dead](bugs/cut-and-dead.md)). | Only then is a confirmation signed. The other cases have not changed. | Awaits a second reader. |
+
+## A second change to the hostile peers
+
+| change | why it was made | verdict |
+|---|---|---|
+| A rogue node keeps its ID when it repeats its registration. | Torture again said "false-handshake sent nothing", after one node had tried to register for a whole minute. If the first answer is lost, every new ID is refused for a duplicate address. That fits the run, whose logs were not kept. | The guard, the faults and the limits are unchanged. Awaits a second reader. |

@@ -27,12 +27,21 @@ func (p *Peer) register(coordinator pdpb.PDClient, addr string, join pdext.Join)
 }
 
 // registerUntilAccepted is for an attack that can do nothing without a node. One attempt is not
-// enough, since a busy machine has elections.
+// enough, since a busy machine has elections. All attempts use one ID, because one that seems to
+// have failed may have taken the address.
 func (p *Peer) registerUntilAccepted(coordinator pdpb.PDClient, addr string) uint64 {
+	node := &metapb.Store{Address: addr}
+	pdext.SetJoin(node, pdext.Join{})
 	for began := time.Now(); ; {
-		id := p.register(coordinator, addr, pdext.Join{})
-		if id != 0 || time.Since(began) > maxBuildUp || !machine.Sleep(p.ctx, retryPause) {
-			return id
+		if node.Id == 0 {
+			id, _ := coordinator.AllocID(p.ctx, &pdpb.AllocIDRequest{Header: p.header()})
+			node.Id = id.GetId()
+		}
+		if node.Id != 0 && p.putStore(coordinator, node) {
+			return node.Id
+		}
+		if time.Since(began) > maxBuildUp || !machine.Sleep(p.ctx, retryPause) {
+			return 0
 		}
 	}
 }
