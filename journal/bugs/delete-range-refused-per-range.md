@@ -12,7 +12,15 @@ promise one such refusal. No answer was wrong.
 within 15 minutes for a copy, once (`internal/store/resend`). Each range does so by itself, and the client stops
 at the first error.
 
-**What may fix it.** A request for a span that is empty already could be told of success. And a leader that
-hands over could tell its successor which writes it has answered.
+**What failed.** Two remedies were weighed against the code, and neither was built, since each weakens that fix.
+
+- *A leader that hands over tells its successor which writes it has answered.* It knows only that it has sent an
+  answer. If that was lost, the client sends a copy without the mark, and every node sees just what it sees of a
+  new call. The successor refuses that copy today, and would then apply it, undoing any write in between.
+- *A request for a span that is empty already is told of success.* That uses up the one refusal, so a copy that is
+  still on its way would take effect after a success, and not after an unknown outcome. Nor does it help where the
+  span has been written again, as in the test.
+
+**What may fix it.** Request IDs in the client.
 
 **Tests.** `TestARepeatedDeleteRangeIsRefusedOnceAtMost` in `internal/store` is marked as expected to fail.
