@@ -111,6 +111,78 @@ func TestEveryRequestGetsAFreshShareOnce(t *testing.T) {
 	})
 }
 
+// The test above seldom fills a ring. Here most requests are withdrawn at once, so that the others
+// are moved many times, while batches are in flight.
+func TestRequestsSurviveTheCompactionOfTheRing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		q := New[int](policy)
+		var now time.Duration
+		var positions []uint64
+		waiting := map[int]bool{}
+		var sent []Batch
+		// A batch's timestamps show how many requests had arrived when it was sent.
+		const scale = 1 << 20
+		var lasts []timestamp.Timestamp
+		given := map[timestamp.Timestamp]bool{}
+		add := func() {
+			position, ok := q.Add(now, 1, len(positions))
+			if ok != (len(waiting) < int(policy.Capacity)) {
+				t.Fatalf("Add returned %v while %d wait", ok, len(waiting))
+			}
+			if ok {
+				waiting[len(positions)] = true
+				positions = append(positions, position)
+			}
+		}
+		remove := func(who int) {
+			if q.Remove(positions[who]) != waiting[who] {
+				t.Fatalf("Remove is wrong about request %d", who)
+			}
+			delete(waiting, who)
+		}
+		send := func() {
+			now += policy.MaxRetry
+			for b, ok := q.Next(now); ok; b, ok = q.Next(now) {
+				sent = append(sent, b)
+				lasts = append(lasts, timestamp.Timestamp(len(positions)*scale+100*len(sent)))
+			}
+		}
+		answer := func(i int) {
+			q.Answer(now, sent[i].Serial, lasts[i], func(who *int, ts timestamp.Timestamp) {
+				if !waiting[*who] || int(ts/scale) <= *who || ts > lasts[i] || given[ts] {
+					t.Fatalf("request %d got %d from %+v", *who, ts, sent[i])
+				}
+				given[ts] = true
+				delete(waiting, *who)
+			})
+		}
+		add()
+		send()
+		for range 200 {
+			switch rapid.IntRange(0, 9).Draw(t, "step") {
+			case 0:
+				answer(rapid.IntRange(0, len(sent)-1).Draw(t, "batch"))
+			case 1:
+				send()
+			case 2, 3:
+				remove(rapid.IntRange(0, len(positions)-1).Draw(t, "request"))
+			case 4, 5, 6:
+				add()
+			default:
+				for range 50 {
+					add()
+					remove(len(positions) - 1)
+				}
+			}
+		}
+		send()
+		answer(len(sent) - 1)
+		if len(waiting) > 0 || len(q.ring) > 2*int(policy.Capacity) {
+			t.Fatalf("%d still wait, in a ring of %d", len(waiting), len(q.ring))
+		}
+	})
+}
+
 func TestALoneRequestLeavesAtOnceAndAFullQueueRefuses(t *testing.T) {
 	q := New[int](policy)
 	q.Add(0, 1, 0)

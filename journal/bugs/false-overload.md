@@ -1,6 +1,6 @@
 # false-overload: our client says that it is overloaded while few calls wait
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Two members were paused. One call waited with no deadline, and 1,000 callers went on with
 deadlines of 50 ms. Once 131,071 of those had timed out, every further call failed at once with
@@ -8,11 +8,18 @@ deadlines of 50 ms. Once 131,071 of those had timed out, every further call fail
 
 **Found by** a tester, on real processes.
 
-**Cause.** The queue is a ring, and a request that has been withdrawn keeps its place until all before it have
+**Cause.** The queue is a ring, and a request that has been withdrawn kept its place until all before it had
 gone (`client/batch/queue.go`).
 
-**What may fix it.** Move the requests that still wait to the end of a full ring. Their callers know them by
-their positions, so those would need another name.
+**Fix.** The queue counts the requests that wait, and refuses by that count. Once 131,072 slots
+are held by requests that are done, the waiting requests move to new positions. Answers to
+earlier batches are then ignored, and the requests are sent again, as after any loss. `Remove` finds a moved request by
+the position that its caller was given.
 
-**Tests.** `TestCallsThatHaveTimedOutDoNotFillTheQueue` in `internal/lab/checks/clienttest` is marked as
-expected to fail.
+**What failed.** To move them in `Add` kept that from being inlined, which cost about 2 ns for each request.
+
+**Cost.** One more counter, which an answer updates once for its batch. In such an outage a ring can take twice the memory, and is passed over once in
+131,072 requests at most.
+
+**Tests.** `TestCallsThatHaveTimedOutDoNotFillTheQueue` in `internal/lab/checks/clienttest`, and
+`TestRequestsSurviveTheCompactionOfTheRing` in `client/batch`.

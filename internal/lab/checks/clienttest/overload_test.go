@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/client/batch"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // During an outage, one call waits without a deadline, and all later ones time out.
 func TestCallsThatHaveTimedOutDoNotFillTheQueue(t *testing.T) {
-	knownbug.Expect(t, "false-overload", "while one request waits")
 	const capacity = 64
 	queue := batch.New[int](batch.Policy{Capacity: capacity, InFlight: 1})
 	queue.Add(0, 1, 0)
