@@ -456,7 +456,7 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestAFullDiskCostsNoHealthyMemberItsVote` requires its reservations to be committed, and the mutant `remove-beside-a-full-disk` quotes the new form of its line ([demoted-for-full-disk](bugs/demoted-for-full-disk.md)). | The test made them, and never looked. | Checks were only added. Awaits a second reader. |
+| `TestAFullDiskCostsNoHealthyMemberItsVote` requires its reservations to be committed, and the mutant `remove-beside-a-full-disk` quotes the new form of its line ([demoted-for-full-disk](bugs/demoted-for-full-disk.md)). | The test made them, and never looked. | As strict, says a second reader: checks were only added, and the mutant takes out the same guard. |
 
 ## A change that came with the fix of frozen-neighbour
 
@@ -544,3 +544,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | A rogue node keeps its ID when it repeats its registration. | Torture again said "false-handshake sent nothing", after one node had tried to register for a whole minute. If the first answer is lost, every new ID is refused for a duplicate address. That fits the run, whose logs were not kept. | The guard, the faults and the limits are unchanged. Awaits a second reader. |
+| `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator` has a fifth case, with TLS ([cut-and-dead](bugs/cut-and-dead.md)). | Only then is a confirmation signed. The other cases have not changed. | As strict, says a second reader: the limits and the four old cases are the same. |

@@ -29,3 +29,9 @@ generation cannot confirm anything. The planner's simulator still does not model
 **Tests.** `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator`, with and without TLS,
 `TestOnlyAnotherReplicasOwnConfirmationOfJustThatRouteCounts`, and
 `TestAStatementIsBelievedOnlyAsSignedByACertificateInForce`.
+
+**Second reader.** This was tried on real processes under TLS. With 3,000 ranges on the three nodes, all had
+their new leader's route after 17 s, none was rejected, and the repair went on steadily for the 90 s that it was
+watched. Then the member, the reporter and the cut-off node each ran 0.1.0 in turn. Nothing stopped or logged an
+error, and half of the ranges waited, as they did before the fix. They were repaired within 8 s of upgrading the
+member or the reporter. Forged and repeated confirmations were examined only by reading.

@@ -21,7 +21,9 @@ the member committed it on its return, and the group stopped. That is now refuse
 simulator's first test now also requires its reservations to be committed.
 
 **Cost.** A disk whose writes take over 0.4 s counts as unable to write, so it puts a demotion off too. A disk
-that fills just as the demotion is proposed, or after it, still stops a group that has only two voters.
+that fills just as the demotion is proposed, or after it, still stops a group that has only two voters. So does
+the removal of a member that is down, in the 3 s between another's disk filling and the ceiling running out. A third
+reader showed that in the simulator. Until then, a full disk looks like a slow one.
 
 **Tests.** `TestARemovalThatLeavesAFullDiskInEveryMajorityIsRefused` and
 `TestAMemberThatReturnsIsNotDemotedInFavourOfAFullDisk` in `internal/lab/checks/safety`.

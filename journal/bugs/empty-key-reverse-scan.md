@@ -17,3 +17,6 @@ would pass for the end of the scan, and so lose that key.
 **Cost.** Such a scan fails, and needs a lower bound or another batch size.
 
 **Tests.** `TestAReverseScanDoesNotBeginAgainAfterTheEmptyKey` in `internal/store/kvapi`.
+
+**Second reader.** The first case now ends with the error on real processes. Scans in both directions, with four
+batch sizes and five upper bounds, each gave the right keys or an error.

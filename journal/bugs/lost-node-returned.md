@@ -24,3 +24,7 @@ node. If a node returns, and dies before it has verified a disk, it must be give
 **Tests.** `TestAnOldDiskWaitsForALostNodeThatWasTakenBack`,
 `TestARunningNodeLearnsThatALostPeerWasTakenBack` and `TestABannedNodeStaysGoneWhateverTheListSays` in
 `internal/store`. Their coordinator is a fake one, and keeps no stamps.
+
+**Second reader.** On real processes, a node was displaced by an empty one, both its peers rebooted, and it was
+then taken back. The range served before and after that, and also once a peer was killed. The old disk's own case
+was run only in its test.

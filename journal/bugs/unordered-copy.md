@@ -33,3 +33,7 @@ without a leader cannot give a voter its first copy while an outdated route omit
 which had skipped its split, that node refused the copy. Such keys now count as having no route, so a thief
 can place a voter there too until they report (`TestAVoterTakesTheCopyThatItsRangeNeedsToReportAfterARecovery`).
 Seven minutes of rebuilds, recoveries, restores, drains and moves under TLS and load found nothing else.
+
+A third reader noted that the lookup fails in the same way under any leader that cannot get all the routes which
+earlier ones gave out. That lasts until every range has reported, so a thief that leads a range can prolong it.
+This was found by reading, and has not been tried.
