@@ -37,6 +37,35 @@ func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
 	}
 }
 
+// Node 2 started on an empty disk at the address of node 1, which is newer than the backup.
+func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		generation, heardIn, lastIncarnation, answers uint64
+		isAdmitted                                    bool
+	}{
+		"after a restore":              {2, 2, 1, 7, true},
+		"without a restore":            {1, 0, 1, 7, false},
+		"the claimant has never run":   {2, 2, 0, 7, false},
+		"the claimant does not answer": {2, 2, 1, 0, false},
+	} {
+		l := accusing(new(revoker), 1)
+		l.fence.Generation = c.generation
+		l.now = func() time.Duration { return time.Minute }
+		delete(l.nodes, 1)
+		l.nodes[2].record.Addr = "a:1"
+		l.nodes[2].record.HeardIn = c.heardIn
+		m := rangemap.New()
+		m.PutNode(l.nodes[2].record.NodeRecord, 0)
+		j := Joiner{ID: 1, Addr: "a:1"}
+		j.Claim.Incarnation.Run = 7
+		j.Claim.Above = c.lastIncarnation
+		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: c.answers}})
+		if (err == nil) != c.isAdmitted || (err == nil && !changed[0].Displaced) {
+			t.Errorf("%s, the changes are %+v, and the error is %v", name, changed, err)
+		}
+	}
+}
+
 // Node 1 has banned node 2, which is newer than the backup.
 func TestABanOfANodeWithoutARecordIsSettledAndOutlastsItsWitness(t *testing.T) {
 	l := accusing(new(revoker), 1)

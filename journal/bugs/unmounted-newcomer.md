@@ -1,0 +1,24 @@
+# unmounted-newcomer: after a restore, an empty node kept a newer node from its own address
+
+**Status:** fixed.
+
+**How it showed.** A node was newer than the backup. After the restore its machine started once without
+its disk mounted, and joined as an empty node. With the disk back, the node was refused for good with
+"duplicate address". Its peers waited for it, so no key was served, and `status` advised to start it.
+That breaks P8 and P9. Release 0.1.0 also serves nothing. A node that the backup knew returned at once.
+
+**Found by** a second reader of [restore-reused-address](restore-reused-address.md), on real processes.
+
+**Cause.** Only a node's record showed that the address had been its own, and the restore had forgotten
+that record (`admit` in `internal/placement/nodes.go`).
+
+**Fix.** After the first generation, a node that has run but has yet to register in this log displaces a
+later node that the generation has heard there. As always, it must answer at the address and hold that
+node's certificate, and that node must be silent.
+
+**Cost.** If such a node is started at a stopped, later node's address by mistake, that one counts as lost
+until it returns. A node that the backup lists at another address is still refused, until the empty node
+is removed.
+
+**Tests.** `TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne` in `internal/placement`. On real
+processes all keys are now served within seconds, with and without TLS.
