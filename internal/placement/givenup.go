@@ -61,9 +61,13 @@ func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) erro
 		if last, ok := l.lastGiveUp(); ok && slices.Equal(last.Nodes, ids) {
 			return nil
 		}
-		return l.commit(map[string]any{
-			giveUpKey: lastGiveUp{Generation: l.fence.Generation, Nodes: ids, At: l.uptime.now()},
-		})
+		// The logged uptime may be days behind, and the next leader goes on from that.
+		last := lastGiveUp{Generation: l.fence.Generation, Nodes: ids, At: l.uptime.now()}
+		if err := l.commit(map[string]any{giveUpKey: last, uptimeKey: last.At}); err != nil {
+			return err
+		}
+		l.loggedUptime = last.At
+		return nil
 	})
 }
 

@@ -1,6 +1,8 @@
 package placement_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -177,4 +179,28 @@ func TestTheWaitOfARebuildIsCarriedAcrossTerms(t *testing.T) {
 	if got := next.UnheardFor(3); got > 30*time.Minute {
 		t.Errorf("another generation's wait counts: the node has been unheard for %v", got)
 	}
+}
+
+// The uptime is not logged while nothing depends on it. A leader that went on from the logged one
+// could carry no wait until it had caught up with the give-up.
+func TestAGiveUpLogsTheUptimeThatItIsTimedBy(t *testing.T) {
+	g := newGroup(t)
+	first := g.members[0].leader()
+	g.skipped.Add(int64(time.Minute))
+	labtest.Must(t, first.GiveUpForGood(g.ctx, 3))
+	var giveUp struct {
+		At time.Duration `json:"at_ns"`
+	}
+	var uptime time.Duration
+	records := g.Records("placement/")
+	labtest.Must(t, json.Unmarshal(records["placement/last-give-up"], &giveUp))
+	if err := json.Unmarshal(records["placement/uptime"], &uptime); uptime < giveUp.At {
+		t.Fatalf("the give-up is at %v, and the logged uptime is %v, %v", giveUp.At, uptime, err)
+	}
+	labtest.Await(t, func() error {
+		if bytes.Equal(g.Records("placement/")["placement/uptime"], records["placement/uptime"]) {
+			return errors.New("the logged uptime does not advance during the wait")
+		}
+		return nil
+	})
 }

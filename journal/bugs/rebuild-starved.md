@@ -27,6 +27,12 @@ A carried wait is also 10 s longer, because several clocks have timed it.
 **What failed.** Holding back automatic handovers during the wait would leave failovers and the operator's
 handovers, and keep a sick leader. That was not built.
 
+**Second reader.** On real processes, with a handover every 12 s, a rebuild took 58 to 60 s, with and
+without TLS. A leader of release 0.1.0 does not advance the wait: 106 s if it leads every other term. One hole was found.
+If a long-standing leader died within a second of the give-up, the logged uptime was far behind the record,
+and no wait was carried until it had caught up. After a term of 100 s, the rebuild took 173 s. Both are
+now logged in one entry, and it takes 59 s (`TestAGiveUpLogsTheUptimeThatItIsTimedBy`).
+
 **Cost.** One new record in the log, which release 0.1.0 ignores, and about 28 commits for each rebuild.
 A term of under 2 s adds nothing to the wait.
 
