@@ -502,13 +502,13 @@ are reverted.**
 | change | why it was made | verdict |
 |---|---|---|
 | The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | As strict, says a second reader. Six counts differ by one or two, and `expect still` is unchanged. |
-| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | Awaits a second reader. |
+| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | As strict, says a second reader: it is still compared exactly, and no command or wait changed. The old one was not wrong, but recorded the old timing. The leaders still add up to 900, and range from 110 to 114, where it was 110 to 115. |
 
 ## A restored cluster's first range
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestTheFirstStorageNodeJoinsARestoredCluster` runs the command that the node and `status` must name, before the same minute begins ([first-node-after-restore](bugs/first-node-after-restore.md)). It also requires that the node joins, and serves nothing, before that. | It demanded that an empty node serve every key with no word from the operator. `TestAnEmptyNodeHidesNoDataFromARestoreThatIsOlderThanAllOfIt` shows the coordinator the same backup and the same node, and there that is a wrong answer. | Awaits a second reader. |
+| `TestTheFirstStorageNodeJoinsARestoredCluster` runs the command that the node and `status` must name, before the same minute begins ([first-node-after-restore](bugs/first-node-after-restore.md)). It also requires that the node joins, and serves nothing, before that. | It demanded that an empty node serve every key with no word from the operator. `TestAnEmptyNodeHidesNoDataFromARestoreThatIsOlderThanAllOfIt` shows the coordinator the same backup and the same node, and there that is a wrong answer. | Right, says a second reader. It is weaker in that it needs a command, whose 45 s lie outside the minute, and stricter before that. The old test was wrong: no process can tell its case from the one in which serving hides data. |
 
 ## A change that came with the fix of suffixed-bound
 
@@ -519,8 +519,8 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestAStandInDoesNotAccountForItsPredecessor` replaces `TestAStandInThatIsHeardAccountsForItsPredecessor` ([unmounted-witness](bugs/unmounted-witness.md)). | The old test demanded the bug. | Awaits a second reader. |
-| `TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt` no longer asks when a stand-in ends the wait. | It never does now, and the function that the test called is gone. | Awaits a second reader. |
+| `TestAStandInDoesNotAccountForItsPredecessor` replaces `TestAStandInThatIsHeardAccountsForItsPredecessor` ([unmounted-witness](bugs/unmounted-witness.md)). | The old test demanded the bug. | As strict, says a second reader, and the old test was wrong. The new one goes through a whole leader. It displaces the node in this generation, where the old one began from an earlier displacement. The code for that case is deleted. |
+| `TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt` no longer asks when a stand-in ends the wait. | It never does now, and the function that the test called is gone. | As strict, says a second reader. Its checks of removals are unchanged, and the row above covers stand-ins. |
 
 ## Changes to the check of every promise
 

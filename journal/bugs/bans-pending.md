@@ -19,6 +19,9 @@ registers, also after the accuser has died and the leader has changed.
 **What failed.** A record for each banned node would let a thief use up the cluster's 20,000 records.
 That was not built.
 
+**Second reader.** The first case now passes on real processes. By reading, the logged bans count only
+until their accuser is removed or revoked, like any others. Nothing was found.
+
 **Cost.** One new optional key in a node's record, of at most 128 IDs. A node that has banned more nodes
 than that which the log lacks stays unaccounted for. Its death can then need a `node remove`, which
 `status` names. A member of release 0.1.0 drops the key when it rewrites the record.

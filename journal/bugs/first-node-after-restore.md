@@ -21,6 +21,9 @@ longer does.
 whose nodes are down. One empty node would then serve every key as empty, and no process can tell the two
 cases apart.
 
+**Second reader.** By reading, a later leader of the generation does not revive the offer's route from
+the log either. Nothing was found. No mix with release 0.1.0 was run.
+
 **Cost.** Such a cluster needs one command, which takes 45 s. A TiKV node makes its first range without
 asking, and is not held back.
 

@@ -23,6 +23,9 @@ it took 20 s.
 **What failed.** A bound on the whole cluster's claims would have to stop reading reports, and so the
 answers behind them. A stream of their own would not help nodes of release 0.1.0. Neither was built.
 
+**Second reader.** By reading, a shelved claim is judged against the routes as they are when it comes
+off the shelf, and the reports of an opposing route still count meanwhile. Nothing was found.
+
 **Cost.** During a flood, a false claim that nobody answers is rejected later, and a true one that is
 first denied waits 10 s or more for its second question. The leader may hold a claim for every range.
 

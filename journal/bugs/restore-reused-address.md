@@ -20,6 +20,10 @@ node which moved to such an address. An empty node replaces the latest of those 
 **What failed.** Counting the retired node as lost would need no operator. But it may only have moved,
 and be the witness of a rebuild ([restore-before-rebuild](restore-before-rebuild.md)). That was not built.
 
+**Second reader.** The first case now passes on real processes. By reading, a rebuild's survey names
+the node that it is meant for, so the other node at the address cannot answer in its place. The same refusal
+was reached in another way: [unmounted-newcomer](unmounted-newcomer.md).
+
 **Cost.** Two nodes can be listed at one address. The retired one shows as silent until it is removed
 again, as it does when the new node has another address.
 

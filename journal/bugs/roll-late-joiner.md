@@ -17,6 +17,9 @@ ID join under that ID later (`internal/placement/givenup.go`).
 the last rebuild or than the generation. It does so by itself. Besides, a roll that the log knows counts
 only against nodes that never registered in it.
 
+**Second reader.** The first case now passes on real processes. By reading, a node empties its disk for
+a new ID only if it has never run, and has neither a layout nor the first range. Nothing was found.
+
 **Cost.** One new optional number in a node's identity and in its registration. If release 0.1.0 gave or
 took the ID, or lets the node join, the node keeps it. A restore from before the rebuild can then still
 shut the node out, and it must be removed.

@@ -18,6 +18,10 @@ the witness is heard, or on `meridian node remove`, as P8 says. `status` names t
 An empty node still ends the other wait, for a node to verify a disk. Harm there takes an old disk as well
 as the missing one, and P4 counts those as two.
 
+**Second reader.** By reading, a displaced witness is not removed as empty while any keys lack a fresh
+route. On real processes, a node that started once without its disk after a restore was taken back at once if
+the backup knew it. If not, it was refused: [unmounted-newcomer](unmounted-newcomer.md).
+
 **Cost.** If a node's disk is replaced across `restore` or `recover`, or so shortly before that its ranges
 still name it, they wait for one `meridian node remove`. A group that is back within 40 s still spares the
 nodes that ran throughout.
