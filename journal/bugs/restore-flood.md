@@ -25,6 +25,7 @@ answers behind them. A stream of their own would not help nodes of release 0.1.0
 
 **Second reader.** By reading, a shelved claim is judged against the routes as they are when it comes
 off the shelf, and the reports of an opposing route still count meanwhile. Nothing was found.
+The test at full size passed again, in 25 s on 4 crowded cores.
 
 **Cost.** During a flood, a false claim that nobody answers is rejected later, and a true one that is
 first denied waits 10 s or more for its second question. The leader may hold a claim for every range.
