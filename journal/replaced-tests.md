@@ -429,7 +429,6 @@ are reverted.**
 |---|---|---|
 | `TestAnOldMajorityThatIsStillAliveIsFenced` and `TestTwoGroupsAfterRecoverShareNoID` run `recover` on the machine of the member that is cut off ([recover-beside-live](bugs/recover-beside-live.md)). | They ran it from a machine that reached the live majority, which is now refused. Their partitions, workloads, limits and checks are unchanged, and both still fail unless a second group starts. | **As strict.** Only the place of the command changed, and `TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach` covers the old one. |
 | `TestARangeThatWasSuspendedWholeServesNoNewTransaction` also asks the old range for a transaction's status ([suspended-range](bugs/suspended-range.md)). | That request told a time which the lease overlooked. | **Stricter.** One check was added at its end, and nothing else changed. Its lock is older than the lease, so only the current time can stop it. |
-| `TestARangeThatWasSuspendedWholeServesNoNewTransaction` also asks the old range for a transaction's status ([suspended-range](bugs/suspended-range.md)). | That request told a time which the lease overlooked. | Stricter, says a second reader. One check was added at its end, and nothing else changed. |
 
 ## A group with few voters waits for `recover`
 
@@ -442,7 +441,6 @@ are reverted.**
 | The mutant `only-voter-does-not-listen` is caught by `TestAnOnlyVoterWaitsToHearItsLearnersClocks`. | Its first test did not catch it, and still runs. | Stricter, says a second reader. The same line is broken, and is now caught. |
 | The mutants of `TestEachMissingRuleIsCaught` run without the floor for a regrouping's term ([members-rolled-back](bugs/members-rolled-back.md)). | With right clocks that floor hides the lack of the rules about terms, which must hold under any clocks. | As strict, says a second reader. The tests that catch them pass with only the floor left out, so none is caught by its lack. |
 | In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | As strict, says a second reader. A killed process hears no answer, and the test still fails if the start goes on. The grant is still recorded, and no assertion has changed. |
-| In the tests of [killed-while-starting](bugs/killed-while-starting.md), the stand-in coordinator withholds a grant's answer from a process that is killed. | The kill is a cancellation, which the answer could overtake on a busy machine. The start then went on, and the test failed. | As strict, says a second reader. A killed process hears no answer, so the old test was wrong. The grant is still recorded, and no assertion has changed. |
 
 ## A group that grows needs a longer `--peers`
 
@@ -477,16 +475,10 @@ are reverted.**
 | `TestNoStepUncoversAnOldValue` does not count the records of commits that a DeleteRange leaves ([why](bugs/delete-range-half-transaction.md)). | It demanded that they go, which was the bug. Any value, deletion or lock that is left still fails it. | As strict, says a second reader: only records without a value are excused, and every step is still read. |
 | `TestPortionsDeleteAllAndSkipTombstones` runs GC before it counts what is left. | The same. Its counts and limits are unchanged. | As strict, says a second reader. Each row has one version, so GC hides no value that was left. |
 | `TestAClientGetsPastALockWhoseEndWasLost` loses its commit by deleting it from the database. | It used the bug to lose that commit. | As strict, says a second reader. It reaches the same state, and still requires that the lock came back. |
-| The simulated nodes pause a copy whose grant lapses in an outage, and the judge does not count its bytes meanwhile. | The real nodes do so ([copy-grants](bugs/copy-grants.md)). Such a copy used to end, and was not counted either. | Awaits a second reader. |
-| The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | Awaits a second reader. |
-| The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. Awaits a second reader. |
-
-| `TestNoStepUncoversAnOldValue` does not count the records of commits that a DeleteRange leaves ([why](bugs/delete-range-half-transaction.md)). | It demanded that they go, which was the bug. Any value, deletion or lock that is left still fails it. | Awaits a second reader. |
-| `TestPortionsDeleteAllAndSkipTombstones` runs GC before it counts what is left. | The same. Its counts and limits are unchanged. | Awaits a second reader. |
-| `TestAClientGetsPastALockWhoseEndWasLost` loses its commit by deleting it from the database. | It used the bug to lose that commit. | Awaits a second reader. |
 | The simulated nodes pause a copy whose grant lapses in an outage, and the judge does not count its bytes meanwhile. | The real nodes do so ([copy-grants](bugs/copy-grants.md)). Such a copy used to end, and was not counted either. | A second reader agrees: a paused copy sends nothing, and is judged in full again once it resumes. The room that its file takes meanwhile is not judged. |
 | The mutant "throttling of an adopted copy" is caught by the new `TestFailoversDoNotStarveCopiesThatHaveNoRoomToGrow`. | In its old scene, which is unchanged, an adopted copy now always has room for a slot's rate. | A second reader agrees: the edit and the harm are the same, and the mutant is caught. |
 | The judge of budgets leaves huge copies, and those whose learner is 10 minutes old, out of the bytes in flight of targets, racks and the cluster. Rates, and senders' bytes, are judged as before. | P6 now counts them for a share ([thief-holds-repair](bugs/thief-holds-repair.md)). | Weaker for those copies. A second reader confirms that it is weaker, and that the old judge was not wrong: the promise changed. It leaves such copies out altogether, where P6 counts them for a share. Other copies are judged as strictly. |
+
 ## Changes that came with the fixes for stolen certificates
 
 | change | why it was made | verdict |
@@ -501,7 +493,6 @@ are reverted.**
 
 | change | why it was made | verdict |
 |---|---|---|
-| The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | As strict, says a second reader. Six counts differ by one or two, and `expect still` is unchanged. |
 | The transcript `sick` was recorded again ([slow-flicker](bugs/slow-flicker.md)). | Leaders come back 15 s later, so five nodes end with one or two more or fewer of them. The sick node still has none. | As strict, says a second reader: it is still compared exactly, and no command or wait changed. The old one was not wrong, but recorded the old timing. The leaders still add up to 900, and range from 110 to 114, where it was 110 to 115. |
 
 ## A restored cluster's first range
@@ -512,9 +503,10 @@ are reverted.**
 
 ## A change that came with the fix of suffixed-bound
 
-| Change | Why | Verdict |
+| change | why it was made | verdict |
 |---|---|---|
 | The tests in `merged_leftover_test.go` and `pendingsplit_test.go` split at `boundAfter`, and not at an encoded key and one more byte ([suffixed-bound](bugs/suffixed-bound.md)). | A node now refuses such a bound. The keys keep their order, and no fault, limit or assertion has changed. | As strict, says a second reader. Another author had made the same change independently. |
+
 ## Changes that came with the fix of unmounted-witness
 
 | change | why it was made | verdict |
@@ -537,11 +529,10 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator` has a fifth case, with TLS ([cut-and-dead](bugs/cut-and-dead.md)). | Only then is a confirmation signed. The other cases have not changed. | Awaits a second reader. |
+| `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator` has a fifth case, with TLS ([cut-and-dead](bugs/cut-and-dead.md)). | Only then is a confirmation signed. The other cases have not changed. | As strict, says a second reader: the limits and the four old cases are the same. |
 
 ## A second change to the hostile peers
 
 | change | why it was made | verdict |
 |---|---|---|
 | A rogue node keeps its ID when it repeats its registration. | Torture again said "false-handshake sent nothing", after one node had tried to register for a whole minute. If the first answer is lost, every new ID is refused for a duplicate address. That fits the run, whose logs were not kept. | The guard, the faults and the limits are unchanged. Awaits a second reader. |
-| `TestRangeIsRepairedBesideANodeThatIsCutOffFromTheCoordinator` has a fifth case, with TLS ([cut-and-dead](bugs/cut-and-dead.md)). | Only then is a confirmation signed. The other cases have not changed. | As strict, says a second reader: the limits and the four old cases are the same. |

@@ -5,6 +5,8 @@
 **How it showed.** A cluster without storage nodes was backed up and restored. A minute after its first
 node was started, no key was served, and the node was still waiting to join.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** The node offers the first range, and then asks for its route to learn whether the offer was
 taken (`internal/store/join.go`). A new generation gives no route until the range has reported, and the
 range cannot report until the node has its answer.

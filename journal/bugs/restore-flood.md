@@ -7,6 +7,8 @@ cores, 2,989 ranges had a route after 92 s, and 685,464 honest reports had been 
 all had one after 30 s, and 113 s of processor time. By reading, a power cut of all storage nodes causes
 the same flood. `meridian-lab bench reports` cannot show it, because its nodes do not corroborate.
 
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
+
 **Cause.** Each report becomes a claim, whose answer queues behind the answering node's own reports
 (`internal/api/pdapi/heartbeat.go`). A claim is asked about again and again, and is rejected after 10 s
 (`internal/placement/claims.go`). Its node then reports again, so the queue never drains.

@@ -23,7 +23,8 @@ have failed or been silent for 2 s.
 **What failed.** Lists that an admin signs were not built: revocations that 0.1.0 recorded have no
 signature, and a thief would still leave its own revocation out.
 
-**Cost.** Under TLS each `client.Client` keeps one more connection to each member, with a long poll every
+**Cost.** At the peak load with TLS, [the p99 wait rose by about 1 ms](../runs/cost-of-0.1.1.md), probably from this.
+Under TLS each `client.Client` keeps one more connection to each member, with a long poll every
 5 s. That was not measured with 10,000 gateways. A start takes up to 2 s longer if only one of several
 members answers. A process that hears only the thief and one honest member refuses both. A revocation that a
 storage node has heard from only one of several members does not outlast its restart. Any certificate may

@@ -43,7 +43,8 @@ repeat its checks of the schema and of an upper bound for the second timestamp.
 a second log entry if a later snapshot read its keys meanwhile. After a change of leader, a split or a merge, a
 node needs one timestamp before it acknowledges a primary's prewrite there, so one that cannot reach the
 coordinator refuses those. It does the same after a read that is over 5 s ahead of the oracle. No format
-changes: the commands are ones that old replicas know.
+changes: the commands are ones that old replicas know. The wrapper takes a goroutine for each call, with which
+the benchmark's gateways [could not reach the peak rate](../runs/cost-of-0.1.1.md).
 
 **Tests.** Passing: `TestWrappedTimestampsRiseWhenCallsHaveDeadlines` in `internal/lab/checks/drill`,
 `TestACancelledCallDoesNotSpoilALaterOne` in `internal/lab/stock`,

@@ -1,0 +1,28 @@
+# What the fixes of 0.1.1 cost a timestamp
+
+Without TLS nothing measurable. With TLS the p99 wait rose by about 1 ms, or a third. The cause was not traced, and
+each gateway's new [polls for revocations](../bugs/revoked-member.md) are the likeliest.
+
+8581d2a and 5fa6508 ran alternately, four times each, on a quiet 32-core EPYC VM. The load was the peak: 2,500
+gateways and 1.5 million timestamps a second, for about 6 s a run. Every run reached that rate, and none had a wrong answer.
+
+    meridian-lab bench failover --kinds none --faults 3 [--tls | --client pd]
+
+| client | figure | 0.1.0, least | 0.1.0, most | 0.1.1, least | 0.1.1, most |
+|---|---|---|---|---|---|
+| ours | p99 wait, ms | 2.8 | 3.4 | 2.8 | 3.1 |
+| ours | server CPU for a million timestamps, s | 6.14 | 6.26 | 6.14 | 6.21 |
+| ours, with TLS | p99 wait, ms | 3.3 | 4.0 | 4.1 | 5.2 |
+| ours, with TLS | p99.9 wait, ms | 4.0 | 5.1 | 7.5 | 10.2 |
+| ours, with TLS | server CPU for a million timestamps, s | 6.17 | 6.35 | 6.21 | 6.41 |
+| PD's | p99 wait, ms | 28 | 35 | 29 | 33 |
+| PD's | server CPU for a million timestamps, s | 6.42 | 6.50 | 6.38 | 6.45 |
+
+## The wrapper of PD's client
+
+An earlier series, of 45b84ca on a noisier VM, had PD's client wrapped with package `stockclient`. The 22 cores of the
+load then reached only 1.03 to 1.27 million timestamps a second, and fell seconds behind. So the wrapper's goroutine for
+each call costs a gateway much processor time. The benchmark cancels no single call, and now leaves the wrapper out.
+
+In that series our own client's p99 was 5 to 24 ms for 0.1.0 and 8 to 19 ms for 0.1.1. With TLS it was 6 to 19 ms
+against 10 to 74 ms.
