@@ -44,3 +44,15 @@ secret would void every gateway's pass within a generation, for which the protoc
 
 **A restore forgets later revocations.** Reproduced on real processes, for members but not for storage nodes.
 It is open: [restore-revocations](bugs/restore-revocations.md).
+
+## Leads from the readers of the fixes
+
+These were only read, and have not been tried.
+
+- A group that began with two or four members may still [outgrow a `--peers`](bugs/outgrown-peers.md), if a voter is
+  removed while a new member has yet to vote. With an old disk, that could start a second group.
+- After a restore, a node that the backup lists at another address [is refused](bugs/unmounted-newcomer.md) while an
+  empty node holds its present one.
+- A repeated `member remove` can report success one round trip early, after a change of leader.
+- All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
+- A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // These scenarios are the histories of seeds in which a group did not come back after a storm.
@@ -356,11 +357,20 @@ func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 // The removal would wait in the log until b returned and committed it. Nothing could be committed
 // after that, although two healthy members reach each other.
 func TestAMemberThatIsDownIsNotRemovedInFavourOfAFullDisk(t *testing.T) {
+	removeBesideAFullDisk(t, 4*time.Second)
+}
+
+func TestARemovalJustAsADiskFillsStopsNoGroup(t *testing.T) {
+	knownbug.Expect(t, "removal-as-disk-fills", "the group commits nothing")
+	removeBesideAFullDisk(t, time.Second)
+}
+
+func removeBesideAFullDisk(t *testing.T, fullFor time.Duration) {
 	play(t, 3, func(s scene) {
 		a, b, full := s.three()
 		b.Kill()
 		full.HangDisk(true)
-		s.Run(4 * time.Second)
+		s.Run(fullFor)
 		a.Do(func(n *leadership.Node, now leadership.Time) { _ = n.RemoveMember(now, 0, b.name) })
 		s.Run(time.Second)
 		b.Start()
