@@ -2,51 +2,80 @@
 
 [The check](../../check/main.go) runs each server as a process of its own, breaks them under load, and holds what clients
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
-here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md).
+here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
+and that of run 3 has the later fixes too.
 
-    check/run COMMIT SEED -parallel 6 -duration 30s
+    check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 |
-|---|---|---|
-| commit | 5c993f7 | 30c3006 |
-| seed | 1057141788 | 987850648 |
-| minutes, on 8 saturated cores | 23 | 28 |
-| scenarios | 71 | 89 |
-| faults | 1,182 | 1,449 |
-| controls caught | 2,179 | 2,573 |
-| answers with timestamps | 2,297,956 | 3,084,443 |
-| writes to registers | 261,592 | 366,086 |
-| inserts | 309,129 | 389,221 |
-| transfers | 13,822 | 21,233 |
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 |
+| seed | 1057141788 | 987850648 | 230548735 |
+| scenarios at a time (N) | 6 | 6 | 14 |
+| cores, all saturated | 8 | 8 | 32 |
+| minutes | 23 | 28 | 12 |
+| scenarios | 69 | 87 | 87 |
+| faults | 1,182 | 1,449 | 1,582 |
+| controls caught | 2,179 | 2,573 | 2,739 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 |
+| writes to registers | 261,592 | 366,086 | 574,207 |
+| inserts | 309,129 | 389,221 | 458,931 |
+| transfers | 13,822 | 21,233 | 44,047 |
 
-**In run 2, of promises 1 to 85, 63 held, 20 were broken, and 2 were not checked.** No acknowledged write was lost,
-beyond what `range recover` had listed.
+**In run 3, of promises 1 to 85, 68 held, 15 were broken, and 2 were not checked.** Open bugs explain 14 of the 15. The other is
+promise 60, where [the scenario assumed too much](#held-repair-in-run-3). In run 2, 63 held and 20 were broken. In neither run was an
+acknowledged write lost, beyond what `range recover` had listed.
+
+Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in run 2: `rebuild-handovers`, `total-loss`,
+`cut-and-dead`, `reboots`, `many-ranges` and `padded-range`.
 
 ## The breaches and their causes
 
 | scenario | run | what showed | cause |
 |---|---|---|---|
-| `rebuild-churn` | 1 | `range recover` had not ended after 150 s. | **A new bug.** Each new leader begins the wait of 45 s again, and busy members hand over by themselves: here 8 times in 205 s. |
+| `rebuild-churn` | 1 | `range recover` had not ended after 150 s. | [rebuild-starved](../bugs/rebuild-starved.md), which was new, and was fixed before run 3. Each new leader began the wait of 45 s again, and busy members hand over by themselves: here 8 times in 205 s. |
 | `total-loss` | 2 | The same, after 75 s. `status` called keys unavailable that the given-up nodes still served. | The same bug. The check excuses that status only once the command has ended. |
 | `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
-| `deadlines` | 1, 2 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 | Answers without a true majority, which `status` called served. The former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). Why the learner stays one was not traced. |
-| `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md) |
-| `raw-bound-scans` | 2 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `deadlines` | 1, 2, 3 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2, 3 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2, 3 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2, 3 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2, 3 | Answers without a true majority, which `status` called served. The former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). Why the learner stays one was not traced. Probably it can never catch up, since it has committed entries that differ from the new leader's. |
+| `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
+| `raw-bound-scans` | 2, 3 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `many-ranges`, `padded-range` | 2 | Neither ended in its 630 s, so neither was judged. | A starved machine. They now wait until the other scenarios are over. |
+| `held-repair` | 3 | A dead node in maintenance had 7 replicas left of 8. | The check. A move was still in flight when the node was killed. See below. |
 | `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
 | `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
 
+## held-repair in run 3
+
+The scenario begins maintenance of a node, waits 5 s for moves to end, and counts the node's replicas. It then kills the node and
+the leader, and demands the same count 12 s later. But maintenance, unlike `pause`, does not stop balancing among the other nodes.
+The range descriptors in the nodes' write-ahead logs show what happened:
+
+| second | event |
+|---|---|
+| 10.4 | Maintenance of node 7 begins. All 8 ranges are on nodes 1, 2 and 7, and node 10 is empty. |
+| before 12.3 | Range 15 gets a learner on node 10, and promotes it. |
+| 15.6 | Node 7 and the leader are killed. Range 15 still has four voters. |
+| before 17.5 | The voter that is too many has been removed. The planner chose the dead one, by a rule that release 0.1.0 has too. |
+
+So nothing was repaired. No range got a new replica between the kill and the count, and a copy in that time is what would break
+promise 60. The scenario is unchanged, and can fail like this again. It should wait until no range has a learner or a
+voter too many, and no balancing is left to do.
+
+One thing was not traced. Writes to range 15 stalled for 2.2 s during its move, before any fault. That fits a transfer of
+leadership that timed out, which takes 1.5 s, on a machine with several times more runnable threads than cores.
+
 ## Runs of single scenarios
 
-`reboots` and `total-loss` were run once more after run 2, with its servers and seed, and with nothing else on the 8 cores. Both passed.
-That takes back no breach of promise 72, which `rebuild-handovers` breaks without any handover of the members' own.
+`held-repair` was run once more, alone, with the servers and seed of run 3. It passed. The failure in run 3 stands in the record.
 
+`reboots` and `total-loss` were run once more after run 2, with its servers and seed, and with nothing else on the 8 cores. Both passed.
+That took back no breach of promise 72, which `rebuild-handovers` then broke without any handover of the members' own.
 
 The new scenarios were first tried on 5c993f7, with the seed of run 1:
 
@@ -61,11 +90,12 @@ The new scenarios were first tried on 5c993f7, with the seed of run 1:
 
 Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
 [raw-swap](../bugs/raw-swap.md) for a batch that is sent again, [suspended-range](../bugs/suspended-range.md),
-[no-witness-left](../bugs/no-witness-left.md), and all that need a stolen certificate. Steady clocks are never changed.
+[no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), all that need a stolen
+certificate, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are never changed.
 
-## Each promise, in run 2
+## Each promise, in run 3
 
-This is the check's own output. "UNKNOWN" means that no signature matched, and the first table gives the cause. Promises
+This is the check's own output. "UNKNOWN" means that no signature matched, and the table of breaches gives the cause. Promises
 86 to 96 were added to the list in a second reading.
 
 | # | promise | verdict | cause, or limits |
@@ -80,11 +110,11 @@ This is the check's own output. "UNKNOWN" means that no signature matched, and t
 | 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open) |
 | 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
 | 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
-| 11 | No scheduling action leaves a range with fewer … | held | not played to the end: cut-and-dead |
+| 11 | No scheduling action leaves a range with fewer … | held |  |
 | 12 | Acknowledged writes are never lost. … | held | left out: a whole range that is suspended with its clocks; a rebuild whose witnesses are all gone |
-| 13 | A dead node or rack sets off no … | held | left out: the limits at each moment; not played to the end: many-ranges, padded-range |
-| 14 | Replicas and leaders are moved as nodes die, … | broken | cut-and-dead (open) |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | cut-and-dead (open); live/stuck in memory-rolled-back (UNKNOWN); live/stuck in rebuild-handovers (UNKNOWN); live/stuck in total-loss (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
+| 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | live/stuck in memory-rolled-back (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
@@ -101,7 +131,7 @@ This is the check's own output. "UNKNOWN" means that no signature matched, and t
 | 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
 | 30 | A route contains its key, routes never overlap, … | held |  |
 | 31 | Router.Do gets a fresh route after a stale … | held | left out: `Do` itself: the check calls `Locate` |
-| 32 | A rebooted member needs no operator if a … | broken | timing/reboot in reboots (UNKNOWN) |
+| 32 | A rebooted member needs no operator if a … | held |  |
 | 33 | Of three, one that is down for over … | held |  |
 | 34 | A copy of a member's disk, a swapped … | broken | only-voter-copied (open) |
 | 35 | serve never founds a cluster. init does so … | held |  |
@@ -118,7 +148,7 @@ This is the check's own output. "UNKNOWN" means that no signature matched, and t
 | 46 | A range survives the loss of any minority … | held |  |
 | 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
 | 48 | A second process, from a copied volume or … | held |  |
-| 49 | A node that was stopped cleanly, or crashed … | broken | timing/reboot in reboots (UNKNOWN) |
+| 49 | A node that was stopped cleanly, or crashed … | held |  |
 | 50 | A node that was started empty by mistake … | held |  |
 | 51 | Ranges whose nodes are all alive serve through … | held |  |
 | 52 | No range serves later than 40 s into … | held |  |
@@ -126,10 +156,10 @@ This is the check's own output. "UNKNOWN" means that no signature matched, and t
 | 54 | Every field of a request is honoured or … | held | left out: whether most options are honoured |
 | 55 | DeleteRange of rawkv and of txnkv each leave … | held |  |
 | 56 | The GC safe point never goes back, and … | held |  |
-| 57 | Repair finishes unaided, through failovers, if each range … | broken | cut-and-dead (open) |
+| 57 | Repair finishes unaided, through failovers, if each range … | held | left out: copies amid long outages; the loss of most nodes |
 | 58 | The budgets are hard limits on ordered copies, … | held | left out: all but the mean rate |
 | 59 | Replicas follow the rules and lie in different … | held | left out: labels in rules |
-| 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
+| 60 | Nothing is repaired within repair_wait or rack_wait, in … | broken | P6/placed in held-repair (UNKNOWN) |
 | 61 | drain empties a node without loss, and is … | held |  |
 | 62 | A range without a majority is never shrunk … | held |  |
 | 63 | range purge touches no data, and the routes … | held |  |
@@ -139,12 +169,12 @@ This is the check's own output. "UNKNOWN" means that no signature matched, and t
 | 67 | Members of the old generation are shut out … | held |  |
 | 68 | After either command, ranges report again and newer … | held | left out: a large cluster. Beside a dead node, the operator gives the `node remove` that `status` prints |
 | 69 | range recover loses writes only to the keys … | held | left out: a lock whose primary key is lost |
-| 70 | It never lets two groups serve one key, … | held | left out: stopped or fast clocks; not played to the end: total-loss |
-| 71 | It refuses a node that was heard within … | held | not played to the end: total-loss |
-| 72 | It can be run again after an interruption … | broken | live/stuck in rebuild-handovers (UNKNOWN); live/stuck in total-loss (UNKNOWN) |
+| 70 | It never lets two groups serve one key, … | held | left out: stopped or fast clocks |
+| 71 | It refuses a node that was heard within … | held |  |
+| 72 | It can be run again after an interruption … | held | left out: wide spans |
 | 73 | Nodes that it gave up never return as … | held | left out: nodes that were given up unnamed |
 | 74 | status calls keys or timestamps served only on … | broken | P9/too-good in memory-rolled-back (UNKNOWN) |
-| 75 | It calls them unavailable only if they are, … | broken | P9/too-bad in total-loss (UNKNOWN) |
+| 75 | It calls them unavailable only if they are, … | held |  |
 | 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy |
 | 77 | status works without a majority, and says who … | held | left out: most kinds of wait |
 | 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: HTTP without the command line |
