@@ -5,7 +5,7 @@
 **How it showed.** One heartbeat from each of 100 nodes made the leader keep 1.2 GB. One certificate may
 have 2,000 nodes.
 
-**Found by.** A tester, on real processes.
+**Found by** a tester, on real processes.
 
 **Cause.** The leader keeps the lists in each node's last heartbeat, of up to 262,144 IDs each
 (`internal/api/pdext/serving.go`), and charged them to nobody.

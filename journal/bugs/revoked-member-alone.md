@@ -5,7 +5,7 @@
 **How it showed.** A member's certificate was revoked, and the other members were then stopped. A new
 gateway took a repeated timestamp from the thief, which listened at that member's address.
 
-**Found by.** The author of the fix of [revoked-member](revoked-member.md), on real processes.
+**Found by** the author of the fix of [revoked-member](revoked-member.md), on real processes.
 
 **Cause.** A gateway or a relay keeps nothing across a start. If it reaches only the thief, it sees a valid
 certificate of a member that says it is the only one. A cluster that has been recovered on one member looks

@@ -6,7 +6,7 @@
 The node grew by 25 MB a second. The replicas are stored, so they outlasted the thief's revocation and a
 restart.
 
-**Found by.** A tester, on real processes.
+**Found by** a tester, on real processes.
 
 **Cause.** A follower applies any split, with IDs of the leader's choosing, and nothing bounded its
 replicas (`internal/store/apply.go`).

@@ -1,12 +1,12 @@
 # unordered-copy: a node installed a copy on its sender's word
 
-**Status:** fixed.
+**Status:** fixed. It is narrowed to what routes can show: see "What is left".
 
 **How it showed.** A thief offered a node an empty copy of one of the thief's own ranges, which nobody had
 placed there, and then led that replica. That let it bring [false-merge](false-merge.md),
 [peer-panics](peer-panics.md) and four other bugs to any node.
 
-**Found by.** A tester, on real processes.
+**Found by** the review of 0.1.0, as the common root of six bugs.
 
 **Cause.** `checkNewKeys` in `internal/store/install.go` asked only whether the keys were routed to the
 sender, and took the copy if that lookup failed.
