@@ -56,11 +56,17 @@ func (n *node) suspendCopy(f *follower) {
 	}
 }
 
-// isPausedForGood finds a paused copy that no grant will resume. Its learner has been promoted, or
-// has caught up from the log, after which the range may quiesce. Or the range has lost its rate.
+// isPausedForGood finds a copy that is paused, or is about to be, and that no grant will resume.
+// Its learner has caught up from the log, so the range may quiesce in this very tick. Or it has
+// been promoted, or the range has lost its rate.
 func (n *node) isPausedForGood(r *replica, to *metapb.Peer, f *follower, match uint64) bool {
-	return f.copying != nil && f.copying.isPaused.Load() &&
-		(match == r.Last || !n.lacksGrant(r, to, f))
+	if f.copying == nil {
+		return false
+	}
+	if n.lacksGrant(r, to, f) {
+		return match == r.Last
+	}
+	return f.copying.isPaused.Load()
 }
 
 // awaitGrant returns once a copy is not paused. Meanwhile it sends chunks with no charge and no

@@ -197,6 +197,30 @@ func TestAPausedCopyEndsOnceItNeedsNoGrant(t *testing.T) {
 	}
 }
 
+// The grant lapses in the very tick in which the range quiesces, so no later tick sees the pause.
+func TestACopyIsNotLeftPausedByARangeThatQuiesces(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	to := c.hosts[3]
+	c.beginSlowCopy(key, to)
+	from := c.hostOf(c.routeTo(key).leader)
+	from.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		if !r.leads() || r.group == nil {
+			return // The copy has ended with the term.
+		}
+		learner := r.PeerOn(to.id()).Id
+		n.stepLocally(r, learner, raftpb.MsgAppResp, &raftpb.Message{Index: new(r.Last)})
+		n.follower(r, learner).grantLapsesAt = 0
+		r.group.busyUntil = 0
+		n.tickLeader(r)
+	})
+	c.await("the copy ends", func() (hasEnded bool) {
+		from.inspect(func(n *node) { hasEnded = n.copies.sending == 0 })
+		return hasEnded
+	})
+}
+
 // P6: the operator lifts every limit on the rate while a copy runs, and the range's leader changes.
 // The planner's commands then have the rate 0, which leaves the rate to the nodes.
 func TestCommandWithoutARateLetsACopyBegin(t *testing.T) {

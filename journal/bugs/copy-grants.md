@@ -45,3 +45,8 @@ snapshot and a slot at each node, and blocked later copies of the range to that 
 now ends (`isPausedForGood`). This was found by reading, and `TestAPausedCopyEndsOnceItNeedsNoGrant`
 sets the state up by hand. By reading, a recipient of release 0.1.0 takes the empty chunks of a
 pause.
+
+A further reading found one case left. If the grant lapsed in the very tick in which the range
+quiesced, the copy was paused and never looked at again. It now ends in that tick
+(`TestACopyIsNotLeftPausedByARangeThatQuiesces`, also set up by hand). A copy whose range quiesces
+while the grant still lasts is not paused at all, and runs to its end at the granted rate.
