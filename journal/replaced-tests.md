@@ -535,4 +535,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| A rogue node keeps its ID when it repeats its registration. | Torture again said "false-handshake sent nothing", after one node had tried to register for a whole minute. If the first answer is lost, every new ID is refused for a duplicate address. That fits the run, whose logs were not kept. | The guard, the faults and the limits are unchanged. Awaits a second reader. |
+| A rogue node keeps its ID when it repeats its registration. | Torture again said "false-handshake sent nothing", after one node had tried to register for a whole minute. If the first answer is lost, every new ID is refused for a duplicate address. That fits the run, whose logs were not kept. | The guard, the faults and the limits are unchanged. A second reader agrees that it is as strict, and that the old loop was wrong: `admit` refuses a new ID at a taken address, and accepts the same ID again. That this caused the failed run is likely, but not shown. |

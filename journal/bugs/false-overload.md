@@ -23,3 +23,9 @@ the position that its caller was given.
 
 **Tests.** `TestCallsThatHaveTimedOutDoNotFillTheQueue` in `internal/lab/checks/clienttest`, and
 `TestRequestsSurviveTheCompactionOfTheRing` in `client/batch`.
+
+**Second reader.** The first case now passes on real processes. Then 600 callers, most of them impatient, ran
+while members were paused and killed. The ring was compacted 15 times, and none of 390,000 answers was repeated,
+stale or lost. Nor was any with a build that compacts far sooner, which with 15% of datagrams dropped also
+compacted 322 times in frontends. TLS was not tried. By reading, a gateway that withdraws 131,072 requests
+within every round trip would ignore every answer for as long as that lasts. That was not reached.

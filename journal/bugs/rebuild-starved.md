@@ -32,6 +32,7 @@ without TLS. A leader of release 0.1.0 does not advance the wait: 106 s if it le
 If a long-standing leader died within a second of the give-up, the logged uptime was far behind the record,
 and no wait was carried until it had caught up. After a term of 100 s, the rebuild took 173 s. Both are
 now logged in one entry, and it takes 59 s (`TestAGiveUpLogsTheUptimeThatItIsTimedBy`).
+Another reader repeated that run (61 s), and found by reading that the logged uptime still only rises.
 
 **Cost.** One new record in the log, which release 0.1.0 ignores, and about 28 commits for each rebuild.
 A term of under 2 s adds nothing to the wait.

@@ -22,3 +22,8 @@ is removed.
 
 **Tests.** `TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne` in `internal/placement`. On real
 processes all keys are now served within seconds, with and without TLS.
+
+**Second reader.** The first case passes on real processes, with and without TLS. The cost was tried under load:
+a removed disk that the backup never knew was started at its stopped successor's address. Keys stayed
+served, and the successor took the address back within seconds. By reading, a forgotten node that another
+has banned also displaces the later node, though it is then shut out itself.
