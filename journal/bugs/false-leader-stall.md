@@ -5,7 +5,7 @@
 **How it showed.** A thief sent each node of another range one message. It held a lock of 8 MB, 100,000
 heartbeats that read it, and two changes of membership. That other range answered no read for over 30 s.
 
-**Found by** a tester, on real processes.
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
 **Cause.** A node defers costly entries. But a replica may be at most one change of membership behind its
 log, so a second change made it apply all entries up to the first in one turn

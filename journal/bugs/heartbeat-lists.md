@@ -5,7 +5,7 @@
 **How it showed.** One heartbeat from each of 100 nodes made the leader keep 1.2 GB. One certificate may
 have 2,000 nodes.
 
-**Found by** a tester, on real processes.
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
 **Cause.** The leader keeps the lists in each node's last heartbeat, of up to 262,144 IDs each
 (`internal/api/pdext/serving.go`), and charged them to nobody.

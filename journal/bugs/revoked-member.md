@@ -7,7 +7,7 @@ that member's address, and 17 of 40 gateways took a repeated timestamp from it. 
 and met the thief first believed the thief's list of revocations. That list revoked the honest members,
 and the relay never recovered.
 
-**Found by** a tester, on real processes.
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
 **Cause.** Gateways never got the list of revoked certificates, and keep a session with every member that
 they know of. A relay keeps no list across a restart, and believed the first member that answered. So did

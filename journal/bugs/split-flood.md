@@ -6,7 +6,7 @@
 The node grew by 25 MB a second. The replicas are stored, so they outlasted the thief's revocation and a
 restart.
 
-**Found by** a tester, on real processes.
+**Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
 **Cause.** A follower applies any split, with IDs of the leader's choosing, and nothing bounded its
 replicas (`internal/store/apply.go`).
