@@ -50,6 +50,10 @@ group, the physical part of timestamps stands still for 3 s, as it does after a 
 the clocks at a later `restore` just as they do after an earlier one. Release 0.1.0 takes no floors when it
 proposes or leads. Nothing is added to the path of a timestamp.
 
+The start 3 s ahead also carried a write that was made under a clock an hour fast past the hour that `restore`
+allows one node's word. `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` then failed on a fast machine. That
+bound now includes the margin of 10 s (`TestOneNodesWriteMayBeAheadOfAClockThatWasAnHourFast`).
+
 **Tests.** `TestMembersThatAreRolledBackTogetherRepeatNoIDAndAreObeyed` in `internal/lab/checks/safety`, and
 in `internal/lab/sim/groupsim` `TestMembersThatAreAllPutBackRepeatNothing` and
 `TestTheGroupOutranksAFounderThatHasLedAlone`, with three mutants. The model already lets a regrouping choose

@@ -20,7 +20,9 @@ import (
 
 const (
 	// loneMillis is how far one storage node's word alone may move the floor for time, without TLS.
-	loneMillis = 3600 * 1000
+	// It allows for clocks that were an hour ahead, and for timestamps that were ahead of those, as
+	// they are after every restart of the group.
+	loneMillis = 3600*1000 + marginMillis
 	// securedMillis is how far storage nodes may move the floor under TLS. If a true write is
 	// further ahead of the wall clocks, those are too far behind for the floor to be safe anyway.
 	securedMillis = 60 * 1000
