@@ -56,3 +56,9 @@ These were only read, and have not been tried.
 - A repeated `member remove` can report success one round trip early, after a change of leader.
 - All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
 - A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.
+- Recoveries in quick succession [may each add up to 10 s](bugs/restore-floor.md) to the lead of timestamps on the
+  clock. After about six, a restore under TLS could be refused although the clocks are right.
+- Under TLS, clocks that are only 50 to 57 s behind can stop `restore` just after a restart or a recovery, where the
+  guide says a minute.
+- The lease by the oracle's time inherits that lead. Just after a restore, and with a leaping clock on the node, it may
+  outlast a rebuild's wait by 5 s. That matters only for a [range that is suspended whole](bugs/suspended-range.md).

@@ -19,7 +19,8 @@ bounds on a lying node apply to it, and `recover` gains from it too. If no node 
 touch with the old group, since that group's last seconds, only the wall clocks are left: that is
 [restore-slow-clocks](restore-slow-clocks.md).
 
-**Cost.** The floor can be a few seconds higher, by as much as timestamps were ahead of the clock. Under
+**Cost.** The floor can be a few seconds higher, by as much as timestamps were ahead of the clock. By
+reading, that lead can grow by up to 10 s with each of several recoveries in quick succession. Under
 TLS, wall clocks that are over a minute behind the oracle now make the command stop until they are set,
 as a stored write did before.
 
