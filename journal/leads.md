@@ -49,8 +49,6 @@ It is open: [restore-revocations](bugs/restore-revocations.md).
 
 These were only read, and have not been tried.
 
-- A group that began with two or four members may still [outgrow a `--peers`](bugs/outgrown-peers.md), if a voter is
-  removed while a new member has yet to vote. With an old disk, that could start a second group.
 - After a restore, a node that the backup lists at another address [is refused](bugs/unmounted-newcomer.md) while an
   empty node holds its present one.
 - A repeated `member remove` can report success one round trip early, after a change of leader.

@@ -34,19 +34,25 @@ its votes, and its `status` is degraded until the restarts are done.
 **Second reader.** Real groups grew from one to three to five as the guide says, under TLS and from a founder of
 0.1.0, and `torture` passed its faults that change members. Two things were mended. A group of two has one voter
 just after a `recover`, but never had a list of one. It could grow to three without a restart, and that disk then
-led a second group. A recovery of an even group now records a list that is one shorter
+led a second group. That state now counts as an earlier list, as below
 (`TestARecoveredMemberWhosePeersAreOutgrownLeadsNoSecondGroup`). And `member add` could name the wrong member
 for a restart (`TestMemberAddNamesOnlyTheMembersThatMustRestart`).
 
-By reading, the same gap is left if a group that began with two or four loses a voter to `member remove` while a
-new member has yet to vote. `member replace` never does that.
+**The same gap in every even group.** The simulator then showed a second group in three more ways: a group of two
+or of four lost a voter to `member remove` while a new member had yet to vote, or a member of four had merely
+rebooted. In each, an even group lacked a vote, and so could regroup with a smaller majority than any of its lists
+suggested. Whenever such a state ends, its voters are now recorded as an earlier list (`listsWithVoters`). That
+took the place of the special case for a recovery. Release 0.1.0 records none, so a group that was even under that
+release is safe only once its members run with the full `--peers`.
 
 **Cost.** Growing from one to three, or from three to five, now takes a rolling restart. So does the last vote
 after a `recover`, if the restart was never made. In a group that has grown, an old member that is down, or runs
 0.1.0, holds such a vote back until it is heard, upgraded or removed. Replacing a member of a group of three, or
-of one that began as five, needs nothing. Messages between members and the status have one new optional key each.
+of one that began as five, needs nothing. A group of two or four that has lacked a vote needs the restart before it
+grows. Messages between members and the status have one new optional key each.
 
 **Tests.** `TestAFounderOnAnOldDiskDoesNotLeadASecondGroup` in `internal/lab/checks/safety`. In
 `internal/lab/sim/groupsim`, `TestFoundersWhosePeersAreOutgrownLeadNoSecondGroup`,
-`TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted` and the mutant `vote-despite-outgrown-peers`. The rule
+`TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted`, `TestAnEvenGroupThatLackedAVoteLeadsNoSecondGroup`,
+`TestAGroupOfFourThatReplacedAVoterIDLeadsNoSecondGroup` and three mutants. The rule
 only withholds a promotion, which the model already lets a leader do.

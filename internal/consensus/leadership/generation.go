@@ -78,6 +78,7 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 		return fmt.Errorf("%s has been removed from the group: ask one of %s",
 			n.self.Name, s.Members)
 	}
+	s.Lists = withList(s.listsWithVoters(), n.config.Peers.String())
 	s.Members = slices.Clone(s.Members)
 	for i, m := range s.Members {
 		s.Members[i] = Member{Name: m.Name, Addr: m.Addr, Learner: true}
@@ -85,13 +86,6 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 			s.Members[i].Learner = false
 			s.Members[i].Voter = n.voterID()
 		}
-	}
-	s.Lists = withList(s.Lists, n.config.Peers.String())
-	if len(s.Members)%2 == 0 {
-		// Such a group may regroup while it lacks a vote (enoughVoters). So it counts as having
-		// been one member smaller, or it could outgrow a --peers unnoticed (outgrownBy).
-		other := slices.IndexFunc(s.Members, func(m Member) bool { return m.Learner })
-		s.Lists = withList(s.Lists, slices.Delete(slices.Clone(s.Members), other, other+1).String())
 	}
 	s.Index = 1
 	s.IndexTerm = max(aboveTerm, foundingTerm) + 1

@@ -98,6 +98,19 @@ func (n *Node) outgrownBy(voters int) (outgrown Members) {
 	return outgrown
 }
 
+// listsWithVoters is what to keep of the lists when the present members change.
+//
+// An even group may regroup while it lacks a vote (enoughVoters), and a smaller majority will then
+// do than its list suggests. That happens beside a new member, while a voter ID is replaced, and
+// after a recovery. Disks from such a time may come back, so its voters count as an earlier list.
+func (s State) listsWithVoters() []string {
+	voters := s.Members.Voters()
+	if 2*majorityOf(len(voters)) != len(s.Members) || slices.Contains(s.Lists, voters.String()) {
+		return s.Lists
+	}
+	return withList(s.Lists, voters.String())
+}
+
 // peerCount is the length of a member's --peers when it was last heard, or zero if that is unknown.
 func (n *Node) peerCount(m Member) int {
 	if m.Name == n.self.Name {

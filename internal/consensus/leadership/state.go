@@ -164,6 +164,7 @@ type State struct {
 	Participants Members `json:"participants,omitempty"`
 	Members      Members `json:"members"`
 	// Lists are the last few peer lists, any of which may still be on a member's command line.
+	// They include the voters of some of those lists (listsWithVoters).
 	Lists []string `json:"lists"`
 
 	// Ceiling is above every timestamp that has been handed out. IDs is at or above every ID that
@@ -240,8 +241,8 @@ func (s State) after(index, term uint64, c Command) State {
 		s.ClockMillis = c.ClockMillis
 	}
 	if c.Members != nil {
+		s.Lists = withList(s.listsWithVoters(), c.Members.String())
 		s.Members = c.Members
-		s.Lists = withList(s.Lists, c.Members.String())
 	}
 	return s.withRecords(c.Records)
 }

@@ -242,3 +242,82 @@ func TestARecoveredMemberWhosePeersAreOutgrownLeadsNoSecondGroup(t *testing.T) {
 		s.Run(5 * time.Second)
 	})
 }
+
+// A voter is removed while a new member has yet to vote. A group of two then has one voter, and a
+// group of four has three, although neither ever had so short a list.
+func TestAnEvenGroupThatLackedAVoteLeadsNoSecondGroup(t *testing.T) {
+	for name, size := range map[string]int{"two": 2, "four": 4} {
+		t.Run(name, func(t *testing.T) {
+			play(t, size, func(s scene) {
+				a := s.Members[0]
+				if s.Leader() != a {
+					s.handOver(a)
+					s.Run(time.Second)
+				}
+				late := s.AddMember(a)
+				late.barred = true
+				s.Run(100 * time.Millisecond)
+				s.remove(a, s.Members[size-1])
+				s.Run(time.Second)
+				s.Members[size-1].Kill()
+				s.growAndPutBack(s.Members[:size-1], late)
+			})
+		})
+	}
+}
+
+// A group of four has three voters for a moment whenever a member has rebooted.
+func TestAGroupOfFourThatReplacedAVoterIDLeadsNoSecondGroup(t *testing.T) {
+	play(t, 4, func(s scene) {
+		a, b, c := s.three()
+		d := s.Members[3]
+		s.loses = func(from, _ *Member, message leadership.Message) bool {
+			return message.Raft != nil && len(message.Raft.Entries) > 0 && countsBy(from, 3)
+		}
+		s.powerCut(d)
+		if !s.RunUntil(time.Second, func() bool { return countsBy(b, 3) && countsBy(c, 3) }) {
+			t.Fatal("the leader has not begun to replace the voter ID")
+		}
+		s.Run(5 * time.Millisecond)
+		s.loses = nil
+		s.growAndPutBack([]*Member{a, b, c}, d)
+	})
+}
+
+// growAndPutBack begins while the voters are one or three, and the first of them leads. The fourth
+// or second member gets its vote, and the group grows until it can serve without those voters. A
+// majority of them is then put back, and reaches only a voter that has been cut off since.
+func (s scene) growAndPutBack(voters []*Member, late *Member) {
+	leader := voters[0]
+	damaged := voters[:len(voters)/2+1]
+	var disks []leadership.Log
+	for _, m := range damaged {
+		disks = append(disks, m.SaveDisk())
+		// The disk may have the next change already, but it need not.
+		disk := &disks[len(disks)-1]
+		disk.Base = m.node.State()
+		disk.Commit = disk.Base.Index
+		disk.Entries = nil
+	}
+	cutOff := voters[len(damaged):]
+	s.Isolate(cutOff...)
+	late.barred = false
+	late.Start()
+	s.Run(time.Second)
+	s.AddMember(leader)
+	s.Run(time.Second)
+	for _, m := range cutOff {
+		s.remove(leader, m)
+		s.Run(time.Second)
+		s.AddMember(leader)
+		s.Run(time.Second)
+	}
+	// Entries are lost, as they would have been before the growth. The order must hold.
+	s.watch = func(*Member, leadership.Ready) { clear(s.checker.log) }
+	s.Heal()
+	s.Isolate(voters...)
+	for i, m := range damaged {
+		s.rollBack(m, disks[i])
+	}
+	s.Run(5 * time.Second)
+}
