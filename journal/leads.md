@@ -58,5 +58,3 @@ These were only read, and have not been tried.
   clock. After about six, a restore under TLS could be refused although the clocks are right.
 - Under TLS, clocks that are only 50 to 57 s behind can stop `restore` just after a restart or a recovery, where the
   guide says a minute.
-- The lease by the oracle's time inherits that lead. Just after a restore, and with a leaping clock on the node, it may
-  outlast a rebuild's wait by 5 s. That matters only for a [range that is suspended whole](bugs/suspended-range.md).

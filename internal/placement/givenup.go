@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -29,6 +30,8 @@ type lastGiveUp struct {
 	Generation uint64            `json:"generation"`
 	Nodes      []rangemap.NodeID `json:"nodes"`
 	At         time.Duration     `json:"at_ns"`
+	// LeasesEndMillis is when their leases have ended by the oracle's time, or 0 if that is unknown.
+	LeasesEndMillis int64 `json:"leases_end_ms,omitempty"`
 }
 
 // GiveUpForGood declares silent nodes lost even if some ranges have no majority without them, so
@@ -63,6 +66,7 @@ func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) erro
 		}
 		// The logged uptime may be days behind, and the next leader goes on from that.
 		last := lastGiveUp{Generation: l.fence.Generation, Nodes: ids, At: l.uptime.now()}
+		last.LeasesEndMillis = l.leasesEndMillis(ids)
 		if err := l.commit(map[string]any{giveUpKey: last, uptimeKey: last.At}); err != nil {
 			return err
 		}
@@ -192,10 +196,16 @@ func (r nodeRecord) checkNotBanned() error {
 // UnheardFor is a time within which no leader has accepted a heartbeat from any of these nodes. It
 // is counted on the uptime, which a jump of the clock does not advance. An earlier leader may have
 // heard them until this term began, unless the log says when they were given up.
+//
+// A lease also ends by the oracle's time, which can pass more slowly than the uptime: timestamps
+// stand still for 10 s after a restore, and the group's clock may be slowed to meet the wall
+// clocks. So the result stays below pdext.LeaseWait until the leases have ended by that time too.
 func (l *Leader) UnheardFor(ids ...rangemap.NodeID) time.Duration {
 	latest := l.beganAt
+	endMillis := l.leasesEndMillis(ids)
 	if last, ok := l.lastGiveUp(); ok && slices.Equal(last.Nodes, ids) {
 		latest = min(latest, last.At+carriedMargin)
+		endMillis = cmp.Or(last.LeasesEndMillis, endMillis)
 	}
 	l.ranges.with(func(*rangemap.Map) {
 		for _, id := range ids {
@@ -204,7 +214,25 @@ func (l *Leader) UnheardFor(ids ...rangemap.NodeID) time.Duration {
 			}
 		}
 	})
-	return l.uptime.now() - latest
+	unheardFor := l.uptime.now() - latest
+	if clockMillis, _ := l.member.OracleTime(); clockMillis < endMillis {
+		left := time.Duration(endMillis-clockMillis) * time.Millisecond
+		return min(unheardFor, pdext.LeaseWait-left)
+	}
+	return unheardFor
+}
+
+// leasesEndMillis is a time of the oracle that no lease which these nodes have had so far covers.
+func (l *Leader) leasesEndMillis(ids []rangemap.NodeID) int64 {
+	ceilingMillis := l.firstCeilingMillis
+	l.ranges.with(func(*rangemap.Map) {
+		for _, id := range ids {
+			if node := l.nodes[id]; node != nil {
+				ceilingMillis = max(ceilingMillis, node.acceptedCeilingMillis)
+			}
+		}
+	})
+	return ceilingMillis + (pdext.OracleInterval + pdext.ServingLease).Milliseconds() + 1
 }
 
 // GiveUpUnknown gives up every node that may hold keys, has an ID below the given one, and has no

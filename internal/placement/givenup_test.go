@@ -204,3 +204,34 @@ func TestAGiveUpLogsTheUptimeThatItIsTimedBy(t *testing.T) {
 		return nil
 	})
 }
+
+// Node 3 was last heard just after a restore, when timestamps were 10 s ahead of the clock, and its
+// own clock leapt by 10 s. So its lease covers timestamps for a minute, and the wait can end after
+// 55 s. The next leader, whose ceiling is later, must not begin that minute again.
+func TestARebuildWaitsUntilTheLeasesHaveEndedByTheOraclesTimeToo(t *testing.T) {
+	g := newGroup(t)
+	setClock := func(clock, lead time.Duration) {
+		g.oracleTime.Store(&[2]time.Duration{time.Hour + clock, time.Hour + clock + lead})
+	}
+	setClock(0, 10*time.Second)
+	if _, refusal := g.members[0].beatWith(3, incarnation.Stamp{}); refusal != nil {
+		t.Fatal(refusal)
+	}
+	setClock(10*time.Second, 3*time.Second)
+	g.skipped.Add(int64(time.Minute))
+	labtest.Must(t, g.members[0].leader().GiveUpForGood(g.ctx, 3))
+	g.members[0].stop()
+	g.mu.Lock()
+	g.records["placement/uptime"] = []byte(fmt.Sprint(int64(time.Hour)))
+	g.mu.Unlock()
+	setClock(55*time.Second, 3*time.Second)
+	g.members[1].lead()
+	next := g.members[1].leader()
+	if next.UnheardFor(3) >= pdext.LeaseWait {
+		t.Error("the wait is over while the lease covers the timestamps of the next 5 s")
+	}
+	setClock(61*time.Second, 3*time.Second)
+	if got := next.UnheardFor(3); got < pdext.LeaseWait {
+		t.Errorf("the lease has ended, but the node has been unheard for only %v", got)
+	}
+}

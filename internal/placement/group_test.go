@@ -45,6 +45,8 @@ type group struct {
 	clock   *stallFreeClock
 	// skipped is added to every member's clock.
 	skipped atomic.Int64
+	// oracleTime is the group's clock and the ceiling. Until a test sets it, it holds nothing up.
+	oracleTime atomic.Pointer[[2]time.Duration]
 	// recoveries is added to the generation, which is 1 at first.
 	recoveries atomic.Uint64
 	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
@@ -161,6 +163,13 @@ func newEmptyGroup(t *testing.T) *group {
 	}
 	g.members[0].lead()
 	return g
+}
+
+func (g *group) OracleTime() (clockMillis, ceilingMillis int64) {
+	if set := g.oracleTime.Load(); set != nil {
+		return set[0].Milliseconds(), set[1].Milliseconds()
+	}
+	return time.Hour.Milliseconds(), 0
 }
 
 func (m *member) start() {

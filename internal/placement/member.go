@@ -16,6 +16,9 @@ type Member interface {
 	LeaderAddr() string
 	// Records returns the log's records under a prefix, as applied here.
 	Records(prefix string) map[string][]byte
+	// OracleTime bounds the oracle's time, in Unix milliseconds. No timestamp so far is above the
+	// ceiling, and no later one is below the clock.
+	OracleTime() (clockMillis, ceilingMillis int64)
 	// Busy says whether timestamp requests are using much of the members' CPU, so that background
 	// work should slow down.
 	Busy() bool
@@ -61,6 +64,11 @@ func (m running) HandOverTo(ctx context.Context, addr string) error {
 		}
 	}
 	return ErrNotFound
+}
+
+func (m running) OracleTime() (clockMillis, ceilingMillis int64) {
+	state := m.State()
+	return state.ClockMillis, state.Ceiling.Millis()
 }
 
 func (m running) Busy() bool { return m.Frontend().Busy() }

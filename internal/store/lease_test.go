@@ -219,6 +219,8 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"covers(w.since)", "covers(0)", "from before the restore"},
 		{"TestAWitnessIsAccountedFor", "placement/givenup.go",
 			"record.BansPending = true", "", "is let in"},
+		{"TestARebuildWaitsUntilTheLeases", "placement/givenup.go",
+			"clockMillis < endMillis", "false && clockMillis < endMillis", "the wait is over"},
 		{"TestAForgottenNode", "placement/givenup.go",
 			"return j.ID < below, err", "return below < 0, err", "was taken back"},
 	} {

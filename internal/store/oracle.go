@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
+
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -12,7 +14,7 @@ import (
 
 // oracleInterval is how often a node reads the oracle's time. It is the longest that a jump of the
 // node's own steady clock goes uncorrected while the coordinator answers.
-const oracleInterval = 10 * time.Second
+const oracleInterval = pdext.OracleInterval
 
 // followOracle keeps a recent timestamp at hand, so that writes go on if the node is cut off.
 func (c *coordinator) followOracle(ctx context.Context) {

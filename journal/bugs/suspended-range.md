@@ -35,8 +35,15 @@ coordinator. Each transactional request allocates one context value.
 **Second reader.** Every request was checked for a time that the lease overlooks. `CheckTxnStatus`
 tells the time in `current_ts`, which is all that it tells for a reader of the latest version, and
 the old range rolled a transaction back on such a request. That time now counts, and the first test
-below sends one. By calculation, a fast clock on the node, which adds at most 10 s to the lease,
-still leaves it inside the 55 s that a rebuild takes.
+below sends one.
+
+The lease could also outlast the 55 s that a rebuild takes. A fast clock on the node adds up to 10 s to
+it, and just after a restore the timestamps that it counts from are 10 s ahead. The rebuild timed only
+the uptime, and took the oracle's time to pass as fast. It now waits by both: the leader notes the
+ceiling at each heartbeat, and the group's clock must pass that by 50 s (`UnheardFor`). Ordinarily it has
+by then. Just after a restore the rebuild takes up to 15 s more, and just after a failover up to 8 s. The
+record of a give-up has one new optional key. This was reproduced with a fake group only
+(`TestARebuildWaitsUntilTheLeasesHaveEndedByTheOraclesTimeToo` in `internal/placement`).
 
 The fix had a bug of its own, which failed `TestAnInventedTimestampDoesNotMoveARecovery` in most runs on
 crowded cores. A node's first heartbeat could precede its first reading of the oracle. That lease covered no
