@@ -51,7 +51,6 @@ These were only read, and have not been tried.
 
 - After a restore, a node that the backup lists at another address [is refused](bugs/unmounted-newcomer.md) while an
   empty node holds its present one.
-- A repeated `member remove` can report success one round trip early, after a change of leader.
 - All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
 - A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.
 - Recoveries in quick succession [may each add up to 10 s](bugs/restore-floor.md) to the lead of timestamps on the

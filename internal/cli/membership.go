@@ -221,7 +221,8 @@ func removeMember(
 	return group, err
 }
 
-// tryToRemoveMember removes a member, and succeeds if it has gone already.
+// tryToRemoveMember removes a member, and succeeds if it has gone already. If an earlier try has
+// removed it, this one waits for the confirmation that the earlier one did not get.
 //
 // It first keeps a live member until stock PD clients have heard of all those that stay. Such a
 // client refreshes its list of members only every 30 s, and is cut off for good if every member on
@@ -232,6 +233,9 @@ func tryToRemoveMember(
 	err = waitFlag{}.watch(ctx, func() (string, error) {
 		group = health.Status{}
 		err := f.api.Get(ctx, "/api/group", &group)
+		if _, listed := group.Member(name); !listed && group.ChangeUnconfirmed {
+			return "waiting for a majority to apply the removal", err
+		}
 		if group.RemovalStrandsClients(name) {
 			return "waiting up to 35 s for clients to hear of the new members", err
 		}
@@ -244,6 +248,7 @@ func tryToRemoveMember(
 	if _, listed := group.Member(name); err != nil || !listed {
 		return group, err
 	}
+	group = health.Status{} // Decoding would keep the keys that the answer omits.
 	err = f.api.Post(ctx, "/api/members/"+url.PathEscape(name)+"/remove", nil, &group)
 	return group, err
 }

@@ -24,11 +24,16 @@ that a change is committed, because the leader's own disk may lack it. The leade
 still elect by a list from before the last change.
 
 **Second reader.** Live and dead members were removed from real groups, and the leader was then killed. `torture`
-interrupted and repeated removals. Nothing was found. A repeated `member remove` succeeds as soon as a new leader
-has applied the change, which by reading can be one round trip before the rest have.
+interrupted and repeated removals. Nothing was found there.
+
+But a repeated removal succeeded as soon as the leader's status no longer listed the member. In the simulator that
+was too early under the same leader, whose death then stopped the group. The status now says `change_unconfirmed`
+meanwhile, and the command waits for that to pass. A new leader is never early: it serves only once a majority has
+stored its first ceiling, and that entry came with the news of the commit.
 
 **Cost.** A change of members is confirmed up to one heartbeat later. If the leader dies between the commit and
 that confirmation, the group needs the leader back, or `meridian recover`.
 
-**Tests.** The three in `internal/lab/sim/groupsim/removal_election_test.go`, and the mutants
-`alive-by-the-last-list` and `removal-confirmed-early`. Elections and commits are unchanged, and so are the models.
+**Tests.** The four in `internal/lab/sim/groupsim/removal_election_test.go`,
+`TestARepeatedRemovalWaitsForTheConfirmation` in `internal/cli`, and the mutants `alive-by-the-last-list`,
+`removal-confirmed-early` and `removal-shown-early`. Elections and commits are unchanged, and so are the models.

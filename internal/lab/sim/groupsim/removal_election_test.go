@@ -77,6 +77,42 @@ func TestARemovalIsNotConfirmedUntilTheRestCanElectWithoutTheLeader(t *testing.T
 	})
 }
 
+// A repeated `member remove` goes by the leader's status. The first try was interrupted, or its
+// leader restarted, while the followers had yet to learn of the commit.
+func TestTheStatusShowsNoRemovalAsDoneUntilTheRestCanElectWithoutTheLeader(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		play(t, 4, func(s scene) {
+			a, _, _ := s.three()
+			s.reserve() // The checker takes a command's ID for the IDs that it reserves.
+			d := s.Members[3]
+			d.Kill()
+			s.Run(time.Second)
+			lateUntil := s.Now() + 50*time.Millisecond
+			s.loses = func(from, _ *Member, _ leadership.Message) bool {
+				return from == a && !countsBy(a, 4) && s.Now() < lateUntil
+			}
+			a.Do(func(n *leadership.Node, now leadership.Time) {
+				if err := n.RemoveMember(now, 1, d.name); err != nil {
+					t.Fatal(err)
+				}
+			})
+			s.RunUntil(time.Second, func() bool { return countsBy(a, 3) })
+			if restarts {
+				a.Kill()
+				a.Start()
+			}
+			if !s.RunUntil(2*time.Second, func() bool {
+				leader := s.Leader()
+				return leader != nil && countsBy(leader, 3) && !leader.Status().ChangeUnconfirmed
+			}) {
+				t.Fatal("the removal is never shown as done")
+			}
+			s.Leader().Kill()
+			s.mustServe(time.Second)
+		})
+	}
+}
+
 // A group of four has a fifth member that has yet to vote. The leader has begun to replace the
 // voter ID of d when it restarts, and a second voter reboots. The two that are verified are a
 // majority of the last list, but not of the one by which they count. The status asks for `meridian
