@@ -46,8 +46,16 @@ type Ready struct {
 	// Applied are the IDs of the commands that this member proposed in its present term as leader,
 	// and that have now been committed and applied.
 	Applied []uint64
+	// Refused are commands that were accepted in that term, and will not be proposed after all.
+	Refused []Refusal
 	// Err says why this member must stop for good.
 	Err error
+}
+
+// Refusal says why a command has been given up.
+type Refusal struct {
+	CommandID uint64
+	Err       error
 }
 
 // Node is the state machine of one member. It is not safe for concurrent use.
@@ -253,6 +261,7 @@ func (n *Node) react() {
 	n.drainRaft()
 	n.watchLeader()
 	n.openTerm()
+	n.continueRemoval()
 	n.confirmChanges()
 	n.drainRaft()
 }

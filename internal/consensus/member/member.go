@@ -212,6 +212,9 @@ func (m *Member) run(ctx context.Context) {
 		}
 		ready := m.node.Ready()
 		m.publish(ready.ServingState, ready.Applied)
+		for _, refusal := range ready.Refused {
+			m.finishCommand(refusal.CommandID, refusal.Err)
+		}
 		if ready.Write != nil {
 			m.writes <- ready.Write
 		}

@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // These scenarios are the histories of seeds in which a group did not come back after a storm.
@@ -361,8 +360,60 @@ func TestAMemberThatIsDownIsNotRemovedInFavourOfAFullDisk(t *testing.T) {
 }
 
 func TestARemovalJustAsADiskFillsStopsNoGroup(t *testing.T) {
-	knownbug.Expect(t, "removal-as-disk-fills", "the group commits nothing")
 	removeBesideAFullDisk(t, time.Second)
+}
+
+// No member has had the time to notice that the disk is full.
+func TestARemovalAtTheMomentThatADiskFillsStopsNoGroup(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, full := s.three()
+		b.Kill()
+		s.Run(time.Second)
+		full.HangDisk(true)
+		s.remove(a, b)
+		s.Run(time.Second)
+		b.Start()
+		s.Run(5 * time.Second)
+		s.mustCommit()
+	})
+}
+
+// The slow disk of b keeps the ceiling going, so the full disk of c never shows as full.
+func TestARemovalThatCannotBeStoredHoldsUpNoOther(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, full := s.three()
+		b.DiskTime = 900 * time.Millisecond
+		s.Run(2 * time.Second)
+		full.HangDisk(true)
+		s.remove(a, b)
+		s.Run(7 * time.Second)
+		s.remove(a, full)
+		s.Run(5 * time.Second)
+		if !s.isMember(b) || s.isMember(full) {
+			t.Fatalf("the members are %s", a.node.State().Members)
+		}
+	})
+}
+
+func TestARemovalWaitsForASlowDiskAndIsRefusedForAFullOne(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		play(t, 3, func(s scene) {
+			a, b, c := s.three()
+			b.Kill()
+			c.DiskTime = 900 * time.Millisecond
+			s.Run(2 * time.Second)
+			c.HangDisk(isFull)
+			var refused []leadership.Refusal
+			s.watch = func(_ *Member, ready leadership.Ready) {
+				refused = append(refused, ready.Refused...)
+			}
+			s.remove(a, b)
+			s.Run(5 * time.Second)
+			if s.isMember(b) != isFull || (refused != nil) != isFull {
+				t.Fatalf("full: %v, listed: %v, refused: %v", isFull, s.isMember(b), refused)
+			}
+		})
+	}
 }
 
 func removeBesideAFullDisk(t *testing.T, fullFor time.Duration) {
