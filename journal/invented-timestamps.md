@@ -39,10 +39,10 @@ coordinator.
 
 ## A storage node that lies
 
-If one node claims a write more than an hour ahead of the clocks, the log and every other node,
-`recover` and `restore` stop and name it. We considered ignoring that node and printing a warning.
+If one node claims a write more than an hour and 10 s ahead of the clocks, the log and every other
+node, `recover` and `restore` stop and name it. We considered ignoring that node and printing a warning.
 But the same picture arises when the node is honest, the clocks are behind and its peers are down,
 and then P1 would break. If the node is honest, the operator starts a second replica or sets the
-clocks. If it is not, the operator stops it. One liar could still move time by up to an hour, and by
+clocks. If it is not, the operator stops it. One liar could still move time by that much, and by
 years if it answered at several ports. Under TLS the bound is now a minute, however many agree: see
 [the review](runs/independent-review.md).

@@ -53,7 +53,3 @@ These were only read, and have not been tried.
   empty node holds its present one.
 - All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
 - A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.
-- Recoveries in quick succession [may each add up to 10 s](bugs/restore-floor.md) to the lead of timestamps on the
-  clock. After about six, a restore under TLS could be refused although the clocks are right.
-- Under TLS, clocks that are only 50 to 57 s behind can stop `restore` just after a restart or a recovery, where the
-  guide says a minute.

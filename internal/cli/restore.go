@@ -75,6 +75,10 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 			plan, err = survey() // The operator may have taken long to answer, so ask again.
 		}
 	}
+	if err == nil && !c.DryRun && plan.Wait > 0 {
+		machine.Sleep(ctx, plan.Wait)
+		err = ctx.Err()
+	}
 	if err == nil && !c.DryRun {
 		err = member.Restore(m, c.Data, c.Name, plan.State)
 	}

@@ -81,6 +81,9 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	}
 	plan, err = s.awaitPromises(ctx, survey, plan)
 	if err == nil {
+		time.Sleep(plan.Wait)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), promiseTimeout)
+		defer cancel()
 		err = s.member.Recover(ctx, plan.State, plan.Term)
 	}
 	if err != nil && !errors.Is(err, leadership.ErrOvertaken) {

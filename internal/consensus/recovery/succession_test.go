@@ -1,0 +1,35 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+)
+
+// Each group runs for a second. The storage nodes have read its first timestamp, which is the
+// floor, and add that second.
+func TestRestoresInQuickSuccessionDoNotAddUpToARefusal(t *testing.T) {
+	wallMillis := int64(now)
+	reachedMillis := wallMillis
+	for i := range 20 {
+		s := nodes(node(wallMillis, reachedMillis), node(wallMillis, reachedMillis))
+		s.Holders = map[string]string{"1": "x", "2": "y"}
+		p, err := s.Restoration(backup, members, wallMillis)
+		if err != nil {
+			t.Fatalf("restore %d is refused, though the clocks are right: %v", i+1, err)
+		}
+		if p.Timestamp.Millis() != reachedMillis+marginMillis || (i < 2 && p.Wait != 0) {
+			t.Fatalf("restore %d has the floor %d, and waits %v", i+1, p.Timestamp.Millis(), p.Wait)
+		}
+		wallMillis += (p.Wait + time.Second).Milliseconds()
+		reachedMillis = p.Timestamp.Millis() + 1000
+	}
+}
+
+func TestNoWaitIsSpentOnALeadThatItCannotEnd(t *testing.T) {
+	if wait := waitForClocks(now, 0, now-hour); wait != 0 {
+		t.Errorf("clocks that are an hour behind cost %v", wait)
+	}
+	if wait := waitForClocks(now, now, now-40_000); wait != 0 {
+		t.Errorf("a lead that the members have kept, and no node adds to, costs %v", wait)
+	}
+}
