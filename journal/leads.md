@@ -49,7 +49,5 @@ It is open: [restore-revocations](bugs/restore-revocations.md).
 
 These were only read, and have not been tried.
 
-- After a restore, a node that the backup lists at another address [is refused](bugs/unmounted-newcomer.md) while an
-  empty node holds its present one.
 - All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
 - A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.

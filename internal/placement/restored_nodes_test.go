@@ -66,6 +66,28 @@ func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 	}
 }
 
+// The same, but the backup lists node 1 at the address that it had before it moved.
+func TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
+	for heardIn, isAdmitted := range map[uint64]bool{0: true, 2: false} {
+		l := accusing(new(revoker), 1)
+		l.now = func() time.Duration { return time.Minute }
+		l.nodes[1].record.Addr = "former:1"
+		l.nodes[1].record.HeardIn = heardIn
+		l.nodes[2].record.Addr = "a:1"
+		l.nodes[2].record.HeardIn = 2
+		m := rangemap.New()
+		m.PutNode(l.nodes[1].record.NodeRecord, 0)
+		m.PutNode(l.nodes[2].record.NodeRecord, 0)
+		j := Joiner{ID: 1, Addr: "a:1"}
+		j.Claim.Incarnation.Run = 7
+		j.Claim.Above = 1
+		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7}})
+		if (err == nil) != isAdmitted || (err == nil && !changed[0].Displaced) {
+			t.Errorf("heard in %d, the changes are %+v, and the error is %v", heardIn, changed, err)
+		}
+	}
+}
+
 // Node 1 has banned node 2, which is newer than the backup.
 func TestABanOfANodeWithoutARecordIsSettledAndOutlastsItsWitness(t *testing.T) {
 	l := accusing(new(revoker), 1)

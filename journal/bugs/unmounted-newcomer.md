@@ -12,16 +12,18 @@ That breaks P8 and P9. Release 0.1.0 also serves nothing. A node that the backup
 **Cause.** Only a node's record showed that the address had been its own, and the restore had forgotten
 that record (`admit` in `internal/placement/nodes.go`).
 
-**Fix.** After the first generation, a node that has run but has yet to register in this log displaces a
+**Fix.** After the first generation, a node that has run but that this generation has yet to hear displaces a
 later node that the generation has heard there. As always, it must answer at the address and hold that
-node's certificate, and that node must be silent.
+node's certificate, and that node must be silent. At first the rule covered only a node with no record. One that
+had moved since the backup was still refused for good, on real processes.
 
 **Cost.** If such a node is started at a stopped, later node's address by mistake, that one counts as lost
-until it returns. A node that the backup lists at another address is still refused, until the empty node
-is removed.
+until it returns.
 
 **Tests.** `TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne` in `internal/placement`. On real
-processes all keys are now served within seconds, with and without TLS.
+processes all keys are now served within seconds, with and without TLS. For the node that moved,
+`TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne` there, and the heavy
+`TestANodeThatMovedAfterTheBackupTakesItsAddressBackFromAnEmptyOne` in `internal/lab/checks/safety`.
 
 **Second reader.** The first case passes on real processes, with and without TLS. The cost was tried under load:
 a removed disk that the backup never knew was started at its stopped successor's address. Keys stayed

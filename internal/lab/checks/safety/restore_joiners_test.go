@@ -79,3 +79,28 @@ func TestANodeThatJoinedLateIsNotShutOutByARebuildThatARestoreForgot(t *testing.
 	s.must(late.Start())
 	s.write("x", "old", "new")
 }
+
+// A node has moved since the backup. After the restore its machine starts once without its disk.
+func TestANodeThatMovedAfterTheBackupTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
+	labtest.Heavy(t)
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s.write("x", "", "kept")
+	backup := s.backUp()
+	former := s.Stores[0]
+	s.must(former.Stop())
+	moved := s.addMachine()
+	s.copyDisk(moved, former)
+	s.must(moved.Start())
+	s.awaitLog(moved, "storage node is up", 1)
+	s.mustHold("x", "kept")
+	s.must(moved.Stop(), moved.SaveDisk(), moved.Wipe())
+
+	s.restore(backup)
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	s.must(moved.Start())
+	s.awaitLog(moved, "storage node is up", 2)
+	s.must(moved.Stop(), moved.PutBackDisk(), moved.Reboot(), moved.Start())
+	s.awaitLog(moved, "storage node is up", 3)
+	s.mustHold("x", "kept")
+}
