@@ -30,7 +30,7 @@ type lastGiveUp struct {
 	Generation uint64            `json:"generation"`
 	Nodes      []rangemap.NodeID `json:"nodes"`
 	At         time.Duration     `json:"at_ns"`
-	// LeasesEndMillis is when their leases have ended by the oracle's time, or 0 if that is unknown.
+	// LeasesEndMillis is when their leases have ended by the oracle's time, or 0 if unknown.
 	LeasesEndMillis int64 `json:"leases_end_ms,omitempty"`
 }
 
