@@ -90,10 +90,11 @@ func WriteError(w http.ResponseWriter, err error) {
 }
 
 // AsRefusal classifies an error from package member. All of those mean that nothing was changed,
-// and become 409 Conflict, except a lost leadership and a timeout, whose outcome is unknown.
+// and become 409 Conflict, except a lost leadership and a timeout, whose outcome is unknown. A
+// handover that is late may still complete, and the leader may have stepped down for it already.
 func AsRefusal(err error) error {
 	if errors.Is(err, member.ErrNoTakeover) {
-		return &Error{Status: http.StatusConflict, Message: err.Error(), Code: CodeNoTakeover}
+		return &Error{Status: http.StatusBadGateway, Message: err.Error(), Code: CodeNoTakeover}
 	}
 	if err != nil && StatusOf(err) == http.StatusInternalServerError {
 		return Errorf(http.StatusConflict, "%v", err)

@@ -23,7 +23,7 @@ const (
 )
 
 // ErrNoTakeover says that a handover was begun, and did not complete in time.
-var ErrNoTakeover = errors.New("the successor did not take over")
+var ErrNoTakeover = errors.New("the successor did not take over in time, but still may")
 
 // Term is one period in which this member leads. It begins once the member has applied all entries
 // of earlier terms. A task that outlives its Term can do no harm, even if the member leads again
