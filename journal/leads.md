@@ -43,7 +43,7 @@ relay's certificate too, and [the threat model](../docs/threat-model.md#a-member
 secret would void every gateway's pass within a generation, for which the protocol has no step. It has no test.
 
 **A restore forgets later revocations.** Reproduced on real processes, for members but not for storage nodes.
-It is open: [restore-revocations](bugs/restore-revocations.md).
+`recover` from a stale member had the same hole. Both are fixed: [restore-revocations](bugs/restore-revocations.md).
 
 ## Leads from the readers of the fixes
 

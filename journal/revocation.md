@@ -24,9 +24,9 @@ reads that flag for each message.
 A certificate revocation list (CRL) would need the authority's key, which should be off the cluster,
 and would still have to travel.
 
-Members do not learn revocations from storage nodes, although after a restore those may know more. A
-`store` certificate could otherwise revoke the admins. So a restore forgets later revocations, and
-says so.
+Running members do not learn revocations from storage nodes, since a `store` certificate could then
+revoke the admins. Only `restore` and `recover` do, on the word of two certificates
+([restore-revocations](bugs/restore-revocations.md)).
 
 The leader refuses to revoke its own certificate, since all members may share it. The command
 refuses to revoke its caller's. Neither mistake would be final: certificates are read again at each

@@ -60,8 +60,7 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 		members := slices.Concat(backup.Members, peers).Addrs()
 		nodes := append(placement.NodeAddrs(backup.Records), c.Stores...)
 		dialer := port.Dialer{Machine: m, Identity: id}
-		answers := recovery.Ask(ctx, dialer, members, nodes, c.IgnoreStore)
-		answers.GivenUp = c.GivenUp
+		answers := recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
 		if err != nil {
 			return plan, Refused(err)
@@ -81,6 +80,9 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	if err == nil && !c.DryRun {
 		err = member.Restore(m, c.Data, c.Name, plan.State)
+	}
+	if err == nil && !c.DryRun {
+		err = revocation.Seed(c.Data, plan.State.Records)
 	}
 	if err != nil {
 		return err

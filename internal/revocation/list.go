@@ -123,6 +123,17 @@ func (l *List) save() {
 	}
 }
 
+// Seed writes the revocations among some records into a directory that has just been restored. Its
+// member applies its log only once the group has formed, and must refuse them before that.
+func Seed(dir string, records map[string][]byte) error {
+	found := Among(records)
+	if len(found) == 0 {
+		return nil
+	}
+	encoded, _ := json.Marshal(found) // It is a list of strings.
+	return replaceFile(filepath.Join(dir, fileName), encoded)
+}
+
 func replaceFile(path string, content []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err

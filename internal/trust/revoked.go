@@ -50,7 +50,8 @@ func RevocationOfHolder(holder Caller) (Revocation, error) {
 	return Revocation(string(holder.Role) + "/" + holder.Name), nil
 }
 
-func revocationsOf(cert *x509.Certificate) [2]Revocation {
+// RevocationsOf returns the two revocations that cover a certificate.
+func RevocationsOf(cert *x509.Certificate) [2]Revocation {
 	holder := holderOf(cert)
 	return [2]Revocation{
 		Revocation("serial/" + SerialOf(cert)),
@@ -60,7 +61,7 @@ func revocationsOf(cert *x509.Certificate) [2]Revocation {
 
 // Covers says whether r revokes a certificate.
 func (r Revocation) Covers(cert *x509.Certificate) bool {
-	covering := revocationsOf(cert)
+	covering := RevocationsOf(cert)
 	return slices.Contains(covering[:], r)
 }
 
@@ -108,7 +109,7 @@ type revoked struct {
 }
 
 func (r *revoked) checkLocked(cert *x509.Certificate) error {
-	for _, revocation := range revocationsOf(cert) {
+	for _, revocation := range RevocationsOf(cert) {
 		if r.known[revocation] || r.suspended[revocation] {
 			return fmt.Errorf("the certificate of %s, with the serial number %s, %w",
 				holderOf(cert), SerialOf(cert), ErrRevoked)

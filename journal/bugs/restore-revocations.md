@@ -1,20 +1,33 @@
 # restore-revocations: a restore lets a certificate back in that was revoked after the backup
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** On real processes. A gateway's certificate was revoked, and an earlier backup was
 restored. The member answered that certificate again. The storage nodes still refused it, from the lists on
-their own disks. The command warns that later revocations are lost.
+their own disks. `recover` on a member that had been down during the revocation did the same, and
+believed the answer of a revoked member's thief.
 
 **Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
-**Cause.** The members' list is in their log, which a restore takes back, and they learn none from storage
+**Cause.** The members' list is in their log, which a restore takes back, and they learned none from storage
 nodes.
 
-**What is left to try.** The command could collect the nodes' lists. But a revocation cannot be undone, so
-one stolen `store` certificate could then have every member and admin revoked. It would have to ask for two
-certificates' word, and show the list to the operator. That was not built.
+**Fix.** Each storage node gives its list to both commands. An entry goes into the new log if two
+certificate names list it that are not themselves revoked, or if the operator confirms it with `--revoked`.
+`recover` also keeps the list of the member that was asked. The plan shows what is kept, and what only one
+name says. Neither causes a refusal. Whoever a kept revocation covers counts as silent, so its thief can
+neither supply the log nor stop the command.
 
-Until then, take a backup after each revocation, and revoke again after a restore from an earlier one.
+**What failed.** The log alone was not enough: a restored member applies it only once its group has formed,
+and answered the thief until then. So `restore` now writes the member's `revoked.json` too. We did not take a
+node's word that it is itself revoked: a thief never says so, and could revoke a name that honest nodes share.
+Members' old directories are not read, since `restore` is for when there are none.
 
-**Tests.** `TestARevocationOutlastsARestore` in `internal/lab/checks/safety` is marked as expected to fail.
+**Cost.** Two stolen `store` certificates can have honest ones revoked, in plain sight of the operator. If
+all storage nodes that answer share one name, their word cannot be told from a thief's, so the revocation is
+still lost unless the operator confirms it. It is also lost if no node that heard of it answers. Storage nodes
+of 0.1.0 give no list. The nodes' answer, the request and the plan each have a new JSON key, `revoked`.
+
+**Tests.** `TestARevocationOutlastsARestore`, `TestARevocationOutlastsARecoveryFromAStaleMember` and
+`TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators` in `internal/lab/checks/safety`, and
+`TestWhoseWordKeepsARevocation` in `internal/consensus/recovery`.

@@ -47,6 +47,8 @@ type Recover struct {
 	// GivenUp are nodes that the operator confirms were given up by `meridian range recover`. It is
 	// needed if only one certificate reports that, since that certificate might be stolen.
 	GivenUp []rangemap.NodeID `json:"given_up,omitempty"`
+	// Revoked are revocations that the operator confirms, and is needed in the same case.
+	Revoked []trust.Revocation `json:"revoked,omitempty"`
 }
 
 // Revoke names one certificate by its serial number. Without a serial number, it names every

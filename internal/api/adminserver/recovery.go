@@ -51,12 +51,16 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	}
 	self := s.member.Status().Addr
 	members := append(request.Members, self)
-	survey := recovery.Ask(r.Context(), s.dialer, members, request.Nodes, request.Ignored)
-	survey.GivenUp = request.GivenUp
+	orders := recovery.Orders{
+		Ignored: request.Ignored, GivenUp: request.GivenUp, Confirmed: request.Revoked,
+	}
+	cluster := s.member.Status().Cluster
+	survey := recovery.Ask(r.Context(), s.dialer, cluster, members, request.Nodes, orders)
 	if r.Context().Err() != nil || survey.Members[self] == nil {
 		return nil, httpjson.Errorf(http.StatusConflict,
 			"%s could not finish collecting the state of the members and storage nodes, "+
-				"so nothing was changed: check its network, and try again%s",
+				"so nothing was changed: check its network, and that its certificate has not "+
+				"been revoked, and try again%s",
 			self, survey.WhoIsSlow())
 	}
 	plan, err := survey.Recovery()

@@ -3,6 +3,7 @@ package pdext
 import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // RecoveryInfoPath is where a storage node serves its RecoveryInfo over HTTP. That needs no
@@ -31,4 +32,6 @@ type RecoveryInfo struct {
 	Banned []rangemap.NodeID `json:"banned,omitempty"`
 	// Roll is that of the last such command in which it took part.
 	Roll Roll `json:"roll,omitempty"`
+	// Revoked is its list of revoked certificates.
+	Revoked []trust.Revocation `json:"revoked,omitempty"`
 }

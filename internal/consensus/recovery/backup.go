@@ -9,8 +9,9 @@
 // bound comes from the wall clocks. This is the one place where the order of timestamps rests on
 // clocks, and the plan tells the operator so.
 //
-// promise.go keeps two recoveries that run at once from both succeeding. nodes.go, lone.go and
-// banned.go bound the harm of a storage node that lies. docs/recovery.md is the operator's guide.
+// promise.go keeps two recoveries that run at once from both succeeding. nodes.go, lone.go,
+// banned.go and revoked.go bound the harm of a storage node that lies. docs/recovery.md is the
+// operator's guide.
 package recovery
 
 import (

@@ -128,7 +128,7 @@ func (n *nodeSurvey) askNode(ctx context.Context, addr string) {
 		}
 	}}
 	meter := func(body io.Reader) io.Reader { return &holderReader{body, n, holder} }
-	memory := ask[pdext.RecoveryInfo](httptrace.WithClientTrace(ctx, trace),
+	memory, cert := ask[pdext.RecoveryInfo](httptrace.WithClientTrace(ctx, trace),
 		n.transport, addr, meter)
 	if memory == nil || ctx.Err() != nil {
 		return
@@ -139,6 +139,7 @@ func (n *nodeSurvey) askNode(ctx context.Context, addr string) {
 	n.Nodes[addr] = memory
 	if holder != "" {
 		n.Holders[addr] = holder
+		n.nodeCerts[addr] = cert
 	}
 	if n.named[holder] == nil {
 		n.named[holder] = map[string]bool{}

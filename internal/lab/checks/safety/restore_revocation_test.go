@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // The backup is older than the revocation, which every storage node has on its disk.
 func TestARevocationOutlastsARestore(t *testing.T) {
-	knownbug.Expect(t, "restore-revocations", "answers the revoked certificate again")
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, TLS: true})
 	s.write("x", "", "old")
 	backup := s.backUp()
