@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -31,7 +30,7 @@ type links struct {
 	// holds its *fastlane.Link.
 	frontends []*gateway.Frontend
 	// conns has the latest TLS connection to each of them, by its address.
-	conns map[string]*tls.Conn
+	conns map[string]watchedConn
 	// lastFailure is why a session last failed to open, for Dial to report.
 	lastFailure error
 	verifier    verifier
@@ -62,7 +61,7 @@ func (l *links) Connect(f *gateway.Frontend) {
 func (l *links) Disconnect(f *gateway.Frontend) {
 	linkOf(f).Close()
 	f.Session = nil
-	delete(l.conns, f.Addr)
+	l.unwatch(f.Addr)
 	i := slices.Index(l.frontends, f)
 	l.frontends = slices.Delete(l.frontends, i, i+1)
 }
@@ -155,7 +154,7 @@ func (c *Client) start() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.links = links{life: c.life, caller: &c.caller, socket: c.socket}
-	c.links.conns = map[string]*tls.Conn{}
+	c.links.conns = map[string]watchedConn{}
 	c.gateway = gateway.New[request](gateway.Config{
 		Network:    &c.links,
 		Seeds:      c.seeds,

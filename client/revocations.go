@@ -58,15 +58,41 @@ func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
 	if err := ctx.Err(); err != nil {
 		return err // The link may have been closed, and another may have its address by now.
 	}
-	c.links.conns[addr] = conn
+	c.links.watch(addr, conn)
 	return c.checkRevocation(conn)
+}
+
+// watchedConn is a session's connection, which ends if the frontend's certificate is revoked or
+// expires.
+type watchedConn struct {
+	*tls.Conn
+	stopExpiry context.CancelFunc
+}
+
+func (l *links) watch(addr string, conn *tls.Conn) {
+	l.unwatch(addr)
+	lifetime := revoked.ConnLifetime(conn.ConnectionState().PeerCertificates[0])
+	valid, cancel := context.WithTimeout(l.life, lifetime)
+	context.AfterFunc(valid, func() {
+		if valid.Err() == context.DeadlineExceeded {
+			conn.NetConn().Close()
+		}
+	})
+	l.conns[addr] = watchedConn{conn, cancel}
+}
+
+func (l *links) unwatch(addr string) {
+	if conn, ok := l.conns[addr]; ok {
+		conn.stopExpiry()
+		delete(l.conns, addr)
+	}
 }
 
 func (c *Client) endRevokedSessions() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, conn := range c.links.conns {
-		if c.checkRevocation(conn) != nil {
+		if c.checkRevocation(conn.Conn) != nil {
 			conn.NetConn().Close() // Closing the TLS connection could wait for the thief to read.
 		}
 	}

@@ -45,6 +45,9 @@ secret would void every gateway's pass within a generation, for which the protoc
 **A restore forgets later revocations.** Reproduced on real processes, for members but not for storage nodes.
 `recover` from a stale member had the same hole. Both are fixed: [restore-revocations](bugs/restore-revocations.md).
 
+**An open connection outlasts its certificate's expiry.** Reproduced on real processes, in both directions, and
+fixed: [expired-connection](bugs/expired-connection.md).
+
 ## Leads from the readers of the fixes
 
 These were only read, and have not been tried.

@@ -50,7 +50,7 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return secured, nil
 }
 
-// tracked is a dialled connection, which ends if the server's certificate is revoked.
+// tracked is a dialled connection, which ends if the server's certificate is revoked or expires.
 type tracked struct {
 	net.Conn
 	by *trust.Identity

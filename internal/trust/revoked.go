@@ -15,6 +15,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
+
+	clientrevoked "github.com/ledgerline/meridian/client/revoked"
 )
 
 // ErrRevoked is in the chain of an error that a revoked certificate caused.
@@ -105,7 +108,18 @@ type revoked struct {
 	known map[Revocation]bool
 	// suspended is refused like known, but may be taken back.
 	suspended map[Revocation]bool
-	open      map[io.Closer]*x509.Certificate
+	open      map[io.Closer]trackedConn
+}
+
+type trackedConn struct {
+	cert   *x509.Certificate
+	expiry *time.Timer
+}
+
+func markRevoked(conn io.Closer) {
+	if marked, ok := conn.(interface{ MarkRevoked() }); ok {
+		marked.MarkRevoked()
+	}
 }
 
 func (r *revoked) checkLocked(cert *x509.Certificate) error {
@@ -124,9 +138,10 @@ func (r *revoked) check(cert *x509.Certificate) error {
 	return r.checkLocked(cert)
 }
 
-// Track has conn closed when the certificate of its other end is revoked. It fails if that has
-// already happened, which covers a revocation that arrives during the handshake. If conn has
-// a method MarkRevoked, that is called before any of the certificate's connections is closed.
+// Track has conn closed when the certificate of its other end is revoked or expires. It fails if
+// that is already revoked, which covers a revocation that arrives during the handshake. If conn has
+// a method MarkRevoked, that is called first. After a revocation it is called before any of the
+// certificate's connections is closed.
 func (id *Identity) Track(conn io.Closer, cert *x509.Certificate) error {
 	if id == nil {
 		return nil
@@ -137,7 +152,11 @@ func (id *Identity) Track(conn io.Closer, cert *x509.Certificate) error {
 	if err := r.checkLocked(cert); err != nil {
 		return err
 	}
-	r.open[conn] = cert
+	expiry := time.AfterFunc(clientrevoked.ConnLifetime(cert), func() {
+		markRevoked(conn)
+		_ = conn.Close()
+	})
+	r.open[conn] = trackedConn{cert, expiry}
 	return nil
 }
 
@@ -148,7 +167,10 @@ func (id *Identity) Untrack(conn io.Closer) {
 	}
 	id.revoked.mu.Lock()
 	defer id.revoked.mu.Unlock()
-	delete(id.revoked.open, conn)
+	if tracked, ok := id.revoked.open[conn]; ok {
+		tracked.expiry.Stop()
+		delete(id.revoked.open, conn)
+	}
 }
 
 // Revoke refuses these certificates from now on, and closes their connections. It reports whether
@@ -194,12 +216,10 @@ func (id *Identity) Suspend(revocations []Revocation) {
 func (r *revoked) closeRevoked() int {
 	r.mu.Lock()
 	var ended []io.Closer
-	for conn, cert := range r.open {
-		if r.checkLocked(cert) != nil {
+	for conn, tracked := range r.open {
+		if r.checkLocked(tracked.cert) != nil {
 			ended = append(ended, conn)
-			if marked, ok := conn.(interface{ MarkRevoked() }); ok {
-				marked.MarkRevoked()
-			}
+			markRevoked(conn)
 		}
 	}
 	r.mu.Unlock()
