@@ -46,6 +46,7 @@ func (c *Certificates) CoordinatorTLS() *tls.Config { return c.configFor("member
 
 // StorageNodeTLS returns the configuration for calling the replicas of a Route. It accepts only
 // storage nodes, so a relay that invents a route cannot pose as the node that the route names.
+// Give it to Router.DialNode, because by itself it does not know who has been revoked.
 func (c *Certificates) StorageNodeTLS() *tls.Config { return c.configFor("store") }
 
 // configFor accepts servers that have one of the roles. A certificate's role is its one

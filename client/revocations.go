@@ -8,6 +8,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 
@@ -18,12 +19,19 @@ import (
 // watchRevocations must be called before the first session is dialled.
 func (c *Client) watchRevocations() {
 	c.revoked = revoked.NewTally(c.seeds, func(_, _ []string) { c.endRevokedSessions() })
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1}, Config: c.tls.Clone()}
+	c.watcher = revoked.Watch(c.life, c.revoked, dialForList(c.tls), c.pinned)
+}
+
+func dialForList(config *tls.Config) revoked.Dial {
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1}, Config: config.Clone()}
 	dialer.Config.NextProtos = nil
-	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", addr)
 	}
-	c.watcher = revoked.Watch(c.life, c.revoked, dial, c.pinned)
+}
+
+func errRevoked(cert *x509.Certificate) error {
+	return fmt.Errorf("the certificate of %q has been revoked", cert.Subject.CommonName)
 }
 
 // watchListedMembers is for a client that was given only relays' addresses. The lock must be held.
@@ -39,7 +47,7 @@ func (c *Client) watchListedMembers() {
 func (c *Client) checkRevocation(conn *tls.Conn) error {
 	certs := conn.ConnectionState().PeerCertificates
 	if len(certs) > 0 && c.revoked.Refuses(certs[0]) {
-		return fmt.Errorf("the certificate of %q has been revoked", certs[0].Subject.CommonName)
+		return errRevoked(certs[0])
 	}
 	return nil
 }

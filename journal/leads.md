@@ -48,6 +48,9 @@ secret would void every gateway's pass within a generation, for which the protoc
 **An open connection outlasts its certificate's expiry.** Reproduced on real processes, in both directions, and
 fixed: [expired-connection](bugs/expired-connection.md).
 
+**The Router gets no list of revocations.** Reproduced as a false route from a revoked member, and fixed:
+[revoked-router](bugs/revoked-router.md).
+
 ## Leads from the readers of the fixes
 
 These were only read, and have not been tried.
