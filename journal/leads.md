@@ -38,9 +38,8 @@ one is left out with a caveat, and any other raises the floor.
 believes two certificates. [The threat model](../docs/threat-model.md#what-is-not-defended) covers one stolen
 certificate, and lists this case.
 
-**The secret for proofs outlasts a member's revocation.** This was only read, and is true. The thief needs a
-relay's certificate too, and [the threat model](../docs/threat-model.md#a-member-or-an-admin) says so. A new
-secret would void every gateway's pass within a generation, for which the protocol has no step. It has no test.
+**The secret for proofs outlasts a member's revocation.** Reproduced on real processes as a repeated timestamp. The
+thief needs a relay's certificate too. It is open: [stolen-secret](bugs/stolen-secret.md).
 
 **A restore forgets later revocations.** Reproduced on real processes, for members but not for storage nodes.
 `recover` from a stale member had the same hole. Both are fixed: [restore-revocations](bugs/restore-revocations.md).
