@@ -170,6 +170,7 @@ func (c *collector) report(ctx context.Context, clear []pdext.Searched) error {
 	if err != nil {
 		return err
 	}
+	c.node.safePoint.Store(max(c.node.safePoint.Load(), answer.SafePoint))
 	fence, fenced := pdext.FenceOf(answer.Header)
 	if !fenced {
 		// PD makes no search. As with TiKV, whoever moves its safe point must resolve the locks.

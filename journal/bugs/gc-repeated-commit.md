@@ -1,6 +1,6 @@
 # gc-repeated-commit: a committed transfer was told to run again
 
-**Status:** fixed. What a resolver is told is a bug of its own:
+**Status:** fixed. What a resolver was told was a bug of its own:
 [forgotten-resolver](forgotten-resolver.md).
 
 **How it showed.** The reply to a commit was lost, and the gateway stalled. Meanwhile the primary key was
@@ -25,11 +25,8 @@ such a record, also when the version has been collected.
 
 **Second reader.** The same wrong answer was one call away. A client that is told "undetermined" asks with
 `GetTxnStatus`, and was told "rolled back". It now gets "the outcome is unknown" (`kvapi/forgotten.go`).
-Those who resolve a lock must still get the old answer, which is true of any lock that is left. They are
-known by their habits: they first ask without `RollbackIfNotExist`, or claim that all time has passed. So an
-application that imitates a resolver, or asks just after a stalled one, is still told "rolled back": the
-request names no lock. If the leader changes between a resolver's two questions about such a lock, its read
-or write fails once.
+Those who resolve a lock at first still got the old answer, and were known by their habits. That guess has
+been replaced: see [forgotten-resolver](forgotten-resolver.md).
 
 A third reading mended `BatchRollback`, which confirmed the rollback of a collected commit. Below the horizon
 it now says "the outcome is unknown", unless it has removed one of the transaction's locks. No way was found

@@ -217,4 +217,19 @@ func (c *Cluster) Leading(position []byte) (kvapi.Route, bool) {
 	}, true
 }
 
+// SafePoint is part of kvapi.Ranges. It is the highest at which anything has been collected.
+func (c *Cluster) SafePoint() (highest uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.ranges {
+		highest = max(highest, r.Horizon)
+	}
+	return highest
+}
+
+// IsForgotten is part of kvapi.Ranges.
+func (c *Cluster) IsForgotten(ctx context.Context, txn kvapi.Txn) bool {
+	return kvapi.IsForgottenHere(ctx, c, txn)
+}
+
 func happens(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }

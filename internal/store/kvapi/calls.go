@@ -55,6 +55,9 @@ func (s *server) KvPrewrite(
 		return reply, err
 	}
 	result, err := s.prewrite(ctx, req)
+	for err == nil && s.rollBackLateLocks(ctx, req, result) {
+		result, err = s.prewrite(ctx, req) // One that has met a lock has written nothing.
+	}
 	reply, err := answer[kvrpcpb.PrewriteResponse](req.Context, result, err)
 	if err == nil {
 		s.clearExpiredPrimary(ctx, req.Context, reply.Errors)

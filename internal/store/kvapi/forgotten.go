@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
@@ -47,18 +45,9 @@ func (s *server) KvBatchRollback(
 	return answer[kvrpcpb.BatchRollbackResponse](req.Context, result, err)
 }
 
-// KvCheckTxnStatus has two kinds of caller, which need different answers about a transaction that
-// is forgotten.
-//
-// A resolver has met one of its locks. No version is collected while its transaction has a lock
-// (placement/clearance.go), so "rolled back" is true of any lock that is still there. The resolver
-// needs that answer, or the key would stay locked for ever.
-//
-// An application asks after a commit that ended as undetermined, with client-go's GetTxnStatus. It
-// must be told that the outcome is unknown.
-//
-// The request does not say which is calling, but their habits do. A resolver first asks without
-// RollbackIfNotExist. Only a collector's resolver does not, and it claims that all time has passed.
+// KvCheckTxnStatus never calls a forgotten transaction rolled back. That would be true of any lock
+// that it has left, but the request names no lock, and the caller may have met one long ago. So a
+// client cannot resolve such a lock, and the lock's own node does (latelocks.go).
 func (s *server) KvCheckTxnStatus(
 	ctx context.Context, req *kvrpcpb.CheckTxnStatusRequest,
 ) (*kvrpcpb.CheckTxnStatusResponse, error) {
@@ -68,33 +57,14 @@ func (s *server) KvCheckTxnStatus(
 	}
 	result, err := propose(ctx, s.ranges, req.Context, req)
 	if err == nil && result.Forgotten {
-		if refusal := s.resolving.refusal(req); refusal != nil {
-			result.Reply = &kvrpcpb.CheckTxnStatusResponse{Error: refusal}
+		refusal := unknownOutcome(req.LockTs)
+		if !req.RollbackIfNotExist {
+			notFound := &kvrpcpb.TxnNotFound{StartTs: req.LockTs, PrimaryKey: req.PrimaryKey}
+			refusal = &kvrpcpb.KeyError{TxnNotFound: notFound}
 		}
+		result.Reply = &kvrpcpb.CheckTxnStatusResponse{Error: refusal}
 	}
 	return answer[kvrpcpb.CheckTxnStatusResponse](req.Context, result, err)
-}
-
-// resolvingSlots is prime, so that timestamps spread over the slots whatever their logical part.
-const resolvingSlots = 4093
-
-// resolving has the start timestamps of the forgotten transactions about which a resolver has asked
-// its first question. If one is displaced, or the leader changes, that resolver's request fails,
-// and its next begins again.
-type resolving [resolvingSlots]atomic.Uint64
-
-// refusal is the answer about a forgotten transaction, or nil if it may be called rolled back.
-func (r *resolving) refusal(req *kvrpcpb.CheckTxnStatusRequest) *kvrpcpb.KeyError {
-	slot := &r[req.LockTs%resolvingSlots]
-	if !req.RollbackIfNotExist {
-		slot.Store(req.LockTs)
-		notFound := &kvrpcpb.TxnNotFound{StartTs: req.LockTs, PrimaryKey: req.PrimaryKey}
-		return &kvrpcpb.KeyError{TxnNotFound: notFound}
-	}
-	if req.CurrentTs == math.MaxUint64 || slot.Load() == req.LockTs {
-		return nil
-	}
-	return unknownOutcome(req.LockTs)
 }
 
 func unknownOutcome(startTS uint64) *kvrpcpb.KeyError {

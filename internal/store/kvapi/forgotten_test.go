@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/standin"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
@@ -167,7 +166,6 @@ func TestARollbackOfACollectedCommitIsNotConfirmed(t *testing.T) {
 
 // The resolver met a lock before the transaction was finished and collected, and then stalled.
 func TestAStalledResolverIsNotToldThatACollectedCommitWasRolledBack(t *testing.T) {
-	knownbug.Expect(t, "forgotten-resolver", "a committed transaction was called rolled back")
 	cluster, txns, _ := start(t)
 	node, route := direct(t, cluster)
 	key := []byte("a")

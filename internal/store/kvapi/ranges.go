@@ -36,6 +36,11 @@ type Ranges interface {
 	// Leading is the route to this node's replica that holds position, or nil if there is none. It
 	// also says whether the node believes that it leads that range.
 	Leading(position []byte) (Route, bool)
+	// SafePoint is the highest GC safe point of which the node has heard.
+	SafePoint() uint64
+	// IsForgotten has the leader of the primary key's range call IsForgottenHere, on whichever node
+	// that is. It is false if no answer comes before ctx ends.
+	IsForgotten(ctx context.Context, txn Txn) bool
 }
 
 // Refusal says that a request had no effect, and where or when to try again.

@@ -60,6 +60,8 @@ const (
 	// forMessages is the one connection that carries all of the sender's messages.
 	forMessages purpose = "messages"
 	forStream   purpose = "stream"
+	// forQuestion carries one frame each way. Release 0.1.0 hangs up after the handshake.
+	forQuestion purpose = "question"
 	// forCheck ends after the handshake, whose answer is all that the sender wants.
 	forCheck purpose = "check"
 )
@@ -195,6 +197,33 @@ func (s *Stream) receiveJSON(value any) error {
 // Open makes a stream to another node, where Config.Stream receives it.
 func (m *Mesh) Open(ctx context.Context, to uint64) (*Stream, error) {
 	return m.dial(ctx, to, forStream)
+}
+
+// Ask returns what Config.Answer makes of a question on another node. It makes a connection of its
+// own, so it is for questions that are rare.
+func (m *Mesh) Ask(ctx context.Context, to uint64, question []byte) ([]byte, error) {
+	s, err := m.dial(ctx, to, forQuestion)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	defer context.AfterFunc(ctx, s.Close)()
+	if err := s.Send(question); err != nil {
+		return nil, err
+	}
+	return s.Receive()
+}
+
+func (m *Mesh) answerQuestion(ctx context.Context, s *Stream) error {
+	question, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	answer, err := m.Answer(ctx, question)
+	if err != nil {
+		return err
+	}
+	return s.Send(answer)
 }
 
 func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error) {
@@ -352,7 +381,7 @@ func (m *Mesh) answerHello(ctx context.Context, conn net.Conn) (*Stream, hello, 
 	if err != nil {
 		return nil, h, err
 	}
-	if h.Purpose == forStream && !s.peer.attested.Load() {
+	if (h.Purpose == forStream || h.Purpose == forQuestion) && !s.peer.attested.Load() {
 		// This end sends stamps on a stream too. They would replace the one that the peer
 		// remembers, so that one must be checked first.
 		check, err := m.dial(ctx, h.From, forCheck)

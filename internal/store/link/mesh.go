@@ -70,6 +70,8 @@ type Config struct {
 	Receive func(ctx context.Context, from uint64, message []byte) error
 	// Stream serves a stream that another node opened, which is closed when it returns.
 	Stream func(ctx context.Context, from uint64, s *Stream) error
+	// Answer answers a question that another node has put with Ask.
+	Answer func(ctx context.Context, question []byte) ([]byte, error)
 	// HolderOf names the certificate that may speak for a node, or is "" if any may. It is asked
 	// only under TLS.
 	HolderOf func(ctx context.Context, node uint64) (string, error)
@@ -470,6 +472,8 @@ func (m *Mesh) serve(conn net.Conn) {
 	s, h, err := m.answerHello(ctx, conn)
 	if err == nil && h.Purpose == forStream {
 		err = m.Stream(ctx, h.From, s)
+	} else if err == nil && h.Purpose == forQuestion {
+		err = m.answerQuestion(ctx, s)
 	} else if err == nil && h.Purpose == forMessages {
 		err = m.listen(ctx, s)
 	}
