@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 )
 
@@ -109,14 +110,27 @@ func (a *access) versions(position []byte, ts uint64) iter.Seq2[uint64, *version
 }
 
 // committedAt is the commit timestamp of a transaction's write to this key, or 0 if there is none.
+//
+// A hot key may have gained millions of versions since startTS, but only the first can be that
+// write. The transaction got its lock only because there was no version after its start, and nobody
+// else could commit while it held the lock. After that, its version conflicts with every
+// transaction that could commit below it.
 func (a *access) committedAt(position []byte, startTS uint64) uint64 {
-	for commitTS, v := range a.versions(position, latest) {
-		if commitTS <= startTS {
-			break
+	var first uint64
+	lower := timedKey(position, kindVersion, latest)
+	a.iterate(lower, timedKey(position, kindVersion, startTS), func(entries *pebble.Iterator) {
+		if entries.Last() {
+			first = timeOf(entries.Key())
 		}
+	})
+	if first == 0 {
+		return 0
+	}
+	for _, v := range a.versions(position, first) {
 		if v.StartTs == startTS {
-			return commitTS
+			return first
 		}
+		break
 	}
 	return 0
 }
