@@ -20,6 +20,10 @@ import (
 // So after an unverified start, such a replica first asks every other voter for its term and its
 // last entry. It gives no vote in the highest of those terms, and never helps to elect a log that
 // is behind any of theirs. This is the recovery protocol of Viewstamped Replication.
+//
+// An answer may name an entry that was never committed, and that no candidate will ever have, as
+// when its voter is then removed. So a replica that withholds its vote asks that node again, and
+// takes a lower answer in place of the first. That is as safe as if the first had been lost.
 
 const (
 	// minRecoveryVoters is the fewest voters from before the unverified start with which a replica
@@ -41,10 +45,15 @@ type logRecovery struct {
 	askAt tick
 }
 
-// voterState is one voter's term and last entry, which are zero if its node has no such replica.
+// voterState is one voter's term and last entry, which are zero if its node knows of none.
 type voterState struct{ Term, LastTerm, LastIndex uint64 }
 
 func (a *voterState) numbers() []*uint64 { return []*uint64{&a.Term, &a.LastTerm, &a.LastIndex} }
+
+// isAheadOf compares the voter's log with one that has this last entry, as an election does.
+func (a voterState) isAheadOf(last entryID) bool {
+	return cmp.Or(cmp.Compare(last.term, a.LastTerm), cmp.Compare(last.index, a.LastIndex)) < 0
+}
 
 // beginRecovery makes a replica that is being loaded or created abstain, unless it need not ask or
 // has already asked.
@@ -93,14 +102,19 @@ func (n *node) tickRecoveries() {
 		case len(voters) == 0:
 			n.endRecovery(r)
 		case n.now >= r.recovery.askAt:
-			r.recovery.askAt = n.now + recoveryRetryTicks
 			for _, p := range voters {
-				question := r.message(kindRecoveryRequest, p.Id)
-				question.Index = r.recovery.Floor
-				n.send(p.StoreId, question)
+				n.askForLogEnd(r, p.StoreId)
 			}
 		}
 	}
+}
+
+// askForLogEnd asks a node, which may have left the range, for its voterState.
+func (n *node) askForLogEnd(r *replica, node uint64) {
+	r.recovery.askAt = n.now + recoveryRetryTicks
+	question := r.message(kindRecoveryRequest, r.PeerOn(node).GetId())
+	question.Index = r.recovery.Floor
+	n.send(node, question)
 }
 
 // answerRecovery answers even for a replica that must abstain. After a power cut of the whole
@@ -117,6 +131,11 @@ func (n *node) answerRecovery(from *metapb.Peer, m message) {
 			last = r.Applied
 		}
 		state = voterState{r.Term, n.entryAt(r, last).term, last}
+	} else {
+		// A voter that was removed has no log left, but may have kept the position of a committed
+		// entry, which every later leader must have.
+		n.disk.getNumbers(key(keyCommitted, m.Range), &state.LastIndex, &state.LastTerm)
+		state.Term = state.LastTerm
 	}
 	answer := message{
 		Kind:  kindRecoveryReply,
@@ -132,9 +151,16 @@ func (n *node) answerRecovery(from *metapb.Peer, m message) {
 func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
 	var state voterState
 	_, err := readNumbers(m.Body, state.numbers()...)
-	if err == nil && n.diskState.recovering[r] && m.Index == r.recovery.Floor &&
-		r.PeerOn(from) != nil && state.Term < maxLogPosition {
-		r.recovery.Answers[from] = state
+	if err != nil || r.recovery == nil || m.Index != r.recovery.Floor ||
+		state.Term >= maxLogPosition {
+		return
+	}
+	if n.diskState.recovering[r] {
+		if r.PeerOn(from) != nil {
+			r.recovery.Answers[from] = state
+		}
+	} else if r.recovery.Answers[from].isAheadOf(entryID{state.LastIndex, state.LastTerm}) {
+		r.recovery.Answers[from] = state // It need not be stored, since it can be asked for again.
 	}
 }
 
@@ -171,14 +197,17 @@ func (n *node) mayElect(r *replica, m *raftpb.Message) bool {
 	default:
 		return true
 	}
+	mayAsk := n.now >= r.recovery.askAt
+	isBehind := false
 	for node, state := range r.recovery.Answers {
-		byTerm := cmp.Compare(last.term, state.LastTerm)
-		order := cmp.Or(byTerm, cmp.Compare(last.index, state.LastIndex))
-		if order < 0 && !n.diskState.gone[node] {
+		if state.isAheadOf(last) && !n.diskState.gone[node] {
 			slog.Debug("withheld a vote from a log that may lack a forgotten entry", "node", n.id,
 				"range", r.id())
-			return false
+			isBehind = true
+			if mayAsk {
+				n.askForLogEnd(r, node)
+			}
 		}
 	}
-	return true
+	return !isBehind
 }

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A voter is being removed, and is the only follower that gets the leader's last entry. The leader
+// is lost, and another voter reboots and hears of that entry. The removed voter can never lead, so
+// the three that are left must be able to elect one of themselves.
+func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	key := testKey(0)
+	c.forget()
+	leader := c.hosts[0]
+	rebooted := c.hosts[3]
+	removed := c.hosts[4]
+	c.grow(key, rebooted.id())
+	c.grow(key, removed.id())
+	c.lead(key, 1)
+	c.write(key, "", "old")
+	c.awaitQuiescence()
+
+	// Neither of the two learns of the removal, from a peer or from the coordinator.
+	rebooted.stop()
+	removed.side.Store(1)
+	c.unplug(removed.addr, true)
+	var late *raftpb.Message
+	removed.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		last := n.entryAt(r, r.Last)
+		late = &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), Index: &last.index, LogTerm: &last.term,
+			Commit: &last.index,
+		}
+	})
+	c.shrink(key, removed.id())
+	c.write(key, "old", "new")
+	var term uint64
+	leader.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		term = r.Term
+		for index := late.GetIndex() + 1; index <= r.Last; index++ {
+			late.Entries = append(late.Entries, n.disk.loadEntry(r.id(), index))
+		}
+		late.Entries = append(late.Entries, &raftpb.Entry{Index: new(r.Last + 1), Term: &term})
+	})
+	for _, h := range c.hosts[:3] {
+		h.stop()
+	}
+	removed.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		n.deliver(r.PeerOn(1), raftMessage(r, 1, term, late), late)
+	})
+	unlock := c.locked()
+	c.nodes[1] = &metapb.Store{Id: 1, Address: leader.addr, PhysicallyDestroyed: true}
+	unlock()
+
+	rebooted.reboot()
+	removed.deafTo.Store(1<<1 | 1<<2)
+	removed.side.Store(0)
+	for _, h := range c.hosts[1:4] {
+		h.start()
+	}
+	c.await("the rebooted voter has heard of the entry", func() bool {
+		node := removed.id()
+		last := late.Entries[len(late.Entries)-1].GetIndex()
+		return rebooted.count(func(r *replica) bool {
+			return r.group != nil && r.recovery != nil && r.recovery.Answers[node].LastIndex == last
+		}) == 1
+	})
+	removed.deafTo.Store(0)
+	c.unplug(removed.addr, false)
+	c.write(key, "new", "newer")
+}
+
+// A removed voter's second answer takes the place of its first. It must not let an old disk vote
+// for a log from before the removal, and so found a rival group with other stale replicas.
+func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.write(testKey(0), "", "a")
+	c.awaitQuiescence()
+	c.hostOf(3).inspect(func(n *node) {
+		r := n.replicaAt(nil)
+		committed := n.lastApplied(r)
+		n.destroyRemoved(r, committed, "a test")
+		n.answerRecovery(r.PeerOn(1), message{Kind: kindRecoveryRequest, Range: r.id()})
+		var state voterState
+		_, err := readNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
+		if err != nil || (entryID{state.LastIndex, state.LastTerm}) != committed {
+			t.Errorf("it answered %+v (%v), and knows that %+v is committed", state, err, committed)
+		}
+	})
+}
