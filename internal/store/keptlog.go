@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Each range keeps up to maxLogBytes of log for a node that is away, and that node's return wakes
@@ -17,10 +19,37 @@ import (
 // that. It is as much as one turn sends to a node.
 const maxLogReadBytes = maxOutboxBytes
 
+// maxLogReadShare is what any one asker may use of that. A false follower can have the same entries
+// read again and again, both by its own messages and along with clients' writes. That takes two
+// shares, and leaves the third.
+const maxLogReadShare = maxLogReadBytes / 3
+
 // logReads counts those bytes for one tick.
 type logReads struct {
 	at    tick
 	bytes int
+	// byAsker is indexed by what asker was. That is set while Raft is given a follower's request
+	// for kept entries, and is zero otherwise.
+	byAsker map[sender]int
+	asker   sender
+}
+
+// askerOf names whom to charge for the kept entries that a message to r makes Raft read. Under TLS
+// that is a certificate, since one certificate can have many nodes.
+func (n *node) askerOf(r *replica, m *raftpb.Message) sender {
+	// A follower that acknowledges more than those needs none. If that commits an entry, Raft sends
+	// to all followers, and they are the ones who do.
+	isPastThem := m.GetType() == raftpb.MsgAppResp && !m.GetReject() &&
+		m.GetIndex() >= r.group.log.lastKept()
+	if !r.leads() || len(r.group.log.keptSizes) == 0 || isPastThem {
+		return sender{}
+	}
+	node := r.Peer(m.GetFrom()).GetStoreId()
+	holder, _ := n.coordinator.holders.Load(node)
+	if name, _ := holder.(string); n.peersMayLie && name != "" {
+		return sender{Caller: trust.Caller{Name: name}}
+	}
+	return sender{node: node}
 }
 
 // raftLog is an awake replica's log. The MemoryStorage has the entries after the kept ones.
@@ -106,9 +135,10 @@ func (l *raftLog) Entries(from, upTo, maxBytes uint64) (entries []*raftpb.Entry,
 	}
 	reads := &l.node.logReads
 	if reads.at != l.node.now {
-		*reads = logReads{at: l.node.now}
+		*reads = logReads{at: l.node.now, asker: reads.asker}
 	}
-	if from <= l.base || reads.bytes >= maxLogReadBytes {
+	if from <= l.base || reads.bytes >= maxLogReadBytes ||
+		reads.byAsker[reads.asker] >= maxLogReadShare {
 		return nil, raft.ErrCompacted
 	}
 	bytes := 0
@@ -124,7 +154,11 @@ func (l *raftLog) Entries(from, upTo, maxBytes uint64) (entries []*raftpb.Entry,
 		entries = append(entries, entry)
 		bytes += size
 	}
+	if reads.byAsker == nil {
+		reads.byAsker = map[sender]int{}
+	}
 	reads.bytes += bytes
+	reads.byAsker[reads.asker] += bytes
 	return entries, nil
 }
 

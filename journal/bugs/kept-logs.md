@@ -26,4 +26,4 @@ begins after the applied index, and Raft allows a short answer there. The storag
 800 fresh seeds (400 each from 7710000 and 7720000). Real nodes lost nothing under kills and power
 cuts with values of 100 KB, nor during an upgrade from 0.1.0 under faults. By reading, all followers
 share the bound for each tick, so a false one that keeps rejecting can slow the others' catching up.
-That was not tried.
+That proved true: [kept-log-hog](kept-log-hog.md).
