@@ -176,6 +176,27 @@ func removeLiveMember(l *lab) {
 	l.settle()
 }
 
+// awaitLastMove returns the layout once balancing is over, which maintenance does not stop. A move
+// that met a node's death could rightly end by dropping the dead replica. The planner looks for a
+// move at least every 10 s, so a layout that lasts longer is its last.
+func (l *lab) awaitLastMove() (layout string) {
+	var since time.Duration
+	l.await("the end of all moves", func() string {
+		if present := l.layout(); present != layout {
+			layout = present
+			since = l.now()
+		}
+		var moves struct {
+			InFlight []struct{ What string } `json:"in_flight"`
+		}
+		if !l.query(&moves, "moves") || len(moves.InFlight) > 0 || l.now()-since < 12*second {
+			return fmt.Sprintf("the last ended %v ago, and now %v", l.now()-since, moves.InFlight)
+		}
+		return ""
+	})
+	return layout
+}
+
 // holdRepairBack kills a node for four times repair_wait, in maintenance and then under a pause.
 func holdRepairBack(l *lab) {
 	m := l.busiestStore()
@@ -185,7 +206,7 @@ func holdRepairBack(l *lab) {
 		{"pause", "resume"},
 	} {
 		l.insist("%s", lines[0])
-		time.Sleep(5 * second) // The moves that are in flight end.
+		layout := l.awaitLastMove()
 		before := len(l.declaredSizes(m))
 		sent := l.now()
 		m.kill()
@@ -195,6 +216,8 @@ func holdRepairBack(l *lab) {
 		l.hold(4*l.repairWait, "a node is dead after "+lines[0], mustServe)
 		l.compare(kindPlaced, sent, "the replicas of a dead node after "+lines[0],
 			len(l.declaredSizes(m)), before)
+		l.compare(kindPlaced, sent, "all replicas beside a dead node after "+lines[0],
+			l.layout(), layout)
 		m.start()
 		l.insist("%s", lines[1])
 		l.settleStores()

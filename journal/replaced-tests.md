@@ -536,3 +536,11 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | A rogue node keeps its ID when it repeats its registration. | Torture again said "false-handshake sent nothing", after one node had tried to register for a whole minute. If the first answer is lost, every new ID is refused for a duplicate address. That fits the run, whose logs were not kept. | The guard, the faults and the limits are unchanged. A second reader agrees that it is as strict, and that the old loop was wrong: `admit` refuses a new ID at a taken address, and accepts the same ID again. That this caused the failed run is likely, but not shown. |
+
+## A change to the scenario held-repair
+
+Awaits a second reader.
+
+| change | why it was made | verdict |
+|---|---|---|
+| Before it kills the node, `held-repair` waits until the layout has lasted 12 s and no move is in flight. It used to sleep for 5 s. It now also requires that no range's replicas change at all, where it only counted the dead node's. | Maintenance does not stop balancing, and [a move that met the kill](runs/promise-check.md#held-repair-in-run-3) rightly dropped the dead replica. | Awaits a second reader. The faults, `repair_wait`, the hold and the old comparison are the same. The new one also catches a repair that has only added its learner. No scenario now has a move in flight as a node in maintenance dies. |
