@@ -19,6 +19,7 @@ import (
 //
 //   - It has answered a probe that was sent in this generation, and so has not banned this node.
 //   - The coordinator has heard it in this generation and acted on its bans, or lists it as gone.
+//     The same list must show that this node is still let in.
 //   - It was accounted for in the last generation, and this node's serving lease has outlasted that
 //     generation. A rebuild waits for the lease to end, so none can have been forgotten.
 //
@@ -55,6 +56,17 @@ func (b *banCheck) enterGeneration(generation uint64) {
 	w.generation = generation
 	w.since = b.serial.Load()
 	w.carried = carried
+}
+
+// accountFor returns the coordinator's list of nodes if that lets this node in, and otherwise none.
+// A witness that has banned this node is accounted for only because this node is refused. That must
+// not be put together with a confirmation or a lease from before the refusal.
+func accountFor(self uint64, nodes []*metapb.Store) []*metapb.Store {
+	i := slices.IndexFunc(nodes, func(node *metapb.Store) bool { return node.Id == self })
+	if i < 0 || isGone(nodes[i]) || pdext.IsShutOut(nodes[i]) {
+		return nil
+	}
+	return nodes
 }
 
 // noteListed takes the coordinator's list of nodes. PD and release 0.1.0 keep no account, so all

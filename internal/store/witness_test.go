@@ -90,3 +90,35 @@ func TestAnAccountPassesOnlyUnderALeaseThatOutlastsTheGeneration(t *testing.T) {
 		}
 	}
 }
+
+// The coordinator confirms a node, and then hears that node 9 has banned it. Node 9 is accounted
+// for from then on, while the request still waits.
+func TestAnAccountDoesNotCountForANodeThatIsRefused(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	for state, describe := range map[string]func(self *metapb.Store){
+		"let in":    func(*metapb.Store) {},
+		"shut out":  pdext.MarkShutOut,
+		"given up":  func(self *metapb.Store) { self.PhysicallyDestroyed = true },
+		"forgotten": func(self *metapb.Store) { self.Id = 8 },
+	} {
+		var passes bool
+		c.hosts[0].inspect(func(n *node) {
+			b := n.bans
+			b.enterGeneration(2)
+			arrival := b.serial.Load()
+			b.mu.Lock()
+			b.coordinator.raise(b.serial.Add(1))
+			b.mu.Unlock()
+			self := &metapb.Store{Id: n.id}
+			witness := &metapb.Store{Id: 9}
+			describe(self)
+			pdext.SetAccountedIn(witness, 2)
+			n.learnNodes([]*metapb.Store{self, witness})
+			region := &metapb.Region{Peers: []*metapb.Peer{{StoreId: n.id}, {StoreId: 9}}}
+			_, passes = b.judge(arrival, 0, region, n.id)
+		})
+		if passes != (state == "let in") {
+			t.Errorf("the node is %s, and the request passes: %v", state, passes)
+		}
+	}
+}

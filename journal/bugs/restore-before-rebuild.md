@@ -61,4 +61,5 @@ or storage nodes of 0.1.0. With 20,000 ranges on 12 nodes, one of them dead, eve
 **Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild`,
 `TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild` and
 `TestAWitnessThatTheBackupListsAsLostIsWaitedFor` in `internal/lab/checks/safety`, and `witness_test.go`
-in `internal/store` and `internal/placement`, with mutants. No model or simulator covers a rebuild.
+in `internal/store` and `internal/placement`, with mutants. In the model,
+`rebuild/old-no-witnesses` fails under the old rule.

@@ -135,6 +135,9 @@ func storeOf(node placement.Node) *metapb.Store {
 	}
 	pdext.SetHolder(store, node.Holder)
 	pdext.SetAccountedIn(store, node.AccountedIn)
+	if node.Holding.ShutOut {
+		pdext.MarkShutOut(store)
+	}
 	store.State, store.NodeState = StatesOf(node.NodeRecord)
 	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
 		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})

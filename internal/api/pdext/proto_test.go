@@ -57,6 +57,7 @@ func extendedMessages() []any {
 	AddTakenIn(joining, 1)
 	SetHolder(held, "name")
 	SetAccountedIn(held, 1)
+	MarkShutOut(held)
 	claim := new(pdpb.PutStoreRequest)
 	grant := new(pdpb.PutStoreResponse)
 	SetClaim(claim, Claim{})

@@ -15,6 +15,7 @@ const (
 	servingDigestField protowire.Number = 7201
 	servingListsField  protowire.Number = 7202
 	accountedField     protowire.Number = 7203
+	shutOutField       protowire.Number = 7204
 
 	// QuorumWindow is how old a follower's answer may be and still count towards listing its range
 	// as served.
@@ -136,3 +137,12 @@ func AccountedIn(store *metapb.Store) (generation uint64, ok bool) {
 	ok = read(store.XXX_unrecognized, accountedField, &generation)
 	return generation, ok
 }
+
+// MarkShutOut says that the node is refused because another has banned it. It must follow
+// SetHolder.
+func MarkShutOut(store *metapb.Store) {
+	store.XXX_unrecognized = append(store.XXX_unrecognized, field(shutOutField)...)
+}
+
+// IsShutOut says whether MarkShutOut was called.
+func IsShutOut(store *metapb.Store) bool { return read(store.XXX_unrecognized, shutOutField) }
