@@ -75,27 +75,30 @@ func TestADigestConfirmsOnlyWhatIsUnchangedAndUnderTheFence(t *testing.T) {
 }
 
 func TestRemovedRulesOfDigestsAreCaught(t *testing.T) {
-	for name, edit := range map[string]mutant.Edit{
+	for name, m := range map[string]mutant.Mutant{
 		"any fence will do": {
 			File: "api/pdapi/heartbeat.go",
 			Old:  "known == l.Fence()",
 			New:  "known.Term > 0",
+			Says: `fresh ranges: got \[100 200 300\]`,
 		},
 		"later changes are confirmed too": {
 			File: "placement/rangemap/confirm.go",
 			Old:  "s.stamp <= b.confirmedAt",
 			New:  "b.confirmedAt > 0",
+			Says: "after a stale report: got",
 		},
 		"followers drop changes of health": {
 			File: "placement/routesync/copy.go",
 			Old:  "learn = c.Map.LearnLatest",
 			New:  "learn = c.Map.Learn",
+			Says: `fresh ranges: got \[300\]`,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			edit.File = "internal/" + edit.File
-			mutant.Caught(t, "./internal/placement", "TestADigestConfirmsOnly", edit)
+			m.File = "internal/" + m.File
+			m.CaughtBy(t, "./internal/placement", "TestADigestConfirmsOnly")
 		})
 	}
 }

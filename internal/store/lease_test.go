@@ -227,10 +227,7 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 		t.Run(m.test, func(t *testing.T) {
 			t.Parallel()
 			edit := mutant.Edit{File: "internal/" + m.file, Old: m.old, New: m.replacement}
-			output := mutant.Caught(t, "./"+path.Dir(edit.File), "^"+m.test, edit)
-			if !strings.Contains(output, m.failure) {
-				t.Errorf("the mutant failed, but not with %q:\n%s", m.failure, output)
-			}
+			mutant.Caught(t, "./"+path.Dir(edit.File), "^"+m.test, m.failure, edit)
 		})
 	}
 }

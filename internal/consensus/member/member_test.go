@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -65,22 +64,21 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 	const file = "internal/consensus/member/member.go"
 	t.Run("a new term is published late", func(t *testing.T) {
 		mutant.Caught(t, "./internal/consensus/member", "TestANewTermIsShown",
+			"does not show its new term",
 			mutant.Edit{File: file, Old: publish, New: ""},
 			mutant.Edit{File: file, Old: last, New: publish + last})
 	})
 	t.Run("any term's grant is accepted", func(t *testing.T) {
-		mutant.Caught(t, "./internal/consensus/member", "TestASuccessorsGrant", mutant.Edit{
-			File: "internal/consensus/member/term.go", Old: " && granted == own", New: "",
-		})
+		mutant.Caught(t, "./internal/consensus/member", "TestASuccessorsGrant",
+			"a deposed leader is confirmed",
+			mutant.Edit{File: "internal/consensus/member/term.go", Old: " && granted == own"})
 	})
 	t.Run("any grant is accepted once the context has ended", func(t *testing.T) {
-		output := mutant.Caught(t, "./internal/consensus/member", "TestConfirmRefuses", mutant.Edit{
-			File: "internal/consensus/member/term.go",
-			Old:  "case ctx.Err() != nil:\n\t\treturn ctx.Err()",
-			New:  "case ctx.Err() != nil:\n\t\treturn err",
-		})
-		if !strings.Contains(output, "is confirmed, with the context's error context canceled") {
-			t.Errorf("it fails for another reason:\n%s", output)
-		}
+		mutant.Caught(t, "./internal/consensus/member", "TestConfirmRefuses",
+			"is confirmed, with the context's error context canceled", mutant.Edit{
+				File: "internal/consensus/member/term.go",
+				Old:  "case ctx.Err() != nil:\n\t\treturn ctx.Err()",
+				New:  "case ctx.Err() != nil:\n\t\treturn err",
+			})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -54,10 +55,19 @@ func TestBinary(t testing.TB, pkg string, edits ...Edit) string {
 	return binary
 }
 
+// Mutant is one edit, and the failure that it causes. Says is as for Caught.
+type Mutant struct{ File, Old, New, Says string }
+
+// CaughtBy is Caught for one edit.
+func (m Mutant) CaughtBy(t testing.TB, pkg, run string) {
+	t.Helper()
+	Caught(t, pkg, run, m.Says, Edit{File: m.File, Old: m.Old, New: m.New})
+}
+
 // Caught runs the tests of pkg (such as ./internal/tso/oracle) that match the pattern run, with the
-// edits, and fails unless one of them fails. It returns their output. The pattern must not match
-// the calling test.
-func Caught(t testing.TB, pkg, run string, edits ...Edit) string {
+// edits. One of them must fail with words that match the regular expression says, since a failure
+// for any other reason shows nothing about the safeguard. run must not match the calling test.
+func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 	t.Helper()
 	root, err := labtest.Root()
 	labtest.Must(t, err)
@@ -70,8 +80,9 @@ func Caught(t testing.TB, pkg, run string, edits ...Edit) string {
 		t.Fatalf("%s in %s passes in spite of %+v:\n%s", run, pkg, edits, output)
 	case !strings.Contains(string(output), "--- FAIL"):
 		t.Fatalf("the mutant did not get as far as failing a test:\n%s", output)
+	case says == "" || !regexp.MustCompile(says).Match(output):
+		t.Fatalf("%s in %s fails, but not with %q:\n%s", run, pkg, says, output)
 	}
-	return string(output)
 }
 
 // Overlay writes the edited files, and returns the flag that makes the go command read them.

@@ -2,7 +2,6 @@ package planner_test
 
 import (
 	"path"
-	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -77,10 +76,7 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 				Old:  c.old,
 				New:  c.new,
 			}
-			out := mutant.Caught(t, "./internal/lab/sim/placesim", c.test, edit)
-			if !strings.Contains(out, c.harm) {
-				t.Errorf("the test failed, but not for %s:\n%s", c.harm, out)
-			}
+			mutant.Caught(t, "./internal/lab/sim/placesim", c.test, c.harm, edit)
 		})
 	}
 }

@@ -7,17 +7,21 @@ import (
 )
 
 func TestEachRuleOfTheChoiceIsMissedWhenRemoved(t *testing.T) {
-	for _, m := range []struct{ test, file, old, replacement string }{
-		{"TestAnOldRoute", "attempt.go", "if !hasLatest && !r.Fresh {", "if hasLatest && false {"},
-		{"TestALaterReplica", "attempt.go", "dispute; d != nil", "dispute; d != nil && false"},
-		{"TestThePlanTakes", "plan.go", "if r.Absorbed != nil {", "if false {"},
-		{"TestThePlanTakes", "plan.go", "slices.Contains(leader.Followers, r.Node)", "false"},
+	for _, m := range []struct{ test, file, old, replacement, says string }{
+		{"TestAnOldRoute", "attempt.go", "if !hasLatest && !r.Fresh {", "if hasLatest && false {",
+			"may have left long ago"},
+		{"TestALaterReplica", "attempt.go", "dispute; d != nil", "dispute; d != nil && false",
+			"it may be a thief: got"},
+		{"TestThePlanTakes", "plan.go", "if r.Absorbed != nil {", "if false {",
+			"a merge.*: the plan is"},
+		{"TestThePlanTakes", "plan.go", "slices.Contains(leader.Followers, r.Node)", "false",
+			"behind a split: the plan is"},
 	} {
 		t.Run(m.test, func(t *testing.T) {
 			t.Parallel()
 			const dir = "internal/placement/rebuild"
 			edit := mutant.Edit{File: dir + "/" + m.file, Old: m.old, New: m.replacement}
-			mutant.Caught(t, "./"+dir, m.test, edit)
+			mutant.Caught(t, "./"+dir, m.test, m.says, edit)
 		})
 	}
 }

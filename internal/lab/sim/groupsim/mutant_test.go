@@ -1,7 +1,6 @@
 package groupsim
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -44,7 +43,7 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 		"skipping the lease": {noLease, "TestALeaderWhoseDiskHangsLosesItsLease",
 			"a frontend answers"},
 		"skipping the quorum check":             {noQuorumCheck, "TestALeaderThatWakes", "P1"},
-		"skipping the quorum check, in a storm": {noQuorumCheck, "TestStorms", "P"},
+		"skipping the quorum check, in a storm": {noQuorumCheck, "TestStorms", `P\d`},
 		"prefetching in a frontend": {
 			[]mutant.Edit{
 				{
@@ -67,7 +66,7 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 				New:  "case !hasMarker && l.Voter != 0:\n\t\treturn Verified",
 			}},
 			"TestStorms",
-			"P",
+			`P\d`,
 		},
 		"ignoring the rollback marker": {
 			[]mutant.Edit{{
@@ -138,10 +137,7 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			output := mutant.Caught(t, "./internal/lab/sim/groupsim", c.by, c.edits...)
-			if !strings.Contains(output, c.says) {
-				t.Errorf("it fails, but not with %q:\n%s", c.says, output)
-			}
+			mutant.Caught(t, "./internal/lab/sim/groupsim", c.by, c.says, c.edits...)
 		})
 	}
 }

@@ -201,10 +201,7 @@ func TestEveryPatternNeedsBothDetoursAndStandbys(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const test = "TestEveryPatternOfBrokenLinks"
-			output := mutant.Caught(t, "./internal/lab/sim/groupsim", test, edit)
-			if !strings.Contains(output, "waited") {
-				t.Errorf("it fails, but not for a long wait:\n%s", output)
-			}
+			mutant.Caught(t, "./internal/lab/sim/groupsim", test, "waited", edit)
 		})
 	}
 }

@@ -48,59 +48,99 @@ func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
 		copies     = "routesync/copy.go"
 		terms      = "routesync/term.go"
 		tombstones = "rangemap/tombstone.go"
+
+		goesBack      = "was given out after"
+		refusesHonest = "an honest and current report was refused"
 	)
-	for name, edit := range map[string]mutant.Edit{
-		"any page covers":  {File: copies, Old: "if head.Last {", New: "if true {"},
-		"any stamp covers": {File: copies, Old: " && have.Stamp >= p.Stamp", New: ""},
+	for name, m := range map[string]mutant.Mutant{
+		"any page covers": {
+			File: copies, Old: "if head.Last {", New: "if true {",
+			Says: goesBack,
+		},
+		"any stamp covers": {
+			File: copies, Old: " && have.Stamp >= p.Stamp", New: "",
+			Says: goesBack,
+		},
 		"cursors outlive a start": {
 			File: copies, Old: "from.Incarnation != c.incarnation ||", New: "",
+			Says: goesBack,
 		},
 		"cursors outlive a purge": {
 			File: copies,
 			Old:  "|| from.Purges != c.purge.Number",
 			New:  "",
+			Says: goesBack,
 		},
-		"purged routes return":       {File: copies, Old: "return head, ErrBeforePurge", New: ""},
-		"a missed purge is ignored":  {File: copies, Old: "c.Map.Forget(nil, nil)", New: ""},
-		"the log's purge is ignored": {File: terms, Old: "c.Apply(purge)", New: ""},
+		"purged routes return": {
+			File: copies, Old: "return head, ErrBeforePurge", New: "",
+			Says: refusesHonest,
+		},
+		"a missed purge is ignored": {
+			File: copies, Old: "c.Map.Forget(nil, nil)", New: "",
+			Says: refusesHonest,
+		},
+		"the log's purge is ignored": {
+			File: terms, Old: "c.Apply(purge)", New: "",
+			Says: refusesHonest,
+		},
 		"no watermark is awaited": {
 			File: terms, Old: "return stamp == 0 ||", New: "return true ||",
+			Says: goesBack,
 		},
 		"a recovery loses none": {
 			File: terms, Old: "|| recovered}", New: "|| (recovered && false)}",
+			Says: goesBack,
 		},
-		"a loss is not passed on": {File: terms, Old: ", Lost: t.lost}", New: "}"},
-		"a lack is not passed on": {File: terms, Old: "{own}, t.lacking...)", New: "{}, own)"},
+		"a loss is not passed on": {
+			File: terms, Old: ", Lost: t.lost}", New: "}",
+			Says: goesBack,
+		},
+		"a lack is not passed on": {
+			File: terms, Old: "{own}, t.lacking...)", New: "{}, own)",
+			Says: goesBack,
+		},
 		"gaps count as reported": {
 			File: terms, Old: "t.copy.Map.AllFresh()",
-			New: "t.copy.Map.FreshLen() == t.copy.Map.Len()",
+			New:  "t.copy.Map.FreshLen() == t.copy.Map.Len()",
+			Says: goesBack,
 		},
 		"floors are not synced": {
 			File: tombstones, Old: "t.tile(p).floor = version", New: "continue",
+			Says: goesBack,
 		},
 		"IDs are not synced": {
 			File: tombstones, Old: "m.evicted.add(r.ID, r.Epoch)", New: "return",
+			Says: goesBack,
 		},
 		"any version skips a run": {
 			File: "routesync/origin.go", Old: ">= r.origin.Stamp", New: "> 0",
+			Says: goesBack,
 		},
 		"a run keeps its first origin": {
 			File: "routesync/origin.go",
 			Old:  "max(last.origin.Stamp, origin.Stamp)",
 			New:  "last.origin.Stamp",
+			Says: goesBack,
 		},
-		"versions outlive a purge":  {File: copies, Old: "c.versions = nil", New: ""},
-		"a vector outlives a purge": {File: copies, Old: "reader = Vector{}", New: ""},
+		"versions outlive a purge": {
+			File: copies, Old: "c.versions = nil", New: "",
+			Says: goesBack,
+		},
+		"a vector outlives a purge": {
+			File: copies, Old: "reader = Vector{}", New: "",
+			Says: goesBack,
+		},
 		"a refused route is ignored": {
 			File: "rangemap/report.go",
 			Old:  "for the rest.\n\t\tm.learnTombstone(&r)",
 			New:  "for the rest.",
+			Says: goesBack,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			edit.File = "internal/placement/" + edit.File
-			mutant.Caught(t, "./internal/lab/sim/routesim", "TestScript|TestStorm", edit)
+			m.File = "internal/placement/" + m.File
+			m.CaughtBy(t, "./internal/lab/sim/routesim", "TestScript|TestStorm")
 		})
 	}
 }
