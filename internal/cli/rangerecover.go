@@ -101,14 +101,15 @@ func (c rangeRecoverCmd) rebuild(
 	result.Unsearched = plan.Unsearched
 	listed := map[string]bool{}
 	for _, span := range plan.Spans {
-		listed[keytext.Span(span.Start, span.End)] = true
+		listed[lossName(span)] = true
 	}
 	var lastWait time.Duration
+	var lastRefusal string
 	for progressedAt := time.Now(); ; time.Sleep(recoverEvery) {
 		var answer admin.RangeRecovery
 		err := c.api.Post(ctx, rangeRecoverPath, request, &answer)
 		for _, span := range answer.Spans {
-			if name := keytext.Span(span.Start, span.End); !listed[name] {
+			if name := lossName(span); !listed[name] {
 				listed[name] = true
 				result.Spans = append(result.Spans, span)
 			}
@@ -127,6 +128,10 @@ func (c rangeRecoverCmd) rebuild(
 		case time.Since(progressedAt) > recoverTimeout:
 			return result, errors.New("some keys still have no route: see `meridian status`")
 		}
+		if err != nil && ExitCode(err) == exitRefused && err.Error() != lastRefusal {
+			lastRefusal = err.Error()
+			fmt.Fprintf(os.Stderr, "Held up: %s.\n", lastRefusal)
+		}
 		if answer.GaveUp {
 			fmt.Fprintf(os.Stderr, "Gave up %s for good. Rebuilding the keys.\n", lostNodes(answer))
 		}
@@ -143,6 +148,11 @@ func (c rangeRecoverCmd) rebuild(
 			lastWait = answer.Wait
 		}
 	}
+}
+
+// lossName is the same for two spans only if they have the same keys, and lose as much.
+func lossName(span admin.DeadSpan) string {
+	return fmt.Sprint(keytext.Span(span.Start, span.End), span.TotalLoss, span.Node == 0)
 }
 
 // appendNew appends the items that do not print like one that the list has.
