@@ -19,6 +19,9 @@ const (
 	extraPerReturn    = 250 * time.Millisecond
 	extraDecayPerTick = 20 * time.Millisecond
 	maxExtraTimeout   = 15 * time.Second
+	// deafAfter is in messages, of which a peer sends one a second. It is beyond the link's
+	// timeout, so a peer that is called deaf has already taken this node for dead.
+	deafAfter = 5
 )
 
 // peerHealth is the failure detector for other storage nodes. Its maps are by node ID, and its
@@ -40,6 +43,8 @@ type peerHealth struct {
 	echoes  map[uint64]uint64
 	// echoedAt is the latest of this node's clock readings that each peer has echoed.
 	echoedAt map[uint64]time.Duration
+	// sameEchoes counts each peer's latest messages in a row that have echoed the same reading.
+	sameEchoes map[uint64]repeatedEcho
 }
 
 func newPeerHealth() peerHealth {
@@ -49,7 +54,23 @@ func newPeerHealth() peerHealth {
 		heardAt:  map[uint64]time.Duration{},
 		echoes:   map[uint64]uint64{},
 		echoedAt: map[uint64]time.Duration{},
+
+		sameEchoes: map[uint64]repeatedEcho{},
 	}
+}
+
+type repeatedEcho struct{ reading, repeats uint64 }
+
+// isDeaf takes the reading that a peer has echoed. It says, once in every deafAfter messages, that
+// the peer does not hear this node, although this node hears it. Messages are counted instead of
+// seconds, so that a link that is only slow does not look deaf.
+func (h *peerHealth) isDeaf(node, reading uint64) bool {
+	echo := repeatedEcho{reading: reading}
+	if last := h.sameEchoes[node]; last.reading == reading {
+		echo.repeats = last.repeats + 1
+	}
+	h.sameEchoes[node] = echo
+	return echo.repeats > 0 && echo.repeats%deafAfter == 0
 }
 
 // addShared counts one more range in common with a node, and says whether it is the only one.

@@ -113,6 +113,9 @@ const maxNotLedBytes = 64 << 10
 func (n *node) noteFollowing(from uint64, m message) {
 	n.peers.echoes[from] = m.Index
 	n.peers.heardAt[from] = n.Machine.Now()
+	if n.peers.isDeaf(from, m.Floor) {
+		n.wakeFollowersOf(from)
+	}
 	echoed := time.Duration(m.Floor)
 	// The list has no date if the peer has not heard from this node, or only before this machine
 	// rebooted.
