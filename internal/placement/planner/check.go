@@ -195,7 +195,12 @@ func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
 			c := p.countVoters(&r)
 			for _, replica := range r.Replicas {
 				goesAway := p.node(replica.Node).Maintenance || slices.Contains(ids, replica.Node)
-				if !replica.Learner && p.healthy(replica) && goesAway {
+				switch {
+				case !p.healthy(replica) || !goesAway:
+					// It changes nothing.
+				case replica.Learner:
+					c.voters++ // It has caught up, so its promotion may be on its way.
+				default:
 					c.healthy--
 				}
 			}

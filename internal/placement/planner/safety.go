@@ -66,9 +66,24 @@ func (p *Planner) safe(r *rangemap.Range, step Step) bool {
 	case step.Kind == Promote, step.Kind == Transfer:
 		return p.healthy(replica)
 	case step.Kind == Remove && !replica.Learner && p.healthy(replica):
-		return isMajority(c.healthy-1, c.voters-1)
+		mayBeStopped := p.node(step.Node).Maintenance
+		return isMajority(c.healthy-1, c.voters-1) &&
+			(mayBeStopped || !p.spoilsMaintenance(r, -1, -1))
 	}
 	return true
+}
+
+// spoilsMaintenance says whether a range could outlast the stopping of all nodes in maintenance
+// now, but not once it has so many more healthy voters on other nodes, and more voters in all.
+func (p *Planner) spoilsMaintenance(r *rangemap.Range, moreStaying, moreVoters int) bool {
+	c := p.countVoters(r)
+	staying := c.healthy
+	for _, replica := range r.Replicas {
+		if !replica.Learner && p.healthy(replica) && p.node(replica.Node).Maintenance {
+			staying--
+		}
+	}
+	return isMajority(staying, c.voters) && !isMajority(staying+moreStaying, c.voters+moreVoters)
 }
 
 // isStable says whether a range has just the replicas that its rule asks for, all healthy, and no

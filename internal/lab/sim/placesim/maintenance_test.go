@@ -1,0 +1,23 @@
+package placesim
+
+import (
+	"slices"
+	"testing"
+)
+
+// Both nodes may be stopped together, since one has only a learner when the operator asks.
+func TestAMoveDoesNotPutAMajorityOnNodesInMaintenance(t *testing.T) {
+	w := play(t, 1, oneRange)
+	r := w.ranges[0]
+	leaver := r.followers()[0]
+	target := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool {
+		return n.rack == leaver.rack && n.replicas == 0
+	})]
+	w.then(t, "request add-learner --range 1 --from %d --to %d", leaver.ID, target.ID)
+	w.awaitTick(t, "the copy", func() bool { return len(w.copies) > 0 })
+	w.then(t, "maintenance --node %d,%d\nrun 2m", target.ID, r.followers()[1].ID)
+	stays := func(replica replica) bool { return !replica.node.Maintenance }
+	if !hasMajority(r.replicas, stays) {
+		t.Error("the range has no majority without the nodes in maintenance")
+	}
+}
