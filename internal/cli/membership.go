@@ -95,6 +95,13 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	if !listed && !slices.Contains(group.FormerMembers, c.Old) {
 		return errNotAMember(c.Old, group)
 	}
+	for _, other := range group.Members {
+		repeats := (other.Name == member.Name) != (other.Addr == member.Addr)
+		if repeats && other.Name != c.Old {
+			return Refused(fmt.Errorf("%s repeats a name or address in %s: give each member its own",
+				c.New, group.Peers()))
+		}
+	}
 	if err := c.confirm(ctx, "Replace member %s with %s?", c.Old, c.New); err != nil {
 		return err
 	}
@@ -107,9 +114,7 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 			return err
 		}
 		if err := (memberAddCmd{c.New, c.operatorFlags}).Run(ctx); err != nil {
-			return fmt.Errorf(
-				"%s is removed, but its successor is not added (%w): run this command again",
-				c.Old, err)
+			return halfDone(err, c.Old+" is removed, but its successor is not added")
 		}
 		return nil
 	}
@@ -135,9 +140,14 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		group, err = removeMember(ctx, c.operatorFlags, c.Old)
 	}
 	if err != nil {
-		return err
+		return halfDone(err, fmt.Sprintf("%s was added, but %s may not be removed", c.New, c.Old))
 	}
 	return present(c.operatorFlags, group, printRemoved(c.Old))
+}
+
+// halfDone does not wrap the cause, whose exit code could mean that nothing was changed.
+func halfDone(cause error, state string) error {
+	return fmt.Errorf("%s (%v): mend that, and run this command again", state, cause)
 }
 
 func parseMember(text string) (leadership.Member, error) {

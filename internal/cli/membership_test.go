@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -27,5 +28,39 @@ func TestARepeatedRemovalWaitsForTheConfirmation(t *testing.T) {
 	group, err := removeMember(t.Context(), flags, "d")
 	if err != nil || group.ChangeUnconfirmed || asked.Load() < 3 {
 		t.Errorf("after %d looks, the removal ends with %v", asked.Load(), err)
+	}
+}
+
+// Member c is down, so it is removed first. The leader refuses every successor.
+func TestARefusedReplacementHasChangedNothing(t *testing.T) {
+	for successor, wantsRemoval := range map[string]bool{
+		"b=h:3": false, "x=h:2": false, "former=h:9": true,
+	} {
+		var isRemoved atomic.Bool
+		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			members := `{"name":"a","addr":"h:1"},{"name":"b","addr":"h:2"}`
+			switch r.URL.Path {
+			case "/api/members":
+				http.Error(w, `{"error":"choose another name"}`, http.StatusConflict)
+				return
+			case "/api/members/c/remove":
+				isRemoved.Store(true)
+			}
+			if !isRemoved.Load() {
+				members += `,{"name":"c","addr":"h:3"}`
+			}
+			fmt.Fprintf(w, `{"members":[%s]}`, members)
+		}))
+		defer leader.Close()
+		command := memberReplaceCmd{Old: "c", New: successor}
+		command.Yes = true
+		addrs := []string{leader.Listener.Addr().String()}
+		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+		err := command.Run(t.Context())
+		saysUnchanged := ExitCode(err) == exitRefused
+		if isRemoved.Load() != wantsRemoval || saysUnchanged == wantsRemoval {
+			t.Errorf("for %s, c is removed: %v, and the exit code is %d (%v)",
+				successor, isRemoved.Load(), ExitCode(err), err)
+		}
 	}
 }
