@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // fakeMember lists these members, or else itself. An empty cluster stands for an earlier build.
@@ -53,3 +56,38 @@ func TestARouterOutlivesSeedsOfAnEarlierBuild(t *testing.T) {
 		t.Error("a route was taken from another cluster")
 	}
 }
+
+// The seed is retired, and its address goes to something else.
+func TestARouterOutlivesWhateverTakesItsSeedsAddress(t *testing.T) {
+	for name, stranger := range map[string]func() (*http.Response, error){
+		"another certificate": func() (*http.Response, error) {
+			return nil, &tls.CertificateVerificationError{Err: io.EOF}
+		},
+		"a server that forbids all": func() (*http.Response, error) {
+			return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}, nil
+		},
+	} {
+		_, successor := fakeMember(t, "7", "")
+		const seed = "seed:1"
+		r := &Router{seeds: []string{seed}, scheme: "http"}
+		r.cluster = fastlane.NewClusterChoice(r.seeds)
+		r.lookupOrder.first = seed
+		r.members.Store(&[]string{successor})
+		r.http = &http.Client{Transport: roundTrip(func(q *http.Request) (*http.Response, error) {
+			if q.URL.Host == seed {
+				return stranger()
+			}
+			time.Sleep(50 * time.Millisecond)
+			return http.DefaultTransport.RoundTrip(q)
+		})}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := r.fetch(ctx, []byte("k")); err != nil {
+			t.Errorf("with %s there, a lookup fails: %v", name, err)
+		}
+	}
+}
+
+type roundTrip func(*http.Request) (*http.Response, error)
+
+func (f roundTrip) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }

@@ -155,7 +155,7 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 				return result.route, nil
 			}
 			err := mismatches.note(result.addr, result.err)
-			if err != nil && !r.everAnswered.Load() {
+			if err != nil && !r.hasWorked() {
 				return nil, err
 			}
 			var untrusted *tls.CertificateVerificationError
@@ -165,7 +165,7 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 				isIt := func(seed string) bool { return seed == result.addr }
 				trustedSeeds = slices.DeleteFunc(trustedSeeds, isIt)
 			}
-			if len(trustedSeeds) == 0 || errors.Is(result.err, errForbidden) {
+			if (len(trustedSeeds) == 0 && !r.hasWorked()) || errors.Is(result.err, errForbidden) {
 				return nil, result.err
 			}
 			lastErr = result.err
@@ -182,6 +182,10 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 		}
 	}
 }
+
+// hasWorked says that the cluster has answered before, which proves the TLS settings right. What
+// answers at an address that a member has left may be anything.
+func (r *Router) hasWorked() bool { return r.everAnswered.Load() || len(*r.members.Load()) > 0 }
 
 // lookUp makes one of fetch's lookups, and reports its result.
 func (r *Router) lookUp(ctx context.Context, addr string, key []byte, results chan<- lookupResult) {
