@@ -98,8 +98,8 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 	for _, other := range group.Members {
 		repeats := (other.Name == member.Name) != (other.Addr == member.Addr)
 		if repeats && other.Name != c.Old {
-			return Refused(fmt.Errorf("%s repeats a name or address in %s: give each member its own",
-				c.New, group.Peers()))
+			return Refused(fmt.Errorf(
+				"%s repeats a name or address in %s: give each member its own", c.New, group.Peers()))
 		}
 	}
 	if err := c.confirm(ctx, "Replace member %s with %s?", c.Old, c.New); err != nil {
