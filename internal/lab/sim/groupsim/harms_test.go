@@ -1,0 +1,90 @@
+package groupsim
+
+import "slices"
+
+// harmOf returns a pattern for the failure that the lack of a safeguard causes, or "".
+func harmOf(safeguard string) string {
+	for harm, names := range harms {
+		if slices.Contains(names, safeguard) {
+			return harm
+		}
+	}
+	return ""
+}
+
+var harms = map[string][]string{
+	`P\d: `: {
+		"lacking-vote-leaves-no-list",
+		"confirm-by-the-old-list", "empty-need-not-promise", "few-voters-regroup",
+		"floor-by-a-paused-clock", "id-floor-adds-up", "keep-old-evidence",
+		"no-floor-if-time-was-kept", "not-highest-term", "promise-not-durable",
+		"promise-not-stored", "promises-not-awaited", "promotion-carried-over",
+		"propose-behind-a-change", "recovery-leaves-no-list", "same-generation-twice",
+		"term-before-regrouping", "term-not-awaited", "term-not-stored",
+		"vote-despite-outgrown-peers",
+	},
+	"no answer within": {
+		"removal-shown-early",
+		"alive-by-an-old-list", "commit-does-not-count", "demote-on-one-word",
+		"elect-by-the-best-log", "elect-with-a-shorter-log", "regroup-only-with-an-idle-disk",
+		"removal-confirmed-early", "removed-never-asks", "rival-proposers-wait",
+	},
+	"a frontend answers": {
+		"lone-voter-regroups", "lost-majority-regroups", "marker-from-before-the-id",
+		"only-committed-voters", "participants-not-asked",
+	},
+	"did not come back by itself": {
+		"founding-not-copied", "never-resign", "never-superseded", "superseded-by-the-past",
+	},
+	"has taken in the new level": {
+		"adopt-a-newer-log", "start-on-a-newer-log", "store-a-newer-entry",
+	},
+	"from the true time": {
+		"believe-a-jump", "only-voter-does-not-listen", "successor-believes-a-jump",
+		"successor-forgets-a-pause",
+	},
+	"not all vote in generation": {
+		"evidence-before-disk", "rival-founding-founded",
+	},
+	"peer lists disagree": {
+		"learners-not-asked", "peers-not-asked", "regroup-without-records",
+	},
+	"served: true": {
+		"no-floor-from-the-time", "start-at-the-logs-ceiling",
+	},
+	"the group commits nothing": {
+		"demote-beside-a-full-disk", "remove-without-a-probe",
+	},
+	"say what is wrong": {
+		"lists-always-compared", "lists-never-compared",
+	},
+	"finalizing should be refused": {
+		"finalize-without-learners", "finalize-without-the-silent",
+	},
+	"accepts while a restart":            {"accept-before-resigning"},
+	"it accepted a second":               {"accept-twice"},
+	"admits a voter before":              {"admit-while-returning"},
+	"no timestamp for 5 minutes":         {"alive-by-the-last-list"},
+	"it obeyed":                          {"any-incarnation"},
+	"entries behind":                     {"compact-under-a-transfer"},
+	"the original lost its vote":         {"copy-takes-the-place"},
+	"it has 3 voters":                    {"demote-in-five"},
+	"a founding has begun":               {"found-without-the-others"},
+	"that never sent them":               {"keep-held-replies"},
+	"the disk is stale":                  {"marker-two-behind"},
+	"not all have accepted":              {"not-unanimous"},
+	"proposes before it has applied":     {"open-before-applied"},
+	"adopted the earlier state":          {"outdated-admission"},
+	"has not caught up":                  {"overtaken-is-dropped"},
+	"what it cannot read":                {"pieces-for-an-old-release"},
+	"went back on its promise":           {"promise-after-another"},
+	"began the earlier generation":       {"recover-when-overtaken"},
+	"though the disk of c is full":       {"remove-beside-a-full-disk"},
+	"bytes were sent for an entry":       {"repeat-large-entries"},
+	"still leads a group of its own":     {"rival-leads-on"},
+	"in one message":                     {"states-always-whole"},
+	"has led under the fence":            {"stay-below-a-rival"},
+	"a term that its disk does not have": {"vote-before-disk"},
+	"handing over, changing members":     {"probe-for-ever"},
+	"full: true, listed: true":           {"remove-the-absent-beside-a-full-disk"},
+}
