@@ -13,7 +13,7 @@ coordinator, and fixed: [lost-node-returned](bugs/lost-node-returned.md).
 fixed: [unmounted-witness](bugs/unmounted-witness.md).
 
 **A storage node that is restored with its memory elects a lagging peer.** Reproduced as a stale read, with
-the restored memory imitated. We found no small fix, so it is open:
+the restored memory imitated. It is fixed where the coordinator has a later stamp:
 [node-memory-rolled-back](bugs/node-memory-rolled-back.md).
 
 **A rebuild takes the worse side of a merge, or deletes a sealed replica that is needed.** Both were mended

@@ -81,7 +81,7 @@
 // In the first example, B waits for A, and A's stamp exposes it. In the second, the copy may vote
 // only once both A and C have fenced the original, which is then left with no majority.
 //
-// Three details close the remaining gaps:
+// Four details close the remaining gaps:
 //
 //   - An old disk has old lists of replicas, which may lack the peer that would expose it. So any
 //     later list that a message or a copy brings adds to the peers that must attest.
@@ -92,6 +92,8 @@
 //     voters where their logs end, and votes for no shorter log (logrecovery.go).
 //   - A restored coordinator may have forgotten grants, so the next start is unverified. A running
 //     node collects attestations for that start in advance (link/barrier.go).
+//   - A node that is put back together with its memory makes no start at all. Its peers show it
+//     the coordinator's stamp before they rely on it (stampcheck.go).
 //
 // spec/storage.pml is a model of these rules, and the simulator in sim_test.go runs this code
 // against lost, old and cloned disks. docs/storage-node.md lists what cannot be detected, and

@@ -73,7 +73,7 @@ func (n *node) askIsForgotten(ctx context.Context, txn kvapi.Txn) (bool, error) 
 		return false, errors.New("the range of the primary key has no leader")
 	}
 	n.mesh.SetAddr(leader, listed.Store.Address)
-	question := append(appendNumbers(nil, &txn.StartTS), txn.Primary...)
+	question := append(appendNumbers([]byte{askIsForgotten}, &txn.StartTS), txn.Primary...)
 	answer, err := n.mesh.Ask(ctx, leader, question)
 	return bytes.Equal(answer, answerForgotten), err
 }
@@ -81,8 +81,8 @@ func (n *node) askIsForgotten(ctx context.Context, txn kvapi.Txn) (bool, error) 
 func (n *node) answerIsForgotten(ctx context.Context, question []byte) ([]byte, error) {
 	var txn kvapi.Txn
 	primary, err := readNumbers(question, &txn.StartTS)
-	if err != nil || len(primary) > maxBodyBytes {
-		return nil, errors.New("a question about a transaction is not as any node sends it")
+	if err != nil {
+		return nil, err
 	}
 	txn.Primary = string(primary)
 	if kvapi.IsForgottenHere(ctx, &ranges{node: n}, txn) {

@@ -2,8 +2,11 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
 // Node 2 is put back with its memory, and reaches only node 3, which lacks the last write. Node 1
@@ -12,7 +15,6 @@ import (
 // A test cannot put a process's memory back. So node 2 starts on its old disk, and is then made to
 // forget that it has started.
 func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
-	knownbug.Expect(t, "node-memory-rolled-back", `reads "old", want "new"`)
 	c, key := loseAWrite(t)
 	restored := c.hosts[1]
 	c.cutOff.Store(uint64(2), true)
@@ -31,4 +33,213 @@ func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
 		c.hosts[2].inspect(func(n *node) { long = n.now > 20*electionTicks })
 		return long
 	})
+}
+
+// The same, but the link to node 3 has had no break, and the coordinator answers questions about
+// node 2. So the check that the vote waits for must expose it.
+func TestAVoteExposesANodeThatIsPutBackWithItsMemory(t *testing.T) {
+	c, key := loseAWrite(t)
+	restored := c.hosts[1]
+	lagging := c.hosts[2]
+	c.cutOff.Store(uint64(2), true)
+	restored.reboot()
+	restored.start()
+	c.await("the two have checked each other", func() bool {
+		return restored.hasChecked(3) && lagging.hasChecked(2)
+	})
+	c.awaitCutOff(2)
+	restored.forgetHeartbeats(1000)
+	restored.inspect(func(n *node) { n.diskState.idFloor = 0 })
+	c.await("the old disk is set aside", func() bool {
+		if lagging.count((*replica).leads)+restored.count((*replica).leads) > 0 {
+			t.Fatal("a replica that lacks the write was elected")
+		}
+		return restored.id() > 3
+	})
+	c.hosts[0].start()
+	c.expect(key, "new")
+}
+
+func (h *host) hasChecked(peer uint64) (checked bool) {
+	h.inspect(func(n *node) {
+		_, isHeard := n.peers.heardAt[peer]
+		_, isInDoubt := n.stampChecks.doubts.Load(peer)
+		checked = isHeard && !isInDoubt
+	})
+	return checked
+}
+
+// The same, but the coordinator has heard nothing from node 2 since the snapshot. Every node that
+// is up then holds just what it would if node 2 had only been paused.
+func TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite(t *testing.T) {
+	knownbug.Expect(t, "node-memory-rolled-back", `reads "old", want "new"`)
+	c, key := loseAWrite(t)
+	restored := c.hosts[1]
+	restored.reboot()
+	restored.start()
+	restored.inspect(func(n *node) { n.diskState.idFloor = 0 })
+	c.expect(key, "new")
+}
+
+// forgetHeartbeats leaves the coordinator with a stamp that the node does not remember sending.
+// The node must be cut off, and the stamp is so many writes ahead of its disk.
+func (h *host) forgetHeartbeats(writes uint64) {
+	h.inspect(func(n *node) {
+		defer h.locked()()
+		h.stamps[n.id] = n.history.Secret.Sign(n.history.Current, n.disk.writes+writes)
+	})
+}
+
+// awaitCutOff returns once a node has given up asking the coordinator for stamps itself.
+func (c *cluster) awaitCutOff(id uint64) {
+	c.cutOff.Store(id, true)
+	c.await("the node knows that it is cut off", func() (knows bool) {
+		c.hostOf(id).inspect(func(n *node) { knows = n.stampChecks.isCutOff.Load() })
+		return knows
+	})
+}
+
+// awaitSilence returns once the connection from one node to another has been silent for too long.
+func (c *cluster) awaitSilence(from, at uint64) {
+	c.await("a node is silent", func() (isLong bool) {
+		c.hostOf(at).inspect(func(n *node) {
+			silence, _ := n.mesh.Silence(from, n.Machine.Now())
+			isLong = silence > longSilence+time.Second
+		})
+		return isLong
+	})
+}
+
+// within is await, but gives up after 15 s of node 1's ticks, so that a mutant fails soon.
+func (c *cluster) within(what string, happened func() bool) {
+	c.t.Helper()
+	var began tick
+	c.hosts[0].inspect(func(n *node) { began = n.now })
+	c.await(what, func() bool {
+		isLate := false
+		c.hosts[0].inspect(func(n *node) { isLate = n.now > began+15*ticksPerSecond })
+		if isLate && !happened() {
+			c.t.Fatalf("it is not so that %s", what)
+		}
+		return happened()
+	})
+}
+
+// No election takes place, so only the end of the silence can bring the check about.
+func TestAPeerThatWasAwayShowsARestoredNodeTheCoordinatorsStamp(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	restored := c.hostOf(2)
+	away := c.hostOf(3)
+	c.lead(testKey(0), 1)
+	away.side.Store(1)
+	c.awaitCutOff(2)
+	c.awaitSilence(2, 3)
+	restored.forgetHeartbeats(1000)
+	away.side.Store(0)
+	c.within("the old disk is set aside", func() bool { return restored.id() > 3 })
+}
+
+// Node 3 may have been deposed while it was away, by node 1 and a node 2 that has forgotten it.
+func TestALeaderThatWasAwayDoesNotServeOnTheWordOfAnUncheckedNode(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.lead(key, 3)
+	c.write(key, "", "a")
+	c.awaitQuiescence()
+	route := c.routeTo(key)
+	c.hostOf(1).stop()
+	c.awaitSilence(1, 3)
+	c.expect(key, "a")
+	c.unanswered.Store(uint64(2), true)
+	// A silence would also make it give up the lead, unless its clock had stood still.
+	c.hostOf(3).inspect(func(n *node) { n.checkResumed(t.Context(), 2) })
+	if _, err := c.readAt(route, 3, key); err == nil {
+		t.Fatal("it served on the word of a node that is in doubt")
+	}
+	c.unanswered.Clear()
+	c.expect(key, "a")
+}
+
+func TestARestoredLeaderServesNothingBeforeItsNextHeartbeat(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	key := testKey(0)
+	c.write(key, "", "old")
+	route := c.routeTo(key)
+	c.cutOff.Store(route.leader, true)
+	c.hosts[0].forgetHeartbeats(1000)
+	if got, err := c.readAt(route, route.leader, key); err == nil {
+		t.Fatalf("it read %q", got)
+	}
+}
+
+func TestARestoredNodeIsExposedAlthoughItHasWrittenPastTheStamp(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	restored := c.hostOf(3)
+	c.awaitCutOff(3)
+	restored.forgetHeartbeats(10)
+	for range 100 {
+		restored.inspect(func(n *node) { n.disk.mustSync = true })
+	}
+	time.Sleep(3 * heartbeatInterval)
+	c.cutOff.Clear()
+	c.within("the old disk is set aside", func() bool { return restored.id() > 3 })
+}
+
+func TestAWholeRangeElectsALeaderWithoutTheCoordinator(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.write(key, "", "a")
+	route := c.routeTo(key)
+	for id := range uint64(3) {
+		c.cutOff.Store(id+1, true)
+		c.unanswered.Store(id+1, true)
+	}
+	c.awaitQuiescence()
+	c.hostOf(route.leader).inspect(func(n *node) { n.depose(n.replicas[route.Region.Id]) })
+	c.await("a later leader is elected", func() bool {
+		leadsLater := func(r *replica) bool { return r.leads() && r.Term > route.term }
+		return c.hosts[0].count(leadsLater)+c.hosts[1].count(leadsLater)+
+			c.hosts[2].count(leadsLater) > 0
+	})
+}
+
+// Only node 2 can be elected, and only node 3 can fetch the stamps.
+func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.lead(key, 1)
+	c.hostOf(3).stop()
+	c.write(key, "", "a")
+	c.awaitCutOff(2)
+	c.hostOf(1).stop()
+	c.hostOf(3).start()
+	c.await("node 3 leads", func() bool { return c.routeTo(key).leader == 3 })
+	c.expect(key, "a")
+}
+
+func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
+	labtest.Heavy(t)
+	for test, edit := range map[string]mutant.Edit{
+		"TestAPeerThatWasAway": {
+			File: "link/mesh.go", Old: "-waitingSince > silenceLimit", New: "-waitingSince < 0",
+		},
+		"TestALeaderThatWasAway": {
+			File: "receive.go", Old: "case n.doubts(r, from.StoreId):", New: "case false:",
+		},
+		"TestAVoteExposes": {
+			File: "receive.go", Old: " && !n.holdsVote(r, from, inner)", New: "",
+		},
+		"TestARestoredLeaderServesNothing": {
+			File: "bancheck.go", Old: " && n.checkOwnStamp(holding.Stamp) == nil", New: "",
+		},
+		"TestARestoredNodeIsExposedAlthough": {
+			File: "session.go", Old: "if n.unansweredStamp == nil {", New: "if true {",
+		},
+	} {
+		t.Run(test, func(t *testing.T) {
+			t.Parallel()
+			edit.File = "internal/store/" + edit.File
+			mutant.Caught(t, "./internal/store", "^"+test, edit)
+		})
+	}
 }

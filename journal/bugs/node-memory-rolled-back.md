@@ -1,6 +1,7 @@
 # node-memory-rolled-back: a storage node that is put back with its memory elects a stale leader
 
-**Status:** open.
+**Status:** open in part. It is fixed where the coordinator has a later stamp of the node. Where it has none,
+no fix is possible.
 
 **How it showed.** In a test. Nodes 1 and 2 committed a write while node 3 was down. Node 1 stopped, and
 node 2 went back to before the write, without knowing of any restart. It reached only node 3, which it
@@ -8,17 +9,54 @@ elected. Node 3 read the old value, although the coordinator, which it reaches, 
 
 **Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
-**Cause.** A running node's stamp is compared with the coordinator's only in its own heartbeats. Its peers
-never make that comparison for it.
+**Cause.** A running node's stamp was compared with the coordinator's only in its own heartbeats. Its peers
+never made that comparison for it.
 
-**What is left to try.** A candidate whose range has a silent node could fetch each voter's stamp from the
-coordinator, and refuse a vote that was sent afterwards with a lower count of writes. That was not built.
-It would make every election beside a dead node wait for the coordinator. It would also miss a node whose
-count has passed the stamp again, and writes after the last heartbeat. With no later stamp at the
-coordinator, the case looks exactly like a pause, as in [memory-rolled-back](memory-rolled-back.md).
+**Fix.** Two nodes now make a *stamp check* (`internal/store/stampcheck.go`). Whichever reaches the coordinator
+fetches both stamps, and each node compares its own with what it remembers sending. One that fails sets its
+disk aside.
 
-Until then, do not resume a storage node from a snapshot of its memory. Boot it from the disk alone.
+- A candidate counts a vote only after a check with that voter, unless all voters have voted for it, or the
+  last leader has handed the range over.
+- A restored node needs no election if it led, or if its peer still believes that it leads. So a node also
+  checks a peer before it takes its first message after a silence of 3 s, or on a new connection. If neither
+  reaches the coordinator, it ignores that peer in ranges with a dead node until one does.
+- A leader that asks the coordinator before it answers a request compares its own stamp too.
+- A heartbeat's stamp is repeated until it is accepted. Before, a node that was cut off went on raising the
+  count that it believed it had sent, until the coordinator's stamp exposed it no more.
 
-**Tests.** `TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader` in `internal/store` is marked as
-expected to fail. It imitates the restored memory: the node starts on its old disk, and is made to forget
-that start.
+**Why no fix can reach the rest.** Let no heartbeat of node 2 be stored between the snapshot and the rollback,
+and let node 1 be dead. Take a second history, in which node 2 was only paused at the moment of the snapshot,
+and node 1 died without committing anything. Nodes 2 and 3 and the coordinator hold the same bytes in both.
+The range must serve in the second, so it serves in the first. Heartbeats are 0.5 s apart, and a failover of
+the coordinator forgets up to 2 s of them, or 16 s with 320 nodes. So this takes a snapshot that young, or a
+node that has been cut off from the coordinator since the snapshot.
+
+**What the checks can still miss.** These rest on timing, and were not provoked:
+
+- Stamps are counts. A restored node that makes more synced writes before its first heartbeat than it had made
+  up to its last lost one passes.
+- Without an election, a restored leader is heard unchecked on a connection that has survived. That takes a
+  snapshot, a write and a rollback within one silence of under 3 s.
+- While neither node reaches the coordinator, a peer in doubt is heard until the third node is taken for dead.
+  No client is answered then, but a restored leader could append to its peer's log.
+
+**What failed.** These were considered, and not built. A step of the wall clock comes only when NTP gets
+round to it, which is after the vote, and a pause causes the same step. Treating either as a restart would stop
+every range beside a dead node after a pause. A VM's generation ID would part the two histories, but only on
+hypervisors that have one. Refusing every connection that cannot be checked would stop whole ranges in a short
+outage of the coordinator.
+
+**Cost.** A range with a dead node elects no leader while neither the candidate nor its voter reaches the
+coordinator. It served nothing then in any case, but is now back an election later. Otherwise such an election
+takes one more connection and one round trip to the coordinator for each pair of nodes. Without the
+coordinator, a range whose nodes are all up needs all their votes, and so may take more than one try. The
+first message after a break waits for a check, for at most 1 s. No check is made under PD, which has no
+stamps, or with a node of release 0.1.0. No stored format changes. The Spin model is unchanged: it has no
+rollback of memory, and a check only delays or drops messages, which it allows.
+
+**Tests.** They are in `internal/store/memory_restored_test.go`, and imitate the restored memory: the node
+starts on its old disk and is made to forget that start, or the coordinator is given a later stamp.
+`TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader` is the first case, and
+`TestEachStampCheckIsMissedWhenRemoved` has a mutant for each safeguard.
+`TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite` is marked as expected to fail.

@@ -207,6 +207,9 @@ func (m *Mesh) Ask(ctx context.Context, to uint64, question []byte) ([]byte, err
 		return nil, err
 	}
 	defer s.Close()
+	if m.RunsFirstRelease(to) {
+		return nil, fmt.Errorf("node %d runs a release that answers no questions", to)
+	}
 	defer context.AfterFunc(ctx, s.Close)()
 	if err := s.Send(question); err != nil {
 		return nil, err
@@ -219,7 +222,7 @@ func (m *Mesh) answerQuestion(ctx context.Context, s *Stream) error {
 	if err != nil {
 		return err
 	}
-	answer, err := m.Answer(ctx, question)
+	answer, err := m.Answer(ctx, s.peer.id, question)
 	if err != nil {
 		return err
 	}

@@ -70,8 +70,12 @@ type Config struct {
 	Receive func(ctx context.Context, from uint64, message []byte) error
 	// Stream serves a stream that another node opened, which is closed when it returns.
 	Stream func(ctx context.Context, from uint64, s *Stream) error
-	// Answer answers a question that another node has put with Ask.
-	Answer func(ctx context.Context, question []byte) ([]byte, error)
+	// Answer answers a question that another node has put with Ask. It may be nil.
+	Answer func(ctx context.Context, from uint64, question []byte) ([]byte, error)
+	// Resumed is called before Receive is given the first message after a break: on a new
+	// connection from a node that has been heard before, or after a silence for which it could be
+	// taken for dead. It may be nil.
+	Resumed func(ctx context.Context, from uint64)
 	// HolderOf names the certificate that may speak for a node, or is "" if any may. It is asked
 	// only under TLS.
 	HolderOf func(ctx context.Context, node uint64) (string, error)
@@ -200,6 +204,11 @@ func (m *Mesh) LacksCommand(node uint64, command int) bool {
 	}
 	last := int(p.lastCommand.Load())
 	return last != 0 && last < command
+}
+
+// RunsFirstRelease says whether a node ran release 0.1.0 when it was last dialled.
+func (m *Mesh) RunsFirstRelease(node uint64) bool {
+	return m.LacksCommand(node, lastCommandOfFirstRelease+1)
 }
 
 // SetAddr says where a node listens. That node has evidently started, so Config.Grace no longer
@@ -472,7 +481,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	s, h, err := m.answerHello(ctx, conn)
 	if err == nil && h.Purpose == forStream {
 		err = m.Stream(ctx, h.From, s)
-	} else if err == nil && h.Purpose == forQuestion {
+	} else if err == nil && h.Purpose == forQuestion && m.Answer != nil {
 		err = m.answerQuestion(ctx, s)
 	} else if err == nil && h.Purpose == forMessages {
 		err = m.listen(ctx, s)
@@ -538,17 +547,25 @@ func (m *Mesh) listen(ctx context.Context, s *Stream) error {
 		go p.inbound.Close() // Under TLS this can wait for a peer that hangs.
 	}
 	p.inbound = s
+	isResuming := p.record.Last != (incarnation.Stamp{})
 	// A node that has just started should not wait for the next round to hear of this one.
 	m.enqueue(p, framePong, nil)
 	m.mu.Unlock()
+	waitingSince := m.Dialer.Machine.Now()
 	for {
 		kind, message, err := s.receiveFrame()
 		if errors.Is(err, errCutOff) {
 			continue
 		}
+		isResuming = isResuming || m.Dialer.Machine.Now()-waitingSince > silenceLimit
 		if err == nil && kind == frameMessage {
+			if isResuming && m.Resumed != nil {
+				m.Resumed(ctx, p.id)
+			}
+			isResuming = false
 			err = m.Receive(ctx, p.id, message)
 		}
+		waitingSince = m.Dialer.Machine.Now()
 		if err != nil {
 			m.mu.Lock()
 			defer m.mu.Unlock()

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"context"
+	"errors"
+)
+
+// The first byte of a question that one node puts to another with link.Mesh.Ask. The numbers are
+// sent, so only add to the end.
+const (
+	askIsForgotten byte = iota + 1 // See latelocks.go.
+	askStampCheck                  // See stampcheck.go.
+)
+
+// answerQuestion runs outside the loop. After an error, the node hangs up.
+func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte) ([]byte, error) {
+	if len(question) == 0 || len(question) > maxBodyBytes {
+		return nil, errors.New("a question is not as any node sends it")
+	}
+	switch question[0] {
+	case askIsForgotten:
+		return n.answerIsForgotten(ctx, question[1:])
+	case askStampCheck:
+		return n.answerStampCheck(ctx, from, question[1:])
+	}
+	return nil, errors.New("a question is from a newer version")
+}

@@ -1,0 +1,268 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// A node that is put back together with its memory, as from a snapshot of a running VM, does not
+// start again, and so passes none of the checks in incarnate.go. It is exposed only when it is
+// shown a stamp that it does not remember sending. If it is cut off from the coordinator, and its
+// only peer has been away since the snapshot, then nobody shows it one, and the two are a majority.
+//
+// So two nodes make a stamp check: whichever of them reaches the coordinator fetches the last stamp
+// of both, and each compares its own with what it has told the coordinator. A node that fails sets
+// its disk aside. The check is made at two moments:
+//
+//   - Before a node takes a peer's first message after a break, which is a silence or a new
+//     connection. A connection that has carried anything since the snapshot cannot survive the
+//     rollback. If the check cannot be made, the peer is in doubt until it can, and is ignored in
+//     the ranges that have a dead node.
+//   - Before a candidate counts a vote, unless every voter has voted for it, which includes one
+//     that has forgotten nothing. An election is what overwrites the only copy of a write, so this
+//     does not rest on a silence being noticed.
+//
+// Neither stops a range that would serve otherwise. A range whose nodes are all up elects and
+// serves without the coordinator, and one with a dead node needs the coordinator in any case
+// (bancheck.go). journal/bugs/node-memory-rolled-back.md says what no check can expose.
+
+const (
+	// resumeTimeout is how long a peer's messages wait for a check. It is well below the silence
+	// for which a link gives a node up.
+	resumeTimeout = time.Second
+	// stampCheckTicks is how long a check counts for votes. It exceeds an election's timeout, so
+	// that a check which is too slow for one election serves the next.
+	stampCheckTicks = 2 * electionTicks
+	// stampRetryTicks is the pause after a check that could not be made.
+	stampRetryTicks = heartbeatTicks
+)
+
+var errCutOff = errors.New("this node does not reach the coordinator")
+
+// stampChecks is a node's checks with its peers. Its maps are by node ID.
+type stampChecks struct {
+	// isCutOff saves waiting for a coordinator that is known not to answer.
+	isCutOff atomic.Bool
+	// doubts has a number from serial for each peer that is in doubt. Only a check that began after
+	// a doubt removes it.
+	doubts sync.Map
+	serial atomic.Uint64
+
+	// The rest belongs to the loop, and is about the checks that it has begun.
+	peers map[uint64]*stampCheck
+}
+
+type stampCheck struct {
+	isRunning bool
+	// countsUntil is when the last check that was passed stops counting for votes.
+	countsUntil tick
+	retryAt     tick
+}
+
+// heldVote is a vote that a candidate has yet to count.
+type heldVote struct {
+	from    *metapb.Peer
+	message *raftpb.Message
+}
+
+// checkOwnStamp ends the incarnation if a stamp that the coordinator had is one that this process
+// has not sent. Those of earlier incarnations were judged at its start.
+func (n *node) checkOwnStamp(stamp incarnation.Stamp) error {
+	if stamp.Incarnation != n.history.Current {
+		return nil
+	}
+	err := n.history.Check(stamp, n.toldCoordinator.Load())
+	if errors.Is(err, errOldDisk) {
+		n.mesh.Exposed(fmt.Errorf("the coordinator has proof that %w", err))
+	}
+	return err
+}
+
+// fetchStamps checks this node's own stamp at the coordinator, and returns a peer's.
+func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs incarnation.Stamp, _ error) {
+	if n.stampChecks.isCutOff.Load() {
+		return theirs, errCutOff
+	}
+	c := n.coordinator.leader()
+	var calls errgroup.Group
+	calls.Go(func() error {
+		own, err := c.holding(ctx, n.id)
+		if err != nil {
+			return err
+		}
+		return n.checkOwnStamp(own.Stamp)
+	})
+	holding, err := c.holding(ctx, peer)
+	return holding.Stamp, errors.Join(err, calls.Wait())
+}
+
+// checkStamps returns nil once both nodes have passed. The question has the peer's stamp, or is
+// empty to ask that the peer fetch both. The answer then has this node's.
+func (n *node) checkStamps(ctx context.Context, peer uint64) error {
+	question := []byte{askStampCheck}
+	theirs, unfetched := n.fetchStamps(ctx, peer)
+	if unfetched == nil {
+		question = theirs.Append(question)
+	}
+	answer, err := n.mesh.Ask(ctx, peer, question)
+	if n.mesh.RunsFirstRelease(peer) {
+		return nil // It knows no such question, and ranges must elect during an upgrade.
+	}
+	if err != nil || unfetched == nil {
+		return err
+	}
+	own, _, err := incarnation.ReadStamp(answer)
+	if err != nil {
+		return err
+	}
+	return n.checkOwnStamp(own)
+}
+
+func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byte) ([]byte, error) {
+	if len(question) == 0 {
+		theirs, err := n.fetchStamps(ctx, from)
+		return theirs.Append(nil), err
+	}
+	own, _, err := incarnation.ReadStamp(question)
+	if err != nil {
+		return nil, err
+	}
+	return nil, n.checkOwnStamp(own)
+}
+
+// coordinatorKeepsStamps is false under PD. Unlike underPD, it may be called outside the loop.
+func (n *node) coordinatorKeepsStamps() bool { return n.history.Current.Generation != 0 }
+
+// checkResumed runs outside the loop, and holds up a peer's messages while it does.
+func (n *node) checkResumed(ctx context.Context, peer uint64) {
+	if !n.coordinatorKeepsStamps() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	doubt := n.stampChecks.serial.Add(1)
+	n.stampChecks.doubts.Store(peer, doubt)
+	if n.checkStamps(ctx, peer) == nil {
+		n.stampChecks.doubts.CompareAndDelete(peer, doubt)
+	}
+}
+
+// doubts says whether a replica must ignore a peer until the two nodes have passed a check.
+func (n *node) doubts(r *replica, peer uint64) bool {
+	if r.All(n.alive) {
+		return false
+	}
+	_, isInDoubt := n.stampChecks.doubts.Load(peer)
+	if isInDoubt {
+		n.beginStampCheck(peer)
+	}
+	return isInDoubt
+}
+
+// tickStampChecks settles the doubts that arose while the coordinator was out of reach.
+func (n *node) tickStampChecks() {
+	isCutOff := n.connectivity.cutFor(n.now) > connectedTicks
+	n.stampChecks.isCutOff.Store(isCutOff)
+	if isCutOff || n.now%ticksPerSecond != 0 {
+		return
+	}
+	for peer := range n.peers.shared {
+		if _, isInDoubt := n.stampChecks.doubts.Load(peer); isInDoubt && !n.peers.silent[peer] {
+			n.beginStampCheck(peer)
+		}
+	}
+}
+
+func (n *node) stampCheckWith(peer uint64) *stampCheck {
+	if n.stampChecks.peers[peer] == nil {
+		n.stampChecks.peers[peer] = new(stampCheck)
+	}
+	return n.stampChecks.peers[peer]
+}
+
+// beginStampCheck makes one check at a time with a peer, for all the ranges that wait for it.
+func (n *node) beginStampCheck(peer uint64) {
+	check := n.stampCheckWith(peer)
+	if check.isRunning || n.now < check.retryAt {
+		return
+	}
+	check.isRunning = true
+	doubt, _ := n.stampChecks.doubts.Load(peer)
+	n.background.Go(func() {
+		ctx, cancel := context.WithTimeout(n.backgroundCtx, 3*callTimeout)
+		defer cancel()
+		err := n.checkStamps(ctx, peer)
+		_ = n.post(n.backgroundCtx, func() {
+			check.isRunning = false
+			if err != nil {
+				slog.Debug("no stamp check", "node", n.id, "with", peer, "why", err)
+				check.retryAt = n.now + stampRetryTicks
+				return
+			}
+			n.stampChecks.doubts.CompareAndDelete(peer, doubt)
+			check.countsUntil = n.now + stampCheckTicks
+			for r := range n.groups.awake {
+				n.guard(r, func() { n.countVotes(r, true) })
+			}
+		})
+	})
+}
+
+// holdsVote takes a Raft message for r, and says whether it is a vote that countVotes has taken
+// over. A leader that hands its range over vouches for the log of its successor, so that election
+// waits for no check.
+func (n *node) holdsVote(r *replica, from *metapb.Peer, m *raftpb.Message) bool {
+	if m.GetType() == raftpb.MsgTimeoutNow {
+		r.handedOverIn = m.GetTerm()
+	}
+	isVote := m.GetType() == raftpb.MsgVoteResp && !m.GetReject() && m.GetTerm() == r.Term
+	isHandOver := r.handedOverIn != 0 && r.handedOverIn+1 == r.Term
+	if !isVote || isHandOver || r.group == nil || r.Peer(from.Id) == nil ||
+		!n.coordinatorKeepsStamps() {
+		return false
+	}
+	if r.group.heldVotes == nil {
+		r.group.heldVotes = map[uint64]heldVote{}
+	}
+	r.group.heldVotes[from.Id] = heldVote{from, m}
+	// If all nodes are up, the other votes are likely to come before the next tick.
+	n.countVotes(r, !r.All(n.alive))
+	return true
+}
+
+// countVotes gives Raft those of r's held votes that may be counted. With mayCheck, it begins the
+// checks that the others wait for. A vote is kept until the term has a leader or ends, so that the
+// last voter can make it unanimous. Raft ignores a vote that it is given twice.
+func (n *node) countVotes(r *replica, mayCheck bool) {
+	g := r.group
+	if g == nil || len(g.heldVotes) == 0 {
+		return
+	}
+	isUnanimous := r.All(func(p *metapb.Peer) bool {
+		return p == r.self || !rangedesc.Votes(p) || g.heldVotes[p.Id].message.GetTerm() == r.Term
+	})
+	for id, vote := range g.heldVotes {
+		switch {
+		case vote.message.GetTerm() != r.Term || r.Leader != 0:
+			delete(g.heldVotes, id)
+		case n.mustAbstain(r) || !n.mayElect(r, vote.message):
+			// The replica has stopped taking part since the vote arrived.
+		case isUnanimous || n.now < n.stampCheckWith(vote.from.StoreId).countsUntil:
+			n.stepGuarded(r, vote.message)
+		case mayCheck:
+			n.beginStampCheck(vote.from.StoreId)
+		}
+	}
+}
