@@ -18,16 +18,37 @@ const (
 // limitedCodec is gRPC's own codec, but refuses a request that would be dangerous to decode.
 type limitedCodec struct {
 	encoding.CodecV2
-	turns chan struct{}
+	// unpacking is taken before turns. See gzip.go.
+	turns, unpacking chan struct{}
 }
 
 func newLimitedCodec() limitedCodec {
-	return limitedCodec{encoding.GetCodecV2(proto.Name), make(chan struct{}, maxCostlyDecodes)}
+	return limitedCodec{
+		CodecV2:   encoding.GetCodecV2(proto.Name),
+		turns:     make(chan struct{}, maxCostlyDecodes),
+		unpacking: make(chan struct{}, maxUnpacking),
+	}
 }
 
 func (c limitedCodec) Unmarshal(data mem.BufferSlice, request any) error {
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
+	encoded := whole.ReadOnlyData()
+	if !isPacked(encoded) {
+		return c.decode(whole, request)
+	}
+	if unpackedSize(encoded) > smallUnpackedBytes {
+		c.unpacking <- struct{}{}
+		defer func() { <-c.unpacking }()
+	}
+	unpacked, err := unpack(encoded)
+	if err != nil {
+		return err
+	}
+	return c.decode(mem.SliceBuffer(unpacked), request)
+}
+
+func (c limitedCodec) decode(whole mem.Buffer, request any) error {
 	overheadBytes, err := protolimit.Check(whole.ReadOnlyData(), request)
 	if err != nil {
 		return err
@@ -36,8 +57,5 @@ func (c limitedCodec) Unmarshal(data mem.BufferSlice, request any) error {
 		c.turns <- struct{}{}
 		defer func() { <-c.turns }()
 	}
-	if len(data) != 1 {
-		data = mem.BufferSlice{whole} // The codec would otherwise join the pieces again.
-	}
-	return c.CodecV2.Unmarshal(data, request)
+	return c.CodecV2.Unmarshal(mem.BufferSlice{whole}, request)
 }

@@ -1,16 +1,24 @@
 # gzip-never-served: `client-go` with its gzip option is never served
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** With `grpc-compression-type` set to `gzip`, a `Put` failed after 41 s with `EOF`. Without
 it the same call took 0.1 s.
 
 **Found by** a tester, on real processes.
 
-**Cause.** `meridian-store` links no decompressor for gRPC.
+**Cause.** `meridian-store` linked no decompressor for gRPC.
 
-**What may fix it.** Linking one is not enough. The limits on memory count a request's bytes on the connection
-(`internal/port/meter.go`), so they must first be taught to charge what it is unpacked to.
+**Fix.** Every gRPC server of ours now unpacks requests itself, in its codec (`internal/port/gzip.go`). A
+request is held to the size that its trailer claims, and that to 16 MiB. Those of over 32 KiB take turns, two
+at a time, and wait in their packed form. Each is then charged to its sender at its full size.
 
-**Tests.** `TestAStorageNodeCanReadRequestsThatAreCompressed` in `internal/lab/checks/clienttest` is marked
-as expected to fail. It looks only at what the program links.
+**What failed.** Only linking gRPC's decompressor was not tried. It unpacks the requests of all streams at
+once, before any is charged. It also compresses the answers, whose charges the meter would then never give back.
+
+**Cost.** Answers are not compressed. One caller's large compressed requests can delay those of others, since
+the turns are not shared out by identity.
+
+**Tests.** In `internal/lab/checks/clienttest`, `TestAStorageNodeCanReadRequestsThatAreCompressed` looks at what
+the program links, and `TestClientGoIsServedWithItsGzipOption` runs the stock client. `internal/port/gzip_test.go`
+has the limits.
