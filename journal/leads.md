@@ -50,9 +50,47 @@ fixed: [expired-connection](bugs/expired-connection.md).
 **The Router gets no list of revocations.** Reproduced as a false route from a revoked member, and fixed:
 [revoked-router](bugs/revoked-router.md).
 
+## Leads that may hang
+
+We held these against two rules. A copy that makes progress is never given up. And no work that grows with a
+range's keys is done in one turn of the loop, in one batch, or without a way to cancel it. All were staged on
+storage nodes in one process, or on their database alone.
+
+**With five replicas, a vote is withheld for good if a removed voter had the longest log.** Reproduced, and
+fixed: [withheld-vote](bugs/withheld-vote.md).
+
+**Each resend of a split starts another walk of the range.** Reproduced, and fixed:
+[repeated-split](bugs/repeated-split.md). The walk could not be cancelled either.
+
+**`committedAt` walks all versions of a hot key in the loop.** Reproduced, and fixed:
+[hot-key-outcome](bugs/hot-key-outcome.md).
+
+**Copies to lagging voters are outside every budget, so a rack that returns can start an avalanche.** They are
+outside the planner's budgets, as [P6](../docs/promises.md) says. By reading, each node still takes at most eight
+at a time, and 100 MB/s in all. For a rack of 20 nodes that is 2 GB/s, repairs included, which is the default budget
+of a rack. No whole rack was staged. What could feed on itself is that
+voters which only waited for their turn were reported as down, and so replaced. That report was reproduced, and is
+fixed: [queued-voter](bugs/queued-voter.md).
+
+**A false follower slows the others' reads of kept logs.** Reproduced, and fixed:
+[kept-log-hog](bugs/kept-log-hog.md).
+
+Two more came up on the way. They were only read, and have not been tried.
+
+- `valueAt` and `lastWrite` pass over a key's versions of type Lock, in the loop for an insert, an assertion or GC.
+  A key that is often locked and seldom written has many of those, until they are collected.
+- While a range goes from five voters to four, the voter that leaves can help to commit an entry, and then destroy it.
+  If the leader's disk is then lost and the third holder's is put back, that write is gone. The range stops if the
+  removed voter had learned of the commit, and otherwise goes on without it.
+
 ## Leads from the readers of the fixes
 
 These were only read, and have not been tried.
 
 - All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
+- A group that began with two or four members may still [outgrow a `--peers`](bugs/outgrown-peers.md), if a voter is
+  removed while a new member has yet to vote. With an old disk, that could start a second group.
+- After a restore, a node that the backup lists at another address [is refused](bugs/unmounted-newcomer.md) while an
+  empty node holds its present one.
+- A repeated `member remove` can report success one round trip early, after a change of leader.
 - A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.

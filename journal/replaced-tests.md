@@ -544,3 +544,8 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | Before it kills the node, `held-repair` waits until the layout has lasted 12 s and no move is in flight. It used to sleep for 5 s. It now also requires that no range's replicas change at all, where it only counted the dead node's. | Maintenance does not stop balancing, and [a move that met the kill](runs/promise-check.md#held-repair-in-run-3) rightly dropped the dead replica. | Awaits a second reader. The faults, `repair_wait`, the hold and the old comparison are the same. The new one also catches a repair that has only added its learner. No scenario now has a move in flight as a node in maintenance dies. |
+## A change that came with the fix of withheld-vote
+
+| change | why it was made | verdict |
+|---|---|---|
+| The mutant for `TestFiveReplicasOutliveALostLeaderAndARolledBackFollower` quotes `state.isAheadOf(last)` ([withheld-vote](bugs/withheld-vote.md)). | The comparison that it switches off has moved into that function. It is still caught. | Awaits a second reader. |
