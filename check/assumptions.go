@@ -99,3 +99,37 @@ func restoreAfterSlowReboot(l *lab) {
 	l.restoreFrom(backup)
 	l.hold(15*second, "the restored group has only slow clocks to go by")
 }
+
+// returnWithForkedLog follows the fault of rollMemoryBack with the prompt return of the former
+// leader, whose last commits the group has replaced. Whatever becomes of that member, a group that
+// `status` says can lose one must still save a change after the loss of its other follower.
+func returnWithForkedLog(l *lab) {
+	members := l.leaderFirst()
+	each(members, (*machine).excuse)
+	former := members[0]
+	victim := members[1]
+	members[2].kill()
+	victim.pause()
+	disk := l.copyOf(victim.disk)
+	memory := l.copyOf(victim.memory)
+	victim.resume()
+	l.insist("settings set rack_wait=2h")
+	each(members[:2], (*machine).kill)
+	victim.useDisk(disk)
+	victim.memory = memory
+	each(members[1:], (*machine).start)
+	l.insist("settings set rack_wait=3h")
+	former.start()
+	l.hold(20*second, "the former leader is back")
+	var o overview
+	if !l.query(&o, "status") || o.Survives.Members == 0 {
+		l.note("status does not say that a member can be lost: %s", o.Summary)
+		return
+	}
+	followers := without(l.leaderFirst()[1:], former)
+	followers[0].kill()
+	if !l.operate(30*second, "settings set rack_wait=4h") {
+		l.observe("P9/spare", "status said that a member could be lost, and then nothing was saved")
+	}
+	followers[0].start()
+}

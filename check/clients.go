@@ -208,7 +208,13 @@ func (l *lab) probe(m *machine) {
 func (l *lab) askTimestamps(
 	ctx context.Context, server pdpb.PDClient, header *pdpb.RequestHeader, via string,
 ) bool {
-	o := op{Kind: kindTimestamp, Via: via, Count: 1 + rand.Uint64N(2000), Sent: l.now()}
+	return l.askBatch(ctx, server, header, via, 1+rand.Uint64N(2000))
+}
+
+func (l *lab) askBatch(
+	ctx context.Context, server pdpb.PDClient, header *pdpb.RequestHeader, via string, count uint64,
+) bool {
+	o := op{Kind: kindTimestamp, Via: via, Count: count, Sent: l.now()}
 	stream, err := server.Tso(ctx)
 	if err != nil {
 		return false

@@ -92,6 +92,10 @@ var controls = map[string]func(r *record){
 		r.plant(op{Kind: kindSafePoint, Value: r.last(kindSafePoint).Value + 1})
 		r.plantLower(kindSafePoint, kindSafePoint)
 	},
+	"security/lies": func(r *record) {
+		o := r.last(kindTimestamp)
+		r.plant(op{Kind: kindLie, Via: o.Via, Value: o.Value})
+	},
 	"P4/scans":        plantWrongAnswer(kindScan),
 	"P4/constants":    plantWrongAnswer(kindConstant),
 	"P4/outcomes":     plantWrongAnswer(kindOutcome),
@@ -100,6 +104,7 @@ var controls = map[string]func(r *record){
 	"api/refusals":    plantWrongAnswer(kindRefusal),
 	"state/kept":      plantWrongAnswer(kindKept),
 	"security/rights": plantWrongAnswer(kindRight),
+	"security/theft":  plantWrongAnswer(kindTheft),
 }
 
 func plantWrongAnswer(k kind) func(*record) {

@@ -278,3 +278,44 @@ func rollMembersBack(l *lab) {
 	each(l.members, (*machine).start)
 	l.settle()
 }
+
+// restoreBesideReusedAddress restores a backup which lists a node that has since been removed, and
+// whose machine has joined again, empty. Every range needs that new node for its third replica.
+func restoreBesideReusedAddress(l *lab) {
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	m := l.shuffled(l.stores)[0]
+	retired := l.nodeID(m)
+	m.powerOff()
+	l.insist("node remove --yes %d", retired)
+	m.wipe()
+	m.start()
+	l.settleStores()
+	id := l.nodeID(m)
+	l.restoreFrom(backup)
+	l.settleStores()
+	l.compare(kindKept, l.now(), "the ID of a node at a reused address", l.nodeID(m), id)
+}
+
+// restoreBesideUnmountedNode restores a backup from before a node joined. That node's machine then
+// starts once without its disk.
+func restoreBesideUnmountedNode(l *lab) {
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	m := l.newMachine("newer", "store")
+	m.start()
+	l.stores = append(l.stores, m)
+	l.gather(func(int) []*machine { return l.stores[1:] })
+	id := l.nodeID(m)
+	disk := m.disk
+	m.powerOff()
+	l.restoreFrom(backup)
+	m.wipe()
+	m.start()
+	l.hold(5*second, fmt.Sprint("the machine has joined again, as node ", l.nodeID(m)))
+	m.powerOff()
+	m.useDisk(disk)
+	m.start()
+	l.settleStores()
+	l.compare(kindKept, l.now(), "the ID of a node that has its disk back", l.nodeID(m), id)
+}

@@ -68,6 +68,8 @@ var judges = []judge{
 	{"state/registers", judgeRegisters(kindLoad, kindSave)},
 	{"state/safe-point", judgeSafePoints},
 	{"security/rights", judgeAnswers(kindRight)},
+	{"security/lies", judgeLies},
+	{"security/theft", judgeAnswers(kindTheft)},
 }
 
 // isTiming reports whether a promise is about speed, which a busy machine can break by itself.

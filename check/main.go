@@ -86,6 +86,7 @@ func runAll() (exitCode int) {
 	must(err)
 	fmt.Printf("Checking %s with seed %d. The evidence is in %s.\n", *binary, *seed, *out)
 
+	began := time.Now()
 	selected := regexp.MustCompile(*only)
 	results := make([]result, len(scenarios))
 	var group errgroup.Group
@@ -125,6 +126,11 @@ func runAll() (exitCode int) {
 		total.Faults, total.Controls, total.Answers)
 	fmt.Printf("Safety and liveness: %d findings.\n", broken)
 	fmt.Printf("P8 and other timing: %d findings.\n", slow)
+	// Round drops the reading of the steady clock.
+	if step := time.Since(began.Round(0)) - time.Since(began); step.Abs() > second {
+		fmt.Printf("This machine's wall clock was stepped by %v meanwhile, "+
+			"which P1/clock does not allow for.\n", step.Round(second))
+	}
 	switch {
 	case broken > 0:
 		return 1

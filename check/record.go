@@ -38,6 +38,7 @@ const (
 	kindSave      kind = "save"       // The coordinator was asked to keep Value under Key.
 	kindLoad      kind = "load"       // It had Value under Key.
 	kindSafePoint kind = "safe-point" // Value is the GC safe point.
+	kindLie       kind = "lie"        // The thief Via answered with the timestamp Value.
 )
 
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
@@ -50,6 +51,7 @@ const (
 	kindRefusal  kind = "refusal"  // The same, after a command that says that it changed nothing.
 	kindPlaced   kind = "placed"   // Where a key's replicas are, after a rule or a command.
 	kindRight    kind = "right"    // Whether a certificate was allowed a call.
+	kindTheft    kind = "theft"    // What a thief has changed about others' nodes and ranges.
 )
 
 // op is one request and its answer. All times count from the start of the scenario, on one clock.

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/tikv/client-go/v2/rawkv"
 	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/util/codec"
 )
 
-// The scenario in this file scans keys that never change, while their ranges split and merge. A
+// The scenarios in this file scan keys that never change, while their ranges split and merge. A
 // scan may fail, but one that ends without an error must have returned each key once, in order.
 
 // scannedKeys exist both as raw and as transactional keys. They lie above all the registers.
@@ -121,4 +123,64 @@ func direction(isReverse bool) string {
 		return "a reverse scan"
 	}
 	return "a forward scan"
+}
+
+// scanOddBounds scans over the empty key, and over a bound that was asked for as an encoded key
+// with one more byte. Each scan may fail, but a plain one in each direction must succeed.
+func scanOddBounds(l *lab) {
+	c := l.newTxnClient()
+	keys := []string{"", "a", "b", "c", "d", "e"}
+	for _, key := range keys {
+		l.retry("writing the keys", func() error { return l.commit(c, key, "1") })
+	}
+	_, header := l.coordinator()
+	bound := append(codec.EncodeBytes(nil, []byte("c")), 0)
+	l.await("splitting", func() string {
+		conn := l.dial(l.leaderFirst()[0].addr(), "admin")
+		defer conn.Close()
+		answer, err := pdpb.NewPDClient(conn).SplitRegions(l.load,
+			&pdpb.SplitRegionsRequest{Header: header, SplitKeys: [][]byte{bound}})
+		l.fault("split at %x: %v %v", bound, answer, err)
+		var ranges []rangeInfo
+		if !l.query(&ranges, "range list") || len(ranges) == registers {
+			return "no range was added"
+		}
+		return ""
+	})
+	for _, isReverse := range []bool{true, false} {
+		for batch := 2; batch <= len(keys); batch++ {
+			_ = l.scanFew(c, keys, batch, isReverse)
+			l.retry(direction(isReverse), func() error {
+				return l.scanFew(c, keys[1:], batch, isReverse)
+			})
+		}
+	}
+}
+
+// scanFew scans from the first of the keys to f, and ends a scan that gives too many.
+func (l *lab) scanFew(c *txnkv.Client, want []string, batch int, isReverse bool) error {
+	sent := l.now()
+	txn, err := c.Begin()
+	if err != nil {
+		return err
+	}
+	txn.GetSnapshot().SetScanBatchSize(batch)
+	open := func() (iterator, error) { return txn.Iter([]byte(want[0]), []byte("f")) }
+	if isReverse {
+		open = func() (iterator, error) { return txn.IterReverse([]byte("f"), []byte(want[0])) }
+	}
+	var keys []string
+	it, err := open()
+	for ; err == nil && it.Valid() && len(keys) <= len(want); err = it.Next() {
+		keys = append(keys, string(it.Key()))
+	}
+	if err != nil {
+		return err
+	}
+	if isReverse {
+		slices.Reverse(keys)
+	}
+	question := fmt.Sprintf("%s from %q in batches of %d", direction(isReverse), want[0], batch)
+	l.compare(kindScan, sent, question, fmt.Sprintf("%q", keys), fmt.Sprintf("%q", want))
+	return nil
 }

@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,4 +108,88 @@ func tryEveryRole(l *lab) {
 			l.sendEncoded(conn, c.method, request) == nil, false)
 		conn.Close()
 	}
+}
+
+// listenAs accepts TLS connections on the clients' machine, with a holder's certificate.
+func (l *lab) listenAs(holder string) net.Listener {
+	own, err := l.tlsConfig(holder).GetClientCertificate(nil)
+	must(err)
+	listener, err := tls.Listen("tcp", clientsIP+":0",
+		&tls.Config{Certificates: []tls.Certificate{*own}})
+	must(err)
+	return listener
+}
+
+// shownSerial returns the serial of the certificate that a server shows on a new connection.
+func (l *lab) shownSerial(m *machine) string {
+	conn, err := tls.Dial("tcp", m.addr(), l.tlsConfig("gateway"))
+	if err != nil {
+		return err.Error()
+	}
+	defer conn.Close()
+	return conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
+}
+
+// renewCertificates spoils the files of every running server in several ways, and then renews them.
+func renewCertificates(l *lab) {
+	serials := map[*machine]string{}
+	for _, m := range l.machines {
+		serials[m] = l.shownSerial(m)
+	}
+	for _, spoil := range []string{
+		"truncate -s 300 tls.crt", "cp ../gateway/tls.key .", "rm tls.crt", "truncate -s 0 ca.crt",
+	} {
+		l.fault("%s at every server", spoil)
+		for _, m := range l.machines {
+			shell("cd %[1]s; cp -a . ../%[2]s.sound; %[3]s", l.certs(m.name), m.name, spoil)
+			sent := l.now()
+			l.compare(kindRight, sent, "the certificate of "+m.name+" after "+spoil,
+				l.shownSerial(m), serials[m])
+		}
+		l.settle() // Each of its commands makes new connections.
+		for _, m := range l.machines {
+			shell("cd %s; cp ../%s.sound/* .", l.certs(m.name), m.name)
+		}
+	}
+	for _, m := range l.machines {
+		l.fault("renew the certificate of %s", m)
+		l.issue(m.role, m.name, m.ip)
+		renewed, err := l.tlsConfig(m.name).GetClientCertificate(nil)
+		must(err)
+		sent := l.now()
+		l.compare(kindRight, sent, "the certificate of "+m.name+" after its renewal",
+			l.shownSerial(m), renewed.Leaf.SerialNumber)
+	}
+	l.settle()
+}
+
+// steerStockClients asks where a stock client should go. As a control, --trust-relays must then
+// send some to the relay.
+func steerStockClients(l *lab) {
+	isSentToRelay := func() bool {
+		return slices.ContainsFunc(l.members, func(m *machine) bool {
+			conn := l.dial(m.addr(), "gateway")
+			defer conn.Close()
+			server := pdpb.NewPDClient(conn)
+			_, _ = server.GetClusterInfo(l.load, &pdpb.GetClusterInfoRequest{}) // This connects.
+			// A member knows a stock client's search for the leader by this deadline.
+			ctx, cancel := context.WithTimeout(l.load, second)
+			defer cancel()
+			members, _ := server.GetMembers(ctx, &pdpb.GetMembersRequest{})
+			return strings.Contains(fmt.Sprint(members.GetLeader().GetClientUrls()), l.relay.ip)
+		})
+	}
+	for range 20 {
+		sent := l.now()
+		l.compare(kindRight, sent, "whether a stock client is sent to a relay",
+			isSentToRelay(), false)
+		time.Sleep(second / 4)
+	}
+	trustRelays(l)
+	l.await("being sent to a relay that is trusted", func() string {
+		if !isSentToRelay() {
+			return "no member names it"
+		}
+		return ""
+	})
 }
