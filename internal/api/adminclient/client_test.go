@@ -83,3 +83,30 @@ func TestACallOutlastsAnElectionThatOneMemberNeverHearsOf(t *testing.T) {
 			moves.Load(), err)
 	}
 }
+
+// The next leader may commit the first try, and then refuse the second.
+func TestARefusalAfterATryThatMayHaveBegunIsNoRefusal(t *testing.T) {
+	for first, want := range map[error]int{
+		member.ErrNotLeader:     http.StatusServiceUnavailable,
+		httpjson.ErrLeaderMoved: http.StatusConflict,
+	} {
+		var calls atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !router.IsAction(r):
+				httpjson.WriteJSON(w, http.StatusOK, member.Status{})
+			case calls.Add(1) == 1:
+				httpjson.WriteError(w, first)
+			default:
+				httpjson.WriteError(w, httpjson.Errorf(http.StatusConflict, "refused"))
+			}
+		}))
+		addr := server.Listener.Addr().String()
+		client := New([]string{addr}, port.Dialer{Machine: machine.Real()})
+		err := client.Post(t.Context(), "/api/drain", nil, nil)
+		server.Close()
+		if status := httpjson.StatusOf(err); status != want {
+			t.Errorf("after %q, the call ends with the status %d: %v", first, status, err)
+		}
+	}
+}
