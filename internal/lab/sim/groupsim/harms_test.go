@@ -85,6 +85,7 @@ var harms = map[string][]string{
 	"in one message":                     {"states-always-whole"},
 	"has led under the fence":            {"stay-below-a-rival"},
 	"a term that its disk does not have": {"vote-before-disk"},
+	"a stays at entry":                   {"fork-overlooked"},
 	"handing over, changing members":     {"probe-for-ever"},
 	"full: true, listed: true":           {"remove-the-absent-beside-a-full-disk"},
 }
