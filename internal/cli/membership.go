@@ -99,7 +99,8 @@ func (c memberReplaceCmd) Run(ctx context.Context) error {
 		repeats := (other.Name == member.Name) != (other.Addr == member.Addr)
 		if repeats && other.Name != c.Old {
 			return Refused(fmt.Errorf(
-				"%s repeats a name or address in %s: give each member its own", c.New, group.Peers()))
+				"%s repeats a name or address in %s: give each member its own",
+				c.New, group.Peers()))
 		}
 	}
 	if err := c.confirm(ctx, "Replace member %s with %s?", c.Old, c.New); err != nil {

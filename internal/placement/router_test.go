@@ -20,6 +20,9 @@ func TestAMemberThatKnowsNoLeaderKeepsNoRouter(t *testing.T) {
 		t.Errorf("a follower answers with the status %d", status)
 	}
 	g.members[0].resign()
+	g.mu.Lock()
+	g.current = nil
+	g.mu.Unlock()
 	if poll() == http.StatusOK {
 		t.Error("a member that knows no leader replaces a Router's list with its own")
 	}

@@ -28,7 +28,7 @@ To refuse a lone member's regrouping would stop a group of one at every reboot. 
 founders have stored the growth misses disks from a time when one of them was demoted.
 
 The assumption that remains is that nobody starts a member with its short `--peers` again, or starts a removed
-founder on an old disk. That cannot be told from a reboot of the small group. A group that grew under 0.1.0 keeps
+founder on an old disk. That cannot be told from a reboot of the small group ([short-peers-again](short-peers-again.md)). A group that grew under 0.1.0 keeps
 its votes, and its `status` is degraded until the restarts are done.
 
 **Second reader.** Real groups grew from one to three to five as the guide says, under TLS and from a founder of

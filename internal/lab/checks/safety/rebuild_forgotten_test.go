@@ -185,7 +185,7 @@ func TestFoundersThatStartAfterARebuildDoNotBringTheOldRange(t *testing.T) {
 // reach the restored member. The operator rebuilds other keys.
 func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
-	s.write("a", "", "old") // A rebuild may lose a write that has yet to reach the survivor.
+	s.write("a", "", "old")
 	s.write("x", "", "old")
 	s.mustRun("range", "split", "--key", "m")
 	backup := s.backUp()
@@ -195,7 +195,8 @@ func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T
 	s.restore(backup)
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.mustHold("a", "old")
+	s.write("a", "old", "restored")
+	s.awaitQuiescence() // A rebuild may lose a write that has yet to reach the survivor.
 	lost := s.Stores[:2]
 	for _, n := range lost {
 		n.Kill()
@@ -204,7 +205,7 @@ func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T
 	s.mustRefuse("it is not lost", "range", "recover", "--dry-run")
 	s.Heal()
 	s.mustRun(s.recoverArgs(lost, "--yes")...)
-	s.write("a", "old", "new")
+	s.write("a", "restored", "new")
 	s.write("x", "old", "new")
 }
 

@@ -28,8 +28,7 @@ func TestAMemberWhoseLogHasForkedRejoins(t *testing.T) {
 			if applied := a.node.State().Index; applied < committed {
 				s.t.Fatalf("a stays at entry %d, and the others are past %d", applied, committed)
 			}
-			// That loss is the known issue memory-rolled-back, which has a test of its own.
-			s.checker.violations = nil
+			s.excuse("memory-rolled-back")
 		})
 	}
 }

@@ -237,8 +237,8 @@ func TestAnOnlyVoterStopsWhenAMemberThatItNeverKnewCalls(t *testing.T) {
 		s.rollBack(a, old)
 		s.Run(3 * time.Second)
 		s.Heal()
-		s.Run(3 * time.Second)
-		s.checker.violations = nil // That fault is beyond the assumptions, but its harm must end.
+		s.Run(time.Second)
+		s.excuse("short-peers-again")
 		if len(a.node.State().Members) != 3 {
 			t.Fatalf("a still leads a group of its own: %+v", a.Status())
 		}
@@ -283,12 +283,12 @@ func TestTwoLeadersUnderOneFenceBothStop(t *testing.T) {
 		s.watch = func(m *Member, ready leadership.Ready) { stopped[m] = ready.Err }
 		s.Heal()
 		s.Run(time.Second)
-		s.checker.violations = nil // The harm was done before they met.
 		for _, m := range []*Member{a, rival} {
 			if !strings.Contains(fmt.Sprint(stopped[m]), "led under the fence "+fence.String()) {
 				t.Fatalf("%s did not stop for the shared fence (%v)", m.name, stopped[m])
 			}
 		}
+		s.excuse("memory-rolled-back")
 	})
 }
 

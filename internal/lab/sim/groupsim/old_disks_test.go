@@ -107,8 +107,8 @@ func TestTheGroupOutranksAFounderThatHasLedAlone(t *testing.T) {
 		s.Run(3 * time.Second)
 		rival := a.serving.Fence()
 		s.Heal()
-		s.Run(3 * time.Second)
-		s.checker.violations = nil // That fault is beyond the assumptions, but its harm must end.
+		s.Run(time.Second)
+		s.excuse("short-peers-again")
 		for _, m := range s.Members {
 			if is := m.serving.Fence(); !rival.Before(is) {
 				t.Fatalf("a has led under the fence %v, and %s is at %v", rival, m.name, is)
@@ -117,7 +117,6 @@ func TestTheGroupOutranksAFounderThatHasLedAlone(t *testing.T) {
 		if !s.Serves(time.Second) {
 			t.Fatal("the group does not serve")
 		}
-		s.checker.violations = nil
 	})
 }
 

@@ -29,6 +29,15 @@ func play(t *testing.T, size int, scenario func(s scene)) {
 	}
 }
 
+// excuse forgets the promises that an open bug has broken so far, so that a test can show that the
+// harm ends. That bug's own test shows the harm. The scenario goes on for long enough to be judged.
+func (s scene) excuse(openBug string) {
+	s.t.Helper()
+	s.t.Logf("%s has broken these promises: %v", openBug, s.Violations())
+	s.checker.violations = nil
+	s.Run(3 * time.Second)
+}
+
 func (s scene) mustServe(within time.Duration) {
 	s.t.Helper()
 	if !s.Serves(within + 2*meanGap) {

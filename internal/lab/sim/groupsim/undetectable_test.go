@@ -41,6 +41,17 @@ func TestTwoCopiesOfAnOnlyVoterDoNotBothLead(t *testing.T) {
 	})
 }
 
+// The founder had been restarted with all three in --peers, and is now given its first list again.
+func TestAFounderWithItsOldDiskAndItsOldPeersLeadsNoSecondGroup(t *testing.T) {
+	knownbug.Expect(t, "short-peers-again", " answered from term ")
+	play(t, 1, func(s scene) {
+		a, old := s.growFromOne()
+		s.Isolate(a)
+		s.rollBack(a, old)
+		s.Run(3 * time.Second)
+	})
+}
+
 // Member c has no contact with the others, which serve on, and the operator reaches only c. To both
 // this is the loss of a and b.
 func TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder(t *testing.T) {
