@@ -1,0 +1,20 @@
+# restore-old-address: after a restore, a running node kept the address and labels of the backup
+
+**Status:** fixed.
+
+**How it showed.** A storage node moved to a new address after the backup, and ran on through the restore. It was listed
+as up at its old address, and was given leaders. A new gateway could not reach those ranges, while `status` said that
+all keys were served. A node whose rack had changed was listed in the old one.
+
+**Found by** a tester, on real processes.
+
+**Cause.** A running node registered again only if the coordinator had no record of it.
+
+**Fix.** Before its first heartbeat in a new generation, a node reads its record, and registers again if that differs
+(`correctRecord` in `internal/store/session.go`). It sends no heartbeat until that has succeeded, so two nodes that
+have changed places are not each other's obstacle.
+
+**Cost.** One more call from each node after a restore or a recovery, and at each later start. A node of release 0.1.0
+must still be restarted.
+
+**Tests.** `TestRunningNodesCorrectTheirAddressesAfterARestore` in `internal/lab/checks/safety`.
