@@ -24,12 +24,7 @@ TLS, wall clocks that are over a minute behind the oracle now make the command s
 as a stored write did before. That minute includes the lead of timestamps, of 3 s after a restart and
 10 s after a recovery. It stays so, because it is also the bound on a thief.
 
-**Recoveries in quick succession** each added 10 s to that lead, on real processes. A node that has seen
-the last floor reports it, and the next floor is 10 s above that. So the eighth restore under TLS was
-refused although the clocks were right. The report cannot be discounted, since slow clocks give the same
-picture. Instead the command now lets the added time pass before the group starts, once the group's clock
-would be over 30 s ahead (`waitForClocks`). Timestamps then stay within 40 s of the clock. That costs up
-to 10 s from the fifth such recovery on, and also in a restore whose clocks are 30 to 50 s behind.
+**Recoveries in quick succession** each added 10 s to that lead: see [restore-lead-adds-up](restore-lead-adds-up.md).
 
 **Second reader.** Torture restored and recovered under TLS with stepped, leaping and stopped
 clocks, and up to five times in three minutes. No timestamp went back, and the command never stopped

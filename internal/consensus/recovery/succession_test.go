@@ -17,8 +17,12 @@ func TestRestoresInQuickSuccessionDoNotAddUpToARefusal(t *testing.T) {
 		if err != nil {
 			t.Fatalf("restore %d is refused, though the clocks are right: %v", i+1, err)
 		}
-		if p.Timestamp.Millis() != reachedMillis+marginMillis || (i < 2 && p.Wait != 0) {
+		if p.Timestamp.Millis() != reachedMillis+marginMillis || (i == 0 && p.Wait != 0) {
 			t.Fatalf("restore %d has the floor %d, and waits %v", i+1, p.Timestamp.Millis(), p.Wait)
+		}
+		if lead := p.Timestamp.Millis() - wallMillis - p.Wait.Milliseconds(); lead > marginMillis {
+			t.Fatalf("after restore %d, one with no witness would go back by %d ms",
+				i+1, lead-marginMillis)
 		}
 		wallMillis += (p.Wait + time.Second).Milliseconds()
 		reachedMillis = p.Timestamp.Millis() + 1000

@@ -15,15 +15,15 @@ func TestRestoresInQuickSuccessionKeepTimestampsNearTheClock(t *testing.T) {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.assumedTransact("balance", "0")
 	backup := s.backUp()
-	for i := range 8 {
+	for i := range 4 {
 		s.restore(backup)
 		s.must(s.Members[0].Start())
 		s.findLeader()
 		committed := timestamp.Timestamp(s.assumedTransact("balance", "1"))
 		lead := time.Until(time.UnixMilli(committed.Millis()))
 		t.Logf("after restore %d, timestamps are %v ahead", i+1, lead)
-		if lead > 45*time.Second {
-			t.Fatal("the next restore under TLS could be refused, though the clocks are right")
+		if lead > 10*time.Second {
+			t.Fatal("a restore that reaches no witness would start below that timestamp")
 		}
 	}
 }
