@@ -190,6 +190,10 @@ func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
 		if err != nil {
 			return err
 		}
+		if p.ranges.Gaps() > 0 && n.Stats.Replicas > n.Totals.Replicas {
+			return refused("node %d has replicas of ranges that have no route, and may be needed "+
+				"for their majority: wait until `meridian status` shows all keys served", id)
+		}
 		for i := range n.Totals.Replicas {
 			r := p.ranges.RangeOn(n.Node, i)
 			c := p.countVoters(&r)

@@ -1,0 +1,27 @@
+package placement_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// As just after a restore, no route shows that nodes 2 and 3 share a range.
+func TestMaintenanceIsRefusedForANodeWhoseRangesHaveNoRoutes(t *testing.T) {
+	g := newGroup(t)
+	l := g.members[0].leader()
+	labtest.Must(t, l.Purge(g.ctx, nil, nil))
+	for id, replicas := range map[rangemap.NodeID]int{2: 1, 3: 1, 4: 0} {
+		stats := rangemap.NodeStats{Replicas: replicas}
+		_, err := l.Heartbeat(g.ctx, id, stats, placement.Highest{}, true)
+		labtest.Must(t, err)
+	}
+	if err := l.Maintain(g.ctx, time.Minute, 2, 3); !errors.Is(err, placement.ErrRefused) {
+		t.Errorf("maintenance of both gives %v", err)
+	}
+	labtest.Must(t, l.Maintain(g.ctx, time.Minute, 4))
+}
