@@ -83,6 +83,37 @@ Two more came up on the way. They were only read, and have not been tried.
   If the leader's disk is then lost and the third holder's is put back, that write is gone. The range stops if the
   removed voter had learned of the commit, and otherwise goes on without it.
 
+## Leads about hangs and stalls
+
+**A handover of over 0.6 s is called an outage.** It is, and rightly. With 300 ms for every write, four handovers
+each left `status` saying that no member leads, and each time a stock client was refused too. But the command
+claimed that nothing had changed, which is fixed: [slow-handover](bugs/slow-handover.md).
+
+**Stock clients see errors in a restart.** Through twelve restarts of members, none of 30,914 calls for a timestamp
+failed, and 108 of 26,525 lookups of a route did. Those clients made only lookups. Such a client hears of a new leader
+only from an error, or at its own next refresh, and does not repeat a failed lookup. A stopping member cannot
+tell it, so this was not changed. The guides now say whom their promise covers.
+
+**The stalls on starved machines.** Four scenarios of the check shared three cores with the simulator, so that a
+command took 2 s to run.
+
+- `recover-five` and `membership` passed. We did not time a removed member's exit.
+- `reboots` failed. Members resumed after up to 2.6 s. One storage node's process took 6.5 s to come up, and some
+  range took no write until the next node had rebooted too, after 15.6 s. With those cores to itself, the same seed
+  passed, and such a process was up in 0.4 s. That points to the load, and does not rule out another cause.
+- The stall of 108 s did not recur. Five members and two relays on one core, under duplicated and reordered packets,
+  kept timestamps waiting for at most 1.6 s.
+
+**Routes stall far longer than timestamps on a starved group. This is new, and not mended.** In those runs on one core,
+a `client.Router` that began 100 lookups a second, with no deadline, waited 22 s and 38 s. In three other faults some
+lookup was still waiting when the benchmark gave up. With two cores for the servers and a fifth of the load, the
+longest wait was 71 ms. We suspect that hedges feed the overload: each waiting lookup keeps up to three requests at every
+address, and one that is cancelled costs a new connection (`fetch` in `client/lookup.go`). It has no test. To see it, run
+this on three cores:
+
+    meridian-lab bench failover --members 5 --relays 2 --gateways 50 --rate 5000 \
+        --kinds duplicated-reordered --faults 2 --hold 20s
+
 ## Leads from the readers of the fixes
 
 These were only read, and have not been tried.

@@ -17,5 +17,5 @@ named member is repeated as before.
 
 **Cost.** A script sees the exit code 3 where it saw 4.
 
-**Tests.** `TestASlowHandoverDoesNotClaimThatNothingWasChanged` in `internal/cli`. The first case now ends with
-the exit code 3.
+**Tests.** `TestASlowHandoverDoesNotClaimThatNothingWasChanged` in `internal/cli`. On real processes with slow disks, the
+command now ends with the exit code 3.
