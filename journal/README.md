@@ -144,6 +144,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [thousand-machines](runs/thousand-machines.md) | The run at full size on 1,000 machines, beginning with its plan. |
 | [release-checks](runs/release-checks.md) | Long searches, fuzzing and torture before the release, with the failures that are open. |
 | [cost-of-0.1.1](runs/cost-of-0.1.1.md) | The peak load on releases 0.1.0 and 0.1.1, alternately. |
+| [full-ranges](runs/full-ranges.md) | Gigabytes of real rows, through restarts, repairs, a drain, GC and a deletion. |
 | [promise-check](runs/promise-check.md) | The same check, extended for release 0.1.1, with a verdict on each promise. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |

@@ -80,8 +80,8 @@ Two more came up on the way. They were only read, and have not been tried.
 - `valueAt` and `lastWrite` pass over a key's versions of type Lock, in the loop for an insert, an assertion or GC.
   A key that is often locked and seldom written has many of those, until they are collected.
 - While a range goes from five voters to four, the voter that leaves can help to commit an entry, and then destroy it.
-  If the leader's disk is then lost and the third holder's is put back, that write is gone. The range stops if the
-  removed voter had learned of the commit, and otherwise goes on without it.
+  If the leader's disk is then lost and the third holder's is put back, that write is gone. If another voter has
+  the removal but not that entry, the range goes on without it.
 
 ## Leads about hangs and stalls
 

@@ -552,3 +552,9 @@ Awaits a second reader.
 | `TestAnOnlyVoterStopsWhen…`, `TestTheGroupOutranksAFounder…` and `TestTwoLeadersUnderOneFenceBothStop` excuse only what happens until a second after the two sides meet, and are then judged for 3 s more. | They erased the checker's violations as their last step, so nothing showed that the harm ended, and one harm had no marked test. | Awaits a second reader. |
 | `TestARebuildOfOtherKeys…` writes after the restore again, and waits until that write has reached the survivor. | An earlier change had made that write a read. | Awaits a second reader. |
 | Each mutant names the failure that it causes. | Any failure used to count. | Awaits a second reader. |
+
+## A change between the runs with full ranges
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestFullRangesGoThroughRestartsRepairsAndDeletions` repeats a `DeleteRange` whose outcome is unknown. It also has 3 million small rows for 5, and runs `GC` every 60 s for 20 ([the runs](runs/full-ranges.md)). | Its first run failed on that answer, which the documents allow. The workload was cut so that it ends within 20 minutes. Every row is still read back, and every deleted one must be gone. | Awaits a second reader. |
