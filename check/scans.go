@@ -170,9 +170,18 @@ func (l *lab) scanFew(c *txnkv.Client, want []string, batch int, isReverse bool)
 		open = func() (iterator, error) { return txn.IterReverse([]byte("f"), []byte(want[0])) }
 	}
 	var keys []string
-	it, err := open()
-	for ; err == nil && it.Valid() && len(keys) <= len(want); err = it.Next() {
-		keys = append(keys, string(it.Key()))
+	ended := make(chan error, 1)
+	go func() {
+		it, err := open()
+		for ; err == nil && it.Valid() && len(keys) <= len(want); err = it.Next() {
+			keys = append(keys, string(it.Key()))
+		}
+		ended <- err
+	}()
+	select {
+	case err = <-ended:
+	case <-time.After(stuckAfter): // The client can loop inside one call, which takes no context.
+		panic(abandoned{"live/stuck", direction(isReverse) + " never ends"})
 	}
 	if err != nil {
 		return err
