@@ -93,8 +93,11 @@ func (e *etcdMembers) list(ctx context.Context, out *etcdpb.MemberListResponse) 
 	}
 	out.Header = &etcdpb.ResponseHeader{ClusterId: group.Header.ClusterId}
 	for _, m := range group.Members {
-		member := &etcdpb.Member{ID: m.MemberId, Name: m.Name, ClientURLs: m.ClientUrls}
-		out.Members = append(out.Members, member)
+		out.Members = append(out.Members, etcdMemberOf(m))
 	}
 	return nil
+}
+
+func etcdMemberOf(m *pdpb.Member) *etcdpb.Member {
+	return &etcdpb.Member{ID: m.MemberId, Name: m.Name, ClientURLs: m.ClientUrls}
 }

@@ -227,6 +227,13 @@ func isFromLeader(err error) bool {
 // keeps every field as an unknown one, and encoding writes those out again.
 func (f *Forwarder) invoke(ctx context.Context, method string, request any) (any, error) {
 	answer := new(emptypb.Empty)
+	if err := f.invokeInto(ctx, method, request, answer); err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+func (f *Forwarder) invokeInto(ctx context.Context, method string, request, answer any) error {
 	var outcome error
 	call := func(ctx context.Context, addr string) bool {
 		conn, ctx, err := f.onward(ctx, addr)
@@ -238,9 +245,9 @@ func (f *Forwarder) invoke(ctx context.Context, method string, request any) (any
 	}
 	err := f.toLeader(ctx, hopsFrom(ctx), slices.Contains(repeatable, method), call)
 	if err != nil {
-		return nil, statusOf(err)
+		return statusOf(err)
 	}
-	return answer, outcome
+	return outcome
 }
 
 // Options returns the interceptors with which a member's gRPC server forwards the calls that need

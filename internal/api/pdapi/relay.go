@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -73,6 +74,8 @@ func (r *Relay) handle(_ any, call grpc.ServerStream) error {
 		return call.SendMsg(clusterInfo(r.Frontend.Cluster()))
 	case "/pdpb.PD/GetMembers":
 		return r.getMembers(call)
+	case "/etcdserverpb.Cluster/MemberList":
+		return r.listEtcdMembers(method, call)
 	default:
 		return r.Forwarder.passOn(method, call)
 	}
@@ -124,6 +127,26 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 		}
 	}
 	return call.SendMsg(answer)
+}
+
+// listEtcdMembers adds this relay to the members. etcd's client replaces its addresses with that
+// list, and a gateway may reach no other. An admin is not given the relay, which cannot pass its
+// writes on.
+func (r *Relay) listEtcdMembers(method string, call grpc.ServerStream) error {
+	ctx := call.Context()
+	request := new(etcdpb.MemberListRequest)
+	if err := call.RecvMsg(request); err != nil {
+		return err
+	}
+	list := new(etcdpb.MemberListResponse)
+	if err := r.Forwarder.invokeInto(ctx, method, request, list); err != nil {
+		return err
+	}
+	if trust.CallerFrom(ctx).Is(trust.Gateway) {
+		self := memberAt(r.Dialer.Identity.Scheme(), dialledAddr(ctx))
+		list.Members = append(list.Members, etcdMemberOf(self))
+	}
+	return call.SendMsg(list)
 }
 
 // RedirectPattern is PD's HTTP API, which tools call at the address that GetMembers has named.

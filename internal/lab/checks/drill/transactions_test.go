@@ -105,6 +105,25 @@ func TestEtcdsClientLearnsOfEveryMemberFromOne(t *testing.T) {
 	}
 }
 
+// That client replaces its addresses with the list, and may reach nothing but the relay.
+func TestEtcdsClientKeepsTheRelayThatItAsks(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 1})
+	relay := c.Relays[0].Addr
+	conn, err := c.Dialer().GRPC(relay)
+	labtest.Must(t, err)
+	defer conn.Close()
+	var list *etcdpb.MemberListResponse
+	labtest.Await(t, func() error {
+		request := &etcdpb.MemberListRequest{Linearizable: true}
+		list, err = etcdpb.NewClusterClient(conn).MemberList(labtest.Context(t), request)
+		return err
+	})
+	if len(list.Members) != 2 || list.Members[1].ClientURLs[0] != "http://"+relay {
+		t.Errorf("the relay is not among %v", list.Members)
+	}
+}
+
 // client-go never again uses a node that the coordinator has once called unknown.
 func TestAClientThatCameBeforeTheLastNodeStillUsesIt(t *testing.T) {
 	t.Parallel()
