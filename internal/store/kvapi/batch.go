@@ -226,11 +226,11 @@ func (s *server) serveBatched(ctx context.Context, request *batchRequest) *batch
 		reply.Cmd = c
 	case *tikvpb.BatchCommandsRequest_Request_RawBatchGet:
 		c := new(tikvpb.BatchCommandsResponse_Response_RawBatchGet)
-		c.RawBatchGet, err = s.RawBatchGet(ctx, r.RawBatchGet)
+		c.RawBatchGet, err = lackInReply(s.RawBatchGet(ctx, r.RawBatchGet))
 		reply.Cmd = c
 	case *tikvpb.BatchCommandsRequest_Request_RawScan:
 		c := new(tikvpb.BatchCommandsResponse_Response_RawScan)
-		c.RawScan, err = s.RawScan(ctx, r.RawScan)
+		c.RawScan, err = lackInReply(s.RawScan(ctx, r.RawScan))
 		reply.Cmd = c
 	case *tikvpb.BatchCommandsRequest_Request_RawPut:
 		c := new(tikvpb.BatchCommandsResponse_Response_RawPut)
@@ -267,6 +267,14 @@ func (s *server) serveBatched(ctx context.Context, request *batchRequest) *batch
 	case *tikvpb.BatchCommandsRequest_Request_DeleteRange:
 		c := new(tikvpb.BatchCommandsResponse_Response_DeleteRange)
 		c.DeleteRange, err = s.KvDeleteRange(ctx, r.DeleteRange)
+		reply.Cmd = c
+	case *tikvpb.BatchCommandsRequest_Request_Flush:
+		c := new(tikvpb.BatchCommandsResponse_Response_Flush)
+		c.Flush, err = decline[kvrpcpb.FlushResponse](noPipelining)
+		reply.Cmd = c
+	case *tikvpb.BatchCommandsRequest_Request_BufferBatchGet:
+		c := new(tikvpb.BatchCommandsResponse_Response_BufferBatchGet)
+		c.BufferBatchGet, err = decline[kvrpcpb.BufferBatchGetResponse](noPipelining)
 		reply.Cmd = c
 	case *tikvpb.BatchCommandsRequest_Request_GetHealthFeedback:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_GetHealthFeedback{

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/coprocessor"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -222,6 +223,16 @@ func (s *server) RawCompareAndSwap(
 func (s *server) SplitRegion(
 	ctx context.Context, req *kvrpcpb.SplitRegionRequest,
 ) (*kvrpcpb.SplitRegionResponse, error) {
+	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
+		why := status.Errorf(codes.PermissionDenied,
+			"%s may not split a range: use a certificate with the role admin", caller)
+		if req.Context.GetRegionId() == 0 {
+			return nil, why
+		}
+		// client-go asks by itself before a large commit, and would repeat a failed call for 40 s.
+		refusal := tooLarge(req.Context, why)
+		return answer[kvrpcpb.SplitRegionResponse](req.Context, mvcc.Result{}, refusal)
+	}
 	if reply, err := admit[kvrpcpb.SplitRegionResponse](ctx, s, req); reply != nil || err != nil {
 		return reply, err
 	}
