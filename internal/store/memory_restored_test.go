@@ -219,27 +219,32 @@ func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
 
 func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 	labtest.Heavy(t)
-	for test, edit := range map[string]mutant.Edit{
+	for test, m := range map[string]mutant.Mutant{
 		"TestAPeerThatWasAway": {
 			File: "link/mesh.go", Old: "-waitingSince > silenceLimit", New: "-waitingSince < 0",
+			Says: "it is not so that the old disk is set aside",
 		},
 		"TestALeaderThatWasAway": {
 			File: "receive.go", Old: "case n.doubts(r, from.StoreId):", New: "case false:",
+			Says: "a node that is in doubt",
 		},
 		"TestAVoteExposes": {
 			File: "receive.go", Old: " && !n.holdsVote(r, from, inner)", New: "",
+			Says: "a replica that lacks the write was elected",
 		},
 		"TestARestoredLeaderServesNothing": {
 			File: "bancheck.go", Old: " && n.checkOwnStamp(holding.Stamp) == nil", New: "",
+			Says: `it read "old"`,
 		},
 		"TestARestoredNodeIsExposedAlthough": {
 			File: "session.go", Old: "if n.unansweredStamp == nil {", New: "if true {",
+			Says: "it is not so that the old disk is set aside",
 		},
 	} {
 		t.Run(test, func(t *testing.T) {
 			t.Parallel()
-			edit.File = "internal/store/" + edit.File
-			mutant.Caught(t, "./internal/store", "^"+test, edit)
+			m.File = "internal/store/" + m.File
+			m.CaughtBy(t, "./internal/store", "^"+test)
 		})
 	}
 }
