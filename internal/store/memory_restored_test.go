@@ -219,14 +219,15 @@ func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
 
 func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 	labtest.Heavy(t)
+	const stays = "it is not so that the old disk is set aside"
 	for test, m := range map[string]mutant.Mutant{
 		"TestAPeerThatWasAway": {
 			File: "link/mesh.go", Old: "-waitingSince > silenceLimit", New: "-waitingSince < 0",
-			Says: "it is not so that the old disk is set aside",
+			Says: stays,
 		},
 		"TestALeaderThatWasAway": {
 			File: "receive.go", Old: "case n.doubts(r, from.StoreId):", New: "case false:",
-			Says: "a node that is in doubt",
+			Says: "it served on the word of a node that is in doubt",
 		},
 		"TestAVoteExposes": {
 			File: "receive.go", Old: " && !n.holdsVote(r, from, inner)", New: "",
@@ -238,7 +239,7 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 		},
 		"TestARestoredNodeIsExposedAlthough": {
 			File: "session.go", Old: "if n.unansweredStamp == nil {", New: "if true {",
-			Says: "it is not so that the old disk is set aside",
+			Says: stays,
 		},
 	} {
 		t.Run(test, func(t *testing.T) {
