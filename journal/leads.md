@@ -30,8 +30,8 @@ as good as any. To switch two such nodes off stops ranges, as with any two nodes
 their disks are kept. Drain them first. `status` still does not point them out.
 
 **A thief's timestamp makes `recover` blame an honest node.** Reproduced on real processes, with `restore`,
-and through a range's log, so a check of copies alone would not help. The message is mended, and the refusal
-is open: [planted-write](bugs/planted-write.md). Planted IDs were only read. They cause no refusal: an absurd
+and through a range's log, so a check of copies alone would not help. The refusal is mended where the node
+could ask the oracle afterwards, and is otherwise open: [planted-write](bugs/planted-write.md). Planted IDs were only read. They cause no refusal: an absurd
 one is left out with a caveat, and any other raises the floor.
 
 **Two `store` certificates can have a last copy deleted.** This was only read, and holds by design: the sweep

@@ -558,3 +558,8 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | `TestFullRangesGoThroughRestartsRepairsAndDeletions` repeats a `DeleteRange` whose outcome is unknown. It also has 3 million small rows for 5, and runs `GC` every 60 s for 20 ([the runs](runs/full-ranges.md)). | Its first run failed on that answer, which the documents allow. The workload was cut so that it ends within 20 minutes. Every row is still read back, and every deleted one must be gone. | Awaits a second reader. |
+## A change that came with the work on planted-write
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` has lost its mark, and is heavy ([planted-write](bugs/planted-write.md)). Its body is now shared with a marked test that stops the member first. | It passes, but only if the node asks the oracle within its wait of 2 s, which a crowded machine cannot promise. Its steps and its wait are unchanged. | Awaits a second reader. |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
 // oracleInterval is how often a node reads the oracle's time. It is the longest that a jump of the
@@ -40,6 +41,12 @@ func (n *node) markIfLeading(r *replica) {
 	if r.leads() {
 		r.ledSince = n.coordinator.issued.Mark()
 	}
+}
+
+// noteWatermarks takes those of a replica that is new here, or that has raised them.
+func (n *node) noteWatermarks(marks mvcc.Watermarks) {
+	n.highestTimestamp = max(n.highestTimestamp, marks.Newest)
+	n.coordinator.issued.Stored(max(marks.Newest, marks.Horizon))
 }
 
 // timestamp takes one timestamp with PD's own call, so that it works under PD too.

@@ -1,6 +1,7 @@
 # planted-write: a thief's timestamp makes `recover` and `restore` refuse on an honest node's word
 
-**Status:** open. It gives an error, and no wrong answer. The error no longer blames the honest node.
+**Status:** open for a write that is planted during the outage, or on a node that restarts in it. It gives an
+error, and no wrong answer.
 
 **How it showed.** On real processes. A stolen `store` certificate led a range, and committed a lock that
 was a day ahead. `restore` then refused, though the thief was named in `--ignore-store`. It named the
@@ -11,11 +12,24 @@ certificate of the honest replica, and spoke of a theft.
 **Cause.** Only a range's leader checks a timestamp with the oracle. A follower believes its log, and the
 `Watermarks` of a copy. With the coordinator gone, it cannot tell a planted write from a true one.
 
-**What has been done.** The refusal now says that the nodes may be honest. The way out is to name them in
-`--ignore-store` too, which gives up what they know of time and of rebuilds.
+**What has been done.** A node that stores an implausible timestamp now asks the oracle about it in the
+background. It tells `recover` and `restore` a bound on what the oracle had issued by then. If the operator has
+named a thief in `--ignore-store`, a write above that bound is left out, and the plan says so. That mends the case
+above.
 
-**What was not built.** A check of copies would leave the log, which is the way that the test takes. A
-check of the log would have each follower ask the oracle before it applies an entry.
+**What is left.** The bound needs a reading of the oracle from after the write, and is kept only in memory.
+Without it, a planted write looks like a true one under wall clocks that have since been set back, and to leave
+that out would make timestamps repeat. So the command still refuses, and says that the nodes may be honest. The way
+out is to name them in `--ignore-store` too, which gives up what they know of time, rebuilds and revocations.
 
-**Tests.** `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` in `internal/lab/checks/safety`
-is marked as expected to fail. The message has a case in `internal/consensus/recovery/recovery_test.go`.
+**What was not built.** A check of copies would leave the log, which is the way that the tests take. A
+check of the log would have each follower ask the oracle before it applies an entry, so that a node which is cut off
+from the coordinator could fall behind for good. Storing the bound would cover a restart, but not a later write.
+
+**Cost.** Each write that raises a range's watermarks reads the steady clock once more. A node reads the oracle
+up to once a second while it is sent implausible timestamps. The nodes' answer has a new JSON key, `issued`.
+
+**Tests.** `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` in `internal/lab/checks/safety` passes,
+and the same with the suffix `InTheOutage` is marked as expected to fail. See also
+`TestAStoredTimestampIsDeniedOnlyByALaterReading` in `internal/store/kvapi`, and
+`TestAWriteIsLeftOutOnlyIfTheOracleDeniedItAndAThiefIsNamed` in `internal/consensus/recovery`.

@@ -32,6 +32,9 @@ type RecoveryInfo struct {
 	Banned []rangemap.NodeID `json:"banned,omitempty"`
 	// Roll is that of the last such command in which it took part.
 	Roll Roll `json:"roll,omitempty"`
+	// Issued is above every timestamp on its disk that the oracle has really issued, or is zero if
+	// the node cannot tell. It is below Timestamp if a false leader has planted a write.
+	Issued uint64 `json:"issued,string,omitempty"`
 	// Revoked is its list of revoked certificates.
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
 }

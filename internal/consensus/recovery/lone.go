@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
 // A recovery must start above every timestamp that a storage node holds, and timestamps can never
@@ -62,6 +63,29 @@ func (s Survey) checkTwoClocks(walls []int64) error {
 }
 
 func formatMillis(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339) }
+
+// withoutPlantedWrites returns the nodes' answers, but for the writes that would stop the command
+// and that the oracle has denied. That needs an operator who has named a thief, since the oracle
+// also denies true writes once an earlier restore has set it back.
+func (s Survey) withoutPlantedWrites(p *Plan, knownMillis int64) map[string]*pdext.RecoveryInfo {
+	nodes := maps.Clone(s.Nodes)
+	var victims []string
+	for _, addr := range slices.Sorted(maps.Keys(s.Holders)) {
+		n := *nodes[addr]
+		isAhead := timestamp.Timestamp(n.Timestamp).Millis() > knownMillis+securedMillis
+		isDenied := n.Issued != 0 && n.Issued < n.Timestamp
+		if len(s.Ignored) > 0 && isAhead && isDenied {
+			n.Timestamp = n.Issued
+			nodes[addr] = &n
+			victims = append(victims, addr)
+		}
+	}
+	if len(victims) > 0 {
+		p.caveat("The storage nodes at %s hold a write that is later than the time that the old "+
+			"group gave afterwards. It was taken for a thief's, and left out.", list(victims))
+	}
+	return nodes
+}
 
 // checkWrites fails if storage nodes claim writes that are too far ahead of knownMillis.
 func (s Survey) checkWrites(cluster uint64, knownMillis int64) error {

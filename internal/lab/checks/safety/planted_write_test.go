@@ -16,11 +16,22 @@ import (
 
 // The thief leads a range that it shares with node 2, and commits a lock that is a day ahead.
 func TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite(t *testing.T) {
+	labtest.Heavy(t) // On a crowded machine, the node may need over 2 s to ask the oracle.
+	restoreAfterPlanting(t, func(forgerScene) {})
+}
+
+// With the coordinator gone, nothing tells node 2 that the oracle's time has not leapt by a day.
+func TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWriteInTheOutage(t *testing.T) {
 	knownbug.Expect(t, "planted-write", "claims a write")
+	restoreAfterPlanting(t, func(s forgerScene) { s.Members[0].Kill() })
+}
+
+func restoreAfterPlanting(t *testing.T, beforePlanting func(forgerScene)) {
 	s := newForgerScene(t)
 	backup := s.backUp()
 	region, commit := s.followerOf(2, *s.roomOn(2))
 	key := append(firstKeyOf(region), 'b')
+	beforePlanting(s)
 	commit(&raftpb.Entry{Data: forgeWrite(region.RegionEpoch.Version, &kvrpcpb.PrewriteRequest{
 		Mutations: []*kvrpcpb.Mutation{{Key: key}}, PrimaryLock: key,
 		StartVersion: uint64(timestamp.At(time.Now().Add(24 * time.Hour).UnixMilli())),
