@@ -50,6 +50,15 @@ fixed: [expired-connection](bugs/expired-connection.md).
 **The Router gets no list of revocations.** Reproduced as a false route from a revoked member, and fixed:
 [revoked-router](bugs/revoked-router.md).
 
+**A gateway with TLS opens a connection to each relay about every 22 s.** Measured as a tenth of a core for 1,000
+gateways, and fixed: [relay-handshakes](bugs/relay-handshakes.md).
+
+**The readers of the fixes left more leads,** and all proved true. Each is fixed, in the entry of the bug that it belongs to:
+[outgrown-peers](bugs/outgrown-peers.md) for groups of two or four, [unmounted-newcomer](bugs/unmounted-newcomer.md) for a node
+that has moved, [removal-no-election](bugs/removal-no-election.md) for a repeated `member remove`,
+[suspended-range](bugs/suspended-range.md) for the lease just after a restore, and
+[restore-lead-adds-up](bugs/restore-lead-adds-up.md). Clocks that are 50 s behind can still stop `restore` under TLS, as the guide now says.
+
 ## Leads that may hang
 
 We held these against two rules. A copy that makes progress is never given up. And no work that grows with a
@@ -113,15 +122,3 @@ this on three cores:
 
     meridian-lab bench failover --members 5 --relays 2 --gateways 50 --rate 5000 \
         --kinds duplicated-reordered --faults 2 --hold 20s
-
-## Leads from the readers of the fixes
-
-These were only read, and have not been tried.
-
-- All followers share a node's limit on [reads of kept logs](bugs/kept-logs.md), so a false one could slow the rest.
-- A group that began with two or four members may still [outgrow a `--peers`](bugs/outgrown-peers.md), if a voter is
-  removed while a new member has yet to vote. With an old disk, that could start a second group.
-- After a restore, a node that the backup lists at another address [is refused](bugs/unmounted-newcomer.md) while an
-  empty node holds its present one.
-- A repeated `member remove` can report success one round trip early, after a change of leader.
-- A gateway with TLS opens a new connection about every 22 s to each relay that it was given, to ask for revocations.

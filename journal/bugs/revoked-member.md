@@ -39,5 +39,5 @@ and `TestARestartedRelayDoesNotFallToARevokedMember` in `internal/lab/checks/saf
 waits the 2 s, since the others give it no list. About 2,500 gateways and 100 revocations doubled each member's
 connections, and took 110 MB more of its memory. No request failed through a revocation and a member's restart, but the
 machine was saturated, so the cost in time is not known. A gateway opens a new connection about every 22 s to each
-relay in its list, and to each member of 0.1.0. The threat model now says that a process with a single address takes that
+relay in its list, and to each member of 0.1.0 ([relay-handshakes](relay-handshakes.md)). The threat model now says that a process with a single address takes that
 member's word as final, and that a gateway which reaches only relays gets no list.
