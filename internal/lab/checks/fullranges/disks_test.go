@@ -1,3 +1,5 @@
+//go:build fullranges
+
 package fullranges
 
 import (

@@ -1,3 +1,5 @@
+//go:build fullranges
+
 package fullranges
 
 import (
@@ -32,7 +34,7 @@ const (
 	stepTimeout = 5 * time.Minute
 	// retention is how far the GC safe point trails the present, and gcInterval how often it moves.
 	retention  = 30 * time.Second
-	gcInterval = time.Minute
+	gcInterval = 20 * time.Second
 	// collectionTime is allowed for the nodes to collect at the last safe point. Each reads its
 	// whole database for that.
 	collectionTime = 30 * time.Second
@@ -54,16 +56,15 @@ type run struct {
 
 // Set MERIDIAN_RUN_DIR to an empty directory to keep the nodes' disks and logs.
 func TestFullRangesGoThroughRestartsRepairsAndDeletions(t *testing.T) {
-	labtest.Heavy(t)
 	c := labtest.Start(t, cluster.Config{Stores: 6, Dir: os.Getenv("MERIDIAN_RUN_DIR")})
 	gateway, err := stock.Txn(labtest.Context(t), c.Addrs(), "")
 	labtest.Must(t, err)
 	defer gateway.Close()
 	r := &run{Cluster: c, t: t, stop: make(chan struct{})}
 	r.tables = []*table{
-		// 3 million rows that do not compress, and 0.35 GB, which is more than one range holds.
+		// 5 million rows that do not compress, and 0.6 GB, which is more than one range holds.
 		{name: "small", rowsPerBlock: 1000, valueBytes: 100, randomBytes: 100,
-			blocks: make([]block, 3000), gateway: gateway},
+			blocks: make([]block, 5000), gateway: gateway},
 		// 512,000 rows that Pebble compresses to about a tenth, and 2.1 GB.
 		{name: "padded", rowsPerBlock: 64, valueBytes: 4096, randomBytes: 128,
 			blocks: make([]block, 8000), gateway: gateway},
@@ -86,7 +87,7 @@ func TestFullRangesGoThroughRestartsRepairsAndDeletions(t *testing.T) {
 	r.step("return after the repair", r.returnAfterRepair)
 	r.step("GC", r.beginCollecting)
 	r.step("drain", r.drain)
-	r.step("read back what will be deleted", func() error { return r.readBack((*table).inMiddle) })
+	r.step("read back before the deletion", func() error { return r.readBack(everyBlock) })
 	r.step("DeleteRange", r.dropMiddles)
 	r.step("read back all", func() error { return r.readBack(everyBlock) })
 	r.step("settle", r.awaitCurrent)
