@@ -3,28 +3,34 @@
 [The check](../../check/main.go) runs each server as a process of its own, breaks them under load, and holds what clients
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
-and that of run 3 has the later fixes too.
+that of run 3 has the later fixes too, and that of runs 4 and 5 is later still.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 |
-|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 |
-| seed | 1057141788 | 987850648 | 230548735 |
-| scenarios at a time (N) | 6 | 6 | 14 |
-| cores, all saturated | 8 | 8 | 32 |
-| minutes | 23 | 28 | 12 |
-| scenarios | 69 | 87 | 87 |
-| faults | 1,182 | 1,449 | 1,582 |
-| controls caught | 2,179 | 2,573 | 2,739 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 |
-| writes to registers | 261,592 | 366,086 | 574,207 |
-| inserts | 309,129 | 389,221 | 458,931 |
-| transfers | 13,822 | 21,233 | 44,047 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 |
+|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 |
+| minutes | 23 | 28 | 12 | not noted | 42 |
+| scenarios | 69 | 87 | 87 | 87 | 87 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 |
 
-**In run 3, of promises 1 to 85, 68 held, 15 were broken, and 2 were not checked.** Open bugs explain 14 of the 15. The other is
-promise 60, where [the scenario assumed too much](#held-repair-in-run-3). In run 2, 63 held and 20 were broken. In neither run was an
-acknowledged write lost, beyond what `range recover` had listed.
+| | run 2 | run 3 | run 4 | run 5 |
+|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 |
+| broken | 20 | 15 | 14 | 22 |
+| not checked | 2 | 2 | 2 | 2 |
+
+**In none of these runs was an acknowledged write lost**, beyond what `range recover` had listed. In run 4, 81 scenarios passed. The
+other six provoke known issues, and one of them also showed [a new bug](#a-member-with-a-forked-log). In run 5, 75 passed. The same
+six failed, and so did six more, on [a starved machine whose clock was stepped](#the-machine-in-run-5).
 
 Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in run 2: `rebuild-handovers`, `total-loss`,
 `cut-and-dead`, `reboots`, `many-ranges` and `padded-range`.
@@ -36,19 +42,54 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `rebuild-churn` | 1 | `range recover` had not ended after 150 s. | [rebuild-starved](../bugs/rebuild-starved.md), which was new, and was fixed before run 3. Each new leader began the wait of 45 s again, and busy members hand over by themselves: here 8 times in 205 s. |
 | `total-loss` | 2 | The same, after 75 s. `status` called keys unavailable that the given-up nodes still served. | The same bug. The check excuses that status only once the command has ended. |
 | `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
-| `deadlines` | 1, 2, 3 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2, 3 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2, 3 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2, 3 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2, 3 | Answers without a true majority, which `status` called served. The former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). Why the learner stays one was not traced. Probably it can never catch up, since it has committed entries that differ from the new leader's. |
+| `deadlines` | 1 to 5 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 5 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 5 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 5 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 5 | Answers without a true majority, which `status` called served. In run 5, IDs twice. The former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2, 3 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 5 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
+| `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
+| `relay-links`, `stock-crowd` | 5 | No client got anything for 11 s, and for 16 s. | [The machine stood still.](#the-machine-in-run-5) Both gaps are at the same moment, and the check's own sleep of 15 s then took 26 s. |
+| `relay-proofs` | 5 | Timestamps were 77 s ahead of the check's steady clock. | The machine's wall clock had been stepped by 66 s. `recover` rightly went by it, and added its 10 s. |
+| `storm-five` | 5 | Timestamps fell behind the steady clock, by 16 s in 390 s. They stayed in order. | The same steps, probably: see below. |
+| `operator` | 5 | One election in 20 s without a fault. | Probably a starved machine. Both followers lost the leader at once, and it had begun no handover. |
 | `many-ranges`, `padded-range` | 2 | Neither ended in its 630 s, so neither was judged. | A starved machine. They now wait until the other scenarios are over. |
 | `held-repair` | 3 | A dead node in maintenance had 7 replicas left of 8. | The check. A move was still in flight when the node was killed. See below. |
 | `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
 | `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
+
+## A member with a forked log
+
+After the fault of [memory-rolled-back](../bugs/memory-rolled-back.md), the former leader returns with committed entries that the
+group has replaced. It then takes no further entry. This was shown on three members alone, with no load:
+
+| it was away for | what follows |
+|---|---|
+| over 10 s, and is a learner | `status` says that it has no vote, and advises to wait. One that was watched got its vote after 1,184 s. |
+| less, and still votes | `status` says "healthy", and that any member can be lost, and `ready` succeeds. But it had applied 13 entries, and the others 62. With the other follower killed, no change was saved, and timestamps stood at their ceiling. |
+| less, and no member was put back | All three had applied 71 entries, and the change was saved. |
+
+By reading, Raft answers an append below its commit index with success. The leader then takes the forked entry for a match, and
+ignores the rejections that follow, until it has compacted its log and sends a snapshot. Neither `status` nor `ready` compares
+what the members have applied. Emptying the member's directory ends it. This breaks promises 40 and 76. The check calls it
+`diverged-member`, and the scenario `forked-log` shows it.
+
+## The machine in run 5
+
+Drafts of new scenarios ran on the same 7 cores for most of the run, one to three at a time. The load average reached 380.
+
+Between minutes 17 and 24, the machine's wall clock was also stepped ahead at least six times, by 173 s in all. Each scenario's log has
+both clocks, and the same steps show in processes outside the run. No scenario does that to the machine. It fits a virtual
+machine that is suspended. The judge `P1/clock` goes by the steady clock, and has not been changed. The check now prints such a step.
+
+In `storm-five`, the lag began after the first step, and grew through dozens of elections. A likely cause is that each stall cost
+a little time, which the wall clocks could not give back while their step was being waited out. That was not shown.
+
+These six scenarios were then run once more, with the same servers and seed, three at a time and with nothing else on those cores.
+All passed. The failures in run 5 stand in the record.
 
 ## held-repair in run 3
 
@@ -64,8 +105,8 @@ The range descriptors in the nodes' write-ahead logs show what happened:
 | before 17.5 | The voter that is too many has been removed. The planner chose the dead one, by a rule that release 0.1.0 has too. |
 
 So nothing was repaired. No range got a new replica between the kill and the count, and a copy in that time is what would break
-promise 60. The scenario is unchanged, and can fail like this again. It should wait until no range has a learner or a
-voter too many, and no balancing is left to do.
+promise 60. The scenario passed unchanged in runs 4 and 5. It has since [been replaced](../replaced-tests.md#a-change-to-the-scenario-held-repair)
+by one that waits until balancing is over.
 
 One thing was not traced. Writes to range 15 stalled for 2.2 s during its move, before any fault. That fits a transfer of
 leadership that timed out, which takes 1.5 s, on a machine with several times more runnable threads than cores.
@@ -86,17 +127,44 @@ The new scenarios were first tried on 5c993f7, with the seed of run 1:
 - First drafts of `slow-copies`, `only-voter-copied` and `slow-reboot` passed, because their faults missed. That of `forged-commands`
   failed its own control after a change of leader. All four were corrected.
 
+## The scenarios that were added after run 5
+
+These eleven have been in no whole run yet. Each was tried against servers that should fail it, where there were such.
+
+| scenario | what it does | what it caught |
+|---|---|---|
+| `stolen-relay` | A thief tells five kinds of lie, announces itself as the leader, and floods the members with polls. | A client built without its check of proofs. Each run also requires that a member's lie is believed. |
+| `stolen-gateway` | A thief floods with the largest batches, and polls. | It was not tried so. |
+| `stolen-store` | A thief speaks for every node, reports false routes, and runs a copy of a node's disk. | Members built without their check of a node's holder. Each run also requires that the thief may speak for its own nodes. |
+| `lying-node` | A thief's node claims a write of the future at a `restore`. | It was not tried so. |
+| `certificates` | Files are spoiled and renewed, and stock clients look for the leader. | Each run requires that `--trust-relays` sends a client to the relay. |
+| `late-copies` | One or two copies of nine kinds of write arrive late, and then those of a bank's requests. | On 5c993f7, [late-delete-range](../bugs/late-delete-range.md), and the reversed copies of [raw-swap](../bugs/raw-swap.md). |
+| `deleted-primaries` | A transactional `DeleteRange` meets the locks of dead gateways. | On 5c993f7, [delete-range-half-transaction](../bugs/delete-range-half-transaction.md). |
+| `odd-bounds` | Scans cross the empty key, and a bound with a suffix. | On 5c993f7, [suffixed-bound](../bugs/suffixed-bound.md). |
+| `restore-reused` | A backup lists a retired node at a live one's address. | On 5c993f7, [restore-reused-address](../bugs/restore-reused-address.md). |
+| `restore-unmounted` | A node that is newer than the backup starts once without its disk. | On 5c993f7, [unmounted-newcomer](../bugs/unmounted-newcomer.md). |
+| `forked-log` | See [above](#a-member-with-a-forked-log). | That bug, on f963405. |
+
+The new `held-repair` caught members that were built to ignore maintenance.
+
+On f963405, these twelve were then run together on 7 cores, with a fresh seed. All passed but `forked-log`.
+
+Three first drafts failed on f963405. In `stolen-relay`, writes stalled for 12 s, while nine scenarios shared 7 cores. It passed with
+the same floods beside six others. Its frames of noise, each of which costs a handshake, were then made four times rarer. `lying-node`
+expected other words in a refusal, and `certificates` did not look like a stock client to the members.
+
 ## What "held" does not cover
 
 Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
 [raw-swap](../bugs/raw-swap.md) for a batch that is sent again, [suspended-range](../bugs/suspended-range.md),
-[no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), all that need a stolen
-certificate, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are never changed.
+[no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
+certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are never changed.
 
-## Each promise, in run 3
+## Each promise, in run 4
 
 This is the check's own output. "UNKNOWN" means that no signature matched, and the table of breaches gives the cause. Promises
-86 to 96 were added to the list in a second reading.
+86 to 96 were added to the list in a second reading. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
+in the six scenarios that its machine disturbed. Promises 81, 82, 86, 90 and 93 have since got scenarios.
 
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
@@ -159,7 +227,7 @@ This is the check's own output. "UNKNOWN" means that no signature matched, and t
 | 57 | Repair finishes unaided, through failovers, if each range … | held | left out: copies amid long outages; the loss of most nodes |
 | 58 | The budgets are hard limits on ordered copies, … | held | left out: all but the mean rate |
 | 59 | Replicas follow the rules and lie in different … | held | left out: labels in rules |
-| 60 | Nothing is repaired within repair_wait or rack_wait, in … | broken | P6/placed in held-repair (UNKNOWN) |
+| 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
 | 61 | drain empties a node without loss, and is … | held |  |
 | 62 | A range without a majority is never shrunk … | held |  |
 | 63 | range purge touches no data, and the routes … | held |  |
