@@ -122,3 +122,13 @@ this on three cores:
 
     meridian-lab bench failover --members 5 --relays 2 --gateways 50 --rate 5000 \
         --kinds duplicated-reordered --faults 2 --hold 20s
+
+## Leads from the readers of the fixes
+
+These were only read, and have not been tried.
+
+- [Log recovery](bugs/old-list-recovery.md) asks no learner. If a range grows from four voters to five, and no survivor but the new
+  voter knows that the change was committed, then a lost disk and an old one could lose a write made just after it. To ask learners
+  would withhold votes for good, over entries that were never committed.
+- The answer of a voter from a later list does not raise the replica's term, so it could vote again in a term in which that voter
+  was a candidate. That needs the old disk's first vote to be still under way.

@@ -223,6 +223,9 @@ inline start(p) {
 		disk[p].attestedBy = (inherits -> disk[p].advance : 0);
 #if N >= 4 && !defined(NO_LOG_RECOVERY)
 		disk[p].yetToReply = (roleOf(p) == ABSENT -> 0 : othersOf(p));
+#ifdef NO_LATER_VOTERS /* It asks only the voters of the list that its snapshot has. */
+		disk[p].yetToReply = disk[p].yetToReply & ~(replacements > 0 -> bit(N - 1) : 0);
+#endif
 #endif
 		disk[p].older = othersOf(p) | (roleOf(p) == ABSENT -> 0 : bit(nodeOf(p)))
 	:: else

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"log/slog"
+	"slices"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3"
@@ -24,12 +25,18 @@ import (
 // An answer may name an entry that was never committed, and that no candidate will ever have, as
 // when its voter is then removed. So a replica that withholds its vote asks that node again, and
 // takes a lower answer in place of the first. That is as safe as if the first had been lost.
+//
+// An old disk also has an old list of voters, which may lack the one that still has the entry. So
+// the replica hears no sender with a later list until that list's voters have answered too.
 
 const (
 	// minRecoveryVoters is the fewest voters from before the unverified start with which a replica
 	// must ask. It is four, because that may be what an old disk remembers of a range that has
 	// since grown to five.
-	minRecoveryVoters  = 4
+	minRecoveryVoters = 4
+	// minLaterVoters is the same for a later list than the replica's own. A list with fewer is of a
+	// range that need not survive two bad disks.
+	minLaterVoters     = 5
 	recoveryRetryTicks = ticksPerSecond / 2
 )
 
@@ -43,6 +50,8 @@ type logRecovery struct {
 	Answers map[uint64]voterState
 
 	askAt tick
+	// laterVoters is those that awaitsLaterVoters last took from a sender's list.
+	laterVoters rangedesc.Descriptor
 }
 
 // voterState is one voter's term and last entry, which are zero if its node knows of none.
@@ -58,12 +67,7 @@ func (a voterState) isAheadOf(last entryID) bool {
 // beginRecovery makes a replica that is being loaded or created abstain, unless it need not ask or
 // has already asked.
 func (n *node) beginRecovery(r *replica) {
-	oldVoters := 0
-	for _, p := range r.Region.Peers {
-		if rangedesc.Votes(p) && p.Id <= n.diskState.idFloor {
-			oldVoters++
-		}
-	}
+	oldVoters := len(n.oldVotersIn(r.Region.Peers))
 	if r.self.Id > n.diskState.idFloor || oldVoters < minRecoveryVoters {
 		return
 	}
@@ -71,13 +75,67 @@ func (n *node) beginRecovery(r *replica) {
 	decode := func(data []byte) error { return json.Unmarshal(data, r.recovery) }
 	n.disk.get(key(keyRecovery, r.id()), decode)
 	if r.recovery.Floor != n.diskState.idFloor || r.recovery.Replica != r.self.Id {
-		r.recovery = &logRecovery{
-			Floor:   n.diskState.idFloor,
-			Replica: r.self.Id,
-			Answers: map[uint64]voterState{},
-		}
+		r.recovery = n.newRecovery(r)
 		n.diskState.recovering[r] = true
 	}
+}
+
+// oldVotersIn returns the voters in a list that are from before the unverified start.
+func (n *node) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
+	for _, p := range peers {
+		if rangedesc.Votes(p) && p.Id <= n.diskState.idFloor {
+			old = append(old, p)
+		}
+	}
+	return old
+}
+
+func (n *node) newRecovery(r *replica) *logRecovery {
+	return &logRecovery{
+		Floor:   n.diskState.idFloor,
+		Replica: r.self.Id,
+		Answers: map[uint64]voterState{},
+	}
+}
+
+// awaitsLaterVoters says whether the sender's list of replicas is later than r's, and has voters
+// from before the unverified start that have yet to answer r. If so, it asks them. The list of a
+// quorum check may be one that never comes true.
+func (n *node) awaitsLaterVoters(r *replica, m message) bool {
+	isLater := m.Kind != kindQuorumCheck && m.ConfVer > r.Region.RegionEpoch.ConfVer
+	if !isLater || r.self.Id > n.diskState.idFloor {
+		return false
+	}
+	outgoing := rangedesc.Descriptor{Region: &metapb.Region{Peers: m.Peers}}.Outgoing()
+	voters := slices.DeleteFunc(n.oldVotersIn(m.Peers), func(p *metapb.Peer) bool {
+		return p == outgoing
+	})
+	if len(voters) < minLaterVoters {
+		return false
+	}
+	// The voters of its own list have been dealt with, unless they were too few to be asked.
+	if own := n.oldVotersIn(r.Region.Peers); len(own) >= minRecoveryVoters {
+		voters = slices.DeleteFunc(voters, func(p *metapb.Peer) bool {
+			return hasNode(own, p.StoreId)
+		})
+	}
+	if r.recovery == nil {
+		r.recovery = n.newRecovery(r)
+	}
+	r.recovery.laterVoters = rangedesc.Descriptor{Region: &metapb.Region{Peers: voters}}
+	mayAsk := n.now >= r.recovery.askAt
+	awaits := false
+	for _, p := range voters {
+		_, answered := r.recovery.Answers[p.StoreId]
+		if p.StoreId != n.id && !answered && !n.diskState.gone[p.StoreId] {
+			awaits = true
+			if mayAsk {
+				slog.Debug("asked a voter of a later list", "node", n.id, "range", r.id())
+				n.askForLogEnd(r, p.StoreId)
+			}
+		}
+	}
+	return awaits
 }
 
 // votersYetToReply returns the voters that have yet to answer r.
@@ -112,7 +170,8 @@ func (n *node) tickRecoveries() {
 // askForLogEnd asks a node, which may have left the range, for its voterState.
 func (n *node) askForLogEnd(r *replica, node uint64) {
 	r.recovery.askAt = n.now + recoveryRetryTicks
-	question := r.message(kindRecoveryRequest, r.PeerOn(node).GetId())
+	to := cmp.Or(r.recovery.laterVoters.PeerOn(node), r.PeerOn(node))
+	question := r.message(kindRecoveryRequest, to.GetId())
 	question.Index = r.recovery.Floor
 	n.send(node, question)
 }
@@ -155,11 +214,18 @@ func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
 		state.Term >= maxLogPosition {
 		return
 	}
-	if n.diskState.recovering[r] {
+	earlier, hasAnswered := r.recovery.Answers[from]
+	switch {
+	case n.diskState.recovering[r]:
 		if r.PeerOn(from) != nil {
 			r.recovery.Answers[from] = state
 		}
-	} else if r.recovery.Answers[from].isAheadOf(entryID{state.LastIndex, state.LastTerm}) {
+	case !hasAnswered:
+		if r.recovery.laterVoters.PeerOn(from) != nil && len(r.recovery.Answers) < maxListed {
+			r.recovery.Answers[from] = state
+			n.saveRecovery(r) // Once r has the later list, nothing would make it ask again.
+		}
+	case earlier.isAheadOf(entryID{state.LastIndex, state.LastTerm}):
 		r.recovery.Answers[from] = state // It need not be stored, since it can be asked for again.
 	}
 }
@@ -176,10 +242,14 @@ func (n *node) endRecovery(r *replica) {
 	}
 	r.Vote = cmp.Or(r.Vote, r.self.Id)
 	n.disk.saveProgress(r)
-	n.disk.set(key(keyRecovery, r.id()), encodeJSON(r.recovery))
-	n.disk.mustSync = true
+	n.saveRecovery(r)
 	delete(n.diskState.recovering, r)
 	n.groups.toWake[r] = true
+}
+
+func (n *node) saveRecovery(r *replica) {
+	n.disk.set(key(keyRecovery, r.id()), encodeJSON(r.recovery))
+	n.disk.mustSync = true
 }
 
 // mayElect returns false for a message that would have r vote for a log, its own included, that is

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -93,4 +94,83 @@ func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
 			t.Errorf("it answered %+v (%v), and knows that %+v is committed", state, err, committed)
 		}
 	})
+}
+
+// An old disk has an old list of voters. Here the only intact copy of a write is on a voter that
+// the list lacks, and only the lost leader heard from the rolled-back node meanwhile.
+func TestAnOldDiskAsksTheVotersThatItsListLacks(t *testing.T) {
+	for _, change := range []string{"a voter is replaced", "three voters become five"} {
+		t.Run(change, func(t *testing.T) {
+			c := newCluster(t, 6, 1)
+			key := testKey(0)
+			c.forget()
+			leader := c.hosts[0]
+			rolledBack := c.hosts[1]
+			lagging := c.hosts[2:4]
+			replaced := c.hosts[4]
+			intact := c.hosts[5]
+			if change == "a voter is replaced" {
+				c.grow(key, lagging[1].id())
+				c.grow(key, replaced.id())
+			}
+			c.lead(key, 1)
+			c.write(key, "", "old")
+			c.awaitQuiescence()
+			for _, h := range c.hosts[2:] {
+				h.deafTo.Store(1 << 1)
+			}
+			saved := rolledBack.saveDisk()
+			c.grow(key, intact.id())
+			if change == "a voter is replaced" {
+				c.shrink(key, replaced.id())
+			} else {
+				c.grow(key, lagging[1].id())
+			}
+			c.write(key, "old", "older than new")
+			c.await("the voters have the new list", func() bool {
+				confVer := c.routeTo(key).Region.RegionEpoch.ConfVer
+				hasIt := func(r *replica) bool { return r.Region.RegionEpoch.ConfVer == confVer }
+				return lagging[0].count(hasIt)+lagging[1].count(hasIt) == 2
+			})
+			for _, h := range lagging {
+				h.stop()
+			}
+			c.write(key, "older than new", "new")
+			for _, h := range []*host{leader, rolledBack, intact} {
+				h.stop()
+			}
+			unlock := c.locked()
+			c.nodes[1] = &metapb.Store{Id: 1, Address: leader.addr, PhysicallyDestroyed: true}
+			unlock()
+			rolledBack.disk = saved
+			rolledBack.reboot()
+			for _, h := range c.hosts[2:5] {
+				h.deafTo.Store(0)
+			}
+			intact.deafTo.Store(1<<2 | 1<<3) // It can attest and answer, but not win an election.
+			for _, h := range []*host{rolledBack, lagging[0], lagging[1], intact} {
+				h.start()
+			}
+			checkNoStaleLeader := func() {
+				if lagging[0].count((*replica).leads)+lagging[1].count((*replica).leads) > 0 {
+					intact.stop()
+					c.expect(key, "new")
+					t.Fatal("a replica that lacks the write was elected")
+				}
+			}
+			node := intact.id()
+			c.await("the old disk has asked the new voter", func() bool {
+				checkNoStaleLeader()
+				return rolledBack.count(func(r *replica) bool {
+					return r.recovery != nil && r.recovery.Answers[node].LastIndex != 0
+				}) == 1
+			})
+			for range 3 * electionTicks {
+				time.Sleep(tickInterval)
+				checkNoStaleLeader()
+			}
+			intact.deafTo.Store(0)
+			c.expect(key, "new")
+		})
+	}
 }
