@@ -548,7 +548,7 @@ Awaits a second reader.
 
 | change | why it was made | verdict |
 |---|---|---|
-| The mutant for `TestFiveReplicasOutliveALostLeaderAndARolledBackFollower` quotes `state.isAheadOf(last)` ([withheld-vote](bugs/withheld-vote.md)). | The comparison that it switches off has moved into that function. It is still caught. | Awaits a second reader. |
+| The mutant for `TestFiveReplicasOutliveALostLeaderAndARolledBackFollower` quotes `state.isAheadOf(last)` ([withheld-vote](bugs/withheld-vote.md)). | The comparison that it switches off has moved into that function. It is still caught. | As strict, says a second reader: both edits make the condition false, the old text is gone, and the test fails with "lacks the write". |
 | `TestAnOnlyVoterStopsWhen…`, `TestTheGroupOutranksAFounder…` and `TestTwoLeadersUnderOneFenceBothStop` excuse only what happens until a second after the two sides meet, and are then judged for 3 s more. | They erased the checker's violations as their last step, so nothing showed that the harm ended, and one harm had no marked test. | Awaits a second reader. |
 | `TestARebuildOfOtherKeys…` writes after the restore again, and waits until that write has reached the survivor. | An earlier change had made that write a read. | Awaits a second reader. |
 | Each mutant names the failure that it causes. | Any failure used to count. | Awaits a second reader. |

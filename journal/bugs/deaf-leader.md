@@ -17,3 +17,7 @@ of that node wake, and elect a leader as usual (`isDeaf` in `internal/store/peer
 **Cost.** None in the protocol. A follower that only its leader does not hear now stays awake meanwhile.
 
 **Tests.** `TestAQuiescedRangeReplacesALeaderThatHearsNothing` in `internal/store`.
+
+**Second reader.** With the firewall rule on real processes, the idle range served again within 7 s. A
+follower that wakes only asks for a pre-vote, and a deaf leader passes no quorum check, so no stale read
+follows. Nothing was found.

@@ -38,3 +38,9 @@ new, and an old leader of the primary still gives the wrong answer.
 **Tests.** `TestAStalledResolverIsNotToldThatACollectedCommitWasRolledBack` and
 `TestALockOfAForgottenTransactionCanBeResolved` in `internal/store/kvapi`, and on real processes
 `TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback` in `internal/lab/checks/safety`.
+
+**Second reader.** No rollback of a committed transaction was found. On six real nodes with 247 ranges, about
+2,700 transactions were left half finished, prewritten late or prewritten again, while the safe point followed
+a few seconds behind the present. One run had TLS, kills, reboots and pauses, and the other a rolling upgrade
+from 0.1.0. Every commit was whole, and all 311 late locks were removed. One read failed with "the outcome is
+unknown" in the first run, and 37 reads and 5 calls of `GC` in the second, as **Cost** allows.

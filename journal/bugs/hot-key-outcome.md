@@ -20,3 +20,7 @@ apply a log alike.
 `TestAnOldTransactionsOutcomeIsFoundWithoutReadingLaterVersions` counts blocks, and
 `TestOnlyTheFirstVersionAfterItsStartCanBeATransactionsOwn` compares the answer with a full search after
 random requests.
+
+**Second reader.** The argument holds against both kinds of `DeleteRange`, a collection that stops midway, and
+data from 0.1.0, whose check for conflicts is the same. The runs for
+[forgotten-resolver](forgotten-resolver.md) use it beside replicas of 0.1.0. Nothing was found.

@@ -19,3 +19,6 @@ was three times that before.
 
 **Tests.** `TestOneFollowerCannotUseUpTheReadsOfKeptLogs` in `internal/store/keptlog_share_test.go`. It
 runs without TLS, so the share by certificate has no test.
+
+**Second reader.** By reading only. The share bounds only entries that are already applied, so Raft's own
+reads of committed entries never meet it. Nothing was found.

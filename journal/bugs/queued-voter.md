@@ -23,3 +23,7 @@ copies running.
 **Tests.** `TestAVoterThatMissedASplitIsNotDownWhileItsCopyWaits` in
 `internal/store/queued_copy_test.go`, with either end busy. It stops at the report. The repairs that
 would follow were not staged.
+
+**Second reader.** By reading only. A voter that waits still counts as behind, and a recipient without disk
+space is still reported. A false node can now stay unreported by saying that it is busy, as it could by
+answering heartbeats. Nothing was found.

@@ -19,3 +19,6 @@ the session.
 
 **Tests.** `TestARepeatedSplitDoesNotSearchTheRangeAgain` in `internal/store/split_search_test.go`, and
 `TestTheSearchForTheMiddleCanBeCancelled` in `internal/store/mvcc/measure_test.go`.
+
+**Second reader.** By reading only. A cancelled search returns an error, and never a key from half a walk. A
+command that is dropped is sent again. Nothing was found.
