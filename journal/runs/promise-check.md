@@ -147,7 +147,9 @@ These eleven have been in no whole run yet. Each was tried against servers that 
 
 The new `held-repair` caught members that were built to ignore maintenance.
 
-On f963405, these twelve were then run together on 7 cores, with a fresh seed. All passed but `forked-log`.
+On f963405, these twelve were then run together three times on 7 cores, with the seeds 23139, 5750 and 16630. All passed each time,
+but `forked-log`, which failed each time. By their durations and those of run 4, the whole check should take 12 minutes on 32 cores
+with 16 scenarios at a time, and 13.5 with 13. That has not been measured.
 
 Three first drafts failed on f963405. In `stolen-relay`, writes stalled for 12 s, while nine scenarios shared 7 cores. It passed with
 the same floods beside six others. Its frames of noise, each of which costs a handshake, were then made four times rarer. `lying-node`
