@@ -563,3 +563,8 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` has lost its mark, and is heavy ([planted-write](bugs/planted-write.md)). Its body is now shared with a marked test that stops the member first. | It passes, but only if the node asks the oracle within its wait of 2 s, which a crowded machine cannot promise. Its steps and its wait are unchanged. | Awaits a second reader. |
+## A change that came with the fix of unended-request
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestLargeCompressedRequestsTakeTurns` calls `finish` after the codec, and also checks what was decoded. | The wait has moved there ([unended-request](bugs/unended-request.md)). | Awaits a second reader. |

@@ -15,7 +15,7 @@ import (
 
 // A request of 16 KiB can unpack to 16 MiB. Left to itself, grpc-go would unpack those of all
 // streams at once, before any could be charged. So it is made to hand them to the codec as they
-// are. There they take turns, and each is then charged at its full size (meteredCall.decoded).
+// are. They then take turns, and each is charged at its full size (limitedCodec.finish).
 
 const (
 	// gzipMagic begins every gzip file. No protocol buffer begins so, since it has no wire type 7.
@@ -25,7 +25,6 @@ const (
 	// A request that unpacks to at most smallUnpackedBytes takes no turn. That is less than the
 	// state of the decompressor.
 	smallUnpackedBytes = 32 << 10
-	maxUnpacking       = 2
 )
 
 // leavePacked is a grpc.Decompressor that leaves the work to the codec.

@@ -118,13 +118,17 @@ func TestLargeCompressedRequestsTakeTurns(t *testing.T) {
 	codec := newLimitedCodec()
 	decode := func(bytes int) {
 		packed := pack(t, &healthRequest{Service: strings.Repeat("x", bytes)})
-		err := codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(packed)}, new(healthRequest))
-		if err != nil {
-			t.Error(err)
+		request := new(healthRequest)
+		err := codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(packed)}, request)
+		if err == nil {
+			err = codec.finish(t.Context(), meteredCall{}, request)
+		}
+		if err != nil || len(request.Service) != bytes {
+			t.Errorf("%d bytes were decoded: %v", len(request.Service), err)
 		}
 	}
-	for range maxUnpacking {
-		codec.unpacking <- struct{}{}
+	for range maxCostlyDecodes {
+		codec.turns <- struct{}{}
 	}
 	decode(100)
 	var isDecoded atomic.Bool
@@ -137,7 +141,7 @@ func TestLargeCompressedRequestsTakeTurns(t *testing.T) {
 	if isDecoded.Load() {
 		t.Error("a large request did not wait for a turn")
 	}
-	<-codec.unpacking
+	<-codec.turns
 	large.Wait()
 }
 

@@ -27,9 +27,9 @@ const (
 	// A message of up to smallBytes is too short to do harm, so it is neither walked nor measured.
 	// Every request for a timestamp is that short.
 	smallBytes = 256
-	// usualExpansion is the ratio of overhead to length that an honest message stays under, unless
+	// UsualExpansion is the ratio of overhead to length that an honest message stays under, unless
 	// its keys and values have only a few bytes.
-	usualExpansion = 8
+	UsualExpansion = 8
 )
 
 var (
@@ -128,7 +128,7 @@ func Excess(message any) int {
 	if length <= smallBytes {
 		return 0
 	}
-	return max(overheadOf(reflect.ValueOf(message))-usualExpansion*length, 0)
+	return max(overheadOf(reflect.ValueOf(message))-UsualExpansion*length, 0)
 }
 
 // overheadOf counts all that v points to, apart from the contents of strings.
