@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -35,8 +37,74 @@ func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
 	})
 }
 
-// The same, but the link to node 3 has had no break, and the coordinator answers questions about
-// node 2. So the check that the vote waits for must expose it.
+// The same, but node 2 was restarted after the snapshot, as for an upgrade. So the coordinator's
+// stamp is of an incarnation that neither node has heard of.
+func TestANodeThatIsPutBackToBeforeItsRestartElectsNoStaleLeader(t *testing.T) {
+	c, _ := loseAWrite(t)
+	restored := c.hosts[1]
+	lagging := c.hosts[2]
+	c.cutOff.Store(uint64(2), true)
+	restored.reboot()
+	restored.start()
+	c.awaitCutOff(2)
+	var process *node
+	restored.inspect(func(n *node) {
+		defer c.locked()()
+		later := n.history.Current
+		later.Number++
+		later.Run += 2
+		c.stamps[2] = n.history.Secret.Sign(later, n.disk.writes+1000)
+		n.diskState.idFloor = 0
+		process = n
+	})
+	c.await("the restored process stops", func() bool {
+		if lagging.count((*replica).leads)+restored.count((*replica).leads) > 0 {
+			t.Fatal("a replica that lacks the write was elected")
+		}
+		return process.backgroundCtx.Err() != nil
+	})
+}
+
+// A grant is in the coordinator's log, so no failover forgets it as it may the stamps.
+func TestALaterGrantFailsTheStampCheckWhicheverNodeAsks(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	nodes := map[uint64]*node{}
+	for _, h := range c.hosts {
+		h.inspect(func(n *node) { nodes[n.id] = n })
+	}
+	c.awaitCutOff(2)
+	c.await("a check passes", func() bool { return nodes[3].checkStamps(t.Context(), 2) == nil })
+	unlock := c.locked()
+	c.grants[2] = c.grants[2].Granted(nodes[2].history.Current.Generation, 2, 0)
+	unlock()
+	for asker, peer := range map[uint64]uint64{2: 3, 3: 2} {
+		if nodes[asker].checkStamps(t.Context(), peer) == nil {
+			t.Errorf("the check was passed when node %d asked", asker)
+		}
+	}
+}
+
+func TestAPeerCannotStopANodeWithAStampThatProvesNothing(t *testing.T) {
+	newCluster(t, 1, 0).hosts[0].inspect(func(n *node) {
+		current := n.history.Current
+		later := incarnation.Incarnation{Generation: current.Generation + 1, Run: current.Run + 2}
+		for name, stamp := range map[string]incarnation.Stamp{
+			"forged":            {Incarnation: later, Writes: 1 << 40},
+			"a forged count":    {Incarnation: current, Writes: 1 << 40},
+			"its own barrier":   n.history.Secret.Sign(current.Barrier(later.Generation), 0),
+			"made for the peer": n.history.Secret.For(2).Sign(current, 1<<40),
+		} {
+			holding := pdext.Holding{Incarnation: later, Stamp: stamp}
+			_, _ = n.answerStampCheck(t.Context(), 2, pdext.AppendHolding(nil, holding))
+			if n.backgroundCtx.Err() != nil {
+				t.Errorf("%s: the node has stopped", name)
+			}
+		}
+	})
+}
+
+// As in the first test, but the link to node 3 has had no break, and the coordinator answers
+// questions about node 2. So the check that the vote waits for must expose it.
 func TestAVoteExposesANodeThatIsPutBackWithItsMemory(t *testing.T) {
 	c, key := loseAWrite(t)
 	restored := c.hosts[1]
@@ -232,6 +300,14 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 		"TestAVoteExposes": {
 			File: "receive.go", Old: " && !n.holdsVote(r, from, inner)", New: "",
 			Says: "a replica that lacks the write was elected",
+		},
+		"TestANodeThatIsPutBackToBefore": {
+			File: "stampcheck.go", Old: "if isLater && ", New: "if false && isLater && ",
+			Says: "a replica that lacks the write was elected",
+		},
+		"TestALaterGrantFails": {
+			File: "stampcheck.go", Old: "if err == nil && h.Inc", New: "if false && h.Inc",
+			Says: "the check was passed",
 		},
 		"TestARestoredLeaderServesNothing": {
 			File: "bancheck.go", Old: " && n.checkOwnStamp(holding.Stamp) == nil", New: "",

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -78,9 +79,17 @@ type heldVote struct {
 }
 
 // checkOwnStamp ends the incarnation if a stamp that the coordinator had is one that this process
-// has not sent. Those of earlier incarnations were judged at its start.
+// has not sent. Those of earlier incarnations were judged at its start. One of a later incarnation
+// shows that the snapshot is from before a restart, and the disk is judged when the process joins
+// again. A peer could also show this process's own barrier, which is later, but proves nothing.
 func (n *node) checkOwnStamp(stamp incarnation.Stamp) error {
-	if stamp.Incarnation != n.history.Current {
+	current := n.history.Current
+	isLater := stamp.Incarnation.Run != current.Run && stamp.Incarnation.Supersedes(current)
+	if isLater && n.history.Secret.Signed(stamp) {
+		n.mesh.Superseded(stamp.Incarnation)
+		return superseded{stamp.Incarnation}
+	}
+	if stamp.Incarnation != current {
 		return nil
 	}
 	err := n.history.Check(stamp, n.toldCoordinator.Load())
@@ -90,8 +99,18 @@ func (n *node) checkOwnStamp(stamp incarnation.Stamp) error {
 	return err
 }
 
-// fetchStamps checks this node's own stamp at the coordinator, and returns a peer's.
-func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs incarnation.Stamp, _ error) {
+// checkOwnHolding also fails at a later grant, whose stamps a failover may have forgotten. A grant
+// is not signed, and may come from a peer, so it does not stop the process.
+func (n *node) checkOwnHolding(h pdext.Holding) error {
+	err := n.checkOwnStamp(h.Stamp)
+	if err == nil && h.Incarnation.Supersedes(n.history.Current) {
+		return superseded{h.Incarnation}
+	}
+	return err
+}
+
+// fetchStamps checks this node's own stamp and grant at the coordinator, and returns a peer's.
+func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holding, _ error) {
 	if n.stampChecks.isCutOff.Load() {
 		return theirs, errCutOff
 	}
@@ -102,10 +121,10 @@ func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs incarnation
 		if err != nil {
 			return err
 		}
-		return n.checkOwnStamp(own.Stamp)
+		return n.checkOwnHolding(own)
 	})
 	holding, err := c.holding(ctx, peer)
-	return holding.Stamp, errors.Join(err, calls.Wait())
+	return holding, errors.Join(err, calls.Wait())
 }
 
 // checkStamps returns nil once both nodes have passed. The question has the peer's stamp, or is
@@ -114,7 +133,7 @@ func (n *node) checkStamps(ctx context.Context, peer uint64) error {
 	question := []byte{askStampCheck}
 	theirs, unfetched := n.fetchStamps(ctx, peer)
 	if unfetched == nil {
-		question = theirs.Append(question)
+		question = pdext.AppendHolding(question, theirs)
 	}
 	answer, err := n.mesh.Ask(ctx, peer, question)
 	if n.mesh.RunsFirstRelease(peer) {
@@ -123,23 +142,15 @@ func (n *node) checkStamps(ctx context.Context, peer uint64) error {
 	if err != nil || unfetched == nil {
 		return err
 	}
-	own, _, err := incarnation.ReadStamp(answer)
-	if err != nil {
-		return err
-	}
-	return n.checkOwnStamp(own)
+	return n.checkOwnHolding(pdext.HoldingIn(answer))
 }
 
 func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byte) ([]byte, error) {
 	if len(question) == 0 {
 		theirs, err := n.fetchStamps(ctx, from)
-		return theirs.Append(nil), err
+		return pdext.AppendHolding(nil, theirs), err
 	}
-	own, _, err := incarnation.ReadStamp(question)
-	if err != nil {
-		return nil, err
-	}
-	return nil, n.checkOwnStamp(own)
+	return nil, n.checkOwnHolding(pdext.HoldingIn(question))
 }
 
 // coordinatorKeepsStamps is false under PD. Unlike underPD, it may be called outside the loop.

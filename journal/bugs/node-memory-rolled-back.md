@@ -21,6 +21,8 @@ disk aside.
 - A restored node needs no election if it led, or if its peer still believes that it leads. So a node also
   checks a peer before it takes its first message after a silence of 3 s, or on a new connection. If neither
   reaches the coordinator, it ignores that peer in ranges with a dead node until one does.
+- A check also fails if the coordinator has granted the node a later incarnation. If it has a stamp of that one,
+  the restored process stops, and its disk is judged when it joins again.
 - A leader that asks the coordinator before it answers a request compares its own stamp too.
 - A heartbeat's stamp is repeated until it is accepted. Before, a node that was cut off went on raising the
   count that it believed it had sent, until the coordinator's stamp exposed it no more.
@@ -40,6 +42,11 @@ node that has been cut off from the coordinator since the snapshot.
   snapshot, a write and a rollback within one silence of under 3 s.
 - While neither node reaches the coordinator, a peer in doubt is heard until the third node is taken for dead.
   No client is answered then, but a restored leader could append to its peer's log.
+
+**Second reader.** The first fix took every stamp of another incarnation for an earlier one. So a snapshot from
+before a restart of the node, as for an upgrade, passed every check. On real processes, with a stopped process
+as the snapshot, hundreds of acknowledged writes were lost. The check now fails at a later incarnation, and the
+same run loses nothing.
 
 **What failed.** These were considered, and not built. A step of the wall clock comes only when NTP gets
 round to it, which is after the vote, and a pause causes the same step. Treating either as a restart would stop
