@@ -568,3 +568,8 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | `TestLargeCompressedRequestsTakeTurns` calls `finish` after the codec, and also checks what was decoded. | The wait has moved there ([unended-request](bugs/unended-request.md)). | Awaits a second reader. |
+## A change that came with the second reading of rebuild-unnamed-node
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` asks for its new plan without naming nodes. | It required that a plan for two named nodes add the third and accept its total loss, which [lost every write](bugs/rebuild-unnamed-node.md) under `--yes`. Its other checks are the same. | Awaits a second reader. |

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/api/words"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -79,6 +81,8 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 	}
 	request.Nodes = plan.Lost
 	request.DryRun = false
+	request.Generation = plan.Generation
+	request.AcceptTotalLoss = slices.ContainsFunc(plan.Spans, isTotalLoss)
 	result, err := c.rebuild(ctx, request, plan)
 	if err != nil {
 		// Do not wrap the cause with %w. Its exit code could mean "nothing was changed", which may
@@ -121,6 +125,8 @@ func (c rangeRecoverCmd) rebuild(
 			return result, errors.New("it was interrupted")
 		case answer.Done:
 			return result, nil
+		case err != nil && httpjson.StatusOf(err) == http.StatusBadRequest:
+			return result, err
 		case answer.Wait > 0 || (answer.Rebuilt && len(answer.Spans) > 0):
 			progressedAt = time.Now()
 		case time.Since(progressedAt) > recoverTimeout && err != nil:

@@ -17,4 +17,10 @@ plan said.
 
 **Cost.** If that node's disk is really gone, the command must be run again.
 
+**Second reader.** The first case passes on real processes, as does a survivor that starts on an old copy of its
+disk. Two other ways lost every write. One is [plan-outlasts-restore](plan-outlasts-restore.md). In the other, the disk
+was unmounted just before the command. The plan then added that node to the named ones, and `--yes` confirmed it unseen.
+With names and `--accept-total-loss`, the plan is now refused too. Without that flag or without names, it still lists
+such a node as lost. `TestAPlanForNamedNodesEmptiesNoKeysOfAnotherThatMayReturn` shows it.
+
 **Tests.** `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` in `internal/placement/rebuild`.

@@ -68,6 +68,8 @@ type RangeRecovery struct {
 	// Rebuilt says that this attempt has made new ranges of the Spans.
 	Rebuilt bool `json:"rebuilt"`
 	Done    bool `json:"done"`
+	// Generation is the coordinator's. Release 0.1.0 neither gives it nor takes it in a request.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
 // Unsearched is the keys of one storage node, beginning at From, that a search for locks has not

@@ -20,6 +20,12 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 	if err != nil {
 		return nil, err
 	}
+	generation := leader.Fence().Generation
+	if request.Generation != 0 && request.Generation != generation {
+		return nil, httpjson.Errorf(http.StatusBadRequest, "the coordinator has been restored or "+
+			"recovered since the plan was made, and may have forgotten some storage nodes: "+
+			"start all that are not lost, and check the new plan")
+	}
 	dialer := s.dialer
 	dialer.Expect = []trust.Role{trust.Store}
 	outcome, err := rebuild.Attempt(r.Context(), leader, dialer.HTTP(), request)
@@ -36,7 +42,7 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 	answer := admin.RangeRecovery{
 		Lost: append([]rangemap.NodeID{}, outcome.Lost...), Spans: []admin.DeadSpan{},
 		GaveUp: outcome.GaveUp, Wait: outcome.Wait, Rebuilt: outcome.Rebuilt, Done: outcome.Done,
-		TimedBy: outcome.TimedBy,
+		TimedBy: outcome.TimedBy, Generation: generation,
 	}
 	for _, part := range outcome.Parts {
 		span := admin.DeadSpan{Start: part.Start, End: part.End, TotalLoss: part.TotalLoss}
