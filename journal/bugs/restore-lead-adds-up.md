@@ -16,7 +16,12 @@ pass before the group starts (`waitForClocks` in `internal/consensus/recovery/pl
 **What failed.** The first fix waited only once the lead would pass 40 s. That ended the refusal, and left the wrong
 timestamps.
 
-**Cost.** Up to 10 s, in a recovery that follows another within 10 s, or whose clocks are up to 20 s behind.
+**Cost.** Up to 13 s, in a recovery that follows another within 10 s, or whose clocks are up to 20 s behind.
+
+**Second reader.** Restores, recoveries, restarts and power cuts were mixed in quick succession, with and without
+TLS. No timestamp went back, but the lead still crept up, to 10.9 s after nine recoveries that each had a restart
+behind them. An election can hold up a node's reading of the oracle for 2 s, which the node adds to it, and the wait
+was cut off at 10 s. It may now last 13 s, and the same run stays below 10 s (`TestALateReadingOfTheOracleAddsNoLead`).
 
 **Tests.** `TestRestoresInQuickSuccessionDoNotAddUpToARefusal` in that package, and
 `TestRestoresInQuickSuccessionKeepTimestampsNearTheClock` in `internal/lab/checks/safety`, which is heavy.

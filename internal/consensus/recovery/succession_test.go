@@ -37,3 +37,13 @@ func TestNoWaitIsSpentOnALeadThatItCannotEnd(t *testing.T) {
 		t.Errorf("a lead that the members have kept, and no node adds to, costs %v", wait)
 	}
 }
+
+// An election held up the node's reading of the last floor, and the node counts from its request.
+func TestALateReadingOfTheOracleAddsNoLead(t *testing.T) {
+	s := nodes(node(now, now+marginMillis+2000), node(now, now))
+	p, err := s.Restoration(backup, members, now)
+	lead := p.Timestamp.Millis() - now - p.Wait.Milliseconds()
+	if err != nil || lead > marginMillis {
+		t.Errorf("timestamps begin %d ms ahead, with the error %v", lead, err)
+	}
+}
