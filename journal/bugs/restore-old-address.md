@@ -17,4 +17,10 @@ have changed places are not each other's obstacle.
 **Cost.** One more call from each node after a restore or a recovery, and at each later start. A node of release 0.1.0
 must still be restarted.
 
+**Second reader.** A node that had taken another's former address was listed rightly, on real processes. The fix
+had a bug of its own. A superseded process that woke after a restore was refused when it registered, and so never
+sent the heartbeat whose answer stops it. Only its peers could tell it. It now takes that from its record
+(`TestASupersededProcessThatWakesAfterARestoreStops`). By reading, a node that has taken the former address of a running
+node of release 0.1.0 sends no heartbeat until that one is restarted.
+
 **Tests.** `TestRunningNodesCorrectTheirAddressesAfterARestore` in `internal/lab/checks/safety`.

@@ -41,3 +41,19 @@ func TestRunningNodesCorrectTheirAddressesAfterARestore(t *testing.T) {
 	})
 	s.write("x", "kept", "new")
 }
+
+// The backup has the node at its successor's address, and no peer is left to tell the old process.
+func TestASupersededProcessThatWakesAfterARestoreStops(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s.write("x", "", "kept")
+	original := s.Stores[0]
+	s.startClone(s.addMachine(), original)
+	s.restore(s.backUp())
+	s.must(s.Members[0].Start())
+	s.findLeader()
+	for _, n := range s.Stores[1:] {
+		n.Kill()
+	}
+	original.Thaw()
+	s.awaitLog(original, "another process runs as this node", 1)
+}
