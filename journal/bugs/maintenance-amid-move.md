@@ -15,4 +15,8 @@ its promotion may be on its way.
 
 **Cost.** Such a copy is wasted. The command may be refused for a moment at the end of one.
 
+**Second reader.** The first case passes on real processes. A move within a rack promotes and removes in one change,
+which the check took for a promotion alone. Under a rule of two or four replicas, that still spoiled the majority, in
+the simulator. Such a copy is now given up too (`TestASwapDoesNotPutHalfOfTheVotersOnNodesInMaintenance`).
+
 **Tests.** `TestAMoveDoesNotPutAMajorityOnNodesInMaintenance` in `internal/lab/sim/placesim`.

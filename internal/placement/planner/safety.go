@@ -86,6 +86,14 @@ func (p *Planner) spoilsMaintenance(r *rangemap.Range, moreStaying, moreVoters i
 	return isMajority(staying, c.voters) && !isMajority(staying+moreStaying, c.voters+moreVoters)
 }
 
+// swapSpoilsMaintenance is that for a move to a node in maintenance, if its promotion is to remove
+// a voter in the same change.
+func (p *Planner) swapSpoilsMaintenance(r *rangemap.Range, m *move) bool {
+	leaver, swaps := r.On(p.voterToSwapOut(r, m))
+	return swaps && p.healthy(leaver) && !p.node(leaver.Node).Maintenance &&
+		p.spoilsMaintenance(r, -1, 0)
+}
+
 // isStable says whether a range has just the replicas that its rule asks for, all healthy, and no
 // move under way. Only such a range is moved for a reason that is not its own, such as balance.
 func (p *Planner) isStable(r *rangemap.Range) bool {

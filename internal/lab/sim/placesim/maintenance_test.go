@@ -21,3 +21,21 @@ func TestAMoveDoesNotPutAMajorityOnNodesInMaintenance(t *testing.T) {
 		t.Error("the range has no majority without the nodes in maintenance")
 	}
 }
+
+// A move within a rack promotes and removes in one change. An even number of voters would keep its
+// majority through the promotion alone.
+func TestASwapDoesNotPutHalfOfTheVotersOnNodesInMaintenance(t *testing.T) {
+	w := play(t, 1, oneRange+"\nrule --replicas 2\nrun 1m")
+	r := w.ranges[0]
+	leaver := r.followers()[0]
+	target := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool {
+		return n.rack == leaver.rack && n.replicas == 0
+	})]
+	w.then(t, "request add-learner --range 1 --from %d --to %d", leaver.ID, target.ID)
+	w.awaitTick(t, "the copy", func() bool { return len(w.copies) > 0 })
+	w.then(t, "maintenance --node %d\nrun 2m", target.ID)
+	stays := func(replica replica) bool { return !replica.node.Maintenance }
+	if !hasMajority(r.replicas, stays) {
+		t.Error("the range has no majority without the node in maintenance")
+	}
+}
