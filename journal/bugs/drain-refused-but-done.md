@@ -13,4 +13,7 @@ new leader committed the first try, and refused the second.
 **Fix.** Once a try may have begun, no command passes a later refusal on as one. It exits with 3, and says that a
 change may have been made (`ThroughLeaderChanges` in `internal/api/adminclient`).
 
+**Second reader.** On real processes, 12 tries gave 0 or 3, and never 4. The commands that repeat a call were read,
+and nothing more was found.
+
 **Tests.** `TestARefusalAfterATryThatMayHaveBegunIsNoRefusal` in that package.

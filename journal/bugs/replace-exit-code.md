@@ -13,4 +13,7 @@ and exited with 4.
 step exits with 1, and says what has been done. A former member's name at a new address is still found out only
 after the removal. `member remove` of the leader can still hand over first and then be refused.
 
+**Second reader.** On real processes, an address in use is refused with the group unchanged. Both orders of
+the two steps were read, and nothing more was found.
+
 **Tests.** `TestARefusedReplacementHasChangedNothing` in `internal/cli`.
