@@ -16,4 +16,10 @@ tells the sender to give up its voter ID, and to rejoin from the leader's state 
 `internal/consensus/leadership/rejoin.go`). The models let any member do that at any time, so they need no change.
 The lost commits stay lost.
 
-**Tests.** `TestAMemberWhoseLogHasForkedRejoins` in `internal/lab/sim/groupsim`, with a mutant.
+**Second reader.** The first case now passes on real processes. Two things were mended. A member that had applied more
+than the new leader's whole log was overlooked: real processes stood at entries 218 and 38 while `status` said `HEALTHY`,
+and in the simulator the leader sent it snapshots without pause. Its earlier term now shows the fork. And in the
+simulator a deposed leader that woke from a pause told the others to resign, because their logs differed from its own.
+A leader now judges no peer of a later term.
+
+**Tests.** The three in `internal/lab/sim/groupsim/forked_test.go`, each with a mutant.

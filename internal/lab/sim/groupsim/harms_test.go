@@ -85,7 +85,8 @@ var harms = map[string][]string{
 	"in one message":                     {"states-always-whole"},
 	"has led under the fence":            {"stay-below-a-rival"},
 	"a term that its disk does not have": {"vote-before-disk"},
-	"a stays at entry":                   {"fork-overlooked"},
+	"a stays at entry":                   {"fork-overlooked", "longer-fork-overlooked"},
+	"on the word of a deposed leader":    {"deposed-leader-judges"},
 	"handing over, changing members":     {"probe-for-ever"},
 	"full: true, listed: true":           {"remove-the-absent-beside-a-full-disk"},
 }
