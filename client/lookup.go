@@ -141,11 +141,14 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 	for turn := 0; ; {
 		select {
 		case <-next.C:
-			addr := order[turn%len(order)]
-			turn++
-			if pending[addr] < maxPendingPerAddr {
-				pending[addr]++
-				go r.lookUp(ctx, addr, key, results)
+			for range order {
+				addr := order[turn%len(order)]
+				turn++
+				if pending[addr] < maxPendingPerAddr && r.lines.join(addr, pending) {
+					pending[addr]++
+					go r.lookUp(ctx, addr, key, results)
+					break
+				}
 			}
 			next.Reset(max(hedgeDelay, pause))
 		case result := <-results:
@@ -192,6 +195,7 @@ func (r *Router) lookUp(ctx context.Context, addr string, key []byte, results ch
 	began := time.Now()
 	result := lookupResult{addr: addr}
 	result.route, result.leader, result.err = r.ask(ctx, addr, key)
+	r.lines.leave(addr, result.err == nil)
 	result.took = time.Since(began)
 	isRelayed := result.err == nil && result.route.relayed
 	if isRelayed && len(r.addrs()) > 1 && r.lookupOrder.distrustsRelays() {

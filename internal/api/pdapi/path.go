@@ -24,6 +24,8 @@ import (
 const (
 	// raceInterval is how long a call may wait before a race starts, and the time between races.
 	raceInterval = 10 * time.Millisecond
+	// maxRaceGap bounds how long slow answers can put the next race off.
+	maxRaceGap = 250 * time.Millisecond
 	// raceTimeout is how long a member has to answer in a race.
 	raceTimeout = time.Second
 	// switchMargin is how much faster another path must be to replace the current one. It is
@@ -194,12 +196,13 @@ func (f *pathFinder) await(
 }
 
 // race sends a probe to every member, unless a race has only just begun. It does not wait for the
-// answers.
+// answers. Where even the best path is slow, every call is late, and races must not add to that
+// load. So about two are under way at a time.
 func (f *pathFinder) race() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	began := time.Now()
-	if began.Sub(f.racedAt) < raceInterval/2 {
+	if began.Sub(f.racedAt) < min(max(raceInterval, f.roundTrip)/2, maxRaceGap) {
 		return
 	}
 	f.racedAt = began
