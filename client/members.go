@@ -38,12 +38,14 @@ func (r *Router) addrs() []string {
 // watchMembers keeps the list of members current until ctx ends.
 func (r *Router) watchMembers(ctx context.Context) {
 	addr := r.seeds[0]
-	untried := r.seeds[1:]
+	untried := slices.Clone(r.seeds[1:])
 	for ctx.Err() == nil {
 		known := *r.members.Load()
 		switch members := r.pollMembers(ctx, addr, known); {
 		case members == nil:
-			// This address has failed, so the next one is tried.
+			// This address has failed, so the next one is tried. Another try here could take as
+			// long again, and all the others might be replaced meanwhile.
+			untried = slices.DeleteFunc(untried, func(other string) bool { return other == addr })
 			if len(untried) == 0 {
 				sleep(ctx, membersPause)
 				// A seed may be a relay, which lists no members but has named the leader.
