@@ -1,5 +1,5 @@
 /*
- * Three scenes in which a range changes, while its disks stay intact. storage.pml includes this
+ * Four scenes in which a range changes, while its disks stay intact. storage.pml includes this
  * file, and runs one of them instead of its own world. storage.md maps them to the code.
  */
 
@@ -189,6 +189,52 @@ active proctype moveScene() {
 		added = 0;
 		removed = 0;
 		after = 0
+	}
+	od
+}
+#endif
+
+#ifdef SCENE_SHRINK
+/*
+ * The last of N voters is removed. Entry 1 is a write, entry 2 the removal, and entry 3 another
+ * write. Any of the voters may lead. A write that is on a majority of the voters is on a good disk,
+ * whichever minority of the disks is bad.
+ */
+#define EVERYONE (bit(N) - 1)
+#define STAYING (bit(N - 1) - 1)
+byte logEnd[N];
+byte commitIndex;
+bool isRemoved;
+
+inline findHolders(index) {
+	found = 0;
+	for (i : 0 .. N - 1) {
+		found = found | (logEnd[i] >= index -> bit(i) : 0)
+	}
+}
+
+active proctype shrinkScene() {
+	byte p, index;
+	do
+	:: atomic {
+		select (p : 0 .. N - 1);
+		select (index : 1 .. 3);
+		findHolders(index);
+		allowed = isMajorityOf(found, (isRemoved -> STAYING : EVERYONE));
+#ifndef COUNT_LEAVING_VOTER
+		allowed = allowed && (index < 2 || isMajorityOf(found, STAYING));
+#endif
+		if
+		:: logEnd[p] < index -> printf("node %d stores entry %d\n", p, index); logEnd[p] = index
+		:: allowed && commitIndex < index -> commitIndex = index
+		:: commitIndex >= 2 -> isRemoved = true
+		:: skip
+		fi;
+		findHolders(commitIndex);
+		writeSurvives = isMajorityOf(found, (isRemoved -> STAYING : EVERYONE));
+		assert(writeSurvives);
+		p = 0;
+		index = 0
 	}
 	od
 }

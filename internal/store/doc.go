@@ -13,8 +13,8 @@
 //   - group.go drives Raft. quiesce.go stops it for idle ranges, and peerhealth.go notices dead
 //     nodes for all ranges at once.
 //   - session.go and report.go talk to the coordinator. Its commands go through command.go and
-//     step.go, to copy.go, install.go, merge.go and removal.go. pendingsplit.go says when a replica
-//     that is behind may be deleted.
+//     step.go, to copy.go, install.go, merge.go, shrink.go and removal.go. pendingsplit.go says
+//     when a replica that is behind may be deleted.
 //   - join.go and incarnate.go start a node, and diskstate.go decides when it may vote.
 //   - disk.go is the database, and damage.go checks at each start that it has lost no writes.
 //   - survey.go and rebuild.go are the node's part in `meridian range recover`.

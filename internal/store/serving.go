@@ -56,7 +56,9 @@ func (r *replica) leaderNode() uint64 {
 
 // followedSince says whether a live majority that can store writes has followed r since a time.
 func (n *node) followedSince(r *replica, since time.Duration) bool {
-	return r.Majority(func(p *metapb.Peer) bool { return p == r.self || n.follows(r, p, since) })
+	return r.canCommitWith(func(p *metapb.Peer) bool {
+		return p == r.self || n.follows(r, p, since)
+	})
 }
 
 // follows says whether a replica has acknowledged r as its leader since then, and keeps up.
@@ -76,7 +78,7 @@ func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {
 // needs no proof: a replica that has just started serves only once Raft has confirmed it.
 func (n *node) heardByMajority(r *replica) bool {
 	since := n.Machine.Now() - pdext.QuorumWindow
-	return r.Majority(func(p *metapb.Peer) bool {
+	return r.canCommitWith(func(p *metapb.Peer) bool {
 		echoed, known := n.peers.echoedAt[p.StoreId]
 		return n.alive(p) && (!known || echoed >= since || r.ackedSince(p, since))
 	})
