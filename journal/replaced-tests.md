@@ -573,3 +573,9 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` asks for its new plan without naming nodes. | It required that a plan for two named nodes add the third and accept its total loss, which [lost every write](bugs/rebuild-unnamed-node.md) under `--yes`. Its other checks are the same. | Awaits a second reader. |
+
+## A change that came with the work on long-repair-wait
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestPackedAndPlainReportsSayTheSame` reports a down time of 2^40 s, and expects 2^32 - 1. It used to report 2^20 s, and expect 65,535. | The old limit was [the bug](bugs/long-repair-wait.md). | Awaits a second reader. It still checks that a time above the limit stops there. |

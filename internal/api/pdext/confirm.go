@@ -67,12 +67,12 @@ func DigestOf(message *pdpb.RegionHeartbeatRequest) (rangemap.NodeID, *rangemap.
 	if len(sums) != 8*rangemap.Buckets || !downOK || !learnersOK {
 		return 0, nil, fmt.Errorf("%w: a digest is cut short, or too long", rangemap.ErrMalformed)
 	}
-	d := &rangemap.Digest{DownSeconds: map[rangemap.NodeID]uint16{}}
+	d := &rangemap.Digest{DownSeconds: map[rangemap.NodeID]uint32{}}
 	for i := range d.Sums {
 		d.Sums[i] = binary.LittleEndian.Uint64(sums[8*i:])
 	}
 	for pair := range slices.Chunk(down, 2) {
-		d.DownSeconds[rangemap.NodeID(pair[0])] = uint16(min(pair[1], math.MaxUint16))
+		d.DownSeconds[rangemap.NodeID(pair[0])] = uint32(min(pair[1], math.MaxUint32))
 	}
 	for pair := range slices.Chunk(learners, 2) {
 		learner := rangemap.Learner{

@@ -71,7 +71,7 @@ func sample() *pdpb.RegionHeartbeatRequest {
 			Peers:       peers,
 		},
 		Leader:          peers[0],
-		DownPeers:       []*pdpb.PeerStats{{Peer: peers[1], DownSeconds: 1 << 20}},
+		DownPeers:       []*pdpb.PeerStats{{Peer: peers[1], DownSeconds: 1 << 40}},
 		PendingPeers:    peers[2:],
 		Term:            4,
 		ApproximateSize: 5,
@@ -92,7 +92,7 @@ func TestPackedAndPlainReportsSayTheSame(t *testing.T) {
 		Load:   rangemap.Load{WriteBytes: 10},
 		Replicas: []rangemap.Replica{
 			{ID: 11, Node: 1},
-			{ID: 12, Node: 2, DownSeconds: 65535},
+			{ID: 12, Node: 2, DownSeconds: 1<<32 - 1},
 			{ID: 13, Node: 3, Learner: true, Pending: true},
 		},
 	}

@@ -176,7 +176,7 @@ func TestRangesAreEncodedAndHashedAsDocumented(t *testing.T) {
 	}
 	const bucket = 9 * 0x9E3779B97F4A7C15 % (1 << 64) >> 56
 	want := rangemap.Digest{
-		DownSeconds: map[rangemap.NodeID]uint16{8: 20},
+		DownSeconds: map[rangemap.NodeID]uint32{8: 20},
 		Learners:    []rangemap.Learner{{Range: 9, Node: 8}},
 	}
 	want.Sums[bucket] = xxhash.Sum64(varints(9, 2, 3, 4, 5, 45<<21, 1, 'a', 1, 'b', 6,

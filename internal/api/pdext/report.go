@@ -60,7 +60,7 @@ func RangeOfReport(report *pdpb.RegionHeartbeatRequest) rangemap.Range {
 		replica := &r.Replicas[i]
 		for _, down := range report.DownPeers {
 			if down.GetPeer().GetId() == replica.ID {
-				replica.DownSeconds = uint16(min(max(down.GetDownSeconds(), 1), math.MaxUint16))
+				replica.DownSeconds = uint32(min(max(down.GetDownSeconds(), 1), math.MaxUint32))
 			}
 		}
 		for _, pending := range report.PendingPeers {

@@ -62,7 +62,7 @@ func Decode(encoded []byte, visit func(Range)) error {
 				Node:        node,
 				Learner:     health&1 != 0,
 				Pending:     health&2 != 0,
-				DownSeconds: uint16(health >> 2),
+				DownSeconds: uint32(health >> 2),
 			}
 		}
 		if d.broken || count > MaxReplicas {

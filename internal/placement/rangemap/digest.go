@@ -17,7 +17,7 @@ type Digest struct {
 	// Sums has, for each bucket, the sum of its ranges' fingerprints, modulo 2^64.
 	Sums [Buckets]uint64
 	// DownSeconds has, for each node with replicas that are down, the shortest of their down times.
-	DownSeconds map[NodeID]uint16
+	DownSeconds map[NodeID]uint32
 	// Learners lists the learners of every range that the node leads, confirmed or not.
 	Learners []Learner
 }
@@ -53,7 +53,7 @@ func (d *Digest) Add(r *Range) {
 			continue
 		}
 		if d.DownSeconds == nil {
-			d.DownSeconds = map[NodeID]uint16{}
+			d.DownSeconds = map[NodeID]uint32{}
 		}
 		d.DownSeconds[replica.Node] = replica.DownSeconds
 	}

@@ -55,8 +55,8 @@ type Replica struct {
 	// Pending replicas are still being copied, or are far behind.
 	Pending bool `json:"pending,omitempty"`
 	// DownSeconds is for how long the leader had not heard from the replica when it made the
-	// report. It is 0 if the replica is up, and stops at 65,535.
-	DownSeconds uint16 `json:"down_seconds,omitempty"`
+	// report. It is 0 if the replica is up.
+	DownSeconds uint32 `json:"down_seconds,omitempty"`
 
 	// nodeIndex is the index of this replica's range in Node.slots, so that removing it from there
 	// needs no search.

@@ -181,7 +181,7 @@ func (w *World) reportOf(r *keyRange) rangemap.Range {
 			Pending: replica.behind,
 		}
 		if since, down := replica.downSince(); down && w.now-since >= noticeAfter {
-			report.Replicas[i].DownSeconds = uint16(min((w.now-since)/time.Second, 1<<16-1))
+			report.Replicas[i].DownSeconds = uint32((w.now - since) / time.Second)
 		}
 	}
 	return report
