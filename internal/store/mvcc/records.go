@@ -22,7 +22,7 @@ type lock struct {
 }
 
 // version is a committed write: Type, StartTs and ShortValue. One of type Lock only excludes other
-// writers.
+// writers. It also says where the last put or deletion before it is (see writeAt).
 type version = kvrpcpb.MvccWrite
 
 func decodeLock(record []byte) (*lock, error) {
@@ -65,13 +65,17 @@ func (a *access) putLock(position []byte, l *lock) {
 
 // commitLock turns a lock into a version.
 func (a *access) commitLock(position []byte, l *lock, commitTS uint64) {
-	record, err := (&version{
-		Type:       l.LockType,
-		StartTs:    l.LockVersion,
-		ShortValue: l.value,
-	}).Marshal()
+	v := &version{Type: l.LockType, StartTs: l.LockVersion, ShortValue: l.value}
+	plainBytes := v.Size()
+	if v.Type == kvrpcpb.Op_Lock {
+		v.LastChangeTs = a.lastChange(position, commitTS)
+		v.VersionsToLastChange = hasLastChange
+	}
+	record, err := v.Marshal()
 	a.fail(err)
 	a.set(timedKey(position, kindVersion, commitTS), record)
+	// Replicas of release 0.1.0 store no LastChangeTs, and all must end a step at the same key.
+	a.changedBytes -= len(record) - plainBytes
 	a.remove(pebbleKey(position, kindLock))
 	a.Newest = max(a.Newest, commitTS)
 }
@@ -135,27 +139,60 @@ func (a *access) committedAt(position []byte, startTS uint64) uint64 {
 	return 0
 }
 
-// valueAt is the committed value at ts and when it was committed, or 0 if the key had none.
-func (a *access) valueAt(position []byte, ts uint64) (value []byte, commitTS uint64) {
+// hasLastChange, as a version's VersionsToLastChange, says that its LastChangeTs is set. Release
+// 0.1.0 did not set it.
+const hasLastChange = 1
+
+// lastChange is a timestamp after which the key has no put or deletion, up to ts. It is 0 if the
+// key has none at all.
+func (a *access) lastChange(position []byte, ts uint64) uint64 {
 	for commitTS, v := range a.versions(position, ts) {
-		switch v.Type {
-		case kvrpcpb.Op_Put:
-			return v.ShortValue, commitTS
-		case kvrpcpb.Op_Del:
-			return nil, 0
+		if v.Type != kvrpcpb.Op_Lock {
+			return commitTS
+		}
+		if v.VersionsToLastChange == hasLastChange {
+			return v.LastChangeTs
 		}
 	}
-	return nil, 0
+	return 0
+}
+
+// writeAt is the newest put or deletion that was committed at or before ts, or nil.
+//
+// A key that is often locked and seldom written has many versions of type Lock, so each of those
+// points past the ones before it. The pointer stays true, since a version conflicts with every
+// transaction that could commit below it. The write that it points to may have been collected or
+// deleted, so the search goes on from there.
+func (a *access) writeAt(position []byte, ts uint64) (commitTS uint64, _ *version) {
+	for hasSkipped := true; hasSkipped; {
+		hasSkipped = false
+		for commitTS, v := range a.versions(position, ts) {
+			if v.Type != kvrpcpb.Op_Lock {
+				return commitTS, v
+			}
+			if v.VersionsToLastChange == hasLastChange && v.LastChangeTs < commitTS {
+				ts = v.LastChangeTs
+				hasSkipped = true
+				break
+			}
+		}
+	}
+	return 0, nil
+}
+
+// valueAt is the committed value at ts and when it was committed, or 0 if the key had none.
+func (a *access) valueAt(position []byte, ts uint64) (value []byte, commitTS uint64) {
+	commitTS, v := a.writeAt(position, ts)
+	if v == nil || v.Type != kvrpcpb.Op_Put {
+		return nil, 0
+	}
+	return v.ShortValue, commitTS
 }
 
 // lastWrite is the newest put or deletion of a key. Its timestamps are 0 if there is none.
 func (a *access) lastWrite(position []byte) (startTS, commitTS uint64, exists bool) {
-	for commitTS, v := range a.versions(position, latest) {
-		if v.Type != kvrpcpb.Op_Lock {
-			return v.StartTs, commitTS, v.Type == kvrpcpb.Op_Put
-		}
-	}
-	return 0, 0, false
+	commitTS, v := a.writeAt(position, latest)
+	return v.GetStartTs(), commitTS, v != nil && v.Type == kvrpcpb.Op_Put
 }
 
 func abort(format string, args ...any) *kvrpcpb.KeyError {
