@@ -84,13 +84,27 @@ fixed: [queued-voter](bugs/queued-voter.md).
 **A false follower slows the others' reads of kept logs.** Reproduced, and fixed:
 [kept-log-hog](bugs/kept-log-hog.md).
 
-Two more came up on the way. They were only read, and have not been tried.
+**A voter that leaves can help to commit an entry, and then destroy it.** Reproduced as a lost write, from five
+voters to four, and fixed: [leaving-voter](bugs/leaving-voter.md). The step from four to three was safe.
 
-- `valueAt` and `lastWrite` pass over a key's versions of type Lock, in the loop for an insert, an assertion or GC.
-  A key that is often locked and seldom written has many of those, until they are collected.
-- While a range goes from five voters to four, the voter that leaves can help to commit an entry, and then destroy it.
-  If the leader's disk is then lost and the third holder's is put back, that write is gone. If another voter has
-  the removal but not that entry, the range goes on without it.
+**`valueAt` and `lastWrite` pass over a key's versions of type Lock.** Reproduced, and fixed:
+[lock-versions](bugs/lock-versions.md).
+
+The next three were staged in the placement simulator, or with fake nodes.
+
+**A replica's down time stops at 18.2 hours.** Reproduced, and fixed: [long-repair-wait](bugs/long-repair-wait.md).
+
+**`range recover` sends every node the whole list of suspect spans.** Reproduced at a small size, and fixed:
+[wide-survey](bugs/wide-survey.md).
+
+**Three stand-ins among five nodes wait for each other.** They do, with five replicas, and must. `status` now
+names the way out: [stand-ins-wait](bugs/stand-ins-wait.md).
+
+**With a storage node's link capped at 100 kbit/s, a range that it led was not served for 50 s.** It recurred on real
+processes, but the client asked for more than the link can carry. It read values of 8 kB, up to six at once, gave up
+after 1 s and asked again, while the link carries 12.5 kB a second. With values of 50 bytes and the same cap, two passes
+over all 400 keys took 15 s each. So nothing hangs, and nothing was changed. But a leader whose link is slow keeps its
+ranges, and `status` calls the cluster healthy. P8 covers slow links of members and relays only.
 
 ## Leads about hangs and stalls
 
