@@ -55,10 +55,10 @@ type guardedConn struct {
 	expiry *time.Timer
 }
 
-func newGuard(life context.Context, seeds []string, config *tls.Config) *guard {
+func newGuard(life context.Context, seeds []string, home revoked.Home, config *tls.Config) *guard {
 	g := &guard{life: life, open: map[*guardedConn]bool{}}
 	g.tally = revoked.NewTally(seeds, func(_, _ []string) { g.closeRefused() })
-	g.watcher = revoked.Watch(life, g.tally, dialForList(config), false)
+	g.watcher = revoked.Watch(life, g.tally, home, dialForList(config), false)
 	context.AfterFunc(life, g.closeRefused)
 	return g
 }

@@ -19,7 +19,8 @@ import (
 // watchRevocations must be called before the first session is dialled.
 func (c *Client) watchRevocations() {
 	c.revoked = revoked.NewTally(c.seeds, func(_, _ []string) { c.endRevokedSessions() })
-	c.watcher = revoked.Watch(c.life, c.revoked, dialForList(c.tls), c.pinned)
+	home := revoked.Home{Cluster: c.cluster.Chosen}
+	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }
 
 func dialForList(config *tls.Config) revoked.Dial {

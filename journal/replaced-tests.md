@@ -579,3 +579,9 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | `TestPackedAndPlainReportsSayTheSame` reports a down time of 2^40 s, and expects 2^32 - 1. It used to report 2^20 s, and expect 65,535. | The old limit was [the bug](bugs/long-repair-wait.md). | Awaits a second reader. It still checks that a time above the limit stops there. |
+
+## A change that came with the fix of foreign-revocations
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestARelayIsSeldomAskedForTheList` gives `Watch` a cluster ([foreign-revocations](bugs/foreign-revocations.md)). | `Watch` has a new argument. Nothing else has changed. | Awaits a second reader. |

@@ -10,5 +10,7 @@
 // member lists alone is obeyed too, until a confirmed revocation covers that member. If two members
 // accuse each other, both are therefore refused until a third is heard.
 //
+// The lists of another cluster's members count for nothing. File home.go says how a process tells.
+//
 // A process that reaches only the thief cannot know better. See docs/threat-model.md.
 package revoked

@@ -39,6 +39,8 @@ type Tally struct {
 	confirmed   map[string]bool
 	unconfirmed map[string]bool
 	claims      map[entries]claims
+	// suspects are obeyed while the process is not sure of its cluster.
+	suspects []string
 }
 
 // NewTally returns an empty tally. The seeds are the members' addresses as the operator gave them.
@@ -59,6 +61,14 @@ func (t *Tally) Refuses(cert *x509.Certificate) bool {
 	defer t.mu.Unlock()
 	return named.areIn(t.confirmed) || named.areIn(t.unconfirmed)
 }
+
+func (t *Tally) hasConfirmed(cert *x509.Certificate) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return entriesOf(cert).areIn(t.confirmed)
+}
+
+func (t *Tally) suspect(list []string) { t.update(func() { t.suspects = list }) }
 
 // Confirm adds revocations that are beyond doubt, such as those on the process's own disk.
 func (t *Tally) Confirm(list []string) {
@@ -134,6 +144,11 @@ func (t *Tally) update(change func()) {
 	for _, claimed := range t.claims {
 		maps.DeleteFunc(claimed, func(entry string, _ []string) bool { return t.confirmed[entry] })
 		for entry := range claimed {
+			unconfirmed[entry] = true
+		}
+	}
+	for _, entry := range t.suspects {
+		if !t.confirmed[entry] {
 			unconfirmed[entry] = true
 		}
 	}

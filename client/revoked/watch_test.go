@@ -44,7 +44,8 @@ func TestARelayIsSeldomAskedForTheList(t *testing.T) {
 			conn := tls.Client(near, &tls.Config{InsecureSkipVerify: true})
 			return conn, conn.HandshakeContext(ctx)
 		}
-		Watch(t.Context(), NewTally([]string{"relay:1"}, func(_, _ []string) {}), dial, false)
+		tally := NewTally([]string{"relay:1"}, func(_, _ []string) {})
+		Watch(t.Context(), tally, Home{Cluster: func() uint64 { return 1 }}, dial, false)
 		time.Sleep(time.Hour)
 		if n := polls.Load(); n < 5 || n > 15 {
 			t.Errorf("the relay was asked %d times in an hour", n)

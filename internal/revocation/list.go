@@ -41,6 +41,8 @@ type List struct {
 	identity *trust.Identity
 	tally    *revoked.Tally
 	watcher  *revoked.Watcher
+	// cluster is the process's own, or zero until it has one.
+	cluster func() uint64
 	// path is empty in a relay, which has no disk.
 	path   string
 	saving sync.Mutex
@@ -52,9 +54,12 @@ type List struct {
 
 // Open applies the revocations that are kept in dir, which is empty for a relay. Call it before the
 // port is served. A file that cannot be read is only logged, since the members have the list too.
-// The seeds are the members' addresses, as the operator gave them.
-func Open(m *machine.Machine, id *trust.Identity, dir string, seeds []string) *List {
-	l := &List{machine: m, identity: id, grew: make(chan struct{})}
+// The seeds are the members' addresses, as the operator gave them. The function cluster returns
+// the process's own, or zero until it has one.
+func Open(
+	m *machine.Machine, id *trust.Identity, dir string, seeds []string, cluster func() uint64,
+) *List {
+	l := &List{machine: m, identity: id, cluster: cluster, grew: make(chan struct{})}
 	l.tally = revoked.NewTally(seeds, l.obey)
 	if id == nil || dir == "" {
 		return l

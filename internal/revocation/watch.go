@@ -21,7 +21,10 @@ func (l *List) Handle(mux *http.ServeMux, members func() []string) {
 	current := func() revoked.Answer {
 		list := convert[string](l.identity.Revoked())
 		version := fmt.Sprintf("%s-%d", process, len(list))
-		return revoked.Answer{Version: version, Revoked: list, Members: members()}
+		cluster := l.cluster()
+		return revoked.Answer{
+			Version: version, Revoked: list, Members: members(), Cluster: &cluster,
+		}
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
 		l.mu.Lock()
@@ -46,7 +49,8 @@ func (l *List) Handle(mux *http.ServeMux, members func() []string) {
 // FollowMembers starts to poll the seeds, and all members that they name, until ctx ends.
 func (l *List) FollowMembers(ctx context.Context) {
 	if l.identity != nil {
-		l.watcher = revoked.Watch(ctx, l.tally, l.dial, false)
+		home := revoked.Home{Cluster: l.cluster, OnDisk: l.path != ""}
+		l.watcher = revoked.Watch(ctx, l.tally, home, l.dial, false)
 	}
 }
 

@@ -73,10 +73,17 @@ func (s *server) join(ctx context.Context, d *disk) (*start, error) {
 			"directories (see docs/upgrading.md)", s.Dir)
 	}
 	s.coordinator.onDisk.Store(who.Cluster)
+	s.noteCluster(who.Cluster)
 	err := s.coordinator.retry(ctx, who.Cluster, func(c *leaderConn) error {
 		return s.tryToJoin(ctx, c, d, st)
 	})
 	return st, err
+}
+
+func (s *server) noteCluster(cluster uint64) {
+	if s.BelongsTo != nil && cluster != 0 {
+		s.BelongsTo(cluster)
+	}
 }
 
 func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *start) error {
@@ -90,6 +97,7 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 		if err != nil {
 			return err
 		}
+		s.noteCluster(who.Cluster)
 	}
 	if err := s.bootstrap(ctx, c, d, who, len(nodes) > 0); err != nil {
 		return err

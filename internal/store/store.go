@@ -47,6 +47,8 @@ type Config struct {
 	// Watch, if not nil, makes the handler for the node's other HTTP paths, such as its metrics. It
 	// is given a function that returns the figures of the node's next heartbeat.
 	Watch func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler
+	// BelongsTo, if set, is told which cluster the disk belongs to.
+	BelongsTo func(cluster uint64)
 }
 
 // Port is the part of a *port.Port that a storage node uses. The simulator has one in memory.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
@@ -53,7 +54,13 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	}
 	machine.PaceCollector()
 	// A relay has no list of its own, so it asks for one before it believes any member.
-	revoked := revocation.Open(m, id, "", c.Addr)
+	var opened atomic.Pointer[frontend.Frontend]
+	revoked := revocation.Open(m, id, "", c.Addr, func() uint64 {
+		if d := opened.Load(); d != nil {
+			return d.Cluster()
+		}
+		return 0
+	})
 	revoked.FollowMembers(ctx)
 	revoked.AwaitSurvey(ctx)
 	d, err := frontend.Open(frontend.Config{
@@ -68,6 +75,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		return err
 	}
 	defer d.Close()
+	opened.Store(d)
 
 	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
 	group := pdapi.GroupOfRelay(d, c.Addr)

@@ -1,0 +1,163 @@
+package revoked
+
+// Addresses are reused, so a member of another cluster may answer a poll. Its list names other
+// holders than ours, and must be dropped. But a thief can name any cluster. If it led a process
+// that is starting to take that for its own, the honest members' lists would be the ones dropped.
+//
+// So a process drops lists for good only once its cluster is beyond a thief's word: it is on the
+// process's disk, or the process has chosen it and enough members have named it. Until then it
+// obeys what it hears, and takes nothing as final.
+
+import (
+	"crypto/x509"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Home says which cluster a process belongs to.
+type Home struct {
+	// Cluster returns the ID, or zero while there is none yet. It must not block.
+	Cluster func() uint64
+	// OnDisk is set if the process keeps its cluster's data, and so can never be of another one.
+	OnDisk bool
+}
+
+// witness is a certificate, and the seed at which it answered, if that was a seed.
+type witness struct {
+	entries
+	seed string
+}
+
+// testimony is what a witness has said. Release 0.1.0 names no cluster, which is zero here.
+type testimony struct {
+	member  *x509.Certificate
+	cluster uint64
+	listed  map[string]bool
+}
+
+// screen stands before a Tally, and lets through only the lists of the process's own cluster.
+type screen struct {
+	tally *Tally
+	home  Home
+
+	mu sync.Mutex
+	// settled is the cluster, once that is beyond doubt. The tally hears nothing before.
+	settled uint64
+	// heard keeps its lists only until then.
+	heard map[witness]*testimony
+}
+
+// hear is Tally.Hear for a member that has named a cluster.
+func (s *screen) hear(addr string, member *x509.Certificate, cluster uint64, list []string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tally.hasConfirmed(member) {
+		return false
+	}
+	from := witness{entries: entriesOf(member)}
+	if slices.Contains(s.tally.seeds, addr) {
+		from.seed = addr
+	}
+	said := s.heard[from]
+	if said == nil || (said.cluster != 0 && said.cluster != cluster) {
+		said = &testimony{member: member, listed: map[string]bool{}}
+		s.heard[from] = said
+	}
+	said.cluster = cluster
+	if s.settled != 0 {
+		return said.mayBeOf(s.settled) && s.tally.Hear(addr, member, list)
+	}
+	for _, entry := range list {
+		if len(entry) <= maxEntryBytes && len(said.listed) < maxUnconfirmed {
+			said.listed[entry] = true
+		}
+	}
+	s.weigh()
+	return said.mayBeOf(s.likelyHome())
+}
+
+func (t *testimony) mayBeOf(cluster uint64) bool {
+	return cluster == 0 || t.cluster == 0 || t.cluster == cluster
+}
+
+// review is for when the process has learned its cluster.
+func (s *screen) review() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.settled == 0 {
+		s.weigh()
+	}
+}
+
+// weigh settles the cluster if it can. Otherwise it counts the lists in a tally that is thrown
+// away, and has the result obeyed for now.
+func (s *screen) weigh() {
+	own := s.home.Cluster()
+	home := s.likelyHome()
+	var suspects []string
+	tally := s.tally
+	if own != 0 && own == home {
+		s.settled = home
+	} else {
+		tally = NewTally(s.tally.seeds, func(confirmed, unconfirmed []string) {
+			suspects = append(confirmed, unconfirmed...)
+		})
+	}
+	for from, said := range s.heard {
+		if said.mayBeOf(home) && !s.tally.hasConfirmed(said.member) {
+			tally.Hear(from.seed, said.member, slices.Collect(maps.Keys(said.listed)))
+		}
+		if s.settled != 0 {
+			clear(said.listed)
+		}
+	}
+	s.tally.suspect(suspects)
+}
+
+// likelyHome returns zero if one thief could have made it up. A process that has not chosen yet
+// goes by most of its seeds, as its choice will. Two names do not do then: any cluster has those.
+func (s *screen) likelyHome() uint64 {
+	if s.settled != 0 {
+		return s.settled
+	}
+	if own := s.home.Cluster(); own != 0 {
+		if s.home.OnDisk || s.tally.areEnough(s.witnessesOf(own)) {
+			return own
+		}
+		return 0
+	}
+	var found uint64
+	for _, said := range s.heard {
+		_, seeds := s.witnessesOf(said.cluster)
+		if said.cluster == 0 || said.cluster == found || !s.tally.areEnough(nil, seeds) {
+			continue
+		}
+		if found != 0 {
+			return 0 // The seeds have changed hands.
+		}
+		found = said.cluster
+	}
+	return found
+}
+
+// witnessesOf returns the holders and the seeds that have named one of these clusters.
+func (s *screen) witnessesOf(clusters ...uint64) (holders, seeds map[string]bool) {
+	holders = map[string]bool{}
+	seeds = map[string]bool{}
+	for from, said := range s.heard {
+		if slices.Contains(clusters, said.cluster) {
+			holders[from.holder] = true
+			seeds[from.seed] = true
+		}
+	}
+	delete(seeds, "")
+	return holders, seeds
+}
+
+// hasHeardEnough says whether more of the cluster's members have answered than a thief can pose as.
+func (s *screen) hasHeardEnough() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tally.areEnough(s.witnessesOf(s.likelyHome(), 0))
+}
