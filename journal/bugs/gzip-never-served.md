@@ -17,7 +17,8 @@ at a time, and wait in their packed form. Each is then charged to its sender at 
 once, before any is charged. It also compresses the answers, whose charges the meter would then never give back.
 
 **Second reader.** On real processes, any gateway could exhaust the memory of a member or a storage node with
-5 MB of compressed requests. That is fixed: see [unended-request](unended-request.md).
+5 MB of compressed requests. That is fixed: see [unended-request](unended-request.md). The stock
+client is still served with its option.
 
 **Cost.** Answers are not compressed.
 

@@ -46,7 +46,13 @@ node that has been cut off from the coordinator since the snapshot.
 **Second reader.** The first fix took every stamp of another incarnation for an earlier one. So a snapshot from
 before a restart of the node, as for an upgrade, passed every check. On real processes, with a stopped process
 as the snapshot, hundreds of acknowledged writes were lost. The check now fails at a later incarnation, and the
-same run loses nothing.
+same run loses nothing. No honest node stopped or set its disk aside in 34 rounds of restores, failovers, lost
+answers, pauses and restarts, under TLS and load, beside a dead node and one of release 0.1.0. With 6,000
+replicas on each of 3 nodes, a dead node's ranges had leaders after 2.6 s, and after 2.7 s in 0.1.0. While the
+coordinator was away too, they went on campaigning, for 14% of a core. A silence among all nodes makes every
+pair check at once, with two calls to the coordinator each way. With 48 nodes on 3 cores, 32 then had a
+heartbeat time out, where none did in 0.1.0, and the ranges were back after 12.4 s against 11.4 s. With 320
+nodes that is 200,000 calls, which was not tried.
 
 **What failed.** These were considered, and not built. A step of the wall clock comes only when NTP gets
 round to it, which is after the vote, and a pause causes the same step. Treating either as a restart would stop
