@@ -53,6 +53,8 @@ type lanes struct {
 type lane struct {
 	node *node
 	room *semaphore.Weighted
+	// questions bounds the sender's questions about old locks that are being answered.
+	questions *semaphore.Weighted
 
 	mu      sync.Mutex
 	waiting []laneEvent
@@ -88,7 +90,11 @@ func (n *node) clientLane(ctx context.Context) *lane {
 func (n *node) laneOf(from sender) *lane {
 	found, known := n.lanes.bySender.Load(from)
 	if !known {
-		fresh := &lane{node: n, room: semaphore.NewWeighted(laneBytes)}
+		fresh := &lane{
+			node:      n,
+			room:      semaphore.NewWeighted(laneBytes),
+			questions: semaphore.NewWeighted(maxQuestions),
+		}
 		found, _ = n.lanes.bySender.LoadOrStore(from, fresh)
 	}
 	return found.(*lane)

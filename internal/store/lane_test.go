@@ -514,3 +514,28 @@ func TestChangeInTheLogIsBounded(t *testing.T) {
 		}
 	}
 }
+
+// A question that is being answered has several copies of its key, and an event outside any lane.
+func TestOneCertificatesQuestionsCannotFillAStalledNode(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	question := []byte{askIsForgotten, 1, 'k'}
+	const asked = 1000
+	answers := make(chan error, asked)
+	c.hosts[1].inspect(func(n *node) {
+		ctx := trust.WithCaller(t.Context(), trust.Caller{Role: trust.Store, Name: "thief"})
+		before := len(n.inbox)
+		for node := range uint64(asked) {
+			go func() {
+				_, err := n.answerQuestion(ctx, 1000+node, question)
+				answers <- err
+			}()
+		}
+		time.Sleep(time.Second)
+		if waiting := len(n.inbox) - before; waiting > asked/4 {
+			t.Errorf("one certificate has %d questions ahead of everybody's events", waiting)
+		}
+	})
+	for range asked {
+		c.must(<-answers)
+	}
+}

@@ -17,7 +17,7 @@ import (
 // believed, since that node could mislead a client about the same transaction in any case.
 
 // maxQuestions bounds a node's questions that are under way. Each takes two calls to the
-// coordinator, and a connection.
+// coordinator, and a connection. A node also answers only so many at once for one certificate.
 const maxQuestions = 16
 
 var (
@@ -78,7 +78,15 @@ func (n *node) askIsForgotten(ctx context.Context, txn kvapi.Txn) (bool, error) 
 	return bytes.Equal(answer, answerForgotten), err
 }
 
-func (n *node) answerIsForgotten(ctx context.Context, question []byte) ([]byte, error) {
+func (n *node) answerIsForgotten(
+	ctx context.Context, from uint64, question []byte,
+) ([]byte, error) {
+	// Until its turn, a question holds only its frame, which counts against its certificate.
+	asker := n.peerLane(ctx, from)
+	if err := asker.acquire(ctx, asker.questions, 1); err != nil {
+		return nil, err
+	}
+	defer asker.questions.Release(1)
 	var txn kvapi.Txn
 	primary, err := readNumbers(question, &txn.StartTS)
 	if err != nil {

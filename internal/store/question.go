@@ -19,7 +19,7 @@ func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte)
 	}
 	switch question[0] {
 	case askIsForgotten:
-		return n.answerIsForgotten(ctx, question[1:])
+		return n.answerIsForgotten(ctx, from, question[1:])
 	case askStampCheck:
 		return n.answerStampCheck(ctx, from, question[1:])
 	}
