@@ -79,7 +79,8 @@ func (fe *Frontend) noteAnnouncement(s *session, frontend fastlane.Frontend, now
 }
 
 // note records an announcement. A relay cannot take over an address that another identity has
-// announced.
+// announced, except from a relay whose certificate, unlike its own, does not name that host. That
+// one may be a thief, which got there first.
 func (r *roster) note(s *session, frontend fastlane.Frontend, now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -87,7 +88,9 @@ func (r *roster) note(s *session, frontend fastlane.Frontend, now time.Duration)
 	owner := s.tenant.owner
 	old, known := r.heard[frontend.Addr]
 	takenByOther := known && owner.Role == trust.Relay && old.session.tenant.owner != owner
-	if takenByOther || len(frontend.Addr) > fastlane.MaxAddr {
+	isRightful := takenByOther && s.isCertified && !old.session.isCertified &&
+		old.session.tenant.owner.Role == trust.Relay
+	if (takenByOther && !isRightful) || len(frontend.Addr) > fastlane.MaxAddr {
 		return
 	}
 	for !known && r.heardBytes()+frontend.Size() > maxHeardBytes {

@@ -46,6 +46,8 @@ type session struct {
 	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
 	// it is empty.
 	frontend string
+	// isCertified says that the caller's certificate names the host of that address.
+	isCertified bool
 	// fromMember says that the caller is a member, which may send Raft's messages.
 	fromMember bool
 	// source is the caller's certificate and host, and checkedAt is when it last checked in.
@@ -179,6 +181,10 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 	s := &session{Session: lane, frontend: reachable(frontend, conn), loop: fe.pickLoop()}
 	caller := trust.CallerOf(conn)
 	s.fromMember = frontend != "" && caller.Is(trust.Member)
+	if cert := trust.CertificateOf(conn); cert != nil && s.frontend != "" {
+		host, _, _ := net.SplitHostPort(s.frontend)
+		s.isCertified = cert.VerifyHostname(host) == nil
+	}
 	owner := trust.OwnerOf(caller, conn.RemoteAddr())
 	if owner.Role == "" && s.frontend != "" {
 		owner.Host = s.frontend // Without TLS, this tells the frontends on one machine apart.
