@@ -146,6 +146,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [cost-of-0.1.1](runs/cost-of-0.1.1.md) | The peak load on releases 0.1.0 and 0.1.1, alternately. |
 | [full-ranges](runs/full-ranges.md) | Gigabytes of real rows, through restarts, repairs, a drain, GC and a deletion. |
 | [promise-check](runs/promise-check.md) | The same check, extended for release 0.1.1, with a verdict on each promise. |
+| [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
 | [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |

@@ -585,3 +585,4 @@ Awaits a second reader.
 | change | why it was made | verdict |
 |---|---|---|
 | `TestARelayIsSeldomAskedForTheList` gives `Watch` a cluster ([foreign-revocations](bugs/foreign-revocations.md)). | `Watch` has a new argument. Nothing else has changed. | Awaits a second reader. |
+| `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` has lost its mark, and is heavy ([planted-write](bugs/planted-write.md)). Its body is now shared with a marked test that stops the member first. | It passes, but only if the node asks the oracle within its wait of 2 s, which a crowded machine cannot promise. Its steps and its wait are unchanged. | As strict: it now has to pass, with the same steps. But CI no longer shows that a node asks the oracle about a planted write. |

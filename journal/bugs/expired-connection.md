@@ -23,3 +23,8 @@ holder's own certificate counts, and not an authority's. A stock client does not
 
 **Tests.** `TestACallerLosesItsConnectionsWhenItsCertificateExpires` and
 `TestCallersLeaveAServerWhoseCertificateExpires` in `internal/lab/checks/safety`.
+
+**Second reader.** Three members, a relay, three storage nodes and a gateway ran for 80 s with certificates that lasted 20 s, and
+were renewed every 6 s. There was no election of a member. None of 37,000 requests for timestamps and routes failed, and the longest
+gap was 273 ms. One of 6,782 writes, which were not retried, failed as its connection closed. A stepped clock was only
+read for: TLS takes the machine's real clock, which a test cannot step.

@@ -33,3 +33,8 @@ up to once a second while it is sent implausible timestamps. The nodes' answer h
 and the same with the suffix `InTheOutage` is marked as expected to fail. See also
 `TestAStoredTimestampIsDeniedOnlyByALaterReading` in `internal/store/kvapi`, and
 `TestAWriteIsLeftOutOnlyIfTheOracleDeniedItAndAThiefIsNamed` in `internal/consensus/recovery`.
+
+**Second reader.** The bound was followed through restarts, copies, merges, and clocks that stop or leap. By reading, one gap is
+left. A planted write holds its range's watermark up, so later true writes there do not make a follower ask again. If the oracle
+then leaps while that follower is cut off from it, the bound is too low. That lowers the floor only if the wall clocks are then set
+back, and no other node that answers has seen the leap. It was not provoked.

@@ -17,3 +17,7 @@ form of the range's error "entry too large", which the client does not retry.
 
 **Tests.** `TestAClientIsToldWhatIsNotImplemented` and `TestAGatewaysSplitIsRefusedInAWayThatEndsItsRetries` in
 `internal/store/kvapi`.
+
+**Second reader.** Both first cases pass on real processes: the commit took 8 s, and the pipelined transaction was refused in 61 ms.
+A gateway's split was refused in four forms, also with a header that claimed an admin, and the range's epoch stayed. A relay's or
+a node's certificate still reaches none of a node's gRPC methods.

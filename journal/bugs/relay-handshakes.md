@@ -17,3 +17,6 @@ member had taken the address.
 other members are heard as before.
 
 **Tests.** `TestARelayIsSeldomAskedForTheList` in `client/revoked`.
+
+**Second reader.** The change was read. Any other outcome of a poll resets the pause, and a thief with a relay's certificate gains only
+the delay above, at an address that it already holds. Nothing was found.

@@ -13,3 +13,6 @@ every 30 s. The relay passed that list on, and was not in it.
 **Fix.** A relay adds itself to the list that it gives a gateway.
 
 **Tests.** `TestEtcdsClientKeepsTheRelayThatItAsks` in `internal/lab/checks/drill`.
+
+**Second reader.** The first case passes on real processes. By reading, a relay lists only the address that its caller has dialled, so
+nobody is sent to a relay that it did not already use.

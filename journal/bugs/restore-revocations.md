@@ -31,3 +31,9 @@ of 0.1.0 give no list. The nodes' answer, the request and the plan each have a n
 **Tests.** `TestARevocationOutlastsARestore`, `TestARevocationOutlastsARecoveryFromAStaleMember` and
 `TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators` in `internal/lab/checks/safety`, and
 `TestWhoseWordKeepsARevocation` in `internal/consensus/recovery`.
+
+**Second reader.** On real processes, one thief answered a restore at three addresses, and listed every honest certificate. None was
+revoked, and the true revocations were kept. But when a `store` certificate that was revoked after the backup said the same, all honest
+nodes counted as accused, and the true revocations were dropped too. The plan then shows each as one name's word, which `--revoked`
+can confirm. That takes two thefts, and the threat model now says so. By reading, one thief can also fill the list of its own name,
+which matters if an honest node still has that name and only one other answers.

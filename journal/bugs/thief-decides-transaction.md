@@ -1,0 +1,26 @@
+# thief-decides-transaction: a stolen `store` certificate undoes a commit in a range that is not its own
+
+**Status:** open. No fix is possible while a range believes its leader.
+
+**How it showed.** On real processes. A transaction's primary key was in a range of the thief's, and its other key in a range
+of which the thief had no replica. The primary was committed. The thief then sent the honest replicas of its range an empty
+copy. A reader met the other key's lock, found no commit at the primary, and rolled the lock back. The confirmed write was lost.
+
+**Found by** a second reader, who [tried the threat model](../runs/threat-model.md). That said that such a thief changes only the
+ranges that it has a replica of.
+
+**Cause.** The record at the primary key is the only place where a transaction's outcome is kept. Whoever can corrupt that range
+can so commit or roll back the locks that the transaction still has anywhere. It cannot choose their values, or touch a key that
+has no such lock. A node that [asks about an old lock](forgotten-resolver.md) takes the same leader's word.
+
+By reading, that question also tells the thief a little about any range: whether a key that it names has a lock or a version from
+a start timestamp that it names, below the GC safe point. The answering node cannot know that the asker has no such lock.
+
+**Why no fix is possible.** Take a second history, in which the client died before it committed, and the thief did nothing. The
+other key's range holds the same bytes in both. The thief can give the primary's honest replicas the bytes of the second, since
+Raft lets a leader replace their state. The lock must be rolled back in the second, so it is in the first. Asking a majority of
+the replicas changes nothing, and was not built. It would take replication that tolerates a liar, or a client that confirms a
+commit only once it has committed every key, which `client-go` does not do.
+
+**Tests.** `TestAThiefCannotUndoACommitInARangeThatItHasNoReplicaOf` in `internal/lab/checks/safety` is marked as expected to fail.
+`TestACommitIsFinishedBesideAThiefThatDoesNothing` is its control.
