@@ -12,7 +12,6 @@ import (
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
-	"github.com/ledgerline/meridian/client/proof"
 )
 
 // hostname is used to recognise a relay on this machine, in a cluster whose frontends go by names
@@ -182,7 +181,7 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 		c.noteFailure(link.Addr, err)
 		c.gateway.Down(now, f)
 	} else {
-		c.links.verifier.takePass(proof.ParsePass(link.Session().Pass))
+		c.offerPassOf(c.links.conns[link.Addr].Conn, link.Session().Pass)
 		c.gateway.Up(f)
 		c.markConnected()
 	}

@@ -19,7 +19,7 @@ import (
 // watchRevocations must be called before the first session is dialled.
 func (c *Client) watchRevocations() {
 	c.revoked = revoked.NewTally(c.seeds, func(_, _ []string) { c.endRevokedSessions() })
-	home := revoked.Home{Cluster: c.cluster.Chosen}
+	home := revoked.Home{Cluster: c.cluster.Chosen, TakePass: c.takeRenewedPass}
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }
 
@@ -54,13 +54,15 @@ func (c *Client) checkRevocation(conn *tls.Conn) error {
 }
 
 // admit decides whether a session may open on a connection, and if so keeps watch over it. A relay
-// need not wait for the list, since its answers are checked.
+// waits for the members too, since only they can say that the pass is from a stolen secret.
 func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
 	if state := conn.ConnectionState(); !fastlane.MustProve(&state) {
 		c.watcher.Add(addr)
 		if err := c.watcher.AwaitSurvey(ctx); err != nil {
 			return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
 		}
+	} else if err := c.watcher.AwaitFirstPolls(ctx); err != nil {
+		return fmt.Errorf("no member has said whether the pass is current: %w", err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -100,6 +102,7 @@ func (l *links) unwatch(addr string) {
 func (c *Client) endRevokedSessions() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.choosePass()
 	for _, conn := range c.links.conns {
 		if c.checkRevocation(conn.Conn) != nil {
 			conn.NetConn().Close() // Closing the TLS connection could wait for the thief to read.

@@ -586,3 +586,9 @@ Awaits a second reader.
 |---|---|---|
 | `TestARelayIsSeldomAskedForTheList` gives `Watch` a cluster ([foreign-revocations](bugs/foreign-revocations.md)). | `Watch` has a new argument. Nothing else has changed. | Awaits a second reader. |
 | `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` has lost its mark, and is heavy ([planted-write](bugs/planted-write.md)). Its body is now shared with a marked test that stops the member first. | It passes, but only if the node asks the oracle within its wait of 2 s, which a crowded machine cannot promise. Its steps and its wait are unchanged. | As strict: it now has to pass, with the same steps. But CI no longer shows that a node asks the oracle about a planted write. |
+
+## A change that came with the work on stolen-secret
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestARevokedMembersSecretProvesNothing` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | Awaits a second reader. |

@@ -39,7 +39,7 @@
 //
 // A key depends on the cluster's ID and on its generation, which every disaster recovery raises. So
 // a group that was replaced by a recovery cannot serve a gateway that has a pass from its
-// successor.
+// successor. File renew.go says what becomes of the secret when a holder that knew it is revoked.
 //
 // journal/relay-proofs.md has the other designs, and the cost.
 package proof

@@ -100,6 +100,8 @@ type Issuer struct {
 	// master is derived from the secret, the cluster and the generation. Each pass's key is derived
 	// from it.
 	master key
+	// Renewals has the secrets that were drawn after the first.
+	Renewals Renewals
 }
 
 // NewIssuer returns the zero Issuer unless secret has SecretSize bytes.
@@ -140,7 +142,7 @@ func (i *Issuer) AppendTags(statement []byte, basis Basis, claims []byte) []byte
 	var offset uint64
 	for at := 0; at < len(claims); at += ClaimSize {
 		claim := (*Claim)(claims[at:])
-		reply = le.AppendUint64(reply, message.tag(i.keyOf(claim[:idSize]), claim, offset))
+		reply = le.AppendUint64(reply, message.tag(i.keyFor(claim), claim, offset))
 		offset += uint64(claim.Count())
 	}
 	return append(reply, byte(len(claims)/ClaimSize))
@@ -168,9 +170,14 @@ func AppendStatement(proof []byte, basis Basis, statement, tag []byte) []byte {
 // Pass is a gateway's side of the protocol: it makes claims, and verifies proofs. It is a secret.
 type Pass struct {
 	Cluster, Generation uint64
+	// Renewal is the number of the pass's secret, which is zero for the first.
+	Renewal uint64
 
 	id  [idSize]byte
 	key key
+	// Only a renewed pass has these. firstKey is what a member uses that lacks the pass's secret.
+	restOfID []byte
+	firstKey key
 }
 
 // ParsePass returns nil for anything but a result of Issue.
@@ -191,6 +198,7 @@ func ParsePass(b []byte) *Pass {
 func (p *Pass) Claim(nonce [NonceSize]byte, count uint32) (c Claim) {
 	copy(c[:], p.id[:])
 	copy(c[idSize:], nonce[:])
+	copy(c[idSize:], p.restOfID)
 	le.PutUint32(c[idSize+NonceSize:], count)
 	return c
 }
@@ -249,6 +257,9 @@ func (p *Pass) Verify(claim *Claim, last uint64, proof []byte) error {
 		}
 		message.setStatement(s.basis, s.body)
 		if message.tag(p.key, claim, offset) != le.Uint64(s.tag) {
+			if p.Renewal > 0 && message.tag(p.firstKey, claim, offset) == le.Uint64(s.tag) {
+				return ErrOldSecret
+			}
 			return ErrForged
 		}
 		if s.number(termAt) <= grant.number(termAt) {

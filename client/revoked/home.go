@@ -21,6 +21,8 @@ type Home struct {
 	Cluster func() uint64
 	// OnDisk is set if the process keeps its cluster's data, and so can never be of another one.
 	OnDisk bool
+	// TakePass, if set, gets each Answer.Pass, whatever its member's cluster and standing.
+	TakePass func(from *x509.Certificate, pass []byte)
 }
 
 // witness is a certificate, and the seed at which it answered, if that was a seed.

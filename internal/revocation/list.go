@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -48,7 +49,7 @@ type List struct {
 	saving sync.Mutex
 
 	mu sync.Mutex
-	// grew is closed, and replaced, when a revocation is added.
+	// grew is closed, and replaced, when a revocation is added or the secret is renewed.
 	grew chan struct{}
 }
 
@@ -79,11 +80,38 @@ func Open(
 	return l
 }
 
-// FollowLog applies the revocations in a member's own log, until ctx ends.
-func (l *List) FollowLog(ctx context.Context, records func(prefix string) map[string][]byte) {
+// Member is what a List needs of the member in whose process it is.
+type Member interface {
+	Addrs() []string
+	Records(prefix string) map[string][]byte
+	Renewals() uint64
+	RenewedPass(holder [proof.HolderSize]byte) []byte
+}
+
+// FollowLog applies the revocations in a member's own log, until ctx ends. It also has the waiting
+// polls answered when the secret for proofs has been renewed.
+func (l *List) FollowLog(ctx context.Context, self Member) {
+	var announced uint64
 	for l.identity != nil && machine.Sleep(ctx, readLogEvery) {
-		l.tally.Confirm(convert[string](Among(records(RecordPrefix))))
+		l.CutOff(self.Records(RecordPrefix))
+		if renewals := self.Renewals(); renewals != announced {
+			announced = renewals
+			l.answerPolls()
+		}
 	}
+}
+
+// CutOff applies the revocations among committed records. When it returns, their connections are
+// closed.
+func (l *List) CutOff(records map[string][]byte) {
+	l.tally.Confirm(convert[string](Among(records)))
+}
+
+func (l *List) answerPolls() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	close(l.grew)
+	l.grew = make(chan struct{})
 }
 
 // Among returns the revocations in the records of a log or a backup.
@@ -110,10 +138,7 @@ func (l *List) obey(confirmed, unconfirmed []string) {
 	if !grew {
 		return
 	}
-	l.mu.Lock()
-	close(l.grew)
-	l.grew = make(chan struct{})
-	l.mu.Unlock()
+	l.answerPolls()
 	if l.path != "" {
 		go l.save() // A hung disk must not keep the next revocation from taking effect.
 	}

@@ -2,6 +2,8 @@ package revocation
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -11,19 +13,22 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Handle answers polls at a member, which knows the addresses of all members. It passes on only
 // confirmed revocations, or a thief's list would soon be heard under a second name.
-func (l *List) Handle(mux *http.ServeMux, members func() []string) {
+func (l *List) Handle(mux *http.ServeMux, self Member) {
+	salt := cryptorand.Text()
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
 		list := convert[string](l.identity.Revoked())
-		version := fmt.Sprintf("%s-%d", process, len(list))
+		version := fmt.Sprintf("%s-%d-%d", process, len(list), self.Renewals())
 		cluster := l.cluster()
 		return revoked.Answer{
-			Version: version, Revoked: list, Members: members(), Cluster: &cluster,
+			Version: version, Revoked: list, Members: self.Addrs(), Cluster: &cluster,
 		}
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
@@ -42,6 +47,10 @@ func (l *List) Handle(mux *http.ServeMux, members func() []string) {
 		if answer.Version == known {
 			answer.Revoked = nil
 		}
+		// A pass's ID goes with the connection, so trying for another gateway's takes handshakes.
+		caller := trust.CallerFrom(r.Context())
+		holder := sha256.Sum256(fmt.Appendln(nil, salt, caller, r.RemoteAddr))
+		answer.Pass = self.RenewedPass([proof.HolderSize]byte(holder[:]))
 		_ = json.NewEncoder(w).Encode(answer)
 	})
 }

@@ -1,6 +1,6 @@
 # stolen-secret: the secret for proofs outlasts a member's revocation
 
-**Status:** open. It takes two thefts, and a fix is possible but has not been built.
+**Status:** open for gateways that hear no member, or are of release 0.1.0. It is mended for all others.
 
 **How it showed.** On real processes. A member's certificate was used to read the log, and was then revoked.
 With the secret from that log and a relay's certificate, the thief forged a proof, and a new gateway took a
@@ -9,19 +9,47 @@ An admin's certificate can read the secret too.
 
 **Found by** the review of 0.1.0, as a lead.
 
-**Cause.** Only a restore draws a new secret. A pass names its generation but not its secret, and a gateway keeps
-its pass for as long as the generation lasts.
+**Cause.** Only a restore drew a new secret. A pass named its generation but not its secret, and a gateway kept
+its pass for as long as the generation lasted, even one that the thief had given it.
 
-**What is left to try.** A new secret alone is not enough. Running gateways would go on accepting forgeries under
-their old passes, and would report every honest relay as a liar. A fix needs all of these:
+**Fix.** `cert revoke` draws a further secret, unless the certificate is known to be a gateway's, a relay's or a
+storage node's (`client/proof/renew.go`). Repeating the command draws another.
 
-- The leader draws a secret only after every member has cut the thief off, or the thief reads the new one too.
-- Passes and claims say which secret they are from, and members keep the old ones for older clients. That changes
-  the protocol.
-- A gateway drops its pass when it hears of the revocation. One that reaches only relays hears of none, so
-  passes must also expire.
+- The leader closes the thief's connections first, and any member does so before it shows its log.
+- Members keep the first secret and the last 16 others. A claim names its secret within its old 24 bytes, so relays
+  and gateways of 0.1.0 work as before.
+- The new pass comes with the answer to a gateway's poll for revocations. A gateway opens no session with a relay
+  until those polls have been answered, or have taken 2 s. It drops a pass whose giver is revoked (`client/passes.go`).
+- A renewed pass also has the key of the first secret. A tag under that, from a member that lags or runs 0.1.0, is
+  refused, but not reported as a lie.
 
-**What avoids it.** After the theft of a member's or an admin's certificate, take a backup, restore it, and
-restart the gateways. Or revoke a stolen relay's certificate as well, which protects gateways that reach a member.
+**What failed.** Two smaller designs were weighed and not built. Replacing the secret in place makes every running
+gateway of 0.1.0 call honest relays liars. Raising the generation would renew their passes, but storage nodes take
+that for a recovery.
 
-**Tests.** `TestARevokedMembersSecretProvesNothing` in `internal/lab/checks/safety` is marked as expected to fail.
+**Cost.** After the first renewal, a member compares 3 bytes of each relayed claim with up to 16 marks. A gateway tests
+one flag for each relayed answer. A renewed pass has 56 random bits of ID for 64, and 80 of nonce for 96. One older
+pass in 16 million looks like one of a given renewed secret, and its gateway then refuses relays until it restarts.
+A gateway that cannot reach the members in its list starts on relays up to 2 s later. While a member of 0.1.0 runs
+after a renewal, new gateways refuse the answers that it has a part in, and ask the members instead. In a rolling
+upgrade on real processes, with a revocation in the middle, no request failed and no relay was called a liar.
+
+**What is left.**
+
+- A gateway that hears no member keeps its pass, and one that starts gets a pass of the first secret. Passes that
+  expire would not do: the thief's relay can tunnel to the revoked certificate, which is
+  [revoked-member-alone](revoked-member-alone.md). Polling for revocations through an honest relay's tunnel
+  would help a gateway that reaches one. That has not been built.
+- Gateways of 0.1.0, and clients in other languages that take no renewed pass, keep the first secret.
+- A leader of 0.1.0 draws no secret, a member of 0.1.0 can show it to the thief for 200 ms, and a `recover` from a
+  stale member can lose it. Repeat the revocation afterwards.
+- A member that has lagged, and leads within 200 ms of catching up, could send the new secret to the thief, if no
+  other member has told it of the revocation. This was found by reading.
+- A thief that has given a gateway a pass with a false, high number keeps it from using relays until it restarts.
+
+**What avoids it.** Let every gateway reach the members. Or take a backup, restore it, and restart the gateways.
+
+**Tests.** `TestARevokedMembersSecretProvesNothing` and `TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays`
+in `internal/lab/checks/safety`, `TestAPassGoesWithTheMemberThatGaveIt` in `client`, and
+`TestARenewedPassTakesOnlyTagsOfItsOwnSecret` in `client/proof`.
+`TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` in `internal/lab/checks/safety` is marked as expected to fail.

@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"context"
 	"encoding/json"
 	"maps"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -16,7 +18,7 @@ import (
 // maxRevokedNameBytes is the longest common name that RFC 5280 allows.
 const maxRevokedNameBytes = 64
 
-// revoke adds a revocation to the log. Repeating it returns the first record, and changes nothing.
+// revoke adds a revocation to the log. Repeating it returns the first record.
 func (s *Server) revoke(r *http.Request) (any, error) {
 	request, err := httpjson.Decode[admin.Revoke](r)
 	if err != nil {
@@ -53,11 +55,30 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 		record.Holder = trust.Caller{Role: request.Role, Name: request.Name}.String()
 	}
 	key := revocation.RecordPrefix + string(revoked)
-	if earlier := s.member.State().Records[key]; earlier != nil {
-		return json.RawMessage(earlier), term.Confirm(r.Context())
+	encoded := s.member.State().Records[key]
+	if encoded != nil {
+		err = term.Confirm(r.Context())
+	} else {
+		encoded, _ = json.Marshal(record) // It is a plain struct.
+		err = term.Commit(r.Context(), map[string][]byte{key: encoded})
 	}
-	encoded, _ := json.Marshal(record) // It is a plain struct.
-	return record, term.Commit(r.Context(), map[string][]byte{key: encoded})
+	// A repeated call renews the secret again, since the first may have failed before it did.
+	if err == nil && !slices.Contains(rolesWithoutSecret, request.Role) {
+		err = s.renewSecret(r.Context(), term)
+	}
+	return json.RawMessage(encoded), err
+}
+
+// rolesWithoutSecret cannot read the log. A bare serial number may be of any role.
+var rolesWithoutSecret = []trust.Role{trust.Gateway, trust.Relay, trust.Store}
+
+// renewSecret replaces the secret for proofs, once the revoked cannot read the new one from here.
+func (s *Server) renewSecret(ctx context.Context, term *member.Term) error {
+	s.CutOff(s.member.State().Records)
+	s.renewing.Lock()
+	defer s.renewing.Unlock()
+	// It goes on without a caller that has left, whom the revocation may itself have cut off.
+	return term.RenewSecret(context.WithoutCancel(ctx))
 }
 
 // revoked lists the revocations in the log, and any others that this member remembers from before a

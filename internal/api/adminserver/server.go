@@ -5,6 +5,7 @@ package adminserver
 
 import (
 	"net/http"
+	"sync"
 
 	"github.com/ledgerline/meridian/internal/api/dashboard"
 	"github.com/ledgerline/meridian/internal/api/health"
@@ -23,6 +24,8 @@ type Server struct {
 	// KeptFromRelays, if set, counts the stock PD clients that stay with this member because relays
 	// are not trusted.
 	KeptFromRelays func() int
+	// CutOff closes the connections of those whom some records revoke. It must be set with TLS.
+	CutOff func(records map[string][]byte)
 
 	member    *member.Member
 	placement *placement.Service
@@ -32,6 +35,8 @@ type Server struct {
 	router  *router.Router
 	health  *health.Checker
 	history *dashboard.History
+	// renewing is held while the secret for proofs is renewed.
+	renewing sync.Mutex
 }
 
 // New returns the API of a member.

@@ -13,17 +13,48 @@ import (
 // changes within a generation.
 const secretKey = "proof/secret"
 
+// These records are proof.Renewals. Members make tags under the secrets in the first, and give
+// passes under the newest in the second.
+const (
+	renewalsKey = "proof/renewals"
+	issuingKey  = "proof/issuing"
+)
+
 // WithoutSecret is the part of a state that may leave the members. A group that is restored from it
 // draws a new secret.
 func WithoutSecret(state leadership.State) leadership.State {
 	state.Records = maps.Clone(state.Records)
 	delete(state.Records, secretKey)
+	delete(state.Records, renewalsKey)
+	delete(state.Records, issuingKey)
 	return state
 }
 
 func (m *Member) issuer() proof.Issuer {
 	state := &m.published.Load().state
-	return proof.NewIssuer(state.Records[secretKey], state.Cluster, state.Generation)
+	issuer := proof.NewIssuer(state.Records[secretKey], state.Cluster, state.Generation)
+	issuer.Renewals = state.Records[renewalsKey]
+	return issuer
+}
+
+// Renewals returns the number of the secret under which RenewedPass makes passes.
+func (m *Member) Renewals() uint64 { return proof.Renewals(m.State().Records[issuingKey]).Count() }
+
+// RenewedPass returns nil until the secret has been renewed.
+func (m *Member) RenewedPass(holder [proof.HolderSize]byte) []byte {
+	issuing := m.State().Records[issuingKey]
+	issuer := m.issuer()
+	return issuer.IssueRenewed(issuing, holder)
+}
+
+// RenewSecret draws a secret for later passes. It takes two commits, so that the followers can make
+// its tags before any gateway asks for them. Calls must not overlap.
+func (t *Term) RenewSecret(ctx context.Context) error {
+	next := proof.Renewals(t.member.State().Records[renewalsKey]).Next()
+	if err := t.Commit(ctx, map[string][]byte{renewalsKey: next}); err != nil {
+		return err
+	}
+	return t.Commit(ctx, map[string][]byte{issuingKey: next})
 }
 
 // keepSecret draws the secret whenever this member comes to lead a group that has none. It proposes

@@ -1,9 +1,12 @@
 package safety
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
@@ -23,7 +27,6 @@ import (
 // A member's certificate is stolen, used to read the log, and revoked. Later the same thief steals
 // a relay's, which alone could not give our client a wrong timestamp.
 func TestARevokedMembersSecretProvesNothing(t *testing.T) {
-	knownbug.Expect(t, "stolen-secret", "a proof that was forged")
 	c := labtest.Start(t, cluster.Config{TLS: true})
 	awaitPasses(t, c)
 	robber := guest(t, c, trust.Member, "robbed")
@@ -66,5 +69,96 @@ func TestARevokedMembersSecretProvesNothing(t *testing.T) {
 				"a proof that was forged with a revoked member's secret", ts)
 		}
 		gateway.Close()
+	}
+}
+
+// stealSecrets reads the log with a certificate. It returns a lie that forges the timestamp at.
+func stealSecrets(
+	t *testing.T, c *cluster.Cluster, role trust.Role, name string, at client.Timestamp,
+) hostile.Lie {
+	caller := http.Client{Transport: guest(t, c, role, name).HTTP()}
+	answer, err := caller.Get("http://" + labtest.Leader(t, c).Addr + pdext.RecoveryInfoPath)
+	labtest.Must(t, err)
+	defer answer.Body.Close()
+	var info leadership.RecoveryInfo
+	labtest.Must(t, json.NewDecoder(answer.Body).Decode(&info))
+	state := info.Log.Last()
+	issuer := proof.NewIssuer(state.Records["proof/secret"], state.Cluster, state.Generation)
+	issuer.Renewals = state.Records["proof/renewals"]
+	return func(_ *hostile.Relay, claim proof.Claim) *fastlane.Reply {
+		var grant []byte
+		for _, n := range []uint64{1, state.Cluster, state.Generation, 1, uint64(at), 1} {
+			grant = binary.LittleEndian.AppendUint64(grant, n)
+		}
+		grant, tag := proof.SplitTags(issuer.AppendTags(grant, proof.Polled, claim[:]))
+		forged := proof.AppendStatement(nil, proof.Polled, grant, tag)
+		return &fastlane.Reply{Last: uint64(at), Proof: forged}
+	}
+}
+
+// The secret has been renewed once before an admin's certificate is stolen. Gateways run through
+// both revocations. One hears of neither, like a gateway of release 0.1.0.
+func TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays(t *testing.T) {
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
+	awaitPasses(t, c)
+	ctx := labtest.Context(t)
+	relay := c.Relays[0].Addr
+	var servedByRelay atomic.Bool
+	observer := client.WithObserver(func(o client.Observation) {
+		if errors.Is(o.Err, client.ErrBadProof) {
+			t.Errorf("an honest relay is called a liar: %v", o.Err)
+		}
+		servedByRelay.Store(o.Frontend == relay && o.Err == nil)
+	})
+	deaf := dialOnly(t, c, []string{relay}, observer)
+	hearing := dialOnly(t, c, []string{relay, c.Members[0].Addr}, observer)
+	received, err := deaf.Timestamp(ctx)
+	labtest.Must(t, err)
+	revokeEverywhere(t, c, trust.Member, "first")
+	thief := startThief(t, c, stealSecrets(t, c, trust.Admin, "robbed", received))
+	// The target's only member pauses until the target has asked the thief.
+	member := c.Members[0]
+	thaw := sync.OnceFunc(func() { member.Thaw() })
+	defer thaw()
+	refusals := client.WithObserver(func(o client.Observation) {
+		if o.Frontend == thief.Addr && o.Err != nil {
+			thaw()
+		}
+	})
+	target := dialOnly(t, c, []string{thief.Addr, member.Addr}, refusals)
+	revokeEverywhere(t, c, trust.Admin, "robbed")
+	time.Sleep(revoked.LongPollTime) // It has heard by then, also on a crowded machine.
+	member.Freeze()
+	ts, err := target.Timestamp(ctx)
+	if err != nil || ts <= received {
+		t.Fatalf("after %d, a running gateway gets %d and the error %v", received, ts, err)
+	}
+	for _, gateway := range []*client.Client{deaf, hearing} {
+		labtest.Await(t, func() error {
+			_, err := gateway.Timestamp(ctx)
+			if err == nil && !servedByRelay.Load() {
+				err = errors.New("the honest relay does not serve")
+			}
+			return err
+		})
+	}
+}
+
+// A gateway that reaches no member hears of no revocation, and so keeps a pass of the first secret.
+func TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret(t *testing.T) {
+	knownbug.Expect(t, "stolen-secret", "a proof that was forged")
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
+	awaitPasses(t, c)
+	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
+	labtest.Must(t, err)
+	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
+	revokeEverywhere(t, c, trust.Member, "robbed")
+	gateway := dialOnly(t, c, []string{thief.Addr, c.Relays[0].Addr})
+	c.Relays[0].Kill() // It has led the gateway to a pass.
+	briefly, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if ts, err := gateway.Timestamp(briefly); err == nil && ts <= received {
+		t.Fatalf("a gateway took the timestamp %d, which another had received before, with "+
+			"a proof that was forged with a revoked member's secret", ts)
 	}
 }
