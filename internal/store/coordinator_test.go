@@ -28,6 +28,8 @@ type fakeCoordinator struct {
 	cutOff sync.Map
 	// unanswered has the IDs of the nodes about which GetStore gives no answer.
 	unanswered sync.Map
+	// beforeGetStore has, by node ID, a func() that runs before GetStore answers about it.
+	beforeGetStore sync.Map
 	// beforeHeartbeat has, by node ID, a func() that runs before its heartbeat is answered.
 	beforeHeartbeat sync.Map
 	// afterGrant has, by node ID, a func() bool that says whether the answer to a grant is lost.
@@ -233,6 +235,9 @@ func (p *fakeCoordinator) GetStore(
 ) (*pdpb.GetStoreResponse, error) {
 	if _, cut := p.unanswered.Load(r.StoreId); cut {
 		return nil, context.DeadlineExceeded
+	}
+	if hook, ok := p.beforeGetStore.Load(r.StoreId); ok {
+		hook.(func())()
 	}
 	defer p.locked()()
 	answer := &pdpb.GetStoreResponse{Header: p.header(), Store: p.nodes[r.StoreId]}

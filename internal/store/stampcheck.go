@@ -48,6 +48,9 @@ const (
 	stampCheckTicks = 2 * electionTicks
 	// stampRetryTicks is the pause after a check that could not be made.
 	stampRetryTicks = heartbeatTicks
+	// maxStampFetches bounds a node's checks that are at the coordinator at once. After a silence
+	// of the whole network, 320 nodes would otherwise make 200,000 calls together.
+	maxStampFetches = 4
 )
 
 var errCutOff = errors.New("this node does not reach the coordinator")
@@ -60,9 +63,18 @@ type stampChecks struct {
 	// a doubt removes it.
 	doubts sync.Map
 	serial atomic.Uint64
+	// fetches has room for maxStampFetches.
+	fetches chan struct{}
 
 	// The rest belongs to the loop, and is about the checks that it has begun.
 	peers map[uint64]*stampCheck
+}
+
+func newStampChecks() stampChecks {
+	return stampChecks{
+		fetches: make(chan struct{}, maxStampFetches),
+		peers:   map[uint64]*stampCheck{},
+	}
 }
 
 type stampCheck struct {
@@ -113,6 +125,12 @@ func (n *node) checkOwnHolding(h pdext.Holding) error {
 func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holding, _ error) {
 	if n.stampChecks.isCutOff.Load() {
 		return theirs, errCutOff
+	}
+	select {
+	case n.stampChecks.fetches <- struct{}{}:
+		defer func() { <-n.stampChecks.fetches }()
+	case <-ctx.Done():
+		return theirs, ctx.Err()
 	}
 	c := n.coordinator.leader()
 	var calls errgroup.Group

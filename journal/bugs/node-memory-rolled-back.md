@@ -52,7 +52,8 @@ replicas on each of 3 nodes, a dead node's ranges had leaders after 2.6 s, and a
 coordinator was away too, they went on campaigning, for 14% of a core. A silence among all nodes makes every
 pair check at once, with two calls to the coordinator each way. With 48 nodes on 3 cores, 32 then had a
 heartbeat time out, where none did in 0.1.0, and the ranges were back after 12.4 s against 11.4 s. With 320
-nodes that is 200,000 calls, which was not tried.
+nodes that is 200,000 calls, which was not tried. A node now has only four checks at the coordinator at a time
+(`TestANodeFetchesOnlyAFewStampsAtOnce`), and the rest wait or are in doubt. That was not measured again.
 
 **What failed.** These were considered, and not built. A step of the wall clock comes only when NTP gets
 round to it, which is after the vote, and a pause causes the same step. Treating either as a restart would stop
