@@ -2,6 +2,7 @@ package safety
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"os/exec"
 	"strings"
@@ -23,22 +24,31 @@ func TestAPlanFromBeforeARestoreGivesUpNoForgottenSurvivor(t *testing.T) {
 	for _, n := range lost {
 		n.Kill()
 	}
-	s.dryRun(lost)
 	args := s.recoverArgs(lost, "--accept-total-loss",
 		"--addr", s.AddrFlag(), "--certs", s.Certs(trust.Admin))
-	cmd := exec.CommandContext(labtest.Context(t), labtest.Binary(t), args...)
-	stdin, inErr := cmd.StdinPipe()
-	stdout, outErr := cmd.StdoutPipe()
+	var cmd *exec.Cmd
+	var stdin io.Writer
+	var stdout io.Reader
 	var stderr strings.Builder
-	cmd.Stderr = &stderr
-	s.must(inErr, outErr, cmd.Start())
-	bufio.NewScanner(stdout).Scan()
+	labtest.Await(t, func() error { // There is no plan until the nodes have long been silent.
+		cmd = exec.CommandContext(labtest.Context(t), labtest.Binary(t), args...)
+		var inErr, outErr error
+		stdin, inErr = cmd.StdinPipe()
+		stdout, outErr = cmd.StdoutPipe()
+		stderr.Reset()
+		cmd.Stderr = &stderr
+		s.must(inErr, outErr, cmd.Start())
+		if bufio.NewScanner(stdout).Scan() {
+			return nil
+		}
+		err := cmd.Wait()
+		return fmt.Errorf("there is no plan (%v): %s", err, &stderr)
+	})
 
 	survivor.Kill()
 	s.restore(backup)
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.dryRun(lost)
 	_, err := io.WriteString(stdin, "y\n")
 	s.must(err)
 	_, _ = io.Copy(io.Discard, stdout)
