@@ -309,11 +309,40 @@ inline makeRange() {
 #define OLDEST 0
 #define OLDER 1
 #define CURRENT 2
+
+/* With ANY_AGE, one more is taken at any moment, so a newer backup can follow an older one. If it
+   lists a node that took part as gone, to restore it is to give up a witness. */
+#define TAKEN 3
+Log taken;
+bit isTaken;
+#ifdef WITNESS_GONE_IN_BACKUP
+#define KEEPS_WITNESSES true
+#else
+#define KEEPS_WITNESSES ((taken.gone & tookPart) == 0)
+#endif
+inline copyLog(to, from) {
+	to.recorded = from.recorded;
+	to.gone = from.gone;
+	to.shutOut = from.shutOut;
+	to.refusesUnknown = from.refusesUnknown
+}
+
+inline takeBackup() {
+	d_step {
+		!isTaken && generation <= RESTORES ->
+		printf("backup %d is taken\n", TAKEN);
+		copyLog(taken, log);
+		isTaken = true
+	}
+}
+
 inline restore(backup, spareAnswers) {
 	d_step {
-		generation <= RESTORES && HAS_WITNESS(spareAnswers) ->
+		generation <= RESTORES && HAS_WITNESS(spareAnswers) &&
+		(backup != TAKEN || (isTaken && KEEPS_WITNESSES)) ->
 		printf("backup %d is restored (node 3 answers: %d)\n", backup, spareAnswers);
-		WHEN(backup != CURRENT)
+		WHEN(backup == TAKEN) copyLog(log, taken) END;
+		WHEN(backup < CURRENT)
 			log.recorded = (backup == OLDEST -> BIT(SPARE) : ALL);
 			log.gone = 0;
 			log.shutOut = 0;
@@ -354,6 +383,10 @@ init {
 		:: rebuildOtherKeys()
 		:: makeRange()
 		FOR_3(RESTORE)
+#ifdef ANY_AGE
+		:: takeBackup()
+		:: RESTORE(TAKEN)
+#endif
 		fi;
 		k = 0
 	}

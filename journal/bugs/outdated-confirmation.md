@@ -19,5 +19,10 @@ generation. It has not been seen on real processes, where it needs those steps w
 
 **Cost.** PD's `Store` has one more optional field.
 
+**Second reader.** The model's steps were read against the code. It allows more: a confirmation and a list without
+a heartbeat, whereas a node that has sent one is seldom shut out. On real processes, the pair and the survivor returned
+together after each of 28 restores, while 16 clients wrote to the pair. It was shut out in 9, waited in the others, and
+never answered. The old code was not run, so that does not show the bug itself.
+
 **Tests.** `TestAnAccountDoesNotCountForANodeThatIsRefused` in `internal/store`, and
 `rebuild/old-account-for-anyone` in the model.

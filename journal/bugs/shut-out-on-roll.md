@@ -16,5 +16,10 @@ without asking would make a thief's false accusation outlast its revocation.
 
 **Cost.** After a restore, a thief can hold up a rebuild until it is revoked. The refusal names it.
 
+**Second reader.** Staged on real processes. The second rebuild is refused, and succeeds once the three nodes are
+named. They stayed out while backups of four ages were restored in turn. The model now has a backup of any age too, so
+that a newer one can follow an older one (`rebuild/any-age`). That holds, unless the backup lists a node that took part
+as gone. P4 counts that as a lost disk (`rebuild/witness-gone-in-backup`).
+
 **Tests.** `TestANodeThatIsShutOutTakesNoPartInARebuild` in `internal/placement/rebuild`, and
 `rebuild/old-shut-out-take-part` in the model.

@@ -45,6 +45,9 @@ by then. Just after a restore the rebuild takes up to 15 s more, and just after 
 record of a give-up has one new optional key. This was reproduced with a fake group only
 (`TestARebuildWaitsUntilTheLeasesHaveEndedByTheOraclesTimeToo` in `internal/placement`).
 
+Another reader checked that bound against the node's lease, and found nothing. On real processes the wait was 44 s
+ordinarily, and 57 to 59 s just after a restore. No clocks were stopped in those runs.
+
 The fix had a bug of its own, which failed `TestAnInventedTimestampDoesNotMoveARecovery` in most runs on
 crowded cores. A node's first heartbeat could precede its first reading of the oracle. That lease covered no
 timestamp, so an outage just then stopped transactions at once. The node now reads the oracle first

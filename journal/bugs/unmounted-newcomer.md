@@ -29,3 +29,4 @@ processes all keys are now served within seconds, with and without TLS. For the 
 a removed disk that the backup never knew was started at its stopped successor's address. Keys stayed
 served, and the successor took the address back within seconds. By reading, a forgotten node that another
 has banned also displaces the later node, though it is then shut out itself.
+Another reader ran the first case under TLS and the test of the node that moved, after the rule was widened, and found nothing.
