@@ -25,3 +25,13 @@ func TestMaintenanceIsRefusedForANodeWhoseRangesHaveNoRoutes(t *testing.T) {
 	}
 	labtest.Must(t, l.Maintain(g.ctx, time.Minute, 4))
 }
+
+// The leader has yet to hear how many replicas the nodes have.
+func TestMaintenanceWaitsForAHeartbeatWhileRoutesAreMissing(t *testing.T) {
+	g := newGroup(t)
+	l := g.members[0].leader()
+	labtest.Must(t, l.Purge(g.ctx, nil, nil))
+	if err := l.Maintain(g.ctx, time.Minute, 2, 3); !errors.Is(err, placement.ErrRefused) {
+		t.Errorf("maintenance of both gives %v", err)
+	}
+}

@@ -12,4 +12,7 @@ majority of a range.
 **Fix.** While some keys have no route, it refuses a node that says that it has more replicas than the routes show. The
 estimate of a drain is too low at such a time as well. That was left, since a drain takes no step that costs a majority.
 
-**Tests.** `TestMaintenanceIsRefusedForANodeWhoseRangesHaveNoRoutes` in `internal/placement`.
+**Second reader.** A node that had yet to send the leader a heartbeat counted as having no replicas, and was accepted. It
+is now refused too, until it has been heard or counts as silent. This was shown in one process only.
+
+**Tests.** The two in `internal/placement/maintenance_test.go`.

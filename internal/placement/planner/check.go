@@ -190,8 +190,9 @@ func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
 		if err != nil {
 			return err
 		}
-		if p.ranges.Gaps() > 0 && n.Stats.Replicas > n.Totals.Replicas {
-			return refused("node %d has replicas of ranges that have no route, and may be needed "+
+		hasYetToCount := !n.Fresh && !n.gone()
+		if p.ranges.Gaps() > 0 && (hasYetToCount || n.Stats.Replicas > n.Totals.Replicas) {
+			return refused("node %d may have replicas of ranges that have no route, and be needed "+
 				"for their majority: wait until `meridian status` shows all keys served", id)
 		}
 		for i := range n.Totals.Replicas {
