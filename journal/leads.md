@@ -127,15 +127,9 @@ command took 2 s to run.
 - The stall of 108 s did not recur. Five members and two relays on one core, under duplicated and reordered packets,
   kept timestamps waiting for at most 1.6 s.
 
-**Routes stall far longer than timestamps on a starved group. This is new, and not mended.** In those runs on one core,
-a `client.Router` that began 100 lookups a second, with no deadline, waited 22 s and 38 s. In three other faults some
-lookup was still waiting when the benchmark gave up. With two cores for the servers and a fifth of the load, the
-longest wait was 71 ms. We suspect that hedges feed the overload: each waiting lookup keeps up to three requests at every
-address, and one that is cancelled costs a new connection (`fetch` in `client/lookup.go`). It has no test. To see it, run
-this on three cores:
-
-    meridian-lab bench failover --members 5 --relays 2 --gateways 50 --rate 5000 \
-        --kinds duplicated-reordered --faults 2 --hold 20s
+**Routes stall far longer than timestamps on a starved group.** Reproduced, and fixed:
+[lookups-feed-overload](bugs/lookups-feed-overload.md). In one run before that fix was complete, timestamps too were still
+waiting after 70 s. The frontends' probes may have caused that, and the stall of 108 s, but this was not shown.
 
 ## Leads from the readers of the fixes
 

@@ -539,19 +539,20 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 ## A change to the scenario held-repair
 
-Awaits a second reader.
-
 | change | why it was made | verdict |
 |---|---|---|
-| Before it kills the node, `held-repair` waits until the layout has lasted 12 s and no move is in flight. It used to sleep for 5 s. It now also requires that no range's replicas change at all, where it only counted the dead node's. | Maintenance does not stop balancing, and [a move that met the kill](runs/promise-check.md#held-repair-in-run-3) rightly dropped the dead replica. | Awaits a second reader. The faults, `repair_wait`, the hold and the old comparison are the same. The new one also catches a repair that has only added its learner. No scenario now has a move in flight as a node in maintenance dies. |
+| Before it kills the node, `held-repair` waits until the layout has lasted 12 s and no move is in flight. It used to sleep for 5 s. It now also requires that no range's replicas change at all, where it only counted the dead node's. | Maintenance does not stop balancing, and [a move that met the kill](runs/promise-check.md#held-repair-in-run-3) rightly dropped the dead replica. | A second reader, who read it and did not run it, agrees that the old wait was wrong, and that this is as strict. The faults, `repair_wait`, the hold and the old comparison are the same. The new one also catches a repair that has only added its learner. No scenario now has a move in flight as a node in maintenance dies. |
 ## A change that came with the fix of withheld-vote
 
 | change | why it was made | verdict |
 |---|---|---|
 | The mutant for `TestFiveReplicasOutliveALostLeaderAndARolledBackFollower` quotes `state.isAheadOf(last)` ([withheld-vote](bugs/withheld-vote.md)). | The comparison that it switches off has moved into that function. It is still caught. | As strict, says a second reader: both edits make the condition false, the old text is gone, and the test fails with "lacks the write". |
-| `TestAnOnlyVoterStopsWhen…`, `TestTheGroupOutranksAFounder…` and `TestTwoLeadersUnderOneFenceBothStop` excuse only what happens until a second after the two sides meet, and are then judged for 3 s more. | They erased the checker's violations as their last step, so nothing showed that the harm ended, and one harm had no marked test. | Awaits a second reader. |
-| `TestARebuildOfOtherKeys…` writes after the restore again, and waits until that write has reached the survivor. | An earlier change had made that write a read. | Awaits a second reader. |
-| Each mutant names the failure that it causes. | Any failure used to count. | Awaits a second reader. |
+| `TestAnOnlyVoterStopsWhen…`, `TestTheGroupOutranksAFounder…` and `TestTwoLeadersUnderOneFenceBothStop` excuse only what happens until a second after the two sides meet, and are then judged for 3 s more. | They erased the checker's violations as their last step, so nothing showed that the harm ended, and one harm had no marked test. | Stricter, says a second reader: 3 s are now judged for every promise, where nothing was. Two checks of the final state come 1 s later. But the line that `excuse` logs was taken for the failure of two mutants, so that `TestEachMissingRuleIsCaught` failed. That is mended. |
+| `TestARebuildOfOtherKeys…` writes after the restore again, and waits until that write has reached the survivor. | An earlier change had made that write a read. | A second reader agrees. It is as strict as at first, and the wait removes only a loss that a rebuild is allowed. |
+| Each mutant names the failure that it causes. | Any failure used to count. | Stricter, says a second reader. No pattern matches a build error, a timeout or a bare failure. The loosest are `P\d`, which any broken promise of the simulator matches, and "no answer within", which a group that never started would match too. They name a kind of harm, and not its place. The simulator repeats exactly, and passes those seeds without the edit. |
+| The mutant `recovery-leaves-no-list` switches off `listsWithVoters` ([outgrown-peers](bugs/outgrown-peers.md)). | The special case that it quoted has gone. | As strict, says a second reader. The same test catches it, by a broken promise. The call in `Recover` itself has no mutant. |
+| The mutant `remove-the-absent-beside-a-full-disk` is caught by `TestARemovalWaitsForASlowDisk…` ([removal-as-disk-fills](bugs/removal-as-disk-fills.md)). | The empty entry now prevents its old harm too. | As strict, says a second reader. It now shows only that the refusal comes early. Its old test still runs, and `remove-without-a-probe` shows the old harm. |
+| `TestAMemberWhoseLogHasForkedRejoins` also requires that the member resigns within 200 ms ([diverged-member](bugs/diverged-member.md)). | Its mutant simulated a flood of messages for over a minute. | It only adds a condition. Awaits a second reader. |
 
 ## A change between the runs with full ranges
 

@@ -45,6 +45,10 @@ suggested. Whenever such a state ends, its voters are now recorded as an earlier
 took the place of the special case for a recovery. Release 0.1.0 records none, so a group that was even under that
 release is safe only once its members run with the full `--peers`.
 
+**Second reader of that.** Nothing was found. Only an even group can lack a vote in this way, and the new lists are plain
+text to 0.1.0. A real group of four was founded under 0.1.0, upgraded with reboots in between, taken back to 0.1.0 through
+a power cut, and upgraded again. Its fifth vote then waited for the restarts, as it should.
+
 **Cost.** Growing from one to three, or from three to five, now takes a rolling restart. So does the last vote
 after a `recover`, if the restart was never made. In a group that has grown, an old member that is down, or runs
 0.1.0, holds such a vote back until it is heard, upgraded or removed. Replacing a member of a group of three, or

@@ -18,6 +18,9 @@ runs out first, or if the member returns and is needed, and otherwise after 6 s.
 A disk that fills after that stops any group of two, until it is freed. So does one that fills in the second before
 a healthy member is removed, since no write has shown it yet. That removal commits at once, and never waits in the log.
 
+**Second reader.** Nothing was found, by reading, or by removing a killed and a paused member from a real group. No real
+disk was filled.
+
 **Cost.** Such a removal takes one more commit, and its refusal can take 6 s. No format changes.
 
 **Tests.** In `internal/lab/sim/groupsim`, `TestARemovalJustAsADiskFillsStopsNoGroup` and the three tests after it,

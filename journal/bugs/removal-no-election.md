@@ -31,6 +31,8 @@ was too early under the same leader, whose death then stopped the group. The sta
 meanwhile, and the command waits for that to pass. A new leader is never early: it serves only once a majority has
 stored its first ceiling, and that entry came with the news of the commit.
 
+Another reader found nothing in that change. A real group of four lost a member to a removal and then its leader, and served.
+
 **Cost.** A change of members is confirmed up to one heartbeat later. If the leader dies between the commit and
 that confirmation, the group needs the leader back, or `meridian recover`.
 

@@ -11,8 +11,13 @@ erase it from their record.
 
 **Why no fix can reach it.** That process has the same disk, the same command line and the same messages as after a
 reboot of a group of one, which must serve. Nothing on its machine names another member. The same goes for two
-founders of a group that has grown from three to five. The floors keep it from repeating a timestamp or an ID while
+founders of a group that has grown from three to five, if the third is cut off with them, or had no vote on their disks.
+The floors keep it from repeating a timestamp or an ID while
 the clocks are right, but the two groups' timestamps are out of order.
+
+**Second reader.** The argument holds while a group may grow, and a group of one serves after a reboot without an
+operator. Only giving up one of those would close it. Storage nodes and gateways that have seen the true group cannot
+help, since the founder need not reach any of them.
 
 **What avoids it.** Destroy the images of a member's machine from before the group grew, or start the group at its full
 size.

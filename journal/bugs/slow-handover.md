@@ -15,6 +15,9 @@ promise that nothing was changed. But the leader had stepped down, and its succe
 The message says that the successor may still take over. The code `no-takeover` stays, so a handover to a
 named member is repeated as before.
 
+**Second reader.** Read, and nothing found. No member repeats a call for the status 502, and the command repeats only a
+handover that names its successor.
+
 **Cost.** A script sees the exit code 3 where it saw 4.
 
 **Tests.** `TestASlowHandoverDoesNotClaimThatNothingWasChanged` in `internal/cli`. On real processes with slow disks, the
