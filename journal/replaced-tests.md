@@ -549,7 +549,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | The mutant for `TestFiveReplicasOutliveALostLeaderAndARolledBackFollower` quotes `state.isAheadOf(last)` ([withheld-vote](bugs/withheld-vote.md)). | The comparison that it switches off has moved into that function. It is still caught. | As strict, says a second reader: both edits make the condition false, the old text is gone, and the test fails with "lacks the write". |
 | `TestAnOnlyVoterStopsWhen…`, `TestTheGroupOutranksAFounder…` and `TestTwoLeadersUnderOneFenceBothStop` excuse only what happens until a second after the two sides meet, and are then judged for 3 s more. | They erased the checker's violations as their last step, so nothing showed that the harm ended, and one harm had no marked test. | Stricter, says a second reader: 3 s are now judged for every promise, where nothing was. Two checks of the final state come 1 s later. But the line that `excuse` logs was taken for the failure of two mutants, so that `TestEachMissingRuleIsCaught` failed. That is mended. |
 | `TestARebuildOfOtherKeys…` writes after the restore again, and waits until that write has reached the survivor. | An earlier change had made that write a read. | A second reader agrees. It is as strict as at first, and the wait removes only a loss that a rebuild is allowed. |
-| Each mutant names the failure that it causes. | Any failure used to count. | Stricter, says a second reader. No pattern matches a build error, a timeout or a bare failure. The loosest are `P\d`, which any broken promise of the simulator matches, and "no answer within", which a group that never started would match too. They name a kind of harm, and not its place. The simulator repeats exactly, and passes those seeds without the edit. |
+| Each mutant names the failure that it causes. | Any failure used to count. | Stricter, says a second reader. No pattern matches a build error, a timeout or a bare failure. The loosest are `P\d`, which any broken promise of the simulator matches, and "no answer within", which a group that never started would match too. They name a kind of harm, and not its place. The simulator repeats exactly, and passes those seeds without the edit. `states-always-whole` failed by chance, since only the first complaint was read, and its subtests end in any order. Any complaint may now name the harm. |
 | The mutant `recovery-leaves-no-list` switches off `listsWithVoters` ([outgrown-peers](bugs/outgrown-peers.md)). | The special case that it quoted has gone. | As strict, says a second reader. The same test catches it, by a broken promise. The call in `Recover` itself has no mutant. |
 | The mutant `remove-the-absent-beside-a-full-disk` is caught by `TestARemovalWaitsForASlowDisk…` ([removal-as-disk-fills](bugs/removal-as-disk-fills.md)). | The empty entry now prevents its old harm too. | As strict, says a second reader. It now shows only that the refusal comes early. Its old test still runs, and `remove-without-a-probe` shows the old harm. |
 | `TestAMemberWhoseLogHasForkedRejoins` also requires that the member resigns within 200 ms ([diverged-member](bugs/diverged-member.md)). | Its mutant simulated a flood of messages for over a minute. | It only adds a condition. Awaits a second reader. |

@@ -14,7 +14,7 @@ every address, up to three times. And while any forwarded call was late, each fr
 
 **Fix.** A hedge now needs a free connection, unless it leads from addresses that have stalled to one that answers
 (`client/lines.go`). Races of probes are half a round trip apart, up to 250 ms (`race` in `internal/api/pdapi/path.go`).
-With both, the longest wait in two such faults was 2 s. To see it, run this on three cores:
+With both, the longest wait in four such faults was 2 s. To see it, run this on three cores:
 
     meridian-lab bench failover --members 5 --relays 2 --gateways 50 --rate 5000 \
         --kinds duplicated-reordered --faults 2 --hold 20s
