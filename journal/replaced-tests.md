@@ -558,7 +558,8 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestFullRangesGoThroughRestartsRepairsAndDeletions` repeats a `DeleteRange` whose outcome is unknown. It also has 3 million small rows for 5, and runs `GC` every 60 s for 20 ([the runs](runs/full-ranges.md)). | Its first run failed on that answer, which the documents allow. The workload was cut so that it ends within 20 minutes. Every row is still read back, and every deleted one must be gone. | Awaits a second reader. |
+| `TestFullRangesGoThroughRestartsRepairsAndDeletions` repeats a `DeleteRange` whose outcome is unknown. Its workload was cut for one run, and has been put back ([the runs](runs/full-ranges.md)). | Its first run failed on that answer, which the documents allow. Every row is still read back, and every deleted one must be gone. | As strict about data, says a second reader, who read it and did not run it. Any other error is final, the repeats end after 5 minutes, and the rows count as deleted only after a success. The old test demanded more than the documents promise, though only since [raw-swap](bugs/raw-swap.md) made that answer a cost. It no longer notices if that answer [becomes common](bugs/delete-range-refused-per-range.md). No recorded run has repeated a request, or passed with the full workload. |
+
 ## A change that came with the work on planted-write
 
 | change | why it was made | verdict |
