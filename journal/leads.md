@@ -133,10 +133,12 @@ waiting after 70 s. The frontends' probes may have caused that, and the stall of
 
 ## Leads from the readers of the fixes
 
-These were only read, and have not been tried.
+Both were reproduced on storage nodes in one process, and are fixed.
 
 - [Log recovery](bugs/old-list-recovery.md) asks no learner. If a range grows from four voters to five, and no survivor but the new
   voter knows that the change was committed, then a lost disk and an old one could lose a write made just after it. To ask learners
-  would withhold votes for good, over entries that were never committed.
+  would withhold votes for good, over entries that were never committed. **It did lose the write:** [fifth-voter](bugs/fifth-voter.md).
+  The rule that makes it safe to ask a learner also ends [unaware-voter](bugs/unaware-voter.md), which was found on the way.
 - The answer of a voter from a later list does not raise the replica's term, so it could vote again in a term in which that voter
-  was a candidate. That needs the old disk's first vote to be still under way.
+  was a candidate. That needs the old disk's first vote to be still under way. **It happened without that,** when the
+  candidate was the lost node: [later-voters-term](bugs/later-voters-term.md).

@@ -1,5 +1,5 @@
 /*
- * Four scenes in which a range changes, while its disks stay intact. storage.pml includes this
+ * Five scenes in which a range changes. Only the last has bad disks. storage.pml includes this
  * file, and runs one of them instead of its own world. storage.md maps them to the code.
  */
 
@@ -235,6 +235,108 @@ active proctype shrinkScene() {
 		assert(writeSurvives);
 		p = 0;
 		index = 0
+	}
+	od
+}
+#endif
+
+#ifdef SCENE_RECOVERY
+/*
+ * Node 0 leads, and changes the vote of node 4: it promotes it to be the fifth voter, or with
+ * -DREMOVAL removes it from five. That is entry 1, and entry 2 is a write. At any moment node 0 is
+ * lost, and node 1 is rolled back. Node 1 then recovers its log, and votes by the answers.
+ */
+#ifdef REMOVAL
+#define votersAt(p) (isChanged[p] -> 15 : 31)
+/* Two bad disks are no minority of four. And the removed voter may have yet to destroy its log. */
+#define mayLackLeader (commitIndex > 0 && (isOld || (isChanged[4] && last[4] == 2)))
+#else
+#define votersAt(p) (isChanged[p] -> 31 : 15)
+#define mayLackLeader false
+#endif
+#define logsWhere(comparison) ((last[0] comparison) | (last[1] comparison) << 1 | \
+	(last[2] comparison) << 2 | (last[3] comparison) << 3 | (last[4] comparison) << 4)
+#define SURVIVORS 30
+#define isLearner(p) (!has(votersAt(p), p) && !isChanged[p])
+
+/* refusing is node 1, if an answer is ahead of p's log. */
+#define refusing(p) (answer[2] > last[p] || answer[3] > last[p] || answer[4] > last[p] -> 2 : 0)
+#define canWin(p) (has(votersAt(p), p) && \
+	isMajorityOf(SURVIVORS & logsWhere(<= last[p]) & ~refusing(p), votersAt(p)))
+
+#ifdef NO_LEARNER_WAIT
+#define takesNext(p) true
+#else
+#define takesNext(p) (!isLearner(p) || last[p] == 0)
+#endif
+#ifdef LEARNER_NAMES_ITS_LOG
+#define answerOf(p) last[p]
+#else
+#define answerOf(p) (isLearner(p) -> 0 : last[p])
+#endif
+#ifdef NO_ASKING_LEARNERS
+#define ASKED 12
+#else
+#define ASKED 28
+#endif
+
+byte last[5];
+bool isChanged[5];   /* The node has applied entry 1. */
+bool isOld;          /* Node 1 was really rolled back, and not only rebooted. */
+byte commitIndex;
+byte answer[5];
+hidden byte someoneWins;
+
+active proctype recoveryScene() {
+	byte p, answered;
+	do
+	:: atomic {
+		select (p : 0 .. 4);
+		if
+		:: last[0] < 2 -> last[0]++
+		:: last[p] < last[0] && takesNext(p) -> last[p]++
+		:: commitIndex < last[0] && isMajorityOf(logsWhere(> commitIndex), votersAt(0)) ->
+			commitIndex++;
+			isChanged[0] = true
+		:: commitIndex > 0 && last[p] > 0 -> isChanged[p] = true
+		:: skip
+		fi;
+		p = 0
+	}
+	:: break
+	od;
+	if
+	:: last[1] = 0; isChanged[1] = false; isOld = true
+	:: last[1] > 0 -> last[1] = 1; isChanged[1] = false; isOld = true
+	:: skip
+	fi;
+	do
+	:: atomic {
+		select (p : 2 .. 4);
+		if
+		:: has(ASKED & ~answered, p) ->
+			answer[p] = answerOf(p);
+			answered = answered | bit(p);
+			printf("node %d holds entry %d, and answers with %d\n", p, last[p], answer[p])
+#ifdef REMOVAL
+		:: /* The removed voter destroys its log, and keeps the position of its removal. */
+			commitIndex > 0 ->
+			last[4] = 1;
+			isChanged[4] = true;
+#ifndef NO_SECOND_ANSWER
+			answered = answered & ~bit(4)
+#endif
+#endif
+		:: answered == ASKED ->
+			for (i : 1 .. 4) {
+				writeSurvives = (!canWin(i) || last[i] >= commitIndex);
+				assert(writeSurvives)
+			}
+			someoneWins = canWin(1) || canWin(2) || canWin(3) || canWin(4) || mayLackLeader;
+			assert(someoneWins)
+		:: skip
+		fi;
+		p = 0
 	}
 	od
 }

@@ -418,7 +418,8 @@ inline replace(leader) {
 	running = running | bit(NEWCOMER)
 }
 
-#if defined(SCENE_CRASH) || defined(SCENE_SPLIT) || defined(SCENE_MOVE) || defined(SCENE_SHRINK)
+#if defined(SCENE_CRASH) || defined(SCENE_SPLIT) || defined(SCENE_MOVE) || defined(SCENE_SHRINK) || \
+	defined(SCENE_RECOVERY)
 #include "storage-changes.pml"
 #else
 /* Each choice is made inside an atomic step, and is forgotten at its end. */

@@ -28,6 +28,9 @@ import (
 //
 // An old disk also has an old list of voters, which may lack the one that still has the entry. So
 // the replica hears no sender with a later list until that list's voters have answered too.
+//
+// A learner beside four voters may already be the fifth, and be the only survivor that knows. So it
+// is asked as well. If it does not know either, then it holds no later entry: see stepEntries.
 
 const (
 	// minRecoveryVoters is the fewest voters from before the unverified start with which a replica
@@ -90,6 +93,20 @@ func (n *node) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
 	return old
 }
 
+// possibleFifthVoters returns the learners from before the unverified start, if a list has four
+// voters. A write could then be on three replicas, of which only two are among those four.
+func (n *node) possibleFifthVoters(peers []*metapb.Peer) (learners []*metapb.Peer) {
+	if countVoters(rangedesc.Descriptor{Region: &metapb.Region{Peers: peers}}) != 4 {
+		return nil
+	}
+	for _, p := range peers {
+		if !rangedesc.Votes(p) && p.Id <= n.diskState.idFloor {
+			learners = append(learners, p)
+		}
+	}
+	return learners
+}
+
 func (n *node) newRecovery(r *replica) *logRecovery {
 	return &logRecovery{
 		Floor:   n.diskState.idFloor,
@@ -110,6 +127,7 @@ func (n *node) awaitsLaterVoters(r *replica, m message) bool {
 	voters := slices.DeleteFunc(n.oldVotersIn(m.Peers), func(p *metapb.Peer) bool {
 		return p == outgoing
 	})
+	voters = append(voters, n.possibleFifthVoters(m.Peers)...)
 	if len(voters) < minLaterVoters {
 		return false
 	}
@@ -138,11 +156,13 @@ func (n *node) awaitsLaterVoters(r *replica, m message) bool {
 	return awaits
 }
 
-// votersYetToReply returns the voters that have yet to answer r.
+// votersYetToReply returns the voters, certain or possible, that have yet to answer r.
 func (n *node) votersYetToReply(r *replica) (voters []*metapb.Peer) {
+	fifth := n.possibleFifthVoters(r.Region.Peers)
 	for _, p := range r.Region.Peers {
 		_, answered := r.recovery.Answers[p.StoreId]
-		if p != r.self && rangedesc.Votes(p) && !answered && !n.diskState.gone[p.StoreId] {
+		mayVote := rangedesc.Votes(p) || slices.Contains(fifth, p)
+		if p != r.self && mayVote && !answered && !n.diskState.gone[p.StoreId] {
 			voters = append(voters, p)
 		}
 	}
@@ -171,6 +191,9 @@ func (n *node) tickRecoveries() {
 func (n *node) askForLogEnd(r *replica, node uint64) {
 	r.recovery.askAt = n.now + recoveryRetryTicks
 	to := cmp.Or(r.recovery.laterVoters.PeerOn(node), r.PeerOn(node))
+	if to != nil && !rangedesc.Votes(to) {
+		to = nil // A learner that is not named answers with what it knows to be committed.
+	}
 	question := r.message(kindRecoveryRequest, to.GetId())
 	question.Index = r.recovery.Floor
 	n.send(node, question)
@@ -221,13 +244,28 @@ func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
 			r.recovery.Answers[from] = state
 		}
 	case !hasAnswered:
-		if r.recovery.laterVoters.PeerOn(from) != nil && len(r.recovery.Answers) < maxListed {
+		wasAsked := r.recovery.laterVoters.PeerOn(from) != nil
+		if wasAsked && len(r.recovery.Answers) < maxListed && !n.mustAbstain(r) {
+			n.forgoVoteIn(r, state.Term)
 			r.recovery.Answers[from] = state
 			n.saveRecovery(r) // Once r has the later list, nothing would make it ask again.
 		}
 	case earlier.isAheadOf(entryID{state.LastIndex, state.LastTerm}):
 		r.recovery.Answers[from] = state // It need not be stored, since it can be asked for again.
 	}
+}
+
+// forgoVoteIn does for a later voter's term what endRecovery does for those of the first answers.
+// By now Raft's state machine may be running, and it has to start again to learn of the vote.
+func (n *node) forgoVoteIn(r *replica, term uint64) {
+	n.advance(r)
+	if !n.hasReplica(r) || term < r.Term || (term == r.Term && r.Vote != raft.None) {
+		return
+	}
+	n.dropGroup(r)
+	r.Term = term
+	r.Vote = r.self.Id
+	n.depose(r)
 }
 
 // endRecovery lets r take part again. It records a vote for r itself in the highest term that it

@@ -174,3 +174,60 @@ func TestAnOldDiskAsksTheVotersThatItsListLacks(t *testing.T) {
 		})
 	}
 }
+
+// The lost leader won a term with the votes of the rolled-back node and of a voter that the old
+// disk does not list. Only that voter remembers the term, and it has no entry of it yet.
+func TestAnOldDiskGivesNoSecondVoteInALaterVotersTerm(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	key := testKey(0)
+	c.forget()
+	rolledBack := c.hosts[1]
+	lagging := c.hosts[2:4]
+	later := c.hosts[4]
+	c.lead(key, 1)
+	c.write(key, "", "old")
+	c.awaitQuiescence()
+	for _, h := range c.hosts[2:] {
+		h.deafTo.Store(1 << 1)
+	}
+	saved := rolledBack.saveDisk()
+	c.grow(key, lagging[1].id())
+	c.grow(key, later.id())
+	c.awaitEqualLogs(c.hosts...)
+	for _, h := range lagging {
+		h.stop()
+	}
+	var term uint64
+	var last entryID
+	c.hosts[0].inspect(func(n *node) {
+		r := n.replicaAt(key)
+		term = r.Term + 1
+		last = n.entryAt(r, r.Last)
+	})
+	c.hosts[0].stop()
+	for _, h := range []*host{rolledBack, later} {
+		h.hand(1, term, &raftpb.Message{
+			Type: raftpb.MsgVote.Enum(), Index: &last.index, LogTerm: &last.term,
+			Context: []byte("CampaignTransfer"), // Raft then does not stand by its leader.
+		})
+		votedForFirst := func(r *replica) bool { return r.Term == term && r.Vote == r.PeerOn(1).Id }
+		if h.count(votedForFirst) != 1 {
+			t.Fatalf("the first vote was not given:\n%s", c.describe())
+		}
+	}
+	rolledBack.stop()
+	c.loseFirstAndRollBackSecond(func() { rolledBack.disk = saved })
+	later.deafTo.Store(1<<2 | 1<<3)
+	for _, h := range lagging {
+		h.deafTo.Store(1 << 4)
+	}
+	for _, h := range c.hosts[1:4] {
+		h.start()
+	}
+	c.expect(key, "old")
+	for _, h := range lagging {
+		if h.count(func(r *replica) bool { return r.leads() && r.Term <= term }) > 0 {
+			t.Errorf("term %d has a second leader", term)
+		}
+	}
+}

@@ -20,4 +20,10 @@ for those voters, as it already did for them to attest its disk. No format or me
 
 **Tests.** `TestAnOldDiskAsksTheVotersThatItsListLacks` in `internal/store/logrecovery_test.go`, and its mutant. In the Spin
 model, `five-old-lists` holds and `no-later-voters` fails. The simulator reaches the new question in about one seed
-of 15, but had not found the bug. Two narrower cases are [leads](../leads.md#leads-from-the-readers-of-the-fixes).
+of 15, but had not found the bug.
+
+**Second reader.** The fix holds for lists of five. But two narrower cases were real:
+[fifth-voter](fifth-voter.md) lost a write, and [later-voters-term](later-voters-term.md) gave a term two
+leaders. A range could also stay without a leader, through [unaware-voter](unaware-voter.md). All three are
+fixed. One limit remains, by reading: if the old disk and the candidate both list only three voters, or four and no learner,
+nothing tells the old disk that the range has grown. Nothing was staged on real processes.

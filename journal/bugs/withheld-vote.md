@@ -27,10 +27,10 @@ it used to go on without the entry. No format changed.
 
 **Tests.** `TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood` and
 `TestARemovedVoterStillNamesACommittedEntry` in `internal/store/logrecovery_test.go`. The first delivers
-the leader's last message by hand. The Spin model has no uncommitted entries, so it cannot show the bug.
+the leader's last message by hand. In the Spin model, `removal` holds, and `withheld-vote` fails without the second answer.
 
 **Second reader.** A second answer is one that the first could have been, so it opens no new way to lose a
 write. The simulator runs this code, and withheld a vote in 191 of 400 fresh seeds with five voters, but it
-had not found the bug. The Spin model has neither second answers nor removed voters. A replica that is removed
+had not found the bug. The Spin model had neither second answers nor removed voters, and has both now. A replica that is removed
 on the word of a copy keeps no entry, so its node answers with nothing, as 0.1.0 does. The reading turned up
 an older hole, [old-list-recovery](old-list-recovery.md). Nothing was staged on real processes.

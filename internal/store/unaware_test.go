@@ -1,0 +1,67 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// A learner is sent its promotion and a write, and the leader is lost. The voters have heard that
+// the promotion is committed, but lack the write. The learner has not heard, so it will not stand.
+// If it had the longest log, it would refuse its vote, and have a rebooted voter withhold its own.
+func TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
+			c := newCluster(t, voters+1, 1)
+			key := testKey(0)
+			c.forget()
+			for _, h := range c.hosts[3:voters] {
+				c.grow(key, h.id())
+			}
+			c.lead(key, 1)
+			c.write(key, "", "old")
+			incoming := c.hosts[voters].id()
+			c.insist(key, func(route) command { return c.addLearner(incoming) },
+				func(r route) bool { return r.PeerOn(incoming) != nil })
+			c.awaitEqualLogs(c.hosts...)
+
+			var term uint64
+			var before entryID
+			var promotion *raftpb.Entry
+			c.hosts[0].inspect(func(n *node) {
+				c.hosts[0].side.Store(1)
+				r := n.replicaAt(key)
+				n.wake(r)
+				n.advance(r)
+				term = r.Term
+				before = n.entryAt(r, r.Last)
+				n.proposeChange(r, rangedesc.Change{
+					Kind: rangedesc.Promote, Epoch: r.Region.RegionEpoch,
+					Peer: r.PeerOn(incoming), Replaces: r.PeerOn(3),
+				}, nil)
+				promotion = n.disk.loadEntry(r.id(), r.Last)
+			})
+			appending := func(commit uint64, entries ...*raftpb.Entry) *raftpb.Message {
+				return &raftpb.Message{
+					Type: raftpb.MsgApp.Enum(), Index: &before.index, LogTerm: &before.term,
+					Commit: &commit, Entries: entries,
+				}
+			}
+			write := &raftpb.Entry{Index: new(promotion.GetIndex() + 1), Term: &term}
+			c.hosts[voters].hand(1, term, appending(before.index, promotion, write))
+			for _, h := range c.hosts[1:voters] {
+				h.hand(1, term, appending(promotion.GetIndex(), promotion))
+			}
+			c.hosts[0].stop()
+			if voters == 5 {
+				c.hosts[1].stop()
+				c.loseFirstAndRollBackSecond(func() {})
+				c.hosts[1].start()
+			}
+			c.write(key, "old", "new")
+		})
+	}
+}
