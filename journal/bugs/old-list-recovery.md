@@ -25,5 +25,5 @@ of 15, but had not found the bug.
 **Second reader.** The fix holds for lists of five. But two narrower cases were real:
 [fifth-voter](fifth-voter.md) lost a write, and [later-voters-term](later-voters-term.md) gave a term two
 leaders. A range could also stay without a leader, through [unaware-voter](unaware-voter.md). All three are
-fixed. One limit remains, by reading: if the old disk and the candidate both list only three voters, or four and no learner,
-nothing tells the old disk that the range has grown. Nothing was staged on real processes.
+fixed. If nobody tells the old disk of a later list, two bad disks of five still suffice:
+[outgrown-range](outgrown-range.md) is open. Nothing was staged on real processes.
