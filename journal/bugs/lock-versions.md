@@ -20,3 +20,9 @@ Versions that 0.1.0 wrote are stepped over as before, until the key is next lock
 **Tests.** In `internal/store/mvcc/hotkey_test.go`, `TestAKeysValueIsFoundWithoutReadingItsLockVersions`
 counts blocks, and `TestSkippingLockVersionsFindsTheSameWrite` compares the answer with a full search after
 random requests.
+
+**Second reader.** No way was found to make a pointer false: every new version is above all others of its key,
+and `GC` and `DeleteRange` only take writes away. The comparison passed 3,000 random cases. The same cause
+had another way in, since `DeleteRange` turns each write into a version of type Lock, and gave those no
+pointer. An insert then read 168 blocks of a key that had been written 30,000 times. They now say that no
+write is before them, for 2 bytes each (`TestAKeyThatDeleteRangeHasEmptiedIsReadWithoutItsVersions`).

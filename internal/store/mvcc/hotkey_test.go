@@ -145,6 +145,41 @@ func TestAKeysValueIsFoundWithoutReadingItsLockVersions(t *testing.T) {
 	}
 }
 
+// DeleteRange turns each of a key's writes into a version of type Lock.
+func TestAKeyThatDeleteRangeHasEmptiedIsReadWithoutItsVersions(t *testing.T) {
+	const writes = 30_000
+	key := []byte("hot")
+	db := openDB(t)
+	batch := db.NewBatch()
+	for i := range uint64(writes) {
+		start := 1000 * (i + 1)
+		record, _ := (&version{StartTs: start, ShortValue: []byte("value")}).Marshal()
+		_ = batch.Set(timedKey(keycodec.Encode(key), kindVersion, start+1), record, nil)
+	}
+	err := batch.Commit(pebble.NoSync)
+	var request Write = &kvrpcpb.DeleteRangeRequest{StartKey: key}
+	for request != nil && err == nil {
+		var result Result
+		result, err = do(db, new(Range), request)
+		request = result.Rest
+	}
+	err = errors.Join(err, db.Flush(), db.Compact(t.Context(), nil, []byte{0xff}, false))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, request := range []any{
+		&kvrpcpb.GetRequest{Key: key, Version: 2000 * writes},
+		&kvrpcpb.PrewriteRequest{
+			PrimaryLock: key, StartVersion: 2000 * writes,
+			Mutations: []*kvrpcpb.Mutation{{Op: kvrpcpb.Op_Insert, Key: key}},
+		},
+	} {
+		if blocks := blocksReadBy(t, db, request); blocks > 50 {
+			t.Errorf("%v read %d blocks", request, blocks)
+		}
+	}
+}
+
 // Whatever requests have come, the shortcut over versions of type Lock must agree with a search of
 // all versions, which is what release 0.1.0 does with the same log.
 func TestSkippingLockVersionsFindsTheSameWrite(t *testing.T) {
