@@ -162,3 +162,18 @@ func TestACompressedRequestIsHeldToTheSizeThatItClaims(t *testing.T) {
 		}
 	}
 }
+
+// A forwarder relies on this, as grpc-go does the same for a request that its codec refuses.
+func TestARequestThatCannotBeDecodedEndsItsCallWithTheError(t *testing.T) {
+	conn := serveCalls(t, func(stream grpc.ServerStream) error {
+		_ = stream.RecvMsg(new(healthRequest))
+		return nil
+	})
+	damaged := pack(t, &healthRequest{Service: "x"})
+	damaged[len(damaged)-5]++
+	err := conn.Invoke(t.Context(), "/test/Call", damaged, new(healthRequest),
+		grpc.ForceCodec(asIs{}))
+	if err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("the call ended with %v", err)
+	}
+}

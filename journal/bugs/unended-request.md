@@ -25,4 +25,10 @@ call, and leave the queue as it was.
 **Cost.** Such a request is copied once more, and checked twice. Large compressed requests share their two
 turns with those that are costly to decode.
 
-**Tests.** `internal/port/growth_test.go`.
+**Second reader.** The first attacks now reach 51 to 389 MB. Fourteen kinds of request went plain, compressed and
+damaged to a leader, two followers, a relay and a storage node, on real processes without TLS. Every method of PD, etcd
+and TiKV also got an empty gzip message. No handler took a request that was put off for an empty one. One thing
+was mended: grpc-go ends a call whose request the codec refuses, and the interceptor did not. So a follower or a relay
+dropped a damaged message of `RegionHeartbeat`, and ended the stream as a success.
+
+**Tests.** `internal/port/growth_test.go`, and `TestARequestThatCannotBeDecodedEndsItsCallWithTheError`.
