@@ -16,3 +16,9 @@ reports twice an hour, so that time would never have come.
 time modulo 65,536 s.
 
 **Tests.** The transcript `repair-after-a-day` in `internal/placement/planner/testdata`.
+
+**Second reader.** The fix broke `meridian range list` of release 0.1.0. That command rejects a whole answer
+in which `down_seconds` is above 65,535, and says that the member gave none. So `down_seconds` stops there
+again in the admin API, while the planner keeps the true time
+(`TestTheFirstReleaseCanReadARangeWhoseReplicaHasBeenDownForADay`). This was shown with the real command and
+a made-up answer. Nobody has waited for 18 hours on real processes.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"math"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
@@ -30,6 +31,10 @@ type Range struct {
 // RangeOf copies a range, so that it can be used after the range map's lock is released.
 func RangeOf(r *rangemap.Range) Range {
 	kept := r.Clone()
+	for i, replica := range kept.Replicas {
+		// The command of release 0.1.0 rejects a whole answer that has a longer time.
+		kept.Replicas[i].DownSeconds = min(replica.DownSeconds, math.MaxUint16)
+	}
 	return Range{kept, kept.Start, kept.End}
 }
 
