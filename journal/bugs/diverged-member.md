@@ -22,4 +22,6 @@ and in the simulator the leader sent it snapshots without pause. Its earlier ter
 simulator a deposed leader that woke from a pause told the others to resign, because their logs differed from its own.
 A leader now judges no peer of a later term.
 
+Another reader found no fault in those two changes, and the first case still passes on real processes.
+
 **Tests.** The three in `internal/lab/sim/groupsim/forked_test.go`, each with a mutant.

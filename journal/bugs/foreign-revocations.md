@@ -28,6 +28,11 @@ at most of its seeds, may start up to 2 s later. These limits remain, and separa
   cluster until it hears a second. It cannot tell that member from a thief.
 - Revocations that were taken over before the fix stay. Issue certificates under new names.
 
+**Second reader.** The first case now passes on real processes. A member that restarts or reboots alone still names
+its cluster, and so is heard. No thief was run. Reading found one way to hide a revocation, which also needs a
+shared authority: if a gateway starts while only the thief answers, the thief can name the other cluster and list
+two of its members. The gateway is then of that cluster, and drops the honest lists until it restarts.
+
 **Tests.** `TestNobodyTakesAnotherClustersRevocations` in `internal/lab/checks/safety`. In `client/revoked`,
 `TestAnotherClustersListIsNeverFinal`, `TestAThiefHidesNothingByNamingAnotherCluster` and
 `TestMembersThatNameNoClusterAreStillHeard`.

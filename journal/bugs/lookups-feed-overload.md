@@ -24,5 +24,11 @@ With both, the longest wait in four such faults was 2 s. To see it, run this on 
 **Cost.** After a slow answer, a frontend may find a new leader up to 250 ms later. A Router that asks for more than its
 16 connections to each address can carry still falls behind.
 
+**Second reader.** A Router asked three real members, with and without the limit on hedges, over links that its
+dialer made dead, slow or lossy, in 24 cases. At a steady 1,000 lookups a second with one good link, none waited
+over 37 ms. Where every live link added 300 ms, the longest wait at 40 a second fell from 3 s to under 1 s. Bursts
+were mostly as fast or faster. The worst exception was a burst of 1,000 beside a lossy and a dead link, which took
+0.64 s for 0.36 s. Each case ran once. The gap between races was only read.
+
 **Tests.** `TestHedgesDoNotOverloadASlowGroup` and `TestALookupLeavesADeadAddressForABusyOne` in `client`, and
 `TestRacesDoNotOverloadASlowGroup` in `internal/api/pdapi`.

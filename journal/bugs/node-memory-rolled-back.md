@@ -55,6 +55,9 @@ heartbeat time out, where none did in 0.1.0, and the ranges were back after 12.4
 nodes that is 200,000 calls, which was not tried. A node now has only four checks at the coordinator at a time
 (`TestANodeFetchesOnlyAFewStampsAtOnce`), and the rest wait or are in doubt. That was not measured again.
 
+Another reader found no fault in the check of later incarnations. In a rerun, the restored process stopped, its disk
+was set aside, and no write was lost.
+
 **What failed.** These were considered, and not built. A step of the wall clock comes only when NTP gets
 round to it, which is after the vote, and a pause causes the same step. Treating either as a restart would stop
 every range beside a dead node after a pause. A VM's generation ID would part the two histories, but only on
