@@ -574,13 +574,13 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` asks for its new plan without naming nodes. | It required that a plan for two named nodes add the third and accept its total loss, which [lost every write](bugs/rebuild-unnamed-node.md) under `--yes`. Its other checks are the same. | Awaits a second reader. |
+| `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` asks for its new plan without naming nodes. | It required that a plan for two named nodes add the third and accept its total loss, which [lost every write](bugs/rebuild-unnamed-node.md) under `--yes`. Its other checks are the same. | A second reader agrees. The old test required the harmful plan. The new one keeps every check, and `TestAPlanForNamedNodesEmptiesNoKeysOfAnotherThatMayReturn` requires that the old request is refused. |
 
 ## A change that came with the work on long-repair-wait
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestPackedAndPlainReportsSayTheSame` reports a down time of 2^40 s, and expects 2^32 - 1. It used to report 2^20 s, and expect 65,535. | The old limit was [the bug](bugs/long-repair-wait.md). | Awaits a second reader. It still checks that a time above the limit stops there. |
+| `TestPackedAndPlainReportsSayTheSame` reports a down time of 2^40 s, and expects 2^32 - 1. It used to report 2^20 s, and expect 65,535. | The old limit was [the bug](bugs/long-repair-wait.md). | A second reader agrees. The old test fixed the wrong limit, and the new one is as strict. It still checks that a time above the limit stops there. |
 
 ## A change that came with the fix of foreign-revocations
 

@@ -29,4 +29,13 @@ format or protocol changed.
 
 **Tests.** In `internal/store/shrink_test.go`, `TestAWriteBesideARemovalSurvivesTwoBadDisks`,
 `TestALeavingVoterDoesNotMakeUpAMajority` and `TestARemovalThatCannotBeCommittedCanBeRecovered`, with two
-mutants. The Spin model has the scene `shrink`. It was not staged on real processes.
+mutants. The Spin model has the scene `shrink`. The loss was not staged on real processes.
+
+**Second reader.** No stall was found. The simulator passed 200 fresh seeds, and 200 under strain. It passed
+250 more without damage to disks, with a planner that removed voters down to one. Of those, 118 showed such a
+removal waiting, and one a leader that was leaving. On real processes under load, the rule went round 5, 3, 1,
+3 and 2 replicas 18 times, with a kill or a pause at each change. Half of that was beside nodes of 0.1.0.
+Every change ended, and no write was lost. Another such run ended early, when a node that had been paused
+was found to have exited without a message. The code allows that only on a signal, and it did not happen again.
+Then a disk was lost while 132 ranges went from three voters to two. `range recover` rebuilt the 64 that had
+lost their majority, and the 6 whose removal had not been reported. The two bad disks were not staged.

@@ -26,3 +26,5 @@ and `GC` and `DeleteRange` only take writes away. The comparison passed 3,000 ra
 had another way in, since `DeleteRange` turns each write into a version of type Lock, and gave those no
 pointer. An insert then read 168 blocks of a key that had been written 30,000 times. They now say that no
 write is before them, for 2 bytes each (`TestAKeyThatDeleteRangeHasEmptiedIsReadWithoutItsVersions`).
+On real processes, 2,500 commits that only locked accounts ran beside transfers, audits and `GC`. In one run
+the nodes also went back and forth between 0.1.0 and this release. No audit or counter was wrong.

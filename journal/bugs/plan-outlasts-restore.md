@@ -18,3 +18,7 @@ says to start all nodes that are not lost. It also passes `--accept-total-loss` 
 meanwhile. The request and the answer have one more optional key. A command or a leader of that release is not protected.
 
 **Tests.** `TestAPlanFromBeforeARestoreGivesUpNoForgottenSurvivor` in `internal/lab/checks/safety`.
+
+**Second reader.** Nothing was found. No generation is 0, so every plan of this release is checked. The test
+passed five times, and the command of 0.1.0 reads the new answer. Within one generation, the consent to a total
+loss still covers all spans, and not only those of the plan.

@@ -20,3 +20,6 @@ which is `meridian node remove`.
 
 **Tests.** `TestStatusNamesTheWayOutWhenStandInsBlockRepairs` in `internal/api/health`. The last case of the
 transcript `stand-ins` shows the wait.
+
+**Second reader.** The state was staged on real processes under load, with five nodes, three emptied disks and ten
+blocked ranges. `status` gave the new advice. Following it repaired every range within seconds, and lost no write.

@@ -20,3 +20,8 @@ has others, the survey is repeated.
 **Tests.** `TestAWideLossDoesNotSendEverySpanToEveryNode` in `internal/placement/rebuild`, with 12,000
 stranded ranges on fake nodes. No loss of this size was staged on real processes, so the time that a whole
 attempt takes is not known.
+
+**Second reader.** No way was found to miss a replica. The last survey counts only if the spans that a node was
+told to seal are all those that its answer touches. With the limit of 10,000 set to 0, so that every survey
+takes the new way, the package's tests and seven of the lab's rebuilds passed. So did the rebuild of 70 spans on
+real processes under load. The time at full size is still not known.
