@@ -133,7 +133,7 @@ waiting after 70 s. The frontends' probes may have caused that, and the stall of
 
 ## Leads from the readers of the fixes
 
-Both were reproduced on storage nodes in one process, and are fixed.
+The first two were reproduced on storage nodes in one process, and are fixed.
 
 - [Log recovery](bugs/old-list-recovery.md) asks no learner. If a range grows from four voters to five, and no survivor but the new
   voter knows that the change was committed, then a lost disk and an old one could lose a write made just after it. To ask learners
@@ -142,3 +142,14 @@ Both were reproduced on storage nodes in one process, and are fixed.
 - The answer of a voter from a later list does not raise the replica's term, so it could vote again in a term in which that voter
   was a candidate. That needs the old disk's first vote to be still under way. **It happened without that,** when the
   candidate was the lost node: [later-voters-term](bugs/later-voters-term.md).
+
+These were only read, and have not been tried.
+
+- When a range of three gains a fourth voter, as in every move, a write that two of three committed just before can be on only
+  two of the four. Two bad disks would then lose it, which P4 allows for three replicas but, read to the letter, not for four.
+- After a restore, a node that has taken the former address of a running node of release 0.1.0 sends no heartbeat until that
+  one is restarted ([restore-old-address](bugs/restore-old-address.md)).
+- A gateway that starts while only a revoked member answers can be told another cluster's ID, if the two share an authority. It
+  then drops its own cluster's revocations until it restarts ([foreign-revocations](bugs/foreign-revocations.md)).
+- Within one generation, `--accept-total-loss` covers every span, and not only those of the confirmed plan.
+- Two runs of `cert issue` into one directory can leave a key and a certificate that do not match.
