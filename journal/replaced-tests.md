@@ -586,7 +586,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `TestARelayIsSeldomAskedForTheList` gives `Watch` a cluster ([foreign-revocations](bugs/foreign-revocations.md)). | `Watch` has a new argument. Nothing else has changed. | As strict, says a second reader: the hour and the bounds are the same. The old call no longer compiles. |
-| `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` has lost its mark, and is heavy ([planted-write](bugs/planted-write.md)). Its body is now shared with a marked test that stops the member first. | It passes, but only if the node asks the oracle within its wait of 2 s, which a crowded machine cannot promise. Its steps and its wait are unchanged. | As strict: it now has to pass, with the same steps. But CI no longer shows that a node asks the oracle about a planted write. |
+| `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` has lost its mark, and is heavy ([planted-write](bugs/planted-write.md)). Its body is now shared with a marked test that stops the member first. | It passes, but only if the node asks the oracle within its wait of 2 s, which a crowded machine cannot promise. Its steps and its wait are unchanged. | As strict: it now has to pass, with the same steps. CI runs it with the heavy tests. |
 
 ## A change that came with the work on stolen-secret
 
