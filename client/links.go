@@ -80,7 +80,7 @@ func (l *links) Ask(to *gateway.Frontend, b batch.Batch) {
 	}
 	body := session.AppendAsk(l.packet.Body(), b.Count)
 	if session.MustProve {
-		body = append(body, l.verifier.claimFor(b)[:]...)
+		body = append(body, l.verifier.claimFor(b, l.now)[:]...)
 	}
 	f := fastlane.Frame{Kind: fastlane.Ask, Serial: b.Serial, Body: body}
 	datagram, connection := session.Route(l.now, b.Retries > 0)

@@ -10,7 +10,12 @@ import (
 	"crypto/x509"
 
 	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/revoked"
 )
+
+// A new generation's first pass is of the first secret, which a recovery keeps. A client that has
+// had a renewed pass gives the members renewalWait to send another. After a restore none comes.
+const renewalWait = 2 * revoked.LongPollTime
 
 // offer is a pass, and the member that gave it.
 type offer struct {
@@ -56,7 +61,11 @@ func (c *Client) choosePass() {
 			best = o.pass
 		}
 	}
+	before := v.pass
 	v.takePass(best)
+	if before != nil && before.Renewal > 0 && v.pass.Renewal == 0 {
+		v.doubtedUntil = c.now() + renewalWait
+	}
 	v.isVoid = best == nil || v.pass.IsAfter(best)
 	if !v.isVoid {
 		v.pass = best // It is as late as the other, whose member may have been revoked.

@@ -592,4 +592,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestARevokedMembersSecretProvesNothing` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | Awaits a second reader. |
+| `TestARevokedMembersSecretProvesNothing` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict: only the mark has gone, so it now has to pass. |

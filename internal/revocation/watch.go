@@ -15,7 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
-	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
 // Handle answers polls at a member, which knows the addresses of all members. It passes on only
@@ -48,8 +48,7 @@ func (l *List) Handle(mux *http.ServeMux, self Member) {
 			answer.Revoked = nil
 		}
 		// A pass's ID goes with the connection, so trying for another gateway's takes handshakes.
-		caller := trust.CallerFrom(r.Context())
-		holder := sha256.Sum256(fmt.Appendln(nil, salt, caller, r.RemoteAddr))
+		holder := sha256.Sum256(fmt.Appendln(nil, salt, port.ConnNumber(r)))
 		answer.Pass = self.RenewedPass([proof.HolderSize]byte(holder[:]))
 		_ = json.NewEncoder(w).Encode(answer)
 	})

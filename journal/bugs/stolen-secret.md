@@ -45,6 +45,8 @@ upgrade on real processes, with a revocation in the middle, no request failed an
   stale member can lose it. Repeat the revocation afterwards.
 - A member that has lagged, and leads within 200 ms of catching up, could send the new secret to the thief, if no
   other member has told it of the revocation. This was found by reading.
+- A gateway that has missed 16 renewals, or whose members have all gone back to 0.1.0, refuses relays until it gets a current pass.
+- A gateway that hears no renewed pass within 10 s of a `recover` goes back to the first secret.
 - A thief that has given a gateway a pass with a false, high number keeps it from using relays until it restarts.
 
 **What avoids it.** Let every gateway reach the members. Or take a backup, restore it, and restart the gateways.
@@ -53,3 +55,17 @@ upgrade on real processes, with a revocation in the middle, no request failed an
 in `internal/lab/checks/safety`, `TestAPassGoesWithTheMemberThatGaveIt` in `client`, and
 `TestARenewedPassTakesOnlyTagsOfItsOwnSecret` in `client/proof`.
 `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` in `internal/lab/checks/safety` is marked as expected to fail.
+
+**Second reader.** On real processes, gateways and relays of both releases ran through revocations, a member's new certificate, a
+replacement of all members, a `recover` and a `restore`. No relay was called a liar. No record of a secret was in a backup, a plan, the
+status or a log. Reading found no forgery for a relay's thief alone. Four faults were mended, of which the last three were found by reading:
+
+- A gateway that heard only one member lost its relays once that member's old certificate was revoked, since its poll stayed on the
+  old connection. It now connects again (`TestAMemberIsHeardUnderItsNewCertificate`).
+- After a `recover`, a gateway used the first secret until its next poll. It now waits up to 10 s for a renewed pass, and takes no late
+  answer to a claim from that time (`TestARecoveryLeadsNoGatewayBackToAStolenSecret`). After a `restore`, such a gateway so asks
+  only members for about 25 s.
+- Two connections from one name, host and port got the same renewed pass, so a gateway's thief could get another's key
+  (`TestTwoConnectionsFromOnePortGetDifferentPasses`).
+- By listing silent addresses as members, a relay's thief could hold up new sessions with honest relays for 2 minutes. That wait now
+  ends 6 s after it first began (`TestListedAddressesDelayRelaysOnlyBriefly`).
