@@ -17,3 +17,6 @@ wait with only their frames. The same attack then took 657 MB, garbage included.
 
 **Tests.** `TestOneCertificatesQuestionsCannotFillAStalledNode` in `internal/store`. The other kind of question is tried by
 `TestNoQuestionMakesANodeBelieveThatItsDiskIsOld` in `internal/lab/checks/safety`, which passed before.
+
+**Second reader.** Read, and its tests passed 25 times. The attack was not run again. A waiting question's frame stays charged, and its
+wait ends when the port closes its connection, so closing one does free the memory. Nothing was found.

@@ -14,3 +14,6 @@ then on the roster gave the thief's figures for it, and called it overloaded. Ga
 **Cost.** None. A stolen certificate that names the honest relay's host can still keep the entry until it is revoked.
 
 **Tests.** `TestARelayThatRestartsGetsItsEntryBackFromAThief` in `internal/lab/checks/safety`.
+
+**Second reader.** Read, and its test passed 25 times. No new attack was run. The rule cuts both ways: a stolen certificate that names
+a host now takes the entry of a running relay whose own certificate does not name it. The threat model says so.

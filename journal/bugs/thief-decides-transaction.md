@@ -24,3 +24,7 @@ commit only once it has committed every key, which `client-go` does not do.
 
 **Tests.** `TestAThiefCannotUndoACommitInARangeThatItHasNoReplicaOf` in `internal/lab/checks/safety` is marked as expected to fail.
 `TestACommitIsFinishedBesideAThiefThatDoesNothing` is its control.
+
+**Second reader.** The argument holds. A thief that leads can even confirm the primary's commit without telling any honest replica.
+A client that commits every key first would keep confirmed writes, but a transaction could still take effect by half. The thief also
+chooses the commit timestamp. The threat model was still too narrow: see [false-lock](false-lock.md), which this argument does not cover.
