@@ -65,3 +65,60 @@ func TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection(t *testing.T) {
 		})
 	}
 }
+
+// A learner holds a promotion that is not committed, and is sent entries that follow those which it
+// has dropped. If it refused each message, the leader would send them all again without a pause. If
+// it refused none, a new leader could never find the end of its log.
+func TestALearnerThatAwaitsAChangePacesItsRefusals(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	c.forget()
+	c.lead(key, 1)
+	c.write(key, "", "old")
+	learner := c.hosts[3]
+	incoming := learner.id()
+	c.insist(key, func(route) command { return c.addLearner(incoming) },
+		func(r route) bool { return r.PeerOn(incoming) != nil })
+	c.awaitEqualLogs(c.hosts...)
+	for _, h := range c.hosts[:3] {
+		h.stop()
+	}
+
+	var term uint64
+	var last entryID
+	var promotion *raftpb.Entry
+	learner.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		term = r.Term
+		last = n.entryAt(r, r.Last)
+		promotion = &raftpb.Entry{
+			Type: raftpb.EntryConfChangeV2.Enum(), Index: new(last.index + 1), Term: &term,
+		}
+	})
+	learner.hand(1, term, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Index: &last.index, LogTerm: &last.term,
+		Entries: []*raftpb.Entry{promotion},
+	})
+	answersToAWindow := func() (answers int) {
+		learner.inspect(func(n *node) {
+			r := n.replicaAt(key)
+			n.wake(r)
+			n.advance(r)
+			before := len(n.outbox)
+			for index := r.Last + 1; index <= r.Last+8; index++ {
+				m := &raftpb.Message{
+					Type: raftpb.MsgApp.Enum(), Index: new(index), LogTerm: &term,
+					Entries: []*raftpb.Entry{{Index: new(index + 1), Term: &term}},
+				}
+				n.deliver(r.PeerOn(1), raftMessage(r, 1, term, m), m)
+				n.advance(r)
+			}
+			answers = len(n.outbox) - before
+		})
+		return answers
+	}
+	if answers := answersToAWindow(); answers != 1 {
+		t.Fatalf("the learner gave %d answers to 8 messages", answers)
+	}
+	c.await("the learner answers again", func() bool { return answersToAWindow() > 0 })
+}

@@ -23,3 +23,7 @@ rightly, but may hold a write without knowing that it votes. No format or messag
 
 **Tests.** The three in `internal/store/fifthvoter_test.go`, and two mutants. In the Spin model, `growth` holds, and
 `fifth-voter` and `no-learner-wait` fail. The simulator had not found it.
+
+**Second reader.** Nothing was found by reading. A learner's promotion reaches its disk no later than the entries after it,
+so a crash does not break the rule. The simulator passed 200 fresh seeds with five voters. Ranges grew to five on real
+processes, also after a reboot, but the two bad disks were not staged there.

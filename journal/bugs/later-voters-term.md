@@ -18,3 +18,7 @@ only the ends of their logs. By reading, the old disk could then also follow a l
 
 **Tests.** `TestAnOldDiskGivesNoSecondVoteInALaterVotersTerm` in `internal/store/logrecovery_test.go`, and its mutant. The
 simulator judges leaders by term, but had not found it. The Spin model has no terms, so it cannot show it.
+
+**Second reader.** Nothing was found by reading. An answer that is ignored while the replica abstains is asked for again.
+The simulator passed 200 fresh seeds with five voters, and asked a later list's voter in 82. Nothing was staged on real
+processes.

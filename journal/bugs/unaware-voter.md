@@ -22,3 +22,9 @@ No format or message changed.
 **Tests.** `TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection` in `internal/store/unaware_test.go`, and
 `TestAFifthVoterTakesNoWriteBeforeItKnowsOfItsVote` with its mutant. The simulator had not found it. The Spin model has
 the rule, but only for growth to five voters (`no-learner-wait`).
+
+**Second reader.** The rule holds, but it made a leader send the same entries without a pause:
+[learner-resends](learner-resends.md). On real processes under load, ranges of one, three and five replicas grew, shrank and
+moved, beside splits, paused learners and killed or rebooted leaders. Those of three and five were also repaired. Nothing
+stalled, and no answer was wrong, also under TLS with three nodes of seven on 0.1.0. A range that took megabytes of writes a
+second moved about as fast as on 0.1.0. The strained simulator passed 250 fresh seeds.
