@@ -594,3 +594,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `TestARevokedMembersSecretProvesNothing` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict: only the mark has gone, so it now has to pass. |
+
+## A change that came with the work on false-lock
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestAFalseLockUndoesNoCommitInOtherRanges` has lost its mark, runs under TLS, and is heavy ([false-lock](bugs/false-lock.md)). Its transaction has a third key, for a test that shares its body. | Nodes check outcomes only under TLS. Without it there is no certificate to steal, and anybody may write any key. With the check switched off, the changed test fails as before. | Awaits a second reader. |

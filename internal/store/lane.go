@@ -53,7 +53,7 @@ type lanes struct {
 type lane struct {
 	node *node
 	room *semaphore.Weighted
-	// questions bounds the sender's questions about old locks that are being answered.
+	// questions bounds the sender's questions about transactions that are being answered.
 	questions *semaphore.Weighted
 
 	mu      sync.Mutex

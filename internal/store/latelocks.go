@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
@@ -16,8 +17,10 @@ import (
 // of its primary key. kvapi/latelocks.go says why. Only the leader that the coordinator names is
 // believed, since that node could mislead a client about the same transaction in any case.
 
-// maxQuestions bounds a node's questions that are under way. Each takes two calls to the
-// coordinator, and a connection. A node also answers only so many at once for one certificate.
+// maxQuestions bounds a node's questions that are being routed, which takes two calls to the
+// coordinator. It also bounds those under way to any one node, each of which takes a connection, so
+// a node that does not answer holds up no question to another. A node also answers only so many at
+// once for one certificate.
 const maxQuestions = 16
 
 var (
@@ -36,8 +39,9 @@ func (s *ranges) SafePoint() (safePoint uint64) {
 
 // IsForgotten implements kvapi.Ranges.
 func (s *ranges) IsForgotten(ctx context.Context, txn kvapi.Txn) (forgotten bool) {
-	err := s.with(func(n *node) (err error) {
-		forgotten, err = n.askIsForgotten(ctx, txn)
+	err := s.with(func(n *node) error {
+		answer, err := n.askPrimary(ctx, askIsForgotten, txn)
+		forgotten = bytes.Equal(answer, answerForgotten)
 		return err
 	})
 	if err != nil {
@@ -46,40 +50,58 @@ func (s *ranges) IsForgotten(ctx context.Context, txn kvapi.Txn) (forgotten bool
 	return forgotten
 }
 
-func (n *node) askIsForgotten(ctx context.Context, txn kvapi.Txn) (bool, error) {
+// askPrimary puts a question of some kind to the leader of a transaction's primary key.
+func (n *node) askPrimary(ctx context.Context, kind byte, txn kvapi.Txn) ([]byte, error) {
+	leader, err := n.findLeader(ctx, []byte(txn.Primary))
+	if err != nil {
+		return nil, err
+	}
+	if leader == n.id {
+		return n.lookUpTxn(ctx, kind, txn), nil
+	}
+	stored, _ := n.questionsTo.LoadOrStore(leader, semaphore.NewWeighted(maxQuestions))
+	underWay := stored.(*semaphore.Weighted)
+	if err := underWay.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer underWay.Release(1)
+	question := append(appendNumbers([]byte{kind}, &txn.StartTS), txn.Primary...)
+	return n.mesh.Ask(ctx, leader, question)
+}
+
+// findLeader asks the coordinator which node leads a key's range, and tells the mesh its address.
+func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
 	if err := n.questions.Acquire(ctx, 1); err != nil {
-		return false, err
+		return 0, err
 	}
 	defer n.questions.Release(1)
 	c := n.coordinator.leader()
 	route, err := callPD(ctx, c.pd.GetRegion, &pdpb.GetRegionRequest{
-		Header: c.header(), RegionKey: keycodec.Encode([]byte(txn.Primary)),
+		Header: c.header(), RegionKey: keycodec.Encode(key),
 	})
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	leader := route.GetLeader().GetStoreId()
 	if leader == n.id {
-		return kvapi.IsForgottenHere(ctx, &ranges{node: n}, txn), nil
+		return leader, nil
 	}
 	// The two nodes may share no range, and then this one's list may lack the other's address.
 	listed, err := callPD(ctx, c.pd.GetStore, &pdpb.GetStoreRequest{
 		Header: c.header(), StoreId: leader,
 	})
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	if listed.Store == nil || isGone(listed.Store) {
-		return false, errors.New("the range of the primary key has no leader")
+		return 0, errors.New("the range of the primary key has no leader")
 	}
 	n.mesh.SetAddr(leader, listed.Store.Address)
-	question := append(appendNumbers([]byte{askIsForgotten}, &txn.StartTS), txn.Primary...)
-	answer, err := n.mesh.Ask(ctx, leader, question)
-	return bytes.Equal(answer, answerForgotten), err
+	return leader, nil
 }
 
-func (n *node) answerIsForgotten(
-	ctx context.Context, from uint64, question []byte,
+func (n *node) answerAboutTxn(
+	ctx context.Context, from uint64, kind byte, question []byte,
 ) ([]byte, error) {
 	// Until its turn, a question holds only its frame, which counts against its certificate.
 	asker := n.peerLane(ctx, from)
@@ -93,8 +115,16 @@ func (n *node) answerIsForgotten(
 		return nil, err
 	}
 	txn.Primary = string(primary)
-	if kvapi.IsForgottenHere(ctx, &ranges{node: n}, txn) {
-		return answerForgotten, nil
+	return n.lookUpTxn(ctx, kind, txn), nil
+}
+
+func (n *node) lookUpTxn(ctx context.Context, kind byte, txn kvapi.Txn) []byte {
+	here := &ranges{node: n}
+	if kind == askOutcome {
+		return encodeOutcome(kvapi.OutcomeHere(ctx, here, txn))
 	}
-	return answerNotForgotten, nil
+	if kvapi.IsForgottenHere(ctx, here, txn) {
+		return answerForgotten
+	}
+	return answerNotForgotten
 }

@@ -10,6 +10,7 @@ import (
 const (
 	askIsForgotten byte = iota + 1 // See latelocks.go.
 	askStampCheck                  // See stampcheck.go.
+	askOutcome                     // See outcomes.go.
 )
 
 // answerQuestion runs outside the loop. After an error, the node hangs up.
@@ -18,8 +19,8 @@ func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte)
 		return nil, errors.New("a question is not as any node sends it")
 	}
 	switch question[0] {
-	case askIsForgotten:
-		return n.answerIsForgotten(ctx, from, question[1:])
+	case askIsForgotten, askOutcome:
+		return n.answerAboutTxn(ctx, from, question[0], question[1:])
 	case askStampCheck:
 		return n.answerStampCheck(ctx, from, question[1:])
 	}

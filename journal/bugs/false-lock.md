@@ -1,6 +1,6 @@
 # false-lock: a stolen `store` certificate undoes a transaction that has no key in its ranges
 
-**Status:** open. No fix has been tried.
+**Status:** open for `GetTxnStatus` of the misled client, which no node sees. It is mended for stored data and for reads.
 
 **How it showed.** On real processes, with `client-go`, in which one reply was replaced as a thief that leads a range could.
 A transaction had committed its primary key, and its other key was still locked. A read in a third range was answered with that
@@ -13,7 +13,34 @@ back. The confirmed write was lost. Without the false reply, it was not.
 cannot see that the client has asked the wrong one. The thief needs a locked key's range and the transaction's start timestamp, which
 it sees if the transaction reads from it, and can otherwise guess. By reading, it can have a lock committed in the same way.
 
-**What could fix it.** Before a node resolves a lock, it could ask the range of that lock's own primary key, as it does about an
-[old lock](forgotten-resolver.md). That costs a question for each resolution, and a node of 0.1.0 answers none.
+The client also caches the false outcome, and its reads then tell honest nodes to pass over that transaction's locks, or to take them
+for committed. Such a read was wrong, and a write that was based on it would have replaced the confirmed one.
 
-**Tests.** `TestAFalseLockUndoesNoCommitInOtherRanges` in `internal/lab/checks/safety` is marked as expected to fail.
+**Fix.** Under TLS, a node takes neither a `ResolveLock` nor those lists on trust. For each transaction whose lock it really has, it
+asks the leader of the range of that lock's own primary key, and acts on the answer (`internal/store/kvapi/outcomes.go`). The question
+only reads. If there is no answer in 5 s, or the transaction is undecided and could still commit before the read, the client is told to
+try again. `Commit` and `BatchRollback` are not checked: `client-go` sends them only for its own transaction.
+
+**What failed.** Checking `ResolveLock` alone was built and run. The write survived, but the misled client still read the key as absent.
+
+**What is left.** `client-go` answers `GetTxnStatus` from its cache, without a request, so no change to a node can correct it. Ask about
+an undetermined commit with a new client.
+
+**Cost.** All of it is under TLS only. A commit asks no question.
+
+- A `ResolveLock` takes one more read. A read that gets past a lock is served at least twice. Unless the primary key is in the same
+  range, each also takes up to two calls to the coordinator and a new connection, for each transaction.
+- With five nodes on a crowded machine, `GC` of 2,000 abandoned transactions took 1.3 to 1.6 times as long, in three pairs of runs.
+  Contended transfers ran at 0.67, 1.19 and 1.70 times their former rate, so the noise hid their cost. The load also kept its total, and
+  `GC` left no lock, with nodes killed in turn, and with three nodes of 0.1.0.
+- While a node cannot reach the coordinator, those requests fail, even in the 40 s for which it serves others. So do they while it
+  cannot reach the primary's leader, though the client can.
+- After `range recover` has lost a commit, a client that had cached it fails at its locks until another client has resolved them.
+- A thief can now ask when a transaction committed at any key, if it guesses the start timestamp. It learns no value.
+- There is a new kind of question, and no stored format changes. If 0.1.0 leads either range, the client is believed as before.
+- The limit of 16 questions under way is now for each node that is asked, so that a silent one holds up no other's.
+
+**Tests.** On real processes, `TestAFalseLockUndoesNoCommitInOtherRanges` and `TestAFalseLockHidesNoCommitInOtherRanges` in
+`internal/lab/checks/safety`. `TestAFalseLockMakesNoClientDenyACommit` there is marked as expected to fail. In `internal/store/kvapi`,
+`TestALockIsResolvedOnlyAsItsOwnPrimaryKeySays`, `TestAReadGetsPastALockOnlyAsItsOwnPrimaryKeySays` and
+`TestABatchOfResolutionsSettlesWhatIsConfirmed`.

@@ -14,7 +14,7 @@ can so commit or roll back the locks that the transaction still has anywhere. It
 has no such lock. A node that [asks about an old lock](forgotten-resolver.md) takes the same leader's word.
 
 By reading, that question also tells the thief a little about any range: whether a key that it names has a lock or a version from
-a start timestamp that it names, below the GC safe point. The answering node cannot know that the asker has no such lock.
+a start timestamp that it names, and since [false-lock](false-lock.md) also when that was committed. The answering node cannot know that the asker has no such lock.
 
 **Why no fix is possible.** Take a second history, in which the client died before it committed, and the thief did nothing. The
 other key's range holds the same bytes in both. The thief can give the primary's honest replicas the bytes of the second, since

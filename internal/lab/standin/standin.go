@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,8 @@ type Cluster struct {
 	pdpb.UnimplementedPDServer
 	Addrs []string
 	DB    *pebble.DB
+	// ChecksOutcomes makes the cluster distrust what clients say of locks, as under TLS.
+	ChecksOutcomes atomic.Bool
 
 	mu        sync.Mutex
 	faults    Faults
@@ -230,6 +233,14 @@ func (c *Cluster) SafePoint() (highest uint64) {
 // IsForgotten is part of kvapi.Ranges.
 func (c *Cluster) IsForgotten(ctx context.Context, txn kvapi.Txn) bool {
 	return kvapi.IsForgottenHere(ctx, c, txn)
+}
+
+// PeersMayLie is part of kvapi.Ranges.
+func (c *Cluster) PeersMayLie() bool { return c.ChecksOutcomes.Load() }
+
+// Outcome is part of kvapi.Ranges.
+func (c *Cluster) Outcome(ctx context.Context, txn kvapi.Txn) (mvcc.Outcome, error) {
+	return kvapi.OutcomeHere(ctx, c, txn), nil
 }
 
 func happens(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }

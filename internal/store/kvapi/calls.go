@@ -91,15 +91,19 @@ func (s *server) clearExpiredPrimary(ctx context.Context, route Route, met []*kv
 }
 
 // KvResolveLock without keys means the whole range. That is searched here, where it holds up no
-// other write.
+// other write. Under TLS, the outcomes that the request states are checked (outcomes.go).
 func (s *server) KvResolveLock(
 	ctx context.Context, req *kvrpcpb.ResolveLockRequest,
 ) (*kvrpcpb.ResolveLockResponse, error) {
-	if len(req.Keys) > 0 {
+	if len(req.Keys) > 0 && !s.ranges.PeersMayLie() {
 		return write[kvrpcpb.ResolveLockResponse](ctx, s, req)
 	}
 	if reply, err := admit[kvrpcpb.ResolveLockResponse](ctx, s, req); reply != nil || err != nil {
 		return reply, err
+	}
+	if len(req.Keys) > 0 {
+		result, err := s.resolveKeys(ctx, req)
+		return answer[kvrpcpb.ResolveLockResponse](req.Context, result, err)
 	}
 	outcomes := mvcc.Outcomes(req)
 	page := &kvrpcpb.ScanLockRequest{
@@ -112,19 +116,9 @@ func (s *server) KvResolveLock(
 		if err != nil || found.RegionError != nil {
 			return &kvrpcpb.ResolveLockResponse{RegionError: found.GetRegionError()}, err
 		}
-		step := &kvrpcpb.ResolveLockRequest{Context: req.Context}
-		for _, lock := range found.Locks {
-			if commitTS, decided := outcomes[lock.LockVersion]; decided {
-				outcome := &kvrpcpb.TxnInfo{Txn: lock.LockVersion, Status: commitTS}
-				step.Keys = append(step.Keys, lock.Key)
-				step.TxnInfos = append(step.TxnInfos, outcome)
-			}
-		}
-		if len(step.Keys) > 0 {
-			result, err := propose(ctx, s.ranges, req.Context, step)
-			if err != nil || result.Outside != nil {
-				return answer[kvrpcpb.ResolveLockResponse](req.Context, result, err)
-			}
+		result, err := s.resolve(ctx, req.Context, found.Locks, outcomes)
+		if err != nil || result.Outside != nil {
+			return answer[kvrpcpb.ResolveLockResponse](req.Context, result, err)
 		}
 		if len(found.Locks) < locksPerPage {
 			return new(kvrpcpb.ResolveLockResponse), nil

@@ -41,6 +41,11 @@ type Ranges interface {
 	// IsForgotten has the leader of the primary key's range call IsForgottenHere, on whichever node
 	// that is. It is false if no answer comes before ctx ends.
 	IsForgotten(ctx context.Context, txn Txn) bool
+	// PeersMayLie says that another node's certificate may have been stolen, as it may under TLS.
+	PeersMayLie() bool
+	// Outcome has the leader of the primary key's range call OutcomeHere, on whichever node that
+	// is. Its error may be ErrCannotAsk.
+	Outcome(ctx context.Context, txn Txn) (mvcc.Outcome, error)
 }
 
 // Refusal says that a request had no effect, and where or when to try again.

@@ -208,7 +208,7 @@ func (m *Mesh) Ask(ctx context.Context, to uint64, question []byte) ([]byte, err
 	}
 	defer s.Close()
 	if m.RunsFirstRelease(to) {
-		return nil, fmt.Errorf("node %d runs a release that answers no questions", to)
+		return nil, fmt.Errorf("node %d: %w", to, ErrAnswersNoQuestions)
 	}
 	defer context.AfterFunc(ctx, s.Close)()
 	if err := s.Send(question); err != nil {

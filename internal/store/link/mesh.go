@@ -51,6 +51,9 @@ const (
 	frameHeadBytes = 8 + incarnation.SignatureBytes + 1
 )
 
+// ErrAnswersNoQuestions is from Ask, if the other node has just said that it runs release 0.1.0.
+var ErrAnswersNoQuestions = errors.New("its release answers no questions")
+
 // Config is a node's end of the mesh.
 type Config struct {
 	Dialer        port.Dialer

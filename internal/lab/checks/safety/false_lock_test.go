@@ -14,20 +14,55 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// A transaction has committed its primary key, and its other key is still locked. The leader of a
-// third range answers a read with that lock, but names a key of its own as the primary. The test
+// A transaction has committed its primary key, and its other keys are still locked. The leader of a
+// third range answers a read with such a lock, but names a key of its own as the primary. The test
 // plays that leader by replacing one reply inside the client.
 func TestAFalseLockUndoesNoCommitInOtherRanges(t *testing.T) {
-	knownbug.Expect(t, "false-lock", "was committed, but")
-	c := labtest.Start(t, cluster.Config{Stores: 3})
+	labtest.Heavy(t)
+	showFalseLock(t, func(misledClient) {})
+}
+
+// The misled client also tells the honest node to pass over the lock when it reads the key. If it
+// got the old value, it would go on to overwrite the confirmed write.
+func TestAFalseLockHidesNoCommitInOtherRanges(t *testing.T) {
+	labtest.Heavy(t)
+	showFalseLock(t, func(misled misledClient) {
+		if _, err := misled.snapshot.Get(labtest.Context(t), []byte("d")); err != nil {
+			t.Errorf("the transaction was committed, but the misled reader gets: %v", err)
+		}
+	})
+}
+
+// The misled client has cached the false outcome, and answers GetTxnStatus without asking a node.
+func TestAFalseLockMakesNoClientDenyACommit(t *testing.T) {
+	knownbug.Expect(t, "false-lock", "the misled client denies it")
+	showFalseLock(t, func(misled misledClient) {
+		outcome, err := misled.GetLockResolver().GetTxnStatus(misled.startTS, 0, []byte("a"))
+		if err == nil && !outcome.IsCommitted() {
+			t.Error("the transaction was committed, but the misled client denies it")
+		}
+	})
+}
+
+// misledClient was shown a false lock of the transaction startTS, in a read of snapshot.
+type misledClient struct {
+	*txnkv.Client
+	snapshot *txnkv.KVSnapshot
+	startTS  uint64
+}
+
+func showFalseLock(t *testing.T, afterwards func(misledClient)) {
+	c := labtest.Start(t, cluster.Config{Stores: 3, TLS: true})
 	ctx := labtest.Context(t)
 	primary := []byte("a")
 	secondary := []byte("c")
 	thiefs := []byte("t")
 	connect := func() *txnkv.Client {
-		client, err := txnkv.NewClient(c.Addrs())
+		client, err := stock.Txn(ctx, c.Addrs(), c.Certs(trust.Admin))
 		labtest.Must(t, err)
 		t.Cleanup(func() { client.Close() })
 		return client
@@ -57,7 +92,7 @@ func TestAFalseLockUndoesNoCommitInOtherRanges(t *testing.T) {
 		})
 	}
 	start := now()
-	for _, key := range [][]byte{primary, secondary} {
+	for _, key := range [][]byte{primary, secondary, []byte("d")} {
 		send(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
 			StartVersion: start, PrimaryLock: primary, LockTtl: 3000,
 			Mutations: []*kvrpcpb.Mutation{{Key: key, Value: []byte("paid")}},
@@ -72,6 +107,7 @@ func TestAFalseLockUndoesNoCommitInOtherRanges(t *testing.T) {
 		showOnce(&kvrpcpb.LockInfo{Key: secondary, PrimaryLock: thiefs, LockVersion: start}))
 	_, _ = misled.Get(ctx, thiefs) // That key has no value.
 	time.Sleep(time.Second)        // The client resolves the lock in the background.
+	afterwards(misledClient{client, misled, start})
 	reader := connect().GetSnapshot(now())
 	_, err := reader.Get(ctx, primary)
 	labtest.Must(t, err)

@@ -1,0 +1,247 @@
+package kvapi
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+// A client tells a node how another transaction has ended in two ways: with a ResolveLock, and with
+// the lists of transactions whose locks a read is to pass over or take for committed. Neither names
+// the primary key at which the client asked. client-go asks wherever a lock tells it to, and takes
+// a lock from any node, for any key. So a node with a stolen certificate can make it believe
+// anything about any transaction.
+//
+// Under TLS, a node therefore takes the client's word only as a reason to look. It asks the range
+// of the primary key that its own lock names, and acts on that answer. Without an answer, the
+// client is told to try again. A transaction's own Commit and BatchRollback are not checked, since
+// they do not depend on any lock that its client was shown.
+
+// outcomePatience bounds the wait for the answers about one page of locks. Those that have come by
+// then are acted on, so a request that is repeated gets further.
+const outcomePatience = 5 * time.Second
+
+// ErrCannotAsk says that a primary key's range is led by release 0.1.0, which answers no questions.
+// The client is then believed. A thief gains nothing by posing as that release, since it decides
+// the transactions whose primary key it leads in any case.
+var ErrCannotAsk = errors.New("the range of the primary key is led by release 0.1.0")
+
+var errUnconfirmed = errors.New("the range of a lock's primary key has not confirmed the " +
+	"outcome of its transaction: try again, or read the key with another client")
+
+// OutcomeHere reads a transaction's outcome, if this node leads the range of its primary key.
+// Otherwise it returns the zero Outcome.
+func OutcomeHere(ctx context.Context, ranges Ranges, txn Txn) mvcc.Outcome {
+	route, _ := ranges.Leading(keycodec.Encode([]byte(txn.Primary)))
+	return outcomeIn(ctx, ranges, route, txn)
+}
+
+func outcomeIn(ctx context.Context, ranges Ranges, route Route, txn Txn) (outcome mvcc.Outcome) {
+	if route == nil {
+		return mvcc.Outcome{}
+	}
+	err := ranges.Read(ctx, route, func(data pebble.Reader, r mvcc.Range) (_ mvcc.Load, err error) {
+		outcome, err = mvcc.OutcomeAt(data, r, []byte(txn.Primary), txn.StartTS)
+		return mvcc.Load{}, err
+	})
+	if err != nil {
+		return mvcc.Outcome{}
+	}
+	return outcome
+}
+
+// askPrimaries returns the outcomes of the transactions of some locks, by start timestamp. claimed
+// has the client's word for each.
+func (s *server) askPrimaries(
+	ctx context.Context, route Route, locks []*kvrpcpb.LockInfo, claimed map[uint64]mvcc.Outcome,
+) map[uint64]mvcc.Outcome {
+	ctx, cancel := context.WithTimeout(ctx, outcomePatience)
+	defer cancel()
+	primaries := map[uint64][]byte{} // A transaction has only one.
+	for _, lock := range locks {
+		primaries[lock.LockVersion] = lock.PrimaryLock
+	}
+	var mu sync.Mutex
+	outcomes := map[uint64]mvcc.Outcome{}
+	var txns errgroup.Group
+	txns.SetLimit(txnsAtOnce)
+	for startTS, primary := range primaries {
+		txns.Go(func() error {
+			outcome, err := s.askPrimary(ctx, route, Txn{startTS, string(primary)})
+			if errors.Is(err, ErrCannotAsk) {
+				outcome = claimed[startTS]
+			} else if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			outcomes[startTS] = outcome
+			return nil
+		})
+	}
+	_ = txns.Wait() // A transaction that is left out counts as undecided.
+	return outcomes
+}
+
+// askPrimary needs no coordinator if the primary key is in the lock's own range.
+func (s *server) askPrimary(ctx context.Context, route Route, txn Txn) (mvcc.Outcome, error) {
+	if err := ctx.Err(); err != nil {
+		return mvcc.Outcome{}, err
+	}
+	local, _ := s.ranges.Leading(keycodec.Encode([]byte(txn.Primary)))
+	if local.GetRegionId() == route.GetRegionId() {
+		return outcomeIn(ctx, s.ranges, route, txn), nil
+	}
+	return s.ranges.Outcome(ctx, txn)
+}
+
+// unconfirmed is the refusal of a request whose locks have no known outcome. A client that has
+// cached an outcome never asks about an expired primary lock again, so that is cleared here.
+func (s *server) unconfirmed(ctx context.Context, route Route, locks []*kvrpcpb.LockInfo) error {
+	var met []*kvrpcpb.KeyError
+	for _, lock := range locks {
+		met = append(met, &kvrpcpb.KeyError{Locked: lock})
+	}
+	s.clearExpiredPrimary(ctx, route, met)
+	return notSynced(errUnconfirmed)
+}
+
+// resolveKeys carries out a ResolveLock that names its keys. A key that has no lock now is left out
+// of the command, since a lock that it gets meanwhile would be resolved unchecked.
+func (s *server) resolveKeys(
+	ctx context.Context, req *kvrpcpb.ResolveLockRequest,
+) (result mvcc.Result, err error) {
+	commitTSs := mvcc.Outcomes(req)
+	for keys := req.Keys; len(keys) > 0 && err == nil && result.Outside == nil; {
+		find := func(data pebble.Reader, r mvcc.Range) (mvcc.Load, error) {
+			done, err := port.AcquireSlot(ctx, "looking up locks to resolve", maxBuilding)
+			if err == nil {
+				defer done()
+				result, keys, err = mvcc.LocksOn(data, r, keys, locksPerPage)
+			}
+			return mvcc.Load{}, err
+		}
+		err = s.ranges.Read(ctx, req.Context, find)
+		if err == nil && result.Outside == nil {
+			result, err = s.resolve(ctx, req.Context, locksIn(result.Reply), commitTSs)
+		}
+	}
+	return result, err
+}
+
+// resolve settles those of a page of locks whose transactions a client has listed in commitTSs.
+func (s *server) resolve(
+	ctx context.Context, route Route, locks []*kvrpcpb.LockInfo, commitTSs map[uint64]uint64,
+) (result mvcc.Result, err error) {
+	var listed, left []*kvrpcpb.LockInfo
+	outcomes := map[uint64]mvcc.Outcome{}
+	for _, lock := range locks {
+		if commitTS, isListed := commitTSs[lock.LockVersion]; isListed {
+			listed = append(listed, lock)
+			outcomes[lock.LockVersion] = mvcc.Outcome{IsDecided: true, CommitTS: commitTS}
+		}
+	}
+	if s.ranges.PeersMayLie() {
+		outcomes = s.askPrimaries(ctx, route, listed, outcomes)
+	}
+	step := &kvrpcpb.ResolveLockRequest{Context: route}
+	for _, lock := range listed {
+		if outcome := outcomes[lock.LockVersion]; outcome.IsDecided {
+			info := &kvrpcpb.TxnInfo{Txn: lock.LockVersion, Status: outcome.CommitTS}
+			step.Keys = append(step.Keys, lock.Key)
+			step.TxnInfos = append(step.TxnInfos, info)
+		} else {
+			left = append(left, lock)
+		}
+	}
+	result.Reply = new(kvrpcpb.ResolveLockResponse)
+	if len(step.Keys) > 0 {
+		// A commit timestamp that another node reports may be invented, just as a client's.
+		if err := s.issued.Check(ctx, highestTimestamp(step)); err != nil {
+			return mvcc.Result{}, notSynced(err)
+		}
+		result, err = propose(ctx, s.ranges, route, step)
+	}
+	if err == nil && result.Outside == nil && len(left) > 0 {
+		err = s.unconfirmed(ctx, route, left) // To resolve a lock twice does no harm.
+	}
+	return result, err
+}
+
+// takeClaims removes from a read the lists of transactions whose locks it wants to get past, if
+// they have to be checked. It returns what the lists say about each transaction.
+func (s *server) takeClaims(request routed) map[uint64]mvcc.Outcome {
+	route := request.GetContext()
+	hasLists := len(route.GetResolvedLocks())+len(route.GetCommittedLocks()) > 0
+	if !hasLists || snapshotOf(request) == 0 || !s.ranges.PeersMayLie() {
+		return nil
+	}
+	claims := map[uint64]mvcc.Outcome{}
+	for _, startTS := range route.CommittedLocks {
+		claims[startTS] = mvcc.Outcome{IsDecided: true, CommitTS: snapshotOf(request)}
+	}
+	for _, startTS := range route.ResolvedLocks {
+		claims[startTS] = mvcc.Outcome{IsDecided: true}
+	}
+	route.ResolvedLocks = nil
+	route.CommittedLocks = nil
+	return claims
+}
+
+// checkClaims asks about the claimed transactions whose locks a read has met, and puts each on the
+// list on which it belongs. It says whether there were any, so that the read must be repeated.
+func (s *server) checkClaims(
+	ctx context.Context, request routed, result mvcc.Result, claims map[uint64]mvcc.Outcome,
+) (bool, error) {
+	if len(claims) == 0 || result.Outside != nil {
+		return false, nil
+	}
+	met := slices.DeleteFunc(locksIn(result.Reply), func(lock *kvrpcpb.LockInfo) bool {
+		_, isClaimed := claims[lock.LockVersion]
+		return !isClaimed
+	})
+	if len(met) == 0 {
+		return false, nil
+	}
+	route := request.GetContext()
+	readTS := snapshotOf(request)
+	outcomes := s.askPrimaries(ctx, route, met, claims)
+	for _, lock := range met {
+		if _, isClaimed := claims[lock.LockVersion]; !isClaimed {
+			continue // An earlier lock was of the same transaction.
+		}
+		delete(claims, lock.LockVersion)
+		outcome := outcomes[lock.LockVersion]
+		// A read of the latest version can go before any transaction that is still undecided.
+		commitsLater := outcome.MinCommitTS > readTS ||
+			(outcome.MinCommitTS != 0 && readTS == math.MaxUint64)
+		switch {
+		case outcome.CommitTS != 0 && outcome.CommitTS <= readTS:
+			route.CommittedLocks = append(route.CommittedLocks, lock.LockVersion)
+		case outcome.IsDecided || commitsLater:
+			route.ResolvedLocks = append(route.ResolvedLocks, lock.LockVersion)
+		default:
+			return false, s.unconfirmed(ctx, route, []*kvrpcpb.LockInfo{lock})
+		}
+	}
+	return true, nil
+}
+
+// snapshotOf is the timestamp of a transactional read, and 0 for any other request.
+func snapshotOf(request routed) uint64 {
+	if read, ok := request.(interface{ GetVersion() uint64 }); ok {
+		return read.GetVersion()
+	}
+	return 0
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+)
+
+// This file carries the question how a transaction has ended, from the node that has one of its
+// locks to the node that leads the range of its primary key. kvapi/outcomes.go says why.
+
+// PeersMayLie implements kvapi.Ranges.
+func (s *ranges) PeersMayLie() bool {
+	mayLie := true // The safe answer, if the node has stopped.
+	_ = s.with(func(n *node) error {
+		mayLie = n.peersMayLie
+		return nil
+	})
+	return mayLie
+}
+
+// Outcome implements kvapi.Ranges.
+func (s *ranges) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outcome, err error) {
+	err = s.with(func(n *node) error {
+		answer, err := n.askPrimary(ctx, askOutcome, txn)
+		if errors.Is(err, link.ErrAnswersNoQuestions) {
+			return kvapi.ErrCannotAsk
+		}
+		if err != nil {
+			return err
+		}
+		var decided uint64
+		_, err = readNumbers(answer, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+		outcome.IsDecided = decided != 0
+		return err
+	})
+	return outcome, err
+}
+
+func encodeOutcome(outcome mvcc.Outcome) []byte {
+	var decided uint64
+	if outcome.IsDecided {
+		decided = 1
+	}
+	return appendNumbers(nil, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+}
