@@ -1,0 +1,13 @@
+# leader-with-path: a relay had a member refuse a lookup for good
+
+**Status:** open.
+
+**How it showed.** On real processes. A stolen `relay` certificate failed a lookup, and named `MEMBER/api/memory?` as the leader.
+The Router asked for that path, and returned the member's "forbidden" as final. It showed with a Router that had been given only
+the relay's address.
+
+**Found by** a tester, who [tried the threat model](../runs/threat-model.md).
+
+**Cause.** The Router put the header `Meridian-Leader` into a URL without checking that it was only an address.
+
+**Tests.** `TestARelayCannotHaveAMemberRefuseARoutersLookup` in `internal/lab/checks/safety`.
