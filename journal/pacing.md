@@ -74,7 +74,8 @@ while it gets at least half of its recent peak rate.
 
 **Gateways that lie.** Certificates are divided into 16 groups, and reports are summed for each. The
 delay that counts is the one that the senders of two thirds of the messages reach, so a minority
-cannot slow the others. If one group sends two thirds of the messages, only that group is paced. A
+cannot slow the others. If one group sends two thirds of the messages, only that group is paced, and the
+interval [starts from zero](bugs/inherited-interval.md) when that ends. A
 session that ignores its interval has its batches held, and then dropped.
 
 **Off peak the signal saves nothing.** At 150,000 a second a gateway asks every 17 ms, so only a

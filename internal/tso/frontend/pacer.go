@@ -166,11 +166,19 @@ func (p *pacer) updateShares(length time.Duration) (total int64) {
 	p.perS = sum / (shareMemory + length).Seconds()
 	p.peakPerS = max(p.perS, p.peakPerS*float64(peakMemory)/float64(peakMemory+length))
 	largest := slices.Max(p.shares[:])
+	before := p.exempt.Load()
+	exempt := before
 	if largest > sum*2/3 {
-		p.exempt.Store(^uint32(1 << slices.Index(p.shares[:], largest)))
+		exempt = ^uint32(1 << slices.Index(p.shares[:], largest))
 	} else if largest < sum/2 {
-		p.exempt.Store(0)
+		exempt = 0
 	}
+	if before != 0 && exempt != before {
+		// One bucket has set the interval alone, so the others must not inherit it.
+		p.interval.Store(0)
+		p.lastDelay = 0
+	}
+	p.exempt.Store(exempt)
 	return total
 }
 

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // A liar sends nearly all the messages until its interval is the longest, and then pauses.
 func TestOthersDoNotInheritTheIntervalOfALiarThatPauses(t *testing.T) {
-	knownbug.Expect(t, "inherited-interval", "an honest identity must wait")
 	var p pacer
 	liar := &tenant{bucket: 1}
 	honest := &tenant{bucket: 2}
