@@ -1,6 +1,6 @@
 # relay-as-gateway: a stolen relay certificate caused a handover from one host
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** On real processes. The thief reported a load, opened a gateway's session with each member, and fell silent on
 the leader's. After 8 s the leader handed over. That took a cluster in which no honest gateway had a session, as when all clients
@@ -10,5 +10,9 @@ are stock clients.
 
 **Cause.** Any certificate may take timestamps, and every session that was no frontend's counted as a gateway's, whatever its
 role. The limit on a relay's weight covers only its reports.
+
+**Fix.** Sessions under a `relay` or a `store` certificate count neither as silent gateways nor as heard ones.
+
+**Cost.** None.
 
 **Tests.** `TestARelayCannotCauseAHandoverByPosingAsASilentGateway` in `internal/lab/checks/safety`.

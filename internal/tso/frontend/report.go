@@ -261,7 +261,7 @@ func (t *sessions) countGateways(now time.Duration) (count linkmap.Gateways) {
 	heard := map[string]bool{}
 	for i := range t.slots {
 		s := t.slots[i].Load()
-		if s == nil || s.frontend != "" {
+		if s == nil || s.frontend != "" || !s.mayBeGateway {
 			continue
 		}
 		s.mu.Lock()

@@ -50,6 +50,8 @@ type session struct {
 	isCertified bool
 	// fromMember says that the caller is a member, which may send Raft's messages.
 	fromMember bool
+	// mayBeGateway is false for a relay or a storage node, whose silence must cause no handover.
+	mayBeGateway bool
 	// source is the caller's certificate and host, and checkedAt is when it last checked in.
 	source    string
 	checkedAt atomic.Int64
@@ -181,6 +183,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 	s := &session{Session: lane, frontend: reachable(frontend, conn), loop: fe.pickLoop()}
 	caller := trust.CallerOf(conn)
 	s.fromMember = frontend != "" && caller.Is(trust.Member)
+	s.mayBeGateway = caller.Is(trust.Gateway, trust.Admin, trust.Member)
 	if cert := trust.CertificateOf(conn); cert != nil && s.frontend != "" {
 		host, _, _ := net.SplitHostPort(s.frontend)
 		s.isCertified = cert.VerifyHostname(host) == nil

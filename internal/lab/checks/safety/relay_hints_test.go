@@ -38,7 +38,6 @@ func TestARelayCannotHaveAMemberRefuseARoutersLookup(t *testing.T) {
 // The thief reports a load, and opens a gateway's session with each member. It falls silent on the
 // leader's. No honest gateway has a session, as when all clients are stock clients.
 func TestARelayCannotCauseAHandoverByPosingAsASilentGateway(t *testing.T) {
-	knownbug.Expect(t, "relay-as-gateway", "has caused a handover")
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true})
 	leader := labtest.Leader(t, c)
