@@ -11,14 +11,12 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // The thief names as the leader a member's address, followed by a path that a gateway may not use.
 func TestARelayCannotHaveAMemberRefuseARoutersLookup(t *testing.T) {
-	knownbug.Expect(t, "leader-with-path", "has ended the lookup")
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true, Members: 1})
 	id := guestHeader(t, c).ClusterId
