@@ -1,0 +1,14 @@
+# cut-roster: a thief hid the members from gateways by filling the roster
+
+**Status:** open.
+
+**How it showed.** On real processes. A stolen `relay` certificate announced 1,600 addresses of two bytes, which sorted before the
+members'. A gateway that had been given one member's address did not reconnect to another member that restarted. With addresses
+that sorted last, it did. No request failed.
+
+**Found by** a tester, who [tried the threat model](../runs/threat-model.md).
+
+**Cause.** A member's roster has room for about 1,800 such entries. A gateway took only the first 1,500 of so long a roster, and
+after 20 s forgot the rest.
+
+**Tests.** `TestAGatewayFindsANewMemberInTheFullestRoster` in `internal/tso/frontend`.
