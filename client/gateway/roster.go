@@ -12,8 +12,9 @@ const (
 	// So a relay that leaves the members out of its roster cannot make a gateway forget them.
 	rememberFor = 20 * time.Second
 	// maxKnown frontends are remembered at most, which bounds the memory that false rosters can
-	// take. A true roster holds up to about 1,000 relays.
-	maxKnown = 3000
+	// take. Half of it must hold a member's whole roster, which has under 1,900 entries even if a
+	// thief has filled it with the shortest addresses.
+	maxKnown = 4000
 
 	// Gateways spare the leader once enoughFrontends others are up, and the followers too once
 	// enoughRelays relays are listed.

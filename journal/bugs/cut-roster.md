@@ -1,6 +1,6 @@
 # cut-roster: a thief hid the members from gateways by filling the roster
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** On real processes. A stolen `relay` certificate announced 1,600 addresses of two bytes, which sorted before the
 members'. A gateway that had been given one member's address did not reconnect to another member that restarted. With addresses
@@ -10,5 +10,10 @@ that sorted last, it did. No request failed.
 
 **Cause.** A member's roster has room for about 1,800 such entries. A gateway took only the first 1,500 of so long a roster, and
 after 20 s forgot the rest.
+
+**Fix.** A gateway takes 2,000 entries, which is more than a member can list.
+
+**Cost.** False rosters can make a gateway remember 4,000 frontends instead of 3,000. A gateway still draws its spare relays from
+all entries, so among so many false ones it seldom finds an honest relay.
 
 **Tests.** `TestAGatewayFindsANewMemberInTheFullestRoster` in `internal/tso/frontend`.

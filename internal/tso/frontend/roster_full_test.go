@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // dialLog is a gateway's network that only notes which addresses are dialled.
@@ -21,7 +20,6 @@ func (d dialLog) Check(*gateway.Frontend)      {}
 
 // A thief fills the roster with the shortest addresses, which sort before those of the members.
 func TestAGatewayFindsANewMemberInTheFullestRoster(t *testing.T) {
-	knownbug.Expect(t, "cut-roster", "has not dialled")
 	var listings []gateway.Listing
 	for i := range maxHeardBytes / (fastlane.Frontend{Addr: "ab"}).Size() {
 		listings = append(listings, gateway.Listing{Addr: string([]byte{byte(i >> 8), byte(i)})})
