@@ -6,6 +6,9 @@
 members'. A gateway that had been given one member's address did not reconnect to another member that restarted. With addresses
 that sorted last, it did. No request failed.
 
+That is one run, and weak evidence. In two more, one of them with the fix, the thief's 4,800 sessions overloaded the three cores.
+The first never ended, and in the second the gateway also lacked a session. Only the test below shows the cause and the fix.
+
 **Found by** a tester, who [tried the threat model](../runs/threat-model.md).
 
 **Cause.** A member's roster has room for about 1,800 such entries. A gateway took only the first 1,500 of so long a roster, and

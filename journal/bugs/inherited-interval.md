@@ -13,6 +13,8 @@ keeps it. When its share fell below half, all groups had to keep the interval th
 
 **Fix.** The interval starts from zero when a group stops being the only one that is paced.
 
+With the fix, the same attack left the honest gateways' interval at zero.
+
 **Cost.** If the frontend is really saturated at that moment, requests queue in its socket until the interval has been found
 again.
 

@@ -2,7 +2,8 @@
 
 This lists each thing that [the threat model](../../docs/threat-model.md) says a thief cannot do, and how someone who did not write
 the code has tried it. The list was made at commit 78e2a09, by a reader who wrote none of the servers. **Three statements were false.**
-Two of them have been fixed, and one [cannot be](../bugs/thief-decides-transaction.md). Some rows have not been tried.
+Two of them have been fixed, and one [cannot be](../bugs/thief-decides-transaction.md). A second tester took the rows that were left,
+and found **four more**, which have been fixed. Parts of some rows have still not been tried.
 
 - A *scenario* is one of [the check from outside](promise-check.md). Those named here were run again, with the seed 90817, and passed.
 - A *review's test* was written by an outside reader to show a hole, and passes since its fix.
@@ -19,9 +20,9 @@ Tests are in `internal/lab/checks/safety`, and were run again for this list, unl
 | A `gateway`, `relay` or `store` certificate does not stop the cluster. | The three `stolen-` scenarios, each through a failover. Review's tests `TestOneStoreCertificateCannotCutEveryOtherNodeOffFromTheCoordinator`, `…KeepEveryOtherNodeFromStarting` and `…KeepARebootedMemberFromRejoining`. | held |
 | A role reaches only its own calls. | Scenario `rights`. By hand, each of the three roles sent 136 gRPC methods to a leader, a follower, a relay and a node. Each also sent about 80 HTTP paths with four verbs to the members and the node. All had a header that claimed an admin. | held: no state could be changed over HTTP, and no log, backup or profile read |
 | The limits on one identity's memory hold. | Review's tests of [hidden streams](../bugs/hidden-streams.md), [nested requests](../bugs/nested-request.md), [patterns](../bugs/label-patterns.md) and unread answers. These were not run again. | held since their fixes |
-| The limits on connections, gzip, messages, reads and scans hold, and a member can always connect. | Authors' tests, such as `TestAFullPortHasRoomForMembersAndForOtherIdentities` in `internal/port`. | not tried |
+| The limits on connections, gzip, messages, reads and scans hold, and a member can always connect. | By hand, 900 connections kept redialling each member, whose limit was 600 files, while the leader was killed three times. The other limits have only authors' tests. | held for connections: a member was back in 0.13 s, and old and new gateways were served; gzip, messages, reads and scans were not tried |
 | A revoked certificate loses its connections and stays refused. | Scenario `moved-member`, in the earlier runs. Review's tests `TestAGatewayTakesNoTimestampFromARevokedMember` and `TestARestartedRelayDoesNotFallToARevokedMember`. | held, but for [a lone revoked member](../bugs/revoked-member-alone.md), which the model admits |
-| A node does not store a revocation that only one of several members has told it of. | Authors' tests in `client/revoked`. | not tried |
+| A node does not store a revocation that only one of several members has told it of. | By hand, one member's certificate listed a false revocation at its own address and four more. The node was also restarted while the honest members were paused. | held: the node obeyed, stored nothing, and forgot it at a restart |
 | Renewal needs no restart. | Scenario `certificates`. By hand, [four lifetimes of every certificate](../bugs/expired-connection.md) under load. | held |
 
 ## A gateway
@@ -34,17 +35,17 @@ Tests are in `internal/lab/checks/safety`, and were run again for this list, unl
 | It cannot split a range. | By hand, at the members, and in four forms at a node. | held |
 | It cannot crash a replica with a large write. | By hand, six kinds of write in six sizes up to 20 MiB, with large values, keys and primaries, or up to 400,000 keys. | held |
 | It cannot store a timestamp over about 5 s ahead. | By hand, each 64-bit field of ten transactional requests was set an hour ahead, and to three extremes. The locks and each node's latest timestamp were then read. | held |
-| It gains nothing by ignoring its pacing, and false delays lengthen only its own group's wait. | Scenario `stolen-gateway` ignores the pacing, and the others are still served. False delays have only an author's test. | the first held, and the second was not tried |
+| It gains nothing by ignoring its pacing, and false delays lengthen only its own group's wait. | Scenario `stolen-gateway` ignores the pacing, and the others are still served. By hand, 1,000 sessions reported long delays, steadily and in bursts. | the first held; the second was **false**, and is [fixed](../bugs/inherited-interval.md) |
 
 ## A relay
 
 | statement | how it was tried | result |
 |---|---|---|
 | It cannot give our client a wrong timestamp. | Scenario `stolen-relay` tells each kind of lie, but not in datagrams or in a tunnel. | held, but for [a second theft](../bugs/stolen-secret.md), which the model admits |
-| Its own key cannot forge a proof for another gateway, and backups leave the secret out. | Authors' tests `TestARelayCannotGiveAGatewayItsOwnPass` and `TestABackupLacksTheSecretOfThePasses`. The [second reading](independent-review.md#the-second-reading) attacked the proofs. | read, and not tried |
-| A false load keeps gateways only on a frontend that is a little slower. | An author's simulation in `client/gateway`. | not tried |
+| Its own key cannot forge a proof for another gateway, and backups leave the secret out. | By hand, a relay polled the members, and built seven false proofs: with its own pass, another nonce, the leader twice, a follower's grant, a shifted timestamp, and two wrong counts. Each bit of a true proof was flipped. A backup from after a renewal of the secret was read. | held |
+| A false load keeps gateways only on a frontend that is a little slower. | By hand, six proxies to a relay were announced as idle, with 255 cores, to 12 busy gateways. A frontend that is slow only at times was not tried. | held: all 12 stayed at no added delay, and none after 1 s at 3 ms or 20 ms |
 | No stock client is sent to it without `--trust-relays`. | Scenario `certificates`. | held |
-| A Router takes from it no list of members, and no final refusal. | Review's test `TestARouterDoesNotTakeARelaysRedirectForAMembersAnswer`. The refusal has only an author's test. | the first held, and the second was not tried |
+| A Router takes from it no list of members, and no final refusal. | Review's test `TestARouterDoesNotTakeARelaysRedirectForAMembersAnswer`. By hand, three statuses, each with six values for the leader. | the first held; the second was **false**, and is [fixed](../bugs/leader-with-path.md) |
 | It cannot speak for another caller. | By hand, with the header by which a member names a caller. | held |
 | It cannot vote. | By hand, on the members' own protocol. | held: it was refused at once |
 | It cannot count in a quorum check, or affect other frontends' answers. | Scenario `stolen-relay` poses as the leader, and sends every kind of frame. Review's test `TestARelayCannotSwitchOffTheLeadersMetrics`. | held |
@@ -52,8 +53,8 @@ Tests are in `internal/lab/checks/safety`, and were run again for this list, unl
 | It cannot use up the timestamps. | Scenario `stolen-relay`. The rates of 160 and 20 million a second were not measured. | held |
 | It cannot pass for a member in the roster. | By hand, as the leader, a follower and a dead member. | held |
 | It cannot replace another relay's entry. | By hand, beside a running relay, and one that restarted. | **false** for the second, and [fixed](../bugs/squatted-roster.md) |
-| It cannot keep others out of the roster by filling it. | An author's test in `internal/tso/frontend`. | not tried |
-| From one host it cannot cause a handover. | An author's test in `internal/consensus/linkmap`. | not tried |
+| It cannot keep others out of the roster by filling it. | By hand, the roster was filled with long and with short addresses, and two honest relays then started. A gateway was given a roster of the shortest ones. | held in a member's roster; **false** in a gateway's copy, and [fixed](../bugs/cut-roster.md) |
+| From one host it cannot cause a handover. | By hand, 70 frontends reported the highest load and a slow leader. Then the certificate posed as a silent gateway. | held for reports; **false** for the second, and [fixed](../bugs/relay-as-gateway.md) |
 
 ## A storage node
 
@@ -68,12 +69,12 @@ Tests are in `internal/lab/checks/safety`, and were run again for this list, unl
 | It cannot speak for another's node. | Scenario `stolen-store`, at the coordinator. | held |
 | It cannot make a node believe that its disk is old. | Scenario `stolen-store`. By hand, with stamp checks that repeat, borrow and inflate stamps (`TestNoQuestionMakesANodeBelieveThatItsDiskIsOld`). | held |
 | It cannot have the leader keep over 64 MiB of lists, or swell the members' state. | The review's tests of [the lists](../bugs/heartbeat-lists.md), which was not run again, and of [the state](../bugs/state-bloat.md). | held since their fixes |
-| It cannot register over 2,000 nodes, or move the IDs beyond 2^52. | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining`, which may be an author's. | passes, but not tried anew |
+| It cannot register over 2,000 nodes, or move the IDs beyond 2^52. | By hand, 3,000 registrations from 200 callers, and more after a restart. Nine huge values were given as a floor, and as the ID of a node, a range and a replica. | held for nodes; the IDs ended 2^32 past 2^52, so the model now says "about" |
 | It cannot change the route of a range of which it has no replica. | Scenario `stolen-store`. | held |
 | It cannot have a node accept a replica of those keys, or merge or freeze that range. | Review's tests `TestOneStoreCertificateCannotFreezeARangeThatItHasNoReplicaOf` and `…FreezeANeighbourThroughItsLog`, and the one in the first row. Second readers of [false-merge](../bugs/false-merge.md) and [unordered-copy](../bugs/unordered-copy.md). | held, but for the two gaps that the model admits |
 | It cannot forge a confirmation. | By hand, with the honest replicas paused: signed by the thief, unsigned, and under an honest signature of another text. As a control, the honest keys did change the route. | held |
 | False routes alone delete no replica. | The second reader of [merged-leftover](../bugs/merged-leftover.md) broke it, and mended it. | held since that fix |
 | A bad entry halts a replica, and not its node. | Review's test `TestNothingThatAPeerSendsKillsAStorageNode`. By hand, questions of random bytes. | held |
 | It cannot fill another node's memory, or keep its loop from others. | The review's tests of [splits](../bugs/split-flood.md) and [stalls](../bugs/false-leader-stall.md), which were not run again. By hand, bursts of 600 to 5,000 questions of each kind. | **false** for questions about old locks, and [fixed](../bugs/question-flood.md) |
-| The limits on unread messages, logs and incoming copies hold. | Authors' tests in `internal/store`, and a second reader's [attack on the logs](../bugs/kept-log-hog.md). | only the logs were tried |
+| The limits on unread messages, logs and incoming copies hold. | A second reader's [attack on the logs](../bugs/kept-log-hog.md). By hand, 40 copies at once, and frames that claimed 1 GiB. The rest has authors' tests in `internal/store`. | held for logs and copies: 8 were taken, and the node grew by 5 MB; unread messages and the copies' room on disk were not tried |
 | It keeps at most half of a copy budget for good. | The review's [simulation](../bugs/thief-holds-repair.md), which was not run again. | held since its fix; not tried on real processes |
