@@ -1,6 +1,7 @@
 # What the fixes of 0.1.1 cost a timestamp
 
-Without TLS nothing measurable. With TLS the p99 wait rose by about 1 ms, or a third. The cause was not traced, and
+In the first series, nothing measurable without TLS, and with TLS the p99 wait rose by about 1 ms, or a third. In
+[a later one](#a-later-series) it rose by 1 to 5 ms, also without TLS. The cause was not traced, and
 each gateway's new [polls for revocations](../bugs/revoked-member.md) are the likeliest.
 
 8581d2a and 5fa6508 ran alternately, four times each, on a quiet 32-core EPYC VM. The load was the peak: 2,500
@@ -26,3 +27,19 @@ each call costs a gateway much processor time. The benchmark cancels no single c
 
 In that series our own client's p99 was 5 to 24 ms for 0.1.0 and 8 to 19 ms for 0.1.1. With TLS it was 6 to 19 ms
 against 10 to 74 ms.
+
+## A later series
+
+8581d2a and 6081c74 ran alternately, four times each, on a noisier VM, with the same load. 6081c74 has the later fixes too, such
+as [stolen-secret](../bugs/stolen-secret.md), though no secret was renewed in these runs. None had a wrong answer. The relays were
+added with `--tls --relays 2`.
+
+| client | figure | 0.1.0, least | 0.1.0, most | 0.1.1, least | 0.1.1, most |
+|---|---|---|---|---|---|
+| ours | p99 wait, ms | 3.5 | 5.2 | 4.4 | 8.4 |
+| ours, with TLS | p99 wait, ms | 4.9 | 7.2 | 7.0 | 12.6 |
+| ours, with TLS and relays | p99 wait, ms | 9.9 | 14.3 | 10.0 | 12.6 |
+| PD's | p99 wait, ms | 33 | 46 | 34 | 37 |
+
+Our client's p99 was longer in each of the four pairs: by 0.9 to 3.9 ms without TLS, and by 1.1 to 5.4 ms with it. The first
+series had shown no such cost without TLS, and we have not traced it. All runs together took 6% more processor time, start-up included.
