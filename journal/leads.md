@@ -153,3 +153,4 @@ These were only read, and have not been tried.
   then drops its own cluster's revocations until it restarts ([foreign-revocations](bugs/foreign-revocations.md)).
 - Within one generation, `--accept-total-loss` covers every span, and not only those of the confirmed plan.
 - Two runs of `cert issue` into one directory can leave a key and a certificate that do not match.
+- A thief's `EpochNotMatch` might plant false routes of other ranges in `client-go`'s cache.
