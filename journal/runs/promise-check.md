@@ -3,34 +3,37 @@
 [The check](../../check/main.go) runs each server as a process of its own, breaks them under load, and holds what clients
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
-that of run 3 has the later fixes too, and that of runs 4 and 5 is later still.
+that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 |
-|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 |
-| minutes | 23 | 28 | 12 | not noted | 42 |
-| scenarios | 69 | 87 | 87 | 87 | 87 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 |
+|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 |
 
-| | run 2 | run 3 | run 4 | run 5 |
-|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 |
-| broken | 20 | 15 | 14 | 22 |
-| not checked | 2 | 2 | 2 | 2 |
+| | run 2 | run 3 | run 4 | run 5 | run 6 |
+|---|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 |
+| broken | 20 | 15 | 14 | 22 | 15 |
+| not checked | 2 | 2 | 2 | 2 | 0 |
 
 **In none of these runs was an acknowledged write lost**, beyond what `range recover` had listed. In run 4, 81 scenarios passed. The
 other six provoke known issues, and one of them also showed [a new bug](#a-member-with-a-forked-log). In run 5, 75 passed. The same
 six failed, and so did six more, on [a starved machine whose clock was stepped](#the-machine-in-run-5).
+
+In run 6, 91 of 98 passed. Six provoke known issues, as before, and `long-outage` showed [a new bug](#old-time-after-a-late-election).
+Of all 96 promises, 74 held, 15 were broken, and 7 were not checked. `forked-log` now passes.
 
 Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in run 2: `rebuild-handovers`, `total-loss`,
 `cut-and-dead`, `reboots`, `many-ranges` and `padded-range`.
@@ -42,13 +45,14 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `rebuild-churn` | 1 | `range recover` had not ended after 150 s. | [rebuild-starved](../bugs/rebuild-starved.md), which was new, and was fixed before run 3. Each new leader began the wait of 45 s again, and busy members hand over by themselves: here 8 times in 205 s. |
 | `total-loss` | 2 | The same, after 75 s. `status` called keys unavailable that the given-up nodes still served. | The same bug. The check excuses that status only once the command has ended. |
 | `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
-| `deadlines` | 1 to 5 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 5 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 5 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 5 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 5 | Answers without a true majority, which `status` called served. In run 5, IDs twice. The former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
+| `deadlines` | 1 to 6 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 6 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 6 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 6 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 6 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 5 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 6 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
@@ -60,6 +64,26 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `held-repair` | 3 | A dead node in maintenance had 7 replicas left of 8. | The check. A move was still in flight when the node was killed. See below. |
 | `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
 | `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
+
+## Old time after a late election
+
+In run 6, `long-outage` paused all three members for 48 s. They woke together, and had a leader 1.16 s later. Its first 15 answers
+with timestamps were 45 to 47 s behind the clock, and within about 0.1 s they were right again. None was repeated or out of order.
+This breaks promise 21. A lock that is taken with such a timestamp has already expired, so its transaction may be aborted.
+
+By reading, a member leaves a pause out of its clock, and the leader gives that time back at a tick, once it serves. Until then
+`behindAfterPause` holds timestamps back, but only for 1 s after the member woke. An election that ends later finds that guard
+gone. Release 0.1.0 has the same function. The bug was open on 6081c74.
+
+It was then repeated on three members alone, with no load. All were paused for 10 s, and two followers were woken. The table
+counts the tries in which a timestamp was over 4 s older than its request.
+
+| the second follower woke | 6081c74 | release 0.1.0 |
+|---|---|---|
+| 2 s after the first | 9 of 10 | 10 of 10 |
+| with the first | 0 of 10 | 0 of 10 |
+
+A first draft woke one fixed member and then both others. It showed the bug in 1 try of 10 on each, when that member won.
 
 ## A member with a forked log
 
@@ -129,7 +153,7 @@ The new scenarios were first tried on 5c993f7, with the seed of run 1:
 
 ## The scenarios that were added after run 5
 
-These eleven have been in no whole run yet. Each was tried against servers that should fail it, where there were such.
+These eleven were first in a whole run in run 6, and passed. Each had been tried against servers that should fail it, where there were such.
 
 | scenario | what it does | what it caught |
 |---|---|---|
@@ -149,7 +173,7 @@ The new `held-repair` caught members that were built to ignore maintenance.
 
 On f963405, these twelve were then run together three times on 7 cores, with the seeds 23139, 5750 and 16630. All passed each time,
 but `forked-log`, which failed each time. By their durations and those of run 4, the whole check should take 12 minutes on 32 cores
-with 16 scenarios at a time, and 13.5 with 13. That has not been measured.
+with 16 scenarios at a time, and 13.5 with 13. Run 6 took 13, with 15 at a time on 28 shared cores.
 
 Three first drafts failed on f963405. In `stolen-relay`, writes stalled for 12 s, while nine scenarios shared 7 cores. It passed with
 the same floods beside six others. Its frames of noise, each of which costs a handshake, were then made four times rarer. `lying-node`
@@ -162,11 +186,13 @@ Some open bugs break promises that are marked as held, because no scenario reach
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
 certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are never changed.
 
-## Each promise, in run 4
+## Each promise, in run 6
 
 This is the check's own output. "UNKNOWN" means that no signature matched, and the table of breaches gives the cause. Promises
-86 to 96 were added to the list in a second reading. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
-in the six scenarios that its machine disturbed. Promises 81, 82, 86, 90 and 93 have since got scenarios.
+86 to 96 were added to the list in a second reading.
+
+Run 4 broke 1, 2, 3, 8, 15, 16, 20, 22, 24, 34, 44, 64, 65 and 74. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
+in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93.
 
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
@@ -184,18 +210,18 @@ in the six scenarios that its machine disturbed. Promises 81, 82, 86, 90 and 93 
 | 12 | Acknowledged writes are never lost. … | held | left out: a whole range that is suspended with its clocks; a rebuild whose witnesses are all gone |
 | 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
 | 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | live/stuck in memory-rolled-back (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
 | 19 | IDs are unique, also across recover and restore. … | held |  |
 | 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open) |
-| 21 | The physical part stays near real time. No … | held | left out: most clocks wrong at once |
+| 21 | The physical part stays near real time. No … | broken | P1/clock in long-outage (UNKNOWN) |
 | 22 | PD's Go client and client-go work unchanged, at … | broken | raw-bound-scans (open); stock-old-timestamp (open in part) |
 | 23 | To our client a failover is no error: … | held |  |
 | 24 | Our client refuses a timestamp below one that … | broken | recover-unreached-majority (open); restore-slow-clocks (open) |
 | 25 | Clients, relays and storage nodes use only their … | held | left out: clients and relays that start among two clusters |
-| 26 | With TLS, our client keeps 1 and 2 … | held | left out: a relay that lies |
+| 26 | With TLS, our client keeps 1 and 2 … | held | left out: a relay that lies in its tunnel, or in datagrams |
 | 27 | While a majority with verified disks is connected, … | held | left out: a stock client that starts |
 | 28 | One slow, lossy or frozen member, relay or … | held | left out: stalls of under 5 s |
 | 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
@@ -243,26 +269,26 @@ in the six scenarios that its machine disturbed. Promises 81, 82, 86, 90 and 93 
 | 71 | It refuses a node that was heard within … | held |  |
 | 72 | It can be run again after an interruption … | held | left out: wide spans |
 | 73 | Nodes that it gave up never return as … | held | left out: nodes that were given up unnamed |
-| 74 | status calls keys or timestamps served only on … | broken | P9/too-good in memory-rolled-back (UNKNOWN) |
+| 74 | status calls keys or timestamps served only on … | broken | memory-rolled-back (open) |
 | 75 | It calls them unavailable only if they are, … | held |  |
-| 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy |
+| 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy, and one claim of a spare member |
 | 77 | status works without a majority, and says who … | held | left out: most kinds of wait |
 | 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: HTTP without the command line |
 | 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback |
-| 80 | A revoked certificate loses its connections at every … | held | left out: renewal; revoked servers |
-| 81 | A stolen gateway, relay or store certificate cannot … | not checked |  |
-| 82 | A stolen store certificate cannot speak for another's … | not checked |  |
+| 80 | A revoked certificate loses its connections at every … | held | left out: revoked servers |
+| 81 | A stolen gateway, relay or store certificate cannot … | held | left out: false routes from a relay; a thief that has replicas; floods that fill a machine |
+| 82 | A stolen store certificate cannot speak for another's … | held | left out: forged messages between storage nodes; a thief that has replicas of other ranges |
 | 83 | No one identity can use up a process's … | held | left out: floods; memory |
 | 84 | Every admin action is in the audit log, … | held | left out: changes of members, and the commands for disasters |
 | 85 | A cluster can be upgraded and rolled back … | held | left out: formats that must be refused |
-| 86 | recover and restore stop at a storage node's … | not checked |  |
+| 86 | recover and restore stop at a storage node's … | held | left out: `recover`; writes that were planted on honest nodes |
 | 87 | A member's name cannot be used again at … | not checked |  |
 | 88 | A write of pd-ctl is refused, audited and … | not checked |  |
 | 89 | Reads and requests for IDs are held through … | not checked |  |
-| 90 | With TLS and without --trust-relays, no stock client … | not checked |  |
+| 90 | With TLS and without --trust-relays, no stock client … | held | left out: a relay's own answer |
 | 91 | A command that would destroy something asks first. … | held | left out: Ctrl-C |
 | 92 | The error code not-begun means that the request … | not checked |  |
-| 93 | Certificate files that are half written or wrong … | not checked |  |
+| 93 | Certificate files that are half written or wrong … | held | left out: a change of authority |
 | 94 | With TLS, a log entry that cannot be … | not checked |  |
 | 95 | A backup does not hold the secret for … | not checked |  |
 | 96 | upgrade finalize is refused unless every member is … | not checked |  |
