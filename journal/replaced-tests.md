@@ -552,7 +552,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | Each mutant names the failure that it causes. | Any failure used to count. | Stricter, says a second reader. No pattern matches a build error, a timeout or a bare failure. The loosest are `P\d`, which any broken promise of the simulator matches, and "no answer within", which a group that never started would match too. They name a kind of harm, and not its place. The simulator repeats exactly, and passes those seeds without the edit. `states-always-whole` failed by chance, since only the first complaint was read, and its subtests end in any order. Any complaint may now name the harm. |
 | The mutant `recovery-leaves-no-list` switches off `listsWithVoters` ([outgrown-peers](bugs/outgrown-peers.md)). | The special case that it quoted has gone. | As strict, says a second reader. The same test catches it, by a broken promise. The call in `Recover` itself has no mutant. |
 | The mutant `remove-the-absent-beside-a-full-disk` is caught by `TestARemovalWaitsForASlowDisk…` ([removal-as-disk-fills](bugs/removal-as-disk-fills.md)). | The empty entry now prevents its old harm too. | As strict, says a second reader. It now shows only that the refusal comes early. Its old test still runs, and `remove-without-a-probe` shows the old harm. |
-| `TestAMemberWhoseLogHasForkedRejoins` also requires that the member resigns within 200 ms ([diverged-member](bugs/diverged-member.md)). | Its mutant simulated a flood of messages for over a minute. | It only adds a condition. Awaits a second reader. |
+| `TestAMemberWhoseLogHasForkedRejoins` also requires that the member resigns within 200 ms ([diverged-member](bugs/diverged-member.md)). | Its mutant simulated a flood of messages for over a minute. | Stricter, says a second reader. One line was added, and every earlier check remains. The 200 ms are simulated, so the new condition cannot fail by chance. |
 
 ## A change between the runs with full ranges
 
@@ -599,4 +599,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestAFalseLockUndoesNoCommitInOtherRanges` has lost its mark, runs under TLS, and is heavy ([false-lock](bugs/false-lock.md)). Its transaction has a third key, for a test that shares its body. | Nodes check outcomes only under TLS. Without it there is no certificate to steal, and anybody may write any key. With the check switched off, the changed test fails as before. | Awaits a second reader. |
+| `TestAFalseLockUndoesNoCommitInOtherRanges` has lost its mark, runs under TLS, and is heavy ([false-lock](bugs/false-lock.md)). Its transaction has a third key, for a test that shares its body. | Nodes check outcomes only under TLS. Without it there is no certificate to steal, and anybody may write any key. With the check switched off, the changed test fails as before. | As strict, says a second reader, who also saw it fail with the check switched off. The false reply and the final checks are the same. The old test staged a thief where the threat model has none. |

@@ -44,3 +44,10 @@ an undetermined commit with a new client.
 `internal/lab/checks/safety`. `TestAFalseLockMakesNoClientDenyACommit` there is marked as expected to fail. In `internal/store/kvapi`,
 `TestALockIsResolvedOnlyAsItsOwnPrimaryKeySays`, `TestAReadGetsPastALockOnlyAsItsOwnPrimaryKeySays` and
 `TestABatchOfResolutionsSettlesWhatIsConfirmed`.
+
+**Second reader.** No wrong answer was found, and the fix is better than the bug. It does leave a client stuck after `range recover`:
+[cached-lost-outcome](cached-lost-outcome.md). Pushed commits, deposed leaders, absent primary keys, `DeleteRange` and `GC` were
+checked by reading. Two minutes of torture under TLS, with `restore`, `recover` and dead nodes, showed no violation. 64 workers on 100
+accounts kept their total while the coordinator's leader was paused and then killed, and a node died. They made 766 transfers, and 660
+with the check switched off. Without faults it was 302 and 312, with about one new connection for every two transfers. That was on
+crowded cores, at 30 transfers a second, so the cost of those connections at a high rate is unknown.

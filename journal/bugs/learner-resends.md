@@ -21,3 +21,6 @@ each heartbeat. No format or message changed.
 
 **Tests.** `TestALearnerThatAwaitsAChangePacesItsRefusals` in `internal/store/unaware_test.go`, and its mutant. The Spin
 model already lets any message go unanswered.
+
+**Second reader.** Nothing was found by reading. Only a message that would be refused is dropped, and one in each heartbeat is still
+answered, so a new leader finds the end of the log. Nothing was staged on real processes.
