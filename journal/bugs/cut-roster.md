@@ -20,3 +20,7 @@ after 20 s forgot the rest.
 all entries, so among so many false ones it seldom finds an honest relay.
 
 **Tests.** `TestAGatewayFindsANewMemberInTheFullestRoster` in `internal/tso/frontend`.
+
+**Second reader.** With addresses of one and two bytes, a member can list 1,834 entries besides itself and the members that are down.
+Release 0.1.0 has the same bound. On real processes, a gateway reconnected to a restarted member within 7 s. That proves little: on
+crowded cores the thief could not keep the roster full, and the old limit passed too.

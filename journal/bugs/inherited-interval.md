@@ -19,3 +19,9 @@ With the fix, the same attack left the honest gateways' interval at zero.
 again.
 
 **Tests.** `TestOthersDoNotInheritTheIntervalOfALiarThatPauses` in `internal/tso/frontend`.
+
+**Second reader.** On real processes, the liar that pauses earned 126 ms, and the other identity was told to wait 8 µs at most.
+Two honest identities that saturate a frontend were simulated, with 600 and 4,800 gateways. If one has 60% or 70% of them, it is
+paced alone by turns, so the interval is dropped up to 13 times in 1.5 s. The p99 is then 2.4 to 2.8 rounds, against 2.8 to 5.0
+before the fix, and the median is up to 14% longer. Both p99s are above the two rounds of an unpaced frontend. With 80% or 90%,
+nothing changes.

@@ -15,3 +15,6 @@ the relay's address.
 **Cost.** None.
 
 **Tests.** `TestARelayCannotHaveAMemberRefuseARoutersLookup` in `internal/lab/checks/safety`.
+
+**Second reader.** On real processes, a redirect to the forbidden path does not end the lookup either. The check parses the leader as
+the request would, so it refuses no host name or IPv6 address that the Router could have called. Nothing was found.

@@ -16,3 +16,6 @@ role. The limit on a relay's weight covers only its reports.
 **Cost.** None.
 
 **Tests.** `TestARelayCannotCauseAHandoverByPosingAsASilentGateway` in `internal/lab/checks/safety`.
+
+**Second reader.** On real processes under TLS, the same silent session under a `gateway` certificate still causes the handover.
+Honest relays and storage nodes open no gateway's session, and without TLS every session counts as before. Nothing was found.
