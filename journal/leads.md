@@ -154,3 +154,5 @@ These were only read, and have not been tried.
 - Within one generation, `--accept-total-loss` covers every span, and not only those of the confirmed plan.
 - Two runs of `cert issue` into one directory can leave a key and a certificate that do not match.
 - A thief's `EpochNotMatch` might plant false routes of other ranges in `client-go`'s cache.
+- With the fix of [false-lock](bugs/false-lock.md), transfers stalled for as long as a storage node was frozen. That may be
+  `client-go`'s own timeouts, but it had no control. That fix also opens a connection for each question, which was measured only at 30 transfers a second.
