@@ -156,3 +156,4 @@ These were only read, and have not been tried.
 - A thief's `EpochNotMatch` might plant false routes of other ranges in `client-go`'s cache.
 - With the fix of [false-lock](bugs/false-lock.md), transfers stalled for as long as a storage node was frozen. That may be
   `client-go`'s own timeouts, but it had no control. That fix also opens a connection for each question, which was measured only at 30 transfers a second.
+- After a pause of all members, a follower whose disk stalls for over 4 s can still let [old timestamps](bugs/late-election-old-time.md) out.

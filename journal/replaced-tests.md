@@ -574,7 +574,6 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` asks for its new plan without naming nodes. | It required that a plan for two named nodes add the third and accept its total loss, which [lost every write](bugs/rebuild-unnamed-node.md) under `--yes`. Its other checks are the same. | A second reader agrees. The old test required the harmful plan. The new one keeps every check, and `TestAPlanForNamedNodesEmptiesNoKeysOfAnotherThatMayReturn` requires that the old request is refused. |
-| `TestARebuildGivesUpNoUnnamedNodeThatMayReturn` asks for its new plan without naming nodes. | It required that a plan for two named nodes add the third and accept its total loss, which [lost every write](bugs/rebuild-unnamed-node.md) under `--yes`. Its other checks are the same. | A second reader agrees. The old request is the one that lost the writes, and `TestAPlanForNamedNodesEmptiesNoKeysOfAnotherThatMayReturn` now requires its refusal. The attempt must still give up no unnamed node, and a new plan must still list it and succeed. |
 
 ## A change that came with the work on long-repair-wait
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,4 +30,31 @@ func TestANodeFetchesOnlyAFewStampsAtOnce(t *testing.T) {
 	if extra := tooMany.Load(); extra > maxStampFetches {
 		t.Errorf("%d calls too many were under way at once", extra)
 	}
+}
+
+// A peer that asks for very many checks must not keep the node from making its own.
+func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	const greedy = 99
+	const questions = 200
+	var fetched atomic.Int32
+	c.beforeGetStore.Store(uint64(greedy), func() {
+		fetched.Add(1)
+		time.Sleep(50 * time.Millisecond)
+	})
+	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {
+		ctx, cancel := context.WithCancel(t.Context())
+		var checks sync.WaitGroup
+		defer checks.Wait()
+		defer cancel()
+		for range questions {
+			checks.Go(func() { _, _ = n.answerStampCheck(ctx, greedy, nil) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		_, _ = n.fetchStamps(ctx, n.id)
+		if ahead := fetched.Load(); ahead > questions*3/4 {
+			t.Errorf("a check waited for %d questions of one peer", ahead)
+		}
+		return nil
+	}))
 }

@@ -65,6 +65,9 @@ type stampChecks struct {
 	serial atomic.Uint64
 	// fetches has room for maxStampFetches.
 	fetches chan struct{}
+	// turns has a channel for each peer that has asked for a fetch, with room for one question. A
+	// peer that asks without end thus takes only one place in the line for fetches.
+	turns sync.Map
 
 	// The rest belongs to the loop, and is about the checks that it has begun.
 	peers map[uint64]*stampCheck
@@ -165,6 +168,14 @@ func (n *node) checkStamps(ctx context.Context, peer uint64) error {
 
 func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byte) ([]byte, error) {
 	if len(question) == 0 {
+		stored, _ := n.stampChecks.turns.LoadOrStore(from, make(chan struct{}, 1))
+		turn := stored.(chan struct{})
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 		theirs, err := n.fetchStamps(ctx, from)
 		return pdext.AppendHolding(nil, theirs), err
 	}

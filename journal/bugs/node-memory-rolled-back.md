@@ -54,6 +54,8 @@ pair check at once, with two calls to the coordinator each way. With 48 nodes on
 heartbeat time out, where none did in 0.1.0, and the ranges were back after 12.4 s against 11.4 s. With 320
 nodes that is 200,000 calls, which was not tried. A node now has only four checks at the coordinator at a time
 (`TestANodeFetchesOnlyAFewStampsAtOnce`), and the rest wait or are in doubt. That was not measured again.
+A further reader found that one peer could fill that line, so each now has one place in it
+(`TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks`).
 
 Another reader found no fault in the check of later incarnations. In a rerun, the restored process stopped, its disk
 was set aside, and no write was lost.
