@@ -235,7 +235,7 @@ func (p *Planner) dropStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 		step.Node = m.nextLeader
 		return step, !transferIsDue
 	}
-	m.From = p.voterToRemove(r, m.From)
+	m.From = p.voterToRemoveBeside(r, m.From, m.To)
 	if m.From != r.Leader {
 		step.Kind = Remove
 		step.Node = m.From

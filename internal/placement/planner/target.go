@@ -160,6 +160,14 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 // set out to replace, or 0. A voter that is away is removed in preference to that one, unless meant
 // is flapping and all that are away are expected back (see flappingNeed).
 func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangemap.NodeID {
+	return p.voterToRemoveBeside(r, meant, 0)
+}
+
+// voterToRemoveBeside is for a range that has just been copied to a node. That replica is not the
+// one to go merely because its node was heard before another in this term.
+func (p *Planner) voterToRemoveBeside(
+	r *rangemap.Range, meant, copied rangemap.NodeID,
+) rangemap.NodeID {
 	if p.node(meant).trouble == Flapping && hasReplicaOn(r, meant) && p.allAwayMayReturn(r) {
 		return meant
 	}
@@ -182,6 +190,7 @@ func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangem
 			trueFirst(unwanted(m), unwanted(n)),
 			cmp.Compare(rule.penalty(p.liveVoters(r, m.ID, nil)),
 				rule.penalty(p.liveVoters(r, n.ID, nil))),
+			trueFirst(!m.Fresh && n.ID == copied, !n.Fresh && m.ID == copied),
 			trueFirst(m.Fresh, n.Fresh), // Disk use is known only for a node that has been heard.
 			cmp.Compare(p.diskUse(n), p.diskUse(m)),
 			trueFirst(m.ID != r.Leader, n.ID != r.Leader))

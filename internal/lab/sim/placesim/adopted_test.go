@@ -1,0 +1,23 @@
+package placesim
+
+import (
+	"slices"
+	"testing"
+)
+
+// No handoff says whose replica the copy was to replace, and that node is the last to be heard.
+func TestAnAdoptedCopyIsKeptThoughTheNodeThatItReplacesIsLate(t *testing.T) {
+	w := play(t, 1, oneRange)
+	r := w.ranges[0]
+	leaver := r.followers()[0]
+	target := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool {
+		return n.rack == leaver.rack && n.replicas == 0
+	})]
+	w.then(t, "set --paused\nrequest add-learner --range 1 --from %d --to %d", leaver.ID, target.ID)
+	w.awaitTick(t, "the copy", func() bool { return len(w.copies) > 0 })
+	w.then(t, "coordinator stop\nrun 45s")
+	w.then(t, "coordinator start --empty --late-node %d --late-by 10s\nrun 1m", leaver.ID)
+	if r.on(target) == nil || r.on(leaver) != nil {
+		t.Error("the finished copy was thrown away")
+	}
+}
