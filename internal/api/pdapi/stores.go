@@ -1,6 +1,7 @@
 package pdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (p *Placement) GetStore(
 			return err
 		}
 		stats := node.Stats
-		out.Store = storeOf(node)
+		out.Store = routableStoreOf(node)
 		out.XXX_unrecognized = pdext.AppendHolding(out.XXX_unrecognized, node.Holding)
 		out.Stats = &pdpb.StoreStats{
 			StoreId:            r.StoreId,
@@ -123,6 +124,21 @@ func (p *Placement) GetAllStores(
 		return err
 	})
 	return out, err
+}
+
+// noAddress stands for an address that is not known. Nothing can listen at port 0.
+const noAddress = "0.0.0.0:0"
+
+// routableStoreOf leaves out the two answers that client-go cannot get over. It fails every route
+// that names a store with no address. And it never asks again about a tombstone, although a restore
+// can forget the removal and let the node return. Our own nodes take a destroyed store for gone too.
+func routableStoreOf(node placement.Node) *metapb.Store {
+	if node.State == rangemap.Removed {
+		node.State = rangemap.Draining
+		node.Lost = true
+	}
+	node.Addr = cmp.Or(node.Addr, noAddress)
+	return storeOf(node)
 }
 
 func storeOf(node placement.Node) *metapb.Store {

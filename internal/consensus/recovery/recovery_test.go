@@ -3,6 +3,7 @@ package recovery
 import (
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -246,5 +247,20 @@ func TestTheFloorForIDsIsAboveThatOfTheLastRegrouping(t *testing.T) {
 	plan, err := nodes().Restoration(regrouped, members, now)
 	if err != nil || plan.ID <= regrouped.LastID() {
 		t.Fatalf("IDs went on from %d, and now start at %d: %v", regrouped.LastID(), plan.ID, err)
+	}
+}
+
+func TestARestoreRemembersTheMembersThatWereRemoved(t *testing.T) {
+	shrunk := backup
+	shrunk.Members, _ = leadership.ParseMembers("x=old:1,y=old:2")
+	shrunk.Lists = []string{"back=old:4,gone=old:3,x=old:1,y=old:2", shrunk.Members.String()}
+	moved, _ := leadership.ParseMembers("back=new:4,x=new:1")
+	p, err := nodes().Restoration(shrunk, moved, now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The name y is free, so that the group can grow back on other machines.
+	if want := []string{moved.String(), "gone=old:3"}; !slices.Equal(p.State.Lists, want) {
+		t.Errorf("the restored state has the lists %q, and not %q", p.State.Lists, want)
 	}
 }

@@ -1,0 +1,69 @@
+package placement_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+func (m *member) getStore(id uint64) *metapb.Store {
+	answer, err := m.pd.GetStore(m.ctx, &pdpb.GetStoreRequest{Header: header(), StoreId: id})
+	m.accepted(answer, err)
+	return answer.Store
+}
+
+// client-go would never use that node again, even if a restore let it return.
+func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
+	g := newGroup(t)
+	m := g.members[0]
+	m.tell(three()...)
+	beatAll := func() {
+		for id := range uint64(6) {
+			m.beat(header(), id+1, 1e12)
+		}
+	}
+	labtest.Await(t, func() error {
+		beatAll()
+		_, err := m.leader().Drain(g.ctx, 6)
+		return err
+	})
+	labtest.Await(t, func() error {
+		g.skipped.Add(int64(time.Second))
+		beatAll()
+		if node, _ := m.leader().Node(g.ctx, 6); node.State != rangemap.Removed {
+			return errors.New("the empty node has not been removed")
+		}
+		return nil
+	})
+	got := m.getStore(6)
+	want(t, "its state", got.State, metapb.StoreState_Offline)
+	want(t, "its state in the newer form", got.NodeState, metapb.NodeState_Removing)
+	want(t, "it is destroyed", got.PhysicallyDestroyed, true)
+	all, err := m.pd.GetAllStores(g.ctx, &pdpb.GetAllStoresRequest{Header: header()})
+	g.accepted(all, err)
+	want(t, "its state in the list", all.Stores[5].State, metapb.StoreState_Tombstone)
+}
+
+// client-go would fail every route that names that node.
+func TestGetStoreGivesAnAddressToANodeThatARestoreForgot(t *testing.T) {
+	g := newGroup(t)
+	g.recoveries.Add(1)
+	m := g.members[1]
+	m.lead()
+	m.leader()
+	m.beat(header(), 1, 1e12)
+	waiting := &pdext.Serving{Witnesses: []uint64{9}}
+	labtest.Must(t, m.leader().HeartbeatServing(1, waiting, 1))
+	_, err := m.leader().GiveUp(g.ctx, 9)
+	labtest.Must(t, err)
+	if m.getStore(9).Address == "" {
+		t.Error("the node has no address")
+	}
+}
