@@ -60,7 +60,8 @@ const (
 	// forMessages is the one connection that carries all of the sender's messages.
 	forMessages purpose = "messages"
 	forStream   purpose = "stream"
-	// forQuestion carries one frame each way. Release 0.1.0 hangs up after the handshake.
+	// forQuestion carries questions and answers in turn. Release 0.1.0 hangs up after the
+	// handshake.
 	forQuestion purpose = "question"
 	// forCheck ends after the handshake, whose answer is all that the sender wants.
 	forCheck purpose = "check"
@@ -197,36 +198,6 @@ func (s *Stream) receiveJSON(value any) error {
 // Open makes a stream to another node, where Config.Stream receives it.
 func (m *Mesh) Open(ctx context.Context, to uint64) (*Stream, error) {
 	return m.dial(ctx, to, forStream)
-}
-
-// Ask returns what Config.Answer makes of a question on another node. It makes a connection of its
-// own, so it is for questions that are rare.
-func (m *Mesh) Ask(ctx context.Context, to uint64, question []byte) ([]byte, error) {
-	s, err := m.dial(ctx, to, forQuestion)
-	if err != nil {
-		return nil, err
-	}
-	defer s.Close()
-	if m.RunsFirstRelease(to) {
-		return nil, fmt.Errorf("node %d: %w", to, ErrAnswersNoQuestions)
-	}
-	defer context.AfterFunc(ctx, s.Close)()
-	if err := s.Send(question); err != nil {
-		return nil, err
-	}
-	return s.Receive()
-}
-
-func (m *Mesh) answerQuestion(ctx context.Context, s *Stream) error {
-	question, err := s.Receive()
-	if err != nil {
-		return err
-	}
-	answer, err := m.Answer(ctx, s.peer.id, question)
-	if err != nil {
-		return err
-	}
-	return s.Send(answer)
 }
 
 func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error) {

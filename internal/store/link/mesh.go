@@ -157,6 +157,8 @@ type peer struct {
 	sendingTo incarnation.Incarnation
 	// sending says that a goroutine empties the queue.
 	sending bool
+	// idle is the connections that AskOften has kept for the next question. Some may have ended.
+	idle []*Stream
 	// inbound is the connection that its messages come on.
 	inbound *Stream
 	heardAt time.Duration
@@ -485,7 +487,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	if err == nil && h.Purpose == forStream {
 		err = m.Stream(ctx, h.From, s)
 	} else if err == nil && h.Purpose == forQuestion && m.Answer != nil {
-		err = m.answerQuestion(ctx, s)
+		err = m.answerQuestions(ctx, s)
 	} else if err == nil && h.Purpose == forMessages {
 		err = m.listen(ctx, s)
 	}
