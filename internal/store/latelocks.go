@@ -15,7 +15,8 @@ import (
 
 // This file carries a question from the node that has an old lock to the node that leads the range
 // of its primary key. kvapi/latelocks.go says why. Only the leader that the coordinator names is
-// believed, since that node could mislead a client about the same transaction in any case.
+// believed, since that node could mislead a client about the same transaction in any case. The
+// other questions about a transaction travel in the same way.
 
 // maxQuestions bounds a node's questions that are being routed, which takes two calls to the
 // coordinator. It also bounds those under way to any one node, each of which takes a connection, so
@@ -24,8 +25,8 @@ import (
 const maxQuestions = 16
 
 var (
-	answerForgotten    = []byte{1}
-	answerNotForgotten = []byte{0}
+	answerYes = []byte{1}
+	answerNo  = []byte{0}
 )
 
 // SafePoint implements kvapi.Ranges.
@@ -41,7 +42,7 @@ func (s *ranges) SafePoint() (safePoint uint64) {
 func (s *ranges) IsForgotten(ctx context.Context, txn kvapi.Txn) (forgotten bool) {
 	err := s.with(func(n *node) error {
 		answer, err := n.askPrimary(ctx, askIsForgotten, txn)
-		forgotten = bytes.Equal(answer, answerForgotten)
+		forgotten = bytes.Equal(answer, answerYes)
 		return err
 	})
 	if err != nil {
@@ -56,8 +57,27 @@ func (n *node) askPrimary(ctx context.Context, kind byte, txn kvapi.Txn) ([]byte
 	if err != nil {
 		return nil, err
 	}
+	return n.askAboutTxn(ctx, leader, txnQuestion{kind: kind, Txn: txn})
+}
+
+// txnQuestion is a question about a transaction. Only askRaise has a readTS.
+type txnQuestion struct {
+	kind byte
+	kvapi.Txn
+	readTS uint64
+}
+
+// numbers lists the fields that are sent between the kind and the primary key.
+func (q *txnQuestion) numbers() []*uint64 {
+	if q.kind == askRaise {
+		return []*uint64{&q.StartTS, &q.readTS}
+	}
+	return []*uint64{&q.StartTS}
+}
+
+func (n *node) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([]byte, error) {
 	if leader == n.id {
-		return n.lookUpTxn(ctx, kind, txn), nil
+		return n.lookUpTxn(ctx, q), nil
 	}
 	stored, _ := n.questionsTo.LoadOrStore(leader, semaphore.NewWeighted(maxQuestions))
 	underWay := stored.(*semaphore.Weighted)
@@ -65,8 +85,8 @@ func (n *node) askPrimary(ctx context.Context, kind byte, txn kvapi.Txn) ([]byte
 		return nil, err
 	}
 	defer underWay.Release(1)
-	question := append(appendNumbers([]byte{kind}, &txn.StartTS), txn.Primary...)
-	return n.mesh.Ask(ctx, leader, question)
+	question := append(appendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
+	return n.mesh.AskOften(ctx, leader, question)
 }
 
 // findLeader asks the coordinator which node leads a key's range, and tells the mesh its address.
@@ -109,22 +129,28 @@ func (n *node) answerAboutTxn(
 		return nil, err
 	}
 	defer asker.questions.Release(1)
-	var txn kvapi.Txn
-	primary, err := readNumbers(question, &txn.StartTS)
+	q := txnQuestion{kind: kind}
+	primary, err := readNumbers(question, q.numbers()...)
 	if err != nil {
 		return nil, err
 	}
-	txn.Primary = string(primary)
-	return n.lookUpTxn(ctx, kind, txn), nil
+	q.Primary = string(primary)
+	return n.lookUpTxn(ctx, q), nil
 }
 
-func (n *node) lookUpTxn(ctx context.Context, kind byte, txn kvapi.Txn) []byte {
+func (n *node) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
 	here := &ranges{node: n}
-	if kind == askOutcome {
-		return encodeOutcome(kvapi.OutcomeHere(ctx, here, txn))
+	var isSo bool
+	switch q.kind {
+	case askOutcome:
+		return encodeOutcome(kvapi.OutcomeHere(ctx, here, q.Txn))
+	case askRaise:
+		isSo = n.raiseHere(ctx, here, q.Txn, q.readTS) == nil
+	case askIsForgotten:
+		isSo = kvapi.IsForgottenHere(ctx, here, q.Txn)
 	}
-	if kvapi.IsForgottenHere(ctx, here, txn) {
-		return answerForgotten
+	if isSo {
+		return answerYes
 	}
-	return answerNotForgotten
+	return answerNo
 }

@@ -11,6 +11,7 @@ const (
 	askIsForgotten byte = iota + 1 // See latelocks.go.
 	askStampCheck                  // See stampcheck.go.
 	askOutcome                     // See outcomes.go.
+	askRaise                       // See secondaries.go.
 )
 
 // answerQuestion runs outside the loop. After an error, the node hangs up.
@@ -19,7 +20,7 @@ func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte)
 		return nil, errors.New("a question is not as any node sends it")
 	}
 	switch question[0] {
-	case askIsForgotten, askOutcome:
+	case askIsForgotten, askOutcome, askRaise:
 		return n.answerAboutTxn(ctx, from, question[0], question[1:])
 	case askStampCheck:
 		return n.answerStampCheck(ctx, from, question[1:])

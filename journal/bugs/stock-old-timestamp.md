@@ -1,10 +1,11 @@
 # stock-old-timestamp: PD's client can return an old timestamp, or 0
 
-**Status:** fixed in part. A wrapped client is safe. With a client that is not wrapped, two parts are open: an
-old start timestamp, and an old commit timestamp that is below a read of a key outside the primary's request.
+**Status:** fixed in part. A wrapped client is safe. With a client that is not wrapped, an old commit timestamp is
+refused if it would change a snapshot. An old start timestamp, and `GetTS` itself, are open.
 
 **How it showed.** Sixteen callers gave `GetTS` deadlines of up to 300 µs. Later calls returned 0, or a
-timestamp below one that the same caller had already had, with no error.
+timestamp below one that the same caller had already had, with no error. With old commit timestamps handed to `client-go`,
+on real processes, eight workers' transfers among 20 accounts changed the total in 40 s.
 
 **Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
@@ -17,27 +18,27 @@ For other clients, a node raises a primary lock's `min_commit_ts` above every re
 commit timestamp is refused and taken again. `kvapi/readmarks.go` covers earlier reads, reads while the prewrite
 is in the log, and those of an earlier leader. One highest timestamp stands for all of a node's ranges.
 
+A read can also miss the lock of a key outside the primary's request. Before a node acknowledges such a prewrite, it
+passes any later read of those keys on to the leader of the primary's range (`kvapi/secondaries.go`). That one treats it as
+a read of the primary key, which also covers a lock that is still to come. It raises no secondary lock, and takes no
+timestamp above the oracle's, so a thief cannot hide a lock or push commits into the future. Reads are remembered by a hash
+of the key, and scans by range. The same transfers then kept their total, also with a node killed or cut off.
+
 **What may fix it.** For the start timestamp, only a newer client. An old timestamp is one that the oracle did
 issue, and a request carries nothing that says when it was asked for. So a read with it is, byte for byte, the
 read of a correct client that was slow, or that reads an earlier snapshot on purpose. A server that refused one
 would refuse both. `GetTS` alone involves no storage node at all.
 
-For the other keys, the protocol has no way for their ranges to reach the primary's, which alone decides the
-commit. Raising their own `min_commit_ts` would be worse: the commit goes ahead, and readers then pass over a
-lock that they must see. The primary could refuse the first commit of *every* transaction, and so force a
-timestamp that follows all prewrites. That doubles each commit for all clients, and still leaves the start
-timestamp wrong, so it was not built.
+**What was rejected.** Raising a secondary lock's own `min_commit_ts` would be worse: the commit goes ahead, and readers
+then pass over a lock that they must see. The primary could refuse the first commit of *every* transaction, since a prewrite
+does not say whether there are other keys. That doubles each commit, and `client-go` does not repeat its checks of the schema
+and of an upper bound for the second timestamp.
 
 **Second reader.** Repeated and regrouped prewrites hide no lock from a reader. Prewrites went on for 35 s
 with every member dead. But a node may take its timestamp up to 1 s after it takes keys over, so an outage
 that begins in that second stops primary prewrites there. One defect was mended: after a restore to an
 earlier time, a read from before it could keep all of a node's commits refused until the oracle had caught
 up (`TestAReadFromBeforeARestoreHoldsUpNoCommit`).
-
-The open commit timestamp is expensive to fix, and not impossible. Besides refusing every first commit, a
-node could carry a later read's timestamp to the primary's range itself, which makes nodes clients of each
-other. Neither was built or measured. Refusing every first commit also has a danger: `client-go` does not
-repeat its checks of the schema and of an upper bound for the second timestamp.
 
 **Cost.** Each transactional read takes a mutex, and compares its keys with the open prewrites. A prewrite takes
 a second log entry if a later snapshot read its keys meanwhile. After a change of leader, a split or a merge, a
@@ -46,10 +47,23 @@ coordinator refuses those. It does the same after a read that is over 5 s ahead 
 changes: the commands are ones that old replicas know. The wrapper takes a goroutine for each call, with which
 the benchmark's gateways [could not reach the peak rate](../runs/cost-of-0.1.1.md).
 
+Passing reads on costs all clients, wrapped or not, but only where a later snapshot has read a secondary key or scanned its range.
+A transaction that began before a node last took over any range may count as read too.
+
+- Such a prewrite waits for one question, a timestamp, a read, and often a log entry. If its node has no replica of the primary's
+  range, it also makes two calls to the coordinator. Contended transfers ran at 0.70 to 0.97 times their
+  former rate, in seven pairs of runs on a crowded machine.
+- While its node cannot reach the primary's leader, or needs the coordinator and cannot reach that, the client is told to try again.
+  With two of five nodes cut apart for 25 s, one transfer of 1,300 lost its lock meanwhile and had to be run again.
+- There is a new kind of question. If 0.1.0 leads either range, the old commit timestamp is accepted as before.
+- A stolen `store` certificate can keep a transaction from committing, if it knows its start timestamp and primary key.
+  It can also make a node ask the oracle, one request at a time.
+
 **Tests.** Passing: `TestWrappedTimestampsRiseWhenCallsHaveDeadlines` in `internal/lab/checks/drill`,
 `TestACancelledCallDoesNotSpoilALaterOne` in `internal/lab/stock`,
-`TestAnOldCommitTimestampIsRefusedWhoeverServedTheRead` in `internal/lab/checks/safety`, and
-`TestAnOldCommitTimestampIsTakenAgain` and `TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt` in
+`TestAnOldCommitTimestampIsRefusedWhoeverServedTheRead` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` in
+`internal/lab/checks/safety`, and `TestAnOldCommitTimestampIsTakenAgain`, `TestAnOldCommitTimestampChangesNoSnapshotOfAnotherRange`,
+`TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt`, `TestTheReadsThatMissedASecondaryLockArePassedOn` and
+`TestAReadThatIsPassedOnRaisesOnlyAPrimaryLock` in
 `internal/store/kvapi`. Expected to fail: `TestStockTimestampsRiseWhenCallsHaveDeadlines` in `drill`, whose
-deadline now passes at exactly the harmful moment, and
-`TestAnOldCommitTimestampChangesNoSnapshotOfAnotherRange` in `kvapi`.
+deadline now passes at exactly the harmful moment.

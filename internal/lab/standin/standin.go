@@ -49,6 +49,8 @@ type Cluster struct {
 	// ChecksOutcomes makes the cluster distrust what clients say of locks, as under TLS.
 	ChecksOutcomes atomic.Bool
 
+	raiseHere kvapi.RaiseHere
+
 	mu        sync.Mutex
 	faults    Faults
 	ranges    []*span // In order.
@@ -93,7 +95,7 @@ func Start(t testing.TB) *Cluster {
 	server := port.NewGRPCServer(nil)
 	pdpb.RegisterPDServer(server, c)
 	etcdpb.RegisterKVServer(server, new(emptyEtcd))
-	kvapi.Register(server, c, kvapi.NewIssued(machine.Real().Now, c.now))
+	c.raiseHere = kvapi.Register(server, c, kvapi.NewIssued(machine.Real().Now, c.now))
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return c
@@ -241,6 +243,11 @@ func (c *Cluster) PeersMayLie() bool { return c.ChecksOutcomes.Load() }
 // Outcome is part of kvapi.Ranges.
 func (c *Cluster) Outcome(ctx context.Context, txn kvapi.Txn) (mvcc.Outcome, error) {
 	return kvapi.OutcomeHere(ctx, c, txn), nil
+}
+
+// Raise is part of kvapi.Ranges.
+func (c *Cluster) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error {
+	return c.raiseHere(ctx, c, txn, readTS)
 }
 
 func happens(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }

@@ -46,6 +46,9 @@ type Ranges interface {
 	// Outcome has the leader of the primary key's range call OutcomeHere, on whichever node that
 	// is. Its error may be ErrCannotAsk.
 	Outcome(ctx context.Context, txn Txn) (mvcc.Outcome, error)
+	// Raise has the leader of the primary key's range call its RaiseHere, on whichever node that
+	// is. Its error may be ErrCannotAsk.
+	Raise(ctx context.Context, txn Txn, readTS uint64) error
 }
 
 // Refusal says that a request had no effect, and where or when to try again.

@@ -31,7 +31,7 @@ import (
 //
 // Only the primary is raised, with the keys in its request. Another key's lock cannot refuse a
 // commit, and a min_commit_ts above the real commit timestamp would hide that lock from readers
-// who must see it. journal/bugs/stock-old-timestamp.md says what that leaves open.
+// who must see it. So the reads of those keys are passed on to the primary: see secondaries.go.
 
 // doubtPatience is how long a prewrite waits for the oracle to settle a doubt about a read.
 const doubtPatience = 100 * time.Millisecond
@@ -50,6 +50,12 @@ type readMarks struct {
 	// implausibleAt is the mark at the last read that only the oracle can judge.
 	implausibleAt uint64
 	prewrites     []*openPrewrite
+
+	// byHash is like highest, but for each key that was read and each range that was scanned. Those
+	// with the same hash share an entry.
+	byHash [1 << 16]uint64
+	// floor is an answer of the oracle that stands for the reads which byHash lacks.
+	floor reading
 }
 
 // openPrewrite is the prewrite of a primary key, from before it is proposed until it is applied.
@@ -80,19 +86,19 @@ func spanOf(keys ...[]byte) keySpan {
 func (m *readMarks) note(request any) {
 	switch r := request.(type) {
 	case *kvrpcpb.GetRequest:
-		m.noteRead(r.Version, keySpan{r.Key, r.Key})
+		m.noteRead(r.Version, keySpan{r.Key, r.Key}, hashKeys(r.Key))
 	case *kvrpcpb.BatchGetRequest:
-		m.noteRead(r.Version, spanOf(r.Keys...))
+		m.noteRead(r.Version, spanOf(r.Keys...), hashKeys(r.Keys...))
 	case *kvrpcpb.ScanRequest:
+		keys := keySpan{r.StartKey, r.EndKey}
 		if r.Reverse {
-			m.noteRead(r.Version, keySpan{r.EndKey, r.StartKey})
-		} else {
-			m.noteRead(r.Version, keySpan{r.StartKey, r.EndKey})
+			keys = keySpan{r.EndKey, r.StartKey}
 		}
+		m.noteRead(r.Version, keys, []uint16{hashRange(r.Context)})
 	}
 }
 
-func (m *readMarks) noteRead(ts uint64, keys keySpan) {
+func (m *readMarks) noteRead(ts uint64, keys keySpan, hashes []uint16) {
 	if ts == math.MaxUint64 {
 		return // It asks for the latest value, and is promised no snapshot.
 	}
@@ -102,6 +108,9 @@ func (m *readMarks) noteRead(ts uint64, keys keySpan) {
 	switch {
 	case evident:
 		m.highest = max(m.highest, ts)
+		for _, hash := range hashes {
+			m.byHash[hash] = max(m.byHash[hash], ts)
+		}
 		for _, p := range m.prewrites {
 			if ts > p.above && p.keys.overlaps(keys) {
 				p.above = ts
@@ -123,15 +132,21 @@ func (m *readMarks) noteRead(ts uint64, keys keySpan) {
 func (m *readMarks) open(keys keySpan) (_ *openPrewrite, above uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.highest != 0 && !m.issued.within(m.highest, evidentSlack) {
-		// The oracle was restored to an earlier time, or the node's clock had jumped.
-		m.highest = 0
-		m.implausibleAt = m.issued.asks.Load()
-	}
+	m.forgetIfAhead()
 	last := m.issued.latest()
 	p := &openPrewrite{keys: keys, above: max(m.highest, last.ts), asked: last.number}
 	m.prewrites = append(m.prewrites, p)
 	return p, p.above
+}
+
+// forgetIfAhead drops the marks if the oracle was restored to an earlier time, or the node's clock
+// had jumped. The caller holds m.mu.
+func (m *readMarks) forgetIfAhead() {
+	if m.highest != 0 && !m.issued.within(m.highest, evidentSlack) {
+		m.highest = 0
+		clear(m.byHash[:])
+		m.implausibleAt = m.issued.asks.Load()
+	}
 }
 
 func (m *readMarks) close(p *openPrewrite) {
@@ -179,8 +194,11 @@ func (s *server) prewrite(ctx context.Context, req *kvrpcpb.PrewriteRequest) (mv
 	}
 	isPrimary := func(key []byte) bool { return bytes.Equal(key, req.PrimaryLock) }
 	// A writer that sent no MinCommitTs would not know to try a later commit timestamp.
-	if req.MinCommitTs == 0 || !slices.ContainsFunc(keys, isPrimary) {
+	if req.MinCommitTs == 0 {
 		return propose(ctx, s.ranges, req.Context, req)
+	}
+	if !slices.ContainsFunc(keys, isPrimary) {
+		return s.prewriteSecondaries(ctx, req, keys)
 	}
 	p, above := s.reads.open(spanOf(keys...))
 	req.MinCommitTs = max(req.MinCommitTs, above+1)

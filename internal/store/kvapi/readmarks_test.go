@@ -13,7 +13,6 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // spoiledOracle hands out one old timestamp, as PD's client can.
@@ -97,9 +96,8 @@ func TestAnOldCommitTimestampIsTakenAgain(t *testing.T) {
 	}
 }
 
-// The protocol has no way for a secondary key's range to refuse a commit timestamp.
+// A secondary key's range cannot refuse a commit timestamp, so it must tell the primary's.
 func TestAnOldCommitTimestampChangesNoSnapshotOfAnotherRange(t *testing.T) {
-	knownbug.Expect(t, "stock-old-timestamp", "a snapshot has changed")
 	cluster, txns, _ := start(t)
 	cluster.SplitAt(keycodec.Encode([]byte("m")))
 	checkOldCommitTimestamp(t, txns, "z")

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
@@ -33,6 +35,22 @@ func OutcomeAt(data pebble.Reader, r Range, primary []byte, startTS uint64) (Out
 		outcome.MinCommitTS = max(outcome.MinCommitTS, l.MinCommitTs)
 	}
 	return outcome, a.err
+}
+
+// PrimaryLock returns a transaction's lock on a key, or nil if that is not its primary lock. It
+// also says whether the key is in the range.
+func PrimaryLock(
+	data pebble.Reader, r Range, key []byte, startTS uint64,
+) (_ *kvrpcpb.LockInfo, isHere bool, _ error) {
+	a := &access{data: data, Range: r}
+	position := keycodec.Encode(key)
+	if !a.contains(position) {
+		return nil, false, nil
+	}
+	if l := a.lockOf(startTS, position); l != nil && bytes.Equal(l.PrimaryLock, key) {
+		return l.LockInfo, true, a.err
+	}
+	return nil, true, a.err
 }
 
 // LocksOn returns the locks that some keys have, as the reply to a ScanLock. It stops at limit
