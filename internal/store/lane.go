@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -55,6 +56,8 @@ type lane struct {
 	room *semaphore.Weighted
 	// questions bounds the sender's questions about transactions that are being answered.
 	questions *semaphore.Weighted
+	// expiries paces those of them that can leave a rollback record.
+	expiries *rate.Limiter
 
 	mu      sync.Mutex
 	waiting []laneEvent
@@ -94,6 +97,7 @@ func (n *node) laneOf(from sender) *lane {
 			node:      n,
 			room:      semaphore.NewWeighted(laneBytes),
 			questions: semaphore.NewWeighted(maxQuestions),
+			expiries:  rate.NewLimiter(maxExpiriesPerS, maxExpiriesPerS),
 		}
 		found, _ = n.lanes.bySender.LoadOrStore(from, fresh)
 	}

@@ -129,6 +129,9 @@ func (n *node) answerAboutTxn(
 		return nil, err
 	}
 	defer asker.questions.Release(1)
+	if kind == askExpire && !asker.expiries.Allow() {
+		return answerNo, nil
+	}
 	q := txnQuestion{kind: kind}
 	primary, err := readNumbers(question, q.numbers()...)
 	if err != nil {
@@ -146,6 +149,8 @@ func (n *node) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
 		return encodeOutcome(kvapi.OutcomeHere(ctx, here, q.Txn))
 	case askRaise:
 		isSo = n.raiseHere(ctx, here, q.Txn, q.readTS) == nil
+	case askExpire:
+		isSo = kvapi.ExpireHere(ctx, here, n.coordinator.issued, q.Txn) == nil
 	case askIsForgotten:
 		isSo = kvapi.IsForgottenHere(ctx, here, q.Txn)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -11,6 +12,9 @@ import (
 
 // This file carries the question how a transaction has ended, from the node that has one of its
 // locks to the node that leads the range of its primary key. kvapi/outcomes.go says why.
+
+// maxExpiriesPerS bounds the rollback records that one certificate can have a node write.
+const maxExpiriesPerS = 20
 
 // PeersMayLie implements kvapi.Ranges.
 func (s *ranges) PeersMayLie() bool {
@@ -38,6 +42,17 @@ func (s *ranges) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outco
 		return err
 	})
 	return outcome, err
+}
+
+// Expire implements kvapi.Ranges.
+func (s *ranges) Expire(ctx context.Context, txn kvapi.Txn) error {
+	return s.with(func(n *node) error {
+		answer, err := n.askPrimary(ctx, askExpire, txn)
+		if err == nil && !bytes.Equal(answer, answerYes) {
+			err = errors.New("the leader of the primary key has not looked at the transaction")
+		}
+		return err
+	})
 }
 
 func encodeOutcome(outcome mvcc.Outcome) []byte {

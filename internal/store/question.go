@@ -12,6 +12,7 @@ const (
 	askStampCheck                  // See stampcheck.go.
 	askOutcome                     // See outcomes.go.
 	askRaise                       // See secondaries.go.
+	askExpire                      // See outcomes.go.
 )
 
 // answerQuestion runs outside the loop. After an error, the node hangs up.
@@ -20,7 +21,7 @@ func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte)
 		return nil, errors.New("a question is not as any node sends it")
 	}
 	switch question[0] {
-	case askIsForgotten, askOutcome, askRaise:
+	case askIsForgotten, askOutcome, askRaise, askExpire:
 		return n.answerAboutTxn(ctx, from, question[0], question[1:])
 	case askStampCheck:
 		return n.answerStampCheck(ctx, from, question[1:])

@@ -1,21 +1,27 @@
 # cached-lost-outcome: after `range recover`, a client stays stuck at a lock whose outcome it had cached
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A client had learnt that a transaction was committed, and one of its keys was still locked. The range of the
 primary key then lost the commit. Under TLS, that client could not write the locked key in 10 s. Without TLS it could at once.
-Stock clients are promised to need no restart. This was staged with `client-go` against the stand-in cluster, by erasing the
-range's records, and not on real processes. No answer was wrong.
+Stock clients are promised to need no restart. This was staged with `client-go` against the stand-in cluster, and later on real
+processes with `range recover`, where a read stayed stuck until the test gave up. No answer was wrong.
 
 **Found by** the second reader of [false-lock](false-lock.md), whose fix caused it. It is not in 0.1.0.
 
 **Cause.** `client-go` caches an outcome, and does not ask the primary key again. The node no longer takes its word, finds the
-transaction undecided, and refuses. Only a client's `CheckTxnStatus` would decide it. By reading, `GC` by that client fails too.
+transaction undecided, and refuses. Only a client's `CheckTxnStatus` would decide it.
 
-**What failed.** Nothing was built. To believe the client would bring false-lock back. The node could have the primary's range roll
-the transaction back, but then any `store` certificate could write rollback records to every range.
+**Fix.** A node that refuses a request because of an expired lock asks the range of that lock's primary key to end the transaction, as
+any other client would (`kvapi/abandoned.go`). That range goes by its own records and the oracle's time. It rolls back only if the
+primary lock has expired, or if there is none, no commit either, and the transaction is over 3 s old. It never touches a secondary lock
+that is passed off as a primary. The client's next try then finds the transaction rolled back. Its word still counts for nothing.
 
-**What to do.** Read the key with another client, or restart this one.
+**Cost.** There is a new kind of question. A stolen `store` certificate can use it to write rollback records to any range, at up to 20
+a second on each node. That fails a transaction which is over 3 s old and has yet to lock a key, if the thief knows its start timestamp
+and that key. It could already have a client do both, by showing it a false lock. The client that had cached the commit still
+reports it from `GetTxnStatus`, as it did in 0.1.0.
 
-**Tests.** `TestAClientOutlivesALostCommitUnderTLS` in `internal/store/kvapi` is marked as expected to fail.
-`TestAClientOutlivesALostCommitWithoutTLS` is its control.
+**Tests.** `TestAClientOutlivesALostCommitUnderTLS`, its control `TestAClientOutlivesALostCommitWithoutTLS`, and
+`TestOnlyAnAbandonedTransactionIsEndedForAnotherNode` in `internal/store/kvapi`. On real processes,
+`TestAClientOutlivesACommitThatRangeRecoverHasLost` in `internal/lab/checks/safety`.

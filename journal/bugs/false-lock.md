@@ -35,7 +35,6 @@ an undetermined commit with a new client.
   `GC` left no lock, with nodes killed in turn, and with three nodes of 0.1.0.
 - While a node cannot reach the coordinator, those requests fail, even in the 40 s for which it serves others. So do they while it
   cannot reach the primary's leader, though the client can.
-- After `range recover` has lost a commit, a client that had cached it fails at its locks until another client has resolved them.
 - A thief can now ask when a transaction committed at any key, if it guesses the start timestamp. It learns no value.
 - There is a new kind of question, and no stored format changes. If 0.1.0 leads either range, the client is believed as before.
 - The limit of 16 questions under way is now for each node that is asked, so that a silent one holds up no other's.
@@ -45,7 +44,7 @@ an undetermined commit with a new client.
 `TestALockIsResolvedOnlyAsItsOwnPrimaryKeySays`, `TestAReadGetsPastALockOnlyAsItsOwnPrimaryKeySays` and
 `TestABatchOfResolutionsSettlesWhatIsConfirmed`.
 
-**Second reader.** No wrong answer was found, and the fix is better than the bug. It does leave a client stuck after `range recover`:
+**Second reader.** No wrong answer was found, and the fix is better than the bug. It left a client stuck after `range recover`, which is now fixed:
 [cached-lost-outcome](cached-lost-outcome.md). Pushed commits, deposed leaders, absent primary keys, `DeleteRange` and `GC` were
 checked by reading. Two minutes of torture under TLS, with `restore`, `recover` and dead nodes, showed no violation. 64 workers on 100
 accounts kept their total while the coordinator's leader was paused and then killed, and a node died. They made 766 transfers, and 660

@@ -49,6 +49,7 @@ type Cluster struct {
 	// ChecksOutcomes makes the cluster distrust what clients say of locks, as under TLS.
 	ChecksOutcomes atomic.Bool
 
+	issued    *kvapi.Issued
 	raiseHere kvapi.RaiseHere
 
 	mu        sync.Mutex
@@ -95,7 +96,8 @@ func Start(t testing.TB) *Cluster {
 	server := port.NewGRPCServer(nil)
 	pdpb.RegisterPDServer(server, c)
 	etcdpb.RegisterKVServer(server, new(emptyEtcd))
-	c.raiseHere = kvapi.Register(server, c, kvapi.NewIssued(machine.Real().Now, c.now))
+	c.issued = kvapi.NewIssued(machine.Real().Now, c.now)
+	c.raiseHere = kvapi.Register(server, c, c.issued)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return c
@@ -248,6 +250,11 @@ func (c *Cluster) Outcome(ctx context.Context, txn kvapi.Txn) (mvcc.Outcome, err
 // Raise is part of kvapi.Ranges.
 func (c *Cluster) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error {
 	return c.raiseHere(ctx, c, txn, readTS)
+}
+
+// Expire is part of kvapi.Ranges.
+func (c *Cluster) Expire(ctx context.Context, txn kvapi.Txn) error {
+	return kvapi.ExpireHere(ctx, c, c.issued, txn)
 }
 
 func happens(oneIn int) bool { return oneIn > 0 && rand.IntN(oneIn) == 0 }

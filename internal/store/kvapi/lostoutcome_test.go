@@ -7,10 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/oracle"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
@@ -19,7 +20,6 @@ func TestAClientOutlivesALostCommitWithoutTLS(t *testing.T) {
 }
 
 func TestAClientOutlivesALostCommitUnderTLS(t *testing.T) {
-	knownbug.Expect(t, "cached-lost-outcome", "the client stays stuck")
 	writeAfterLostCommit(t, true)
 }
 
@@ -57,6 +57,62 @@ func writeAfterLostCommit(t *testing.T, checksOutcomes bool) {
 		}
 		if ctx.Err() != nil {
 			t.Fatalf("the client stays stuck: %v", err)
+		}
+	}
+}
+
+// A node with a stolen certificate can ask for any transaction to be ended, at any key.
+func TestOnlyAnAbandonedTransactionIsEndedForAnotherNode(t *testing.T) {
+	s := newLockScene(t)
+	ctx := t.Context()
+	for name, c := range map[string]struct {
+		age time.Duration
+		// primaryTTL is in ms. If it is 0, the primary key is not locked.
+		primaryTTL               uint64
+		commits, asksAtSecondary bool
+		wantsRollback            bool
+	}{
+		"absent":    {age: time.Minute, wantsRollback: true},
+		"expired":   {age: time.Minute, primaryTTL: 1, wantsRollback: true},
+		"young":     {age: 100 * time.Millisecond},
+		"alive":     {age: time.Minute, primaryTTL: 600_000},
+		"committed": {age: time.Minute, primaryTTL: 1, commits: true},
+		"a secondary as primary": {
+			age: time.Minute, primaryTTL: 1, commits: true, asksAtSecondary: true,
+		},
+	} {
+		primary := []byte("a" + name)
+		secondary := []byte("z" + name)
+		began := oracle.GetTimeFromTS(s.now()).Add(-c.age)
+		startTS := oracle.GoTimeToTS(began)
+		lock := func(key []byte, ttl uint64) {
+			must(s.node.KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
+				Context: s.route(string(key)), StartVersion: startTS, PrimaryLock: primary,
+				LockTtl: ttl, Mutations: []*kvrpcpb.Mutation{{Key: key}},
+			}))
+		}
+		lock(secondary, 1)
+		if c.primaryTTL != 0 {
+			lock(primary, c.primaryTTL)
+		}
+		if c.commits {
+			must(s.node.KvCommit(ctx, &kvrpcpb.CommitRequest{
+				Context: s.route("a"), Keys: [][]byte{primary},
+				StartVersion: startTS, CommitVersion: s.now(),
+			}))
+		}
+		txn := kvapi.Txn{StartTS: startTS, Primary: string(primary)}
+		if c.asksAtSecondary {
+			txn.Primary = string(secondary)
+		}
+		labtest.Must(t, s.cluster.Expire(ctx, txn))
+		if name == "young" && time.Since(began) >= 3*time.Second {
+			continue // The machine has stalled, and the transaction may have grown old.
+		}
+		outcome := kvapi.OutcomeHere(ctx, s.cluster, txn)
+		isRolledBack := outcome.IsDecided && outcome.CommitTS == 0
+		if isRolledBack != c.wantsRollback {
+			t.Errorf("%s: the outcome is %+v", name, outcome)
 		}
 	}
 }

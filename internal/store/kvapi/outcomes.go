@@ -106,14 +106,10 @@ func (s *server) askPrimary(ctx context.Context, route Route, txn Txn) (mvcc.Out
 	return s.ranges.Outcome(ctx, txn)
 }
 
-// unconfirmed is the refusal of a request whose locks have no known outcome. A client that has
-// cached an outcome never asks about an expired primary lock again, so that is cleared here.
-func (s *server) unconfirmed(ctx context.Context, route Route, locks []*kvrpcpb.LockInfo) error {
-	var met []*kvrpcpb.KeyError
-	for _, lock := range locks {
-		met = append(met, &kvrpcpb.KeyError{Locked: lock})
-	}
-	s.clearExpiredPrimary(ctx, route, met)
+// unconfirmed is the refusal of a request whose locks have no known outcome. It first has their
+// transactions ended if they are abandoned, so that the client's next try gets past them.
+func (s *server) unconfirmed(ctx context.Context, locks []*kvrpcpb.LockInfo) error {
+	s.endAbandoned(ctx, locks)
 	return notSynced(errUnconfirmed)
 }
 
@@ -174,7 +170,7 @@ func (s *server) resolve(
 		result, err = propose(ctx, s.ranges, route, step)
 	}
 	if err == nil && result.Outside == nil && len(left) > 0 {
-		err = s.unconfirmed(ctx, route, left) // To resolve a lock twice does no harm.
+		err = s.unconfirmed(ctx, left) // To resolve a lock twice does no harm.
 	}
 	return result, err
 }
@@ -232,7 +228,7 @@ func (s *server) checkClaims(
 		case outcome.IsDecided || commitsLater:
 			route.ResolvedLocks = append(route.ResolvedLocks, lock.LockVersion)
 		default:
-			return false, s.unconfirmed(ctx, route, []*kvrpcpb.LockInfo{lock})
+			return false, s.unconfirmed(ctx, []*kvrpcpb.LockInfo{lock})
 		}
 	}
 	return true, nil

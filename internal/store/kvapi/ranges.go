@@ -49,6 +49,8 @@ type Ranges interface {
 	// Raise has the leader of the primary key's range call its RaiseHere, on whichever node that
 	// is. Its error may be ErrCannotAsk.
 	Raise(ctx context.Context, txn Txn, readTS uint64) error
+	// Expire has the leader of the primary key's range call ExpireHere, on whichever node that is.
+	Expire(ctx context.Context, txn Txn) error
 }
 
 // Refusal says that a request had no effect, and where or when to try again.
