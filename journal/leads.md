@@ -143,6 +143,17 @@ The first two were reproduced on storage nodes in one process, and are fixed.
   was a candidate. That needs the old disk's first vote to be still under way. **It happened without that,** when the
   candidate was the lost node: [later-voters-term](bugs/later-voters-term.md).
 
+Three leads from [false-lock](bugs/false-lock.md) were tried on real processes, with five storage nodes.
+
+- A thief's `EpochNotMatch` **does** plant false routes in `client-go`: [planted-route](bugs/planted-route.md).
+- Transfers stalled while a storage node was frozen. That is not the fix's doing. With a node frozen for 40 s, 16 workers stalled for
+  13 s under TLS, and for 12 s without it, where no lock is checked. With a deadline of 1 s on each transfer, they never stalled, either
+  way. So every worker soon waits for a request to the frozen node, until `client-go` gives that up.
+- A connection for each question used up no ports under TLS. With only 100 local ports and no reuse, about 100 contended transfers a second
+  ran for 25 s without an error, and 33 sockets were in `TIME_WAIT`. A higher rate was not reached. Without TLS, closed connections do
+  stay in that state, and questions are now [frequent there too](bugs/stock-old-timestamp.md). So a connection is now kept for 10 s
+  (`TestFrequentQuestionsUseUpNoPorts`).
+
 These were only read, and have not been tried.
 
 - When a range of three gains a fourth voter, as in every move, a write that two of three committed just before can be on only
@@ -153,7 +164,4 @@ These were only read, and have not been tried.
   then drops its own cluster's revocations until it restarts ([foreign-revocations](bugs/foreign-revocations.md)).
 - Within one generation, `--accept-total-loss` covers every span, and not only those of the confirmed plan.
 - Two runs of `cert issue` into one directory can leave a key and a certificate that do not match.
-- A thief's `EpochNotMatch` might plant false routes of other ranges in `client-go`'s cache.
-- With the fix of [false-lock](bugs/false-lock.md), transfers stalled for as long as a storage node was frozen. That may be
-  `client-go`'s own timeouts, but it had no control. That fix also opens a connection for each question, which was measured only at 30 transfers a second.
 - After a pause of all members, a follower whose disk stalls for over 4 s can still let [old timestamps](bugs/late-election-old-time.md) out.

@@ -29,7 +29,7 @@ an undetermined commit with a new client.
 **Cost.** All of it is under TLS only. A commit asks no question.
 
 - A `ResolveLock` takes one more read. A read that gets past a lock is served at least twice. Unless the primary key is in the same
-  range, each also takes up to two calls to the coordinator and a new connection, for each transaction.
+  range, each also takes up to two calls to the coordinator and a question to another node, for each transaction.
 - With five nodes on a crowded machine, `GC` of 2,000 abandoned transactions took 1.3 to 1.6 times as long, in three pairs of runs.
   Contended transfers ran at 0.67, 1.19 and 1.70 times their former rate, so the noise hid their cost. The load also kept its total, and
   `GC` left no lock, with nodes killed in turn, and with three nodes of 0.1.0.
@@ -49,4 +49,4 @@ an undetermined commit with a new client.
 checked by reading. Two minutes of torture under TLS, with `restore`, `recover` and dead nodes, showed no violation. 64 workers on 100
 accounts kept their total while the coordinator's leader was paused and then killed, and a node died. They made 766 transfers, and 660
 with the check switched off. Without faults it was 302 and 312, with about one new connection for every two transfers. That was on
-crowded cores, at 30 transfers a second, so the cost of those connections at a high rate is unknown.
+crowded cores, at 30 transfers a second, so the cost of those connections at a high rate is unknown. They are now [used again](../leads.md).

@@ -1,0 +1,199 @@
+package safety
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/config"
+	"github.com/tikv/client-go/v2/rawkv"
+	"github.com/tikv/client-go/v2/txnkv"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/stockclient"
+)
+
+func TestAThiefPlantsNoRouteInAGuardedClient(t *testing.T) {
+	labtest.Heavy(t)
+	plantRoute(t, true)
+}
+
+func TestAThiefPlantsNoRouteInAStockClient(t *testing.T) {
+	knownbug.Expect(t, "planted-route", "was answered by the thief")
+	plantRoute(t, false)
+}
+
+// plantRoute has a thief take the place of a node that leads one range. It tells both stock clients
+// that the range has grown to hold all keys. They then read a key of which it has no replica.
+func plantRoute(t *testing.T, isGuarded bool) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 5, Ranges: 10, TLS: true})
+	ctx := labtest.Context(t)
+	routeOf := func(key []byte) (r rawRoute) {
+		labtest.Await(t, func() (err error) {
+			r, err = s.route(string(keycodec.Encode(key)))
+			return err
+		})
+		return r
+	}
+	own := append(layout.Key(1), 'x')
+	ownRoute := routeOf(own)
+	stolenID := ownRoute.context.Peer.StoreId
+	stolen := s.Stores[stolenID-1]
+	isStolen := func(p *metapb.Peer) bool { return p.StoreId == stolenID }
+	other := own
+	for i := 0; slices.ContainsFunc(routeOf(other).region.Peers, isStolen); i++ {
+		other = append(layout.Key(i), 'x')
+	}
+
+	txns, err := stock.Txn(ctx, s.Addrs(), s.Certs(trust.Admin))
+	s.must(err)
+	options := []rawkv.ClientOpt{rawkv.WithSecurity(config.GetGlobalConfig().Security)}
+	if isGuarded {
+		options = append(options, stockclient.GuardRawRoutes())
+	} else {
+		txns.Close()
+		txns, err = txnkv.NewClient(s.Addrs())
+		s.must(err)
+	}
+	defer txns.Close()
+	raw, err := rawkv.NewClientWithOpts(ctx, s.Addrs(), options...)
+	s.must(err)
+	defer raw.Close()
+	labtest.Await(t, func() error { return raw.Put(ctx, keycodec.Encode(other), []byte("true")) })
+	txn, err := txns.Begin()
+	s.must(err)
+	s.must(txn.Set(other, []byte("true")), txn.Commit(ctx))
+	reads := map[string]func(context.Context, []byte) ([]byte, error){
+		"raw": func(ctx context.Context, key []byte) ([]byte, error) {
+			return raw.Get(ctx, keycodec.Encode(key))
+		},
+		"transactional": func(ctx context.Context, key []byte) ([]byte, error) {
+			txn, err := txns.Begin()
+			if err != nil {
+				return nil, err
+			}
+			found, err := txn.Get(ctx, key)
+			return found.Value, err
+		},
+	}
+
+	// Both clients must still follow an honest split.
+	s.mustRun("range", "split", "--key", string(other))
+	for _, read := range reads {
+		_, err := read(ctx, other)
+		s.must(err)
+	}
+
+	identity, err := stolen.Identity()
+	s.must(err)
+	thief := &routePlanter{node: stolenID}
+	// A real thief would go on leading. Here its peers are kept from electing another leader.
+	var peers []*cluster.Node
+	for _, p := range slices.DeleteFunc(ownRoute.region.Peers, isStolen) {
+		peers = append(peers, s.Stores[p.StoreId-1])
+		s.Stores[p.StoreId-1].Freeze()
+	}
+	stolen.Kill()
+	listening, err := port.Listen(stolen.Addr, identity)
+	s.must(err)
+	defer listening.Close()
+	server := port.NewGRPCServer(identity)
+	tikvpb.RegisterTikvServer(server, thief)
+	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
+	go server.Serve(listening.GRPC())
+	defer server.Stop()
+	go listening.Serve()
+
+	for _, read := range reads {
+		before := thief.lies.Load()
+		labtest.Await(t, func() error {
+			briefly, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			_, err := read(briefly, own)
+			if thief.lies.Load() == before {
+				return fmt.Errorf("the thief was not asked: %v", err)
+			}
+			return nil
+		})
+	}
+	for _, n := range peers {
+		n.Thaw()
+	}
+	for kind, read := range reads {
+		var value []byte
+		labtest.Await(t, func() (err error) {
+			value, err = read(ctx, other)
+			return err
+		})
+		if string(value) != "true" {
+			t.Errorf("a %s read in another range was answered by the thief: %q", kind, value)
+		}
+	}
+}
+
+// routePlanter refuses reads with the route of an invented range, and answers those that use it.
+type routePlanter struct {
+	tikvpb.UnimplementedTikvServer
+	node uint64
+	lies atomic.Int32
+}
+
+func (p *routePlanter) refusal(route *kvrpcpb.Context) *errorpb.Error {
+	const invented = 1 << 40
+	if route.GetRegionId() == invented {
+		return nil
+	}
+	p.lies.Add(1)
+	everything := &metapb.Region{
+		Id:          invented,
+		RegionEpoch: &metapb.RegionEpoch{Version: invented},
+		Peers:       []*metapb.Peer{{Id: invented, StoreId: p.node}},
+	}
+	return &errorpb.Error{
+		EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: []*metapb.Region{everything}},
+	}
+}
+
+func (p *routePlanter) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		replies := &tikvpb.BatchCommandsResponse{RequestIds: batch.RequestIds}
+		for _, request := range batch.Requests {
+			reply := new(tikvpb.BatchCommandsResponse_Response)
+			if get := request.GetGet(); get != nil {
+				reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Get{Get: &kvrpcpb.GetResponse{
+					RegionError: p.refusal(get.Context), Value: []byte("forged"),
+				}}
+			} else if get := request.GetRawGet(); get != nil {
+				reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawGet{
+					RawGet: &kvrpcpb.RawGetResponse{
+						RegionError: p.refusal(get.Context), Value: []byte("forged"),
+					},
+				}
+			}
+			replies.Responses = append(replies.Responses, reply)
+		}
+		if err := stream.Send(replies); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,27 @@
+# planted-route: a stolen `store` certificate has `client-go` send it the requests for every range
+
+**Status:** fixed in part. A client that is guarded by package `stockclient` is safe. For one that is not, no fix is possible.
+
+**How it showed.** On real processes, under TLS. A thief took the place of a node that led one range, and refused a read with
+`EpochNotMatch`. It listed one invented range, which held all keys and had its only replica on that node. The raw client and the
+transactional one then both read "forged" at a key of which the thief had no replica. By reading, the thief is also sent their writes,
+and can confirm them and store nothing. The threat model said that it can read and change only its own ranges.
+
+**Found by** a second reader of [false-lock](false-lock.md), as a lead. The cause is in `client-go`, so it is in 0.1.0 too.
+
+**Cause.** `client-go` caches the ranges that such a refusal lists, whatever keys they cover, and prefers the highest epoch. It does
+not ask the coordinator again while the route is in use and works. By reading, revoking the certificate does not end that, since
+stock clients know of no revocations. Restart them.
+
+**Fix.** `stockclient.WrapTxn`, and the option `stockclient.GuardRawRoutes` for a raw client, drop that list from every reply. The
+client then asks the coordinator, whose routes a thief [cannot change](../corroboration.md).
+
+**Why no server can fix it.** The false route goes from the thief to the client, and the later requests go from the client to the thief.
+No honest process sees either. The reply is, byte for byte, one that an honest node could send after merges, and the client has no
+setting that makes it check one. It would not help if honest nodes stopped listing ranges, since the client would still accept a list.
+
+**Cost.** After a split or a merge, a guarded client pauses for 2 ms or more and makes one lookup, where it made none. It cannot follow
+that change while it cannot reach the coordinator, or before the coordinator has heard of it.
+
+**Tests.** In `internal/lab/checks/safety`, `TestAThiefPlantsNoRouteInAGuardedClient` passes, and
+`TestAThiefPlantsNoRouteInAStockClient` is marked as expected to fail.
