@@ -58,6 +58,7 @@ type guardedConn struct {
 func newGuard(life context.Context, seeds []string, home revoked.Home, config *tls.Config) *guard {
 	g := &guard{life: life, open: map[*guardedConn]bool{}}
 	g.tally = revoked.NewTally(seeds, func(_, _ []string) { g.closeRefused() })
+	home.Tunnel = tunnelForList(config)
 	g.watcher = revoked.Watch(life, g.tally, home, dialForList(config), false)
 	context.AfterFunc(life, g.closeRefused)
 	return g

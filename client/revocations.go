@@ -19,7 +19,12 @@ import (
 // watchRevocations must be called before the first session is dialled.
 func (c *Client) watchRevocations() {
 	c.revoked = revoked.NewTally(c.seeds, func(_, _ []string) { c.endRevokedSessions() })
-	home := revoked.Home{Cluster: c.cluster.Chosen, TakePass: c.takeRenewedPass}
+	home := revoked.Home{
+		Cluster:  c.cluster.Chosen,
+		TakePass: c.takeRenewedPass,
+		Tunnel:   tunnelForList(c.tls),
+		Relays:   c.relaysInUse,
+	}
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }
 
@@ -29,6 +34,49 @@ func dialForList(config *tls.Config) revoked.Dial {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", addr)
 	}
+}
+
+func tunnelForList(config *tls.Config) revoked.Dial {
+	dial := dialForList(config)
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		relay, err := dial(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		member, err := enterTunnel(ctx, relay, config)
+		if err != nil {
+			relay.Close()
+			return nil, err
+		}
+		return member, nil
+	}
+}
+
+// enterTunnel makes a second TLS handshake, with the process to which a relay's tunnel leads.
+func enterTunnel(ctx context.Context, relay net.Conn, config *tls.Config) (*tls.Conn, error) {
+	defer context.AfterFunc(ctx, func() { relay.Close() })()
+	addr, err := fastlane.OpenTunnel(relay)
+	if err != nil {
+		return nil, err
+	}
+	config = config.Clone()
+	config.NextProtos = nil
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	member := tls.Client(relay, config)
+	return member, member.Handshake()
+}
+
+func (c *Client) relaysInUse() (addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for addr, conn := range c.links.conns {
+		if state := conn.ConnectionState(); fastlane.MustProve(&state) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
 }
 
 func errRevoked(cert *x509.Certificate) error {

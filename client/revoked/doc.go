@@ -11,6 +11,7 @@
 // accuse each other, both are therefore refused until a third is heard.
 //
 // The lists of another cluster's members count for nothing. File home.go says how a process tells.
+// File tunnel.go says how a gateway hears the members if it reaches only relays.
 //
 // A process that reaches only the thief cannot know better. See docs/threat-model.md.
 package revoked

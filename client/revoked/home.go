@@ -23,6 +23,10 @@ type Home struct {
 	OnDisk bool
 	// TakePass, if set, gets each Answer.Pass, whatever its member's cluster and standing.
 	TakePass func(from *x509.Certificate, pass []byte)
+	// Tunnel, if set, connects to some member through the relay at an address. See tunnel.go.
+	Tunnel Dial
+	// Relays, if set, returns the relays that the process uses. They need not be seeds.
+	Relays func() []string
 }
 
 // witness is a certificate, and the seed at which it answered, if that was a seed.

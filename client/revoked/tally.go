@@ -130,6 +130,19 @@ func (t *Tally) areEnough(holders, seeds map[string]bool) bool {
 	return len(holders) >= 2 || 2*len(seeds) > len(t.seeds)
 }
 
+// areEnoughAt is areEnough for the holders at some addresses.
+func (t *Tally) areEnoughAt(holderAt map[string]string) bool {
+	holders := map[string]bool{}
+	seeds := map[string]bool{}
+	for addr, holder := range holderAt {
+		holders[holder] = true
+		if slices.Contains(t.seeds, addr) {
+			seeds[addr] = true
+		}
+	}
+	return t.areEnough(holders, seeds)
+}
+
 // update makes a change under the lock, and works out what follows from it.
 func (t *Tally) update(change func()) {
 	t.changing.Lock()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/client/proof"
@@ -47,6 +48,8 @@ type List struct {
 	// path is empty in a relay, which has no disk.
 	path   string
 	saving sync.Mutex
+	// obeyed counts the revocations, with those that are not confirmed.
+	obeyed atomic.Int64
 
 	mu sync.Mutex
 	// grew is closed, and replaced, when a revocation is added or the secret is renewed.
@@ -135,6 +138,7 @@ func convert[To, From ~string](list []From) (converted []To) {
 func (l *List) obey(confirmed, unconfirmed []string) {
 	grew := l.identity.Revoke(convert[trust.Revocation](confirmed)...)
 	l.identity.Suspend(convert[trust.Revocation](unconfirmed))
+	l.obeyed.Store(int64(len(confirmed) + len(unconfirmed)))
 	if !grew {
 		return
 	}

@@ -32,17 +32,7 @@ func (l *List) Handle(mux *http.ServeMux, self Member) {
 		}
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
-		l.mu.Lock()
-		grew := l.grew
-		l.mu.Unlock()
-		known := r.URL.Query().Get("known")
-		if current().Version == known {
-			select {
-			case <-grew:
-			case <-time.After(revoked.LongPollTime):
-			case <-r.Context().Done():
-			}
-		}
+		known := l.hold(r, func() string { return current().Version })
 		answer := current()
 		if answer.Version == known {
 			answer.Revoked = nil
@@ -52,6 +42,31 @@ func (l *List) Handle(mux *http.ServeMux, self Member) {
 		answer.Pass = self.RenewedPass([proof.HolderSize]byte(holder[:]))
 		_ = json.NewEncoder(w).Encode(answer)
 	})
+}
+
+// HandleCount answers polls at a relay. They tell a gateway when to use the relay's tunnel.
+func (l *List) HandleCount(mux *http.ServeMux) {
+	count := func() string { return strconv.FormatInt(l.obeyed.Load(), 10) }
+	mux.HandleFunc("GET "+revoked.CountPath, func(w http.ResponseWriter, r *http.Request) {
+		l.hold(r, count)
+		_ = json.NewEncoder(w).Encode(revoked.Answer{Version: count()})
+	})
+}
+
+// hold makes a poll wait for news if its caller knows the current version. It returns the caller's.
+func (l *List) hold(r *http.Request, version func() string) (known string) {
+	l.mu.Lock()
+	grew := l.grew
+	l.mu.Unlock()
+	known = r.URL.Query().Get("known")
+	if version() == known {
+		select {
+		case <-grew:
+		case <-time.After(revoked.LongPollTime):
+		case <-r.Context().Done():
+		}
+	}
+	return known
 }
 
 // FollowMembers starts to poll the seeds, and all members that they name, until ctx ends.

@@ -1,6 +1,6 @@
 # stolen-secret: the secret for proofs outlasts a member's revocation
 
-**Status:** open for gateways that hear no member, or are of release 0.1.0. It is mended for all others.
+**Status:** open for gateways that reach no honest member or relay, or are of release 0.1.0. It is mended for all others.
 
 **How it showed.** On real processes. A member's certificate was used to read the log, and was then revoked.
 With the secret from that log and a relay's certificate, the thief forged a proof, and a new gateway took a
@@ -20,12 +20,16 @@ storage node's (`client/proof/renew.go`). Repeating the command draws another.
   and gateways of 0.1.0 work as before.
 - The new pass comes with the answer to a gateway's poll for revocations. A gateway opens no session with a relay
   until those polls have been answered, or have taken 2 s. It drops a pass whose giver is revoked (`client/passes.go`).
+- A gateway that hears too few members polls them through each relay's tunnel (`client/revoked/tunnel.go`). It does so at
+  its start, when the relay says that its own list has grown, and at least every 4 minutes. It takes no pass through a tunnel
+  before a member has answered such a poll, so a stolen relay gains nothing by dropping it.
 - A renewed pass also has the key of the first secret. A tag under that, from a member that lags or runs 0.1.0, is
   refused, but not reported as a lie.
 
 **What failed.** Two smaller designs were weighed and not built. Replacing the secret in place makes every running
 gateway of 0.1.0 call honest relays liars. Raising the generation would renew their passes, but storage nodes take
-that for a recovery.
+that for a recovery. Polling through tunnels every few seconds, with no hint from the relay, would cost the members
+thousands of handshakes a second.
 
 **Cost.** After the first renewal, a member compares 3 bytes of each relayed claim with up to 16 marks. A gateway tests
 one flag for each relayed answer. A renewed pass has 56 random bits of ID for 64, and 80 of nonce for 96. One older
@@ -34,12 +38,16 @@ A gateway that cannot reach the members in its list starts on relays up to 2 s l
 after a renewal, new gateways refuse the answers that it has a part in, and ask the members instead. In a rolling
 upgrade on real processes, with a revocation in the middle, no request failed and no relay was called a liar.
 
+A gateway that starts through a relay makes 8 TLS handshakes for 4. While it hears too few members, it keeps one more
+connection to each relay, and after a revocation opens four tunnels at each in about a minute. That was not measured with
+many gateways. A relay of 0.1.0 gives no hint, and its tunnel carries only 64 KiB, so a gateway cannot start through
+it once the list has over about 1,400 entries.
+
 **What is left.**
 
-- A gateway that hears no member keeps its pass, and one that starts gets a pass of the first secret. Passes that
-  expire would not do: the thief's relay can tunnel to the revoked certificate, which is
-  [revoked-member-alone](revoked-member-alone.md). Polling for revocations through an honest relay's tunnel
-  would help a gateway that reaches one. That has not been built.
+- A gateway that reaches no honest member or relay keeps its pass. Passes that expire would not do alone: the thief's relay
+  can tunnel to the revoked certificate, which is [revoked-member-alone](revoked-member-alone.md). It can also tunnel
+  to a member that has missed the revocation.
 - Gateways of 0.1.0, and clients in other languages that take no renewed pass, keep the first secret.
 - A leader of 0.1.0 draws no secret, a member of 0.1.0 can show it to the thief for 200 ms, and a `recover` from a
   stale member can lose it. Repeat the revocation afterwards.
@@ -54,7 +62,9 @@ upgrade on real processes, with a revocation in the middle, no request failed an
 **Tests.** `TestARevokedMembersSecretProvesNothing` and `TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays`
 in `internal/lab/checks/safety`, `TestAPassGoesWithTheMemberThatGaveIt` in `client`, and
 `TestARenewedPassTakesOnlyTagsOfItsOwnSecret` in `client/proof`.
-`TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` in `internal/lab/checks/safety` is marked as expected to fail.
+For tunnels, `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret`, `TestARunningGatewayHearsOfARevocationThroughARelay` and
+`TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret` in `internal/lab/checks/safety`.
+`TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` there is marked as expected to fail.
 
 **Second reader.** On real processes, gateways and relays of both releases ran through revocations, a member's new certificate, a
 replacement of all members, a `recover` and a `restore`. No relay was called a liar. No record of a secret was in a backup, a plan, the

@@ -87,6 +87,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		Addr: func() string { return addr }, TrustsRelays: c.TrustRelays,
 	})
 	mux := metrics.NewMux(id, metrics.Frontend(d))
+	revoked.HandleCount(mux)
 	mux.Handle(pdapi.ConditionPattern, relay.Condition())
 	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)
 	mux.Handle(placement.RoutePattern, forwarder.Routes(nil))

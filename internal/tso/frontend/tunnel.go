@@ -1,8 +1,8 @@
 package frontend
 
 // This file lets a gateway that reaches only relays make a TLS handshake with a member. It needs
-// one to get the keys with which it verifies the relays' answers (package proof). The relay only
-// copies bytes, and cannot read them.
+// one to get the keys with which it verifies the relays' answers (package proof), and the list
+// of revoked certificates. The relay only copies bytes, and cannot read them.
 
 import (
 	"context"
@@ -12,15 +12,18 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 const (
-	// A tunnel's time and bytes suffice for one handshake of TLS and one of the fast lane. They are
-	// too few to make a relay useful as a general proxy.
+	// A tunnel's time and bytes suffice for one handshake of TLS, and then one of the fast lane or
+	// a poll for revocations. They are too few to make a relay useful as a general proxy.
 	tunnelTime  = 4 * time.Second
 	tunnelBytes = 64 << 10
+	// The member's side may add a list of revocations.
+	tunnelAnswerBytes = tunnelBytes + revoked.MaxAnswerBytes
 	// maxTunnels are open at once for one identity. Further ones wait their turn.
 	maxTunnels = 128
 )
@@ -60,7 +63,7 @@ func (fe *Frontend) serveTunnel(caller net.Conn) {
 		defer member.Close() // This ends the other direction too.
 		_, _ = io.CopyN(member, caller, tunnelBytes)
 	}()
-	_, _ = io.CopyN(caller, member, tunnelBytes)
+	_, _ = io.CopyN(caller, member, tunnelAnswerBytes)
 }
 
 // drawMember returns a random member that offers proofs and with which this frontend has a session,

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -144,9 +147,8 @@ func TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays(t *testing.T) {
 	}
 }
 
-// A gateway that reaches no member hears of no revocation, and so keeps a pass of the first secret.
+// A gateway that reaches no member must get its renewed pass through the honest relay's tunnel.
 func TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret(t *testing.T) {
-	knownbug.Expect(t, "stolen-secret", "a proof that was forged")
 	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
 	awaitPasses(t, c)
 	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
@@ -161,4 +163,89 @@ func TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret(t *testing.T) {
 		t.Fatalf("a gateway took the timestamp %d, which another had received before, with "+
 			"a proof that was forged with a revoked member's secret", ts)
 	}
+}
+
+// refusesForgeries fails if a gateway takes the timestamp received. It returns once the gateway has
+// refused an answer, or has given up.
+func refusesForgeries(t *testing.T, gateway *client.Client, received client.Timestamp) {
+	ctx, cancel := context.WithCancel(labtest.Context(t))
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && gateway.Stats().Refusals == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		cancel()
+	}()
+	if ts, err := gateway.Timestamp(ctx); err == nil && ts <= received {
+		t.Fatalf("a gateway took the timestamp %d, which another had received before, with "+
+			"a proof that was forged with a stolen secret", ts)
+	}
+}
+
+// The gateway has its pass before the revocation, and the honest relay must pass the news on.
+func TestARunningGatewayHearsOfARevocationThroughARelay(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
+	awaitPasses(t, c)
+	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
+	labtest.Must(t, err)
+	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
+	gateway := dialOnly(t, c, []string{thief.Addr, c.Relays[0].Addr})
+	revokeEverywhere(t, c, trust.Member, "robbed")
+	time.Sleep(3 * revoked.LongPollTime) // It has heard by then, also on a crowded machine.
+	c.Relays[0].Kill()
+	refusesForgeries(t, gateway, received)
+}
+
+// The thief's relay is the only one. It tunnels to an honest member, so that the gateway gets a
+// pass, but it leaves the gateway's own polls unanswered.
+func TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	awaitPasses(t, c)
+	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
+	labtest.Must(t, err)
+	forger := startThief(t, c, stealSecrets(t, c, trust.Admin, "robbed", received))
+	member := labtest.Leader(t, c).Addr
+	revokeEverywhere(t, c, trust.Admin, "robbed")
+	thief := guest(t, c, trust.Relay, "thief")
+	at, err := c.Listen(thief.Identity)
+	labtest.Must(t, err)
+	defer at.Close()
+	join := func(caller, other net.Conn) {
+		defer other.Close()
+		go io.Copy(caller, other)
+		_, _ = io.Copy(other, caller)
+	}
+	go port.Accept(at.Magic(fastlane.Magic), func(caller net.Conn) {
+		defer caller.Close()
+		if conn, err := thief.Dial(t.Context(), forger.Addr); err == nil {
+			_, _ = io.WriteString(conn, fastlane.Magic)
+			join(caller, conn)
+		}
+	})
+	go port.Accept(at.Magic(fastlane.TunnelMagic), func(caller net.Conn) {
+		defer caller.Close()
+		if conn, err := thief.Machine.Dial(t.Context(), member); err == nil {
+			_ = fastlane.AcceptTunnel(caller, member)
+			join(caller, conn)
+		}
+	})
+	at.HTTP() // Nothing accepts from it.
+	go at.Serve()
+	refusesForgeries(t, dialOnly(t, c, []string{at.Addr().String()}), received)
+}
+
+// The gateway's last honest relay is lost before the revocation, so no news can reach it.
+func TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret(t *testing.T) {
+	knownbug.Expect(t, "stolen-secret", "a proof that was forged")
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
+	awaitPasses(t, c)
+	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
+	labtest.Must(t, err)
+	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
+	gateway := dialOnly(t, c, []string{thief.Addr, c.Relays[0].Addr})
+	c.Relays[0].Kill()
+	revokeEverywhere(t, c, trust.Member, "robbed")
+	refusesForgeries(t, gateway, received)
 }
