@@ -57,8 +57,7 @@ func (n *node) redirectUnmarked(route kvapi.Route, raw resend.Write, err error) 
 		return err
 	}
 	r := n.replicas[route.RegionId]
-	// client-go gives every request a time limit. Other clients have no such habit of marking.
-	isStockClient := route.MaxExecutionDurationMs != 0
+	isStockClient := kvapi.IsFromStockClient(route) // Other clients have no habit of marking.
 	if r == nil || !isStockClient || !n.connectivity.isConnected(n.now) {
 		return err
 	}

@@ -1,7 +1,11 @@
 # suspended-range: a range that was suspended whole wakes with its lease
 
-**Status:** fixed in part. It is open for requests that carry no time from after the rebuild: raw
-requests, reads of the latest version, and the steps of older transactions.
+**Status:** fixed in part. It is open for requests that carry no time from after the rebuild (raw
+requests, reads of the latest version, and the steps of older transactions), in these cases:
+
+- The client is not `client-go`, which a node knows by the time limit in each request.
+- Its keepalive has been raised above the default of 13 s in all, or a proxy answers its pings.
+- The client was suspended too, or the nodes lost their time in several stops of under 13 s each.
 
 **How it showed.** All three nodes of a range were suspended with their clocks, as a hypervisor does, and
 the range was rebuilt elsewhere. They woke where gateways could reach them and the coordinator could not.
@@ -18,6 +22,15 @@ or write with a later timestamp needs the coordinator's word. So the old range a
 that began after the rebuild, and acknowledges no later commit, whatever its clocks did. Writes were
 already checked against the oracle's time, but a node that reached the oracle passed that check.
 
+**Second fix.** Nothing that `client-go` sends shows its clock, but it drops a connection that has a stream
+open and is silent for 13 s. So a node answers it only if the coordinator has confirmed the node since that
+connection's stream of batches was opened (`internal/store/keepalive.go`). On a connection without one, the
+word must be newer than the request. A write waits for that before it is proposed, so it can be tried again.
+
+**What failed.** A rule by the age of the connection was weighed first. `client-go` dials four connections
+at once, but pings each only from its first batch on, so the idle ones outlast a suspension. And for all
+clients the rule would fail `TestWholeRangeServesWithoutTheCoordinator`, whose client dials in the outage.
+
 **Why the rest is open.** A range that wakes cut off sees just what it sees one second into an outage of
 the coordinator: its peers answer, its clocks have hardly moved, and a raw request tells no time. P8 says
 that it serves then. The marked test itself requires a raw write just after the cut, and forbids one just
@@ -31,6 +44,13 @@ calculation. Until that is decided, switch the lost machines off before a rebuil
 
 **Cost.** A request whose timestamp is over 40 s ahead of the oracle waits 5 ms and then for the
 coordinator. Each transactional request allocates one context value.
+
+The second fix gives up a part of P8. While a node does not reach the coordinator, it serves `client-go` only
+on streams that were open before. A client with none there waits or retries until the coordinator is back, or
+the range is handed over. That is one which has been idle for 3 minutes, has lost its connections, has never
+used that node, only swaps, or has batching switched off. The last two also wait for the coordinator at every
+request, which is up to 16 ms at full size by calculation. Others do so once for each stream. A raw write that
+could not be retried ([raw-swap](raw-swap.md)) waits 20 s, and may then end as unknown. Under PD nothing changes.
 
 **Second reader.** Every request was checked for a time that the lease overlooks. `CheckTxnStatus`
 tells the time in `current_ts`, which is all that it tells for a reader of the latest version, and
@@ -55,4 +75,7 @@ timestamp, so an outage just then stopped transactions at once. The node now rea
 
 **Tests.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
 `TestLeaseEndsByTheOraclesTimeToo` in `internal/store`, which has a mutant.
+`TestARangeThatWasSuspendedWholeAnswersNoStockClient` and `TestStockClientsServeOrWaitThroughAnOutage` in
+`internal/lab/checks/safety` use `rawkv`, and `TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord` in
+`internal/store` has mutants.
 `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+// openStream returns once the node serves a new stream of batches on the host's connection.
+func (h *host) openStream() {
+	stream, err := h.kv.BatchCommands(h.t.Context())
+	h.must(err)
+	h.must(stream.Send(&tikvpb.BatchCommandsRequest{
+		RequestIds: []uint64{1}, Requests: []*tikvpb.BatchCommandsRequest_Request{{}},
+	}))
+	_, err = stream.Recv()
+	h.must(err)
+}
+
+// servesStockClient reads and writes as client-go does, and says which of the two was answered.
+func (c *cluster) servesStockClient(value string) (reads, writes bool) {
+	key := testKey(0)
+	via := c.routeTo(key).via(1)
+	via.MaxExecutionDurationMs = 30_000
+	kv := c.hostOf(1).kv
+	got, err := kv.RawGet(c.t.Context(), &kvrpcpb.RawGetRequest{Context: via, Key: key})
+	c.must(err)
+	put, err := kv.RawPut(c.t.Context(),
+		&kvrpcpb.RawPutRequest{Context: via, Key: key, Value: []byte(value)})
+	c.must(err)
+	return got.RegionError == nil, put.RegionError == nil && put.Error == ""
+}
+
+func (c *cluster) awaitServingStockClient(what string) {
+	c.t.Helper()
+	c.await(what, func() bool {
+		reads, writes := c.servesStockClient("served")
+		return reads && writes
+	})
+}
+
+// To the nodes, the outage is just like waking from a suspension.
+func TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	mustRefuse := func(client string) {
+		if reads, writes := c.servesStockClient(client); reads || writes {
+			t.Fatalf("a client with %s is served: reads %v, writes %v", client, reads, writes)
+		}
+	}
+	c.awaitServingStockClient("the coordinator's word serves a client without a stream")
+	c.loseCoordinator(1, 2, 3)
+	mustRefuse("no stream")
+	c.hostOf(1).openStream()
+	mustRefuse("a newer stream")
+
+	c.regainCoordinator()
+	c.lead(testKey(0), 1)
+	c.awaitServingStockClient("the coordinator has confirmed the stream")
+	c.loseCoordinator(1, 2, 3)
+	c.awaitServingStockClient("an older stream is served in an outage")
+}
+
+func TestAStockClientIsServedWithoutPD(t *testing.T) {
+	c := newClusterUnder(t, leadership.Fence{}, 3, 1)
+	c.lead(testKey(0), 1)
+	c.loseCoordinator(1, 2, 3)
+	c.awaitServingStockClient("a client without a stream is served")
+}
