@@ -1,6 +1,6 @@
 # oversized-batch: one message of over 16 MiB fails other callers' writes
 
-**Status:** open.
+**Status:** fixed in part. It is open for a client that is configured to compress with gzip.
 
 **How it showed.** Eight callers put small values through one `rawkv` client, and a ninth put 17 MB. That was
 sent again for 43 s, and small puts ended in "the outcome is unknown". A value of 9 MB was refused in 0.2 s,
@@ -11,7 +11,20 @@ and harmed nobody. A `BatchPut` of 100 values of 1 MB once failed in the same wa
 **Cause.** The client packs up to 128 requests into one message of a shared stream. gRPC ends the whole stream
 at a message of over 16 MiB (`internal/port/servers.go`), and the client then resends all that was in flight.
 
-**What may fix it.** The node would have to read such a message a request at a time, within its limits on
-memory, and refuse only those that are too large.
+**Fix.** The node reads a longer message as it arrives (`internal/port/list.go`). It keeps the requests that
+fit in 15 MiB, and passes over the others, noting only their kind. One of those that is above 15 MiB by itself
+is refused for good. The rest get a region error, after which the client sends them again without the mark
+of a retry. No limit on memory has changed.
 
-**Tests.** `TestAnOversizedRequestFailsNoOtherInItsBatch` in `internal/store/kvapi` is marked as expected to fail.
+**What failed.** To serve each request as it arrives was weighed on paper. The requests' IDs come last in the
+message, so a slow sender could hold the node's share of large replies for as long as it liked.
+
+**Why the rest is open.** A compressed message could be read in the same way, which was not built. Only two
+large ones are unpacked at once, and a few megabytes that unpack to 4 GiB would hold such a turn for seconds.
+
+**Cost.** A request that is sent again costs a lookup of its route. The node reads from two methods of
+grpc-go's stream that are not part of its public interface, so every test of a batch fails if they change.
+
+**Tests.** `TestAnOversizedRequestFailsNoOtherInItsBatch`, `TestEachRequestOfAnOversizedBatchIsServedOrRefused`
+and `TestAStockClientsLargeWritesFailNoOthers` in `internal/store/kvapi`.
+`TestAnOversizedRequestFailsNoOtherInACompressedBatch` is marked as expected to fail.

@@ -103,7 +103,8 @@ func (b *batchStream) run(s *server) error {
 func (b *batchStream) receive(s *server) error {
 	ctx := b.Context()
 	for {
-		batch, err := b.Recv()
+		var batch tikvpb.BatchCommandsRequest
+		omitted, err := port.RecvList(b, &batch)
 		if err != nil {
 			return err
 		}
@@ -114,10 +115,17 @@ func (b *batchStream) receive(s *server) error {
 		for i, request := range batch.Requests {
 			select {
 			case b.slots <- struct{}{}:
-				go b.serve(s, batch.RequestIds[i], request)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
+			if len(omitted) == 0 || omitted[0].Index != i {
+				go b.serve(s, batch.RequestIds[i], request)
+				continue
+			}
+			reply := refuseOmitted(request, omitted[0])
+			omitted = omitted[1:]
+			b.charge(0, reply.Size())
+			b.finished <- finished{batch.RequestIds[i], reply, func() {}}
 		}
 	}
 }
