@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/api/words"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/placement/rebuild"
@@ -83,6 +84,7 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 	request.DryRun = false
 	request.Generation = plan.Generation
 	request.AcceptTotalLoss = slices.ContainsFunc(plan.Spans, isTotalLoss)
+	request.Consent = plan.Consent
 	result, err := c.rebuild(ctx, request, plan)
 	if err != nil {
 		// Do not wrap the cause with %w. Its exit code could mean "nothing was changed", which may
@@ -112,6 +114,13 @@ func (c rangeRecoverCmd) rebuild(
 	for progressedAt := time.Now(); ; time.Sleep(recoverEvery) {
 		var answer admin.RangeRecovery
 		err := c.api.Post(ctx, rangeRecoverPath, request, &answer)
+		if answer.NeedsConsent {
+			err = checkWithinPlan(plan, answer)
+			if err == nil {
+				request.Consent = answer.Consent
+			}
+			answer.Spans = nil // None was rebuilt.
+		}
 		for _, span := range answer.Spans {
 			if name := lossName(span); !listed[name] {
 				listed[name] = true
@@ -154,6 +163,28 @@ func (c rangeRecoverCmd) rebuild(
 			lastWait = answer.Wait
 		}
 	}
+}
+
+// checkWithinPlan refuses a total loss that the operator has not confirmed.
+func checkWithinPlan(plan, answer admin.RangeRecovery) error {
+	span := rebuild.Unplanned(partsOf(plan), partsOf(answer))
+	if span == nil {
+		return nil
+	}
+	return Refused(fmt.Errorf("the keys %s would lose more than the plan said: bring back one of "+
+		"their nodes, or check a new plan", keytext.Span(span.Start, span.End)))
+}
+
+func partsOf(answer admin.RangeRecovery) (parts []rebuild.Part) {
+	for _, span := range answer.Spans {
+		part := rebuild.Part{TotalLoss: span.TotalLoss}
+		part.Span = pdext.Span{Start: span.Start, End: span.End}
+		if span.Node != 0 {
+			part.Source = &pdext.Survivor{Node: span.Node, Range: span.Range}
+		}
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 // lossName is the same for two spans only if they have the same keys, and lose as much.

@@ -21,4 +21,4 @@ meanwhile. The request and the answer have one more optional key. A command or a
 
 **Second reader.** Nothing was found. No generation is 0, so every plan of this release is checked. The test
 passed five times, and the command of 0.1.0 reads the new answer. Within one generation, the consent to a total
-loss still covers all spans, and not only those of the plan.
+loss still covered all spans, and not only those of the plan: [consent-beyond-plan](consent-beyond-plan.md).

@@ -75,6 +75,10 @@ type RangeRecovery struct {
 	Done    bool `json:"done"`
 	// Generation is the coordinator's. Release 0.1.0 neither gives it nor takes it in a request.
 	Generation uint64 `json:"generation,omitempty"`
+	// Consent is what a request must carry to accept the total losses among the Spans, and no
+	// others. NeedsConsent says that it carried another, so that nothing was rebuilt.
+	Consent      string `json:"consent,omitempty"`
+	NeedsConsent bool   `json:"needs_consent,omitempty"`
 }
 
 // Unsearched is the keys of one storage node, beginning at From, that a search for locks has not

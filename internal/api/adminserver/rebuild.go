@@ -43,6 +43,7 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 		Lost: append([]rangemap.NodeID{}, outcome.Lost...), Spans: []admin.DeadSpan{},
 		GaveUp: outcome.GaveUp, Wait: outcome.Wait, Rebuilt: outcome.Rebuilt, Done: outcome.Done,
 		TimedBy: outcome.TimedBy, Generation: generation,
+		Consent: rebuild.LossDigest(outcome.Parts), NeedsConsent: outcome.NeedsConsent,
 	}
 	for _, part := range outcome.Parts {
 		span := admin.DeadSpan{Start: part.Start, End: part.End, TotalLoss: part.TotalLoss}
