@@ -10,13 +10,17 @@ in order, but over 45 s behind the clock. A lock that is taken with one has alre
 **Cause.** Timestamps are held back until the clock has made up for a pause, but for at most 1 s after the member woke. Only a
 leader can make up for it.
 
-**Fix.** If a pause is still left out when a member begins to serve, that second begins then. The new ceiling has 3 s more.
+**Fix.** If a pause is still left out when a member begins to serve, that second begins then. It runs only while a majority of the
+wall clocks is heard. Timestamps then wait for the new ceiling, however long that takes.
 
 **Second reader.** No order of waking let an old timestamp out, in 42 runs on real processes. Slow disks did, in 3 runs of 3
-with 1.5 s for each sync, since the first fix did not wait for the ceiling. That is mended. By reading, a follower whose disk
-stalls for over 4 s just then can still cause it.
+with 1.5 s for each sync, since the first fix did not wait for the ceiling. The second fix waited for 3 s more.
+
+A further reader broke that in the simulator, with followers whose disks stalled for over 4 s, and removed the limit. Then 1,000 random
+orders of waking and stalling, in groups of three and five, gave no old timestamp to a request from after the pause. That was not run on
+real processes.
 
 **Cost.** While the wall clocks [disagree about a pause](pause-lag.md), each new leader holds timestamps back for 1 s.
-After a pause with stalled disks, they wait for up to 4 s.
+After a pause with stalled disks, they wait until a majority can write again.
 
-**Tests.** The three in `internal/lab/sim/groupsim/late_election_test.go`.
+**Tests.** The four in `internal/lab/sim/groupsim/late_election_test.go`.

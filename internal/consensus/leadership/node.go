@@ -106,7 +106,8 @@ type Node struct {
 	// proposeAt is the earliest time at which to propose a regrouping, after one that met a rival.
 	proposeAt time.Duration
 	// wokeAt is when the last long pause ended, or zero. If this member begins to serve before
-	// the group's clock has made up for a pause, it is that moment.
+	// the group's clock has made up for a pause, it is that moment. A leader that has made up
+	// for it sets it to zero again (settlePause).
 	wokeAt time.Duration
 	// retiring says that the process is about to stop, and so will not stand for election.
 	retiring bool

@@ -69,3 +69,30 @@ func TestTheFirstTimestampIsOnTimeThoughTheDisksAreSlowAfterAPause(t *testing.T)
 		})
 	}
 }
+
+// The leader's disk is well, so it keeps its lease. But no follower can store the new ceiling.
+func TestTheFirstTimestampIsOnTimeThoughTheFollowersDisksStallForLong(t *testing.T) {
+	const pause = time.Minute
+	for _, late := range []time.Duration{0, 1200 * time.Millisecond, 4500 * time.Millisecond} {
+		for _, stall := range []time.Duration{0, 5 * time.Second, 30 * time.Second} {
+			play(t, 3, func(s scene) {
+				a, b, c := s.three()
+				a.Freeze(pause, false)
+				b.Freeze(pause+late, false)
+				c.Freeze(3*pause, false)
+				s.Run(pause + late - time.Millisecond)
+				before := s.Answers()
+				answered := func() bool { return s.Answers() > before }
+				b.HangDisk(true)
+				if s.RunUntil(stall, answered) {
+					s.onTime()
+				}
+				b.HangDisk(false)
+				if !s.RunUntil(3*time.Second, answered) {
+					t.Fatal("it does not serve again")
+				}
+				s.onTime()
+			})
+		}
+	}
+}
