@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -43,6 +44,11 @@ type Authority struct {
 
 // NewAuthority makes an authority in dir, and refuses to replace one.
 func NewAuthority(dir string) (*Authority, error) {
+	lock, err := lockDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
 	if holdsAuthority(dir) {
 		return nil, fmt.Errorf("%s already holds a certificate authority: "+
 			"use it with `meridian cert issue`, or choose another directory", dir)
@@ -84,13 +90,18 @@ func OpenAuthority(dir string) (*Authority, error) {
 // Issue writes a certificate directory for the holder, replacing any there. Hosts are the names and
 // IP addresses at which a server is called.
 func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime time.Duration) error {
-	if holdsAuthority(dir) {
-		return fmt.Errorf("%s holds a certificate authority, "+
-			"whose key must not travel with a certificate: choose another --out", dir)
-	}
 	template, err := templateFor(holder, hosts)
 	if err != nil {
 		return err
+	}
+	lock, err := lockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if holdsAuthority(dir) {
+		return fmt.Errorf("%s holds a certificate authority, "+
+			"whose key must not travel with a certificate: choose another --out", dir)
 	}
 	cert, key, err := sign(template, lifetime, &a.signer)
 	if err != nil {
@@ -162,11 +173,23 @@ func sign(
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
 }
 
+// lockDir makes dir, and keeps other runs from writing to it until the result is closed. A key and
+// its certificate are two files, so two runs could otherwise each leave one.
+func lockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	// NFS cannot lock a directory. A single run must work there all the same.
+	_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX)
+	return lock, nil
+}
+
 // replace writes by renaming, since a running process may read the file at any moment.
 func replace(dir, name string, content []byte, mode os.FileMode) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
 	path := filepath.Join(dir, name)
 	if err := os.WriteFile(path+".new", content, mode); err != nil {
 		return err
