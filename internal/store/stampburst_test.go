@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,6 +55,34 @@ func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
 		_, _ = n.fetchStamps(ctx, n.id)
 		if ahead := fetched.Load(); ahead > questions*3/4 {
 			t.Errorf("a check waited for %d questions of one peer", ahead)
+		}
+		return nil
+	}))
+}
+
+// A check that waits its turn at a coordinator that does not answer has no time left to ask the
+// peer, which may reach it.
+func TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	id := c.hosts[0].id()
+	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {
+		isCutOff := n.stampChecks.isCutOff.Load
+		c.await("the node is in touch", func() bool { return !isCutOff() })
+		for range maxStampFetches {
+			n.stampChecks.fetches <- struct{}{}
+		}
+		result := make(chan error, 1)
+		go func() {
+			_, err := n.fetchStamps(t.Context(), 2)
+			result <- err
+		}()
+		c.cutOff.Store(id, true)
+		c.await("the node is cut off", isCutOff)
+		for range maxStampFetches {
+			<-n.stampChecks.fetches
+		}
+		if err := <-result; !errors.Is(err, errCutOff) {
+			t.Errorf("the check called the coordinator, and ended with %v", err)
 		}
 		return nil
 	}))

@@ -135,6 +135,9 @@ func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holdi
 	case <-ctx.Done():
 		return theirs, ctx.Err()
 	}
+	if n.stampChecks.isCutOff.Load() {
+		return theirs, errCutOff // That became known while this check waited.
+	}
 	c := n.coordinator.leader()
 	var calls errgroup.Group
 	calls.Go(func() error {
