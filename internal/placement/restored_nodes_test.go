@@ -37,6 +37,28 @@ func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
 	}
 }
 
+// Node 2 is of release 0.1.0, and so is heard while the backup's address for it stays listed.
+func TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere(t *testing.T) {
+	for answers, isAdmitted := range map[uint64]bool{1: true, 2: false, 0: false} {
+		l := accusing(new(revoker), 1)
+		l.now = func() time.Duration { return time.Minute }
+		l.nodes[1].record.Addr = "former:1"
+		l.nodes[2].record.Addr = "a:1"
+		l.nodes[2].record.HeardIn = 2
+		m := rangemap.New()
+		m.PutNode(l.nodes[1].record.NodeRecord, 0)
+		m.PutNode(l.nodes[2].record.NodeRecord, time.Minute)
+		l.nodes[2].grantedAt = time.Minute
+		j := Joiner{ID: 1, Addr: "a:1"}
+		j.Claim.Incarnation = incarnation.Incarnation{Generation: 1, Number: 1, Run: 7}
+		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7, Node: answers}})
+		if (err == nil) != isAdmitted || len(changed) > 1 {
+			t.Errorf("if node %d answers there, the changes are %+v, and the error is %v",
+				answers, changed, err)
+		}
+	}
+}
+
 // Node 2 started on an empty disk at the address of node 1, which is newer than the backup.
 func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 	for name, c := range map[string]struct {

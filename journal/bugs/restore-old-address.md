@@ -20,7 +20,11 @@ must still be restarted.
 **Second reader.** A node that had taken another's former address was listed rightly, on real processes. The fix
 had a bug of its own. A superseded process that woke after a restore was refused when it registered, and so never
 sent the heartbeat whose answer stops it. Only its peers could tell it. It now takes that from its record
-(`TestASupersededProcessThatWakesAfterARestoreStops`). By reading, a node that has taken the former address of a running
-node of release 0.1.0 sends no heartbeat until that one is restarted.
+(`TestASupersededProcessThatWakesAfterARestoreStops`).
 
-**Tests.** `TestRunningNodesCorrectTheirAddressesAfterARestore` in `internal/lab/checks/safety`.
+A node that had taken the former address of a running node of release 0.1.0 was refused for as long as that one was heard. It sent no
+heartbeat, and on real processes the range that it led had no route until the other was restarted. After a restore, a known node is
+now given an address at which it answers the probe under its own ID (`admit`), and in a rerun the range was served.
+
+**Tests.** `TestRunningNodesCorrectTheirAddressesAfterARestore` in `internal/lab/checks/safety`, and
+`TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere` in `internal/placement`.
