@@ -131,7 +131,7 @@ const noAddress = "0.0.0.0:0"
 
 // routableStoreOf leaves out the two answers that client-go cannot get over. It fails every route
 // that names a store with no address. And it never asks again about a tombstone, although a restore
-// can forget the removal and let the node return. Our own nodes take a destroyed store for gone too.
+// can forget the removal and let the node return. Our nodes take a destroyed store for gone too.
 func routableStoreOf(node placement.Node) *metapb.Store {
 	if node.State == rangemap.Removed {
 		node.State = rangemap.Draining
