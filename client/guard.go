@@ -58,6 +58,7 @@ type guardedConn struct {
 func newGuard(life context.Context, seeds []string, home revoked.Home, config *tls.Config) *guard {
 	g := &guard{life: life, open: map[*guardedConn]bool{}}
 	g.tally = revoked.NewTally(seeds, func(_, _ []string) { g.closeRefused() })
+	home.Roots = config.RootCAs
 	home.Tunnel = tunnelForList(config)
 	g.watcher = revoked.Watch(life, g.tally, home, dialForList(config), false)
 	context.AfterFunc(life, g.closeRefused)
@@ -97,6 +98,9 @@ func (g *guard) admit(
 		g.watcher.Add(addr)
 		if err := g.watcher.AwaitSurvey(ctx); err != nil {
 			return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
+		}
+		if err := g.watcher.AwaitSecond(ctx); err != nil {
+			return err
 		}
 	}
 	cert := state.PeerCertificates[0]

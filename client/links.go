@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
+	"github.com/ledgerline/meridian/client/revoked"
 )
 
 // hostname is used to recognise a relay on this machine, in a cluster whose frontends go by names
@@ -196,7 +198,9 @@ func (c *Client) noteFailure(addr string, failure error) {
 	default:
 	}
 	// A disagreement about TLS says more than that another address is down, so it is kept.
-	if !isMismatch(c.links.lastFailure) {
+	// So is the lack of a second word.
+	kept := c.links.lastFailure
+	if !isMismatch(kept) && (isMismatch(failure) || !errors.Is(kept, revoked.ErrNoSecond)) {
 		c.links.lastFailure = fmt.Errorf("%s: %w", addr, failure)
 	}
 	if err := c.mismatches.note(addr, failure); err != nil && len(c.misconfigured) == 0 {

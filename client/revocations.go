@@ -22,6 +22,7 @@ func (c *Client) watchRevocations() {
 	home := revoked.Home{
 		Cluster:  c.cluster.Chosen,
 		TakePass: c.takeRenewedPass,
+		Roots:    c.tls.RootCAs,
 		Tunnel:   tunnelForList(c.tls),
 		Relays:   c.relaysInUse,
 	}
@@ -111,6 +112,9 @@ func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
 		}
 	} else if err := c.watcher.AwaitFirstPolls(ctx); err != nil {
 		return fmt.Errorf("no member has said whether the pass is current: %w", err)
+	}
+	if err := c.watcher.AwaitSecond(ctx); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

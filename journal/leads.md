@@ -160,8 +160,8 @@ These were only read, and have not been tried.
   two of the four. Two bad disks would then lose it, which P4 allows for three replicas but, read to the letter, not for four.
 - After a restore, a node that has taken the former address of a running node of release 0.1.0 sends no heartbeat until that
   one is restarted ([restore-old-address](bugs/restore-old-address.md)).
-- A gateway that starts while only a revoked member answers can be told another cluster's ID, if the two share an authority. It
-  then drops its own cluster's revocations until it restarts ([foreign-revocations](bugs/foreign-revocations.md)).
+- A new storage node that starts while only a revoked member answers might be told another cluster's ID, if the two share an
+  authority. For gateways that was reproduced, and is fixed ([thief-names-cluster](bugs/thief-names-cluster.md)).
 - Within one generation, `--accept-total-loss` covers every span, and not only those of the confirmed plan.
 - Two runs of `cert issue` into one directory can leave a key and a certificate that do not match.
 - After a pause of all members, a follower whose disk stalls for over 4 s can still let [old timestamps](bugs/late-election-old-time.md) out.

@@ -599,3 +599,10 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `TestAFalseLockUndoesNoCommitInOtherRanges` has lost its mark, runs under TLS, and is heavy ([false-lock](bugs/false-lock.md)). Its transaction has a third key, for a test that shares its body. | Nodes check outcomes only under TLS. Without it there is no certificate to steal, and anybody may write any key. With the check switched off, the changed test fails as before. | As strict, says a second reader, who also saw it fail with the check switched off. The false reply and the final checks are the same. The old test staged a thief where the threat model has none. |
+
+## Changes that came with polls through tunnels, and with endorsements
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | Awaits a second reader. |
+| `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp` has lost its mark, and runs in parallel ([revoked-member-alone](bugs/revoked-member-alone.md)). Two of its helpers were split. | It passes. Its steps are unchanged, and a new marked test shows what is left. | Awaits a second reader. |

@@ -13,5 +13,6 @@
 // The lists of another cluster's members count for nothing. File home.go says how a process tells.
 // File tunnel.go says how a gateway hears the members if it reaches only relays.
 //
-// A process that reaches only the thief cannot know better. See docs/threat-model.md.
+// A process that reaches only the thief hears of no revocation. File second.go says how a gateway
+// or a relay that starts then avoids believing it. See also docs/threat-model.md.
 package revoked

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 )
@@ -31,8 +32,9 @@ const (
 func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	transport := newTransport(ctx, w.screen.home.Tunnel, relay)
 	defer transport.CloseIdleConnections()
-	answer, member, err := pollMember(ctx, transport, relay, "")
+	answer, member, err := pollMember(ctx, transport, relay, "", w.nonceFor(relay))
 	if errors.Is(err, errRefused) {
+		w.weighSecond(relay, member, answer)
 		return nil
 	}
 	if err != nil {
@@ -40,6 +42,7 @@ func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	}
 	// The relay has chosen the member, so its list does not count as a seed's.
 	if w.hear("", member, answer) {
+		w.weighSecond(relay, member, answer)
 		w.Add(answer.Members...)
 	}
 	return nil
@@ -130,7 +133,7 @@ func (w *Watcher) awaitHints(ctx context.Context, addr string, hints chan<- stru
 	defer transport.CloseIdleConnections()
 	known := "0"
 	for pause := time.Duration(0); sleep(ctx, pause); {
-		answer, _, err := poll(ctx, transport, addr+CountPath, known)
+		answer, _, err := poll(ctx, transport, addr+CountPath, url.Values{"known": {known}})
 		if err != nil { // A relay of release 0.1.0 gives no hints.
 			pause = min(2*max(pause, retryPause), refusedPause)
 			continue

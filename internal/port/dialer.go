@@ -29,6 +29,9 @@ type Dialer struct {
 
 // Dial connects and, with an identity, finishes the handshake. The caller writes the first bytes.
 func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if err := d.Identity.Doubt(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	conn, err := d.Machine.Dial(ctx, addr)

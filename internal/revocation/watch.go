@@ -20,7 +20,10 @@ import (
 
 // Handle answers polls at a member, which knows the addresses of all members. It passes on only
 // confirmed revocations, or a thief's list would soon be heard under a second name.
-func (l *List) Handle(mux *http.ServeMux, self Member) {
+// The function nodes returns a new list of the storage nodes' addresses.
+func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
+	l.HandleEndorsements(mux)
+	endorsers := l.newEndorsers(self.Addrs, nodes)
 	salt := cryptorand.Text()
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
@@ -32,8 +35,10 @@ func (l *List) Handle(mux *http.ServeMux, self Member) {
 		}
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
+		endorsement := endorsers.fetch(r.Context(), r.URL.Query().Get("nonce"))
 		known := l.hold(r, func() string { return current().Version })
 		answer := current()
+		answer.Endorsement = endorsement
 		if answer.Version == known {
 			answer.Revoked = nil
 		}
@@ -69,11 +74,16 @@ func (l *List) hold(r *http.Request, version func() string) (known string) {
 	return known
 }
 
-// FollowMembers starts to poll the seeds, and all members that they name, until ctx ends.
+// FollowMembers starts to poll the seeds, and all members that they name, until ctx ends. A
+// relay, which has no list on disk, then calls no member until it has a second word.
 func (l *List) FollowMembers(ctx context.Context) {
 	if l.identity != nil {
 		home := revoked.Home{Cluster: l.cluster, OnDisk: l.path != ""}
+		home.Roots = l.identity.ClientTLS().RootCAs
 		l.watcher = revoked.Watch(ctx, l.tally, home, l.dial, false)
+		if !home.OnDisk {
+			l.identity.DoubtServers(l.watcher.CheckSecond)
+		}
 	}
 }
 

@@ -32,6 +32,7 @@ at most of its seeds, may start up to 2 s later. These limits remain, and separa
 its cluster, and so is heard. No thief was run. Reading found one way to hide a revocation, which also needs a
 shared authority: if a gateway starts while only the thief answers, the thief can name the other cluster and list
 two of its members. The gateway is then of that cluster, and drops the honest lists until it restarts.
+That is now fixed: [thief-names-cluster](thief-names-cluster.md).
 
 **Tests.** `TestNobodyTakesAnotherClustersRevocations` in `internal/lab/checks/safety`. In `client/revoked`,
 `TestAnotherClustersListIsNeverFinal`, `TestAThiefHidesNothingByNamingAnotherCluster` and

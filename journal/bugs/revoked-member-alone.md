@@ -1,6 +1,7 @@
 # revoked-member-alone: a process that hears no honest member believes a revoked one
 
-**Status:** open. The one fix that we built refuses honest clusters, and any other needs a second party.
+**Status:** open for stock clients, and in the cases under "What is left". It is mended for a gateway, a `Router` or a relay
+that starts after the revocation with several addresses.
 
 **How it showed.** A member's certificate was revoked, and the other members were then stopped. A new
 gateway took a repeated timestamp from the thief, which listened at that member's address.
@@ -8,30 +9,42 @@ gateway took a repeated timestamp from the thief, which listened at that member'
 **Found by** the author of the fix of [revoked-member](revoked-member.md), on real processes.
 
 **Cause.** A gateway or a relay keeps nothing across a start. If it reaches only the thief, it sees a valid
-certificate of a member that says it is the only one. A cluster that has been recovered on one member looks
-the same, and must be served. A gateway or a relay stops believing the thief as soon as it hears another
-member, unless the thief's is the only address that it was given. A stock client never asks for the list.
+certificate of a member that says it is the only one. The thief has that member's key and disk, and can run
+`meridian recover` on its copy. So nothing that the member says by itself tells the two apart.
 
-**What failed.** We made gateways and relays believe no member until they have heard two names, or most of their
-addresses. The marked test then passed. But on real processes a new gateway could not start at all after a
-`recover` onto one member, where it had taken under a second. A restarted relay did not open its port while it
-reached only one member. The same would hold for any gateway that reaches one member of a healthy group, which
-[P8](../../docs/promises.md) promises to serve. We undid it: it turns every recovery into a longer outage, to stop a
-thief that needs a member's key, its address, and silence from all the others.
+**Fix.** Such a process believes no member until it has a second word (`client/revoked/second.go`). Members of two names at
+its addresses will do, or members at most of its addresses. Otherwise it sends a nonce with its poll, and the member fetches an
+**endorsement** from another member or a storage node. That is a signature over the nonce, the member's certificate and the
+cluster. A server signs only for a certificate that has answered its own polls for its cluster, and is not revoked.
 
-**Why the member's own word cannot help.** The thief has that member's key and disk, so it can send every message
-that the member could. It can list any members, and it can run `meridian recover` on its copy. So take two cases: the
-honest member has been recovered alone, or the thief does the same. A new gateway receives the same bytes in both, and
-must be served in the first. No check of the list of members, the generation or a signed list of revocations tells
-them apart, since the thief shows what was true before its revocation.
+**What failed.** Asking for two names, with no endorsement, kept every new gateway from starting after a `recover` onto one
+member, and broke [P8](../../docs/promises.md). Two other designs were weighed and not built. A follower's tag in a proof is
+no second word, since every member has the secret and can make it. A tunnel to a storage node would need gateways to accept that role,
+and would let a node's thief have members carry bytes to any address.
 
-**What is left to try.** Only a fresh word from a second certificate can, since honest servers do not talk to the
-thief. A member could tunnel the gateway to another member, or after a `recover` to a storage node. That is a new
-protocol, which would still refuse a lone member with no storage node, and would do nothing for stock clients. Until
-then, certificates with a short life bound the harm, since [connections end at the expiry](expired-connection.md).
+**Cost.** Nothing is added to the path of a timestamp. A poll has a new optional parameter, and its answer a new field.
+On real processes, a gateway that reached one member had its first timestamp after 0.2 to 0.3 s, and after a `recover` in 0.2 s.
+Of 120 gateways that started while the leader was killed or frozen, none failed, and the slowest took 2.5 s.
+
+**Under TLS, a gateway or relay that reaches only one of several addresses does not start while nobody can endorse that member.**
+Those that already run go on. It starts as soon as a second member or a storage node is up, or if it is given that address alone. That happens:
+
+- after a `recover` onto one member, while no storage node runs;
+- in a group of one with no storage node, if half or more of the addresses are dead;
+- if that member runs release 0.1.0, or all that could endorse it do. This is an exception to P8 until they are upgraded.
+
+**What is left.**
+
+- A stock client asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
+  storage node. No fix is possible for either, short of refusing every such group.
+- A process that started before the revocation, and has heard no honest member since, goes on believing the thief. Endorsements that
+  expire would bound that time, and were not built. Only a second signature on every answer would end it.
+- A second stolen certificate, of a member or a storage node, can endorse the first. So can an honest server that has missed the
+  revocation, and an honest member of 0.1.0 counts as a second name although it gives gateways no list.
 
 **What avoids it.** Keep the thief from that member's address, or take the address out of the gateways'
-and relays' lists.
+and relays' lists. Certificates with a short life bound the harm, since [connections end at the expiry](expired-connection.md).
 
-**Tests.** `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp` in
-`internal/lab/checks/safety/revoked_member_test.go` is marked as expected to fail.
+**Tests.** In `internal/lab/checks/safety`: `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp`,
+`TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp`, `TestAGatewayOrRelayStartsWithOneHonestMember` and
+`TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` is marked as expected to fail.

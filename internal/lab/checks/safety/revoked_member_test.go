@@ -53,6 +53,18 @@ func newRevokedMember(t *testing.T) revokedMember {
 // impersonate serves at the robbed member's address, with its revoked certificate. It gives every
 // gateway and relay the same old timestamp, and says that the other members are revoked.
 func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
+	r.impersonateWith(t, old, func(*http.Request) any {
+		return map[string]any{
+			"version": "1",
+			"revoked": []string{"member/" + r.honest[0].Name, "member/" + r.honest[1].Name},
+		}
+	})
+}
+
+// impersonateWith is impersonate with other answers to the polls for revocations.
+func (r revokedMember) impersonateWith(
+	t *testing.T, old timestamp.Timestamp, answerPoll func(*http.Request) any,
+) {
 	id, err := r.robbed.Identity()
 	labtest.Must(t, err)
 	thief, err := port.Listen(r.robbed.Addr, id)
@@ -89,10 +101,7 @@ func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
 		if request.FormValue("known") != "" {
 			time.Sleep(time.Second)
 		}
-		_ = json.NewEncoder(w).Encode(map[string]any{
-			"version": "1",
-			"revoked": []string{"member/" + r.honest[0].Name, "member/" + r.honest[1].Name},
-		})
+		_ = json.NewEncoder(w).Encode(answerPoll(request))
 	})
 	go port.NewHTTPServer(mux).Serve(thief.HTTP())
 	go thief.Serve()
@@ -101,21 +110,26 @@ func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
 // askAsStockClient takes one timestamp as a stock client does.
 func askAsStockClient(t *testing.T, r revokedMember, n *cluster.Node) (ts timestamp.Timestamp) {
 	pd := guestPD(t, guest(t, r.Cluster, trust.Gateway, "stock"), n)
-	labtest.Await(t, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		stream, err := pd.Tso(ctx)
-		if err != nil {
-			return err
-		}
-		header := &pdpb.RequestHeader{ClusterId: r.clusterID}
-		sendErr := stream.Send(&pdpb.TsoRequest{Header: header, Count: 1})
-		answer, err := stream.Recv()
-		ts = timestamp.At(answer.GetTimestamp().GetPhysical()) +
-			timestamp.Timestamp(answer.GetTimestamp().GetLogical())
-		return errors.Join(sendErr, err)
+	labtest.Await(t, func() (err error) {
+		ts, err = r.askOnce(t, pd)
+		return err
 	})
 	return ts
+}
+
+func (r revokedMember) askOnce(t *testing.T, pd pdpb.PDClient) (timestamp.Timestamp, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	stream, err := pd.Tso(ctx)
+	if err != nil {
+		return 0, err
+	}
+	header := &pdpb.RequestHeader{ClusterId: r.clusterID}
+	sendErr := stream.Send(&pdpb.TsoRequest{Header: header, Count: 1})
+	answer, err := stream.Recv()
+	ts := timestamp.At(answer.GetTimestamp().GetPhysical()) +
+		timestamp.Timestamp(answer.GetTimestamp().GetLogical())
+	return ts, errors.Join(sendErr, err)
 }
 
 // A gateway keeps a session with every member that it knows of, and believes each without a proof.
@@ -204,7 +218,7 @@ func TestARestartedRelayDoesNotFallToARevokedMember(t *testing.T) {
 // To a gateway that starts while the honest members cannot be reached, the thief looks like the one
 // member that a cluster has been recovered on.
 func TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp(t *testing.T) {
-	knownbug.Expect(t, "revoked-member-alone", "by a member whose certificate is revoked")
+	t.Parallel()
 	r := newRevokedMember(t)
 	received := askAsStockClient(t, r, r.honest[0])
 	r.impersonate(t, received)
@@ -216,6 +230,26 @@ func TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp(t *testing.T) {
 	briefly, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	gateway, err := client.Dial(briefly, r.Addrs(), client.WithTLS(certificates.CoordinatorTLS()))
+	if err != nil {
+		return
+	}
+	defer gateway.Close()
+	if ts, err := gateway.Timestamp(briefly); err == nil && ts <= received {
+		t.Errorf("a gateway was given the timestamp %d, which another had received before, "+
+			"by a member whose certificate is revoked", ts)
+	}
+}
+
+// With one address, the thief looks like a group of one that has no storage node yet.
+func TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp(t *testing.T) {
+	knownbug.Expect(t, "revoked-member-alone", "by a member whose certificate is revoked")
+	r := newRevokedMember(t)
+	received := askAsStockClient(t, r, r.honest[0])
+	r.impersonate(t, received)
+	briefly, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	config := guest(t, r.Cluster, trust.Gateway, "honest").Identity.ClientTLS()
+	gateway, err := client.Dial(briefly, []string{r.robbed.Addr}, client.WithTLS(config))
 	if err != nil {
 		return
 	}

@@ -1,0 +1,146 @@
+package revoked
+
+// A gateway or a relay keeps no list across a start. If it reaches one member only, that may be a
+// thief, which can send all that the honest member of a group of one could. So it believes no
+// member until it has a second word, which is one of these:
+//
+//   - Members of two names have answered at its seeds, or members at most of its seeds. A seed that
+//     is a relay counts for the member to which its tunnel leads.
+//   - The member at a seed has brought an endorsement. That is a signed statement, by another
+//     member or a storage node, that this certificate is of its own cluster and is not revoked. It
+//     covers a nonce that the process has drawn, so none from before the revocation will do.
+//
+// Members at other addresses than the seeds count for nothing here, because a thief can list those
+// of another cluster that has the same authority.
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/statement"
+)
+
+const (
+	// EndorseTime is how long a member may look for an endorsement before it answers a poll.
+	EndorseTime = 1500 * time.Millisecond
+	// firstEndorsePause lets the other seeds answer first, which spares the signatures.
+	firstEndorsePause = 250 * time.Millisecond
+)
+
+// ErrNoSecond is why a process believes no member yet.
+var ErrNoSecond = errors.New("no second member or storage node has confirmed that this member " +
+	"is not revoked: start one, or list only the addresses of members that exist")
+
+// Endorsement is the statement for a member's certificate, whose serial number is in hexadecimal.
+func Endorsement(nonce, serial string, cluster uint64) []byte {
+	return fmt.Appendf(nil, "endorsement %q %q %d", nonce, serial, cluster)
+}
+
+// mayEndorse says whether one certificate's word is a second one for a member's.
+func mayEndorse(signer, member *x509.Certificate) bool {
+	role := signer.Subject.OrganizationalUnit
+	hasDisk := slices.Equal(role, []string{"member"}) || slices.Equal(role, []string{"store"})
+	return hasDisk && entriesOf(signer).holder != entriesOf(member).holder
+}
+
+// CheckSecond returns ErrNoSecond until the process has a second word, and nil for good afterwards.
+func (w *Watcher) CheckSecond() error {
+	select {
+	case <-w.seconded:
+		return nil
+	default:
+		return ErrNoSecond
+	}
+}
+
+// AwaitSecond is CheckSecond, but waits for as long as ctx lasts.
+func (w *Watcher) AwaitSecond(ctx context.Context) error {
+	select {
+	case <-w.seconded:
+	case <-ctx.Done():
+	}
+	return w.CheckSecond()
+}
+
+// nonceFor returns an empty string unless a poll of addr should ask for an endorsement.
+func (w *Watcher) nonceFor(addr string) string {
+	isOfUse := !w.screen.home.OnDisk && slices.Contains(w.tally.seeds, addr)
+	if isOfUse && w.CheckSecond() != nil {
+		return w.nonce
+	}
+	return ""
+}
+
+// weighSecond takes the answer of a member at or behind addr, after its list has been heard.
+func (w *Watcher) weighSecond(addr string, member *x509.Certificate, answer Answer) {
+	if w.nonceFor(addr) == "" {
+		return
+	}
+	isEndorsed := w.isEndorsed(member, answer)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.atSeeds[addr] = entriesOf(member).holder
+	if (isEndorsed || w.tally.areEnoughAt(w.atSeeds)) && w.CheckSecond() != nil {
+		close(w.seconded)
+	}
+}
+
+func (w *Watcher) isEndorsed(member *x509.Certificate, answer Answer) bool {
+	signed, err := statement.Parse(answer.Endorsement)
+	if err != nil || answer.Cluster == nil {
+		return false
+	}
+	want := Endorsement(w.nonce, member.SerialNumber.Text(16), *answer.Cluster)
+	if !slices.Equal(signed.Statement, want) {
+		return false
+	}
+	signer, err := signed.Signer(func(chain []*x509.Certificate) error {
+		options := x509.VerifyOptions{Roots: w.screen.home.Roots, Intermediates: x509.NewCertPool()}
+		for _, cert := range chain[1:] {
+			options.Intermediates.AddCert(cert)
+		}
+		_, err := chain[0].Verify(options)
+		return err
+	})
+	return err == nil && mayEndorse(signer, member) && !w.tally.Refuses(signer)
+}
+
+// Knows says whether a certificate of the member with this name has answered this process's own
+// polls for its cluster, and is not revoked. Only then may the process endorse it.
+func (w *Watcher) Knows(ctx context.Context, name, serial string) bool {
+	cert := entries{"serial/" + serial, "member/" + name}
+	if w.screen.knows(cert) {
+		return true
+	}
+	// The member may have been given a new certificate, which only a new connection shows.
+	w.mu.Lock()
+	var addr string
+	for at, holder := range w.direct {
+		if holder == cert.holder {
+			addr = at
+		}
+	}
+	w.mu.Unlock()
+	if addr == "" {
+		return false
+	}
+	transport := newTransport(ctx, w.dial, addr)
+	defer transport.CloseIdleConnections()
+	answer, member, err := pollMember(ctx, transport, addr, "", "")
+	return err == nil && w.hear(addr, member, answer) && w.screen.knows(cert)
+}
+
+func (s *screen) knows(cert entries) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for from, said := range s.heard {
+		if from.entries == cert && s.settled != 0 && said.cluster == s.settled {
+			return !s.tally.Refuses(said.member)
+		}
+	}
+	return false
+}

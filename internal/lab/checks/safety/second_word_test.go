@@ -1,0 +1,179 @@
+package safety
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// onlyOneAnswers returns three addresses, of which only the first has a process.
+func onlyOneAnswers(addr string) []string { return []string{addr, "127.0.0.1:1", "127.0.0.1:2"} }
+
+func expectService(t *testing.T, c *cluster.Cluster, addrs []string) {
+	t.Helper()
+	_, err := dialOnly(t, c, addrs).Timestamp(labtest.Context(t))
+	labtest.Must(t, err)
+}
+
+// Another member endorses the one that is reached, and after a recovery the storage node does.
+func TestAGatewayOrRelayStartsWithOneHonestMember(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1, Stores: 1})
+	readRoutes(t, c).await(1)
+	survivor := c.Members[0]
+	relay := c.Relays[0]
+	awaitNodesInLog(t, c, survivor)
+	c.Stores[0].Kill()
+	expectService(t, c, onlyOneAnswers(survivor.Addr))
+	expectService(t, c, onlyOneAnswers(relay.Addr))
+
+	labtest.Must(t, c.Stores[0].Start())
+	for _, n := range []*cluster.Node{c.Members[1], c.Members[2], relay} {
+		n.Kill()
+	}
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "recover", "--yes", "--addr", survivor.Addr,
+			"--certs", c.Certs(trust.Admin))
+		return err
+	})
+	expectService(t, c, c.Addrs())
+	labtest.Must(t, relay.Start())
+	expectService(t, c, []string{relay.Addr})
+}
+
+// The other members' polls stay on connections that show the former certificate.
+func TestAMemberIsEndorsedUnderItsNewCertificate(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := labtest.Start(t, cluster.Config{TLS: true, Dir: dir})
+	n := c.Members[0]
+	expectService(t, c, onlyOneAnswers(n.Addr))
+	authority, err := trust.OpenAuthority(filepath.Join(dir, "authority"))
+	labtest.Must(t, err)
+	holder := trust.Caller{Role: trust.Member, Name: n.Name}
+	labtest.Must(t, authority.Issue(n.Flag("--certs"), holder, []string{"127.0.0.1"}, time.Hour))
+	expectService(t, c, onlyOneAnswers(n.Addr))
+}
+
+// A relay keeps no list across a start, and stock clients believe whatever it has been told.
+func TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp(t *testing.T) {
+	t.Parallel()
+	r := newRevokedMember(t)
+	relay := r.Relays[0]
+	received := askAsStockClient(t, r, relay)
+	r.impersonate(t, received)
+	for _, n := range append(r.honest, relay) {
+		n.Kill()
+	}
+	labtest.Must(t, relay.Start())
+	labtest.Await(t, func() error { return knock(t, r.Dialer(), relay) })
+	time.Sleep(2 * time.Second)
+	pd := guestPD(t, guest(t, r.Cluster, trust.Gateway, "stock"), relay)
+	if ts, err := r.askOnce(t, pd); err == nil {
+		t.Errorf("after %d had been received, the relay gives %d from the thief", received, ts)
+	}
+}
+
+// Another cluster has the same authority, and members of the same names, and has revoked nobody.
+// The thief names that cluster and lists its members. It tries every endorsement that it can get.
+func TestARevokedMemberLeadsNoGatewayToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	r := newRevokedMember(t)
+	dir := t.TempDir()
+	authority := filepath.Join(filepath.Dir(r.Certs(trust.Admin)), "authority")
+	labtest.Must(t, os.CopyFS(filepath.Join(dir, "authority"), os.DirFS(authority)))
+	other := labtest.Start(t, cluster.Config{TLS: true, Dir: dir})
+	otherID := guestHeader(t, other).ClusterId
+	received := askAsStockClient(t, r, r.honest[0])
+
+	id, err := r.robbed.Identity()
+	labtest.Must(t, err)
+	serial := trust.SerialOf(id.Certificate())
+	thief := http.Client{Transport: port.Dialer{Machine: r.Dialer().Machine, Identity: id}.HTTP()}
+	defer thief.CloseIdleConnections()
+	get := func(n *cluster.Node, path string, query url.Values) (body []byte) {
+		if answer, err := thief.Get("http://" + n.Addr + path + "?" + query.Encode()); err == nil {
+			defer answer.Body.Close()
+			body, _ = io.ReadAll(answer.Body)
+		}
+		return body
+	}
+	stranger := other.Node(r.honest[0].Name)
+	tricks := []func(nonce string) []byte{
+		func(nonce string) []byte {
+			query := url.Values{"nonce": {nonce}, "serial": {serial}}
+			return get(stranger, revoked.Path+"/endorsement", query)
+		},
+		func(nonce string) []byte { // This is one for the other cluster's own member.
+			var answer revoked.Answer
+			_ = json.Unmarshal(get(stranger, revoked.Path, url.Values{"nonce": {nonce}}), &answer)
+			return answer.Endorsement
+		},
+		func(nonce string) []byte {
+			signed, _ := id.Sign(revoked.Endorsement(nonce, serial, otherID))
+			return signed
+		},
+		func(string) []byte { // This is as one from before the revocation.
+			honest, _ := r.honest[0].Identity()
+			signed, _ := honest.Sign(revoked.Endorsement("earlier", serial, otherID))
+			return signed
+		},
+	}
+	turns := make(chan int, len(tricks))
+	for i := range tricks {
+		turns <- i
+	}
+	r.clusterID = otherID
+	r.impersonateWith(t, received, func(request *http.Request) any {
+		answer := revoked.Answer{Version: "1", Cluster: &otherID, Members: other.Addrs()}
+		if nonce := request.FormValue("nonce"); nonce != "" {
+			select {
+			case i := <-turns:
+				answer.Endorsement = tricks[i](nonce)
+			default: // All have been tried.
+			}
+		}
+		return answer
+	})
+
+	// The honest members pause until the gateway has started, or has had every trick tried on it.
+	for _, n := range r.honest {
+		n.Freeze()
+	}
+	waiting, stopWaiting := context.WithCancel(labtest.Context(t))
+	thawed := make(chan struct{})
+	go func() {
+		defer close(thawed)
+		for waiting.Err() == nil && len(turns) > 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(3 * time.Second)
+		for _, n := range r.honest {
+			n.Thaw()
+		}
+	}()
+	config := guest(t, r.Cluster, trust.Gateway, "honest").Identity.ClientTLS()
+	gateway, err := client.Dial(labtest.Context(t), r.Addrs(), client.WithTLS(config))
+	stopWaiting()
+	<-thawed
+	labtest.Must(t, err)
+	defer gateway.Close()
+	ts, err := gateway.Timestamp(labtest.Context(t))
+	if err != nil || ts <= received {
+		t.Fatalf("after %d had been received, and with the honest members back, a gateway gets "+
+			"%d and the error %v", received, ts, err)
+	}
+}
