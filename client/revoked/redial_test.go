@@ -20,6 +20,10 @@ import (
 
 // dialMember connects to a member that gives every poll the same answer.
 func dialMember(ctx context.Context, serial int64, answer string) (net.Conn, error) {
+	return dialMemberWith(ctx, serial, "200 OK", answer)
+}
+
+func dialMemberWith(ctx context.Context, serial int64, status, answer string) (net.Conn, error) {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(serial),
@@ -39,8 +43,8 @@ func dialMember(ctx context.Context, serial int64, answer string) (net.Conn, err
 			if _, err := http.ReadRequest(in); err != nil {
 				return
 			}
-			fmt.Fprintf(member, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s",
-				len(answer), answer)
+			fmt.Fprintf(member, "HTTP/1.1 %s\r\nContent-Length: %d\r\n\r\n%s",
+				status, len(answer), answer)
 		}
 	}()
 	conn := tls.Client(near, &tls.Config{InsecureSkipVerify: true})

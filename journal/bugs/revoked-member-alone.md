@@ -48,3 +48,4 @@ and relays' lists. Certificates with a short life bound the harm, since [connect
 **Tests.** In `internal/lab/checks/safety`: `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp`,
 `TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp`, `TestAGatewayOrRelayStartsWithOneHonestMember` and
 `TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` is marked as expected to fail.
+In `client/revoked`: `TestAMemberWithNoListCountsForItsAddress`.
