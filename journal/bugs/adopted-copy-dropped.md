@@ -10,7 +10,12 @@ and its learner was promoted, but the planner then removed that new voter, and n
 **Cause.** After an outage of all members, no handoff says which voter a copy replaces. Between two that suit the rule equally, the
 planner removes one whose node it has heard. That was the new one whenever the old one's node connected later.
 
-**Fix.** The replica that was just copied is not removed in favour of one whose node is yet to be heard (`voterToRemoveBeside`).
-If both have been heard, the fuller disk still decides.
+**Fix.** The replica that was just copied is not removed while a voter's node is yet to be heard (`voterToRemoveBeside`).
+If all have been heard, the fuller disk still decides.
 
-**Tests.** `TestAnAdoptedCopyIsKeptThoughTheNodeThatItReplacesIsLate` in `internal/lab/sim/placesim`.
+**Second reader.** In the simulator, the old node, the new one or a third was late, and the outage began during the copy or just after it.
+Moves within a rack all ended rightly. A copy in a fourth rack was still thrown away in 1 seed of 6, since the first fix compared it only with
+the late node's replica, and another voter was then kept instead. That is mended. With no handoff, the voter that goes may still be another than
+the one that the operator named. This was not run on real processes.
+
+**Tests.** The two in `internal/lab/sim/placesim/adopted_test.go`.

@@ -178,6 +178,9 @@ func (p *Planner) voterToRemoveBeside(
 	voters := slices.DeleteFunc(slices.Clone(r.Replicas), func(r rangemap.Replica) bool {
 		return r.Learner
 	})
+	keepsCopy := slices.ContainsFunc(voters, func(r rangemap.Replica) bool {
+		return !p.node(r.Node).Fresh
+	})
 	return slices.MinFunc(voters, func(a, b rangemap.Replica) int {
 		m := p.node(a.Node)
 		n := p.node(b.Node)
@@ -190,7 +193,7 @@ func (p *Planner) voterToRemoveBeside(
 			trueFirst(unwanted(m), unwanted(n)),
 			cmp.Compare(rule.penalty(p.liveVoters(r, m.ID, nil)),
 				rule.penalty(p.liveVoters(r, n.ID, nil))),
-			trueFirst(!m.Fresh && n.ID == copied, !n.Fresh && m.ID == copied),
+			trueFirst(keepsCopy && n.ID == copied, keepsCopy && m.ID == copied),
 			trueFirst(m.Fresh, n.Fresh), // Disk use is known only for a node that has been heard.
 			cmp.Compare(p.diskUse(n), p.diskUse(m)),
 			trueFirst(m.ID != r.Leader, n.ID != r.Leader))
