@@ -72,6 +72,8 @@ func StatusOf(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, placement.ErrRefused), errors.Is(err, placement.ErrNotBootstrapped):
 		return http.StatusConflict
+	case errors.Is(err, placement.ErrUnreported):
+		return http.StatusServiceUnavailable
 	case errors.Is(err, placement.ErrNotLeader), errors.Is(err, member.ErrNotLeader),
 		errors.Is(err, context.DeadlineExceeded):
 		return http.StatusBadGateway

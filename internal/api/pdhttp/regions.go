@@ -94,6 +94,20 @@ func regionOf(r rangemap.Range) region {
 	return out
 }
 
+// asRoutes returns what search finds, unless a lookup would refuse it. PD's JSON cannot say
+// that a route may be older than one which was given out before.
+func asRoutes(
+	r *http.Request, leader *placement.Leader, search func() ([]admin.Range, error),
+) (found []admin.Range, err error) {
+	refusal := leader.Route(r.Context(), func(routes *placement.Routes) {
+		found, err = search()
+		for i := range found {
+			routes.Include(&found[i].Range)
+		}
+	})
+	return found, cmp.Or(err, refusal)
+}
+
 // pdRegions streams the regions that a request selects. It reads and sends one page at a time, so
 // that listing all of them takes little memory.
 func (s *server) pdRegions(selects func(*http.Request) (query.Search, error)) http.Handler {
@@ -110,7 +124,9 @@ func (s *server) pdRegions(selects func(*http.Request) (query.Search, error)) ht
 		out := json.NewEncoder(w)
 		for page := wanted; count < wanted.Limit; {
 			page.Limit = min(wanted.Limit-count, pdPage)
-			found, err := page.First(r.Context(), leader)
+			found, err := asRoutes(r, leader, func() ([]admin.Range, error) {
+				return page.First(r.Context(), leader)
+			})
 			if err != nil && count > 0 {
 				// We have sent the status 200 already. Break the connection, so that the client
 				// cannot take half a list for the whole.
@@ -277,15 +293,21 @@ func pdRegionByKey(r *http.Request, leader *placement.Leader) (any, error) {
 // pdRegion answers with the region that find returns, or with null if there is none, as PD does.
 func pdRegion(
 	r *http.Request, leader *placement.Leader, find func(*rangemap.Map) (rangemap.Range, bool),
-) (found any, err error) {
-	err = leader.Inspect(r.Context(),
-		func(v *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
-			if r, ok := find(v); ok {
-				found = regionOf(r)
-			}
-			return nil
-		})
-	return found, err
+) (any, error) {
+	found, err := asRoutes(r, leader, func() (found []admin.Range, err error) {
+		err = leader.Inspect(r.Context(),
+			func(v *rangemap.Map, _ *planner.Planner, _ time.Duration) error {
+				if r, ok := find(v); ok {
+					found = append(found, admin.RangeOf(&r))
+				}
+				return nil
+			})
+		return found, err
+	})
+	if len(found) == 0 {
+		return nil, err
+	}
+	return regionOf(found[0].Range), err
 }
 
 func readBytes(r *rangemap.Range) int64 { return r.Load.ReadBytes }
@@ -303,7 +325,9 @@ func pdTop(score func(*rangemap.Range) int64) router.LeaderAnswer {
 		if err != nil {
 			return nil, err
 		}
-		top, err := query.Search{Limit: min(limit, admin.MaxRanges)}.Top(r.Context(), leader, score)
+		top, err := asRoutes(r, leader, func() ([]admin.Range, error) {
+			return query.Search{Limit: min(limit, admin.MaxRanges)}.Top(r.Context(), leader, score)
+		})
 		regions := []region{}
 		for _, each := range top {
 			regions = append(regions, regionOf(each.Range))
