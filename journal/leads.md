@@ -154,14 +154,16 @@ Three leads from [false-lock](bugs/false-lock.md) were tried on real processes, 
   stay in that state, and questions are now [frequent there too](bugs/stock-old-timestamp.md). So a connection is now kept for 10 s
   (`TestFrequentQuestionsUseUpNoPorts`).
 
+Six more were reproduced, and are fixed.
+
+- `--accept-total-loss` covered every span, and not only those of the confirmed plan: [consent-beyond-plan](bugs/consent-beyond-plan.md).
+- After a pause of all members, followers whose disks stalled let old timestamps out: [late-election-old-time](bugs/late-election-old-time.md).
+- A write beside the promotion of a fourth voter could be on only two disks: [fourth-voter](bugs/fourth-voter.md).
+- A stamp check that had waited in line did not notice that its node was cut off: [node-memory-rolled-back](bugs/node-memory-rolled-back.md).
+- Two runs of `cert issue` could leave a key and a certificate that did not match: [cert-issue-race](bugs/cert-issue-race.md).
+- After a restore, a node at the former address of a node of release 0.1.0 sent no heartbeat: [restore-old-address](bugs/restore-old-address.md).
+
 These were only read, and have not been tried.
 
-- When a range of three gains a fourth voter, as in every move, a write that two of three committed just before can be on only
-  two of the four. Two bad disks would then lose it, which P4 allows for three replicas but, read to the letter, not for four.
-- After a restore, a node that has taken the former address of a running node of release 0.1.0 sends no heartbeat until that
-  one is restarted ([restore-old-address](bugs/restore-old-address.md)).
 - A new storage node that starts while only a revoked member answers might be told another cluster's ID, if the two share an
   authority. For gateways that was reproduced, and is fixed ([thief-names-cluster](bugs/thief-names-cluster.md)).
-- Within one generation, `--accept-total-loss` covers every span, and not only those of the confirmed plan.
-- Two runs of `cert issue` into one directory can leave a key and a certificate that do not match.
-- After a pause of all members, a follower whose disk stalls for over 4 s can still let [old timestamps](bugs/late-election-old-time.md) out.
