@@ -60,7 +60,7 @@ func findClock(pid int, memory *os.File) (int64, error) {
 
 // rewriteClock stops the process while it writes. It refuses if a thread is inside the old code,
 // or if the process has yet to become the server.
-func rewriteClock(pid int, skew time.Duration) error {
+func rewriteClock(pid int, code []byte) error {
 	defer syscall.Kill(pid, syscall.SIGCONT)
 	for isRunning(pid) {
 		_ = syscall.Kill(pid, syscall.SIGSTOP)
@@ -81,7 +81,6 @@ func rewriteClock(pid int, skew time.Duration) error {
 	if err != nil {
 		return err
 	}
-	code := skewedClock(skew)
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", pid))
 	for _, path := range threads {
 		state, _ := os.ReadFile(path) // Its last word is the program counter.
@@ -97,9 +96,11 @@ func rewriteClock(pid int, skew time.Duration) error {
 
 // skewProcess gives a server its wrong clock. One that has just been launched gets it within a few
 // milliseconds, before it has opened its disk.
-func skewProcess(pid int, skew time.Duration) (err error) {
+func skewProcess(pid int, skew time.Duration) error { return replaceClock(pid, skewedClock(skew)) }
+
+func replaceClock(pid int, code []byte) (err error) {
 	for range 5000 {
-		err = rewriteClock(pid, skew)
+		err = rewriteClock(pid, code)
 		if err == nil {
 			break
 		}

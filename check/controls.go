@@ -96,6 +96,7 @@ var controls = map[string]func(r *record){
 		o := r.last(kindTimestamp)
 		r.plant(op{Kind: kindLie, Via: o.Via, Value: o.Value})
 	},
+	"api/holds":       func(r *record) { r.plant(op{Kind: kindHeld, Saw: "not leader"}) },
 	"P4/scans":        plantWrongAnswer(kindScan),
 	"P4/constants":    plantWrongAnswer(kindConstant),
 	"P4/outcomes":     plantWrongAnswer(kindOutcome),

@@ -64,6 +64,7 @@ var judges = []judge{
 	{"P6/placed", judgeAnswers(kindPlaced)},
 	{"api/limits", judgeAnswers(kindLimit)},
 	{"api/refusals", judgeAnswers(kindRefusal)},
+	{"api/holds", judgeHolds},
 	{"state/kept", judgeAnswers(kindKept)},
 	{"state/registers", judgeRegisters(kindLoad, kindSave)},
 	{"state/safe-point", judgeSafePoints},

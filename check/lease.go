@@ -104,7 +104,11 @@ func (l *lab) newRouter() *client.Router {
 // gatherVictims pauses the planner, and moves the lower half of the ranges to three of six nodes
 // and the rest to the others.
 func (l *lab) gatherVictims(router *client.Router) victims {
-	stores := l.shuffled(l.stores)
+	return l.gatherHalves(router, l.shuffled(l.stores))
+}
+
+// gatherHalves is gatherVictims with the first three of these nodes as the victims.
+func (l *lab) gatherHalves(router *client.Router, stores []*machine) victims {
 	l.insist("pause")
 	var halves [2][]uint64
 	l.await("listing the nodes", func() string {

@@ -105,6 +105,8 @@ var signatures = []signature{
 	{"raw-bound-scans", "raw-bound-scans", "P4/scans", "failed to decode"},
 	{"slow-copies", "slow-copies", "live/stuck", ""},
 	{"compressed-move", "padded-range", "live/stuck", ""},
+	{"suspended-range", "suspended-ranges", "P4/rival P4/registers P4/inserts", ""},
+	{"name-reused-after-restore", "member-rules", "api/refusals", "refused after a restore"},
 	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},
 }
 

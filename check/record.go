@@ -39,6 +39,7 @@ const (
 	kindLoad      kind = "load"       // It had Value under Key.
 	kindSafePoint kind = "safe-point" // Value is the GC safe point.
 	kindLie       kind = "lie"        // The thief Via answered with the timestamp Value.
+	kindHeld      kind = "held"       // The call Key met an election. Saw is its error, if any.
 )
 
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
