@@ -279,6 +279,7 @@ func (c *electionCaller) callThrough(fail, mend func(leader *machine)) {
 			time.Sleep(2 * time.Millisecond)
 		}
 	})
+	time.Sleep(60 * time.Millisecond) // The fault comes amid those changes.
 	fail(members[0])
 	time.Sleep(3 * second / 2)
 	stop()
