@@ -107,6 +107,7 @@ var signatures = []signature{
 	{"compressed-move", "padded-range", "live/stuck", ""},
 	{"suspended-range", "suspended-ranges", "P4/rival P4/registers P4/inserts", ""},
 	{"name-reused-after-restore", "member-rules", "api/refusals", "refused after a restore"},
+	{"renewal-missed-by-handshake", "certificates", "security/rights", "after its renewal"},
 	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},
 }
 

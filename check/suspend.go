@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -111,6 +112,13 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	l.settleStores()
 	oldRoutes := l.lowerHalf(router)
 	txns := l.newTxnClient()
+	l.await("a read in a new transaction, as a control", func() string {
+		serves := func(t target) bool { return l.servesSnapshot(t, l.timestamp(txns)) }
+		if !slices.ContainsFunc(oldRoutes, serves) {
+			return "no replica serves it"
+		}
+		return ""
+	})
 	each(v.lost, (*machine).excuse)
 	each(v.lost, (*machine).pause)
 	suspended := l.now()
@@ -128,7 +136,12 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	go l.direct.sendAlong(oldRoutes, 5*second)
 	for l.now() < woke+5*second {
 		for _, t := range oldRoutes {
-			go l.readSnapshotAt(t, l.timestamp(txns))
+			ts := l.timestamp(txns)
+			go func() {
+				if l.servesSnapshot(t, ts) {
+					l.observe("P4/lease", "%+v was given up, and served a new transaction", t)
+				}
+			}()
 		}
 		time.Sleep(second / 2)
 	}
@@ -136,8 +149,8 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	l.findAnswersFrom(v.lost, woke)
 }
 
-// readSnapshotAt reads in a new transaction, at a replica that was given up.
-func (l *lab) readSnapshotAt(t target, ts uint64) {
+// servesSnapshot reports whether a replica answers a transaction's read.
+func (l *lab) servesSnapshot(t target, ts uint64) bool {
 	ctx, cancel := context.WithTimeout(l.load, requestTimeout)
 	defer cancel()
 	route := &kvrpcpb.Context{
@@ -147,7 +160,5 @@ func (l *lab) readSnapshotAt(t target, ts uint64) {
 	}
 	answer, err := l.direct.node(t.replica.Addr).KvGet(ctx,
 		&kvrpcpb.GetRequest{Context: route, Key: accountKey(t.prefix), Version: ts})
-	if err == nil && answer.RegionError == nil && answer.Error == nil {
-		l.observe("P4/lease", "a range that was given up served a new transaction: %v", answer)
-	}
+	return err == nil && answer.RegionError == nil && answer.Error == nil
 }

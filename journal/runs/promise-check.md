@@ -3,30 +3,31 @@
 [The check](../../check/main.go) runs each server as a process of its own, breaks them under load, and holds what clients
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
-that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`.
+that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
+and run 7 as far as `adopted-copy-dropped`.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 |
-|---|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests |
-| minutes | 23 | 28 | 12 | not noted | 42 | 13 |
-| scenarios | 69 | 87 | 87 | 87 | 87 | 98 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 |
+|---|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 |
 
-| | run 2 | run 3 | run 4 | run 5 | run 6 |
-|---|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 |
-| broken | 20 | 15 | 14 | 22 | 15 |
-| not checked | 2 | 2 | 2 | 2 | 0 |
+| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 |
+|---|---|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 |
+| broken | 20 | 15 | 14 | 22 | 15 | 20 |
+| not checked | 2 | 2 | 2 | 2 | 0 | 4 |
 
 **In none of these runs was an acknowledged write lost**, beyond what `range recover` had listed. In run 4, 81 scenarios passed. The
 other six provoke known issues, and one of them also showed [a new bug](#a-member-with-a-forked-log). In run 5, 75 passed. The same
@@ -34,6 +35,13 @@ six failed, and so did six more, on [a starved machine whose clock was stepped](
 
 In run 6, 91 of 98 passed. Six provoke known issues, as before, and `long-outage` showed [a new bug](#old-time-after-a-late-election).
 Of all 96 promises, 74 held, 15 were broken, and 7 were not checked. `forked-log` now passes.
+
+In run 7, 85 of 98 passed, and `long-outage` is among them. Six provoke known issues, as before. `certificates` showed
+[a small new bug](#a-handshake-that-misses-a-renewal), `reboots` was slow, and five failed while [the machine's disk stalled](#the-disk-in-run-7).
+Of all 96 promises, 62 held, 22 were broken, and 12 were not checked. Six of the 22 (12, 32, 43, 49, 63 and 90) rest only on the stall, the slow
+reboot or a finding that is about another promise. [Ten new scenarios](#the-scenarios-that-were-added-in-run-7) were then run on the same servers.
+**One of them lost acknowledged writes**, by the open bug [suspended-range](../bugs/suspended-range.md), and another showed
+[a new bug](#a-name-that-a-restore-forgets).
 
 Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in run 2: `rebuild-handovers`, `total-loss`,
 `cut-and-dead`, `reboots`, `many-ranges` and `padded-range`.
@@ -46,16 +54,20 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `total-loss` | 2 | The same, after 75 s. `status` called keys unavailable that the given-up nodes still served. | The same bug. The check excuses that status only once the command has ended. |
 | `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
 | `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
-| `deadlines` | 1 to 6 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 6 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 6 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 6 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 6 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `deadlines` | 1 to 7 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 7 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 7 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 7 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 7 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 6 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 7 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
+| `reboots` | 7 | The same, after 5.7 s and 5.8 s. | A starved machine: the nodes took 2.0 s and 3.2 s to begin. The rest of each wait was not traced. |
+| `rights`, `refusals`, `operator` | 7 | The cluster did not become healthy in 75 s. In `operator`, purged routes were late too. | [The disk stalled](#the-disk-in-run-7) for two minutes. |
+| `refusals`, `operator`, `odd-fields`, `saved-state` | 7 | The judge of registers gave up on 12 histories, after a minute each. | The check, after the same stall. Another method finds all of them linearizable. |
+| `certificates` | 7 | A member showed its old certificate just after a renewal. | [A new bug](#a-handshake-that-misses-a-renewal), which release 0.1.0 has too. |
 | `relay-links`, `stock-crowd` | 5 | No client got anything for 11 s, and for 16 s. | [The machine stood still.](#the-machine-in-run-5) Both gaps are at the same moment, and the check's own sleep of 15 s then took 26 s. |
 | `relay-proofs` | 5 | Timestamps were 77 s ahead of the check's steady clock. | The machine's wall clock had been stepped by 66 s. `recover` rightly went by it, and added its 10 s. |
 | `storm-five` | 5 | Timestamps fell behind the steady clock, by 16 s in 390 s. They stayed in order. | The same steps, probably: see below. |
@@ -64,6 +76,58 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `held-repair` | 3 | A dead node in maintenance had 7 replicas left of 8. | The check. A move was still in flight when the node was killed. See below. |
 | `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
 | `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
+
+## The disk in run 7
+
+From minute 27.5 to minute 29.5, the disk that all clusters share took seconds for a write. None of the clusters that were running
+acknowledged a write to a register within the client's 1 s, and new storage nodes took over 30 s to begin. Members of all five scenarios
+logged that their disks hung. No scenario does that to the machine, and its cause was not found. The timestamps that were given meanwhile were right.
+The two scenarios that had not been abandoned by then took writes again at once.
+
+In four scenarios, the search for a linear order of the registers then ran out of time. The check counts that as a breach, and it stands
+in the table below as `P4/registers`. Every written value is unique, so the question can also be decided exactly, by the zone test of Gibbons and
+Korach. That found no violation in any of the 32 registers. It did catch a stale read that was planted in each, and the real ones of
+`suspended-ranges`. The judge has not been changed.
+
+These five scenarios and `reboots` were then run once more, with the same servers and seed, three at a time. All passed, which covers
+promises 29, 38, 78, 84 and 91. The failures in run 7 stand in the record.
+
+## A handshake that misses a renewal
+
+[The guide](../../docs/operating.md) says that the next connection uses a renewed certificate. But only one handshake at a time reads the
+files, and one that overlaps it takes the last certificate (`Identity.fresh`). That one was still valid. On one member alone, beside three callers that
+kept connecting, it happened after 3 of 150 renewals, and after 5 of 150 in release 0.1.0. Without those callers it happened after none.
+The check calls it `renewal-missed-by-handshake`. It breaks promises 80 and 93. Promise 90 is marked as broken only because it shares the finding's name.
+
+## A name that a restore forgets
+
+A removed member's name is refused at another address, also after a power cut. But `restore` replaces the earlier lists of members, which are the
+only record of such names, so `member add` then accepts it. That breaks promise 87, in release 0.1.0 too. No wrong answer was shown:
+the removed member, started on its old disk, heard of the new generation and took no part. The check calls it `name-reused-after-restore`.
+
+## The scenarios that were added in run 7
+
+These ten have not yet been in a whole run. They ran together on 4e5fb1b with the seed 13528, four at a time on 8 cores, with 177 faults and 325 controls
+caught. Eight passed. They took 660 s in all, which adds about 8% to the whole check. All but `suspended-ranges` then ran again with the seed 30214, and had the same outcomes.
+A *mutant* here is a build of the servers with a safeguard edited out.
+
+| scenario | promise | verdict | what it does | what else it caught |
+|---|---|---|---|---|
+| `suspended-ranges` | 70, and so 8, 12, 15 and 43 | **broken** by suspended-range | All nodes of four ranges are suspended with their clocks, are given up, and wake. They served 323 raw requests, and 128 acknowledged inserts were lost. They served no new transaction. | It passes if the nodes wake with their true clocks. |
+| `member-rules` | 87 | **broken** by name-reused-after-restore | A member is added, a live one removed, and its name used again. | Mutants without the wait of 35 s, and without the check of names. |
+| `member-rules` | 96 | held | `upgrade finalize` meets a member that is dead, paused, cut off or not started. | A mutant that ignores such members. |
+| `pd-writes` | 88 | held | Writes of `pd-ctl` are sent with each role. | A mutant that lowers `max-replicas`. |
+| `elections` | 89, 92 | held | Reads, IDs and changes are asked for while the leader fails in six ways. | Mutants that hold a call for 60 ms, and that call every unanswered change not begun. The second showed in one change only. |
+| `bad-entries` | 94 | held | A stolen `store` certificate commits three entries that cannot be decoded. | A mutant whose node exits. |
+| `bad-backups` | 66, 95 | held | `restore` gets 18 damaged files, a foreign one, and two directories in use. Backups and logs are searched for the secret behind a real pass. | Mutants that skip the checksum, and that keep the secret. |
+| `lost-primaries` | 69 | held | A rebuild loses the commits of transfers whose payees are still locked. | A mutant that lists no locked keys. |
+| `unnamed-nodes` | 73 | held | Nodes that a rebuild gave up unnamed return, before and after a second restore. | On release 0.1.0, [unnamed-nodes-return](../bugs/unnamed-nodes-return.md). |
+| `options` | 54 | held | 47 answers that depend on an option are compared with the protocol's, at each node. | A mutant that ignores `key_only`. |
+| `most-nodes` | 57 | held | Four of seven nodes are lost in turn. All members are away for 48 s amid the first repair. | It was not tried so. |
+
+Four first drafts failed by their own fault. `pd-writes` compared the end of a maintenance to the nanosecond, and `options` did not take
+"unimplemented" for a refusal. `bad-entries` lost its connection to the real node's, and then sent an entry that is rightly ignored. `unnamed-nodes` left a move half
+done under a pause. `elections` passed, but missed its second mutant until its faults came amid its changes.
 
 ## Old time after a late election
 
@@ -182,17 +246,19 @@ expected other words in a refusal, and `certificates` did not look like a stock 
 ## What "held" does not cover
 
 Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
-[raw-swap](../bugs/raw-swap.md) for a batch that is sent again, [suspended-range](../bugs/suspended-range.md),
+[raw-swap](../bugs/raw-swap.md) for a batch that is sent again, [suspended-range](../bugs/suspended-range.md) in the whole runs so far,
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
-certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are never changed.
+certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges`.
 
-## Each promise, in run 6
+## Each promise, in run 7
 
 This is the check's own output. "UNKNOWN" means that no signature matched, and the table of breaches gives the cause. Promises
 86 to 96 were added to the list in a second reading.
 
 Run 4 broke 1, 2, 3, 8, 15, 16, 20, 22, 24, 34, 44, 64, 65 and 74. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
-in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93.
+in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93. Run 6 broke the same as run 4, and 21.
+
+Each promise that is "not checked" here was judged afterwards, on the same servers. 87 was broken, and the others held.
 
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
@@ -203,20 +269,20 @@ in the six scenarios that its machine disturbed. Neither had scenarios for 81, 8
 | 5 | With no reachable majority, requests for timestamps and … | held | left out: changes of placement |
 | 6 | A deposed leader never answers them. … | held |  |
 | 7 | A placement command applies only if its range's … | held | left out: merges, transfers and additions |
-| 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open) |
+| 8 | Stale routing yields a retryable error, never wrong … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN); raw-bound-scans (open) |
 | 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
 | 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
 | 11 | No scheduling action leaves a range with fewer … | held |  |
-| 12 | Acknowledged writes are never lost. … | held | left out: a whole range that is suspended with its clocks; a rebuild whose witnesses are all gone |
+| 12 | Acknowledged writes are never lost. … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN) |
 | 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
 | 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN); live/service in operator (UNKNOWN); live/stuck in operator (UNKNOWN); live/stuck in refusals (UNKNOWN); live/stuck in rights (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
 | 19 | IDs are unique, also across recover and restore. … | held |  |
 | 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open) |
-| 21 | The physical part stays near real time. No … | broken | P1/clock in long-outage (UNKNOWN) |
+| 21 | The physical part stays near real time. No … | held | left out: most clocks wrong at once |
 | 22 | PD's Go client and client-go work unchanged, at … | broken | raw-bound-scans (open); stock-old-timestamp (open in part) |
 | 23 | To our client a failover is no error: … | held |  |
 | 24 | Our client refuses a timestamp below one that … | broken | recover-unreached-majority (open); restore-slow-clocks (open) |
@@ -224,27 +290,27 @@ in the six scenarios that its machine disturbed. Neither had scenarios for 81, 8
 | 26 | With TLS, our client keeps 1 and 2 … | held | left out: a relay that lies in its tunnel, or in datagrams |
 | 27 | While a majority with verified disks is connected, … | held | left out: a stock client that starts |
 | 28 | One slow, lossy or frozen member, relay or … | held | left out: stalls of under 5 s |
-| 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
+| 29 | Leadership does not bounce, and stays on a … | not checked |  |
 | 30 | A route contains its key, routes never overlap, … | held |  |
 | 31 | Router.Do gets a fresh route after a stale … | held | left out: `Do` itself: the check calls `Locate` |
-| 32 | A rebooted member needs no operator if a … | held |  |
+| 32 | A rebooted member needs no operator if a … | broken | timing/reboot in reboots (UNKNOWN) |
 | 33 | Of three, one that is down for over … | held |  |
 | 34 | A copy of a member's disk, a swapped … | broken | only-voter-copied (open) |
 | 35 | serve never founds a cluster. init does so … | held |  |
 | 36 | A new member costs no majority until it … | held |  |
 | 37 | A removal that would leave no running majority … | held | left out: a removal that must be refused |
-| 38 | A removed member stops by itself within a … | held | left out: a delay of under 5 s |
+| 38 | A removed member stops by itself within a … | not checked |  |
 | 39 | Gateways, stock clients, relays and storage nodes learn … | held | left out: replacing all members |
 | 40 | A rolling restart that waits for ready costs … | held | left out: stock clients |
 | 41 | A member whose disk hangs or is full … | held | left out: hung disks; one full disk beside another fault |
 | 42 | A write is acknowledged only once a majority … | held |  |
-| 43 | A read sees every write that was acknowledged … | held |  |
+| 43 | A read sees every write that was acknowledged … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN) |
 | 44 | Optimistic transactions are atomic and read one snapshot, … | broken | raw-bound-scans (open) |
 | 45 | A crash leaves no split, merge, copy or … | held |  |
 | 46 | A range survives the loss of any minority … | held |  |
 | 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
 | 48 | A second process, from a copied volume or … | held |  |
-| 49 | A node that was stopped cleanly, or crashed … | held |  |
+| 49 | A node that was stopped cleanly, or crashed … | broken | timing/reboot in reboots (UNKNOWN) |
 | 50 | A node that was started empty by mistake … | held |  |
 | 51 | Ranges whose nodes are all alive serve through … | held |  |
 | 52 | No range serves later than 40 s into … | held |  |
@@ -258,7 +324,7 @@ in the six scenarios that its machine disturbed. Neither had scenarios for 81, 8
 | 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
 | 61 | drain empties a node without loss, and is … | held |  |
 | 62 | A range without a majority is never shrunk … | held |  |
-| 63 | range purge touches no data, and the routes … | held |  |
+| 63 | range purge touches no data, and the routes … | broken | P4/registers in operator (UNKNOWN); live/service in operator (UNKNOWN); state/kept in operator (UNKNOWN); timing/P8 in operator (UNKNOWN) |
 | 64 | After recover or restore, even twice from one … | broken | restore-slow-clocks (open) |
 | 65 | recover is refused while a leader or a … | broken | recover-unreached-majority (open) |
 | 66 | restore refuses a damaged or foreign file, a … | held | left out: damaged or foreign files; a directory that is not empty |
@@ -273,22 +339,22 @@ in the six scenarios that its machine disturbed. Neither had scenarios for 81, 8
 | 75 | It calls them unavailable only if they are, … | held |  |
 | 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy, and one claim of a spare member |
 | 77 | status works without a majority, and says who … | held | left out: most kinds of wait |
-| 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: HTTP without the command line |
-| 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback |
-| 80 | A revoked certificate loses its connections at every … | held | left out: revoked servers |
+| 78 | Exit codes 2 and 4, and HTTP statuses … | not checked |  |
+| 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback; not played to the end: rights |
+| 80 | A revoked certificate loses its connections at every … | broken | security/rights in certificates (UNKNOWN) |
 | 81 | A stolen gateway, relay or store certificate cannot … | held | left out: false routes from a relay; a thief that has replicas; floods that fill a machine |
 | 82 | A stolen store certificate cannot speak for another's … | held | left out: forged messages between storage nodes; a thief that has replicas of other ranges |
 | 83 | No one identity can use up a process's … | held | left out: floods; memory |
-| 84 | Every admin action is in the audit log, … | held | left out: changes of members, and the commands for disasters |
+| 84 | Every admin action is in the audit log, … | not checked |  |
 | 85 | A cluster can be upgraded and rolled back … | held | left out: formats that must be refused |
 | 86 | recover and restore stop at a storage node's … | held | left out: `recover`; writes that were planted on honest nodes |
 | 87 | A member's name cannot be used again at … | not checked |  |
 | 88 | A write of pd-ctl is refused, audited and … | not checked |  |
 | 89 | Reads and requests for IDs are held through … | not checked |  |
-| 90 | With TLS and without --trust-relays, no stock client … | held | left out: a relay's own answer |
-| 91 | A command that would destroy something asks first. … | held | left out: Ctrl-C |
+| 90 | With TLS and without --trust-relays, no stock client … | broken | security/rights in certificates (UNKNOWN) |
+| 91 | A command that would destroy something asks first. … | not checked |  |
 | 92 | The error code not-begun means that the request … | not checked |  |
-| 93 | Certificate files that are half written or wrong … | held | left out: a change of authority |
+| 93 | Certificate files that are half written or wrong … | broken | security/rights in certificates (UNKNOWN) |
 | 94 | With TLS, a log entry that cannot be … | not checked |  |
 | 95 | A backup does not hold the secret for … | not checked |  |
 | 96 | upgrade finalize is refused unless every member is … | not checked |  |
