@@ -221,8 +221,8 @@ func printRecoveryPlan(plan admin.RangeRecovery) {
 		fmt.Println("No range needs it: every key has a majority of replicas that are not lost.")
 		return
 	case len(plan.Spans) == 0:
-		fmt.Println(
-			"No keys need rebuilding, but an earlier run was interrupted before it had cleaned up.")
+		fmt.Println("No keys need rebuilding, but some have yet to elect a leader and report, " +
+			"or an interrupted run has yet to clean up.")
 		return
 	}
 	fmt.Printf("Without %s, these keys have no majority:\n\n", lostNodes(plan))

@@ -187,6 +187,7 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 	for _, split := range splits {
 		spans = append(spans, split.before.Region)
 	}
+	offers := n.offeredInPlaceOf(r) // A piece that needs this node's vote may have no route.
 	c := n.coordinator.leader()
 	request := &pdpb.BatchScanRegionsRequest{
 		Header: c.header(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
@@ -195,9 +196,17 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 		answer, err := callPD(n.backgroundCtx, c.pd.BatchScanRegions, request)
 		_ = n.post(n.backgroundCtx, func() {
 			n.lookUps--
-			if err == nil && n.hasReplica(r) {
-				n.settleSplits(r, n.byRoutes(answer.Regions))
+			if !n.hasReplica(r) {
+				return
 			}
+			var routes []*pdpb.Region
+			if err == nil {
+				routes = answer.Regions
+			}
+			for _, offered := range offers {
+				routes = append(routes, &pdpb.Region{Region: offered})
+			}
+			n.settleSplits(r, n.byRoutes(routes))
 		})
 	})
 }

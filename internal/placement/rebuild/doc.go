@@ -20,8 +20,9 @@
 //     Each also stores who took part, which tells a later generation of the nodes that had no
 //     name. Then wait until their serving leases have ended.
 //  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
-//     majority. Seal every replica that overlaps one, so that it never votes or changes again.
-//     Repeat this until a survey finds the same spans, and nothing more to seal.
+//     majority, or whose latest replicas have none without voters that have left the range. Seal
+//     every replica that overlaps one, so that it never votes or changes again. Repeat this until
+//     a survey finds the same spans, and nothing more to seal.
 //  4. Choose the best sealed replica for each key (plan.go). Its node applies the rest of its log,
 //     and in one write replaces it by a new range, with a new ID and itself as the only voter.
 //     Before that, list the keys elsewhere whose locks depend on these keys (locks.go).
