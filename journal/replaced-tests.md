@@ -606,3 +606,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 |---|---|---|
 | `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | Awaits a second reader. |
 | `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp` has lost its mark, and runs in parallel ([revoked-member-alone](bugs/revoked-member-alone.md)). Two of its helpers were split. | It passes. Its steps are unchanged, and a new marked test shows what is left. | Awaits a second reader. |
+
+## Changes that came with the second reading of reads that are passed on
+
+| change | why it was made | verdict |
+|---|---|---|
+| `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | Awaits a second reader. |

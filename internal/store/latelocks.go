@@ -117,6 +117,9 @@ func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
 		return 0, errors.New("the range of the primary key has no leader")
 	}
 	n.mesh.SetAddr(leader, listed.Store.Address)
+	if route.Region != nil {
+		n.namedLeaders.add(route.Region, leader)
+	}
 	return leader, nil
 }
 

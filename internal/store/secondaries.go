@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
@@ -14,6 +15,10 @@ import (
 // This file carries the timestamp of a read from the node that has prewritten a transaction's
 // secondary keys to the node that leads the range of its primary key. kvapi/secondaries.go says
 // why.
+
+// routePatience is how long a node waits for the coordinator to name a leader, if it has named one
+// before.
+const routePatience = 100 * time.Millisecond
 
 // Raise implements kvapi.Ranges. It needs no coordinator to find the leader of a range of which
 // this node has a replica.
@@ -31,12 +36,35 @@ func (s *ranges) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error 
 				return err
 			}
 		}
-		leader, err = n.findLeader(ctx, []byte(txn.Primary))
-		if err != nil {
-			return err
-		}
-		return n.raiseOn(ctx, leader, q)
+		return n.raiseOnNamedLeader(ctx, q)
 	})
+}
+
+// raiseOnNamedLeader asks the coordinator for the leader, and falls back on an earlier answer if it
+// is silent. A node that has ceased to lead refuses, unless its certificate is stolen. That is why
+// the other questions, which decide transactions, never go by an earlier answer.
+func (n *node) raiseOnNamedLeader(ctx context.Context, q txnQuestion) error {
+	primary := []byte(q.Primary)
+	position := keycodec.Encode(primary)
+	earlier := n.namedLeaders.at(position)
+	routing := ctx
+	if earlier != 0 {
+		var cancel context.CancelFunc
+		routing, cancel = context.WithTimeout(ctx, routePatience)
+		defer cancel()
+	}
+	leader, err := n.findLeader(routing, primary)
+	if err == nil {
+		return n.raiseOn(ctx, leader, q)
+	}
+	if earlier == 0 {
+		return err
+	}
+	err = n.raiseOn(ctx, earlier, q)
+	if err != nil && !errors.Is(err, kvapi.ErrCannotAsk) {
+		n.namedLeaders.forget(position) // The next try gives a slow coordinator more time.
+	}
+	return err
 }
 
 // liveLeaderAt is the node that leads a position, as far as a replica here knows, and otherwise 0.

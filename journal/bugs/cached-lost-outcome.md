@@ -17,6 +17,10 @@ any other client would (`kvapi/abandoned.go`). That range goes by its own record
 primary lock has expired, or if there is none, no commit either, and the transaction is over 3 s old. It never touches a secondary lock
 that is passed off as a primary. The client's next try then finds the transaction rolled back. Its word still counts for nothing.
 
+**Second reader.** By reading, a question that names a secondary key, a committed transaction or a renewed lock undoes nothing, since
+each is judged again at apply. Transfers under TLS kept their total through a killed node and outages that let locks expire. A thief's
+questions with keys of 1 MB did no harm. Nothing was found.
+
 **Cost.** There is a new kind of question. A stolen `store` certificate can use it to write rollback records to any range, at up to 20
 a second on each node. That fails a transaction which is over 3 s old and has yet to lock a key, if the thief knows its start timestamp
 and that key. It could already have a client do both, by showing it a false lock. The client that had cached the commit still

@@ -40,6 +40,14 @@ that begins in that second stops primary prewrites there. One defect was mended:
 earlier time, a read from before it could keep all of a node's commits refused until the oracle had caught
 up (`TestAReadFromBeforeARestoreHoldsUpNoCommit`).
 
+Another read the passing on of reads, on six real nodes. Half of the commits were given old timestamps, beside scans that
+checked the total and read twice. No snapshot changed under TLS through splits, merges, a killed node, a frozen leader of the
+coordinator and its outage, and transactions of 60,000 keys committed beside scans. A wrapped client's transfers went on through
+an upgrade from 0.1.0. A thief's flood of questions of 1 MB left a node under 300 MB. One defect was mended in part: with the nodes
+cut off from the coordinator, contended transfers stalled for seconds and lost their locks, where they had run at their full rate.
+A node now falls back on the leader that was last named for the primary's range, of which it keeps 1,024
+(`TestAReadIsPassedOnByANodeThatHasLostTheCoordinator`). Under TLS they can still stall at [a lock](false-lock.md). PD was not tried.
+
 **Cost.** Each transactional read takes a mutex, and compares its keys with the open prewrites. A prewrite takes
 a second log entry if a later snapshot read its keys meanwhile. After a change of leader, a split or a merge, a
 node needs one timestamp before it acknowledges a primary's prewrite there, so one that cannot reach the
@@ -54,10 +62,12 @@ A transaction that began before a node last took over any range may count as rea
   range, it also makes two calls to the coordinator. Contended transfers ran at 0.70 to 0.97 times their
   former rate, in seven pairs of runs on a crowded machine.
 - While its node cannot reach the primary's leader, or needs the coordinator and cannot reach that, the client is told to try again.
+  It needs the coordinator unless it has a replica of that range, or recalls the present leader.
   With two of five nodes cut apart for 25 s, one transfer of 1,300 lost its lock meanwhile and had to be run again.
 - There is a new kind of question. If 0.1.0 leads either range, the old commit timestamp is accepted as before.
 - A stolen `store` certificate can keep a transaction from committing, if it knows its start timestamp and primary key.
-  It can also make a node ask the oracle, one request at a time.
+  It can also make a node ask the oracle, one request at a time. If it once led the primary's range, it can swallow a read
+  from a node that still recalls it, and whose coordinator takes over 100 ms.
 
 **Tests.** Passing: `TestWrappedTimestampsRiseWhenCallsHaveDeadlines` in `internal/lab/checks/drill`,
 `TestACancelledCallDoesNotSpoilALaterOne` in `internal/lab/stock`,

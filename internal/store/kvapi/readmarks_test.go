@@ -35,9 +35,9 @@ func (o spoiledOracle) GetTimestamp(ctx context.Context, option *oracle.Option) 
 func checkOldCommitTimestamp(t *testing.T, txns *txnkv.Client, read string) {
 	ctx := t.Context()
 	keys := [][]byte{[]byte("a"), []byte("z")}
-	commitAll(t, txns, keys, []byte("old"))
 	spoiled := spoiledOracle{txns.GetOracle(), make(chan uint64, 1)}
-	txns.SetOracle(spoiled)
+	txns.SetOracle(spoiled) // Later, it would race with the commit of a secondary key.
+	commitAll(t, txns, keys, []byte("old"))
 	txn := must(txns.Begin())
 	for _, key := range keys {
 		must(txn.Get(ctx, key)) // This waits for the last commit's locks.

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 // spoiledOracle hands out the old timestamp that a call's context offers, as PD's client can.
@@ -73,26 +74,28 @@ func (w *orderedWire) SendRequest(
 	return reply, nil
 }
 
+// leadOn has a node lead the range of a transactional key. It may be called from any goroutine.
+func (s *storage) leadOn(key string, n *cluster.Node) {
+	id := fmt.Sprint(s.nodeID(n))
+	err := cluster.Await(labtest.Context(s.t), func() error {
+		r, err := s.route(string(keycodec.Encode([]byte(key))))
+		if err != nil || r.addr == n.Addr {
+			return err
+		}
+		_, err = s.run("range", "transfer", fmt.Sprint(r.region.Id), "--to", id)
+		return errors.Join(errors.New("another node leads"), err)
+	})
+	if err != nil {
+		s.t.Error(err)
+	}
+}
+
 // One transaction pays into a key, and is given an old commit timestamp. Another has read that key
 // later, and then writes it. The key is not the first one's primary, and is led by another node.
 func TestAnOldCommitTimestampLosesNoUpdateInAnotherRange(t *testing.T) {
 	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1})
 	ctx := labtest.Context(t)
 	s.mustRun("range", "split", "--key", "m")
-	leadOn := func(key string, n *cluster.Node) {
-		id := fmt.Sprint(s.nodeID(n))
-		err := cluster.Await(ctx, func() error {
-			r, err := s.route(string(keycodec.Encode([]byte(key))))
-			if err != nil || r.addr == n.Addr {
-				return err
-			}
-			_, err = s.run("range", "transfer", fmt.Sprint(r.region.Id), "--to", id)
-			return errors.Join(errors.New("another node leads"), err)
-		})
-		if err != nil {
-			t.Error(err)
-		}
-	}
 	for i, c := range []struct {
 		name           string
 		isPrimaryFirst bool
@@ -101,21 +104,21 @@ func TestAnOldCommitTimestampLosesNoUpdateInAnotherRange(t *testing.T) {
 	}{
 		{"the primary is locked first", true, func() {}},
 		{"the primary is locked last", false, func() {}},
-		{"the reader's leader is replaced", true, func() { leadOn("z", s.Stores[2]) }},
-		{"the primary's leader is replaced", false, func() { leadOn("a", s.Stores[2]) }},
+		{"the reader's leader is replaced", true, func() { s.leadOn("z", s.Stores[2]) }},
+		{"the primary's leader is replaced", false, func() { s.leadOn("a", s.Stores[2]) }},
 	} {
-		leadOn("a", s.Stores[0])
-		leadOn("z", s.Stores[1])
+		s.leadOn("a", s.Stores[0])
+		s.leadOn("z", s.Stores[1])
 		primary := fmt.Append(nil, "a", i)
 		key := fmt.Append(nil, "z", i)
 		client, err := stock.Txn(ctx, s.Addrs(), "")
 		s.must(err)
 		defer client.Close()
+		client.SetOracle(spoiledOracle{client.GetOracle()})
 		// A new leader's first prewrite takes a timestamp, which would be above the old one.
 		earlier, err := client.Begin()
 		s.must(err)
 		s.must(earlier.Set([]byte("a"), key), earlier.Set([]byte("z"), key), earlier.Commit(ctx))
-		client.SetOracle(spoiledOracle{client.GetOracle()})
 		wire := &orderedWire{Client: client.GetTiKVClient(), first: string(key), between: c.amidst}
 		wire.opened, wire.open = context.WithCancel(ctx)
 		client.SetTiKVClient(wire)
@@ -146,5 +149,73 @@ func TestAnOldCommitTimestampLosesNoUpdateInAnotherRange(t *testing.T) {
 		if rival.Commit(ctx) == nil {
 			t.Errorf("%s: an update was lost, since both transactions committed", c.name)
 		}
+	}
+}
+
+// The leader of a transaction's second key has no replica of the primary's range, and loses the
+// coordinator. It must still pass a later read on, well before it hands its range to a peer.
+func TestAReadIsPassedOnByANodeThatHasLostTheCoordinator(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 4, Ranges: 1, Faulty: true})
+	ctx := labtest.Context(t)
+	primary := []byte("a")
+	key := []byte("z")
+	s.mustRun("range", "split", "--key", "m")
+	var stranger *cluster.Node
+	labtest.Await(t, func() error {
+		_, first, _ := s.leaderOf(string(keycodec.Encode(primary)))
+		_, second, _ := s.leaderOf(string(keycodec.Encode(key)))
+		if first.region.Id == second.region.Id || len(first.region.Peers) != 3 {
+			return fmt.Errorf("the primary's range is %v", first.region)
+		}
+		for _, n := range s.Stores {
+			if (rangedesc.Descriptor{Region: first.region}).PeerOn(s.nodeID(n)) == nil {
+				stranger = n
+			}
+		}
+		to := s.nodeID(stranger)
+		if (rangedesc.Descriptor{Region: second.region}).PeerOn(to) != nil {
+			return nil
+		}
+		// The fourth node shares the first one's rack.
+		from := s.nodeID(s.Stores[0]) + s.nodeID(s.Stores[3]) - to
+		_, err := s.run("range", "move", fmt.Sprint(second.region.Id),
+			"--from", fmt.Sprint(from), "--to", fmt.Sprint(to))
+		return err
+	})
+	s.leadOn(string(key), stranger)
+	client, err := stock.Txn(ctx, s.Addrs(), "")
+	s.must(err)
+	defer client.Close()
+	client.SetOracle(spoiledOracle{client.GetOracle()})
+	// pay commits with an old timestamp, and returns a rival that has read the key after it.
+	pay := func(ctx context.Context) (*txnkv.KVTxn, error) {
+		payer, err := client.Begin()
+		s.must(err, payer.Set(primary, []byte("paid")), payer.Set(key, []byte("paid")))
+		old, err := client.GetTimestamp(ctx)
+		s.must(err)
+		rival, err := client.Begin()
+		s.must(err)
+		if _, err := rival.BatchGet(ctx, [][]byte{key}); err != nil {
+			return nil, err
+		}
+		return rival, payer.Commit(withOldTimestamp(ctx, old))
+	}
+	leader, _, _ := s.leaderOf(string(keycodec.Encode(primary)))
+	labtest.Await(t, func() error {
+		_, err := pay(ctx)
+		return err
+	})
+
+	cluster.Partition([]*cluster.Node{stranger}, s.Members)
+	soon, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	rival, err := pay(soon)
+	if now, _, _ := s.leaderOf(string(keycodec.Encode(primary))); err != nil && now != leader {
+		t.Skip("the primary's range has held an election, of which only the coordinator can tell")
+	}
+	s.must(err)
+	s.must(rival.Set(key, []byte("the first payment")))
+	if rival.Commit(ctx) == nil {
+		t.Error("an update was lost, since both transactions committed")
 	}
 }
