@@ -612,3 +612,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | Awaits a second reader. |
+| `plantRoute`, the body of the two tests of [planted-route](bugs/planted-route.md), is given its thief and returns its clients. Its other key now lies after the thief's range. | The tests of [foreign-pairs](bugs/foreign-pairs.md) share it, and need a key that a scan reaches later. The false route covers all keys, so the two tests check what they did. | Awaits a second reader. |

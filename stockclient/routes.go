@@ -2,6 +2,7 @@ package stockclient
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -20,6 +21,8 @@ import (
 // client-go caches those, whatever keys they cover. So the thief of one node's certificate could
 // have all of the client's requests sent to itself. Here the list is dropped, and the client then
 // asks the coordinator.
+//
+// A read also fails if a node answers it with a key that was not asked for.
 func GuardRawRoutes() rawkv.ClientOpt {
 	return rawkv.WithGRPCDialOptions(
 		grpc.WithChainUnaryInterceptor(guardCall), grpc.WithChainStreamInterceptor(guardStream))
@@ -49,6 +52,7 @@ func guardCall(
 ) error {
 	err := invoke(ctx, method, request, reply, conn, options...)
 	dropRoutes(reply)
+	refuseForeignPairs(request, reply)
 	return err
 }
 
@@ -60,17 +64,47 @@ func guardStream(
 	if err != nil {
 		return nil, err
 	}
-	return guardedStream{stream}, nil
+	return &guardedStream{ClientStream: stream}, nil
 }
 
-type guardedStream struct{ grpc.ClientStream }
+type guardedStream struct {
+	grpc.ClientStream
+	// reads maps the ID of each batch read or scan that awaits its reply to its request.
+	reads sync.Map
+}
 
-func (s guardedStream) RecvMsg(message any) error {
+func (s *guardedStream) SendMsg(message any) error {
+	batch, _ := message.(*tikvpb.BatchCommandsRequest)
+	for i, one := range batch.GetRequests() {
+		// client-go has encoded the request already, in a type of its own.
+		var decoded tikvpb.BatchCommandsRequest_Request
+		encoded, err := one.Marshal()
+		if err == nil {
+			err = decoded.Unmarshal(encoded)
+		}
+		if err != nil {
+			return err
+		}
+		if read := decoded.GetRawBatchGet(); read != nil {
+			s.reads.Store(batch.RequestIds[i], read)
+		} else if read := decoded.GetRawScan(); read != nil {
+			s.reads.Store(batch.RequestIds[i], read)
+		}
+	}
+	return s.ClientStream.SendMsg(message)
+}
+
+func (s *guardedStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	batch, _ := message.(*tikvpb.BatchCommandsResponse)
-	for _, one := range batch.GetResponses() {
+	for i, one := range batch.GetResponses() {
+		var request any
+		if i < len(batch.RequestIds) {
+			request, _ = s.reads.LoadAndDelete(batch.RequestIds[i])
+		}
 		if reply, err := tikvrpc.FromBatchCommandsResponse(one); err == nil {
 			dropRoutes(reply.Resp)
+			refuseForeignPairs(request, reply.Resp)
 		}
 	}
 	return err
@@ -83,7 +117,7 @@ func (c guardedClient) SendRequest(
 	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
 ) (*tikvrpc.Response, error) {
 	reply, err := c.Client.SendRequest(ctx, addr, request, timeout)
-	return withoutRoutes(request, reply, err)
+	return guardReply(request, reply, err)
 }
 
 func (c guardedClient) SendRequestAsync(
@@ -91,17 +125,23 @@ func (c guardedClient) SendRequestAsync(
 	done async.Callback[*tikvrpc.Response],
 ) {
 	done.Inject(func(reply *tikvrpc.Response, err error) (*tikvrpc.Response, error) {
-		return withoutRoutes(request, reply, err)
+		return guardReply(request, reply, err)
 	})
 	c.Client.SendRequestAsync(ctx, addr, request, done)
 }
 
-// withoutRoutes makes a new reply, since client-go can hand the same one to several callers.
-func withoutRoutes(
+// guardReply makes a new reply, since client-go can hand the same one to several callers.
+func guardReply(
 	request *tikvrpc.Request, reply *tikvrpc.Response, err error,
 ) (*tikvrpc.Response, error) {
-	if err != nil || reply == nil || listingRoutes(reply.Resp) == nil {
+	if err != nil || reply == nil {
 		return reply, err
+	}
+	if hasForeignPairs(request.Req, reply.Resp) {
+		return tikvrpc.GenRegionErrorResp(request, foreignPairs())
+	}
+	if listingRoutes(reply.Resp) == nil {
+		return reply, nil
 	}
 	stale := &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)}
 	return tikvrpc.GenRegionErrorResp(request, stale)

@@ -36,7 +36,7 @@ func WrapPD(life context.Context, client pd.Client) pd.Client {
 // WrapTxn makes the timestamp calls of a transactional client, and of all its transactions, safe to
 // cancel. Call it before the client is used. To take timestamps from the client's GetPDClient as
 // well, pass that through WrapPD. The client also takes no more routes from storage nodes, for the
-// reason that GuardRawRoutes gives.
+// reason that GuardRawRoutes gives, and no keys that it has not asked them for.
 func WrapTxn(client *txnkv.Client) {
 	life, end := context.WithCancelCause(context.Background())
 	client.SetOracle(txnOracle{Oracle: client.GetOracle(), life: life, end: end})

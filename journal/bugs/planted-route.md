@@ -1,6 +1,6 @@
 # planted-route: a stolen `store` certificate has `client-go` send it the requests for every range
 
-**Status:** fixed in part. A client that is guarded by package `stockclient` is safe. For one that is not, no fix is possible.
+**Status:** fixed in part. A client that is guarded by package `stockclient` takes no false route. For one that is not, no fix is possible.
 
 **How it showed.** On real processes, under TLS. A thief took the place of a node that led one range, and refused a read with
 `EpochNotMatch`. It listed one invented range, which held all keys and had its only replica on that node. The raw client and the
@@ -19,6 +19,10 @@ client then asks the coordinator, whose routes a thief [cannot change](../corrob
 **Why no server can fix it.** The false route goes from the thief to the client, and the later requests go from the client to the thief.
 No honest process sees either. The reply is, byte for byte, one that an honest node could send after merges, and the client has no
 setting that makes it check one. It would not help if honest nodes stopped listing ranges, since the client would still accept a list.
+
+**Second reader.** By reading `client-go`, no other part of a reply plants a route: `NotLeader` can only name a replica that the route
+already has. A guarded transactional client followed splits and merges under load, and committed 60,000 keys at once. A guarded raw
+client was not put under load. But a thief needed no route to forge a read in another range: [foreign-pairs](foreign-pairs.md).
 
 **Cost.** After a split or a merge, a guarded client pauses for 2 ms or more and makes one lookup, where it made none. It cannot follow
 that change while it cannot reach the coordinator, or before the coordinator has heard of it.

@@ -31,17 +31,24 @@ import (
 
 func TestAThiefPlantsNoRouteInAGuardedClient(t *testing.T) {
 	labtest.Heavy(t)
-	plantRoute(t, true)
+	plantRoute(t, true, new(routePlanter))
 }
 
 func TestAThiefPlantsNoRouteInAStockClient(t *testing.T) {
 	knownbug.Expect(t, "planted-route", "was answered by the thief")
-	plantRoute(t, false)
+	plantRoute(t, false, new(routePlanter))
+}
+
+// robbedClients have sent the thief a read of the key own. It has no replica of the key other.
+type robbedClients struct {
+	txns       *txnkv.Client
+	raw        *rawkv.Client
+	own, other []byte
 }
 
 // plantRoute has a thief take the place of a node that leads one range. It tells both stock clients
 // that the range has grown to hold all keys. They then read a key of which it has no replica.
-func plantRoute(t *testing.T, isGuarded bool) {
+func plantRoute(t *testing.T, isGuarded bool, thief *routePlanter) robbedClients {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 5, Ranges: 10, TLS: true})
 	ctx := labtest.Context(t)
 	routeOf := func(key []byte) (r rawRoute) {
@@ -57,7 +64,7 @@ func plantRoute(t *testing.T, isGuarded bool) {
 	stolen := s.Stores[stolenID-1]
 	isStolen := func(p *metapb.Peer) bool { return p.StoreId == stolenID }
 	other := own
-	for i := 0; slices.ContainsFunc(routeOf(other).region.Peers, isStolen); i++ {
+	for i := 2; slices.ContainsFunc(routeOf(other).region.Peers, isStolen); i++ {
 		other = append(layout.Key(i), 'x')
 	}
 
@@ -71,10 +78,10 @@ func plantRoute(t *testing.T, isGuarded bool) {
 		txns, err = txnkv.NewClient(s.Addrs())
 		s.must(err)
 	}
-	defer txns.Close()
+	t.Cleanup(func() { txns.Close() })
 	raw, err := rawkv.NewClientWithOpts(ctx, s.Addrs(), options...)
 	s.must(err)
-	defer raw.Close()
+	t.Cleanup(func() { raw.Close() })
 	labtest.Await(t, func() error { return raw.Put(ctx, keycodec.Encode(other), []byte("true")) })
 	txn, err := txns.Begin()
 	s.must(err)
@@ -102,7 +109,8 @@ func plantRoute(t *testing.T, isGuarded bool) {
 
 	identity, err := stolen.Identity()
 	s.must(err)
-	thief := &routePlanter{node: stolenID}
+	thief.node = stolenID
+	thief.foreign = append(slices.Clone(other), " is absent"...)
 	// A real thief would go on leading. Here its peers are kept from electing another leader.
 	var peers []*cluster.Node
 	for _, p := range slices.DeleteFunc(ownRoute.region.Peers, isStolen) {
@@ -112,12 +120,12 @@ func plantRoute(t *testing.T, isGuarded bool) {
 	stolen.Kill()
 	listening, err := port.Listen(stolen.Addr, identity)
 	s.must(err)
-	defer listening.Close()
+	t.Cleanup(func() { listening.Close() })
 	server := port.NewGRPCServer(identity)
 	tikvpb.RegisterTikvServer(server, thief)
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go server.Serve(listening.GRPC())
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	go listening.Serve()
 
 	for _, read := range reads {
@@ -145,6 +153,7 @@ func plantRoute(t *testing.T, isGuarded bool) {
 			t.Errorf("a %s read in another range was answered by the thief: %q", kind, value)
 		}
 	}
+	return robbedClients{txns, raw, own, other}
 }
 
 // routePlanter refuses reads with the route of an invented range, and answers those that use it.
@@ -152,6 +161,9 @@ type routePlanter struct {
 	tikvpb.UnimplementedTikvServer
 	node uint64
 	lies atomic.Int32
+	// With addsPairs it plants no route, and adds the key foreign to its replies instead.
+	addsPairs bool
+	foreign   []byte
 }
 
 func (p *routePlanter) refusal(route *kvrpcpb.Context) *errorpb.Error {
@@ -160,6 +172,9 @@ func (p *routePlanter) refusal(route *kvrpcpb.Context) *errorpb.Error {
 		return nil
 	}
 	p.lies.Add(1)
+	if p.addsPairs {
+		return nil
+	}
 	everything := &metapb.Region{
 		Id:          invented,
 		RegionEpoch: &metapb.RegionEpoch{Version: invented},
@@ -190,6 +205,7 @@ func (p *routePlanter) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) err
 					},
 				}
 			}
+			p.addPair(request, reply)
 			replies.Responses = append(replies.Responses, reply)
 		}
 		if err := stream.Send(replies); err != nil {

@@ -1,0 +1,87 @@
+package stockclient
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+)
+
+// client-go hands its caller whatever pairs a reply holds. So the thief of one node's certificate
+// could add keys of other ranges to its reply to a batch or a scan. A guarded client fails such a
+// read instead.
+
+// foreignPairs is the one kind of region error that client-go hands to its caller at once.
+func foreignPairs() *errorpb.Error {
+	return &errorpb.Error{
+		Message: "a storage node has answered with a key that it was not asked for: " +
+			"its certificate may be stolen",
+		RaftEntryTooLarge: new(errorpb.RaftEntryTooLarge),
+	}
+}
+
+// hasForeignPairs says whether a reply has a key that its request did not ask for.
+func hasForeignPairs(request, reply any) bool {
+	var pairs []*kvrpcpb.KvPair
+	switch r := reply.(type) {
+	case interface{ GetPairs() []*kvrpcpb.KvPair }:
+		pairs = r.GetPairs()
+	case *kvrpcpb.RawScanResponse:
+		pairs = r.GetKvs()
+	}
+	if len(pairs) == 0 {
+		return false
+	}
+	isAsked := askedBy(request)
+	return slices.ContainsFunc(pairs, func(pair *kvrpcpb.KvPair) bool {
+		// client-go asks the same node again for the key that a lock names.
+		if lock := pair.GetError().GetLocked(); lock != nil && !isAsked(lock.Key) {
+			return true
+		}
+		lacksKey := pair.GetError() != nil && len(pair.Key) == 0
+		return !lacksKey && !isAsked(pair.GetKey())
+	})
+}
+
+// scanRequest is a scan of either kind. Only a transactional one ends at its range's bounds.
+type scanRequest interface {
+	GetStartKey() []byte
+	GetEndKey() []byte
+	GetReverse() bool
+}
+
+func askedBy(request any) func(key []byte) bool {
+	switch r := request.(type) {
+	case interface{ GetKeys() [][]byte }:
+		asked := make(map[string]bool, len(r.GetKeys()))
+		for _, key := range r.GetKeys() {
+			asked[string(key)] = true
+		}
+		return func(key []byte) bool { return asked[string(key)] }
+	case scanRequest:
+		lower := r.GetStartKey()
+		upper := r.GetEndKey()
+		if r.GetReverse() {
+			lower, upper = upper, lower
+		}
+		return func(key []byte) bool {
+			isBelowUpper := len(upper) == 0 || bytes.Compare(key, upper) < 0
+			return bytes.Compare(lower, key) <= 0 && isBelowUpper
+		}
+	}
+	return func([]byte) bool { return false }
+}
+
+// refuseForeignPairs turns a raw client's reply into an error, if it has such a key.
+func refuseForeignPairs(request, reply any) {
+	if !hasForeignPairs(request, reply) {
+		return
+	}
+	switch r := reply.(type) {
+	case *kvrpcpb.RawBatchGetResponse:
+		*r = kvrpcpb.RawBatchGetResponse{RegionError: foreignPairs()}
+	case *kvrpcpb.RawScanResponse:
+		*r = kvrpcpb.RawScanResponse{RegionError: foreignPairs()}
+	}
+}
