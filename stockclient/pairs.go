@@ -1,7 +1,6 @@
 package stockclient
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
@@ -51,6 +50,20 @@ type scanRequest interface {
 	GetReverse() bool
 }
 
+// span is the keys from lower up to, but not including, upper. An empty upper is no bound.
+type span struct{ lower, upper string }
+
+func (s span) holds(key []byte) bool {
+	return s.lower <= string(key) && (s.upper == "" || string(key) < s.upper)
+}
+
+func spanOf(r scanRequest) span {
+	if r.GetReverse() {
+		return span{string(r.GetEndKey()), string(r.GetStartKey())}
+	}
+	return span{string(r.GetStartKey()), string(r.GetEndKey())}
+}
+
 func askedBy(request any) func(key []byte) bool {
 	switch r := request.(type) {
 	case interface{ GetKeys() [][]byte }:
@@ -59,16 +72,11 @@ func askedBy(request any) func(key []byte) bool {
 			asked[string(key)] = true
 		}
 		return func(key []byte) bool { return asked[string(key)] }
+	case boundedScan:
+		asked := spanOf(r)
+		return func(key []byte) bool { return asked.holds(key) && r.within.holds(key) }
 	case scanRequest:
-		lower := r.GetStartKey()
-		upper := r.GetEndKey()
-		if r.GetReverse() {
-			lower, upper = upper, lower
-		}
-		return func(key []byte) bool {
-			isBelowUpper := len(upper) == 0 || bytes.Compare(key, upper) < 0
-			return bytes.Compare(lower, key) <= 0 && isBelowUpper
-		}
+		return spanOf(r).holds
 	}
 	return func([]byte) bool { return false }
 }
@@ -78,10 +86,15 @@ func refuseForeignPairs(request, reply any) {
 	if !hasForeignPairs(request, reply) {
 		return
 	}
+	refusal := foreignPairs()
+	if request == (unboundedScan{}) {
+		// The client then looks the range up again, which the guard overhears.
+		refusal = &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)}
+	}
 	switch r := reply.(type) {
 	case *kvrpcpb.RawBatchGetResponse:
-		*r = kvrpcpb.RawBatchGetResponse{RegionError: foreignPairs()}
+		*r = kvrpcpb.RawBatchGetResponse{RegionError: refusal}
 	case *kvrpcpb.RawScanResponse:
-		*r = kvrpcpb.RawScanResponse{RegionError: foreignPairs()}
+		*r = kvrpcpb.RawScanResponse{RegionError: refusal}
 	}
 }

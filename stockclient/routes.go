@@ -11,6 +11,7 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/util/async"
+	"github.com/tikv/pd/client/opt"
 	"google.golang.org/grpc"
 )
 
@@ -24,8 +25,21 @@ import (
 //
 // A read also fails if a node answers it with a key that was not asked for.
 func GuardRawRoutes() rawkv.ClientOpt {
-	return rawkv.WithGRPCDialOptions(
-		grpc.WithChainUnaryInterceptor(guardCall), grpc.WithChainStreamInterceptor(guardStream))
+	b := new(rangeBounds)
+	atCoordinator := rawkv.WithPDOptions(opt.WithGRPCDialOptions(
+		grpc.WithChainUnaryInterceptor(b.overhearCall),
+		grpc.WithChainStreamInterceptor(b.overhearStream)))
+	atNodes := rawkv.WithGRPCDialOptions(
+		grpc.WithChainUnaryInterceptor(b.guardCall), grpc.WithChainStreamInterceptor(b.guardStream))
+	return both(atCoordinator, atNodes)
+}
+
+// both joins two options. It is generic because client-go does not export what they apply to.
+func both[Settings any](first, second func(Settings)) func(Settings) {
+	return func(s Settings) {
+		first(s)
+		second(s)
+	}
 }
 
 // listingRoutes returns the part of a reply that lists routes, or nil if it has none.
@@ -46,17 +60,18 @@ func dropRoutes(reply any) {
 	}
 }
 
-func guardCall(
+func (b *rangeBounds) guardCall(
 	ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
+	asked := b.narrow(request)
 	err := invoke(ctx, method, request, reply, conn, options...)
 	dropRoutes(reply)
-	refuseForeignPairs(request, reply)
+	refuseForeignPairs(asked, reply)
 	return err
 }
 
-func guardStream(
+func (b *rangeBounds) guardStream(
 	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string,
 	open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
@@ -64,11 +79,12 @@ func guardStream(
 	if err != nil {
 		return nil, err
 	}
-	return &guardedStream{ClientStream: stream}, nil
+	return &guardedStream{ClientStream: stream, bounds: b}, nil
 }
 
 type guardedStream struct {
 	grpc.ClientStream
+	bounds *rangeBounds
 	// reads maps the ID of each batch read or scan that awaits its reply to its request.
 	reads sync.Map
 }
@@ -88,7 +104,7 @@ func (s *guardedStream) SendMsg(message any) error {
 		if read := decoded.GetRawBatchGet(); read != nil {
 			s.reads.Store(batch.RequestIds[i], read)
 		} else if read := decoded.GetRawScan(); read != nil {
-			s.reads.Store(batch.RequestIds[i], read)
+			s.reads.Store(batch.RequestIds[i], s.bounds.narrow(read))
 		}
 	}
 	return s.ClientStream.SendMsg(message)

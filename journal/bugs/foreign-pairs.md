@@ -1,7 +1,6 @@
 # foreign-pairs: a stolen `store` certificate adds keys of other ranges to a scan or a batch read
 
-**Status:** fixed in part. A guarded transactional client is safe, and so are a guarded raw client's batch reads, and its scans
-within one range. A raw scan across ranges is open. For a client that is not guarded, no server can fix it.
+**Status:** fixed in part. A client that is guarded by package `stockclient` is safe. For one that is not, no fix is possible.
 
 **How it showed.** On real processes, under TLS, with both clients guarded against [planted-route](planted-route.md). A thief took the
 place of a node that led one range, and added a pair to its replies. `BatchGet` and a scan, of both kinds, then returned "forged" at a
@@ -13,12 +12,14 @@ key of which it had no replica. A transfer that reads its accounts in one batch 
 
 **Fix.** The guards of package `stockclient` compare each reply with its request (`stockclient/pairs.go`). If a pair, or the lock in one,
 has a key that was not asked for, the read fails with an error that says so. A transactional scan asks each node only for its range.
+A raw scan does not, so its guard overhears the client's lookups at the coordinator, and holds each reply to those bounds
+(`stockclient/bounds.go`).
 
-**What is left.** A raw scan sends its whole span to every node, and the guard sees neither the route nor the coordinator. So it cannot
-tell where the thief's range ends. The guard would need a route cache of its own, which was not tried. Until then, a caller can cut
-a raw scan at the ranges' bounds. As with planted-route, no honest process sees the false reply.
+**Why no server can fix it.** The false reply goes from the thief to the client, and no honest process sees it.
 
-**Cost.** A guarded client compares every key that it is sent. A guarded raw client also decodes each of its requests once more.
+**Cost.** A guarded client compares every key that it is sent. A guarded raw client also decodes each of its requests once more, and
+keeps the bounds of every range that it has looked up, even of one that has since been merged away.
 
-**Tests.** `TestOnlyTheKeysThatWereAskedForAreTaken` in `stockclient`, and `TestAThiefAddsNoKeyToAGuardedClientsReads` in
-`internal/lab/checks/safety`. There, `TestAThiefAddsNoKeyToARawScanAcrossRanges` is marked as expected to fail.
+**Tests.** `TestOnlyTheKeysThatWereAskedForAreTaken` and `TestARawScanIsAnsweredOnlyWithinTheRangeThatWasLookedUp` in `stockclient`, and
+`TestAThiefAddsNoKeyToAGuardedClientsReads` in `internal/lab/checks/safety`. There, `TestAThiefAddsNoKeyToAStockClientsReads` is marked
+as expected to fail.

@@ -72,6 +72,8 @@ func TestAThiefAddsNoKeyToAGuardedClientsReads(t *testing.T) {
 	expectRefusal(t, "a raw batch", slices.Concat(values...), err)
 	_, values, err = s.raw.Scan(ctx, own, append(slices.Clone(own), 1), 1)
 	expectRefusal(t, "a raw scan within one range", slices.Concat(values...), err)
+	_, values, err = s.raw.Scan(ctx, own, nil, 1)
+	expectRefusal(t, "a raw scan across ranges", slices.Concat(values...), err)
 
 	// Honest nodes' replies are still taken.
 	other := keycodec.Encode(s.other)
@@ -87,10 +89,10 @@ func TestAThiefAddsNoKeyToAGuardedClientsReads(t *testing.T) {
 	}
 }
 
-func TestAThiefAddsNoKeyToARawScanAcrossRanges(t *testing.T) {
+func TestAThiefAddsNoKeyToAStockClientsReads(t *testing.T) {
 	knownbug.Expect(t, "foreign-pairs", "took the thief's value")
 	thief := &routePlanter{addsPairs: true}
-	s := plantRoute(t, true, thief)
+	s := plantRoute(t, false, thief)
 	_, values, err := s.raw.Scan(labtest.Context(t), keycodec.Encode(s.own), nil, 1)
 	expectRefusal(t, "a raw scan", slices.Concat(values...), err)
 }
