@@ -163,7 +163,5 @@ Six more were reproduced, and are fixed.
 - Two runs of `cert issue` could leave a key and a certificate that did not match: [cert-issue-race](bugs/cert-issue-race.md).
 - After a restore, a node at the former address of a node of release 0.1.0 sent no heartbeat: [restore-old-address](bugs/restore-old-address.md).
 
-These were only read, and have not been tried.
-
-- A new storage node that starts while only a revoked member answers might be told another cluster's ID, if the two share an
-  authority. For gateways that was reproduced, and is fixed ([thief-names-cluster](bugs/thief-names-cluster.md)).
+A new storage node that started while only a revoked member answered **did** take another cluster's ID from it:
+[new-node-joins-thief](bugs/new-node-joins-thief.md).

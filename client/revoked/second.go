@@ -1,8 +1,8 @@
 package revoked
 
-// A gateway or a relay keeps no list across a start. If it reaches one member only, that may be a
-// thief, which can send all that the honest member of a group of one could. So it believes no
-// member until it has a second word, which is one of these:
+// A gateway or a relay keeps no list across a start, and a new storage node has none yet. If it
+// reaches one member only, that may be a thief, which can send all that the honest member of a
+// group of one could. So it believes no member until it has a second word, which is one of these:
 //
 //   - Members of two names have answered at its seeds, or members at most of its seeds. A seed that
 //     is a relay counts for the member to which its tunnel leads.
@@ -47,8 +47,12 @@ func mayEndorse(signer, member *x509.Certificate) bool {
 	return hasDisk && entriesOf(signer).holder != entriesOf(member).holder
 }
 
-// CheckSecond returns ErrNoSecond until the process has a second word, and nil for good afterwards.
+// CheckSecond returns ErrNoSecond until the process has a second word, or a cluster on its disk.
+// It returns nil for good afterwards.
 func (w *Watcher) CheckSecond() error {
+	if home := w.screen.home; home.OnDisk && home.Cluster() != 0 {
+		return nil
+	}
 	select {
 	case <-w.seconded:
 		return nil
@@ -68,8 +72,7 @@ func (w *Watcher) AwaitSecond(ctx context.Context) error {
 
 // nonceFor returns an empty string unless a poll of addr should ask for an endorsement.
 func (w *Watcher) nonceFor(addr string) string {
-	isOfUse := !w.screen.home.OnDisk && slices.Contains(w.tally.seeds, addr)
-	if isOfUse && w.CheckSecond() != nil {
+	if slices.Contains(w.tally.seeds, addr) && w.CheckSecond() != nil {
 		return w.nonce
 	}
 	return ""
@@ -84,8 +87,8 @@ func (w *Watcher) weighSecond(addr string, member *x509.Certificate, answer Answ
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.atSeeds[addr] = entriesOf(member).holder
-	if (isEndorsed || w.tally.areEnoughAt(w.atSeeds)) && w.CheckSecond() != nil {
-		close(w.seconded)
+	if isEndorsed || w.tally.areEnoughAt(w.atSeeds) {
+		w.second.Do(func() { close(w.seconded) })
 	}
 }
 

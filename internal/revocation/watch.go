@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Handle answers polls at a member, which knows the addresses of all members. It passes on only
@@ -75,13 +76,13 @@ func (l *List) hold(r *http.Request, version func() string) (known string) {
 }
 
 // FollowMembers starts to poll the seeds, and all members that they name, until ctx ends. A
-// relay, which has no list on disk, then calls no member until it has a second word.
+// relay or a new storage node then calls no member until it has a second word.
 func (l *List) FollowMembers(ctx context.Context) {
 	if l.identity != nil {
 		home := revoked.Home{Cluster: l.cluster, OnDisk: l.path != ""}
 		home.Roots = l.identity.ClientTLS().RootCAs
 		l.watcher = revoked.Watch(ctx, l.tally, home, l.dial, false)
-		if !home.OnDisk {
+		if l.identity.Self().Role != trust.Member {
 			l.identity.DoubtServers(l.watcher.CheckSecond)
 		}
 	}

@@ -15,7 +15,7 @@ final, also if only the thief had named them.
 [revoked-member-alone](revoked-member-alone.md) describes. Only members at its own addresses count for that. The other cluster
 endorses no certificate that has not answered at one of its own members' addresses, even if it has a member of that name.
 
-**Cost.** That of revoked-member-alone, whose limits apply too. A new storage node, which has no cluster on its disk yet, is not covered.
+**Cost.** That of revoked-member-alone, whose limits apply too. For a new storage node, see [new-node-joins-thief](new-node-joins-thief.md).
 
 **Tests.** `TestARevokedMemberLeadsNoGatewayToAnotherCluster` in `internal/lab/checks/safety`. Its thief also tries four false
 endorsements. It fails without the wait, and without the check of the signer, of the statement, or of whom a server signs for.

@@ -87,6 +87,38 @@ func TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp(t *testing.T) {
 	}
 }
 
+// The thief founds a cluster of its own. A node that joined it would stay there, and endorse it.
+func TestANewStorageNodeJoinsNoRevokedMember(t *testing.T) {
+	t.Parallel()
+	r := newRevokedMember(t)
+	for _, n := range r.honest {
+		n.Kill()
+	}
+	labtest.Must(t, r.robbed.Wipe())
+	r.robbed.SetFlag("--peers", r.robbed.Name+"="+r.robbed.Addr)
+	labtest.Must(t, r.robbed.Start())
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "init", "--addr", r.robbed.Addr, "--certs", r.Certs(trust.Admin))
+		return err
+	})
+	node, err := r.Add(cluster.Store)
+	labtest.Must(t, err)
+	labtest.Must(t, node.Start())
+	labtest.Await(t, func() error { return knock(t, r.Dialer(), node) })
+
+	briefly, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	config := guest(t, r.Cluster, trust.Gateway, "honest").Identity.ClientTLS()
+	if gateway, err := client.Dial(briefly, r.Addrs(), client.WithTLS(config)); err == nil {
+		gateway.Close()
+		t.Fatal("a gateway believes a revoked member, on the word of a new storage node")
+	}
+	for _, n := range r.honest {
+		labtest.Must(t, n.Start())
+	}
+	awaitNodesInLog(t, r.Cluster, r.honest[0])
+}
+
 // Another cluster has the same authority, and members of the same names, and has revoked nobody.
 // The thief names that cluster and lists its members. It tries every endorsement that it can get.
 func TestARevokedMemberLeadsNoGatewayToAnotherCluster(t *testing.T) {
