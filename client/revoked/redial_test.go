@@ -24,10 +24,16 @@ func dialMember(ctx context.Context, serial int64, answer string) (net.Conn, err
 }
 
 func dialMemberWith(ctx context.Context, serial int64, status, answer string) (net.Conn, error) {
+	return dialNamed(ctx, "m", serial, status, answer)
+}
+
+func dialNamed(
+	ctx context.Context, name string, serial int64, status, answer string,
+) (net.Conn, error) {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(serial),
-		Subject:      pkix.Name{CommonName: "m", OrganizationalUnit: []string{"member"}},
+		Subject:      pkix.Name{CommonName: name, OrganizationalUnit: []string{"member"}},
 		NotAfter:     time.Now().AddDate(1, 0, 0),
 	}
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, public, private)

@@ -3,6 +3,7 @@ package revoked
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,4 +30,32 @@ func TestAMemberWithNoListCountsForItsAddress(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A Router's only address is a relay that has no member at first. Later it names the members,
+// which answer directly, but are at no seed.
+func TestASecondWordIsSoughtAgainThroughARelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isUp atomic.Bool
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "relay:1" {
+				return nil, errNoMember
+			}
+			if !isUp.Load() {
+				return nil, net.ErrClosed
+			}
+			return dialNamed(ctx, addr, 1, "200 OK", `{"cluster": "1"}`)
+		}
+		tunnel := func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, "a:1") }
+		home := Home{Cluster: func() uint64 { return 1 }, Tunnel: tunnel}
+		tally := NewTally([]string{"relay:1"}, func(_, _ []string) {})
+		w := Watch(t.Context(), tally, home, dial, false)
+		time.Sleep(time.Minute)
+		isUp.Store(true)
+		w.Add("a:1", "b:1")
+		time.Sleep(3 * retryPause)
+		if err := w.CheckSecond(); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -73,11 +73,13 @@ func (w *Watcher) meetRelay(addr string) {
 	}
 }
 
-// needsTunnels says whether all the members that answer directly could be one thief.
+// needsTunnels says whether all the members that answer directly could be one thief, or the
+// second word is still lacking, for which only those at the seeds count.
 func (w *Watcher) needsTunnels() bool {
+	lacksSecond := w.CheckSecond() != nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.screen.home.Tunnel != nil && !w.tally.areEnoughAt(w.direct)
+	return w.screen.home.Tunnel != nil && (lacksSecond || !w.tally.areEnoughAt(w.direct))
 }
 
 // followRelays runs followRelay for each relay, for as long as tunnels are needed.
@@ -113,10 +115,14 @@ func (w *Watcher) followRelay(ctx context.Context, addr string) {
 	hints := make(chan struct{}, 1)
 	go w.awaitHints(ctx, addr, hints)
 	for pause := maxTunnelPause; ctx.Err() == nil; {
+		wait := pause
+		if w.nonceFor(addr) != "" {
+			wait = retryPause
+		}
 		select {
 		case <-hints:
 			pause = retryPause
-		case <-time.After(jitter(pause)):
+		case <-time.After(jitter(wait)):
 			if w.PollThrough(ctx, addr) == nil {
 				pause = min(4*pause, maxTunnelPause)
 			} else {
