@@ -8,8 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/meridian/client/reread"
 )
 
 // Certificates is a certificate directory, as `meridian cert issue` writes it: ca.crt, tls.crt and
@@ -22,14 +24,16 @@ type Certificates struct {
 	dir         string
 	authorities *x509.CertPool
 	// current is the last pair that was whole and valid.
-	current   atomic.Pointer[tls.Certificate]
-	reloading sync.Mutex
+	current atomic.Pointer[tls.Certificate]
+	reading reread.Gate
+	// patience is how long a reading may take before others stop waiting for it.
+	patience time.Duration
 }
 
 // LoadCertificates opens a certificate directory. It fails unless the certificate is valid now, and
 // is signed by one of the directory's authorities.
 func LoadCertificates(dir string) (*Certificates, error) {
-	c := &Certificates{dir: dir, authorities: x509.NewCertPool()}
+	c := &Certificates{dir: dir, authorities: x509.NewCertPool(), patience: reread.Patience}
 	err := c.readAuthorities()
 	if err == nil {
 		err = c.readPair()
@@ -74,13 +78,9 @@ func (c *Certificates) configFor(roles ...string) *tls.Config {
 	}
 }
 
-// latestPair lets only one handshake at a time read the files, so a disk that hangs holds up that
-// handshake and no other.
+// latestPair returns the previous pair if the files are unusable, or the disk hangs.
 func (c *Certificates) latestPair() *tls.Certificate {
-	if c.reloading.TryLock() {
-		defer c.reloading.Unlock()
-		_ = c.readPair() // After an error, the previous pair stays in use.
-	}
+	c.reading.Do(c.patience, func() { _ = c.readPair() })
 	return c.current.Load()
 }
 

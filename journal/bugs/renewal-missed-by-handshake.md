@@ -14,3 +14,6 @@ Beside three busy callers that happened in 3 of 150 renewals. The guide says tha
 **Cost.** A handshake may wait for two readings of three small files. If the disk hangs, those of the first second wait for its end.
 
 **Tests.** `TestARenewalCountsAtOnceBesideOtherHandshakes` and `TestAHungDiskHoldsUpOneHandshakeForGood` in `internal/trust`.
+
+**Second reader.** The wait is right, by reading and under the race detector. A gateway's `Certificates` had the same fault.
+Both now use package `client/reread` (`TestAGatewaysRenewalCountsAtOnceBesideOtherHandshakes` in `client`).
