@@ -18,6 +18,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -112,36 +113,41 @@ func (w *Watcher) isEndorsed(member *x509.Certificate, answer Answer) bool {
 	return err == nil && mayEndorse(signer, member) && !w.tally.Refuses(signer)
 }
 
-// Knows says whether a certificate of the member with this name has answered this process's own
-// polls for its cluster, and is not revoked. Only then may the process endorse it.
-func (w *Watcher) Knows(ctx context.Context, name, serial string) bool {
-	cert := entries{"serial/" + serial, "member/" + name}
-	if w.screen.knows(cert) {
+// Knows says whether the certificate with this serial number has answered this process's own polls
+// as a member of its cluster, and is not revoked. Only then may the process endorse it.
+func (w *Watcher) Knows(ctx context.Context, serial string) bool {
+	if w.screen.knows(serial) {
 		return true
 	}
-	// The member may have been given a new certificate, which only a new connection shows.
+	// A member may have a new certificate, even of another name. Only a new connection shows that.
 	w.mu.Lock()
-	var addr string
-	for at, holder := range w.direct {
-		if holder == cert.holder {
-			addr = at
+	addrs := slices.Collect(maps.Keys(w.direct))
+	w.mu.Unlock()
+	polled := make(chan struct{}, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			transport := newTransport(ctx, w.dial, addr)
+			defer transport.CloseIdleConnections()
+			if answer, member, err := pollMember(ctx, transport, addr, "", ""); err == nil {
+				w.hear(addr, member, answer)
+			}
+			polled <- struct{}{}
+		}()
+	}
+	for range addrs {
+		<-polled
+		if w.screen.knows(serial) {
+			return true
 		}
 	}
-	w.mu.Unlock()
-	if addr == "" {
-		return false
-	}
-	transport := newTransport(ctx, w.dial, addr)
-	defer transport.CloseIdleConnections()
-	answer, member, err := pollMember(ctx, transport, addr, "", "")
-	return err == nil && w.hear(addr, member, answer) && w.screen.knows(cert)
+	return false
 }
 
-func (s *screen) knows(cert entries) bool {
+func (s *screen) knows(serial string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for from, said := range s.heard {
-		if from.entries == cert && s.settled != 0 && said.cluster == s.settled {
+		if from.serial == "serial/"+serial && s.settled != 0 && said.cluster == s.settled {
 			return !s.tally.Refuses(said.member)
 		}
 	}

@@ -30,7 +30,7 @@ func (l *List) HandleEndorsements(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+endorsePath, func(w http.ResponseWriter, r *http.Request) {
 		caller := trust.CallerFrom(r.Context())
 		serial := r.URL.Query().Get("serial")
-		if caller.Role != trust.Member || !l.watcher.Knows(r.Context(), caller.Name, serial) {
+		if caller.Role != trust.Member || !l.watcher.Knows(r.Context(), serial) {
 			http.Error(w, "that is no member of this cluster", http.StatusForbidden)
 			return
 		}

@@ -31,6 +31,7 @@ Those that already run go on. It starts as soon as a second member or a storage 
 
 - after a `recover` onto one member, while no storage node runs;
 - in a group of one with no storage node, if half or more of the addresses are dead;
+- if the members share one certificate name, while no storage node runs;
 - if that member runs release 0.1.0, or all that could endorse it do. This is an exception to P8 until they are upgraded.
 
 **What is left.**
@@ -49,3 +50,13 @@ and relays' lists. Certificates with a short life bound the harm, since [connect
 `TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp`, `TestAGatewayOrRelayStartsWithOneHonestMember` and
 `TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` is marked as expected to fail.
 In `client/revoked`: `TestAMemberWithNoListCountsForItsAddress`.
+
+**Second reader.** On real processes, gateways and relays that reached one of three addresses started within 1 s: behind a load balancer,
+at each step of a change of authority, with a shared name, after a `recover`, after a `restore`, and once two members had left release 0.1.0.
+Before that they waited, as said above. Crowds of 500 and 1,500 gateways on three cores started as fast as before the fix, within a wide spread,
+and took about twice as long as with 0.1.0 or more. Three faults were mended:
+
+- A new storage node endorsed the thief: [new-node-joins-thief](new-node-joins-thief.md).
+- A `Router` that started through a relay could be left without a second word: [second-word-not-sought](second-word-not-sought.md).
+- Nobody endorsed a running member whose new certificate had another name. A server that is asked about an unknown certificate now polls
+  every member on a new connection (`TestAMemberIsEndorsedUnderANewName`).

@@ -79,3 +79,7 @@ status or a log. Reading found no forgery for a relay's thief alone. Four faults
   (`TestTwoConnectionsFromOnePortGetDifferentPasses`).
 - By listing silent addresses as members, a relay's thief could hold up new sessions with honest relays for 2 minutes. That wait now
   ends 6 s after it first began (`TestListedAddressesDelayRelaysOnlyBriefly`).
+
+**Second reader, of the polls through tunnels.** On real processes, 500 gateways that started at once through one relay all had a
+timestamp within 13 s, against 11.5 s before, on three crowded cores. A failed first poll was repeated too late:
+[second-word-not-sought](second-word-not-sought.md). Reading found no way to a pass that skips the poll.

@@ -19,3 +19,6 @@ endorses no certificate that has not answered at one of its own members' address
 
 **Tests.** `TestARevokedMemberLeadsNoGatewayToAnotherCluster` in `internal/lab/checks/safety`. Its thief also tries four false
 endorsements. It fails without the wait, and without the check of the signer, of the statement, or of whom a server signs for.
+
+**Second reader.** The same cause led a new storage node into the thief's cluster, and a gateway after it. That is mended.
+Reading found no other way for one stolen certificate to get a second word, beyond the limits that are listed.

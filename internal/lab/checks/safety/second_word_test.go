@@ -68,6 +68,20 @@ func TestAMemberIsEndorsedUnderItsNewCertificate(t *testing.T) {
 	expectService(t, c, onlyOneAnswers(n.Addr))
 }
 
+// The other members' polls, and the member's own calls, stay on connections with the former name.
+func TestAMemberIsEndorsedUnderANewName(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := labtest.Start(t, cluster.Config{TLS: true, Dir: dir})
+	n := c.Members[0]
+	expectService(t, c, onlyOneAnswers(n.Addr))
+	authority, err := trust.OpenAuthority(filepath.Join(dir, "authority"))
+	labtest.Must(t, err)
+	holder := trust.Caller{Role: trust.Member, Name: "renamed"}
+	labtest.Must(t, authority.Issue(n.Flag("--certs"), holder, []string{"127.0.0.1"}, time.Hour))
+	expectService(t, c, onlyOneAnswers(n.Addr))
+}
+
 // A relay keeps no list across a start, and stock clients believe whatever it has been told.
 func TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp(t *testing.T) {
 	t.Parallel()
