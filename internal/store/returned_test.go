@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 )
 
@@ -88,4 +90,27 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 			t.Error("a node that can never be heard again would be waited for")
 		}
 	})
+}
+
+// client-go keeps its routes to a removed node, since it is never told of a tombstone. It closes
+// all its connections to an address that answers StoreNotMatch.
+func TestARouteToAGoneNodeCostsItsSuccessorNoConnection(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	h := c.hostOf(2)
+	via := c.routeTo(key).via(1)
+	refusalOf := func() *errorpb.Error {
+		reply, err := h.kv.RawGet(t.Context(), &kvrpcpb.RawGetRequest{Context: via, Key: key})
+		c.must(err)
+		return reply.RegionError
+	}
+	if got := refusalOf(); got.GetStoreNotMatch() == nil {
+		t.Errorf("a route to a node that may have moved is answered with %v", got)
+	}
+	h.stop()
+	c.listAsLost(1, true)
+	h.start()
+	if got := refusalOf(); got.GetRegionNotFound() == nil {
+		t.Errorf("a route to a node that is gone is answered with %v", got)
+	}
 }

@@ -20,4 +20,14 @@ was removed while it was dead, since its disk still has replicas.
 **Cost.** `GetStore` differs from PD's. A stock client that had failed at a removed node goes on probing its address, once a
 second, until it restarts. A client that was told of a tombstone by release 0.1.0 must still be restarted.
 
-**Tests.** `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` in `internal/placement`.
+**Second reader.** A tombstone also made `client-go` drop its routes to that node within 15 s. Now it keeps each until it is
+used, or has been idle for 10 minutes. That showed twice after an ordinary drain, on real processes, and not without the fix:
+
+- A new node took the address, and answered each old route with `StoreNotMatch`. The client then closes all its connections there,
+  and other callers' raw writes ended as unknown. A node now answers `RegionNotFound` if it knows that the one named is gone.
+- Nobody took the address. The client's first call there fails, and it marks a raw write as a retry. A leader that has lately
+  received the range refuses that as unknown ([raw-swap](raw-swap.md)). It was one put of 24, since the failure drops the other
+  routes. This is left as a cost. A drained node exits, so it could happen before too, but only in those 15 s.
+
+**Tests.** `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` in `internal/placement`, and
+`TestARouteToAGoneNodeCostsItsSuccessorNoConnection` in `internal/store`.
