@@ -80,7 +80,7 @@ func (n *node) mustConfirmFirst(r *replica, o origin) bool {
 // confirmationTimeout is how long a request may wait. It does not wait if the coordinator has
 // stopped answering, since the client's next try may take an older stream. It runs in the loop.
 func (n *node) confirmationTimeout(r *replica, raw resend.Write) time.Duration {
-	if n.rawWrites.ShouldStayUnmarked(raw, r.Region.StartKey, r.Region.EndKey, false, n.uptime()) {
+	if n.rawWrites.FailsIfMarked(raw, r.Region.StartKey, r.Region.EndKey, n.uptime()) {
 		return unmarkedTimeout
 	}
 	if n.connectivity.cutFor(n.now) > connectedTicks {

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
@@ -69,4 +72,32 @@ func TestAStockClientIsServedWithoutPD(t *testing.T) {
 	c.lead(testKey(0), 1)
 	c.loseCoordinator(1, 2, 3)
 	c.awaitServingStockClient("a client without a stream is served")
+}
+
+// client-go would send a refused write again as a retry, which a node that has lately started must
+// fail. So every kind of raw write waits instead.
+func TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.lead(key, 1)
+	via := c.routeTo(key).via(1)
+	via.MaxExecutionDurationMs = 30_000
+	h := c.hostOf(1)
+	h.inspect(func(n *node) { n.rawWrites.Miss(nil, nil, n.uptime()) })
+	c.loseCoordinator(1, 2, 3)
+	ctx, cancel := context.WithTimeout(t.Context(), banCheckTimeout+time.Second)
+	defer cancel()
+	var writing sync.WaitGroup
+	for kind, write := range rawWrites {
+		writing.Go(func() {
+			reply, _ := write(ctx, h.kv, via, key)
+			// The node also gives this error when the call's time is up.
+			deadline, _ := ctx.Deadline()
+			if reply.GetRegionError().GetMaxTimestampNotSynced() != nil &&
+				time.Until(deadline) > 0 {
+				t.Errorf("a %s is told to come again", kind)
+			}
+		})
+	}
+	writing.Wait()
 }

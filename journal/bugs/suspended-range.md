@@ -73,9 +73,16 @@ crowded cores. A node's first heartbeat could precede its first reading of the o
 timestamp, so an outage just then stopped transactions at once. The node now reads the oracle first
 (`TestTheFirstLeaseCoversThePresentTimestamps`).
 
+**Second reader, of the second fix.** `rawkv` clients with streams, with none, and that only swap were run on real
+processes while the leading member was killed or frozen, and through an outage of 6 s. That was repeated under TLS
+with the race detector. There was no error, no race, and no swap that met its own value. But in an outage of 3 s,
+a `BatchPut` or `DeleteRange` on a new stream ended as unknown, at a node that had lately restarted. It was refused
+after 2 s, and could not be retried. These now wait for 20 s like the other raw writes. No way round the rule was
+found by reading, beyond those that are listed above.
+
 **Tests.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
 `TestLeaseEndsByTheOraclesTimeToo` in `internal/store`, which has a mutant.
 `TestARangeThatWasSuspendedWholeAnswersNoStockClient` and `TestStockClientsServeOrWaitThroughAnOutage` in
 `internal/lab/checks/safety` use `rawkv`, and `TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord` in
-`internal/store` has mutants.
+`internal/store` has mutants. `TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator` is beside it.
 `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.

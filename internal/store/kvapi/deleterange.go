@@ -49,10 +49,17 @@ func isNotLeader(err error) bool {
 	return ok && refusal.Reason.NotLeader != nil
 }
 
+type plannedWriteKey struct{}
+
+// PlannedWrite is the write for which a call of Ranges.Read prepares, or nil. If that read is
+// refused, so is the write.
+func PlannedWrite(ctx context.Context) any { return ctx.Value(plannedWriteKey{}) }
+
 func firstPortion(
 	ctx context.Context, ranges Ranges, route Route, request mvcc.Write,
 ) (first, rest mvcc.Write, err error) {
 	wasRead := false
+	ctx = context.WithValue(ctx, plannedWriteKey{}, request)
 	err = ranges.Read(ctx, route, func(data pebble.Reader, r mvcc.Range) (mvcc.Load, error) {
 		wasRead = true
 		done, err := port.AcquireSlot(ctx, "measuring a span to delete", maxBuilding)

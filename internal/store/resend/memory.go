@@ -117,14 +117,22 @@ func (m *Memory) ShouldStayUnmarked(
 	if !w.IsRaw() || w.marked {
 		return false
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	isKnown := func(f uint64) bool { return m.current.has(f, now) || m.previous.has(f, now) }
-	if slices.ContainsFunc(w.fingerprints, isKnown) || m.hasGap(start, end, now) {
+	if m.FailsIfMarked(w, start, end, now) {
 		// A batch may be a copy that has lost its mark, and then a new mark is welcome.
 		return !w.rebuilt
 	}
 	return leaderIsNew
+}
+
+// FailsIfMarked says whether a write has no mark, and would be refused here if it came with one.
+func (m *Memory) FailsIfMarked(w Write, start, end []byte, now time.Duration) bool {
+	if !w.IsRaw() || w.marked {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	isKnown := func(f uint64) bool { return m.current.has(f, now) || m.previous.has(f, now) }
+	return slices.ContainsFunc(w.fingerprints, isKnown) || m.hasGap(start, end, now)
 }
 
 func (g *generation) has(fingerprint uint64, now time.Duration) bool {
