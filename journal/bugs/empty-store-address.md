@@ -16,4 +16,6 @@ the node if that returns.
 
 **Cost.** None.
 
+**Second reader.** The tester's case passes. A storage node takes an address from `GetStore` only for a range's leader that is not gone.
+
 **Tests.** `TestGetStoreGivesAnAddressToANodeThatARestoreForgot` in `internal/placement`.

@@ -16,4 +16,6 @@ as unreported.
 **Cost.** After a recovery, a list in `pd-ctl` fails with 503 for as long as one of its ranges has not reported. `meridian range list`
 still shows them all. Each page takes one more quorum check.
 
+**Second reader.** The tester's case now gets 503. Every handler that gives an epoch was read, and goes through the checks.
+
 **Tests.** `TestPDsHTTPAPIGivesNoRouteFromBeforeARecovery` in `internal/lab/checks/safety`.

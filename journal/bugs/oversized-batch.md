@@ -25,6 +25,14 @@ large ones are unpacked at once, and a few megabytes that unpack to 4 GiB would 
 **Cost.** A request that is sent again costs a lookup of its route. The node reads from two methods of
 grpc-go's stream that are not part of its public interface, so every test of a batch fails if they change.
 
+**Second reader.** On real processes, batches of 17 to 250 MB went beside other callers' puts and swaps,
+and none of those failed. Up to 120 MB that was repeated under TLS with the race detector. One identity
+then sent endless messages on up to 3,200 streams: of requests that are kept, that are passed over, that are
+empty, and in frames of one byte. Its connections were closed at the limit, and the node peaked at 700 MB, against
+480 MB for unfinished messages of 16 MiB. What is passed over costs 2 ms of CPU a megabyte, and two-byte
+fields 14 ms. Nothing limits that but the sender's speed. A new fuzzer found nothing in 200,000 runs.
+
 **Tests.** `TestAnOversizedRequestFailsNoOtherInItsBatch`, `TestEachRequestOfAnOversizedBatchIsServedOrRefused`
-and `TestAStockClientsLargeWritesFailNoOthers` in `internal/store/kvapi`.
+and `TestAStockClientsLargeWritesFailNoOthers` in `internal/store/kvapi`, and
+`FuzzAListKeepsOrOmitsEachElementInItsPlace` in `internal/port`.
 `TestAnOversizedRequestFailsNoOtherInACompressedBatch` is marked as expected to fail.

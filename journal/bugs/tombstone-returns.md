@@ -29,5 +29,8 @@ used, or has been idle for 10 minutes. That showed twice after an ordinary drain
   received the range refuses that as unknown ([raw-swap](raw-swap.md)). It was one put of 24, since the failure drops the other
   routes. This is left as a cost. A drained node exits, so it could happen before too, but only in those 15 s.
 
+The tester's case passes. Nodes of 0.1.0 were drained and removed under these members, and their addresses used again. The removed
+ones stopped, and stayed out. A successor that runs 0.1.0 still answers `StoreNotMatch`.
+
 **Tests.** `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` in `internal/placement`, and
 `TestARouteToAGoneNodeCostsItsSuccessorNoConnection` in `internal/store`.
