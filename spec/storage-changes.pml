@@ -1,5 +1,5 @@
 /*
- * Five scenes in which a range changes. Only the last has bad disks. storage.pml includes this
+ * Six scenes in which a range changes. Only the last has bad disks. storage.pml includes this
  * file, and runs one of them instead of its own world. storage.md maps them to the code.
  */
 
@@ -233,6 +233,90 @@ active proctype shrinkScene() {
 		findHolders(commitIndex);
 		writeSurvives = isMajorityOf(found, (isRemoved -> STAYING : EVERYONE));
 		assert(writeSurvives);
+		p = 0;
+		index = 0
+	}
+	od
+}
+#endif
+
+#ifdef SCENE_PROMOTION
+/*
+ * Node N is a learner, and is promoted among any writes. Node 0 stands for each leader in turn, so
+ * no entry is overwritten. A write that is on a majority of the voters is on a good disk, whichever
+ * minority of the disks is bad.
+ */
+#define ENTRIES 4
+#define OLD_VOTERS (bit(N) - 1)
+#define NEW_VOTERS (bit(N + 1) - 1)
+#define VOTERS (isPromoted -> NEW_VOTERS : OLD_VOTERS)
+#define isGrowing (promotion != 0 && !isPromoted)
+byte logEnd[N + 1];
+byte promotion;   /* Its index. Every other entry is a write. */
+byte commitIndex;
+bool isPromoted;
+bool holdsWrites; /* This is only in the leader's memory. */
+hidden byte promotionWaited;
+
+inline findHolders(index) {
+	found = 0;
+	for (i : 0 .. N) {
+		found = found | (logEnd[i] >= index -> bit(i) : 0)
+	}
+}
+
+active proctype promotionScene() {
+	byte p, index;
+	do
+	:: atomic {
+		select (p : 1 .. N);
+		select (index : 1 .. ENTRIES);
+		findHolders(index);
+		if
+		:: index == logEnd[0] + 1 && !holdsWrites ->
+			printf("entry %d is a write\n", index);
+			logEnd[0] = index
+		:: index == logEnd[0] + 1 && promotion == 0 ->
+			findHolders(logEnd[0]);
+#ifdef PROMOTE_AT_ONCE
+			allowed = true;
+#else
+			allowed = isMajorityOf(found, NEW_VOTERS);
+#endif
+			if
+			:: allowed ->
+				printf("entry %d is the promotion\n", index);
+				logEnd[0] = index;
+				promotion = index;
+#ifndef NO_HELD_WRITES
+				holdsWrites = true
+#endif
+			:: else
+			fi
+		:: logEnd[p] < index && index <= logEnd[0] ->
+			printf("node %d stores entry %d\n", p, index);
+			logEnd[p] = index
+		:: commitIndex < index && isMajorityOf(found, VOTERS) -> commitIndex = index
+		:: isGrowing && commitIndex >= promotion -> isPromoted = true; holdsWrites = false
+		:: /* A leader is elected, or resumes its term after a restart. It looks at its log. */
+			holdsWrites ->
+			printf("the leader begins anew\n");
+#ifdef FORGET_HELD_WRITES
+			holdsWrites = false
+#else
+			holdsWrites = isGrowing
+#endif
+		:: skip
+		fi;
+		index = (commitIndex != 0 && commitIndex == promotion -> commitIndex - 1 : commitIndex);
+		findHolders(index);
+		writeSurvives = isMajorityOf(found, VOTERS);
+		assert(writeSurvives);
+#ifdef PROBE_PROMOTION
+		/* This is meant to fail: writes are committed both before a promotion and after it. */
+		promotionWaited = !(promotion > 1 && commitIndex > promotion);
+		assert(promotionWaited);
+#endif
 		p = 0;
 		index = 0
 	}

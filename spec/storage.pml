@@ -419,7 +419,7 @@ inline replace(leader) {
 }
 
 #if defined(SCENE_CRASH) || defined(SCENE_SPLIT) || defined(SCENE_MOVE) || defined(SCENE_SHRINK) || \
-	defined(SCENE_RECOVERY)
+	defined(SCENE_PROMOTION) || defined(SCENE_RECOVERY)
 #include "storage-changes.pml"
 #else
 /* Each choice is made inside an atomic step, and is forgotten at its end. */

@@ -130,3 +130,36 @@ func TestANewLeaderProposesNoWriteBehindAPromotion(t *testing.T) {
 	}
 	c.write(testKey(1), "", "later")
 }
+
+// A leader that restarts goes on in its term, with a state machine that has forgotten the step.
+func TestARestartedLeaderProposesNoWriteBehindAPromotion(t *testing.T) {
+	c := newRangeWithALearner(t)
+	leader := c.hosts[0]
+	learner := c.hosts[3].id()
+	leader.inspect(func(n *node) {
+		for i, h := range c.hosts {
+			h.side.Store(int32(i))
+		}
+		proposePromotion(n, n.replicaAt(testKey(0)), learner)
+	})
+	leader.inspect(func(*node) {}) // The promotion is on the disk.
+	leader.stop()
+	leader.start()
+	var isAcknowledged, hasEnded atomic.Bool
+	leader.inspect(func(n *node) {
+		proposeNew(n, n.replicaAt(testKey(0)), func(o outcome) {
+			isAcknowledged.Store(o.err == nil)
+			hasEnded.Store(true)
+		})
+	})
+	c.hosts[1].side.Store(0)
+	hasFour := func(r *replica) bool { return countVoters(r.Descriptor) == 4 }
+	c.await("the promotion is applied", func() bool { return leader.count(hasFour) > 0 })
+	if within(time.Second, isAcknowledged.Load) {
+		t.Fatalf("only two voters of four have an acknowledged write:\n%s", c.describe())
+	}
+	c.hosts[2].side.Store(0)
+	c.hosts[3].side.Store(0)
+	c.await("the write ends", hasEnded.Load)
+	c.write(testKey(1), "", "later")
+}

@@ -24,5 +24,9 @@ a voter down, since the learner [takes no entry after it](unaware-voter.md).
 they wait for 2 s. A leader of 0.1.0 still has the bug. No format or protocol changed. An old disk that nothing exposes still judges by
 the list that it knows, as in [outgrown-range](outgrown-range.md).
 
-**Tests.** The three in `internal/store/growth_test.go`. The Spin model was not changed, since the fix only delays proposals, which the
-model may do already.
+**Second reader.** The first fix held writes at a newly elected leader, but not at one that restarts and goes on in its term. With a
+promotion in its log, that one again had a write acknowledged on two disks of four, in 3 runs of 3 on storage nodes in one process.
+That is mended (`resume`). By reading, no held write is lost, doubled or left waiting beside a split, a merge, a transfer, a seal or quiescence.
+
+**Tests.** The four in `internal/store/growth_test.go`. The scene `promotion` in [the Spin model](../../spec/storage.md#ranges-that-change)
+fails under the rule of 0.1.0, under the first fix, and without either half of the fix.
