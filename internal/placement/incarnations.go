@@ -135,7 +135,8 @@ func (l *Leader) checkShares(m *rangemap.Map, occupant *nodeState, j Joiner, fou
 	generation := l.fence.Generation
 	if generation == 1 || occupant.record.HeardIn == generation || occupant.acceptedAt != 0 {
 		return fmt.Errorf("%w: duplicate address: %s belongs to node %d: "+
-			"listen elsewhere, or remove that node first",
+			"listen elsewhere. If two nodes are to swap addresses, start one of them at a free "+
+			"address first. Remove node %[3]d only if its disk is gone for good",
 			ErrRefused, j.Addr, occupant.record.ID)
 	}
 	return l.checkVacated(m, occupant.record, j, found)

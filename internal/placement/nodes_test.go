@@ -52,6 +52,23 @@ func TestBootstrapHappensOnce(t *testing.T) {
 	want(t, "the first range", b.route("k").Id, 100)
 }
 
+// The other node's disk is intact, so to remove it would throw good replicas away.
+func TestNodesThatSwapAddressesAreToldAWayThatWorks(t *testing.T) {
+	a := newGroup(t).members[0]
+	move := func(id uint64, to string) string {
+		return a.put(&metapb.Store{Id: id, Address: to}).GetMessage()
+	}
+	refusal := move(1, store(2).Address)
+	for _, advice := range []string{"at a free address first", "node 2 only if its disk is gone"} {
+		if !strings.Contains(refusal, advice) {
+			t.Errorf("the refusal %q lacks %q", refusal, advice)
+		}
+	}
+	want(t, "the detour", move(1, "free:1"), "")
+	want(t, "the other node", move(2, store(1).Address), "")
+	want(t, "the first node", move(1, store(2).Address), "")
+}
+
 func TestBadNodesAreRefusedWithAReason(t *testing.T) {
 	g := newGroup(t)
 	a := g.members[0]
