@@ -18,4 +18,6 @@ Moves within a rack all ended rightly. A copy in a fourth rack was still thrown 
 the late node's replica, and another voter was then kept instead. That is mended. With no handoff, the voter that goes may still be another than
 the one that the operator named. This was not run on real processes.
 
+The next reader found nothing by reading. A copy that is away, unwanted or bad for the rule is still the first to go.
+
 **Tests.** The two in `internal/lab/sim/placesim/adopted_test.go`.

@@ -14,4 +14,6 @@ last good certificate, but could not have started again. Two runs of `cert ca` c
 **Cost.** None. Where a directory cannot be locked, as on NFS, the runs go on as before. A run that is killed between the two files
 must still be repeated, as the error then says.
 
+**Second reader.** Nothing was found by reading. The check for an authority's key is made under the lock too.
+
 **Tests.** The two in `internal/trust/authority_test.go`.

@@ -18,5 +18,8 @@ the keys, and is held up for two minutes, as it is without the flag.
 **Cost.** The command must then be run again. The request has one more optional key, and the answer two. A command or a leader of
 release 0.1.0 is not protected.
 
+**Second reader.** Nothing was found by reading. The digest is checked again after the seal, a plan without total losses gives no
+consent at all, and a leader of 0.1.0 is sent no new key with its own plan.
+
 **Tests.** `TestConsentToATotalLossCoversOnlyTheKeysOfThePlan` in `internal/lab/checks/safety`, and the two in
 `internal/placement/rebuild/consent_test.go`.

@@ -27,6 +27,8 @@ the list that it knows, as in [outgrown-range](outgrown-range.md).
 **Second reader.** The first fix held writes at a newly elected leader, but not at one that restarts and goes on in its term. With a
 promotion in its log, that one again had a write acknowledged on two disks of four, in 3 runs of 3 on storage nodes in one process.
 That is mended (`resume`). By reading, no held write is lost, doubled or left waiting beside a split, a merge, a transfer, a seal or quiescence.
+On real processes, ranges went back and forth between one and six voters under load, amid splits, pauses and killed leaders. That ran for
+200 s, and again under TLS with three nodes of 0.1.0 among seven. No write was lost, and no range stuck. Those runs had the first fix only.
 
 **Tests.** The four in `internal/store/growth_test.go`. The scene `promotion` in [the Spin model](../../spec/storage.md#ranges-that-change)
 fails under the rule of 0.1.0, under the first fix, and without either half of the fix.

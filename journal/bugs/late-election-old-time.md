@@ -20,7 +20,12 @@ A further reader broke that in the simulator, with followers whose disks stalled
 orders of waking and stalling, in groups of three and five, gave no old timestamp to a request from after the pause. That was not run on
 real processes.
 
+The next reader looked for a wait without end, in 300 simulated pauses with wall clocks that were wrong by up to 400 days, and with a
+minority down. The only runs that stalled had disks that took 0.4 s or more for each sync, and the same ones stalled with the limit.
+Disks that take 2 s or more for each sync do prolong
+the wait, in some runs beyond the 16 s that were watched.
+
 **Cost.** While the wall clocks [disagree about a pause](pause-lag.md), each new leader holds timestamps back for 1 s.
-After a pause with stalled disks, they wait until a majority can write again.
+After a pause with stalled disks, they wait until a majority can store a ceiling within its 3 s.
 
 **Tests.** The four in `internal/lab/sim/groupsim/late_election_test.go`.

@@ -57,7 +57,8 @@ nodes that is 200,000 calls, which was not tried. A node now has only four check
 A further reader found that one peer could fill that line, so each now has one place in it
 (`TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks`). The next reader found no way round that by reading. But a check that had
 waited in line still called a coordinator that was by then known to be out of reach, and so had less time to ask its peer. It now looks
-again (`TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff`). That was staged on storage nodes in one process.
+again (`TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff`). That was staged on storage nodes in one process,
+and its reader found no fault in it.
 
 Another reader found no fault in the check of later incarnations. In a rerun, the restored process stopped, its disk
 was set aside, and no write was lost.

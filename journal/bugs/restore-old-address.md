@@ -26,5 +26,8 @@ A node that had taken the former address of a running node of release 0.1.0 was 
 heartbeat, and on real processes the range that it led had no route until the other was restarted. After a restore, a known node is
 now given an address at which it answers the probe under its own ID (`admit`), and in a rerun the range was served.
 
+The next reader tried to get a starting node in by that rule. In a restored cluster of real processes, a node came back at once to the
+address of its stand-in, and displaced it as before. Only a node that holds an incarnation answers under its ID.
+
 **Tests.** `TestRunningNodesCorrectTheirAddressesAfterARestore` in `internal/lab/checks/safety`, and
 `TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere` in `internal/placement`.
