@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 )
@@ -31,7 +32,7 @@ func (r *Router) surveySeed(ctx context.Context, addr string) {
 // have to wait for the seeds' choice.
 func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Response) error {
 	named := answer.Header.Get(clusterHeader)
-	if named == "" {
+	if named == "" && !isDetour(addr) {
 		return nil // An earlier build names no cluster, and must stay usable during an upgrade.
 	}
 	cluster, _ := strconv.ParseUint(named, 10, 64)
@@ -54,9 +55,14 @@ func (r *Router) checkCluster(ctx context.Context, addr string, answer *http.Res
 
 // call makes one request without a body. The caller must close the answer's body.
 func (r *Router) call(ctx context.Context, method, addr, path string) (*http.Response, error) {
+	caller := r.http
+	if isDetour(addr) && r.tunnels != nil {
+		caller = r.tunnels
+	}
+	addr = strings.TrimPrefix(addr, detourPrefix)
 	request, err := http.NewRequestWithContext(ctx, method, r.scheme+"://"+addr+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	return r.http.Do(request)
+	return caller.Do(request)
 }

@@ -45,7 +45,7 @@ const (
 // lookupOrder is what a Router has learned from its lookups about whom to ask, and when to hedge.
 type lookupOrder struct {
 	mu sync.Mutex
-	// first is the address that gave the last answer.
+	// first is the address that gave the last answer, detours aside.
 	first string
 	// leader is where first passed that lookup on to. It is empty if first is the leader.
 	leader        string
@@ -86,7 +86,9 @@ func (p *lookupOrder) plan(known []string) (order []string, hedgeDelay time.Dura
 func (p *lookupOrder) learn(answer lookupResult) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.first = answer.addr
+	if !isDetour(answer.addr) {
+		p.first = answer.addr
+	}
 	p.leader = answer.leader
 	// A lookup that was held through an election says little about the next one, so the sample is
 	// capped.
@@ -138,22 +140,33 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 	var lastErr error
 	trustedSeeds := slices.Clone(r.seeds)
 	mismatches := mismatches{seeds: r.seeds}
+	send := func(addr string) (sent bool) {
+		if pending[addr] >= maxPendingPerAddr || !r.lines.join(addr, pending) {
+			return false
+		}
+		pending[addr]++
+		go r.lookUp(ctx, addr, key, results)
+		return true
+	}
 	for turn := 0; ; {
 		select {
 		case <-next.C:
+			order = r.detours.addTo(order)
 			for range order {
 				addr := order[turn%len(order)]
 				turn++
-				if pending[addr] < maxPendingPerAddr && r.lines.join(addr, pending) {
-					pending[addr]++
-					go r.lookUp(ctx, addr, key, results)
+				if send(addr) {
 					break
 				}
+			}
+			if detour, isDue := r.detours.search(); isDue {
+				send(detour)
 			}
 			next.Reset(max(hedgeDelay, pause))
 		case result := <-results:
 			if result.err == nil {
 				r.lookupOrder.learn(result)
+				r.detours.learn(result.addr)
 				r.everAnswered.Store(true)
 				return result.route, nil
 			}

@@ -1,0 +1,167 @@
+package client
+
+// A Router may lose its links to all members, and still reach a relay that it was never given. So
+// the members name the relays in their answers to watchMembers, and a Router whose lookups have
+// stalled tries those in turn. Such a way to the group is a detour.
+//
+// Routes have no proofs, and a stolen relay could invent them. So with TLS a detour does not ask
+// the relay. It asks a member through the relay's tunnel, where a thief can only withhold the
+// answer.
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+const (
+	// relaysHeader lists the relays' addresses, each escaped as in a query, between commas.
+	relaysHeader = "Meridian-Relays"
+	// detourPrefix and a relay's address name a detour, wherever a lookup takes an address.
+	detourPrefix = "via/"
+	// Once no lookup has brought a route for searchAfter, a Router tries one relay every
+	// searchEvery. An outage of the group looks the same, so the search must add little load.
+	searchAfter = time.Second
+	searchEvery = 250 * time.Millisecond
+	// maxTunnelsPerRelay is small, because gateways need a relay's tunnels for their passes too.
+	maxTunnelsPerRelay = 4
+	// maxFollowedRelays are asked for news of revocations while the members are out of reach.
+	maxFollowedRelays = 8
+)
+
+// detours is what a Router knows of the relays that the members have named.
+type detours struct {
+	mu sync.Mutex
+	// relays are in random order, so that Routers spread over them.
+	relays []string
+	// inUse is the detour that gave the last route. It is empty if that came directly.
+	inUse string
+	// waitingSince is when the first lookup since the last route was sent, or zero.
+	waitingSince time.Time
+	// The search has made tries so far, the last at triedAt.
+	tries   int
+	triedAt time.Time
+	// directTriedAt is when a lookup last asked the members before the detour in use.
+	directTriedAt time.Time
+}
+
+func isDetour(addr string) bool { return strings.HasPrefix(addr, detourPrefix) }
+
+// hear takes a member's relaysHeader. An empty one changes nothing, since that member may have just
+// started, or be of release 0.1.0.
+func (d *detours) hear(header string) {
+	var relays []string
+	for escaped := range strings.SplitSeq(header, ",") {
+		if addr, err := url.QueryUnescape(escaped); err == nil && addr != "" && isBareHost(addr) {
+			relays = append(relays, addr)
+		}
+	}
+	if len(relays) == 0 {
+		return
+	}
+	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.relays = relays
+}
+
+// toFollow returns a few relays, among them the one in use.
+func (d *detours) toFollow() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	relays := slices.Clone(d.relays[:min(len(d.relays), maxFollowedRelays)])
+	if d.inUse != "" {
+		relays = append(relays, strings.TrimPrefix(d.inUse, detourPrefix))
+	}
+	return relays
+}
+
+// addTo adds the detour in use to a lookup's order. It goes first, but for one lookup in each
+// leaderRetryInterval, by which the Router finds its way back to the members.
+func (d *detours) addTo(order []string) []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.inUse == "" || slices.Contains(order, d.inUse):
+		return order
+	case time.Since(d.directTriedAt) > leaderRetryInterval:
+		d.directTriedAt = time.Now()
+		return append(order, d.inUse)
+	}
+	return slices.Insert(order, 0, d.inUse)
+}
+
+// search is called by lookups that wait. It returns a detour if one is due to be tried.
+func (d *detours) search() (addr string, isDue bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.waitingSince.IsZero() {
+		d.waitingSince = time.Now()
+	}
+	isStalled := time.Since(d.waitingSince) > searchAfter
+	if !isStalled || len(d.relays) == 0 || time.Since(d.triedAt) < searchEvery {
+		return "", false
+	}
+	d.tries++
+	d.triedAt = time.Now()
+	return detourPrefix + d.relays[d.tries%len(d.relays)], true
+}
+
+// learn takes the address that won a lookup.
+func (d *detours) learn(addr string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waitingSince = time.Time{}
+	d.inUse = ""
+	if isDetour(addr) {
+		d.inUse = addr
+	}
+}
+
+// throughTunnels returns a transport that sends each request to whichever member the tunnel of the
+// relay at its address leads to. A tunnel lasts only seconds, and a relay has few of them, so none
+// is kept for a second request.
+func throughTunnels(g *guard, config *tls.Config) *http.Transport {
+	tunnel := tunnelForList(config)
+	dial := func(_ context.Context, _, relay string) (net.Conn, error) {
+		// The transport lets a dial outlive its request.
+		ctx, cancel := context.WithTimeout(g.life, lookupTimeout)
+		defer cancel()
+		if err := g.watcher.AwaitSurvey(ctx); err != nil {
+			return nil, err
+		}
+		if err := g.watcher.AwaitSecond(ctx); err != nil {
+			return nil, err
+		}
+		conn, err := tunnel(ctx, relay)
+		if err != nil {
+			return nil, err
+		}
+		state := conn.(*tls.Conn).ConnectionState()
+		if fastlane.MustProve(&state) {
+			err = errors.New("the relay's tunnel leads to no member")
+		} else {
+			err = g.check(state.PeerCertificates[0])
+		}
+		if err != nil {
+			conn.Close()
+			return nil, err
+		}
+		return conn, nil
+	}
+	return &http.Transport{
+		DialTLSContext:    dial,
+		DisableKeepAlives: true,
+		MaxConnsPerHost:   maxTunnelsPerRelay,
+	}
+}

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// The members are m0 and m1. Only the last of three relays can be reached, and every caller gives
+// up sooner than the search for it begins.
+func TestARouterUsesADetourOnlyWhileTheMembersAreOutOfReach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cut := time.Now().Add(5 * time.Second)
+		healed := cut.Add(10 * time.Second)
+		r := routerThrough(5, func(q *http.Request) (*http.Response, error) {
+			isMember := q.URL.Host < "m2"
+			isCut := time.Now().After(cut) && time.Now().Before(healed)
+			if !isMember && (time.Now().Before(cut) || time.Since(healed) > 2*time.Second) {
+				t.Errorf("a relay is asked %v after the cut", time.Since(cut))
+			}
+			wait := time.Hour
+			if (isMember && !isCut) || q.URL.Host == "m4:1" {
+				wait = time.Millisecond
+			}
+			answer, err := answerAfter(q, wait, anyRoute)
+			if err == nil {
+				answer.Header = http.Header{clusterHeader: {"7"}}
+			}
+			return answer, err
+		})
+		r.seeds = r.seeds[:2]
+		r.cluster.Adopt(7)
+		r.detours.hear("m2%3A1,m3%3A1,m4%3A1,m0%3A1%2Fpath")
+		for time.Since(healed) < 5*time.Second {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			_, err := r.fetch(ctx, []byte("k"))
+			cancel()
+			if err != nil && time.Since(cut) > 3*time.Second {
+				t.Fatalf("%v after the cut: %v", time.Since(cut), err)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
