@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -181,6 +182,9 @@ func (p *Planner) copyStep(r *rangemap.Range, m *move, step Step) (_ Step, done 
 func (p *Planner) promoteStep(r *rangemap.Range, m *move, step Step) Step {
 	step.Kind = Promote
 	replaced := p.voterToSwapOut(r, m)
+	if leaver, swaps := r.On(replaced); swaps && !p.away(leaver) && p.isOfUnknownKind(r.Leader) {
+		return Step{} // The node's first heartbeat will tell whether it can make the swap.
+	}
 	if replaced != r.Leader {
 		step.Replaces = replaced
 		return step
@@ -189,8 +193,19 @@ func (p *Planner) promoteStep(r *rangemap.Range, m *move, step Step) Step {
 		step.Kind = Transfer
 		step.Node = next.ID
 		m.settlesAt = p.now + learnerSettlesWithin
+	} else if slices.ContainsFunc(r.Replicas, p.isUnheardVoter) {
+		return Step{} // Once its node has been heard, that voter can take the lead.
 	}
 	return step
+}
+
+func (p *Planner) isUnheardVoter(replica rangemap.Replica) bool {
+	return !replica.Learner && !p.away(replica) && !p.node(replica.Node).Fresh
+}
+
+// isOfUnknownKind says whether a node has yet to show if it is one of our own storage nodes.
+func (p *Planner) isOfUnknownKind(id rangemap.NodeID) bool {
+	return !p.node(id).Fresh && !p.node(id).Stats.DetectsDownReplicas
 }
 
 // voterToSwapOut returns the voter that must be removed in the same change as the learner is
@@ -207,11 +222,12 @@ func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
 	if !p.hasSurplus(r, c) {
 		return 0
 	}
-	leaver, _ := r.On(p.voterToRemove(r, m.From))
+	// A move that was adopted without a handoff does not say whose replica it replaces.
+	leaver, _ := r.On(p.voterToRemoveBeside(r, m.From, m.To))
 	needsTheLearner := p.away(leaver) && !isMajority(c.healthy, c.voters)
 	sharesDomain := p.node(m.To).crowding([]*node{p.node(leaver.Node)}) > 0
-	failTogether := leaver.Node == m.From && sharesDomain &&
-		p.node(r.Leader).Stats.DetectsDownReplicas
+	failTogether := (leaver.Node == m.From || m.From == 0) && sharesDomain &&
+		(p.node(r.Leader).Stats.DetectsDownReplicas || p.isOfUnknownKind(r.Leader))
 	if needsTheLearner || failTogether {
 		return leaver.Node
 	}

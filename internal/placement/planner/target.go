@@ -164,7 +164,8 @@ func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangem
 }
 
 // voterToRemoveBeside is for a range that has just been copied to a node. That replica is not the
-// one to go merely because its node was heard before another in this term.
+// one to go merely because its node was heard before another in this term. If it is still
+// a learner, the spread is judged as it will be after its promotion.
 func (p *Planner) voterToRemoveBeside(
 	r *rangemap.Range, meant, copied rangemap.NodeID,
 ) rangemap.NodeID {
@@ -181,6 +182,10 @@ func (p *Planner) voterToRemoveBeside(
 	keepsCopy := slices.ContainsFunc(voters, func(r rangemap.Replica) bool {
 		return !p.node(r.Node).Fresh
 	})
+	var joining []*node
+	if replica, _ := r.On(copied); replica.Learner {
+		joining = []*node{p.node(copied)}
+	}
 	return slices.MinFunc(voters, func(a, b rangemap.Replica) int {
 		m := p.node(a.Node)
 		n := p.node(b.Node)
@@ -191,8 +196,8 @@ func (p *Planner) voterToRemoveBeside(
 		return cmp.Or(
 			trueFirst(shedStandIn && m.standIn, shedStandIn && n.standIn),
 			trueFirst(unwanted(m), unwanted(n)),
-			cmp.Compare(rule.penalty(p.liveVoters(r, m.ID, nil)),
-				rule.penalty(p.liveVoters(r, n.ID, nil))),
+			cmp.Compare(rule.penalty(p.liveVoters(r, m.ID, joining)),
+				rule.penalty(p.liveVoters(r, n.ID, joining))),
 			trueFirst(keepsCopy && n.ID == copied, keepsCopy && m.ID == copied),
 			trueFirst(m.Fresh, n.Fresh), // Disk use is known only for a node that has been heard.
 			cmp.Compare(p.diskUse(n), p.diskUse(m)),

@@ -43,3 +43,38 @@ func TestAnAdoptedCopyInAnotherRackIsKeptThoughANodeIsLate(t *testing.T) {
 		}
 	}
 }
+
+// While one rack has two voters of four, its loss stops the range.
+func TestAnAdoptedMoveWithinARackNeverGivesThatRackTwoVoters(t *testing.T) {
+	for seed := range uint64(4) {
+		for leaverAt := range 3 {
+			for lateAt := range 5 {
+				w := play(t, seed+1, oneRange)
+				r := w.ranges[0]
+				nodes := append(r.followers(), r.leader)
+				leaver := nodes[leaverAt]
+				target := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool {
+					return n.rack == leaver.rack && n.replicas == 0
+				})]
+				w.then(t, "set --paused\nrequest add-learner --range 1 --from %d --to %d",
+					leaver.ID, target.ID)
+				w.awaitTick(t, "the copy", func() bool { return len(w.copies) > 0 })
+				w.then(t, "coordinator stop\nrun 45s")
+				nodes = append(nodes, target)
+				if lateAt < len(nodes) {
+					w.then(t, "coordinator start --empty --late-node %d --late-by 10s",
+						nodes[lateAt].ID)
+				} else {
+					w.then(t, "coordinator start --empty")
+				}
+				w.awaitTick(t, "the promotion", func() bool {
+					return r.on(target) == nil || !r.on(target).learner
+				})
+				if r.on(target) == nil || r.on(leaver) != nil {
+					t.Errorf("seed %d, leaver %d, late %d: the two were not swapped in one change",
+						seed+1, leaverAt, lateAt)
+				}
+			}
+		}
+	}
+}
