@@ -615,3 +615,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `plantRoute`, the body of the two tests of [planted-route](bugs/planted-route.md), is given its thief and returns its clients. Its other key now lies after the thief's range. | The tests of [foreign-pairs](bugs/foreign-pairs.md) share it, and need a key that a scan reaches later. The false route covers all keys, so the two tests check what they did. | Awaits a second reader. |
 | `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict, says a second reader. Only the mark and its comment went, so a forged proof now fails the test. |
 | `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp` has lost its mark, and runs in parallel ([revoked-member-alone](bugs/revoked-member-alone.md)). Two of its helpers were split. | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict, says a second reader. The thief gives the same answers, and the final check is the same. |
+| The helper `fillReplica` in `internal/store` ingests all of a copy's tables ([copy-index](bugs/copy-index.md)). | A copy may now have several. No check has changed. | Awaits a second reader. |
