@@ -34,6 +34,11 @@ func acquireMethodSlot(ctx context.Context, method string) (done func(), err err
 	return AcquireSlot(ctx, method+" "+trust.CallerFrom(ctx).String(), limit)
 }
 
+// AcquireScanSlot is for a message on a stream whose answer is as large as that of a route scan.
+func AcquireScanSlot(ctx context.Context) (done func(), err error) {
+	return acquireMethodSlot(ctx, "/pdpb.PD/ScanRegions")
+}
+
 // AcquireSlot waits until the identity behind a gRPC call is doing some kind of work fewer than
 // limit times. The caller must then call done. It fails if the call or its connection has ended.
 func AcquireSlot(ctx context.Context, work string, limit int) (done func(), err error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	longScan = 1 << 14
 	// maxLookups bounds the keys, IDs or spans of one request. PD's client batches up to 10,000.
 	maxLookups = 1 << 15
+	// The answer to smallQueryLookups takes about as much memory as its stream does.
+	smallQueryLookups = 64
 )
 
 var longScans = semaphore.NewWeighted(2)
@@ -115,8 +118,9 @@ func (p *Placement) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 		} else if err != nil {
 			return err
 		}
-		if len(query.Keys)+len(query.PrevKeys)+len(query.Ids) > maxLookups {
-			return errTooManyLookups
+		done, err := admitQuery(ctx, query)
+		if err != nil {
+			return err
 		}
 		// Clients index the two lists of IDs without checking their lengths, so even a refusal must
 		// have one entry for each key.
@@ -128,6 +132,7 @@ func (p *Placement) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 		out.Header, err = p.answerBootstrapped(ctx, query.Header, func(l *placement.Leader) error {
 			return l.Route(ctx, func(routes *placement.Routes) { answerQuery(routes, query, out) })
 		})
+		done() // Send charges the answer to the caller, and may then wait for it to read.
 		if err == nil {
 			err = stream.Send(out)
 		}
@@ -135,6 +140,17 @@ func (p *Placement) QueryRegion(stream pdpb.PD_QueryRegionServer) error {
 			return err
 		}
 	}
+}
+
+// admitQuery has a large query wait its turn with the caller's scans. The caller must call done.
+func admitQuery(ctx context.Context, query *pdpb.QueryRegionRequest) (done func(), err error) {
+	switch lookups := len(query.Keys) + len(query.PrevKeys) + len(query.Ids); {
+	case lookups > maxLookups:
+		return nil, errTooManyLookups
+	case lookups > smallQueryLookups:
+		return port.AcquireScanSlot(ctx)
+	}
+	return func() {}, nil
 }
 
 func answerQuery(
