@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/timestamp"
 )
@@ -51,6 +52,8 @@ type frontend struct {
 	capacityPerS int
 	// neverPaces marks a frontend of the version before pacing.
 	neverPaces bool
+	// pausesEvery, if it is set, makes it demand the longest interval after one batch in so many.
+	pausesEvery uint64
 	// delay is added to each round trip from a gateway, and loss applies each way.
 	delay time.Duration
 	loss  float64
@@ -248,6 +251,9 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 			f.issued += timestamp.Timestamp(q.Count)
 			answer := gateway.Answer{Serial: q.Serial, Last: f.issued, Held: held}
 			answer.Interval = fe.listing.Interval
+			if fe.pausesEvery > 0 && q.Serial%fe.pausesEvery == 0 {
+				answer.Interval = fastlane.MaxInterval
+			}
 			f.send(c, fe, func() {
 				if to.Session == session {
 					c.receive(to, answer)

@@ -73,6 +73,8 @@ type Frontend struct {
 	failedTrials int
 	// avoidUntil keeps a frontend that was rejected or left from being proposed again at once.
 	avoidUntil time.Duration
+	// intervals is what it has lately demanded.
+	intervals meanInterval
 }
 
 type sentBatch struct {

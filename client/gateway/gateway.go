@@ -257,7 +257,9 @@ func (g *Gateway[T]) learn(
 		c.waits.measure(cost, roundTrip-answer.Held)
 		c.waits.held.note(now, min(answer.Held, roundTrip))
 	}
-	c.race.record(from, sent.serial, cost)
+	// A race seldom meets an interval that is demanded only now and then, so the mean counts too.
+	meanInterval := from.intervals.note(now, answer.Interval)
+	c.race.record(from, sent.serial, max(cost, (roundTrip+meanInterval)/2))
 	c.settleRace(now)
 	switch {
 	case from == c.current && useful:

@@ -349,6 +349,27 @@ func TestALyingRelayCausesNoLastingSlowdown(t *testing.T) {
 	}
 }
 
+// The relay claims to be idle, and answers at once. But most of a gateway's time there is a pause.
+func TestGatewaysLeaveARelayThatPausesThemNowAndThen(t *testing.T) {
+	t.Parallel()
+	for _, every := range []uint64{4, 8, 64} {
+		t.Run(fmt.Sprint(every), func(t *testing.T) {
+			onEachNetwork(t, 5, func(t *testing.T, f *fleet) {
+				f.warmUp(peakPerS)
+				liar := f.relays()[0]
+				liar.lie = func(l *gateway.Listing) {
+					l.Cores = 255
+					l.Messages = 0
+				}
+				liar.pausesEvery = every
+				f.run(10 * time.Second)
+				p := f.run(10 * time.Second)
+				f.wantBetween("the liar's share", p.share(liar), 0, 0.1)
+			})
+		})
+	}
+}
+
 func TestGatewaysSpreadByCapacityAndSpareTheMembers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

@@ -243,3 +243,26 @@ func (c *choice) scoreChallenger(now time.Duration, f *Frontend, won bool) {
 	c.moveTo(f)
 	c.madeFirstChoice = true
 }
+
+// meanInterval is an EWMA of the intervals that a frontend demands. Each is weighted by the time
+// for which it was in force. Counting answers would hide a long one, which leaves room for few.
+type meanInterval struct {
+	mean time.Duration
+	// last was demanded at lastAt.
+	last, lastAt time.Duration
+}
+
+// intervalMemory is the time constant of that EWMA.
+const intervalMemory = time.Second
+
+// note takes an answer's interval, and returns the mean of those before it.
+func (m *meanInterval) note(now, interval time.Duration) time.Duration {
+	elapsed := now - m.lastAt
+	// An interval holds up one batch, so the rest of the time counts as unpaced.
+	paced := min(elapsed, m.last)
+	m.mean += (m.last - m.mean) * paced / intervalMemory
+	m.mean = m.mean * intervalMemory / (intervalMemory + elapsed - paced)
+	m.last = interval
+	m.lastAt = now
+	return m.mean
+}

@@ -1,0 +1,27 @@
+# pausing-relay: a stolen `relay` certificate slows gateways by pausing them now and then
+
+**Status:** open, since gateways come back to the thief. It can no longer keep them. No timestamp is wrong.
+
+**How it showed.** On real processes, under TLS. A relay claimed to be idle, and answered truly and at once. With one answer in eight it
+demanded the longest pause, of 250 ms. A gateway stayed there for all of 15 s, and its median wait was 120 ms, where it is under 1 ms
+elsewhere. The threat model said that a false load keeps gateways only on a frontend that is slower by 2 ms. Relays that were merely late,
+with one answer in eight or in bursts, were left at once.
+
+**Found by** a second reader, who [tried the threat model](../runs/threat-model.md).
+
+**Cause.** A race compared one answer of each frontend. It usually fell on the first batch after a pause, whose answer demanded none.
+
+**Fix.** A race also counts the mean of the intervals that each frontend has demanded in about the last second, weighted by time
+(`client/gateway/race.go`). The gateway then spent 10% to 12% of its time at the thief, and its median wait was under 1 ms.
+
+**What is left.** A gateway avoids a frontend for only a few seconds, and the false load then draws it back. Each visit costs it a few
+pauses, so its p99 wait was still 230 ms. By reading, a visit lasts longer if the gateway has no tokens left for races. Avoiding an address for longer was
+not built: the thief can announce any number of them, and package `gateway` does not know their certificates.
+
+**What avoids it.** Revoke the certificate, or pin the gateways to a list of frontends.
+
+**Cost.** An honest frontend that has paced its gateways looks slower for a few seconds after it has stopped. The simulations of
+overload in `client/gateway` pass unchanged. It was not measured at full size.
+
+**Tests.** `TestGatewaysLeaveARelayThatPausesThemNowAndThen` in `client/gateway`.
+`TestNoGatewayKeepsComingBackToARelayThatPausesIt` in `internal/lab/checks/safety` is marked as expected to fail.
