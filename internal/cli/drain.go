@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/words"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
+
+// retireWait is four of a node's heartbeats, of which one tells it of its removal.
+const retireWait = 2 * time.Second
 
 type drainCmd struct {
 	nodeChoice
@@ -94,8 +98,24 @@ func (c drainCmd) Run(ctx context.Context) error {
 		return present[any](c.operatorFlags, plan,
 			say("Draining %s: `meridian node list` shows what is left.", names))
 	}
+	c.awaitRetirement(ctx, ids)
 	return present[any](c.operatorFlags, plan,
 		say("Emptied and removed %s. A removed node exits by itself.", names))
+}
+
+// awaitRetirement gives removed nodes the time to retire, before a script switches them off. Some
+// never do, such as a silent one, and the drain has succeeded all the same.
+func (c drainCmd) awaitRetirement(ctx context.Context, ids []rangemap.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, retireWait)
+	defer cancel()
+	isAwaited := func(n admin.Node) bool { return slices.Contains(ids, n.ID) && !n.Retired }
+	for {
+		var nodes []admin.Node
+		if c.api.Get(ctx, "/api/nodes", &nodes) != nil || !slices.ContainsFunc(nodes, isAwaited) {
+			return
+		}
+		time.Sleep(watchEvery)
+	}
 }
 
 // progress describes what is left to move. It returns "" once every node has been removed.

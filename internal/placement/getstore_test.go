@@ -19,9 +19,8 @@ func (m *member) getStore(id uint64) *metapb.Store {
 	return answer.Store
 }
 
-// client-go would never use that node again, even if a restore let it return.
-func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
-	g := newGroup(t)
+// drainSixth drains node 6, which holds nothing, and waits until it is removed.
+func (g *group) drainSixth(t *testing.T) {
 	m := g.members[0]
 	m.tell(three()...)
 	beatAll := func() {
@@ -42,6 +41,13 @@ func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// client-go would never use that node again, even if a restore let it return.
+func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
+	g := newGroup(t)
+	m := g.members[0]
+	g.drainSixth(t)
 	got := m.getStore(6)
 	want(t, "its state", got.State, metapb.StoreState_Offline)
 	want(t, "its state in the newer form", got.NodeState, metapb.NodeState_Removing)
@@ -49,6 +55,32 @@ func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
 	all, err := m.pd.GetAllStores(g.ctx, &pdpb.GetAllStoresRequest{Header: header()})
 	g.accepted(all, err)
 	want(t, "its state in the list", all.Stores[5].State, metapb.StoreState_Tombstone)
+}
+
+// Without a tombstone, client-go keeps its idle routes to the node for ten minutes.
+func TestGetStoreCallsARetiredNodeATombstone(t *testing.T) {
+	g := newGroup(t)
+	m := g.members[0]
+	shutDown := func(retires bool) pdpb.ErrorType {
+		request := &pdpb.PutStoreRequest{Header: header(), Store: store(6)}
+		if retires {
+			pdext.AddRetired(request.Store)
+		}
+		pdext.SetClaim(request, pdext.Claim{End: 1})
+		answer, err := m.pd.PutStore(m.ctx, request)
+		labtest.Must(t, err)
+		return answer.Header.GetError().GetType()
+	}
+	want(t, "the answer before its removal", shutDown(true), pdpb.ErrorType_OK)
+	g.drainSixth(t)
+	want(t, "the answer to a plain shutdown", shutDown(false), pdpb.ErrorType_STORE_TOMBSTONE)
+	want(t, "its state until it retires", m.getStore(6).State, metapb.StoreState_Offline)
+	want(t, "the answer when it retires", shutDown(true), pdpb.ErrorType_OK)
+	want(t, "its state then", m.getStore(6).State, metapb.StoreState_Tombstone)
+	next := g.members[1]
+	next.lead()
+	next.leader()
+	want(t, "its state under the next leader", next.getStore(6).State, metapb.StoreState_Tombstone)
 }
 
 // client-go would fail every route that names that node.

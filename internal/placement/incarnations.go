@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -214,9 +215,11 @@ func (e *nodeState) recentRefusal(now time.Duration) string {
 	return e.refusal
 }
 
-// recordShutdown records a node's clean shutdown. The caller holds recordsMu.
+// recordShutdown records a node's clean shutdown. A node that is stopped right after its drain has
+// yet to hear of its removal, and is told here. The caller holds recordsMu.
 func (l *Leader) recordShutdown(j Joiner) error {
-	return l.commitNodes(nil, func(*rangemap.Map) ([]nodeRecord, error) {
+	var news error
+	err := l.commitNodes(nil, func(*rangemap.Map) ([]nodeRecord, error) {
 		node := l.nodes[j.ID]
 		if node == nil {
 			return nil, nil // There is nothing to continue from, and so nothing to record.
@@ -231,6 +234,11 @@ func (l *Leader) recordShutdown(j Joiner) error {
 		}
 		l.stamps.note(record, j.Claim.Stamp)
 		record.Incarnations = record.Incarnations.Released(claimed, j.Claim.End)
+		record.Retired = record.Retired || (j.Retired && record.goneForGood())
+		if record.State == rangemap.Removed && !j.Retired {
+			news = removed(j.ID)
+		}
 		return []nodeRecord{record}, nil
 	})
+	return cmp.Or(err, news)
 }

@@ -34,6 +34,9 @@ type fakeCoordinator struct {
 	beforeHeartbeat sync.Map
 	// afterGrant has, by node ID, a func() bool that says whether the answer to a grant is lost.
 	afterGrant sync.Map
+	// drained has the IDs of the nodes that it refuses as removed, and retired those of them that
+	// have said that they will not return.
+	drained, retired sync.Map
 	// hasSlowOracle makes it give timestamps, each after a pause. Otherwise it gives none.
 	hasSlowOracle atomic.Bool
 	pdpb.UnimplementedPDServer
@@ -166,7 +169,12 @@ func (p *fakeCoordinator) PutStore(
 	_ context.Context, r *pdpb.PutStoreRequest,
 ) (*pdpb.PutStoreResponse, error) {
 	defer p.locked()()
-	if p.nodes[r.Store.Id].GetPhysicallyDestroyed() {
+	if pdext.IsRetired(r.Store) {
+		p.retired.Store(r.Store.Id, true)
+		return &pdpb.PutStoreResponse{Header: p.header()}, nil
+	}
+	_, isDrained := p.drained.Load(r.Store.Id)
+	if isDrained || p.nodes[r.Store.Id].GetPhysicallyDestroyed() {
 		return &pdpb.PutStoreResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
 	var join pdext.Join
@@ -255,6 +263,9 @@ func (p *fakeCoordinator) StoreHeartbeat(
 		hook.(func())()
 	}
 	defer p.locked()()
+	if _, isDrained := p.drained.Load(r.Stats.StoreId); isDrained {
+		return &pdpb.StoreHeartbeatResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
+	}
 	p.stats[r.Stats.StoreId] = r.Stats
 	p.known[r.Stats.StoreId], _ = pdext.KnownFence(r.Header)
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}

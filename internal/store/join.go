@@ -48,6 +48,8 @@ type identity struct {
 	// Proposed is the first range that it offers a new cluster, until it knows whether the offer
 	// was taken.
 	Proposed *metapb.Region `json:",omitempty"`
+	// Retired says that it was told of its removal when it held nothing. See retire.
+	Retired bool `json:",omitempty"`
 }
 
 // join makes the coordinator and the disk agree on who this node is, and obtains an incarnation.
@@ -91,6 +93,13 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 	nodes, err := c.listNodes(ctx)
 	if err != nil {
 		return err
+	}
+	if who.Retired && !slices.ContainsFunc(nodes, func(node *metapb.Store) bool {
+		return node.Id == who.Node && node.State == metapb.StoreState_Tombstone
+	}) {
+		// A restore has forgotten the removal. Otherwise the coordinator refuses the node below.
+		return fmt.Errorf("%w; if the coordinator still lists it, run `meridian node remove %d`",
+			errRemoved, who.Node)
 	}
 	if who.Node == 0 {
 		*who, err = s.initDisk(ctx, c, d, nodes)

@@ -92,7 +92,7 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 	})
 }
 
-// client-go keeps its routes to a removed node, since it is never told of a tombstone. It closes
+// client-go keeps its routes to a removed node unless it is told of a tombstone. It closes
 // all its connections to an address that answers StoreNotMatch.
 func TestARouteToAGoneNodeCostsItsSuccessorNoConnection(t *testing.T) {
 	c := newCluster(t, 3, 1)

@@ -211,8 +211,12 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.ranges.serve(nil)
 	n.mesh.Wait()
 	n.background.Wait()
+	isRemoved := errors.Is(context.Cause(ctx), errRemoved)
 	if shutdown.Err() != nil && context.Cause(ctx) == context.Cause(shutdown) {
-		n.release()
+		isRemoved = n.release()
+	}
+	if isRemoved {
+		n.retire()
 	}
 	return context.Cause(ctx)
 }

@@ -11,26 +11,36 @@ was given a leader. Every call of the running `client-go` clients then failed fo
 **Cause.** `client-go` never asks again about a store that `GetStore` has called a tombstone. A removal is kept only in the
 members' log, so it is final only until a restore.
 
-**Fix.** `GetStore` calls such a node `Offline` and physically destroyed, as it does a lost one. Storage nodes of both releases
-take that for gone. `GetAllStores` and `pd-ctl` still say `Tombstone`.
+**Fix.** `GetStore` says `Tombstone` only of a node that cannot return. A node that is told of its removal, and holds no replica,
+*retires*: it notes that in its directory, and then tells the coordinator. The directory then exits at each start, whatever a
+restore has forgotten. It is set aside only when the coordinator itself refuses it, as before. A node that is stopped first is told
+in the answer to its shutdown, and `meridian drain` waits up to 2 s for its nodes to retire.
 
-**What was not built.** A node could take a new ID when it meets a new generation with no replica. That would miss one that
-was removed while it was dead, since its disk still has replicas.
+Any other removed node is `Offline` and physically destroyed, as a lost one is. Storage nodes of both releases take that for gone.
+`GetAllStores` and `pd-ctl` say `Tombstone` of both kinds. A node with a replica never retires, so a restore is still the way back
+from a mistaken removal.
 
-**Cost.** `GetStore` differs from PD's. A stock client that had failed at a removed node goes on probing its address, once a
-second, until it restarts. A client that was told of a tombstone by release 0.1.0 must still be restarted.
-
-**Second reader.** A tombstone also made `client-go` drop its routes to that node within 15 s. Now it keeps each until it is
-used, or has been idle for 10 minutes. That showed twice after an ordinary drain, on real processes, and not without the fix:
+**What failed.** The first fix hid every tombstone. But a tombstone also makes `client-go` drop its routes to that node within 15 s.
+Without one it keeps each until it is used, or has been idle for 10 minutes. A second reader saw that twice after an ordinary drain:
 
 - A new node took the address, and answered each old route with `StoreNotMatch`. The client then closes all its connections there,
   and other callers' raw writes ended as unknown. A node now answers `RegionNotFound` if it knows that the one named is gone.
+  One that runs 0.1.0 does not.
 - Nobody took the address. The client's first call there fails, and it marks a raw write as a retry. A leader that has lately
   received the range refuses that as unknown ([raw-swap](raw-swap.md)). It was one put of 24, since the failure drops the other
-  routes. This is left as a cost. A drained node exits, so it could happen before too, but only in those 15 s.
+  routes. Since nodes retire, that can happen only in those 15 s again.
 
-The tester's case passes. Nodes of 0.1.0 were drained and removed under these members, and their addresses used again. The removed
-ones stopped, and stayed out. A successor that runs 0.1.0 still answers `StoreNotMatch`.
+**What was not built.** The coordinator could say `Tombstone` of every node that it heard until its removal. But that node may
+die before it is told, or run 0.1.0, and so return.
 
-**Tests.** `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` in `internal/placement`, and
-`TestARouteToAGoneNodeCostsItsSuccessorNoConnection` in `internal/store`.
+**Cost.** For a node that has not retired, `GetStore` differs from PD's, and clients keep idle routes as above. That is one that
+was dead, still had a replica, runs 0.1.0, or left under members of 0.1.0. A stock client that had failed at it goes on probing its
+address, once a second. After a restore, a retired node is listed as silent until `node remove` is run again.
+
+A node's identity, its record in the log and its shutdown each have one more optional field, which 0.1.0 ignores. So stock clients
+must still be restarted if a node returns that 0.1.0 called a tombstone, or if 0.1.0 is started on a retired directory after a restore.
+
+**Tests.** In `internal/placement`: `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` and `TestGetStoreCallsARetiredNodeATombstone`.
+In `internal/store`: `TestADrainedNodeStaysOutAfterARestore`, `TestANodeThatIsStoppedRightAfterItsDrainRetiresToo`,
+`TestARemovedNodeWithAReplicaDoesNotRetire`, `TestARetiredDirectoryIsSetAsideOnlyOnTheCoordinatorsWord` and
+`TestARouteToAGoneNodeCostsItsSuccessorNoConnection`. In `internal/cli`: `TestADrainWaitsBrieflyForItsNodeToRetire`.

@@ -22,6 +22,8 @@ type Node struct {
 	Version          string             `json:"version"`
 	Stats            rangemap.NodeStats `json:"stats"`
 	Totals           rangemap.Totals    `json:"totals"`
+	// Retired says that the node has noted its removal on its own disk, so that it is final.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // Rack names the node's rack, as ZONE/RACK if it has a zone, and is empty if it has no such label.

@@ -66,6 +66,7 @@ func joinerOf(ctx context.Context, store *metapb.Store) placement.Joiner {
 		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
 		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
 		Corroborates: pdext.Corroborates(store), TakenIn: pdext.TakenIn(store),
+		Retired: pdext.IsRetired(store),
 	}
 	for _, label := range store.GetLabels() {
 		if j.Labels == nil {
@@ -131,9 +132,10 @@ const noAddress = "0.0.0.0:0"
 
 // routableStoreOf leaves out the two answers that client-go cannot get over. It fails every route
 // that names a store with no address. And it never asks again about a tombstone, although a restore
-// can forget the removal and let the node return. Our nodes take a destroyed store for gone too.
+// can forget the removal and let the node return, unless that has retired. Our nodes take a
+// destroyed store for gone too.
 func routableStoreOf(node placement.Node) *metapb.Store {
-	if node.State == rangemap.Removed {
+	if node.State == rangemap.Removed && !node.Retired {
 		node.State = rangemap.Draining
 		node.Lost = true
 	}

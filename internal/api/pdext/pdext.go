@@ -37,7 +37,10 @@ const (
 	copyBytesField
 )
 
-const takenInField protowire.Number = 7010
+const (
+	takenInField protowire.Number = 7010
+	retiredField protowire.Number = 7011
+)
 
 // LayoutLabel is the key of a label that a reference storage node gives itself. Its value names the
 // synthetic layout of ranges that the node was first started with.
@@ -115,6 +118,17 @@ func TakenIn(store *metapb.Store) (generation uint64) {
 		read(store.XXX_unrecognized, takenInField, &generation)
 	}
 	return generation
+}
+
+// AddRetired says, in the description with which a node shuts down, that its directory will never
+// run as that node again. It must follow SetJoin.
+func AddRetired(store *metapb.Store) {
+	store.XXX_unrecognized = append(store.XXX_unrecognized, field(retiredField)...)
+}
+
+// IsRetired says whether AddRetired was applied.
+func IsRetired(store *metapb.Store) bool {
+	return store != nil && read(store.XXX_unrecognized, retiredField)
 }
 
 // SetHolder adds, to the coordinator's description of a node, the name of the certificate that may

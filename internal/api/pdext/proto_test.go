@@ -55,6 +55,7 @@ func extendedMessages() []any {
 	SetJoin(joining, Join{})
 	AddCorroborates(joining)
 	AddTakenIn(joining, 1)
+	AddRetired(joining)
 	SetHolder(held, "name")
 	SetAccountedIn(held, 1)
 	MarkShutOut(held)

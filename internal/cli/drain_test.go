@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+// The first list shows the removal. The node retires after that, or never.
+func TestADrainWaitsBrieflyForItsNodeToRetire(t *testing.T) {
+	t.Parallel()
+	for _, retires := range []bool{true, false} {
+		var lists atomic.Int32
+		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/api/nodes" {
+				fmt.Fprint(w, "{}")
+				return
+			}
+			retired := lists.Add(1) > 2 && retires
+			fmt.Fprintf(w, `[{"id":4,"intent":"removed","retired":%v}]`, retired)
+		}))
+		defer leader.Close()
+		var command drainCmd
+		command.Nodes = []rangemap.NodeID{4}
+		command.Yes = true
+		addrs := []string{leader.Listener.Addr().String()}
+		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+		err := command.Run(t.Context())
+		if err != nil || (retires && lists.Load() != 3) {
+			t.Errorf("retires: %v; after %d lists, the drain ends with %v",
+				retires, lists.Load(), err)
+		}
+	}
+}

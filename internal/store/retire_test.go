@@ -1,0 +1,94 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/metapb"
+)
+
+// remove has the coordinator refuse a running node, and waits until that has exited.
+func (h *host) remove() (id uint64) {
+	id = h.id()
+	h.mayBeRemoved.Store(true)
+	h.drained.Store(id, true)
+	h.await("the removed node exits", h.endedAsRemoved.Load)
+	h.stop()
+	return id
+}
+
+// wantRetired restores the coordinator from before the removal, and cuts the node's power.
+func (h *host) wantRetired(id uint64) {
+	if _, ok := h.retired.Load(id); !ok {
+		h.t.Error("the node has not told the coordinator that it has retired")
+	}
+	h.drained.Delete(id)
+	h.disk = h.saveDisk()
+	h.reboot()
+	h.launch()
+	h.await("the node comes up or exits", func() bool {
+		return h.id() != 0 || h.endedAsRemoved.Load()
+	})
+	if h.id() != 0 {
+		h.t.Errorf("the removed node's directory runs again, as node %d", h.id())
+	}
+}
+
+func TestADrainedNodeStaysOutAfterARestore(t *testing.T) {
+	h := newCluster(t, 4, 1).hosts[3]
+	h.wantRetired(h.remove())
+}
+
+func TestANodeThatIsStoppedRightAfterItsDrainRetiresToo(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	h := c.hosts[3]
+	id := h.id()
+	h.mayBeRemoved.Store(true)
+	c.cutOff.Store(id, true)
+	c.drained.Store(id, true)
+	h.stop()
+	h.wantRetired(id)
+}
+
+// A restore is the way back from a mistaken removal.
+func TestARemovedNodeWithAReplicaDoesNotRetire(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	h := c.hosts[2]
+	id := h.remove()
+	if _, ok := c.retired.Load(id); ok {
+		t.Fatal("the node has retired")
+	}
+	c.drained.Delete(id)
+	h.start()
+	if h.id() != id || h.count(func(*replica) bool { return true }) != 1 {
+		t.Errorf("node %d has not returned with its replica", id)
+	}
+}
+
+// A retired directory is set aside only if the coordinator itself refuses it, as any other is.
+func TestARetiredDirectoryIsSetAsideOnlyOnTheCoordinatorsWord(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	h := c.hosts[3]
+	id := h.remove()
+	retiredDisk := h.saveDisk()
+	h.disk = vfs.NewCrashableMem()
+	h.start()
+	successor := h.id()
+	h.stop()
+	list := func(state metapb.StoreState) {
+		defer c.locked()()
+		c.nodes[id] = &metapb.Store{Id: id, Address: h.addr, State: state}
+	}
+
+	list(metapb.StoreState_Up)
+	h.disk = retiredDisk
+	h.wantRetired(id)
+	h.stop()
+
+	list(metapb.StoreState_Tombstone)
+	c.drained.Store(id, true)
+	h.start()
+	if h.id() <= successor {
+		t.Errorf("the directory runs as node %d, and not as a new one", h.id())
+	}
+}
