@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,16 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 )
+
+// simulate is synctest.Test for lookups that run side by side. Go 1.26 fires a timer that is due at
+// once on its caller's thread, but with the race detector's one state for the whole bubble. Two
+// such threads crash the detector, so it gets one. It needs no second thread to find a race.
+func simulate(t *testing.T, test func(*testing.T)) {
+	if hasRaceDetector {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
+	synctest.Test(t, test)
+}
 
 // routerThrough returns a Router whose every request goes to serve, once it has one of its
 // address's connections. Its tests run on simulated time, so they may say how long things take.
@@ -76,7 +87,7 @@ func longestLookup(r *Router) (longest time.Duration) {
 // Seven frontends share one processor, which the lookups would keep 60% busy without hedges. It
 // also works on the requests that have been cancelled.
 func TestHedgesDoNotOverloadASlowGroup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		var mu sync.Mutex
 		var busyUntil time.Time
 		r := routerThrough(7, func(q *http.Request) (*http.Response, error) {
@@ -94,7 +105,7 @@ func TestHedgesDoNotOverloadASlowGroup(t *testing.T) {
 
 // Later lookups keep every connection to the only live address busy.
 func TestALookupLeavesADeadAddressForABusyOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		r := routerThrough(2, func(q *http.Request) (*http.Response, error) {
 			if q.URL.Host == "m0:1" {
 				return answerAfter(q, time.Hour, "")

@@ -617,3 +617,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp` has lost its mark, and runs in parallel ([revoked-member-alone](bugs/revoked-member-alone.md)). Two of its helpers were split. | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict, says a second reader. The thief gives the same answers, and the final check is the same. |
 | The helper `fillReplica` in `internal/store` ingests all of a copy's tables ([copy-index](bugs/copy-index.md)). | A copy may now have several. No check has changed. | Awaits a second reader. |
 | The first half of `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` has become the helper `drainSixth`. In `internal/store`, the fake coordinator can refuse a drained node, and a host can be allowed to exit as removed ([tombstone-returns](bugs/tombstone-returns.md)). | New tests share them. No step or check has changed, and both additions are off unless a test asks. | Awaits a second reader. |
+| `TestALookupLeavesADeadAddressForABusyOne` and `TestHedgesDoNotOverloadASlowGroup` run on one thread under the race detector. | The first crashed the detector in a quarter of its runs. Go 1.26 shares one state of the detector between all threads that fire a timer at once in simulated time. Five lines with only `time.NewTimer(0)` crash it too. Steps and limits are the same, and nothing changes without the detector. | Awaits a second reader. |
