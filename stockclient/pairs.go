@@ -23,11 +23,15 @@ func foreignPairs() *errorpb.Error {
 // hasForeignPairs says whether a reply has a key that its request did not ask for.
 func hasForeignPairs(request, reply any) bool {
 	var pairs []*kvrpcpb.KvPair
+	heedsErrors := false // A raw client takes a pair's key and value, whatever its error.
 	switch r := reply.(type) {
-	case interface{ GetPairs() []*kvrpcpb.KvPair }:
+	case *kvrpcpb.RawBatchGetResponse:
 		pairs = r.GetPairs()
 	case *kvrpcpb.RawScanResponse:
 		pairs = r.GetKvs()
+	case interface{ GetPairs() []*kvrpcpb.KvPair }:
+		pairs = r.GetPairs()
+		heedsErrors = true
 	}
 	if len(pairs) == 0 {
 		return false
@@ -38,7 +42,7 @@ func hasForeignPairs(request, reply any) bool {
 		if lock := pair.GetError().GetLocked(); lock != nil && !isAsked(lock.Key) {
 			return true
 		}
-		lacksKey := pair.GetError() != nil && len(pair.Key) == 0
+		lacksKey := heedsErrors && pair.GetError() != nil && len(pair.Key) == 0
 		return !lacksKey && !isAsked(pair.GetKey())
 	})
 }

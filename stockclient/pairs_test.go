@@ -43,3 +43,17 @@ func TestOnlyTheKeysThatWereAskedForAreTaken(t *testing.T) {
 		}
 	}
 }
+
+// A raw client ignores a pair's error, and would hand its caller the value under the empty key.
+func TestARawReplyHidesNoPairBehindAnError(t *testing.T) {
+	forged := []*kvrpcpb.KvPair{{Value: []byte("forged"), Error: new(kvrpcpb.KeyError)}}
+	keys := [][]byte{[]byte("b")}
+	scan := &kvrpcpb.RawScanRequest{StartKey: keys[0]}
+	if !hasForeignPairs(scan, &kvrpcpb.RawScanResponse{Kvs: forged}) {
+		t.Error("a raw scan takes a pair that has no key")
+	}
+	batch := &kvrpcpb.RawBatchGetRequest{Keys: keys}
+	if !hasForeignPairs(batch, &kvrpcpb.RawBatchGetResponse{Pairs: forged}) {
+		t.Error("a raw batch takes a pair that has no key")
+	}
+}

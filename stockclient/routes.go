@@ -24,21 +24,26 @@ import (
 // asks the coordinator.
 //
 // A read also fails if a node answers it with a key that was not asked for.
-func GuardRawRoutes() rawkv.ClientOpt {
+func GuardRawRoutes() rawkv.ClientOpt { return perClient(newRawGuard) }
+
+// newRawGuard returns the options of one client. Another may be of a cluster with other bounds.
+func newRawGuard() []rawkv.ClientOpt {
 	b := new(rangeBounds)
 	atCoordinator := rawkv.WithPDOptions(opt.WithGRPCDialOptions(
 		grpc.WithChainUnaryInterceptor(b.overhearCall),
 		grpc.WithChainStreamInterceptor(b.overhearStream)))
 	atNodes := rawkv.WithGRPCDialOptions(
 		grpc.WithChainUnaryInterceptor(b.guardCall), grpc.WithChainStreamInterceptor(b.guardStream))
-	return both(atCoordinator, atNodes)
+	return []rawkv.ClientOpt{atCoordinator, atNodes}
 }
 
-// both joins two options. It is generic because client-go does not export what they apply to.
-func both[Settings any](first, second func(Settings)) func(Settings) {
+// perClient joins options that are made anew for each client. It is generic because client-go does
+// not export what they apply to.
+func perClient[Option ~func(Settings), Settings any](newOptions func() []Option) Option {
 	return func(s Settings) {
-		first(s)
-		second(s)
+		for _, apply := range newOptions() {
+			apply(s)
+		}
 	}
 }
 

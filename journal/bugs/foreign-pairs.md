@@ -23,3 +23,11 @@ keeps the bounds of every range that it has looked up, even of one that has sinc
 **Tests.** `TestOnlyTheKeysThatWereAskedForAreTaken` and `TestARawScanIsAnsweredOnlyWithinTheRangeThatWasLookedUp` in `stockclient`, and
 `TestAThiefAddsNoKeyToAGuardedClientsReads` in `internal/lab/checks/safety`. There, `TestAThiefAddsNoKeyToAStockClientsReads` is marked
 as expected to fail.
+
+**Second reader.** On real processes, guarded clients of both kinds made 9,236 scans and batch reads beside commits, 88 splits and
+93 merges. Some were reverse, unbounded or for keys only. None was refused or wrong. Two faults were mended:
+
+- A raw client ignores a pair's error, but the guard let a pair with an error and no key pass. A thief could so add a value under the
+  empty key to a raw scan (`TestARawReplyHidesNoPairBehindAnError`). This was not tried on real processes.
+- Clients that were given the same option shared their bounds. If they were of two clusters, honest scans were refused
+  (`TestOneGuardOptionServesClientsOfTwoClusters`).
