@@ -24,7 +24,8 @@ setting that makes it check one. It would not help if honest nodes stopped listi
 already has. A guarded transactional client followed splits and merges under load, and committed 60,000 keys at once. So did a guarded
 raw client, but one of about 1,000 rounds of its reads failed after 42 s, with an empty error. By reading, that was a reverse scan whose
 [two lookups](reverse-scan.md) straddled a merge into the first range: `client-go` then asks for an earlier range until it gives up. An
-unguarded client can meet that too, but makes fewer lookups just then. It was not repeated. And a thief needed no route to forge a read in another range: [foreign-pairs](foreign-pairs.md).
+unguarded client can meet that too, but makes fewer lookups just then. It has since [been repeated](reverse-scan-first-range.md).
+And a thief needed no route to forge a read in another range: [foreign-pairs](foreign-pairs.md).
 
 **Cost.** After a split or a merge, a guarded client pauses for 2 ms or more and makes one lookup, where it made none. It cannot follow
 that change while it cannot reach the coordinator, or before the coordinator has heard of it.
