@@ -611,7 +611,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | Awaits a second reader. |
+| `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | As strict, says a second reader. The race was in the test, and the earlier commit is offered no old timestamp. |
 | `plantRoute`, the body of the two tests of [planted-route](bugs/planted-route.md), is given its thief and returns its clients. Its other key now lies after the thief's range. | The tests of [foreign-pairs](bugs/foreign-pairs.md) share it, and need a key that a scan reaches later. The false route covers all keys, so the two tests check what they did. | As strict, says a second reader. The other key is still one of which the thief has no replica, and the checks are the same. |
 | `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret` has lost its mark ([stolen-secret](bugs/stolen-secret.md)). | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict, says a second reader. Only the mark and its comment went, so a forged proof now fails the test. |
 | `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp` has lost its mark, and runs in parallel ([revoked-member-alone](bugs/revoked-member-alone.md)). Two of its helpers were split. | It passes. Its steps are unchanged, and a new marked test shows what is left. | As strict, says a second reader. The thief gives the same answers, and the final check is the same. |

@@ -17,3 +17,8 @@ It also endorsed the thief, so a new gateway took the thief's timestamps. Withou
 The first node of a group of one must therefore be given that address alone. A node that has joined before waits for nothing.
 
 **Tests.** `TestANewStorageNodeJoinsNoRevokedMember` in `internal/lab/checks/safety`.
+
+**Second reader.** The first case was run again, and the node joined the honest cluster. Under TLS, on real processes, new nodes were
+ready within 2 s: in a group of one, with members of 0.1.0 or of both releases and one of them dead, at one live address of three, and
+when started before the members and `init`, as on Kubernetes. One that reached only a member of 0.1.0, at one of three addresses, waited
+until that was upgraded. A node with a disk of 0.1.0 did not wait there. `meridian-lab dev` runs as before. Nothing was found.

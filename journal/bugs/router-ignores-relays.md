@@ -22,3 +22,6 @@ new relay up to 20 s late, and only from a member of this release. One that has 
 **Tests.** `TestARouterThatLosesTheMembersGetsRoutesThroughARelay` and
 `TestARouterTakesNoRouteFromAStolenRelayThatItHasLearnedOf` in `internal/lab/checks/safety`, and
 `TestARouterUsesADetourOnlyWhileTheMembersAreOutOfReach` in `client`.
+
+**Second reader.** The first case was run again on real processes, with and without TLS, and the Router did not stall. Reading found
+no way for a stolen relay to give a route through a detour. Members of release 0.1.0 were not tried.

@@ -15,3 +15,5 @@ None was made at all once two members answered directly, although those were at 
 **Cost.** Those polls. A `Router` whose relays all stop within a second or two of the members' return still waits for one of them.
 
 **Tests.** `TestASecondWordIsSoughtAgainThroughARelay` in `client/revoked`.
+
+**Second reader.** The first case was run again on real processes, and the Router went on after its relay had stopped. Nothing was found.
