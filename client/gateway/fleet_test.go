@@ -52,8 +52,9 @@ type frontend struct {
 	capacityPerS int
 	// neverPaces marks a frontend of the version before pacing.
 	neverPaces bool
-	// pausesEvery, if it is set, makes it demand the longest interval after one batch in so many.
-	pausesEvery uint64
+	// pausesEvery, if it is set, makes it demand the longest interval after one batch in so many,
+	// and after the next morePauses.
+	pausesEvery, morePauses uint64
 	// delay is added to each round trip from a gateway, and loss applies each way.
 	delay time.Duration
 	loss  float64
@@ -251,7 +252,7 @@ func (c *client) Ask(to *gateway.Frontend, q batch.Batch) {
 			f.issued += timestamp.Timestamp(q.Count)
 			answer := gateway.Answer{Serial: q.Serial, Last: f.issued, Held: held}
 			answer.Interval = fe.listing.Interval
-			if fe.pausesEvery > 0 && q.Serial%fe.pausesEvery == 0 {
+			if fe.pausesEvery > 0 && q.Serial%fe.pausesEvery <= fe.morePauses {
 				answer.Interval = fastlane.MaxInterval
 			}
 			f.send(c, fe, func() {

@@ -73,8 +73,10 @@ type Frontend struct {
 	failedTrials int
 	// avoidUntil keeps a frontend that was rejected or left from being proposed again at once.
 	avoidUntil time.Duration
-	// intervals is what it has lately demanded.
-	intervals meanInterval
+	// calmerThan demanded a far longer pause than this one, in the last race in which the current
+	// frontend demanded any.
+	calmerThan *Frontend
+	pauses     pauses
 }
 
 type sentBatch struct {

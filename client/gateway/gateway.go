@@ -257,9 +257,8 @@ func (g *Gateway[T]) learn(
 		c.waits.measure(cost, roundTrip-answer.Held)
 		c.waits.held.note(now, min(answer.Held, roundTrip))
 	}
-	// A race seldom meets an interval that is demanded only now and then, so the mean counts too.
-	meanInterval := from.intervals.note(now, answer.Interval)
-	c.race.record(from, sent.serial, max(cost, (roundTrip+meanInterval)/2))
+	from.pauses.note(now, answer.Interval)
+	c.race.record(from, sent.serial, cost)
 	c.settleRace(now)
 	switch {
 	case from == c.current && useful:

@@ -370,6 +370,43 @@ func TestGatewaysLeaveARelayThatPausesThemNowAndThen(t *testing.T) {
 	}
 }
 
+func TestGatewaysLeaveARelayThatPausesThemInRuns(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ every, more uint64 }{{8, 1}, {64, 1}, {64, 3}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			onEachNetwork(t, 5, func(t *testing.T, f *fleet) {
+				f.warmUp(peakPerS)
+				liar := f.relays()[0]
+				liar.lie = func(l *gateway.Listing) {
+					l.Cores = 255
+					l.Messages = 0
+				}
+				liar.pausesEvery = c.every
+				liar.morePauses = c.more
+				f.run(10 * time.Second)
+				f.wantBetween("the liar's share", f.run(10*time.Second).share(liar), 0, 0.1)
+			})
+		})
+	}
+}
+
+// No frontend is better than another, though a gateway feels the pacing of only its own.
+func TestBurstsOfPacingEverywhereDriveNobodyToTheMembers(t *testing.T) {
+	onEachNetwork(t, 6, func(t *testing.T, f *fleet) {
+		f.warmUp(peakPerS)
+		f.run(5 * time.Second)
+		for at := time.Duration(0); at < 6*time.Second; at += time.Second {
+			for _, fe := range f.frontends {
+				f.after(at, func() { fe.listing.Interval = 40 * ms })
+				f.after(at+300*ms, func() { fe.listing.Interval = 0 })
+			}
+		}
+		p := f.run(6 * time.Second)
+		f.wantBetween("the members' share", p.share(f.frontends[:3]...), 0, 0.15)
+		f.wantBetween("moves for each gateway", float64(p.moves)/gateways, 0, 1)
+	})
+}
+
 func TestGatewaysSpreadByCapacityAndSpareTheMembers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

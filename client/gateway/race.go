@@ -152,6 +152,7 @@ func (c *choice) settleRace(now time.Duration) {
 		r.rivalCost = elapsed
 	}
 	if r.rival.state == up {
+		r.countPauses()
 		c.judge(now, r)
 	}
 }
@@ -244,25 +245,55 @@ func (c *choice) scoreChallenger(now time.Duration, f *Frontend, won bool) {
 	c.madeFirstChoice = true
 }
 
-// meanInterval is an EWMA of the intervals that a frontend demands. Each is weighted by the time
-// for which it was in force. Counting answers would hide a long one, which leaves room for few.
-type meanInterval struct {
-	mean time.Duration
-	// last was demanded at lastAt.
-	last, lastAt time.Duration
+// countPauses raises a race's costs by the pauses that it has missed.
+//
+// A standby is heard too seldom to show its own. So whenever all frontends had been busy, the
+// current one would look the worst, and gateways would end up at the members. Its pauses therefore
+// count only against a rival that has been seen to do without them. Lone ones always count, since
+// no race meets them: one that falls due in a pause is run after it.
+func (r *race) countPauses() {
+	current := r.current.pauses
+	rival := r.rival.pauses
+	if current.last > 0 {
+		r.rival.calmerThan = nil
+		if rival.last < current.last/2 {
+			r.rival.calmerThan = r.current
+		}
+	}
+	missed := current.loneMean
+	if r.rival.calmerThan == r.current {
+		missed = current.mean
+	}
+	r.currentCost = max(r.currentCost, missed/2)
+	r.rivalCost = max(r.rivalCost, rival.mean/2)
 }
 
-// intervalMemory is the time constant of that EWMA.
-const intervalMemory = time.Second
+// pauses sums up the intervals that a frontend has lately demanded.
+type pauses struct {
+	// mean is an EWMA of them all, and loneMean of the part that exceeded both its neighbours.
+	mean, loneMean time.Duration
+	// last was demanded at lastAt, and beforeLast by the answer before.
+	beforeLast, last, lastAt time.Duration
+}
 
-// note takes an answer's interval, and returns the mean of those before it.
-func (m *meanInterval) note(now, interval time.Duration) time.Duration {
-	elapsed := now - m.lastAt
-	// An interval holds up one batch, so the rest of the time counts as unpaced.
-	paced := min(elapsed, m.last)
-	m.mean += (m.last - m.mean) * paced / intervalMemory
-	m.mean = m.mean * intervalMemory / (intervalMemory + elapsed - paced)
-	m.last = interval
-	m.lastAt = now
-	return m.mean
+// pauseMemory is the time constant of those EWMAs.
+const pauseMemory = time.Second
+
+// note takes an answer's interval.
+func (p *pauses) note(now, interval time.Duration) {
+	elapsed := now - p.lastAt
+	p.mean = addPause(p.mean, p.last, elapsed)
+	p.loneMean = addPause(p.loneMean, max(p.last-max(p.beforeLast, interval), 0), elapsed)
+	p.beforeLast = p.last
+	p.last = interval
+	p.lastAt = now
+}
+
+// addPause weights a pause by the time for which it was in force. Counting answers would hide a
+// long one, which leaves room for few.
+func addPause(mean, pause, elapsed time.Duration) time.Duration {
+	// A pause holds up one batch, so the rest of the time counts as unpaced.
+	paced := min(elapsed, pause)
+	mean += (pause - mean) * paced / pauseMemory
+	return mean * pauseMemory / (pauseMemory + elapsed - paced)
 }

@@ -20,8 +20,15 @@ not built: the thief can announce any number of them, and package `gateway` does
 
 **What avoids it.** Revoke the certificate, or pin the gateways to a list of frontends.
 
-**Cost.** An honest frontend that has paced its gateways looks slower for a few seconds after it has stopped. The simulations of
+**Cost.** An honest frontend that has paced its gateways looks slower, for a few seconds, than one that did not. The simulations of
 overload in `client/gateway` pass unchanged. It was not measured at full size.
 
-**Tests.** `TestGatewaysLeaveARelayThatPausesThemNowAndThen` in `client/gateway`.
+**Second reader.** The first fix drove gateways from honest relays, since a gateway feels the pauses of only its current frontend. In the
+simulated fleet, with every frontend pacing for 300 ms of each second, the members served up to 52% of the requests, and 4% before the fix.
+That is mended (`countPauses`). The mean now counts only against a rival that did without a pause when the current frontend demanded one.
+Lone pauses, which no race meets, count against all. Counting only those would have let a thief keep gateways with pauses in pairs.
+Neither the fault nor the mend was tried under overload on real processes.
+
+**Tests.** `TestGatewaysLeaveARelayThatPausesThemNowAndThen`, `TestGatewaysLeaveARelayThatPausesThemInRuns` and
+`TestBurstsOfPacingEverywhereDriveNobodyToTheMembers` in `client/gateway`.
 `TestNoGatewayKeepsComingBackToARelayThatPausesIt` in `internal/lab/checks/safety` is marked as expected to fail.
