@@ -155,3 +155,40 @@ func TestLastReplicaIsKeptAndSaysThatItIsAbandoned(t *testing.T) {
 		t.Fatalf("the survey finds %+v", found)
 	}
 }
+
+// While node 3 is down, its range leaves both of its other nodes. One of the two new ones is then
+// lost, and so are the routes. The other needs node 3's vote, and is a stranger to it.
+func TestVoterHearsAReplicaThatOnlyItsFormerPartnersName(t *testing.T) {
+	for _, peersMayLie := range []bool{false, true} {
+		t.Run(fmt.Sprint("peers may lie: ", peersMayLie), func(t *testing.T) {
+			c := newCluster(t, 5, 1)
+			key := testKey(0)
+			kept := c.hosts[3]
+			lost := c.hosts[4]
+			c.lead(key, 1)
+			c.write(key, "", "a")
+			c.hostOf(3).stop()
+			c.grow(key, kept.id())
+			c.shrink(key, 2)
+			c.grow(key, lost.id())
+			c.lead(key, lost.id())
+			c.shrink(key, 1)
+			c.write(key, "a", "b")
+			all := func(*replica) bool { return true }
+			c.await("nodes 1 and 2 have left", func() bool {
+				return c.hostOf(1).count(all)+c.hostOf(2).count(all) == 0
+			})
+			lost.stop()
+			for _, h := range []*host{c.hostOf(1), c.hostOf(2)} {
+				h.inspect(func(n *node) { n.peersMayLie = peersMayLie })
+			}
+			c.forgetRoutes()
+			c.hostOf(3).start()
+			leads := func(r *replica) bool { return r.leads() }
+			if !within(time.Minute, func() bool { return kept.count(leads) == 1 }) {
+				t.Fatalf("two voters of three elect no leader:\n%s", describeDescriptors(c))
+			}
+			c.expect(key, "b")
+		})
+	}
+}

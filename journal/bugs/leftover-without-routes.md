@@ -25,7 +25,13 @@ live range abandons those that it sheds.
 
 **Cost.** A survey has one more field, which release 0.1.0 neither sends nor reads. Under TLS, a partner's
 tombstone from that release disowns nothing, so beside one the first case still waits for the dead node. The way
-out is then to stop the leftover's node, and name it as lost too.
+out is then to stop the leftover's node, and name it as lost too ([old-tombstone](old-tombstone.md)).
+
+**Second reader.** The tester's fourth case, in which the route is kept but misses the end of a move, is now rebuilt
+on real processes. By reading, an outsider's offer counts only for keys that have no route, since `checkNewKeys` comes
+first, and only against a replica that is known to be left over. Claiming to be abandoned gains a thief nothing over
+claiming to be stranded. Keys that a leader serves are still passed over, and the source is chosen as before. One more
+way to the same outage was found: [stranger-without-route](stranger-without-route.md).
 
 **Tests.** `TestRangeWithoutARouteElectsALeaderBesideALeftover`, `TestPendingSplitIsSettledByARefusedCopy`,
 `TestRefusedCopiesSucceedOnlyADisownedReplicaAndOnlyForAllItsKeys` and

@@ -17,4 +17,9 @@ go back, since `restore` and `recover` take their floor from the time, so they s
 **Cost.** Each rebuild uses up 100,000 IDs. A range that is rebuilt after a `restore`, a `recover` or a
 power cut has a version as long as an ID.
 
+**Second reader.** The case that showed it now passes on real processes under TLS: running clients were served 1 s
+after the second rebuild. By reading, IDs can still be below a version that two rebuilds by release 0.1.0 gave, or that a
+thief claimed. That matters only if every route and replica of those keys is then lost, and after a `restore` only
+for the thief's.
+
 **Tests.** `TestASecondRebuildLeapsPastAForgottenOne` in `internal/placement/rebuild`.

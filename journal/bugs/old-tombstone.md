@@ -1,0 +1,24 @@
+# old-tombstone: a tombstone of release 0.1.0 can leave a range with two live voters stopped
+
+**Status:** open.
+
+**How it showed.** Under TLS, a node missed a split and a merge, and came back while another node was dead. Its
+one live partner had applied the merge under release 0.1.0. The leftover replica stayed, and kept out the copy
+that the other half needed in order to elect a leader. No data is lost. This is what is left of
+[merged-leftover](merged-leftover.md) and [leftover-without-routes](leftover-without-routes.md), and by reading
+of [stranger-without-route](stranger-without-route.md), with or without TLS.
+
+**Found by** the author of those fixes, by reading. A second reader showed it on real processes, across an upgrade,
+and tried the way out.
+
+**Cause.** That release's tombstone says neither why the replica went, nor who was left. The range may have gone on
+with the asker, so the tombstone cannot stand in for the dead partner (`disowns` in `internal/store/sweep.go`).
+
+**What failed.** Taking any tombstone's word lets false routes delete a true voter, as the first fix of
+merged-leftover did. A tombstone without a committed entry mostly means a merge. But that release wrote the same
+for a replica that it swept on the word of routes, or used in a rebuild, so it is no proof either.
+
+**Way out.** Start the dead node. If it is lost, stop the leftover's node, and name both in `meridian range recover`.
+It takes a node that has been behind since before the upgrade, so upgrade while `meridian status` is healthy.
+
+**Tests.** `TestRangeElectsALeaderBesideALeftoverAndAnOldTombstone` in `internal/store` is marked as expected to fail.
