@@ -86,3 +86,6 @@ found by reading, beyond those that are listed above.
 `internal/lab/checks/safety` use `rawkv`, and `TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord` in
 `internal/store` has mutants. `TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator` is beside it.
 `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.
+
+**Second reader, of that wait.** On real processes, a put, a batch and a `DeleteRange` of new clients all waited through outages of
+2.5 s and 3 s at restarted nodes, and succeeded.
