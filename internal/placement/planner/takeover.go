@@ -209,13 +209,23 @@ func (p *Planner) inheritedReservation(r *rangemap.Range, to rangemap.NodeID) (r
 	i := slices.IndexFunc(source.Stats.Inherited, func(c rangemap.Copy) bool {
 		return c.Range == r.ID && c.From == r.Leader && c.To == to && c.BytesPerS > 0
 	})
-	if i < 0 || !source.Fresh || !p.inheritsCopies() || !hasReplicaOn(r, to) {
+	if i < 0 || !source.Fresh || !p.inheritsCopies() || !hasReplicaOn(r, to) ||
+		p.node(to).deniesReceiving(r) {
 		return reservation{}, false
 	}
 	inherited := p.reservationFor(source.Stats.Inherited[i])
 	inherited.BytesPerS = min(inherited.BytesPerS, source.out.limit.BytesPerS)
 	inherited.noteGrant(r.Epoch, p.ranges.TermStart())
 	return inherited, true
+}
+
+// deniesReceiving says whether a node's list lacks a copy of a range from its leader. The sender's
+// list may be older and still have it, but the room of that copy has been given to others.
+func (n *node) deniesReceiving(r *rangemap.Range) bool {
+	isListed := slices.ContainsFunc(n.Stats.Inherited, func(c rangemap.Copy) bool {
+		return c.Range == r.ID && c.From == r.Leader
+	})
+	return n.Fresh && n.Stats.Inherited != nil && !isListed
 }
 
 // knowsEnoughToBalance at first requires every range to be fresh. Once RepairWait, and at least a

@@ -207,7 +207,7 @@ func TestCopyThatCannotBeAdoptedIsCharged(t *testing.T) {
 // tight that one copy too many exceeds them.
 func TestBudgetsHoldWhileCopiesAreOutOfSight(t *testing.T) {
 	// Each of these once found a bug.
-	all := []uint64{132, 150, 1633, 2059, 2342, 510070, 520265}
+	all := []uint64{132, 150, 1633, 2059, 2342, 510070, 520265, 913190}
 	for i := range uint64(*seeds) {
 		all = append(all, *firstSeed+i)
 	}
