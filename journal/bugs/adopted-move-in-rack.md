@@ -16,5 +16,8 @@ promotion off until the heartbeats that it needs have come, or those nodes count
 
 **Cost.** After a failover such a promotion can wait for a node's first heartbeat. One that replaces a dead voter does not.
 
-**Tests.** `TestAnAdoptedMoveWithinARackNeverGivesThatRackTwoVoters` in `internal/lab/sim/placesim`. This was not run on
-real processes.
+**Second reader.** 300 fresh seeds of each random test of the simulator found one fault, which is [older](ended-copy-adopted.md). By reading,
+each wait ends when its node is heard or counts as gone. On real processes, four moves within a rack were finished after their coordinator
+had been killed, and no key was lost. Those runs could not tell one change from two.
+
+**Tests.** `TestAnAdoptedMoveWithinARackNeverGivesThatRackTwoVoters` in `internal/lab/sim/placesim`.

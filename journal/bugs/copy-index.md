@@ -22,6 +22,11 @@ does, and left at least 262 MiB.
 **Cost.** A copy with many keys has a few more files, and a sync for each. Nothing changes in what is sent or stored. A copy is refused
 earlier on a disk that is nearly full: usually by under 1 MiB for each running copy, and by 24 MiB for one with the largest values.
 
+**Second reader.** On real processes, a range of 4,000 raw keys of 6 to 8 KiB went in four tables from a sender of 0.1.0, and was also copied
+to a node of 0.1.0. It then replaced an outdated replica five times, from senders of both releases. The recipient was killed once amid
+a copy, and three times while the tables were being linked in. A scan at the recipient never found a lost, stale or resurrected key, and no file was left.
+By reading, no request to either release stores a key of over 11 KiB, and a running node frees each reservation once. TLS and a full disk were not tried again.
+
 **Tests.** In `internal/store`: `TestACopyOfLongKeysIsNotKeptInMemory`, `TestTwoCopiesDoNotCountOnTheSameRoom`,
 `TestACopyMayHaveTheLongestKeyOfAClientAndNoHugeOne`, `TestACopyOfSeveralTablesReplacesAllOfItsSpan` and
 `TestACopyWhoseTablesWouldOverlapIsRefusedAndLeavesNoFile`. The tests of power cuts and of a full disk also passed once with a table

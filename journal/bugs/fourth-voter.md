@@ -30,5 +30,8 @@ That is mended (`resume`). By reading, no held write is lost, doubled or left wa
 On real processes, ranges went back and forth between one and six voters under load, amid splits, pauses and killed leaders. That ran for
 200 s, and again under TLS with three nodes of 0.1.0 among seven. No write was lost, and no range stuck. Those runs had the first fix only.
 
+**Third reader.** By reading, a leader that resumes with no promotion in its log stops holding writes before `resume` returns, so no
+write to a quiesced range waits. This was not tried on real processes.
+
 **Tests.** The four in `internal/store/growth_test.go`. The scene `promotion` in [the Spin model](../../spec/storage.md#ranges-that-change)
 fails under the rule of 0.1.0, under the first fix, and without either half of the fix.

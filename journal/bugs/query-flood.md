@@ -15,4 +15,7 @@ garbage included.
 
 **Cost.** Under TLS, gateways that share a name share those 64 turns. Smaller queries are not affected.
 
+**Second reader.** The flood took 1,144 and 1,161 MB. By reading, a turn is given back on every path, and is not held while an answer waits to
+be read. A flood of small queries for ranges with very long bounds was not tried.
+
 **Tests.** `TestLargeRouteQueriesDoNotFillAMember` in `internal/lab/checks/safety`.
