@@ -2,7 +2,8 @@
 
 In the first series, nothing measurable without TLS, and with TLS the p99 wait rose by about 1 ms, or a third. In
 [a later one](#a-later-series) it rose by 1 to 5 ms, also without TLS. The cause was not traced, and
-each gateway's new [polls for revocations](../bugs/revoked-member.md) are the likeliest.
+each gateway's new [polls for revocations](../bugs/revoked-member.md) are the likeliest. In [a third](#a-third-series) the
+difference was within the noise.
 
 8581d2a and 5fa6508 ran alternately, four times each, on a quiet 32-core EPYC VM. The load was the peak: 2,500
 gateways and 1.5 million timestamps a second, for about 6 s a run. Every run reached that rate, and none had a wrong answer.
@@ -43,3 +44,18 @@ added with `--tls --relays 2`.
 
 Our client's p99 was longer in each of the four pairs: by 0.9 to 3.9 ms without TLS, and by 1.1 to 5.4 ms with it. The first
 series had shown no such cost without TLS, and we have not traced it. All runs together took 6% more processor time, start-up included.
+
+## A third series
+
+8581d2a and 13ddda6 ran alternately, four times each, with the same load. 13ddda6 also has [pausing-relay](../bugs/pausing-relay.md),
+which adds some arithmetic to each answer at a gateway. Every run reached the rate, and none had a wrong answer.
+
+| client | figure | 0.1.0, least | 0.1.0, most | 0.1.1, least | 0.1.1, most |
+|---|---|---|---|---|---|
+| ours | p99 wait, ms | 2.9 | 10.1 | 2.9 | 4.4 |
+| ours, with TLS | p99 wait, ms | 4.1 | 11.6 | 4.5 | 6.0 |
+| ours, with TLS and relays | p99 wait, ms | 8.4 | 12.0 | 8.7 | 10.2 |
+| PD's | p99 wait, ms | 31 | 37 | 30 | 36 |
+
+The VM was noisy in the first two runs of 0.1.0. In the two quiet pairs, our client's p99 with TLS was 0.4 and 0.6 ms longer, and without
+TLS 0.3 ms longer and 0.2 ms shorter. All runs together took 5.5% more processor time, start-up included.
