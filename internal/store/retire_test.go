@@ -5,6 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
 // remove has the coordinator refuse a running node, and waits until that has exited.
@@ -62,6 +64,22 @@ func TestARemovedNodeWithAReplicaDoesNotRetire(t *testing.T) {
 	h.start()
 	if h.id() != id || h.count(func(*replica) bool { return true }) != 1 {
 		t.Errorf("node %d has not returned with its replica", id)
+	}
+}
+
+// After a restore from before the rebuild, no other node may be able to tell of it.
+func TestADrainedNodeThatTookPartInARebuildDoesNotRetire(t *testing.T) {
+	for name, takePart := range map[string]func(*node){
+		"a ban":  func(n *node) { n.banned[99] = true },
+		"a roll": func(n *node) { n.storeRoll(pdext.Roll{1, 2, 3, 4}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newCluster(t, 4, 1).hosts[3]
+			h.inspect(takePart)
+			if _, ok := h.retired.Load(h.remove()); ok {
+				t.Error("the node has retired")
+			}
+		})
 	}
 }
 

@@ -11,8 +11,8 @@ was given a leader. Every call of the running `client-go` clients then failed fo
 **Cause.** `client-go` never asks again about a store that `GetStore` has called a tombstone. A removal is kept only in the
 members' log, so it is final only until a restore.
 
-**Fix.** `GetStore` says `Tombstone` only of a node that cannot return. A node that is told of its removal, and holds no replica,
-*retires*: it notes that in its directory, and then tells the coordinator. The directory then exits at each start, whatever a
+**Fix.** `GetStore` says `Tombstone` only of a node that cannot return. A node that is told of its removal, holds no replica
+and has taken part in no rebuild, *retires*: it notes that in its directory, and then tells the coordinator. The directory then exits at each start, whatever a
 restore has forgotten. It is set aside only when the coordinator itself refuses it, as before. A node that is stopped first is told
 in the answer to its shutdown, and `meridian drain` waits up to 2 s for its nodes to retire.
 
@@ -34,13 +34,24 @@ Without one it keeps each until it is used, or has been idle for 10 minutes. A s
 die before it is told, or run 0.1.0, and so return.
 
 **Cost.** For a node that has not retired, `GetStore` differs from PD's, and clients keep idle routes as above. That is one that
-was dead, still had a replica, runs 0.1.0, or left under members of 0.1.0. A stock client that had failed at it goes on probing its
+was dead, still had a replica, was in the cluster during a `range recover`, runs 0.1.0, or left under members of 0.1.0. A stock client that had failed at it goes on probing its
 address, once a second. After a restore, a retired node is listed as silent until `node remove` is run again.
 
 A node's identity, its record in the log and its shutdown each have one more optional field, which 0.1.0 ignores. So stock clients
 must still be restarted if a node returns that 0.1.0 called a tombstone, or if 0.1.0 is started on a retired directory after a restore.
 
+**Second reader.** On real processes, retirement at first silenced a witness. A rebuild's survivor was drained onto nodes that had
+joined later, and a backup from before the rebuild was restored. The pair that had been given up waited for the survivor, which
+would not start, and said to run `node remove`. After that, two groups each acknowledged a first write of one key. Now a node
+with a ban or a roll on its disk does not retire.
+
+Under TLS, no other node's certificate, nor a gateway's, could retire a node, and a node's own could not before its removal. All
+three founders were drained and retired, and an older backup was restored. The range served, and `node remove` cleared the list.
+Two raw writes right after a drain ended as unknown, as above. Release 0.1.0 was not run beside this change.
+
 **Tests.** In `internal/placement`: `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` and `TestGetStoreCallsARetiredNodeATombstone`.
 In `internal/store`: `TestADrainedNodeStaysOutAfterARestore`, `TestANodeThatIsStoppedRightAfterItsDrainRetiresToo`,
 `TestARemovedNodeWithAReplicaDoesNotRetire`, `TestARetiredDirectoryIsSetAsideOnlyOnTheCoordinatorsWord` and
-`TestARouteToAGoneNodeCostsItsSuccessorNoConnection`. In `internal/cli`: `TestADrainWaitsBrieflyForItsNodeToRetire`.
+`TestARouteToAGoneNodeCostsItsSuccessorNoConnection`.
+`TestADrainedNodeThatTookPartInARebuildDoesNotRetire` is there too, and `TestADrainedSurvivorStillTellsOfItsRebuildAfterARestore`
+is in `internal/lab/checks/safety`. In `internal/cli`: `TestADrainWaitsBrieflyForItsNodeToRetire`.
