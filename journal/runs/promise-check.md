@@ -4,32 +4,37 @@
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
 that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
-and run 7 as far as `adopted-copy-dropped`.
+run 7 as far as `adopted-copy-dropped`, and run 8 as far as `tombstone-returns`.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 |
+|---|---|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 |
+
+| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 |
 |---|---|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios |
-| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 |
-| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 |
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 |
+| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 |
+| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 |
 
-| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 |
-|---|---|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 |
-| broken | 20 | 15 | 14 | 22 | 15 | 20 |
-| not checked | 2 | 2 | 2 | 2 | 0 | 4 |
+In run 8, 101 of 108 scenarios passed, and nothing was run again. The other seven provoke known issues, and every finding has the signature of one.
+Of all 96 promises, 79 held and 17 were broken. **`suspended-ranges` lost 126 acknowledged raw writes**, by the open part of
+[suspended-range](../bugs/suspended-range.md). `certificates` and `member-rules` now pass. Promise 51 is marked as held, but
+[is not kept for `client-go`](#what-run-8-cannot-see).
 
-**In none of these runs was an acknowledged write lost**, beyond what `range recover` had listed. In run 4, 81 scenarios passed. The
+**In none of runs 1 to 7 was an acknowledged write lost**, beyond what `range recover` had listed. In run 4, 81 scenarios passed. The
 other six provoke known issues, and one of them also showed [a new bug](#a-member-with-a-forked-log). In run 5, 75 passed. The same
 six failed, and so did six more, on [a starved machine whose clock was stepped](#the-machine-in-run-5).
 
@@ -54,13 +59,14 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `total-loss` | 2 | The same, after 75 s. `status` called keys unavailable that the given-up nodes still served. | The same bug. The check excuses that status only once the command has ended. |
 | `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
 | `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
-| `deadlines` | 1 to 7 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 7 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 7 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 7 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 7 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `suspended-ranges` | 8 | Nodes that had been given up served 333 raw requests. 126 acknowledged inserts were lost, and four registers were not linearizable. They served no new transaction. | [suspended-range](../bugs/suspended-range.md). All of those requests came from the check's own gRPC client, which is the case that is still open. |
+| `deadlines` | 1 to 8 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 8 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 8 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 8 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 8 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 7 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 8 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
@@ -76,6 +82,21 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `held-repair` | 3 | A dead node in maintenance had 7 replicas left of 8. | The check. A move was still in flight when the node was killed. See below. |
 | `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
 | `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
+
+## What run 8 cannot see
+
+- **The cost of [suspended-range](../bugs/suspended-range.md) to promise 51.** The judge `live/outage` counts only the writes of the check's own gRPC
+  client, which the nodes do not take for `client-go`. In an outage, `client-go` is now served only on streams that were open before. So one that is new,
+  idle or reconnected, only swaps, or has batching off waits for the coordinator. That breaks promise 51 as it is listed, and no scenario judges it.
+- **A stall of `rawkv` that is in the record, but is not judged.** In `long-outage`, a node hung for the first 20 s of an outage. From 30 s to 40 s, its four
+  ranges took 716 writes of the check's client, and none of `rawkv`, whose calls waited or failed until the coordinator was back. It was not traced whether that is the cost above, or the client's own need for new routes after a failed call.
+  On ranges with no such node, `rawkv` never waited over about 0.5 s in the first 40 s of either outage.
+- **Whether that fix works.** `suspended-ranges` aims only the check's own client at the woken nodes. No request of `client-go` was among
+  the findings, but nothing shows that one was sent there.
+- **Most fixes since run 7.** No scenario has been added for them. The run shows that they broke nothing that the scenarios reach, and not that they work.
+  Only `wrapped-deadlines` uses package `stockclient`, and only its wrapper for timestamps.
+- **The other known issues.** Seven of the README's 27 showed. See [what "held" does not cover](#what-held-does-not-cover).
+- **Full size, and rare races.** This is one seed, on small clusters that share one machine.
 
 ## The disk in run 7
 
@@ -107,7 +128,7 @@ the removed member, started on its old disk, heard of the new generation and too
 
 ## The scenarios that were added in run 7
 
-These ten have not yet been in a whole run. They ran together on 4e5fb1b with the seed 13528, four at a time on 8 cores, with 177 faults and 325 controls
+These ten were first in a whole run in run 8. Before that, they ran together on 4e5fb1b with the seed 13528, four at a time on 8 cores, with 177 faults and 325 controls
 caught. Eight passed. They took 660 s in all, which adds about 8% to the whole check. All but `suspended-ranges` then ran again with the seed 30214, and had the same outcomes.
 A *mutant* here is a build of the servers with a safeguard edited out.
 
@@ -246,19 +267,20 @@ expected other words in a refusal, and `certificates` did not look like a stock 
 ## What "held" does not cover
 
 Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
-[raw-swap](../bugs/raw-swap.md) for a batch that is sent again, [suspended-range](../bugs/suspended-range.md) in the whole runs so far,
+[raw-swap](../bugs/raw-swap.md) for a batch that is sent again,
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
 certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges`.
 
-## Each promise, in run 7
+## Each promise, in run 8
 
-This is the check's own output. "UNKNOWN" means that no signature matched, and the table of breaches gives the cause. Promises
+This is the check's own output. For 51, see [what it cannot see](#what-run-8-cannot-see). Promises
 86 to 96 were added to the list in a second reading.
 
 Run 4 broke 1, 2, 3, 8, 15, 16, 20, 22, 24, 34, 44, 64, 65 and 74. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
 in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93. Run 6 broke the same as run 4, and 21.
 
-Each promise that is "not checked" here was judged afterwards, on the same servers. 87 was broken, and the others held.
+Run 7 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 63, 64, 65, 74, 80, 90 and 93.
+It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were judged afterwards, on the same servers: 87 was broken, and the others held.
 
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
@@ -269,14 +291,14 @@ Each promise that is "not checked" here was judged afterwards, on the same serve
 | 5 | With no reachable majority, requests for timestamps and … | held | left out: changes of placement |
 | 6 | A deposed leader never answers them. … | held |  |
 | 7 | A placement command applies only if its range's … | held | left out: merges, transfers and additions |
-| 8 | Stale routing yields a retryable error, never wrong … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN); raw-bound-scans (open) |
+| 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open); suspended-range (open in part) |
 | 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
 | 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
 | 11 | No scheduling action leaves a range with fewer … | held |  |
-| 12 | Acknowledged writes are never lost. … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN) |
+| 12 | Acknowledged writes are never lost. … | broken | suspended-range (open in part) |
 | 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
 | 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN); live/service in operator (UNKNOWN); live/stuck in operator (UNKNOWN); live/stuck in refusals (UNKNOWN); live/stuck in rights (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open); suspended-range (open in part) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
@@ -290,71 +312,71 @@ Each promise that is "not checked" here was judged afterwards, on the same serve
 | 26 | With TLS, our client keeps 1 and 2 … | held | left out: a relay that lies in its tunnel, or in datagrams |
 | 27 | While a majority with verified disks is connected, … | held | left out: a stock client that starts |
 | 28 | One slow, lossy or frozen member, relay or … | held | left out: stalls of under 5 s |
-| 29 | Leadership does not bounce, and stays on a … | not checked |  |
+| 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
 | 30 | A route contains its key, routes never overlap, … | held |  |
 | 31 | Router.Do gets a fresh route after a stale … | held | left out: `Do` itself: the check calls `Locate` |
-| 32 | A rebooted member needs no operator if a … | broken | timing/reboot in reboots (UNKNOWN) |
+| 32 | A rebooted member needs no operator if a … | held |  |
 | 33 | Of three, one that is down for over … | held |  |
 | 34 | A copy of a member's disk, a swapped … | broken | only-voter-copied (open) |
 | 35 | serve never founds a cluster. init does so … | held |  |
 | 36 | A new member costs no majority until it … | held |  |
 | 37 | A removal that would leave no running majority … | held | left out: a removal that must be refused |
-| 38 | A removed member stops by itself within a … | not checked |  |
+| 38 | A removed member stops by itself within a … | held | left out: a delay of under 5 s |
 | 39 | Gateways, stock clients, relays and storage nodes learn … | held | left out: replacing all members |
 | 40 | A rolling restart that waits for ready costs … | held | left out: stock clients |
 | 41 | A member whose disk hangs or is full … | held | left out: hung disks; one full disk beside another fault |
 | 42 | A write is acknowledged only once a majority … | held |  |
-| 43 | A read sees every write that was acknowledged … | broken | P4/registers in odd-fields (UNKNOWN); P4/registers in operator (UNKNOWN); P4/registers in refusals (UNKNOWN); P4/registers in saved-state (UNKNOWN) |
+| 43 | A read sees every write that was acknowledged … | broken | suspended-range (open in part) |
 | 44 | Optimistic transactions are atomic and read one snapshot, … | broken | raw-bound-scans (open) |
 | 45 | A crash leaves no split, merge, copy or … | held |  |
 | 46 | A range survives the loss of any minority … | held |  |
 | 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
 | 48 | A second process, from a copied volume or … | held |  |
-| 49 | A node that was stopped cleanly, or crashed … | broken | timing/reboot in reboots (UNKNOWN) |
+| 49 | A node that was stopped cleanly, or crashed … | held |  |
 | 50 | A node that was started empty by mistake … | held |  |
 | 51 | Ranges whose nodes are all alive serve through … | held |  |
 | 52 | No range serves later than 40 s into … | held |  |
 | 53 | A range leader that is cut off from … | held |  |
-| 54 | Every field of a request is honoured or … | held | left out: whether most options are honoured |
+| 54 | Every field of a request is honoured or … | held | left out: the members' options; checksums, heartbeats and the resolving of locks |
 | 55 | DeleteRange of rawkv and of txnkv each leave … | held |  |
 | 56 | The GC safe point never goes back, and … | held |  |
-| 57 | Repair finishes unaided, through failovers, if each range … | held | left out: copies amid long outages; the loss of most nodes |
+| 57 | Repair finishes unaided, through failovers, if each range … | held | left out: the loss of most nodes at once |
 | 58 | The budgets are hard limits on ordered copies, … | held | left out: all but the mean rate |
 | 59 | Replicas follow the rules and lie in different … | held | left out: labels in rules |
 | 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
 | 61 | drain empties a node without loss, and is … | held |  |
 | 62 | A range without a majority is never shrunk … | held |  |
-| 63 | range purge touches no data, and the routes … | broken | P4/registers in operator (UNKNOWN); live/service in operator (UNKNOWN); state/kept in operator (UNKNOWN); timing/P8 in operator (UNKNOWN) |
+| 63 | range purge touches no data, and the routes … | held |  |
 | 64 | After recover or restore, even twice from one … | broken | restore-slow-clocks (open) |
 | 65 | recover is refused while a leader or a … | broken | recover-unreached-majority (open) |
-| 66 | restore refuses a damaged or foreign file, a … | held | left out: damaged or foreign files; a directory that is not empty |
+| 66 | restore refuses a damaged or foreign file, a … | held |  |
 | 67 | Members of the old generation are shut out … | held |  |
 | 68 | After either command, ranges report again and newer … | held | left out: a large cluster. Beside a dead node, the operator gives the `node remove` that `status` prints |
-| 69 | range recover loses writes only to the keys … | held | left out: a lock whose primary key is lost |
-| 70 | It never lets two groups serve one key, … | held | left out: stopped or fast clocks |
+| 69 | range recover loses writes only to the keys … | held | left out: a search for locks that is cut short |
+| 70 | It never lets two groups serve one key, … | broken | suspended-range (open in part) |
 | 71 | It refuses a node that was heard within … | held |  |
 | 72 | It can be run again after an interruption … | held | left out: wide spans |
-| 73 | Nodes that it gave up never return as … | held | left out: nodes that were given up unnamed |
+| 73 | Nodes that it gave up never return as … | held | left out: a restore that no witness of the rebuild answers |
 | 74 | status calls keys or timestamps served only on … | broken | memory-rolled-back (open) |
 | 75 | It calls them unavailable only if they are, … | held |  |
 | 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy, and one claim of a spare member |
 | 77 | status works without a majority, and says who … | held | left out: most kinds of wait |
-| 78 | Exit codes 2 and 4, and HTTP statuses … | not checked |  |
-| 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback; not played to the end: rights |
-| 80 | A revoked certificate loses its connections at every … | broken | security/rights in certificates (UNKNOWN) |
+| 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: most of the HTTP API |
+| 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback |
+| 80 | A revoked certificate loses its connections at every … | held | left out: revoked servers |
 | 81 | A stolen gateway, relay or store certificate cannot … | held | left out: false routes from a relay; a thief that has replicas; floods that fill a machine |
 | 82 | A stolen store certificate cannot speak for another's … | held | left out: forged messages between storage nodes; a thief that has replicas of other ranges |
 | 83 | No one identity can use up a process's … | held | left out: floods; memory |
-| 84 | Every admin action is in the audit log, … | not checked |  |
+| 84 | Every admin action is in the audit log, … | held | left out: changes of members, and the commands for disasters |
 | 85 | A cluster can be upgraded and rolled back … | held | left out: formats that must be refused |
 | 86 | recover and restore stop at a storage node's … | held | left out: `recover`; writes that were planted on honest nodes |
-| 87 | A member's name cannot be used again at … | not checked |  |
-| 88 | A write of pd-ctl is refused, audited and … | not checked |  |
-| 89 | Reads and requests for IDs are held through … | not checked |  |
-| 90 | With TLS and without --trust-relays, no stock client … | broken | security/rights in certificates (UNKNOWN) |
-| 91 | A command that would destroy something asks first. … | not checked |  |
-| 92 | The error code not-begun means that the request … | not checked |  |
-| 93 | Certificate files that are half written or wrong … | broken | security/rights in certificates (UNKNOWN) |
-| 94 | With TLS, a log entry that cannot be … | not checked |  |
-| 95 | A backup does not hold the secret for … | not checked |  |
-| 96 | upgrade finalize is refused unless every member is … | not checked |  |
+| 87 | A member's name cannot be used again at … | held | left out: a removal through the HTTP API; `recover` |
+| 88 | A write of pd-ctl is refused, audited and … | held | left out: `pd-ctl` itself: the check sends its requests; drains and moves that are accepted |
+| 89 | Reads and requests for IDs are held through … | held | left out: calls at the leader that fails; streams |
+| 90 | With TLS and without --trust-relays, no stock client … | held | left out: a relay's own answer |
+| 91 | A command that would destroy something asks first. … | held | left out: Ctrl-C |
+| 92 | The error code not-begun means that the request … | held | left out: actions other than a revocation |
+| 93 | Certificate files that are half written or wrong … | held | left out: a change of authority |
+| 94 | With TLS, a log entry that cannot be … | held | left out: entries that decode; panics in Raft |
+| 95 | A backup does not hold the secret for … | held | left out: renewed secrets |
+| 96 | upgrade finalize is refused unless every member is … | held | left out: a member that lacks the level, since there is only one |
