@@ -89,8 +89,10 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
   client, which the nodes do not take for `client-go`. In an outage, `client-go` is now served only on streams that were open before. So one that is new,
   idle or reconnected, only swaps, or has batching off waits for the coordinator. That breaks promise 51 as it is listed, and no scenario judges it.
 - **A stall of `rawkv` that is in the record, but is not judged.** In `long-outage`, a node hung for the first 20 s of an outage. From 30 s to 40 s, its four
-  ranges took 716 writes of the check's client, and none of `rawkv`, whose calls waited or failed until the coordinator was back. It was not traced whether that is the cost above, or the client's own need for new routes after a failed call.
-  On ranges with no such node, `rawkv` never waited over about 0.5 s in the first 40 s of either outage.
+  ranges took 716 writes of the check's client, and none of `rawkv`, whose calls waited or failed until the coordinator was back.
+  Release 0.1.0, run once afterwards with the same seed, does the same: 902 writes, and none. So the fix above did not bring it. The likely cause is that
+  `client-go` drops a route after a failed call, and needs the coordinator for a new one. That was not shown.
+  On the other ranges of three replicas, `rawkv` never waited over about 0.5 s in the first 40 s of either outage.
 - **Whether that fix works.** `suspended-ranges` aims only the check's own client at the woken nodes. No request of `client-go` was among
   the findings, but nothing shows that one was sent there.
 - **Most fixes since run 7.** No scenario has been added for them. The run shows that they broke nothing that the scenarios reach, and not that they work.
