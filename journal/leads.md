@@ -179,6 +179,8 @@ None of these lost data or gave a wrong answer.
 - In the simulator, with syncs of 400 ms at every member, 1 to 3 seconds in 8 pass with no timestamp. With 900 ms, some groups of five
   did not serve within 20 s of a pause.
 - With TLS, a crowd of gateways starts two to three times as slowly as with 0.1.0. At 2,000 on three cores, many timed out.
+- In the check's scenario `long-outage`, a node hangs for the first 20 s of an outage of the coordinator. Its ranges then serve direct
+  writes again, but `rawkv` waits for the coordinator, as it does with 0.1.0. It has probably dropped its routes. That was not shown.
 
 This one was only read, and may bear on safety. A drained node that has [retired](bugs/tombstone-returns.md) cannot be started to give its
 peers' stamps. That could matter if two of a range's disks are put back, and a `restore` follows.
