@@ -182,5 +182,5 @@ None of these lost data or gave a wrong answer.
 - In the check's scenario `long-outage`, a node hangs for the first 20 s of an outage of the coordinator. Its ranges then serve direct
   writes again, but `rawkv` waits for the coordinator, as it does with 0.1.0. It has probably dropped its routes. That was not shown.
 
-This one was only read, and may bear on safety. A drained node that has [retired](bugs/tombstone-returns.md) cannot be started to give its
-peers' stamps. That could matter if two of a range's disks are put back, and a `restore` follows.
+A drained node that had retired could not be started to give its peers' stamps. After a `restore`, that **did** let old data be served,
+with only one disk put back. It is fixed: [retired-witness](bugs/retired-witness.md).

@@ -83,6 +83,18 @@ func TestGetStoreCallsARetiredNodeATombstone(t *testing.T) {
 	want(t, "its state under the next leader", next.getStore(6).State, metapb.StoreState_Tombstone)
 }
 
+// Only a restore lets a node register that has retired. Stock clients would never use it.
+func TestARetiredNodeThatRegistersIsDrained(t *testing.T) {
+	g := newGroup(t)
+	m := g.members[0]
+	retired := store(6)
+	pdext.AddRetired(retired)
+	want(t, "the answer", m.put(retired).GetType(), pdpb.ErrorType_OK)
+	node, err := m.leader().Node(g.ctx, 6)
+	labtest.Must(t, err)
+	want(t, "its state", node.State, rangemap.Draining)
+}
+
 // client-go would fail every route that names that node.
 func TestGetStoreGivesAnAddressToANodeThatARestoreForgot(t *testing.T) {
 	g := newGroup(t)

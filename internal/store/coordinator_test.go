@@ -169,7 +169,7 @@ func (p *fakeCoordinator) PutStore(
 	_ context.Context, r *pdpb.PutStoreRequest,
 ) (*pdpb.PutStoreResponse, error) {
 	defer p.locked()()
-	if pdext.IsRetired(r.Store) {
+	if pdext.IsRetired(r.Store) && pdext.ClaimOf(r).End != 0 {
 		p.retired.Store(r.Store.Id, true)
 		return &pdpb.PutStoreResponse{Header: p.header()}, nil
 	}

@@ -94,13 +94,6 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 	if err != nil {
 		return err
 	}
-	if who.Retired && !slices.ContainsFunc(nodes, func(node *metapb.Store) bool {
-		return node.Id == who.Node && node.State == metapb.StoreState_Tombstone
-	}) {
-		// A restore has forgotten the removal. Otherwise the coordinator refuses the node below.
-		return fmt.Errorf("%w; if the coordinator still lists it, run `meridian node remove %d`",
-			errRemoved, who.Node)
-	}
 	if who.Node == 0 {
 		*who, err = s.initDisk(ctx, c, d, nodes)
 		if err != nil {
@@ -313,5 +306,8 @@ func (c Config) describe(who identity) *metapb.Store {
 	pdext.SetJoin(node, pdext.Join{Replaces: who.Replaces, IDFloor: who.HighestLaidOut})
 	pdext.AddCorroborates(node)
 	pdext.AddTakenIn(node, who.TakenIn)
+	if who.Retired {
+		pdext.AddRetired(node)
+	}
 	return node
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -19,20 +20,31 @@ func (h *host) remove() (id uint64) {
 	return id
 }
 
-// wantRetired restores the coordinator from before the removal, and cuts the node's power.
+// wantRetired restores the coordinator from before the removal, and cuts the node's power. The node
+// must then take no replica, even if it is sent one.
 func (h *host) wantRetired(id uint64) {
 	if _, ok := h.retired.Load(id); !ok {
 		h.t.Error("the node has not told the coordinator that it has retired")
 	}
 	h.drained.Delete(id)
+	h.cutOff.Delete(id)
 	h.disk = h.saveDisk()
 	h.reboot()
-	h.launch()
-	h.await("the node comes up or exits", func() bool {
-		return h.id() != 0 || h.endedAsRemoved.Load()
-	})
-	if h.id() != 0 {
-		h.t.Errorf("the removed node's directory runs again, as node %d", h.id())
+	h.start()
+	if h.id() != id {
+		h.t.Fatalf("the directory of node %d runs as node %d", id, h.id())
+	}
+	unlock := h.locked()
+	saysSo := pdext.IsRetired(h.nodes[id])
+	unlock()
+	if !saysSo {
+		h.t.Error("the node has registered without saying that it has retired")
+	}
+	key := testKey(0)
+	h.insist(key, func(route) command { return h.addLearner(id) },
+		func(r route) bool { return r.PeerOn(id) != nil })
+	if within(3*time.Second, func() bool { return !h.isEmpty() }) {
+		h.t.Error("the retired node has taken a replica")
 	}
 }
 

@@ -203,6 +203,10 @@ func (s *server) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	slog.Info("storage node is up", "node", n.id, "addr", s.Addr, "replicas", len(n.replicas))
+	if n.Retired {
+		slog.Warn("a restore has forgotten that this node was removed: it takes no replica, and "+
+			"only verifies other nodes' disks until it has been drained again", "node", n.id)
+	}
 	s.ranges.serve(n)
 	s.openToClients()
 	tasks.Go(func() error { return n.loop(ctx) })

@@ -11,9 +11,9 @@ was given a leader. Every call of the running `client-go` clients then failed fo
 **Cause.** `client-go` never asks again about a store that `GetStore` has called a tombstone. A removal is kept only in the
 members' log, so it is final only until a restore.
 
-**Fix.** `GetStore` says `Tombstone` only of a node that cannot return. A node that is told of its removal, holds no replica
-and has taken part in no rebuild, *retires*: it notes that in its directory, and then tells the coordinator. The directory then exits at each start, whatever a
-restore has forgotten. It is set aside only when the coordinator itself refuses it, as before. A node that is stopped first is told
+**Fix.** `GetStore` says `Tombstone` only of a node that will hold no replica again. A node that is told of its removal, holds no replica
+and has taken part in no rebuild, *retires*: it notes that in its directory, and then tells the coordinator. The directory then never takes a replica, whatever a
+restore has forgotten ([retired-witness](retired-witness.md)). It is set aside only when the coordinator itself refuses it, as before. A node that is stopped first is told
 in the answer to its shutdown, and `meridian drain` waits up to 2 s for its nodes to retire.
 
 Any other removed node is `Offline` and physically destroyed, as a lost one is. Storage nodes of both releases take that for gone.
@@ -35,7 +35,7 @@ die before it is told, or run 0.1.0, and so return.
 
 **Cost.** For a node that has not retired, `GetStore` differs from PD's, and clients keep idle routes as above. That is one that
 was dead, still had a replica, was in the cluster during a `range recover`, runs 0.1.0, or left under members of 0.1.0. A stock client that had failed at it goes on probing its
-address, once a second. After a restore, a retired node is listed as silent until `node remove` is run again.
+address, once a second. After a restore, a retired node is listed as silent until it is started, or `node remove` is run again.
 
 A node's identity, its record in the log and its shutdown each have one more optional field, which 0.1.0 ignores. So stock clients
 must still be restarted if a node returns that 0.1.0 called a tombstone, or if 0.1.0 is started on a retired directory after a restore.
@@ -48,6 +48,9 @@ with a ban or a roll on its disk does not retire.
 Under TLS, no other node's certificate, nor a gateway's, could retire a node, and a node's own could not before its removal. All
 three founders were drained and retired, and an older backup was restored. The range served, and `node remove` cleared the list.
 Two raw writes right after a drain ended as unknown, as above. Release 0.1.0 was not run beside this change.
+
+A third reader found that the rule for rebuilds holds, but that the same cause silenced the witness of an old disk:
+[retired-witness](retired-witness.md). By reading, `RegionNotFound` is given only for a node that is gone, and only makes a client look up its route.
 
 **Tests.** In `internal/placement`: `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` and `TestGetStoreCallsARetiredNodeATombstone`.
 In `internal/store`: `TestADrainedNodeStaysOutAfterARestore`, `TestANodeThatIsStoppedRightAfterItsDrainRetiresToo`,

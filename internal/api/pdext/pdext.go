@@ -120,8 +120,8 @@ func TakenIn(store *metapb.Store) (generation uint64) {
 	return generation
 }
 
-// AddRetired says, in the description with which a node shuts down, that its directory will never
-// run as that node again. It must follow SetJoin.
+// AddRetired says, in a node's description, that it has once been removed, and will never hold a
+// replica again. It must follow SetJoin.
 func AddRetired(store *metapb.Store) {
 	store.XXX_unrecognized = append(store.XXX_unrecognized, field(retiredField)...)
 }
