@@ -175,7 +175,7 @@ None of these lost data or gave a wrong answer.
 - `ScanRegions` with no limit may exceed the 64 MiB that a member forwards, at full size. This was only read.
 - etcd's client may adopt another cluster's members at an address that has been reused. This was only read.
 - With two of four replicas lost, `status` called the keys unknown, and not unavailable, for over 2 minutes. It was seen once.
-- Without a leader, `recover` once chose a running member that had never been added, and refused. A second try worked.
+- Without a leader, `recover` once chose a running member that had never been added, and refused. That is fixed: [recover-at-stranger](bugs/recover-at-stranger.md).
 - In the simulator, with syncs of 400 ms at every member, 1 to 3 seconds in 8 pass with no timestamp. With 900 ms, some groups of five
   did not serve within 20 s of a pause.
 - With TLS, a crowd of gateways starts two to three times as slowly as with 0.1.0. At 2,000 on three cores, many timed out.

@@ -5,10 +5,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
@@ -108,5 +110,35 @@ func TestARefusalAfterATryThatMayHaveBegunIsNoRefusal(t *testing.T) {
 		if status := httpjson.StatusOf(err); status != want {
 			t.Errorf("after %q, the call ends with the status %d: %v", first, status, err)
 		}
+	}
+}
+
+// The stranger answers first. On a busy machine the survivor may miss leaderGrace, so it need be
+// chosen only in most tries.
+func TestWithoutALeaderAMemberOfTheGroupIsPreferred(t *testing.T) {
+	serve := func(cluster uint64, delay time.Duration) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(delay)
+			var status member.Status
+			status.Addr = r.Host
+			status.Cluster = cluster
+			status.Members = []leadership.MemberStatus{{Addr: r.Host}}
+			httpjson.WriteJSON(w, http.StatusOK, status)
+		}))
+		t.Cleanup(server.Close)
+		return server.Listener.Addr().String()
+	}
+	stranger := serve(0, 0)
+	survivor := serve(7, 50*time.Millisecond)
+	const tries = 15
+	chosen := 0
+	for range tries {
+		client := New([]string{stranger, survivor}, port.Dialer{Machine: machine.Real()})
+		if addr, _, _ := client.find(t.Context()); addr == survivor {
+			chosen++
+		}
+	}
+	if chosen <= tries/2 {
+		t.Errorf("the survivor was chosen %d times of %d", chosen, tries)
 	}
 }

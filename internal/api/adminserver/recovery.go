@@ -75,7 +75,7 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	listed, _ := plan.State.Members.Find(leadership.IDOf(s.member.Status().Name))
 	if listed.Addr != self {
 		return nil, httpjson.Errorf(http.StatusConflict,
-			"%s has been removed from the group: run the command with the --addr of one of %s",
+			"%s is not a member of the group: run the command with the --addr of one of %s",
 			self, plan.State.Members)
 	}
 	surveyed := survey.Members[self].Status.Generation
