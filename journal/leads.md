@@ -172,7 +172,7 @@ None of these lost data or gave a wrong answer.
 
 - A storage node whose start meets an I/O error can end in a panic, sometimes before it has printed that error: 5 of 70 failed
   starts. Pebble's `Open` frees its caches when it fails, but leaves a compaction running. The next start worked each time.
-- `ScanRegions` with no limit may exceed the 64 MiB that a member forwards, at full size. This was only read.
+- `ScanRegions` with no limit could exceed the 64 MiB that a member forwarded. That is fixed: [forwarded-scan](bugs/forwarded-scan.md).
 - etcd's client may adopt another cluster's members at an address that has been reused. This was only read.
 - With two of four replicas lost, `status` called the keys unknown, and not unavailable, for over 2 minutes. It was seen once.
 - Without a leader, `recover` once chose a running member that had never been added, and refused. That is fixed: [recover-at-stranger](bugs/recover-at-stranger.md).

@@ -34,6 +34,9 @@ const (
 	// maxHops allows one member between the first process and the leader. So a call can go around a
 	// broken link, but cannot loop.
 	maxHops = 2
+	// maxAnswerBytes is as much as the leader's port will send. A scan of the routes of 640,000
+	// ranges takes more than the 64 MiB that a connection accepts by default.
+	maxAnswerBytes = 256 << 20
 
 	queryRegion = "/pdpb.PD/QueryRegion"
 )
@@ -240,7 +243,8 @@ func (f *Forwarder) invokeInto(ctx context.Context, method string, request, answ
 		if err != nil {
 			return false
 		}
-		outcome = conn.Invoke(ctx, method, request, answer)
+		limit := grpc.MaxCallRecvMsgSize(maxAnswerBytes)
+		outcome = conn.Invoke(ctx, method, request, answer, limit)
 		return isFromLeader(outcome)
 	}
 	err := f.toLeader(ctx, hopsFrom(ctx), slices.Contains(repeatable, method), call)
