@@ -172,9 +172,11 @@ None of these lost data or gave a wrong answer.
 
 - A storage node whose start meets an I/O error can end in a panic, sometimes before it has printed that error: 5 of 70 failed
   starts. Pebble's `Open` frees its caches when it fails, but leaves a compaction running. The next start worked each time.
+  It is open: [failed-open-panic](bugs/failed-open-panic.md).
 - `ScanRegions` with no limit could exceed the 64 MiB that a member forwarded. That is fixed: [forwarded-scan](bugs/forwarded-scan.md).
 - etcd's client may adopt another cluster's members at an address that has been reused. This was only read.
-- With two of four replicas lost, `status` called the keys unknown, and not unavailable, for over 2 minutes. It was seen once.
+- With two of four replicas lost, `status` called the keys unknown, and not unavailable, for over 2 minutes. That is meant. A route
+  does not show a joint consensus, in which two of four voters can be enough, so the coordinator cannot know ([status](status.md)).
 - Without a leader, `recover` once chose a running member that had never been added, and refused. That is fixed: [recover-at-stranger](bugs/recover-at-stranger.md).
 - In the simulator, with syncs of 400 ms at every member, 1 to 3 seconds in 8 pass with no timestamp. With 900 ms, some groups of five
   did not serve within 20 s of a pause.

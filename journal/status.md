@@ -77,7 +77,8 @@ that it is waiting for its disk to be verified, a report that a link is silent, 
 that the node is lost, or a refused connection. A refused connection counts only if some storage
 node has lost touch with that node too, since a firewall in front of the members would also refuse.
 
-The price is that machines without power, which refuse nothing, leave their ranges unknown. Unknown
+The price is that machines without power, which refuse nothing, leave their ranges unknown. So does
+the loss of two voters of four, since the other two would be enough in a joint consensus. Unknown
 ranges have an alert of their own, which pages the operator. The same holds for members: one that is
 cut off cannot know whether the others have a leader, and now says so.
 

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/layout"
+)
+
+// Node 1 leads two ranges, and loses both followers of one. Another node asks it about both.
+func TestQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
+	knownbug.Expect(t, "questions-behind-stall", "a question about the sound range took")
+	const stalled = 0
+	const sound = 1
+	c := newCluster(t, 5, 2)
+	c.lead(testKey(stalled), 1)
+	c.lead(testKey(sound), 1)
+	for i, h := range c.hosts[3:] {
+		c.grow(testKey(sound), h.id())
+		c.shrink(testKey(sound), uint64(2+i))
+	}
+	var asker *node
+	c.hosts[3].inspect(func(n *node) { asker = n })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	askAbout := func(i int) {
+		txn := kvapi.Txn{StartTS: 1, Primary: string(layout.Key(i)) + "/x"}
+		_, _ = asker.askAboutTxn(ctx, 1, txnQuestion{kind: askOutcome, Txn: txn})
+	}
+
+	c.hostOf(2).side.Store(1)
+	c.hostOf(3).side.Store(1)
+	for range 4 * maxQuestions {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				askAbout(stalled)
+			}
+		})
+	}
+	for ctx.Err() == nil {
+		began := time.Now()
+		askAbout(sound)
+		if took := time.Since(began); took > time.Second {
+			t.Fatalf("a question about the sound range took %v", took)
+		}
+	}
+}

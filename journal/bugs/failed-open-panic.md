@@ -1,0 +1,17 @@
+# failed-open-panic: a storage node whose start meets an I/O error can panic before it says why
+
+**Status:** open.
+
+**How it showed.** On real processes with injected I/O errors, 5 of 70 failed starts ended in "integer divide by zero". Three of those had
+not printed the error. The next start worked each time, and no data was lost.
+
+**Found by** a tester.
+
+**Cause.** Pebble's `Open` flushes the last run's log, which can begin a compaction. If a later step fails, it frees its caches without
+waiting for that compaction, which then panics in a goroutine of its own.
+
+**Why it is not fixed.** Only Pebble can wait for that goroutine. By reading, caches of our own would not help, since `Open` also closes its
+handles to them. A scheduler of our own could hold compactions back, but a flush also starts a job that reads the tables' statistics.
+Neither was built, since the start has failed in any case. Look for the error in the kernel's log.
+
+**Tests.** `TestAStartThatMeetsAnIOErrorDoesNotPanic` in `internal/store` is marked as expected to fail.
