@@ -611,11 +611,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | As strict, says a second reader. The race was in the test, and the earlier commit is offered no old timestamp. |
-| `plantRoute`, the body of the two tests of [planted-route](bugs/planted-route.md), is given its thief and returns its clients. Its other key now lies after the thief's range. | The tests of [foreign-pairs](bugs/foreign-pairs.md) share it, and need a key that a scan reaches later. The false route covers all keys, so the two tests check what they did. | As strict, says a second reader. The other key is still one of which the thief has no replica, and the checks are the same. |
+| `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | As strict, say two second readers. The old tests did race with their own first commit, which is offered no old timestamp. No check has changed. |
+| `plantRoute`, the body of the two tests of [planted-route](bugs/planted-route.md), is given its thief and returns its clients. Its other key now lies after the thief's range. | The tests of [foreign-pairs](bugs/foreign-pairs.md) share it, and need a key that a scan reaches later. The false route covers all keys, so the two tests check what they did. | As strict, say two second readers. The old body was not wrong. The thief still has no replica of the other key, and tells the same lie unless `addsPairs` is set. |
 | The first half of `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` has become the helper `drainSixth`. In `internal/store`, the fake coordinator can refuse a drained node, and a host can be allowed to exit as removed ([tombstone-returns](bugs/tombstone-returns.md)). | New tests share them. No step or check has changed, and both additions are off unless a test asks. | As strict, says a second reader. The old test was not wrong, and keeps every step and check. Any other host that exits as removed still fails its test. |
-| `TestALookupLeavesADeadAddressForABusyOne` and `TestHedgesDoNotOverloadASlowGroup` run on one thread under the race detector. | The first crashed the detector in a quarter of its runs. Go 1.26 shares one state of the detector between all threads that fire a timer at once in simulated time. Five lines with only `time.NewTimer(0)` crash it too. Steps and limits are the same, and nothing changes without the detector. | Awaits a second reader. |
-| `checkOldCommitTimestamp` and `TestAnOldCommitTimestampLosesNoUpdateInAnotherRange` install their oracle before their first commit. A function of the second has become a shared helper. | The race detector failed the first: the commit of a secondary key, which goes on in the background, read the oracle while it was replaced. The oracle gives no old timestamp until it is offered one, so the steps are the same. | As strict, says a second reader. The old tests did race with their own first commit, which is offered no old timestamp. No check has changed. |
-| `plantRoute`, the body of the two tests of [planted-route](bugs/planted-route.md), is given its thief and returns its clients. Its other key now lies after the thief's range. | The tests of [foreign-pairs](bugs/foreign-pairs.md) share it, and need a key that a scan reaches later. The false route covers all keys, so the two tests check what they did. | As strict, says a second reader. The old body was not wrong. The thief still has no replica of the other key, and tells the same lie unless `addsPairs` is set. |
+| `TestALookupLeavesADeadAddressForABusyOne` and `TestHedgesDoNotOverloadASlowGroup` run on one thread under the race detector. | The first crashed the detector in a quarter of its runs. Go 1.26 shares one state of the detector between all threads that fire a timer at once in simulated time. Five lines with only `time.NewTimer(0)` crash it too. Steps and limits are the same, and nothing changes without the detector. | As strict, says a second reader. The bodies are the same, time is simulated, and the detector goes by order and not by overlap. No test in that package runs in parallel. The crash was not repeated. |
 | The helper `fillReplica` in `internal/store` ingests all of a copy's tables ([copy-index](bugs/copy-index.md)). | A copy may now have several. No check has changed. | As strict, says a second reader. The old helper would have ingested only the first table of several. |
 | `wantRetired`, the last check of three tests in `internal/store/retire_test.go`, no longer wants the directory to exit after a restore. It wants it to run as the same node, to say that it has retired, and to take no replica when it is sent one. The fake coordinator counts only a shutdown as retirement ([retired-witness](bugs/retired-witness.md)). | The exit was the bug. What stock clients need is that the node holds nothing. | Awaits a second reader. |

@@ -27,6 +27,8 @@ to a node of 0.1.0. It then replaced an outdated replica five times, from sender
 a copy, and three times while the tables were being linked in. A scan at the recipient never found a lost, stale or resurrected key, and no file was left.
 By reading, no request to either release stores a key of over 11 KiB, and a running node frees each reservation once. TLS and a full disk were not tried again.
 
+A third reader took out the bound on a table, the shared reservation, the limit on a key and the check of order, one at a time. A test failed each time.
+
 **Tests.** In `internal/store`: `TestACopyOfLongKeysIsNotKeptInMemory`, `TestTwoCopiesDoNotCountOnTheSameRoom`,
 `TestACopyMayHaveTheLongestKeyOfAClientAndNoHugeOne`, `TestACopyOfSeveralTablesReplacesAllOfItsSpan` and
 `TestACopyWhoseTablesWouldOverlapIsRefusedAndLeavesNoFile`. The tests of power cuts and of a full disk also passed once with a table

@@ -31,3 +31,5 @@ as expected to fail.
   empty key to a raw scan (`TestARawReplyHidesNoPairBehindAnError`). This was not tried on real processes.
 - Clients that were given the same option shared their bounds. If they were of two clusters, honest scans were refused
   (`TestOneGuardOptionServesClientsOfTwoClusters`).
+
+A third reader found nothing in those two mends, by reading.

@@ -33,5 +33,7 @@ On real processes, ranges went back and forth between one and six voters under l
 **Third reader.** By reading, a leader that resumes with no promotion in its log stops holding writes before `resume` returns, so no
 write to a quiesced range waits. This was not tried on real processes.
 
+A third reader found nothing in that mend, by reading: writes are let go in the same step unless the log has a promotion. Its test passed 25 times.
+
 **Tests.** The four in `internal/store/growth_test.go`. The scene `promotion` in [the Spin model](../../spec/storage.md#ranges-that-change)
 fails under the rule of 0.1.0, under the first fix, and without either half of the fix.

@@ -20,4 +20,7 @@ hears those (`internal/store/unknownsender.go`). It already asked them in turn, 
 **Cost.** That answer is a few bytes longer without TLS too. Release 0.1.0 kept no such list: see
 [old-tombstone](old-tombstone.md).
 
+**Second reader.** Nothing was found by reading. Only a replica that is heard already, or one that it has named, can name others. The names
+are bounded, and are forgotten with the rest of what the replica has heard. The test passed 25 times. It was not tried again on real processes.
+
 **Tests.** `TestVoterHearsAReplicaThatOnlyItsFormerPartnersName` in `internal/store`.
