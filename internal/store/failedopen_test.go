@@ -17,7 +17,7 @@ import (
 // options. The compaction outlives the failure, and ends the process with one of several panics,
 // which have only Pebble's frames in common.
 func TestAStartThatMeetsAnIOErrorDoesNotPanic(t *testing.T) {
-	knownbug.Expect(t, "failed-open-panic", "cockroachdb/pebble/v2.")
+	knownbug.Expect(t, "failed-open-panic", "cockroachdb/pebble/v2")
 	fs := vfs.NewMem()
 	failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".dbtmp") {

@@ -15,6 +15,6 @@ sender's heartbeat can be older than the recipient's. The recipient had listed n
 **Cost.** Such a copy can wait for room, or be given up and planned again.
 
 **Second reader.** Nothing was found by reading. The change only takes an exemption from the budgets away, and not for a recipient that sends
-no list, as one of 0.1.0 does not.
+no list.
 
 **Tests.** The seed 913190 of `TestBudgetsHoldWhileCopiesAreOutOfSight` in `internal/lab/sim/placesim`.
