@@ -39,6 +39,8 @@ type roster struct {
 	self fastlane.Frontend
 	// published is replaced as a whole, so it is read without the lock.
 	published atomic.Pointer[publishedRoster]
+	// leaderless has, in a relay, the addresses of the members whose last roster named no leader.
+	leaderless sync.Map
 }
 
 // publishedRoster is one version of the roster, in both its forms. Neither may be changed.
@@ -308,6 +310,9 @@ func (l *loop) receive(link *fastlane.Link, f fastlane.Frame) {
 	case f.Kind == fastlane.Roster && takesRosters && fe.config.Machine.Hears(link.Addr):
 		if frontends, _ := fastlane.ParseFrontends(nil, f.Body); fastlane.NamesLeader(frontends) {
 			fe.roster.publish(slices.Clone(f.Body))
+			fe.roster.leaderless.Delete(link.Addr)
+		} else {
+			fe.roster.leaderless.Store(link.Addr, true)
 		}
 	}
 }

@@ -67,14 +67,19 @@ func (fe *Frontend) serveTunnel(caller net.Conn) {
 }
 
 // drawMember returns a random member that offers proofs and with which this frontend has a session,
-// or else an empty address.
-func (fe *Frontend) drawMember() string {
+// or else an empty address. It prefers one that hears a leader, since any other would hold a
+// Router's lookup, and so its tunnel, for seconds.
+func (fe *Frontend) drawMember() (addr string) {
 	links := *fe.loops[0].links.Load()
 	for _, i := range rand.Perm(len(links)) {
 		session := links[i].Session()
-		if session != nil && session.Features&fastlane.FeatureProofs != 0 {
-			return links[i].Addr
+		if session == nil || session.Features&fastlane.FeatureProofs == 0 {
+			continue
+		}
+		addr = links[i].Addr
+		if _, isLeaderless := fe.roster.leaderless.Load(addr); !isLeaderless {
+			break
 		}
 	}
-	return ""
+	return addr
 }
