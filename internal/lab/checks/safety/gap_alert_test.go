@@ -13,7 +13,6 @@ import (
 
 // The range has lost its majority, so it cannot report to the restored member.
 func TestKeysWithoutARouteCountAsUnknownInTheMetrics(t *testing.T) {
-	t.Parallel()
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "acknowledged")
 	backup := s.backUp()

@@ -12,7 +12,6 @@ import (
 
 // If the paths were tidied, these keys would all be looked up in the first range, or not at all.
 func TestPDsHTTPAPITakesAKeyThatLooksLikeAPath(t *testing.T) {
-	t.Parallel()
 	s := startStorage(t, cluster.Config{Stores: 3, Relays: 1, Ranges: 1})
 	startOf := func(addr, key string) (string, error) {
 		response, err := http.Get("http://" + addr + "/pd/api/v1/region/key/" + key)
