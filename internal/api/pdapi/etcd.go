@@ -95,6 +95,7 @@ func (e *etcdMembers) list(ctx context.Context, out *etcdpb.MemberListResponse) 
 	for _, m := range group.Members {
 		out.Members = append(out.Members, etcdMemberOf(m))
 	}
+	e.server.addEtcdRelays(out, e.server.spareRelays(ctx))
 	return nil
 }
 

@@ -143,8 +143,7 @@ func (r *Relay) listEtcdMembers(method string, call grpc.ServerStream) error {
 		return err
 	}
 	if trust.CallerFrom(ctx).Is(trust.Gateway) {
-		self := memberAt(r.Dialer.Identity.Scheme(), dialledAddr(ctx))
-		list.Members = append(list.Members, etcdMemberOf(self))
+		r.addEtcdRelays(list, append([]string{dialledAddr(ctx)}, r.spareRelays(ctx)...))
 	}
 	return call.SendMsg(list)
 }

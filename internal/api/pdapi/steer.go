@@ -233,6 +233,12 @@ func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.G
 	if here := dialledAddr(ctx); conn.beginMove(here, addr) {
 		answer.Members = s.answerNaming(here).Members
 	}
+	if s.config.IsRelay {
+		for _, relay := range s.spareRelays(ctx) {
+			spare := memberAt(s.config.Dialer.Identity.Scheme(), relay)
+			answer.Members = append(answer.Members, spare)
+		}
+	}
 	// Give every member the leader's ID. Each second, the client makes a health check of every
 	// member with another ID, which from 2,500 clients would be 2,500 calls a second at each. It
 	// still keeps their URLs, for when its frontend dies.

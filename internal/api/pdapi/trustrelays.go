@@ -7,9 +7,13 @@ package pdapi
 // anyone may act as a member.
 
 import (
+	"context"
 	"slices"
 
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 func (c SteeringConfig) offersRelays() bool { return c.TrustsRelays || c.Dialer.Identity == nil }
@@ -19,6 +23,43 @@ func (s *surveyor) candidates() []fastlane.Frontend {
 	return slices.DeleteFunc(s.frontend.Frontends(), func(listed fastlane.Frontend) bool {
 		return listed.Flags&fastlane.IsMember == 0 && !s.offersRelays
 	})
+}
+
+// maxSpareRelays is small, because etcd's client keeps a connection to each address that it has.
+const maxSpareRelays = 4
+
+// spareRelays returns a few relays besides this frontend, for a gateway to fall back on. Both stock
+// clients replace their addresses with the last list that they were given, and a gateway may reach
+// no member. They are those that follow this frontend in the order of addresses, so that the list
+// is steady, and each frontend names others.
+func (s *Steering) spareRelays(ctx context.Context) []string {
+	if s.config.Off || !trust.CallerFrom(ctx).Is(trust.Gateway) {
+		return nil
+	}
+	host := stockConnOf(ctx).host
+	var after, before []string
+	for _, listed := range s.surveyor.candidates() {
+		switch {
+		case listed.Flags&fastlane.IsMember != 0 || !s.mayReach(host, listed.Addr):
+		case listed.Addr > s.config.Addr():
+			after = append(after, listed.Addr)
+		case listed.Addr < s.config.Addr():
+			before = append(before, listed.Addr)
+		}
+	}
+	relays := append(after, before...)
+	return relays[:min(len(relays), maxSpareRelays)]
+}
+
+// addEtcdRelays adds relays to a list for etcd's client, unless it has them.
+func (s *Steering) addEtcdRelays(list *etcdpb.MemberListResponse, relays []string) {
+	for _, addr := range relays {
+		relay := etcdMemberOf(memberAt(s.config.Dialer.Identity.Scheme(), addr))
+		isSame := func(m *etcdpb.Member) bool { return m.ID == relay.ID }
+		if !slices.ContainsFunc(list.Members, isSame) {
+			list.Members = append(list.Members, relay)
+		}
+	}
 }
 
 // KeptFromRelays counts the stock clients here that would go to any relay, if relays were trusted.

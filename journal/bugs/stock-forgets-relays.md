@@ -1,0 +1,25 @@
+# stock-forgets-relays: a stock client that reaches no member forgets its other relays
+
+**Status:** fixed in part. It is open under TLS without `--trust-relays`, with `--no-steering`, and for a gateway that reaches
+only a few of over four relays. No answer is wrong.
+
+**How it showed.** A gateway was given two relays, and reached no member. When one relay was killed, its clients got no timestamp
+until it returned. And a `txnkv` client that lost the members, but kept its relay, failed every read after 90 s, because it could not
+read the GC safe point. Both break P8.
+
+**Found by** a tester, on real processes. It is a sibling of [relay-only-reads](relay-only-reads.md), and is also in 0.1.0.
+
+**Cause.** PD's client and etcd's both replace their addresses with the list in the last answer. That had the members, and at most the
+relay that was asked.
+
+**Fix.** Where stock clients may be sent to relays, those lists now name up to four further relays (`spareRelays`). Members name them
+only to etcd's client, since they send PD's to a relay anyway.
+
+**Why the rest is open.** A server does not know which addresses a client was given. To name a relay that is not trusted would let a
+stolen certificate give stock clients wrong timestamps, so safety wins. Let those gateways reach the members.
+
+**Cost.** etcd's client keeps up to four more connections, or up to nine if it last asked a relay without TLS. `etcdctl member list`
+shows those relays. The clients of a dead relay may all go to one other relay, until steering spreads them.
+
+**Tests.** In `internal/lab/checks/safety`, `TestAStockClientOutlivesOneOfItsTwoRelays` and `TestEtcdsClientKeepsTheRelaysWhomeverItAsks`.
+`TestEtcdsClientKeepsRelaysThatAreNotTrusted` is marked as expected to fail.
