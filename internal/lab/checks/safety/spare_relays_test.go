@@ -25,9 +25,6 @@ import (
 func TestAStockClientOutlivesOneOfItsTwoRelays(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2})
-	for _, relay := range c.Relays {
-		labtest.Await(t, func() error { return etcdKeepsEveryRelay(t, c, relay) })
-	}
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr == c.Members[0].Addr {
 			return nil, errors.New("no route to host")
@@ -47,6 +44,14 @@ func TestAStockClientOutlivesOneOfItsTwoRelays(t *testing.T) {
 		return err
 	}
 	labtest.Await(t, getTimestamp)
+	labtest.Await(t, func() error { // The relays take a moment to hear of each other.
+		discovery := client.GetServiceDiscovery()
+		err := discovery.CheckMemberChanged()
+		if urls := discovery.GetServiceURLs(); err == nil && len(urls) < 3 {
+			return fmt.Errorf("the client knows only %v", urls)
+		}
+		return err
+	})
 	inUse := slices.IndexFunc(c.Relays, func(n *cluster.Node) bool {
 		return client.GetLeaderURL() == "HTTP://"+n.Addr
 	})
