@@ -143,6 +143,11 @@ func throughTunnels(g *guard, config *tls.Config) *http.Transport {
 		if err := g.watcher.AwaitSecond(ctx); err != nil {
 			return nil, err
 		}
+		if g.watcher.HasLapsed() { // The watcher follows only some of the relays.
+			if err := g.watcher.PollThrough(ctx, relay); err != nil {
+				return nil, err
+			}
+		}
 		conn, err := tunnel(ctx, relay)
 		if err != nil {
 			return nil, err

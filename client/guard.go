@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,7 +59,8 @@ type guardedConn struct {
 func newGuard(life context.Context, seeds []string, home revoked.Home, config *tls.Config) *guard {
 	g := &guard{life: life, open: map[*guardedConn]bool{}}
 	g.tally = revoked.NewTally(seeds, func(_, _ []string) { g.closeRefused() })
-	home.Roots = config.RootCAs
+	home.Roots = func() *x509.CertPool { return config.RootCAs }
+	home.Lapsed = g.closeRefused
 	home.Tunnel = tunnelForList(config)
 	g.watcher = revoked.Watch(life, g.tally, home, dialForList(config), false)
 	context.AfterFunc(life, g.closeRefused)
@@ -102,6 +104,11 @@ func (g *guard) admit(
 		if err := g.watcher.AwaitSecond(ctx); err != nil {
 			return err
 		}
+		briefly, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		if err := g.watcher.AwaitRenewal(briefly); err != nil {
+			return err
+		}
 	}
 	cert := state.PeerCertificates[0]
 	g.mu.Lock()
@@ -121,6 +128,10 @@ func (g *guard) check(cert *x509.Certificate) error {
 	}
 	if g.tally.Refuses(cert) {
 		return errRevoked(cert)
+	}
+	isMember := slices.Equal(cert.Subject.OrganizationalUnit, []string{"member"})
+	if isMember && g.watcher.HasLapsed() {
+		return revoked.ErrLapsed
 	}
 	return nil
 }

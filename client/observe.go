@@ -15,7 +15,8 @@ type Observation struct {
 	// Retries is how often the client had asked again before this answer came.
 	Retries int
 	// Err says why a relay's answer was refused, and then only Frontend is set. The client has left
-	// that relay, and asks elsewhere. If Err wraps ErrBadProof, tell an operator.
+	// that relay, and asks elsewhere. If Err wraps ErrBadProof, tell an operator. If it is
+	// revoked.ErrLapsed, nothing else is set, and the client takes no answers for the present.
 	Err error
 }
 

@@ -70,4 +70,10 @@ func (c *Client) choosePass() {
 	if !v.isVoid {
 		v.pass = best // It is as late as the other, whose member may have been revoked.
 	}
+	// A thief could hold its answers back until the second word has been renewed.
+	if (v.isVoid || v.pass != before) && c.hasLapsed(c.now()) {
+		for i := range v.claims {
+			v.claims[i].isVoid = true
+		}
+	}
 }

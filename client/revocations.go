@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/revoked"
@@ -22,11 +23,26 @@ func (c *Client) watchRevocations() {
 	home := revoked.Home{
 		Cluster:  c.cluster.Chosen,
 		TakePass: c.takeRenewedPass,
-		Roots:    c.tls.RootCAs,
+		Roots:    func() *x509.CertPool { return c.tls.RootCAs },
+		Lapsed:   c.reportLapse,
 		Tunnel:   tunnelForList(c.tls),
 		Relays:   c.relaysInUse,
 	}
+	c.mu.Lock() // The watcher's first answer may come before Watch has returned.
+	defer c.mu.Unlock()
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
+}
+
+// hasLapsed says whether every answer must be dropped, because a thief may be all that the client
+// hears. The sessions stay open, and the retries go on, so service resumes with the next word.
+func (c *Client) hasLapsed(now time.Duration) bool {
+	return c.watcher != nil && c.watcher.HasLapsedAt(c.began.Add(now))
+}
+
+func (c *Client) reportLapse() {
+	if c.observer != nil {
+		c.observer(Observation{Err: revoked.ErrLapsed})
+	}
 }
 
 func dialForList(config *tls.Config) revoked.Dial {
@@ -155,6 +171,12 @@ func (c *Client) endRevokedSessions() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.choosePass()
+	for _, f := range c.links.frontends {
+		conn, isWatched := c.links.conns[f.Addr]
+		if session := sessionOf(f); session != nil && isWatched {
+			session.IsRevoked = session.IsRevoked || c.checkRevocation(conn.Conn) != nil
+		}
+	}
 	for _, conn := range c.links.conns {
 		if c.checkRevocation(conn.Conn) != nil {
 			conn.NetConn().Close() // Closing the TLS connection could wait for the thief to read.

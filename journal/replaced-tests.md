@@ -617,3 +617,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestALookupLeavesADeadAddressForABusyOne` and `TestHedgesDoNotOverloadASlowGroup` run on one thread under the race detector. | The first crashed the detector in a quarter of its runs. Go 1.26 shares one state of the detector between all threads that fire a timer at once in simulated time. Five lines with only `time.NewTimer(0)` crash it too. Steps and limits are the same, and nothing changes without the detector. | As strict, says a second reader. The bodies are the same, time is simulated, and the detector goes by order and not by overlap. No test in that package runs in parallel. The crash was not repeated. |
 | The helper `fillReplica` in `internal/store` ingests all of a copy's tables ([copy-index](bugs/copy-index.md)). | A copy may now have several. No check has changed. | As strict, says a second reader. The old helper would have ingested only the first table of several. |
 | `wantRetired`, the last check of three tests in `internal/store/retire_test.go`, no longer wants the directory to exit after a restore. It wants it to run as the same node, to say that it has retired, and to take no replica when it is sent one. The fake coordinator counts only a shutdown as retirement ([retired-witness](bugs/retired-witness.md)). | The exit was the bug. What stock clients need is that the node holds nothing. | Awaits a second reader. |
+
+## Changes that came with second words that lapse
+
+| change | why it was made | verdict |
+|---|---|---|
+| The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | Awaits a second reader. |

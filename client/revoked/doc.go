@@ -14,5 +14,6 @@
 // File tunnel.go says how a gateway hears the members if it reaches only relays.
 //
 // A process that reaches only the thief hears of no revocation. File second.go says how a gateway
-// or a relay that starts then avoids believing it. See also docs/threat-model.md.
+// or a relay that starts then avoids believing it, and lapse.go how one that runs stops doing so.
+// See also docs/threat-model.md.
 package revoked

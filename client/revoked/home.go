@@ -23,8 +23,10 @@ type Home struct {
 	OnDisk bool
 	// TakePass, if set, gets each Answer.Pass, whatever its member's cluster and standing.
 	TakePass func(from *x509.Certificate, pass []byte)
-	// Roots are the authorities under which an endorsement must be signed. See second.go.
-	Roots *x509.CertPool
+	// Roots returns the authorities under which an endorsement must be signed. See second.go.
+	Roots func() *x509.CertPool
+	// Lapsed, if set, is called when the second word has become too old. See lapse.go.
+	Lapsed func()
 	// Tunnel, if set, connects to some member through the relay at an address. See tunnel.go.
 	Tunnel Dial
 	// Relays, if set, returns the relays that the process uses. They need not be seeds.

@@ -10,11 +10,12 @@ package revoked
 //     member or a storage node, that this certificate is of its own cluster and is not revoked. It
 //     covers a nonce that the process has drawn, so none from before the revocation will do.
 //
-// Members at other addresses than the seeds count for nothing here, because a thief can list those
-// of another cluster that has the same authority.
+// Members at other addresses than the seeds count for nothing at first, because a thief can list
+// those of another cluster that has the same authority. File lapse.go says how the word is renewed.
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -49,61 +50,105 @@ func mayEndorse(signer, member *x509.Certificate) bool {
 }
 
 // CheckSecond returns ErrNoSecond until the process has a second word, or a cluster on its disk.
-// It returns nil for good afterwards.
+// It returns ErrLapsed while that word is too old.
 func (w *Watcher) CheckSecond() error {
-	if home := w.screen.home; home.OnDisk && home.Cluster() != 0 {
-		return nil
-	}
-	select {
-	case <-w.seconded:
-		return nil
-	default:
+	if w.awaitsFirstWord() {
 		return ErrNoSecond
 	}
+	if w.HasLapsed() {
+		return ErrLapsed
+	}
+	return nil
 }
 
-// AwaitSecond is CheckSecond, but waits for as long as ctx lasts.
+func (w *Watcher) awaitsFirstWord() bool { return w.wordAt.Load() == 0 && !w.hasClusterOnDisk() }
+
+func (w *Watcher) hasClusterOnDisk() bool {
+	return w.screen.home.OnDisk && w.screen.home.Cluster() != 0
+}
+
+// AwaitSecond waits until the process has had a second word, for as long as ctx lasts. That word
+// may have lapsed since.
 func (w *Watcher) AwaitSecond(ctx context.Context) error {
 	select {
 	case <-w.seconded:
 	case <-ctx.Done():
 	}
-	return w.CheckSecond()
+	if w.awaitsFirstWord() {
+		return ErrNoSecond
+	}
+	return nil
 }
 
-// nonceFor returns an empty string unless a poll of addr should ask for an endorsement.
-func (w *Watcher) nonceFor(addr string) string {
-	if slices.Contains(w.tally.seeds, addr) && w.CheckSecond() != nil {
-		return w.nonce
+// lacksWordFrom says whether the process believes no member, and addr could change that.
+func (w *Watcher) lacksWordFrom(addr string) bool {
+	return w.HasLapsed() || (w.awaitsFirstWord() && slices.Contains(w.tally.seeds, addr))
+}
+
+// question is what a poll's answer must be judged by. Its nonce is empty unless it asks for an
+// endorsement.
+type question struct {
+	sentAt time.Duration
+	nonce  string
+}
+
+func (w *Watcher) newQuestion(wantsEndorsement bool) question {
+	if wantsEndorsement {
+		return question{w.now(), rand.Text()}
 	}
-	return ""
+	return question{sentAt: w.now()}
 }
 
 // weighSecond takes the answer of a member at or behind addr, after its list has been heard.
-func (w *Watcher) weighSecond(addr string, member *x509.Certificate, answer Answer) {
-	if w.nonceFor(addr) == "" {
+func (w *Watcher) weighSecond(addr string, member *x509.Certificate, q question, answer Answer) {
+	isSeed := slices.Contains(w.tally.seeds, addr)
+	if w.wordAt.Load() == 0 {
+		if !isSeed {
+			return
+		}
+	} else if !w.mayRenew(isSeed, member, answer) {
 		return
 	}
-	isEndorsed := w.isEndorsed(member, answer)
+	isEndorsed := q.nonce != "" && w.isEndorsed(member, q.nonce, answer)
+	holder := entriesOf(member).holder
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.atSeeds[addr] = entriesOf(member).holder
-	if isEndorsed || w.tally.areEnoughAt(w.atSeeds) {
-		w.second.Do(func() { close(w.seconded) })
+	w.holderHeardAt[holder] = max(w.holderHeardAt[holder], q.sentAt)
+	if isSeed {
+		w.seedHeardAt[addr] = max(w.seedHeardAt[addr], q.sentAt)
 	}
+	if isEndorsed {
+		w.takeWord(q.sentAt)
+	}
+	w.takeWord(nthLatest(w.holderHeardAt, 2))
+	w.takeWord(nthLatest(w.seedHeardAt, len(w.tally.seeds)/2+1))
 }
 
-func (w *Watcher) isEndorsed(member *x509.Certificate, answer Answer) bool {
-	signed, err := statement.Parse(answer.Endorsement)
-	if err != nil || answer.Cluster == nil {
+// mayRenew counts the members of the process's own cluster at any address, since all those at the
+// seeds may have been replaced. Release 0.1.0 names no cluster.
+func (w *Watcher) mayRenew(isSeed bool, member *x509.Certificate, answer Answer) bool {
+	if w.tally.hasConfirmed(member) {
 		return false
 	}
-	want := Endorsement(w.nonce, member.SerialNumber.Text(16), *answer.Cluster)
+	own := w.screen.home.Cluster()
+	if own == 0 {
+		return isSeed
+	}
+	return answer.Cluster == nil || *answer.Cluster == own
+}
+
+func (w *Watcher) isEndorsed(member *x509.Certificate, nonce string, answer Answer) bool {
+	signed, err := statement.Parse(answer.Endorsement)
+	roots := w.screen.home.Roots
+	if err != nil || answer.Cluster == nil || roots == nil {
+		return false
+	}
+	want := Endorsement(nonce, member.SerialNumber.Text(16), *answer.Cluster)
 	if !slices.Equal(signed.Statement, want) {
 		return false
 	}
 	signer, err := signed.Signer(func(chain []*x509.Certificate) error {
-		options := x509.VerifyOptions{Roots: w.screen.home.Roots, Intermediates: x509.NewCertPool()}
+		options := x509.VerifyOptions{Roots: roots(), Intermediates: x509.NewCertPool()}
 		for _, cert := range chain[1:] {
 			options.Intermediates.AddCert(cert)
 		}

@@ -32,9 +32,10 @@ const (
 func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	transport := newTransport(ctx, w.screen.home.Tunnel, relay)
 	defer transport.CloseIdleConnections()
-	answer, member, err := pollMember(ctx, transport, relay, "", w.nonceFor(relay))
+	q := w.newQuestion(w.lacksWordFrom(relay) || w.isDue())
+	answer, member, err := pollMember(ctx, transport, relay, "", q.nonce)
 	if errors.Is(err, errRefused) {
-		w.weighSecond(relay, member, answer)
+		w.weighSecond(relay, member, q, answer)
 		return nil
 	}
 	if err != nil {
@@ -42,7 +43,7 @@ func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	}
 	// The relay has chosen the member, so its list does not count as a seed's.
 	if w.hear("", member, answer) {
-		w.weighSecond(relay, member, answer)
+		w.weighSecond(relay, member, q, answer)
 		w.Add(answer.Members...)
 	}
 	return nil
@@ -74,9 +75,9 @@ func (w *Watcher) meetRelay(addr string) {
 }
 
 // needsTunnels says whether all the members that answer directly could be one thief, or the
-// second word is still lacking, for which only those at the seeds count.
+// second word is due or still lacking, for which not all of them may count.
 func (w *Watcher) needsTunnels() bool {
-	lacksSecond := w.CheckSecond() != nil
+	lacksSecond := w.awaitsFirstWord() || w.isDue()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.screen.home.Tunnel != nil && (lacksSecond || !w.tally.areEnoughAt(w.direct))
@@ -106,6 +107,7 @@ func (w *Watcher) followRelays() {
 				ctx, stop := context.WithCancel(w.life)
 				following[addr] = stop
 				go w.followRelay(ctx, addr)
+				go w.renewThrough(ctx, addr)
 			}
 		}
 	}
@@ -116,7 +118,7 @@ func (w *Watcher) followRelay(ctx context.Context, addr string) {
 	go w.awaitHints(ctx, addr, hints)
 	for pause := maxTunnelPause; ctx.Err() == nil; {
 		wait := pause
-		if w.nonceFor(addr) != "" {
+		if w.awaitsFirstWord() && w.lacksWordFrom(addr) {
 			wait = retryPause
 		}
 		select {

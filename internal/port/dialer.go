@@ -46,7 +46,11 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		conn.Close()
 		return nil, withRemedy(addr, err)
 	}
-	if err := d.Identity.Track(conn, trust.CertificateOf(secured)); err != nil {
+	err = d.Identity.Track(conn, trust.CertificateOf(secured))
+	if err == nil {
+		err = d.Identity.Doubt() // It may have begun during the handshake.
+	}
+	if err != nil {
 		conn.Close()
 		return nil, err
 	}

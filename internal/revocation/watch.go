@@ -5,8 +5,10 @@ import (
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -76,16 +78,25 @@ func (l *List) hold(r *http.Request, version func() string) (known string) {
 }
 
 // FollowMembers starts to poll the seeds, and all members that they name, until ctx ends. A
-// relay or a new storage node then calls no member until it has a second word.
+// relay or a new storage node then calls no member unless it has a recent second word.
 func (l *List) FollowMembers(ctx context.Context) {
 	if l.identity != nil {
 		home := revoked.Home{Cluster: l.cluster, OnDisk: l.path != ""}
-		home.Roots = l.identity.ClientTLS().RootCAs
+		home.Roots = func() *x509.CertPool { return l.identity.ClientTLS().RootCAs }
+		isMember := l.identity.Self().Role == trust.Member
+		if !isMember {
+			home.Lapsed = l.leaveMembers
+		}
 		l.watcher = revoked.Watch(ctx, l.tally, home, l.dial, false)
-		if l.identity.Self().Role != trust.Member {
+		if !isMember {
 			l.identity.DoubtServers(l.watcher.CheckSecond)
 		}
 	}
+}
+
+func (l *List) leaveMembers() {
+	slog.Warn("calling no member for the present", "why", revoked.ErrLapsed)
+	l.identity.CloseConnsWith(trust.Member)
 }
 
 // AwaitSurvey follows FollowMembers. It waits until the list rests on more than a thief's word, or

@@ -214,10 +214,20 @@ func (id *Identity) Suspend(revocations []Revocation) {
 
 // closeRevoked closes the connections of all refused certificates, and counts them.
 func (r *revoked) closeRevoked() int {
+	return r.closeIf(func(cert *x509.Certificate) bool { return r.checkLocked(cert) != nil })
+}
+
+// CloseConnsWith closes the connections whose other end has a role, as a revocation would.
+func (id *Identity) CloseConnsWith(role Role) {
+	id.revoked.closeIf(func(cert *x509.Certificate) bool { return holderOf(cert).Role == role })
+}
+
+// closeIf calls mustEnd with the lock held.
+func (r *revoked) closeIf(mustEnd func(*x509.Certificate) bool) int {
 	r.mu.Lock()
 	var ended []io.Closer
 	for conn, tracked := range r.open {
-		if r.checkLocked(tracked.cert) != nil {
+		if mustEnd(tracked.cert) {
 			ended = append(ended, conn)
 			markRevoked(conn)
 		}

@@ -1,7 +1,7 @@
 # revoked-member-alone: a process that hears no honest member believes a revoked one
 
 **Status:** open for stock clients, and in the cases under "What is left". It is mended for a gateway, a `Router` or a relay
-that starts after the revocation with several addresses.
+that has several addresses: at once if it starts after the revocation, and within 5 minutes if it was running.
 
 **How it showed.** A member's certificate was revoked, and the other members were then stopped. A new
 gateway took a repeated timestamp from the thief, which listened at that member's address.
@@ -17,29 +17,39 @@ its addresses will do, or members at most of its addresses. Otherwise it sends a
 **endorsement** from another member or a storage node. That is a signature over the nonce, the member's certificate and the
 cluster. A server signs only for a certificate that has answered its own polls for its cluster, and is not revoked.
 
+A second word lapses after 5 minutes (`client/revoked/lapse.go`). A gateway then drops every answer and tells its observer, and a `Router`
+or a relay closes its connections to members. The long polls renew the word while two members answer. Otherwise the process asks for an
+endorsement when the word is 75 to 150 s old, with a new nonce each time. For a renewal, members of its own cluster count at any address.
+
 **What failed.** Asking for two names, with no endorsement, kept every new gateway from starting after a `recover` onto one
 member, and broke [P8](../../docs/promises.md). Two other designs were weighed and not built. A follower's tag in a proof is
 no second word, since every member has the secret and can make it. A tunnel to a storage node would need gateways to accept that role,
 and would let a node's thief have members carry bytes to any address.
 
-**Cost.** Nothing is added to the path of a timestamp. A poll has a new optional parameter, and its answer a new field.
+**Cost.** A gateway tests one flag and compares two times for each answer, with no lock and no further reading of the clock. A poll has a new optional parameter, and its answer a new field.
 On real processes, a gateway that reached one member had its first timestamp after 0.2 to 0.3 s, and after a `recover` in 0.2 s.
 Of 120 gateways that started while the leader was killed or frozen, none failed, and the slowest took 2.5 s.
 
 **Under TLS, a gateway or relay that reaches only one of several addresses does not start while nobody can endorse that member.**
-Those that already run go on. It starts as soon as a second member or a storage node is up, or if it is given that address alone. That happens:
+One that already runs stops within 5 minutes, and after 2.5 at the soonest. It starts or resumes as soon as a second member or a storage node is up, or if it is given that address alone. That happens:
 
 - after a `recover` onto one member, while no storage node runs;
 - in a group of one with no storage node, if half or more of the addresses are dead;
 - if the members share one certificate name, while no storage node runs;
 - if that member runs release 0.1.0, or all that could endorse it do. This is an exception to P8 until they are upgraded.
 
+After an outage or a pause of over 2.5 minutes, a word may have lapsed, and the first timestamp waits for another. In simulated time that took at most
+1.5 s. By reading, it can take 4 s more if packets were dropped silently, and a gateway behind a relay waits first for the relay's word, and then for its own.
+A gateway that hears one member, or only relays, asks for at most 48 endorsements an hour. If 10,000 all do, that is about 90 a second, each
+signed by the members and three storage nodes. That figure is computed, and was not measured.
+
 **What is left.**
 
 - A stock client asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
   storage node. No fix is possible for either, short of refusing every such group.
-- A process that started before the revocation, and has heard no honest member since, goes on believing the thief. Endorsements that
-  expire would bound that time, and were not built. Only a second signature on every answer would end it.
+- A process that started before the revocation, and has heard no honest member since, believes the thief for up to 5 minutes. If most of its
+  addresses are honest relays in the same plight, their tunnels renew its word until their own lapse, which makes 10. No message can tell
+  it sooner, so only a second signature on every answer would end that. Processes of release 0.1.0 have no bound.
 - A second stolen certificate, of a member or a storage node, can endorse the first. So can an honest server that has missed the
   revocation, and an honest member of 0.1.0 counts as a second name although it gives gateways no list.
 
@@ -49,9 +59,11 @@ and relays' lists. Certificates with a short life bound the harm, since [connect
 **Tests.** In `internal/lab/checks/safety`: `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp`,
 `TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp`, `TestAGatewayOrRelayStartsWithOneHonestMember` and
 `TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` is marked as expected to fail.
-In `client/revoked`: `TestAMemberWithNoListCountsForItsAddress`.
+`TestNoThiefIsBelievedOnceASecondWordHasLapsed` there is heavy, since it waits out the 5 minutes on real processes.
+In `client/revoked`: `TestAMemberWithNoListCountsForItsAddress`, `TestASecondWordLapsesWhenOnlyAThiefIsLeft`,
+`TestASecondWordIsRenewedThroughOrdinaryFaults` and `TestALapsedWordIsRenewedSoonAfterAnOutage`.
 
-**Second reader.** On real processes, gateways and relays that reached one of three addresses started within 1 s: behind a load balancer,
+**Second reader,** before words lapsed. On real processes, gateways and relays that reached one of three addresses started within 1 s: behind a load balancer,
 at each step of a change of authority, with a shared name, after a `recover`, after a `restore`, and once two members had left release 0.1.0.
 Before that they waited, as said above. Crowds of 500 and 1,500 gateways on three cores started as fast as before the fix, within a wide spread,
 and took about twice as long as with 0.1.0 or more. Three faults were mended:

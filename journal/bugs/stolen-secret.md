@@ -1,6 +1,6 @@
 # stolen-secret: the secret for proofs outlasts a member's revocation
 
-**Status:** open for gateways that reach no honest member or relay, or are of release 0.1.0. It is mended for all others.
+**Status:** open for gateways of release 0.1.0, and for up to 5 minutes for those that reach no honest member or relay. See "What is left".
 
 **How it showed.** On real processes. A member's certificate was used to read the log, and was then revoked.
 With the secret from that log and a relay's certificate, the thief forged a proof, and a new gateway took a
@@ -23,6 +23,8 @@ storage node's (`client/proof/renew.go`). Repeating the command draws another.
 - A gateway that hears too few members polls them through each relay's tunnel (`client/revoked/tunnel.go`). It does so at
   its start, when the relay says that its own list has grown, and at least every 4 minutes. It takes no pass through a tunnel
   before a member has answered such a poll, so a stolen relay gains nothing by dropping it.
+- A gateway takes no answer once its [second word](revoked-member-alone.md) is 5 minutes old, and whatever renews that also brings
+  the current pass. If the pass changes then, answers to earlier claims are refused, since the thief may have held them back.
 - A renewed pass also has the key of the first secret. A tag under that, from a member that lags or runs 0.1.0, is
   refused, but not reported as a lie.
 
@@ -45,26 +47,29 @@ it once the list has over about 1,400 entries.
 
 **What is left.**
 
-- A gateway that reaches no honest member or relay keeps its pass. Passes that expire would not do alone: the thief's relay
-  can tunnel to the revoked certificate, which is [revoked-member-alone](revoked-member-alone.md). It can also tunnel
-  to a member that has missed the revocation.
-- Gateways of 0.1.0, and clients in other languages that take no renewed pass, keep the first secret.
+- A gateway that reaches no honest member or relay keeps its pass for up to 5 minutes. No fix can reach it sooner: it sees just what it
+  would if an honest relay's tunnels failed, and no message can come. A shorter bound costs more polls, and stops gateways in shorter faults.
+- There is no bound if most of its addresses are the thief's, whose relay can tunnel to the revoked certificate
+  ([revoked-member-alone](revoked-member-alone.md)), or while that relay can tunnel to an endorsed member that has missed the revocation.
+- Gateways of 0.1.0, and clients in other languages that take no renewed pass, keep the first secret. They ask for no other.
 - A leader of 0.1.0 draws no secret, a member of 0.1.0 can show it to the thief for 200 ms, and a `recover` from a
   stale member can lose it. Repeat the revocation afterwards.
 - A member that has lagged, and leads within 200 ms of catching up, could send the new secret to the thief, if no
   other member has told it of the revocation. This was found by reading.
 - A gateway that has missed 16 renewals, or whose members have all gone back to 0.1.0, refuses relays until it gets a current pass.
-- A gateway that hears no renewed pass within 10 s of a `recover` goes back to the first secret.
+- A gateway that hears no renewed pass within 10 s of a `recover` goes back to the first secret, until it hears one or its word lapses.
 - A thief that has given a gateway a pass with a false, high number keeps it from using relays until it restarts.
 
 **What avoids it.** Let every gateway reach the members. Or take a backup, restore it, and restart the gateways.
 
 **Tests.** `TestARevokedMembersSecretProvesNothing` and `TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays`
-in `internal/lab/checks/safety`, `TestAPassGoesWithTheMemberThatGaveIt` in `client`, and
+in `internal/lab/checks/safety`, `TestAPassGoesWithTheMemberThatGaveIt` and
+`TestAProofThatWasHeldBackOverALapseIsRefused` in `client`, and
 `TestARenewedPassTakesOnlyTagsOfItsOwnSecret` in `client/proof`.
 For tunnels, `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret`, `TestARunningGatewayHearsOfARevocationThroughARelay` and
 `TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret` in `internal/lab/checks/safety`.
-`TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` there is marked as expected to fail.
+`TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` there asks at once, and is marked as expected to fail.
+`TestNoThiefIsBelievedOnceASecondWordHasLapsed` takes the same steps, and asks after 5 minutes.
 
 **Second reader.** On real processes, gateways and relays of both releases ran through revocations, a member's new certificate, a
 replacement of all members, a `recover` and a `restore`. No relay was called a liar. No record of a secret was in a backup, a plan, the

@@ -64,16 +64,18 @@ func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
 // impersonateWith is impersonate with other answers to the polls for revocations.
 func (r revokedMember) impersonateWith(
 	t *testing.T, old timestamp.Timestamp, answerPoll func(*http.Request) any,
-) {
+) (stop func()) {
 	id, err := r.robbed.Identity()
 	labtest.Must(t, err)
 	thief, err := port.Listen(r.robbed.Addr, id)
 	labtest.Must(t, err)
+	life, end := context.WithCancel(t.Context())
 	t.Cleanup(func() { thief.Close() })
 	roster := fastlane.AppendFrontends(nil,
 		fastlane.Frontend{Addr: r.robbed.Addr, Flags: fastlane.IsMember | fastlane.IsLeader})
 	go port.Accept(thief.Magic(fastlane.Magic), func(conn net.Conn) {
 		defer conn.Close()
+		defer context.AfterFunc(life, func() { conn.Close() })()
 		session, _, err := fastlane.Accept(conn)
 		if err != nil {
 			return
@@ -103,8 +105,14 @@ func (r revokedMember) impersonateWith(
 		}
 		_ = json.NewEncoder(w).Encode(answerPoll(request))
 	})
-	go port.NewHTTPServer(mux).Serve(thief.HTTP())
+	web := port.NewHTTPServer(mux)
+	go web.Serve(thief.HTTP())
 	go thief.Serve()
+	return func() {
+		end()
+		web.Close()
+		thief.Close()
+	}
 }
 
 // askAsStockClient takes one timestamp as a stock client does.
