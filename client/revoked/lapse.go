@@ -66,16 +66,23 @@ func (w *Watcher) AwaitRenewal(ctx context.Context) error {
 // takeWord notes a second word that dates from a time. The lock must be held.
 func (w *Watcher) takeWord(at time.Duration) {
 	left := at + WordLifetime - w.now()
-	if at <= time.Duration(w.wordAt.Load()) || left <= 0 {
+	if at <= time.Duration(w.wordAt.Load()) || left <= 0 || w.life.Err() != nil {
 		return
 	}
 	w.wordAt.Store(int64(at))
 	w.second.Do(func() { close(w.seconded) })
 	if w.lapse == nil {
 		w.lapse = time.AfterFunc(left, w.reportLapse)
+		context.AfterFunc(w.life, w.stopTimer) // The timer would keep a closed client in memory.
 	} else {
 		w.lapse.Reset(left)
 	}
+}
+
+func (w *Watcher) stopTimer() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lapse.Stop()
 }
 
 func (w *Watcher) reportLapse() {

@@ -38,8 +38,15 @@ One that already runs stops within 5 minutes, and after 2.5 at the soonest. It s
 - if the members share one certificate name, while no storage node runs;
 - if that member runs release 0.1.0, or all that could endorse it do. This is an exception to P8 until they are upgraded.
 
-After an outage or a pause of over 2.5 minutes, a word may have lapsed, and the first timestamp waits for another. In simulated time that took at most
-1.5 s. By reading, it can take 4 s more if packets were dropped silently, and a gateway behind a relay waits first for the relay's word, and then for its own.
+After an outage or a pause of over 2.5 minutes, a word may have lapsed, and the first timestamp waits for another. On real processes, once each:
+
+| fault, for 320 s | first answer with lapses | without |
+|---|---|---|
+| all members frozen | 2.5 to 2.9 s | 1.4 s |
+| the gateways and Routers frozen | 0.1 to 1.2 s | under 0.1 s |
+
+By reading, it can take 4 s more if packets were dropped silently. With members and relays of 0.1.0, one member dead for 340 s, and then a
+rolling upgrade, no word lapsed and no request failed. In an outage, a gateway tries each relay's tunnel about 300 times an hour, twice as often as before.
 A gateway that hears one member, or only relays, asks for at most 48 endorsements an hour. If 10,000 all do, that is about 90 a second, each
 signed by the members and three storage nodes. That figure is computed, and was not measured.
 
