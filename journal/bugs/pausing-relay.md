@@ -15,8 +15,13 @@ with one answer in eight or in bursts, were left at once.
 (`client/gateway/race.go`). The gateway then spent 10% to 12% of its time at the thief, and its median wait was under 1 ms.
 
 **What is left.** A gateway avoids a frontend for only a few seconds, and the false load then draws it back. Each visit costs it a few
-pauses, so its p99 wait was still 230 ms. By reading, a visit lasts longer if the gateway has no tokens left for races. Avoiding an address for longer was
-not built: the thief can announce any number of them, and package `gateway` does not know their certificates.
+pauses, so its p99 wait was still 230 ms. By reading, a visit lasts longer if the gateway has no tokens left for races. Package `gateway` does not know certificates,
+so it cannot avoid one.
+
+**What failed.** A trial avoided a relay four times as long each time that it had paused the gateway while the roster called it unsaturated,
+up to 4 minutes. In the simulated fleet, the thief's share in the fourth 20 s fell from about 6% to 2% or 3%, and hardly changed in the first 40 s.
+It was not kept. Gateways still came back, the thief can announce a new address, and an honest relay looks the same after a burst.
+Avoiding that one for minutes could send its load to the members, which was not measured.
 
 **What avoids it.** Revoke the certificate, or pin the gateways to a list of frontends.
 
@@ -28,6 +33,10 @@ simulated fleet, with every frontend pacing for 300 ms of each second, the membe
 That is mended (`countPauses`). The mean now counts only against a rival that did without a pause when the current frontend demanded one.
 Lone pauses, which no race meets, count against all. Counting only those would have let a thief keep gateways with pauses in pairs.
 Neither the fault nor the mend was tried under overload on real processes.
+
+**Second reader, of that mend.** Reading found no way to a wrong answer or a stall. But the limit of 0.1 in `TestGatewaysLeaveARelayThatPausesThemInRuns`
+is no bound. With two pauses in 64 answers, the thief's share was 0.05 to 0.104 over the seeds 2 to 6, and seed 3 fails. That is the open bug.
+At a tenth of the peak load, its share was about 0.2 in the first 20 s. The test's own seed is fixed, so it does not fail by chance.
 
 **Tests.** `TestGatewaysLeaveARelayThatPausesThemNowAndThen`, `TestGatewaysLeaveARelayThatPausesThemInRuns` and
 `TestBurstsOfPacingEverywhereDriveNobodyToTheMembers` in `client/gateway`.
