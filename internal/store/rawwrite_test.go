@@ -8,6 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
@@ -129,9 +130,30 @@ func TestAResentRawWriteUndoesNoLaterWrite(t *testing.T) {
 }
 
 func TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart(t *testing.T) {
-	knownbug.Expect(t, "raw-swap", "the batch was applied twice")
 	if value := resendAfter(t, "batch put", false, restartAll); value != "old" {
 		t.Errorf("the batch was applied twice, and left %q", value)
+	}
+}
+
+// The leader's answer is lost, and the range splits. The marked copy thus meets a region error,
+// after which the client builds the write anew.
+func TestARebuiltWriteUndoesNoLaterWriteAfterARegionError(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"batch put", "batch delete", "batch delete of a span"} {
+		t.Run(kind, func(t *testing.T) {
+			sendMarked := func(c *cluster, leader *host) {
+				via := c.routeTo(testKey(0)).via(leader.id())
+				via.IsRetryRequest = true
+				via.RegionEpoch = &metapb.RegionEpoch{Version: via.RegionEpoch.Version - 1}
+				reply, err := rawWrites[kind](t.Context(), leader.kv, via, testKey(0))
+				if err != nil || reply.GetRegionError() == nil {
+					t.Fatalf("a copy with an old route got %v, %v", reply, err)
+				}
+			}
+			if value := resendAfter(t, kind, false, sendMarked); value != "old" {
+				t.Errorf("the write was applied twice, and left %q", value)
+			}
+		})
 	}
 }
 

@@ -10,7 +10,7 @@ promise one such refusal. No answer was wrong.
 
 **Cause.** A new leader cannot tell whether its predecessor's answer arrived, so it takes the next such request
 within 15 minutes for a copy, once (`internal/store/resend`). Each range does so by itself, and the client stops
-at the first error.
+at the first error. A leader that has restarted does the same.
 
 **What failed.** Two remedies were weighed against the code, and neither was built, since each weakens that fix.
 

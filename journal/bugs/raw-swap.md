@@ -18,6 +18,9 @@ the like, or may have missed it. A put or deletion that was seen, and would chan
 
 The client loses that mark when it builds a batch or a `DeleteRange` anew after a region error, and an
 overtaken first copy never had it. Where such a copy may come, the next write of that content is refused.
+That memory outlasts a restart and goes with a range: a replica stores a record of each key of such a write in
+the batch that applies it, and a copy of a range begins with those (`internal/store/recentwrites.go`). A marked
+copy that meets a region error, as after a split, also makes the node expect one without the mark.
 Two of the registers' clients now use `rawkv`, and the lab's direct clients look at a reply's `Error`.
 
 **What failed.** Two simpler rules were dropped on reading the client. To refuse only a marked swap that
@@ -25,10 +28,16 @@ does not match lets it apply twice if the value has come back. To refuse every m
 each change of leader, since the client marks a write after a harmless `NotLeader` too.
 
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
-always tell. One is still applied if its leader has started or received the range since the first copy;
-if that leader sent an answer which was lost; or if an equal write has used up the one refusal. A copy that
-comes over 15 minutes late, as from a paused client, is applied even with the mark. A full fix needs
-request IDs in the client.
+always tell. One is still applied:
+
+- if its leader sent an answer which was lost, and no marked copy has reached that leader. It then sees just
+  what it sees when a caller writes the same again, so to refuse it is to refuse every such caller;
+- if an equal write has used up the one refusal. Without that limit, the caller's own tries would fail too;
+- if it comes over 15 minutes late, as from a paused client, even with the mark. Any memory has an end;
+- if its record is missing: release 0.1.0 applied the write here or sent the range, or later records have
+  pushed it out. A start reads at least the last 262,144, and a range takes its last 16,384 along.
+
+A full fix for every client needs request IDs in the protocol.
 
 **Second reader.** Four faults were found and mended. A first copy was applied if it came while the
 second was under way, or after the second had been told of success without a write. Writes were
@@ -37,7 +46,7 @@ And with no fault at all, 26 of 7,318 writes through `rawkv` failed in a new clu
 moved. So where a mark would get a write refused, a replica now answers `EpochNotMatch` in place of
 `NotLeader`, after which the client sets none. Then 0 of 6,747 failed. With 23 kills, 20 of 23,397
 failed, and no swap was told that it had met its own value. To refuse every batch after a restart or a
-move would narrow the open part, but would stop all batches there for 15 minutes.
+move would stop all batches there for 15 minutes, so the records were built in its place.
 
 A third reading found two more, both on real processes. A proxy held the first two copies of a `BatchPut`,
 and delivered them in reverse order after the third had succeeded. The marked one used up the one refusal,
@@ -48,13 +57,17 @@ now sets the mark. No test runs that text, and `Do` cannot enforce it, since it 
 
 **Cost.** Raw writes get more errors. One that is retried after a failed call is refused for 15 minutes
 after its leader has started or received the range, or while the node applies over about a million raw
-keys in 15 minutes. A repeat of recent content can be refused after a change of leader or after such
+keys in 15 minutes. A repeat of recent content can be refused after a change of leader, a restart or such
 a refusal: once for each range, or twice if a redirection has marked it. In those periods a redirected write costs a lookup, so a client that cannot reach the
 coordinator must wait. A node keeps up to about 72 MB of fingerprints, and decodes each write once more.
-No format changed, but a leader of an older version does not judge.
+Each key of a batch costs a SHA-256 of its value and a record of about 100 bytes at most, on every replica. The records
+have a new prefix on disk, which release 0.1.0 ignores, and are sent only to a node that asks for them. A leader of that
+release does not judge.
 
 **Tests.** `TestAResentRawWriteUndoesNoLaterWrite`, `TestAMarkedRawWriteThatIsNoCopyIsServed` and
 `TestARawWriteIsNotMarkedOnItsWayToANewReplica` in `internal/store`, the tests of
 `internal/store/resend`, and the four tests in `internal/lab/checks/safety/raw_resend_test.go`.
-`TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart` shows the open part, and is marked as expected to
-fail.
+For the records: `TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart`,
+`TestARebuiltWriteUndoesNoLaterWriteAfterARegionError` and `internal/store/recentwrites_test.go`.
+`TestARebuiltRawBatchUndoesNoLaterWriteAfterALostAnswer` in `internal/lab/checks/safety` shows the open part,
+and is marked as expected to fail.

@@ -17,6 +17,9 @@
 // have been lost, or a marked write has come, the next write of the same content is taken for a
 // copy. That is a guess, and is made once, so that the caller's own tries succeed after it.
 //
-// Only the leader judges, before the log. Nothing here is stored, and nothing changes what an entry
-// does. See journal/bugs/raw-swap.md, also for the cases that remain.
+// A node that has just started or received a range refuses every marked write. It cannot refuse
+// every batch, so those and DeleteRange have a Record, which is stored, and sent with a range.
+//
+// Only the leader judges, before the log, and nothing here changes what an entry does. See
+// journal/bugs/raw-swap.md, also for the cases that remain.
 package resend

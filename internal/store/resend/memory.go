@@ -108,6 +108,23 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 	return nil
 }
 
+// Arrived notes a write before its route is checked. If that has a mark and meets a region error,
+// as after a split, the client builds it anew. So the next copy is expected to have no mark.
+func (m *Memory) Arrived(w Write, now time.Duration) {
+	if !w.marked || !w.rebuilt {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, f := range w.fingerprints {
+		for _, g := range []*generation{&m.current, &m.previous} {
+			if g.has(f, now) {
+				g.expectsCopy[f] = true
+			}
+		}
+	}
+}
+
 // ShouldStayUnmarked is for a replica that sends a write on to the range's leader. It says whether
 // the write is no copy, and yet would be refused there if the client marked it on the way.
 // leaderIsNew says that the leader may have missed recent writes.

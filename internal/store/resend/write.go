@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
 // Write is what is remembered of a raw write. For any other request it is empty.
@@ -14,6 +16,8 @@ type Write struct {
 	marked bool
 	// rebuilt says that the client can lose the mark of this kind of request.
 	rebuilt bool
+	// records has one for each fingerprint of such a request.
+	records []Record
 }
 
 // IsRaw says whether the request was a raw write.
@@ -24,6 +28,12 @@ func Describe(request any) (w Write) {
 	add := func(kind string, parts ...[]byte) {
 		w.fingerprints = append(w.fingerprints, fingerprint(kind, parts))
 	}
+	addRecord := func(kind string, key, value []byte) {
+		record := newRecord(kind, key, value)
+		w.rebuilt = true
+		w.records = append(w.records, record)
+		w.fingerprints = append(w.fingerprints, record.fingerprint())
+	}
 	switch r := request.(type) {
 	case *kvrpcpb.RawPutRequest:
 		add("put", r.Key, r.Value)
@@ -32,27 +42,23 @@ func Describe(request any) (w Write) {
 	case *kvrpcpb.RawCASRequest:
 		add("swap", r.Key, r.Value, r.PreviousValue)
 	case *kvrpcpb.RawBatchPutRequest:
-		w.rebuilt = true
 		for _, pair := range r.Pairs {
-			add("batch put", pair.GetKey(), pair.GetValue())
+			addRecord("batch put", pair.GetKey(), pair.GetValue())
 		}
 	case *kvrpcpb.RawBatchDeleteRequest:
-		w.rebuilt = true
 		for _, key := range r.Keys {
-			add("batch delete", key)
+			addRecord("batch delete", key, nil)
 		}
 	case *kvrpcpb.RawDeleteRangeRequest:
 		if r.Context == nil {
 			break // The node has made this, as a further step of a deletion that was judged.
 		}
 		// A split or a merge moves the end of the piece that is sent again, but not its start.
-		w.rebuilt = true
-		add("delete range", r.StartKey)
+		addRecord("delete range", r.StartKey, nil)
 	case *kvrpcpb.DeleteRangeRequest:
 		// This is the one write of transactional keys that has no timestamp, so it counts as raw.
 		if r.Context != nil && !r.NotifyOnly {
-			w.rebuilt = true
-			add("delete transactional range", r.StartKey)
+			addRecord("delete transactional range", keycodec.Encode(r.StartKey), nil)
 		}
 	}
 	if r, ok := request.(interface{ GetContext() *kvrpcpb.Context }); ok {
