@@ -23,7 +23,8 @@ import (
 // have all of the client's requests sent to itself. Here the list is dropped, and the client then
 // asks the coordinator.
 //
-// A read also fails if a node answers it with a key that was not asked for.
+// A read also fails if a node answers it with a key that was not asked for. And a write that may
+// have reached a node is not sent again: it ends in "the outcome is unknown".
 func GuardRawRoutes() rawkv.ClientOpt { return perClient(newRawGuard) }
 
 // newRawGuard returns the options of one client. Another may be of a cluster with other bounds.
@@ -32,8 +33,10 @@ func newRawGuard() []rawkv.ClientOpt {
 	atCoordinator := rawkv.WithPDOptions(opt.WithGRPCDialOptions(
 		grpc.WithChainUnaryInterceptor(b.overhearCall),
 		grpc.WithChainStreamInterceptor(b.overhearStream)))
+	w := newRawWrites()
 	atNodes := rawkv.WithGRPCDialOptions(
-		grpc.WithChainUnaryInterceptor(b.guardCall), grpc.WithChainStreamInterceptor(b.guardStream))
+		grpc.WithChainUnaryInterceptor(b.guardCall, w.guardCall),
+		grpc.WithChainStreamInterceptor(b.guardStream, w.guardStream))
 	return []rawkv.ClientOpt{atCoordinator, atNodes}
 }
 
@@ -94,15 +97,20 @@ type guardedStream struct {
 	reads sync.Map
 }
 
+// decode is needed because client-go has encoded the request already, in a type of its own.
+func decode(one *batchedRequest) (*batchedRequest, error) {
+	decoded := new(batchedRequest)
+	encoded, err := one.Marshal()
+	if err == nil {
+		err = decoded.Unmarshal(encoded)
+	}
+	return decoded, err
+}
+
 func (s *guardedStream) SendMsg(message any) error {
 	batch, _ := message.(*tikvpb.BatchCommandsRequest)
 	for i, one := range batch.GetRequests() {
-		// client-go has encoded the request already, in a type of its own.
-		var decoded tikvpb.BatchCommandsRequest_Request
-		encoded, err := one.Marshal()
-		if err == nil {
-			err = decoded.Unmarshal(encoded)
-		}
+		decoded, err := decode(one)
 		if err != nil {
 			return err
 		}
@@ -132,12 +140,17 @@ func (s *guardedStream) RecvMsg(message any) error {
 }
 
 // guardedClient does the same for a transactional client, which takes no options for gRPC.
-type guardedClient struct{ tikv.Client }
+type guardedClient struct {
+	tikv.Client
+	deletions *failedDeletions
+}
 
 func (c guardedClient) SendRequest(
 	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
 ) (*tikvrpc.Response, error) {
-	reply, err := c.Client.SendRequest(ctx, addr, request, timeout)
+	reply, err := c.deletions.guard(ctx, request, func() (*tikvrpc.Response, error) {
+		return c.Client.SendRequest(ctx, addr, request, timeout)
+	})
 	return guardReply(request, reply, err)
 }
 

@@ -21,6 +21,9 @@ at the first error. A leader that has restarted does the same.
   still on its way would take effect after a success, and not after an unknown outcome. Nor does it help where the
   span has been written again, as in the test.
 
+The guards of package `stockclient` do not end it either. A node cannot tell a guarded client from another, and a guard
+that repeated a refused request by itself would use up the refusal that is meant for a copy.
+
 **What may fix it.** Request IDs in the client.
 
 **Tests.** `TestARepeatedDeleteRangeIsRefusedOnceAtMost` in `internal/store` is marked as expected to fail.

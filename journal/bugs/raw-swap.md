@@ -23,6 +23,12 @@ the batch that applies it, and a copy of a range begins with those (`internal/st
 copy that meets a region error, as after a split, also makes the node expect one without the mark.
 Two of the registers' clients now use `rawkv`, and the lab's direct clients look at a reply's `Error`.
 
+**A guarded client** does not depend on that guess (`stockclient/writes.go`). With `GuardRawRoutes`, a write that
+may have reached a node is not sent again: if its stream or call breaks, or it has no answer for 20 s, the guard makes up
+the final error. After such a wait it also refuses the next equal write, at any later time, since a pause may have
+let the client's own timer fire first. On a stream it marks the caller's repeat, so that the nodes refuse a first copy that is
+still on its way. `WrapTxn` puts the mark back on a rebuilt `DeleteRange`, and ends one whose first try is 5 minutes old.
+
 **What failed.** Two simpler rules were dropped on reading the client. To refuse only a marked swap that
 does not match lets it apply twice if the value has come back. To refuse every marked write fails writes at
 each change of leader, since the client marks a write after a harmless `NotLeader` too.
@@ -37,7 +43,11 @@ always tell. One is still applied:
 - if its record is missing: release 0.1.0 applied the write here or sent the range, or later records have
   pushed it out. A start reads at least the last 262,144, and a range takes its last 16,384 along.
 
-A full fix for every client needs request IDs in the protocol.
+A full fix for every client needs request IDs in the protocol. A guarded raw client is left with two cases, in which
+only the nodes' rules protect it. Its write has waited over 10 s in the client's queue, which the guard cannot see, and then
+until the client's 30 s are up. Or the process was paused, and another caller's equal write takes the guard's one refusal.
+For a `DeleteRange` under `WrapTxn`, a first copy that was overtaken is applied if an equal one has used up the refusal,
+and one that meets a region error between two portions [is begun again](late-delete-range.md).
 
 **Second reader.** Four faults were found and mended. A first copy was applied if it came while the
 second was under way, or after the second had been told of success without a write. Writes were
@@ -62,12 +72,14 @@ a refusal: once for each range, or twice if a redirection has marked it. In thos
 coordinator must wait. A node keeps up to about 72 MB of fingerprints, and decodes each write once more.
 Each key of a batch costs a SHA-256 of its value and a record of about 100 bytes at most, on every replica. The records
 have a new prefix on disk, which release 0.1.0 ignores, and are sent only to a node that asks for them. A leader of that
-release does not judge.
+release does not judge. A guarded raw client fails the writes that were under way when a connection broke, some of which it
+used to finish by itself.
 
 **Tests.** `TestAResentRawWriteUndoesNoLaterWrite`, `TestAMarkedRawWriteThatIsNoCopyIsServed` and
 `TestARawWriteIsNotMarkedOnItsWayToANewReplica` in `internal/store`, the tests of
 `internal/store/resend`, and the four tests in `internal/lab/checks/safety/raw_resend_test.go`.
 For the records: `TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart`,
 `TestARebuiltWriteUndoesNoLaterWriteAfterARegionError` and `internal/store/recentwrites_test.go`.
+For the guards: `TestAGuardedClientDoesNotRepeatABatchWhoseAnswerWasLost` and `stockclient/writes_test.go`.
 `TestARebuiltRawBatchUndoesNoLaterWriteAfterALostAnswer` in `internal/lab/checks/safety` shows the open part,
 and is marked as expected to fail.

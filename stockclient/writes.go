@@ -1,0 +1,424 @@
+package stockclient
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+)
+
+// rawkv sends a write again whenever a call fails, and the second copy can undo a later write. A
+// node cannot always tell it from a new call. But an error inside a reply is final. So the guard
+// lets no call fail whose write may have reached a node, and makes up such a reply in its place.
+//
+// The client also has a timer of its own, which the guard cannot see. So the guard gives up first.
+// If the process was paused, both give up at once and the reply may come too late. The guard
+// therefore also refuses the next write of the same content, however much later that comes.
+//
+// A write whose outcome is unknown may still be on its way, and arrive after its caller has
+// repeated it. So that repeat gets the retry mark, after which the nodes refuse the late one.
+//
+// See journal/bugs/raw-swap.md.
+
+var errNoAnswer = errors.New("a storage node has not answered this write, or the last one like it")
+
+func outcomeUnknown(why error) string {
+	return fmt.Sprintf("the outcome is unknown: %v: read the key to find out", why)
+}
+
+// answerTimeout leaves 10 s of client-go's 30 s for the wait in its queue, before a write is sent.
+const answerTimeout = 20 * time.Second
+
+// lostFor is how long a write that was given up is taken to be on its way.
+const lostFor = 15 * time.Minute
+
+type (
+	batchedRequest = tikvpb.BatchCommandsRequest_Request
+	batchedReply   = tikvpb.BatchCommandsResponse_Response
+)
+
+// rawWrite is a request that must not be sent twice.
+type rawWrite struct {
+	request interface{ GetContext() *kvrpcpb.Context }
+}
+
+// writeIn has no request if the one in the batch is no raw write.
+func writeIn(one *batchedRequest) rawWrite {
+	switch c := one.Cmd.(type) {
+	case *tikvpb.BatchCommandsRequest_Request_RawPut:
+		return rawWrite{c.RawPut}
+	case *tikvpb.BatchCommandsRequest_Request_RawDelete:
+		return rawWrite{c.RawDelete}
+	case *tikvpb.BatchCommandsRequest_Request_RawBatchPut:
+		return rawWrite{c.RawBatchPut}
+	case *tikvpb.BatchCommandsRequest_Request_RawBatchDelete:
+		return rawWrite{c.RawBatchDelete}
+	case *tikvpb.BatchCommandsRequest_Request_RawDeleteRange:
+		return rawWrite{c.RawDeleteRange}
+	}
+	return rawWrite{}
+}
+
+// replyWith returns a reply of the write's kind that ends it with an error.
+func (w rawWrite) replyWith(failure string) *batchedReply {
+	reply := new(batchedReply)
+	switch w.request.(type) {
+	case *kvrpcpb.RawPutRequest:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawPut{
+			RawPut: &kvrpcpb.RawPutResponse{Error: failure}}
+	case *kvrpcpb.RawDeleteRequest:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawDelete{
+			RawDelete: &kvrpcpb.RawDeleteResponse{Error: failure}}
+	case *kvrpcpb.RawBatchPutRequest:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawBatchPut{
+			RawBatchPut: &kvrpcpb.RawBatchPutResponse{Error: failure}}
+	case *kvrpcpb.RawBatchDeleteRequest:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawBatchDelete{
+			RawBatchDelete: &kvrpcpb.RawBatchDeleteResponse{Error: failure}}
+	case *kvrpcpb.RawDeleteRangeRequest:
+		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawDeleteRange{
+			RawDeleteRange: &kvrpcpb.RawDeleteRangeResponse{Error: failure}}
+	}
+	return reply
+}
+
+var seed = maphash.MakeSeed()
+
+// fingerprints has one for each key of a batch, since the client may divide that anew.
+func (w rawWrite) fingerprints() (all []uint64) {
+	add := func(kind string, key, value []byte) {
+		all = append(all, maphash.Comparable(seed, [3]string{kind, string(key), string(value)}))
+	}
+	switch r := w.request.(type) {
+	case *kvrpcpb.RawPutRequest:
+		add("put", r.Key, r.Value)
+	case *kvrpcpb.RawDeleteRequest:
+		add("delete", r.Key, nil)
+	case *kvrpcpb.RawBatchPutRequest:
+		for _, pair := range r.Pairs {
+			add("batch put", pair.Key, pair.Value)
+		}
+	case *kvrpcpb.RawBatchDeleteRequest:
+		for _, key := range r.Keys {
+			add("batch delete", key, nil)
+		}
+	case *kvrpcpb.RawDeleteRangeRequest:
+		add("delete range", r.StartKey, nil)
+	}
+	return all
+}
+
+// rawWrites is what the guard knows of one client's writes, on all its streams.
+type rawWrites struct {
+	mu sync.Mutex
+	// unanswered has a *try for each write that awaits its reply, oldest first.
+	unanswered list.List
+	// overdue has the fingerprints of writes that the client may have given up on by itself.
+	overdue map[uint64]bool
+	// lost has the fingerprints of writes that may still arrive, and when each was given up.
+	lost map[uint64]time.Time
+	// sweptAt is when lost was last cleared of old ones.
+	sweptAt time.Time
+}
+
+func newRawWrites() *rawWrites {
+	return &rawWrites{overdue: map[uint64]bool{}, lost: map[uint64]time.Time{}}
+}
+
+// try is a write on a stream.
+type try struct {
+	rawWrite
+	stream *writeStream
+	id     uint64
+	sentAt time.Time
+	// isAnswered says that the guard has made up its reply.
+	isAnswered bool
+	// isRepeat says that the guard has marked it.
+	isRepeat bool
+}
+
+// guardCall is for a swap, and for every write of a client that is set to use no streams.
+func (w *rawWrites) guardCall(
+	ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	var reached peer.Peer // It stays empty if the call had no connection.
+	// The options that were passed are the connection's own, which all its calls share.
+	options = append(slices.Clip(options), grpc.Peer(&reached))
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if err == nil || reached.Addr == nil || ctx.Err() == context.Canceled {
+		return err
+	}
+	switch r := reply.(type) {
+	case *kvrpcpb.RawCASResponse:
+		*r = kvrpcpb.RawCASResponse{Error: outcomeUnknown(err)}
+	case *kvrpcpb.RawPutResponse:
+		*r = kvrpcpb.RawPutResponse{Error: outcomeUnknown(err)}
+	case *kvrpcpb.RawDeleteResponse:
+		*r = kvrpcpb.RawDeleteResponse{Error: outcomeUnknown(err)}
+	case *kvrpcpb.RawBatchPutResponse:
+		*r = kvrpcpb.RawBatchPutResponse{Error: outcomeUnknown(err)}
+	case *kvrpcpb.RawBatchDeleteResponse:
+		*r = kvrpcpb.RawBatchDeleteResponse{Error: outcomeUnknown(err)}
+	case *kvrpcpb.RawDeleteRangeResponse:
+		*r = kvrpcpb.RawDeleteRangeResponse{Error: outcomeUnknown(err)}
+	default:
+		return err
+	}
+	return nil
+}
+
+func (w *rawWrites) guardStream(
+	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string,
+	open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	stream, err := open(ctx, desc, conn, method, options...)
+	if err != nil || method != "/tikvpb.Tikv/BatchCommands" {
+		return stream, err
+	}
+	return &writeStream{
+		ClientStream: stream,
+		writes:       w,
+		tries:        map[uint64]*list.Element{},
+		wake:         make(chan struct{}, 1),
+	}, nil
+}
+
+// noteOverdue gives up on the writes that have waited too long. The caller holds the lock.
+func (w *rawWrites) noteOverdue() {
+	for e := w.unanswered.Front(); e != nil; e = w.unanswered.Front() {
+		t := e.Value.(*try)
+		if time.Since(t.sentAt) < answerTimeout {
+			return
+		}
+		for _, f := range t.fingerprints() {
+			w.overdue[f] = true
+		}
+		t.stream.answerUnknown(t, errNoAnswer)
+		t.stream.forget(t.id)
+	}
+}
+
+// takeOverdue says whether a write may be a copy of an overdue one. It says so once, so that the
+// caller's own next try is sent. The caller holds the lock.
+func (w *rawWrites) takeOverdue(write rawWrite) (found bool) {
+	if len(w.overdue) == 0 {
+		return false
+	}
+	for _, f := range write.fingerprints() {
+		found = found || w.overdue[f]
+		delete(w.overdue, f)
+	}
+	return found
+}
+
+// repeatsLost says whether a write is like one that may still arrive. The caller holds the lock.
+func (w *rawWrites) repeatsLost(write rawWrite) bool {
+	if time.Since(w.sweptAt) > time.Minute {
+		w.sweptAt = time.Now()
+		isOld := func(_ uint64, at time.Time) bool { return time.Since(at) > lostFor }
+		maps.DeleteFunc(w.lost, isOld)
+	}
+	isLost := func(f uint64) bool { return !w.lost[f].IsZero() }
+	return len(w.lost) > 0 && slices.ContainsFunc(write.fingerprints(), isLost)
+}
+
+// writeStream is a stream of batches that gives every write on it a reply, even if it breaks.
+type writeStream struct {
+	grpc.ClientStream
+	writes *rawWrites
+	// wake tells RecvMsg that there is a reply in madeUp, or a first write to time.
+	wake chan struct{}
+	// receiving gets the result of the node's next message. It is nil if none is being read.
+	receiving chan received
+
+	// The rest is guarded by the lock of writes. tries has this stream's part of unanswered, by ID.
+	tries  map[uint64]*list.Element
+	madeUp tikvpb.BatchCommandsResponse
+	// handedOver lists the last replies. They have reached their callers by the next RecvMsg.
+	handedOver []uint64
+	broken     error
+}
+
+type received struct {
+	batch *tikvpb.BatchCommandsResponse
+	err   error
+}
+
+func (s *writeStream) wakeReceiver() {
+	select {
+	case s.wake <- struct{}{}:
+	default: // It has been woken already.
+	}
+}
+
+func (s *writeStream) answerUnknown(t *try, why error) {
+	if !t.isAnswered {
+		t.isAnswered = true
+		for _, f := range t.fingerprints() {
+			s.writes.lost[f] = time.Now()
+		}
+		s.madeUp.RequestIds = append(s.madeUp.RequestIds, t.id)
+		s.madeUp.Responses = append(s.madeUp.Responses, t.replyWith(outcomeUnknown(why)))
+		s.wakeReceiver()
+	}
+}
+
+func (s *writeStream) forget(id uint64) {
+	if e := s.tries[id]; e != nil {
+		s.writes.unanswered.Remove(e)
+		delete(s.tries, id)
+	}
+}
+
+func (s *writeStream) SendMsg(message any) error {
+	batch := message.(*tikvpb.BatchCommandsRequest)
+	requests := make([]*batchedRequest, len(batch.Requests))
+	for i, one := range batch.Requests {
+		decoded, err := decode(one)
+		if err != nil {
+			return err
+		}
+		requests[i] = decoded
+	}
+	admitted, hasWrites, err := s.admit(batch, requests)
+	if err != nil || len(admitted.Requests) == 0 {
+		return err
+	}
+	err = s.ClientStream.SendMsg(admitted)
+	if hasWrites {
+		return nil // An error has ended the stream, so RecvMsg deals with all its requests.
+	}
+	return err
+}
+
+// admit notes the writes of a batch, and returns what is to be sent of it.
+func (s *writeStream) admit(
+	batch *tikvpb.BatchCommandsRequest, decoded []*batchedRequest,
+) (admitted *tikvpb.BatchCommandsRequest, hasWrites bool, _ error) {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	if s.broken != nil {
+		return nil, false, s.broken // Nothing has been sent, so the client may try again.
+	}
+	s.writes.noteOverdue()
+	admitted = new(tikvpb.BatchCommandsRequest)
+	for i, id := range batch.RequestIds {
+		request := batch.Requests[i]
+		if write := writeIn(decoded[i]); write.request != nil {
+			hasWrites = true
+			t := &try{rawWrite: write, stream: s, id: id, sentAt: time.Now()}
+			s.tries[id] = s.writes.unanswered.PushBack(t)
+			if len(s.tries) == 1 {
+				s.wakeReceiver()
+			}
+			if s.writes.takeOverdue(t.rawWrite) {
+				s.answerUnknown(t, errNoAnswer)
+				continue
+			}
+			if route := write.request.GetContext(); route != nil && s.writes.repeatsLost(write) {
+				t.isRepeat = true
+				route.IsRetryRequest = true
+				request = decoded[i]
+			}
+		}
+		admitted.RequestIds = append(admitted.RequestIds, id)
+		admitted.Requests = append(admitted.Requests, request)
+	}
+	return admitted, hasWrites, nil
+}
+
+// RecvMsg returns the node's next message, or replies that the guard has made up. If the stream has
+// broken, its error comes after the replies to all its writes.
+func (s *writeStream) RecvMsg(message any) error {
+	into := message.(*tikvpb.BatchCommandsResponse)
+	for {
+		isWaiting, err := s.takeMadeUp(into)
+		if len(into.RequestIds) > 0 || err != nil {
+			return err
+		}
+		if s.receiving == nil {
+			s.receiving = make(chan received, 1)
+			go func(to chan<- received) {
+				batch := new(tikvpb.BatchCommandsResponse)
+				err := s.ClientStream.RecvMsg(batch)
+				to <- received{batch, err}
+			}(s.receiving)
+		}
+		var tick <-chan time.Time
+		if isWaiting {
+			tick = time.After(answerTimeout / 40)
+		}
+		select {
+		case got := <-s.receiving:
+			s.receiving = nil
+			s.noteReceived(got)
+			if got.err == nil {
+				*into = *got.batch
+				return nil
+			}
+		case <-s.wake: // The next round takes the replies.
+		case <-tick: // The next round looks for overdue writes.
+		}
+	}
+}
+
+// takeMadeUp also says whether any write awaits its reply.
+func (s *writeStream) takeMadeUp(into *tikvpb.BatchCommandsResponse) (isWaiting bool, _ error) {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	s.writes.noteOverdue()
+	for _, id := range s.handedOver {
+		s.forget(id)
+	}
+	*into = s.madeUp
+	s.madeUp = tikvpb.BatchCommandsResponse{}
+	s.handedOver = into.RequestIds
+	if len(into.RequestIds) > 0 {
+		return false, nil
+	}
+	return len(s.tries) > 0, s.broken
+}
+
+func (s *writeStream) noteReceived(got received) {
+	s.writes.mu.Lock()
+	defer s.writes.mu.Unlock()
+	s.writes.noteOverdue()
+	if got.err != nil {
+		s.broken = got.err
+		for _, e := range s.tries {
+			s.answerUnknown(e.Value.(*try), got.err)
+		}
+		return
+	}
+	s.handedOver = got.batch.RequestIds
+	for i, id := range s.handedOver[:min(len(s.handedOver), len(got.batch.Responses))] {
+		e := s.tries[id]
+		if e == nil || !e.Value.(*try).isRepeat || hasRegionError(got.batch.Responses[i]) {
+			continue
+		}
+		for _, f := range e.Value.(*try).fingerprints() {
+			delete(s.writes.lost, f) // A leader has judged the mark.
+		}
+	}
+}
+
+func hasRegionError(one *batchedReply) bool {
+	reply, err := tikvrpc.FromBatchCommandsResponse(one)
+	if err != nil {
+		return false
+	}
+	refusal, _ := reply.GetRegionError()
+	return refusal != nil
+}
