@@ -31,7 +31,7 @@ func GuardRawRoutes() rawkv.ClientOpt { return perClient(newRawGuard) }
 func newRawGuard() []rawkv.ClientOpt {
 	b := new(rangeBounds)
 	atCoordinator := rawkv.WithPDOptions(opt.WithGRPCDialOptions(
-		grpc.WithChainUnaryInterceptor(b.overhearCall),
+		grpc.WithChainUnaryInterceptor(b.overhearCall, findFirstRange),
 		grpc.WithChainStreamInterceptor(b.overhearStream)))
 	w := newRawWrites()
 	atNodes := rawkv.WithGRPCDialOptions(

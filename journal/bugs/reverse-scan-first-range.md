@@ -1,6 +1,6 @@
 # reverse-scan-first-range: a reverse scan of `client-go` fails if its range is just then merged into the first
 
-**Status:** open.
+**Status:** fixed in part. It is open for a transactional client, and for a raw one without `stockclient.GuardRawRoutes`.
 
 **How it showed.** With no fault, one of about 1,000 raw reads beside merges failed after 42 s, with an empty error. It repeats when
 a merge is placed between two of the client's lookups, also without the guards of package `stockclient`. No answer is wrong, and
@@ -12,9 +12,14 @@ nothing is lost.
 ([reverse-scan](reverse-scan.md)). If that key has meanwhile become part of the first range, there is none before it. The client
 repeats only the second call, until it gives up. A transactional scan finds its range with the same code.
 
-**What may fix it.** `GetPrevRegion` could name the first range for a key inside it, but that is a false answer for its other callers.
-The guards could make that change for their own client only. Neither was tried. Until then, give a reverse scan a deadline, and repeat it.
+**Fix.** If a guarded raw client's cache of routes is told that no range is before a key, the guard looks up the first range and gives
+it that (`stockclient/firstrange.go`). Other callers of the same client get the true answer.
 
-**Cost.** None so far.
+**Why the rest is open.** Only a range or a final error ends the client's loop, and the coordinator has no error that it takes as final.
+To name the first range is a false answer for any other caller of `GetPrevRegion`, who sends the same bytes. `WrapTxn` gets a client
+that is already made, whose lookups can be intercepted only by a data race. So give such a scan a deadline, and repeat it.
 
-**Tests.** `TestAReverseScanOutlivesAMergeIntoTheFirstRange` in `internal/lab/checks/safety`, which is marked as expected to fail.
+**Cost.** One more lookup in that case.
+
+**Tests.** `TestAGuardedReverseScanOutlivesAMergeIntoTheFirstRange` in `internal/lab/checks/safety`. There,
+`TestAReverseScanOutlivesAMergeIntoTheFirstRange` is marked as expected to fail.
