@@ -42,7 +42,7 @@ type Omission struct {
 }
 
 // RecvList is like RecvMsg, for a message whose field 1 is a list of requests. It takes a message
-// of any length, unless that is compressed. The server must be one that NewGRPCServer has made.
+// of any length. The server must be one that NewGRPCServer has made.
 func RecvList(stream grpc.ServerStream, message any) ([]Omission, error) {
 	l := &listMessage{message: message}
 	err := stream.RecvMsg(l)
@@ -75,8 +75,13 @@ func (s *meteredServerStream) recvList(l *listMessage) error {
 	case length <= maxMessageBytes:
 		data, err = stream.Read(length)
 		defer data.Free()
+		if err == nil && isCompressed && unpacksTooLong(data) {
+			packed := data.Reader()
+			defer packed.Close()
+			return s.recvPackedList(l, packed)
+		}
 	case isCompressed:
-		return errUnusableList
+		return s.recvPackedList(l, &messageBody{stream, length})
 	default:
 		body := bufio.NewReaderSize(&messageBody{stream, length}, listChunkBytes)
 		r := listReader{body: body, call: s.call}
@@ -87,11 +92,15 @@ func (s *meteredServerStream) recvList(l *listMessage) error {
 	if err != nil {
 		return amidMessage(err)
 	}
+	return s.decode(data, l.message)
+}
+
+func (s *meteredServerStream) decode(data mem.BufferSlice, message any) error {
 	// The codec tells a compressed message by its first bytes.
-	if err := s.codec.Unmarshal(data, l.message); err != nil {
+	if err := s.codec.Unmarshal(data, message); err != nil {
 		return undecodable(err)
 	}
-	return s.codec.finish(s.Context(), s.call, l.message)
+	return s.codec.finish(s.Context(), s.call, message)
 }
 
 // amidMessage keeps the end of a stream within a message from passing for an orderly one.

@@ -1,6 +1,6 @@
 # oversized-batch: one message of over 16 MiB fails other callers' writes
 
-**Status:** fixed in part. It is open for a client that is configured to compress with gzip.
+**Status:** fixed.
 
 **How it showed.** Eight callers put small values through one `rawkv` client, and a ninth put 17 MB. That was
 sent again for 43 s, and small puts ended in "the outcome is unknown". A value of 9 MB was refused in 0.2 s,
@@ -14,16 +14,16 @@ at a message of over 16 MiB (`internal/port/servers.go`), and the client then re
 **Fix.** The node reads a longer message as it arrives (`internal/port/list.go`). It keeps the requests that
 fit in 15 MiB, and passes over the others, noting only their kind. One of those that is above 15 MiB by itself
 is refused for good. The rest get a region error, after which the client sends them again without the mark
-of a retry. No limit on memory has changed.
+of a retry. No limit on memory has changed. A message that is compressed with gzip is unpacked as it is read, and
+charged for what is kept (`internal/port/packedlist.go`).
 
 **What failed.** To serve each request as it arrives was weighed on paper. The requests' IDs come last in the
 message, so a slow sender could hold the node's share of large replies for as long as it liked.
 
-**Why the rest is open.** A compressed message could be read in the same way, which was not built. Only two
-large ones are unpacked at once, and a few megabytes that unpack to 4 GiB would hold such a turn for seconds.
-
 **Cost.** A request that is sent again costs a lookup of its route. The node reads from two methods of
 grpc-go's stream that are not part of its public interface, so every test of a batch fails if they change.
+A few megabytes can unpack to 4 GiB, so such a message takes none of the two turns that all identities share. Each
+identity can instead keep two cores busy with them, and two slow senders hold up its other such messages.
 
 **Second reader.** On real processes, batches of 17 to 250 MB went beside other callers' puts and swaps,
 and none of those failed. Up to 120 MB that was repeated under TLS with the race detector. One identity
@@ -35,4 +35,5 @@ fields 14 ms. Nothing limits that but the sender's speed. A new fuzzer found not
 **Tests.** `TestAnOversizedRequestFailsNoOtherInItsBatch`, `TestEachRequestOfAnOversizedBatchIsServedOrRefused`
 and `TestAStockClientsLargeWritesFailNoOthers` in `internal/store/kvapi`, and
 `FuzzAListKeepsOrOmitsEachElementInItsPlace` in `internal/port`.
-`TestAnOversizedRequestFailsNoOtherInACompressedBatch` is marked as expected to fail.
+With gzip: `TestAnOversizedRequestFailsNoOtherInACompressedBatch`,
+`TestEachRequestOfAnOversizedCompressedBatchIsServedOrRefused` and `TestALongCompressedListIsChargedForWhatIsKept`.

@@ -2,6 +2,7 @@ package kvapi_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"sync"
@@ -11,8 +12,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding/gzip"
-
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // client-go packs the requests of all its callers into messages on one stream.
@@ -122,12 +121,40 @@ func TestAStockClientsLargeWritesFailNoOthers(t *testing.T) {
 
 // client-go compresses its messages only if it is configured to.
 func TestAnOversizedRequestFailsNoOtherInACompressedBatch(t *testing.T) {
-	knownbug.Expect(t, "oversized-batch", "larger than max")
 	cluster, _, _ := start(t)
 	node, route := direct(t, cluster)
 	stream := must(node.BatchCommands(t.Context(), grpc.UseCompressor(gzip.Name)))
 	_ = stream.Send(putsOf(route, 1, 17<<20)) // Recv says why it has failed.
 	if _, err := stream.Recv(); err != nil {
 		t.Fatalf("the small write has no answer: %v", err)
+	}
+}
+
+// Random values make the batch too long as it is sent, and zeros only once it is unpacked.
+func TestEachRequestOfAnOversizedCompressedBatchIsServedOrRefused(t *testing.T) {
+	cluster, _, raw := start(t)
+	node, route := direct(t, cluster)
+	stream := must(node.BatchCommands(t.Context(), grpc.UseCompressor(gzip.Name)))
+	for _, isRandom := range []bool{true, false} {
+		batch := putsOf(route, 1<<20, 17<<20, 2)
+		if isRandom {
+			for _, request := range batch.Requests {
+				rand.Read(request.GetRawPut().Value)
+			}
+		}
+		ok(stream.Send(batch))
+		for answered := 0; answered < len(batch.Requests); {
+			replies := must(stream.Recv())
+			answered += len(replies.RequestIds)
+			for i, id := range replies.RequestIds {
+				reply := replies.Responses[i].GetRawPut()
+				isRefused := reply.GetRegionError().GetRaftEntryTooLarge() != nil
+				put := batch.Requests[id].GetRawPut()
+				isStored := bytes.Equal(must(raw.Get(t.Context(), put.Key)), put.Value)
+				if isRefused != (id == 1) || isStored == isRefused {
+					t.Errorf("put %d got %v, and is stored: %v", id, reply, isStored)
+				}
+			}
+		}
 	}
 }
