@@ -105,7 +105,6 @@ var signatures = []signature{
 	{"raw-bound-scans", "raw-bound-scans", "P4/scans", "failed to decode"},
 	{"slow-copies", "slow-copies", "live/stuck", ""},
 	{"compressed-move", "padded-range", "live/stuck", ""},
-	{"suspended-range", "suspended-ranges", "P4/rival P4/registers P4/inserts", ""},
 	{"name-reused-after-restore", "member-rules", "api/refusals", "refused after a restore"},
 	{"renewal-missed-by-handshake", "certificates", "security/rights", "after its renewal"},
 	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},

@@ -93,7 +93,8 @@ revoking one accuser let the node in for a second, although others had banned it
 
 ## What is still assumed
 
-For a request that carries no recent timestamp, the clock of one of the range's lost nodes runs
+For a request that carries no recent timestamp, the clock of one of the range's lost nodes runs,
+or half of the range's outsiders were not suspended with it
 ([suspended-range](bugs/suspended-range.md)). A rebuild that has a true survivor does not assume
 this. The leader's clock is no longer trusted alone ([fast-clock](bugs/fast-clock.md)).
 

@@ -168,6 +168,21 @@ inline answerProbe(j) {
 	}
 }
 
+/* With OUTSIDER the leader knows of node 3, and needs its word too. Otherwise that is a node which
+   joined after the leader's last list. */
+#ifdef OUTSIDER
+#define NEEDED (PEERS | BIT(SPARE))
+#else
+#define NEEDED PEERS
+#endif
+inline answerAsOutsider() {
+	d_step {
+		HAS(NEEDED, SPARE) && ARE_LINKED(0, SPARE) && COUNTS ->
+		printf("%d answers a probe\n", SPARE);
+		probed = probed | BIT(SPARE)
+	}
+}
+
 inline confirm() {
 	d_step {
 		HAS(log.recorded, 0) && IS_LET_IN(0) ->
@@ -207,7 +222,7 @@ inline listNodes() {
 #ifdef NO_BAN_CHECK
 #define PASSES_BAN_CHECK HOLDS_LEASE
 #else
-#define PASSES_BAN_CHECK (confirmed -> ARE_ACCOUNTED_FOR : (HOLDS_LEASE && probed == PEERS))
+#define PASSES_BAN_CHECK (confirmed -> ARE_ACCOUNTED_FOR : (HOLDS_LEASE && probed == NEEDED))
 #endif
 inline answer() {
 	d_step {
@@ -375,6 +390,7 @@ init {
 		FOR_ANY(actOnBans)
 		:: arrive()
 		FOR_OLD(answerProbe)
+		:: answerAsOutsider()
 		:: confirm()
 		:: listNodes()
 		:: answer()

@@ -91,7 +91,8 @@ func (n *node) noteConnected(from uint64) {
 func (n *node) tickCutOff() {
 	cutFor := n.connectivity.cutFor(n.now)
 	handsOverAll := cutFor >= cutOffTicks
-	handsOverStalled := cutFor >= stalledTicks && len(n.peers.silent) > 0
+	handsOverStalled := cutFor >= stalledTicks &&
+		(len(n.peers.silent) > 0 || n.bans.hasSilentCandidate())
 	if n.now%ticksPerSecond != 0 || !(handsOverAll || handsOverStalled) {
 		return
 	}

@@ -1,7 +1,14 @@
 # suspended-range: a range that was suspended whole wakes with its lease
 
-**Status:** fixed in part. It is open for requests that carry no time from after the rebuild (raw
-requests, reads of the latest version, and the steps of older transactions), in these cases:
+**Status:** fixed in part. It is open only where the range's outsiders (see the third fix) do not stop it:
+
+- The range was on all of the cluster's nodes, and they were replaced by new ones. A node that joined
+  under a second before the suspension counts as new (5 s for one of release 0.1.0).
+- Most of its outsiders were suspended with their clocks and given up too, or lie. With three replicas
+  that takes one in a cluster of four, two of five or six, three of seven or eight, and otherwise four.
+
+Even there it is open only for requests that carry no time from after the rebuild (raw requests, reads
+of the latest version, and the steps of older transactions), and in one of these cases:
 
 - The client is not `client-go`, which a node knows by the time limit in each request.
 - Its keepalive has been raised above the default of 13 s in all, or a proxy answers its pings.
@@ -31,16 +38,28 @@ word must be newer than the request. A write waits for that before it is propose
 at once, but pings each only from its first batch on, so the idle ones outlast a suspension. And for all
 clients the rule would fail `TestWholeRangeServesWithoutTheCoordinator`, whose client dials in the outage.
 
-**Why the rest is open.** A range that wakes cut off sees just what it sees one second into an outage of
-the coordinator: its peers answer, its clocks have hardly moved, and a raw request tells no time. P8 says
-that it serves then. The marked test itself requires a raw write just after the cut, and forbids one just
-after the wake, so no node can pass it.
+**Third fix.** In an outage of the coordinator the other storage nodes still answer, and after a rebuild they
+do not. A rebuild goes on only once every node that it does not give up has stored its ban, so one that is down or
+cut off must come back or be given up. One that was given up has no lease, unless it was suspended too. Release
+0.1.0 bans and answers probes in the same way, by its source. So every request now needs the coordinator's word, or
+that of the range's nodes and of a majority of its outsiders (`internal/store/outsiders.go`). Those are up to seven
+nodes without a replica, spread over the racks. Nodes that share another's certificate count as one.
 
-**What may fix it.** Only giving up that part of P8, by asking the coordinator for every such request,
-with one call for all that arrived before it. That is one line in `judge`, and was tried. Existing fault
-tests then fail, such as `TestWholeRangeServesWithoutTheCoordinator`, and no test as strict can replace
-them. Raw clients would also stall at every failover, and wait up to 16 ms a request at full size, by
-calculation. Until that is decided, switch the lost machines off before a rebuild.
+A node that is dead still counts as an outsider until it is removed, since it may return and take the rebuilt range.
+
+**Why the rest is open.** A whole cluster that wakes cut off sees just what it sees one second into an outage
+of the coordinator, and P8 says that it serves then (`TestWholeRangeServesWithoutTheCoordinator`). Five of six nodes
+that wake see just what they see in an outage with one node dead, where the check's `long-outage` requires service.
+
+**What may fix it.** Only giving up that part of P8, by asking the coordinator for every such request. That is
+one line in `judge`, and was tried. Those fault tests then fail, and no test as strict can replace them. Raw
+clients would also stall at every failover, and wait up to 16 ms a request at full size, by calculation.
+Until that is decided, switch the lost machines off before a rebuild.
+
+**Cost of the third fix.** A range that reaches neither the coordinator nor most of its outsiders stops at once.
+So in a cluster of four or five nodes, one dead node stops all ranges during an outage of the coordinator, and
+not only its own. So does a thief's silent node in a cluster of three or four. A leader sends up to seven more probes
+in each turn that has a request, and every node up to 24 a second. A cluster of under 25 nodes lists them every 5 s.
 
 **Cost.** A request whose timestamp is over 40 s ahead of the oracle waits 5 ms and then for the
 coordinator. Each transactional request allocates one context value.
@@ -85,7 +104,9 @@ found by reading, beyond those that are listed above.
 `TestARangeThatWasSuspendedWholeAnswersNoStockClient` and `TestStockClientsServeOrWaitThroughAnOutage` in
 `internal/lab/checks/safety` use `rawkv`, and `TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord` in
 `internal/store` has mutants. `TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator` is beside it.
-`TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` is marked as expected to fail.
+The third fix has `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne`, the tests in `outsiders_test.go` of both
+packages, two mutants, and `suspended-outsider` in the model.
+`TestAClusterThatWasSuspendedWholeDoesNotServeBesideItsReplacement` is marked as expected to fail.
 
 **Second reader, of that wait.** On real processes, a put, a batch and a `DeleteRange` of new clients all waited through outages of
 2.5 s and 3 s at restarted nodes, and succeeded.

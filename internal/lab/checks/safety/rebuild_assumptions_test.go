@@ -71,8 +71,8 @@ func TestOneFastClockDoesNotEndARebuildsWaitEarly(t *testing.T) {
 		"a third too fast": 10 * time.Millisecond, "twice as fast": 30 * time.Millisecond,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startWithASpare(t)
-			lost, cached := s.cutOffWhole()
+			s := startWithoutASpare(t)
+			lost, cached := s.cutOffAndReplace()
 			ctx, stop := context.WithCancel(t.Context())
 			var leaping sync.WaitGroup
 			defer leaping.Wait()
@@ -97,21 +97,30 @@ func TestOneFastClockDoesNotEndARebuildsWaitEarly(t *testing.T) {
 // A hypervisor suspends all three of a range's machines with their clocks. They wake after the
 // rebuild, where they reach each other and the gateways. In the control their clocks run.
 func TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne(t *testing.T) {
-	knownbug.Expect(t, "suspended-range", "after the rebuild had finished, the old range")
 	t.Parallel()
 	for name, stopsClocks := range map[string]bool{"control": false, "clocks stopped": true} {
 		t.Run(name, func(t *testing.T) {
-			s, routes, committed := wokenAfterARebuild(t, stopsClocks)
+			s := startWithASpare(t)
+			routes, committed := s.wakeAfterARebuild(s.cutOffWhole, stopsClocks)
 			s.mustLoseNoLateWrite(routes, 10*time.Second)
 			s.mustReadNoOldBalance(routes, committed)
 		})
 	}
 }
 
-// The same, but the old range is sent only requests that carry timestamps.
+// The same, but the three are the whole cluster, and are replaced by a node that they never knew.
+func TestAClusterThatWasSuspendedWholeDoesNotServeBesideItsReplacement(t *testing.T) {
+	knownbug.Expect(t, "suspended-range", "after the rebuild had finished, the old range")
+	s := startWithoutASpare(t)
+	routes, _ := s.wakeAfterARebuild(s.cutOffAndReplace, true)
+	s.mustLoseNoLateWrite(routes, 10*time.Second)
+}
+
+// The same again, but the old range is sent only requests that carry timestamps.
 func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
 	before := uint64(timestamp.At(time.Now().UnixMilli()))
-	s, routes, committed := wokenAfterARebuild(t, true)
+	s := startWithoutASpare(t)
+	routes, committed := s.wakeAfterARebuild(s.cutOffAndReplace, true)
 	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
 		s.mustReadNoOldBalance(routes, committed)
 		start := s.assumedTimestamp()
@@ -141,13 +150,12 @@ func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
 	}
 }
 
-// wokenAfterARebuild returns the old range's routes, and when the rebuilt one set "balance" to 0.
-func wokenAfterARebuild(
-	t *testing.T, stopsClocks bool,
-) (_ *storage, routes []rawRoute, committed uint64) {
-	s := startWithASpare(t)
+// wakeAfterARebuild returns the old range's routes, and when the rebuilt one set "balance" to 0.
+func (s *storage) wakeAfterARebuild(
+	cutOff func() ([]*cluster.Node, rawRoute), stopsClocks bool,
+) (routes []rawRoute, committed uint64) {
 	s.assumedTransact("balance", "100")
-	lost, cached := s.cutOffWhole()
+	lost, cached := cutOff()
 	for _, n := range lost {
 		n.Freeze()
 		if stopsClocks {
@@ -160,7 +168,7 @@ func wokenAfterARebuild(
 		n.Host.StartClocks()
 		n.Thaw()
 	}
-	return s, s.routesToEachReplica(cached), committed
+	return s.routesToEachReplica(cached), committed
 }
 
 func (s *storage) mustReadNoOldBalance(routes []rawRoute, committed uint64) {
@@ -432,7 +440,7 @@ func TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite(t *testing.T) {
 	s.awaitQuiescence()
 	backup := s.backUp()
 	replacement := s.addMachine()
-	lost, _ := s.cutOffWhole()
+	lost, _ := s.cutOffAll()
 	s.must(replacement.Start())
 	s.nodeID(replacement)
 	s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)

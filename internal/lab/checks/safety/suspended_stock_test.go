@@ -60,7 +60,7 @@ func losingCoordinator(isCut *atomic.Bool) rawkv.ClientOpt {
 // clients are cut off with them and have been idle, so they still have the old route. One with
 // fewer streams than connections also keeps some of its old connections. An error passes this test.
 func TestARangeThatWasSuspendedWholeAnswersNoStockClient(t *testing.T) {
-	s := startWithASpare(t)
+	s := startWithoutASpare(t)
 	uses := map[string]func(context.Context, *rawkv.Client, []byte) (wrote bool, _ error){
 		"put": func(ctx context.Context, c *rawkv.Client, key []byte) (bool, error) {
 			return true, c.Put(ctx, key, []byte("late"))
@@ -93,7 +93,7 @@ func TestARangeThatWasSuspendedWholeAnswersNoStockClient(t *testing.T) {
 			})
 		}
 	}
-	lost, cached := s.cutOffWhole()
+	lost, cached := s.cutOffAndReplace()
 	isCut.Store(true)
 	for _, n := range lost {
 		n.Freeze()
