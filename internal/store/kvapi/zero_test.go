@@ -7,6 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
@@ -29,6 +30,21 @@ func TestNoTransactionReadsOrWritesAtTimestampZero(t *testing.T) {
 	} {
 		if !strings.Contains(fmt.Sprint(reply), "timestamp 0: start a new transaction") {
 			t.Errorf("%T: %v", reply, reply)
+		}
+	}
+}
+
+// PD's client can put together a timestamp from the time 0 and the counter of a true answer.
+func TestClientGoReadsNothingAtATimestampWithoutATime(t *testing.T) {
+	_, txns, _ := start(t)
+	key := numbered(1)[0]
+	txn := must(txns.Begin())
+	ok(txn.Set(key, []byte("committed")))
+	ok(txn.Commit(t.Context()))
+	for _, counter := range []uint64{1, timestamp.MaxCount} {
+		_, err := txns.GetSnapshot(counter).Get(t.Context(), key)
+		if !strings.Contains(fmt.Sprint(err), "timestamp 0: start a new transaction") {
+			t.Errorf("a read at %d ends in %v", counter, err)
 		}
 	}
 }

@@ -1,3 +1,7 @@
+// The bug that this test provokes is a data race in PD's client, for which the detector would fail
+// every test that runs at the time.
+//go:build !race
+
 package safety
 
 import (
