@@ -1,0 +1,20 @@
+# refused-in-outage: some requests are not served in the first 40 s of an outage of the coordinator
+
+**Status:** open. It is the cost of the fixes of [suspended-range](suspended-range.md), whose lost writes were worse.
+
+**How it showed.** With all members off, and all of a range's nodes alive, release 0.1.0 served every client that had the route. Now these
+get nothing until the coordinator is back. No answer is wrong.
+
+- `client-go`, at a node to which it had no stream open. One that only swaps never has one.
+- Any client, if half or more of the range's outsiders are dead or out of reach. Those are up to seven nodes that have no replica of it. With
+  three replicas, one dead node is enough in a cluster of four or five.
+
+**Found by** the check from outside, for the first case, and by the author of the third fix for the second.
+
+**Cause.** In both cases the node sees just what it would see if it had been suspended with its range, and that had been rebuilt elsewhere.
+
+**Why it is not fixed.** To serve there acknowledges writes that are lost in that other history. The two promises cannot both be kept, and
+safety wins. Use six storage nodes or more, and remove those that are dead for good.
+
+**Tests.** `TestAStockClientWithoutAStreamIsServedInAnOutage` and `TestARangeServesInAnOutageBesideADeadOutsider` in
+`internal/lab/checks/safety` are marked as expected to fail.
