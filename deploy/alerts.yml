@@ -27,6 +27,14 @@ groups:
         annotations:
           summary: "Member {{ $labels.instance }} does not answer, has no vote, or has a disk that hangs or is full."
           runbook: docs/runbooks.md#meridianmemberout
+      - alert: MeridianMemberUnheard
+        # A member that is cut off never hears that it has lost its vote, so only the leader can tell.
+        expr: min by (peer) (meridian_peer_up and on (instance) meridian_member_leads == 1) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The leader does not hear member {{ $labels.peer }}."
+          runbook: docs/runbooks.md#meridianmemberunheard
       - alert: MeridianFrequentElections
         expr: max(changes(meridian_member_term[15m])) > 5
         for: 0s

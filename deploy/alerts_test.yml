@@ -44,6 +44,25 @@ tests:
             exp_annotations:
               summary: Restarted members wait for member c, and serve nothing until it returns or an operator acts.
               runbook: docs/runbooks.md#meridianmemberawaited
+  - name: a member that is cut off is reported, and not those that it cannot hear
+    interval: 15s
+    input_series:
+      - {series: 'meridian_member_leads{instance="a"}', values: 1x4 0x12}
+      - {series: 'meridian_member_leads{instance="b"}', values: 0x4 1x12}
+      - {series: 'meridian_member_leads{instance="c"}', values: 0x17}
+      - {series: 'meridian_peer_up{instance="a",peer="b"}', values: 1x17}
+      - {series: 'meridian_peer_up{instance="a",peer="c"}', values: 0x17}
+      - {series: 'meridian_peer_up{instance="b",peer="c"}', values: 0x17}
+      - {series: 'meridian_peer_up{instance="c",peer="a"}', values: 0x17}
+    alert_rule_test:
+      - {alertname: MeridianMemberUnheard, eval_time: 1m}
+      - alertname: MeridianMemberUnheard
+        eval_time: 2m30s
+        exp_alerts:
+          - exp_labels: {severity: ticket, peer: c}
+            exp_annotations:
+              summary: The leader does not hear member c.
+              runbook: docs/runbooks.md#meridianmemberunheard
   - name: a short wait after a reboot is no alert, but a wait for a node that stays away is
     interval: 15s
     input_series:
