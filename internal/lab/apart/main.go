@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"runtime"
 	"strings"
 	"sync"
@@ -23,6 +24,8 @@ const (
 	// coresPerTest leaves room for a test's cluster of processes.
 	coresPerTest = 4
 	testTimeout  = 20 * time.Minute
+	// longest is started first, since it takes longer than all the others together.
+	longest = "TestNoThiefIsBelievedOnceASecondWordHasLapsed"
 )
 
 var (
@@ -91,7 +94,11 @@ func choose(kind string) (chosen []knownbug.Test, err error) {
 	all, err := knownbug.Find(os.DirFS("."))
 	for _, test := range all {
 		if (test.Bug != "") == (kind == "known-bugs") && pattern.MatchString(test.Name) {
-			chosen = append(chosen, test)
+			at := len(chosen)
+			if test.Name == longest {
+				at = 0
+			}
+			chosen = slices.Insert(chosen, at, test)
 		}
 	}
 	return chosen, err
