@@ -39,8 +39,10 @@ func (s *Steering) spareRelays(ctx context.Context) []string {
 	host := stockConnOf(ctx).host
 	var after, before []string
 	for _, listed := range s.surveyor.candidates() {
+		if listed.Flags&fastlane.IsMember != 0 || !s.mayReach(host, listed.Addr) {
+			continue
+		}
 		switch {
-		case listed.Flags&fastlane.IsMember != 0 || !s.mayReach(host, listed.Addr):
 		case listed.Addr > s.config.Addr():
 			after = append(after, listed.Addr)
 		case listed.Addr < s.config.Addr():

@@ -79,7 +79,8 @@ func TestEtcdsClientKeepsRelaysThatAreNotTrusted(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2, TLS: true})
 	var err error
 	for range 10 {
-		if err = etcdKeepsEveryRelay(t, c, c.Members[0]); err == nil {
+		err = etcdKeepsEveryRelay(t, c, c.Members[0])
+		if err == nil {
 			return
 		}
 		time.Sleep(time.Second)

@@ -2,7 +2,6 @@ package safety
 
 import (
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -22,8 +21,8 @@ func TestARelaysTunnelsAvoidAMemberThatIsCutOffFromTheGroup(t *testing.T) {
 	// draw opens so many tunnels that chance alone would hardly ever miss a member.
 	draw := func() (toStranded int, err error) {
 		for range 50 {
-			var conn net.Conn
-			if conn, err = gateway.Dial(labtest.Context(t), c.Relays[0].Addr); err != nil {
+			conn, err := gateway.Dial(labtest.Context(t), c.Relays[0].Addr)
+			if err != nil {
 				return 0, err
 			}
 			_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
