@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -51,7 +52,8 @@ type outsiders struct {
 	roundBegan uint64
 	// answered rises at every answer to a probe.
 	answered evidence
-	// sawStranger says that a node which the last list lacked has sent a probe.
+	// listed is the nodes of the last list, and sawStranger says that another has sent a probe.
+	listed      map[uint64]bool
 	sawStranger bool
 }
 
@@ -111,8 +113,13 @@ func rackOf(node *metapb.Store) (rack string) {
 // from after a rebuild, and have nodes that joined too late to ban it.
 func (b *banCheck) chooseCandidates(self uint64, listed []*metapb.Store) {
 	drawn := drawCandidates(self, listed)
+	ids := map[uint64]bool{}
+	for _, node := range listed {
+		ids[node.Id] = true
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.outsiders.listed = ids
 	b.outsiders.sawStranger = false
 	if accountFor(self, listed) != nil || len(b.outsiders.candidates) == 0 {
 		b.outsiders.candidates = drawn
@@ -189,7 +196,7 @@ func (b *banCheck) probeCandidates() {
 func (b *banCheck) noteProber(node uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, isListed := b.witnesses.accountedIn[node]; !isListed {
+	if !b.outsiders.listed[node] {
 		b.outsiders.sawStranger = true
 	}
 }
@@ -210,4 +217,27 @@ func (b *banCheck) wantsList(isDue bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return len(b.outsiders.candidates) < maxCandidates && (isDue || b.outsiders.sawStranger)
+}
+
+func (n *node) mustRedrawCandidates() bool {
+	return !n.underPD() && n.bans.wantsList(n.now-n.nodeList.drawnAt > min(n.now/4, listTicks))
+}
+
+// redrawCandidates fetches the list of nodes for the outsiders alone. It leaves the addresses of
+// this node's peers as they are, since a change would break their connections.
+func (s *session) redrawCandidates(ctx context.Context) {
+	n := s.node
+	listed, err := s.listNodes(ctx)
+	if err != nil {
+		return
+	}
+	_ = n.post(ctx, func() {
+		for _, node := range listed {
+			if node.Id != n.id && !isGone(node) && n.peers.shared[node.Id] == 0 {
+				n.mesh.SetAddr(node.Id, node.Address)
+			}
+		}
+		n.bans.chooseCandidates(n.id, listed)
+		n.nodeList.drawnAt = n.now
+	})
 }

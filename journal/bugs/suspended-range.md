@@ -45,6 +45,9 @@ cut off must come back or be given up. One that was given up has no lease, unles
 that of the range's nodes and of a majority of its outsiders (`internal/store/outsiders.go`). Those are up to seven
 nodes without a replica, spread over the racks. Nodes that share another's certificate count as one.
 
+Its first form took every address from the lists that it fetched. That broke a connection, and
+`TestHungNodeAndItsCloneAreNotBothMajorities` failed in 3 of 12 runs. These lists now leave a peer's address alone.
+
 A node that is dead still counts as an outsider until it is removed, since it may return and take the rebuilt range.
 
 **Why the rest is open.** A whole cluster that wakes cut off sees just what it sees one second into an outage
@@ -60,6 +63,10 @@ Until that is decided, switch the lost machines off before a rebuild.
 So in a cluster of four or five nodes, one dead node stops all ranges during an outage of the coordinator, and
 not only its own. So does a thief's silent node in a cluster of three or four. A leader sends up to seven more probes
 in each turn that has a request, and every node up to 24 a second. A cluster of under 25 nodes lists them every 5 s.
+
+The check's scenario `total-loss` now fails, and has not been changed. It cuts three of six nodes off from all
+other servers, and requires their ranges to serve for 40 s. That is what they see on waking in `suspended-ranges`, so
+no node can pass both. With that demand left out, the old ranges served nothing after the cut, and were rebuilt.
 
 **Cost.** A request whose timestamp is over 40 s ahead of the oracle waits 5 ms and then for the
 coordinator. Each transactional request allocates one context value.
