@@ -1,0 +1,17 @@
+# change-while-stopping: a leader that was stopping could undo its last change
+
+**Status:** fixed.
+
+**How it showed.** Only in a test with a stand-in for the log. It was not provoked on real processes, where it has only the moment
+between the closing of a member's port and the end of its loop.
+
+**Found by** a tester, by reading.
+
+**Cause.** When its member stops, the `Leader` gives up waiting for a change that may still be committed. The next change in line was then
+made from the records without it, and proposed. The GC safe point could so go back.
+
+**Fix.** A `Leader` that has ended proposes nothing.
+
+**Cost.** None.
+
+**Tests.** `TestALeaderThatHasGivenUpOnOneChangeProposesNoOther` in `internal/placement`.
