@@ -8,11 +8,13 @@ package mutant
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -22,6 +24,9 @@ import (
 // quotesOnlyVariable names an environment variable. When it is set, a mutant's test checks that the
 // text of each edit is still in its file, and is then skipped instead of building anything.
 const quotesOnlyVariable = "MERIDIAN_MUTANT_QUOTES_ONLY"
+
+// minCores is the least with which a run of all tests builds the mutants. On two, that takes hours.
+const minCores = 8
 
 // Edit replaces a snippet of source. Old must occur exactly once, so that a mutant cannot quietly
 // become the original when the code moves on.
@@ -118,6 +123,9 @@ func Overlay(t testing.TB, edits []Edit) string {
 	}
 	if os.Getenv(quotesOnlyVariable) != "" {
 		t.Skip("the quoted text is in place, and " + quotesOnlyVariable + " asks for no more")
+	}
+	if runtime.NumCPU() < minCores && flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("the quoted text is in place: on so few cores, run this by name to build its mutant")
 	}
 	index, _ := json.Marshal(map[string]any{"Replace": replace})
 	path := filepath.Join(dir, "overlay.json")
