@@ -63,6 +63,8 @@ Until that is decided, switch the lost machines off before a rebuild.
 So in a cluster of four or five nodes, one dead node stops all ranges during an outage of the coordinator, and
 not only its own. So does a thief's silent node in a cluster of three or four. A leader sends up to seven more probes
 in each turn that has a request, and every node up to 24 a second. A cluster of under 25 nodes lists them every 5 s.
+With ten nodes in one process on four cores, a lone read took about 0.4 ms instead of 0.2 ms. The cost in
+throughput is not known: the runs varied too much, and none was at full size.
 
 The check's scenario `total-loss` now fails, and has not been changed. It cuts three of six nodes off from all
 other servers, and requires their ranges to serve for 40 s. That is what they see on waking in `suspended-ranges`, so
