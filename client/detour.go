@@ -37,6 +37,8 @@ const (
 	maxTunnelsPerRelay = 4
 	// maxFollowedRelays are asked for news of revocations while the members are out of reach.
 	maxFollowedRelays = 8
+	// relaysPause is the most time between two requests for the list of relays meanwhile.
+	relaysPause = 5 * time.Second
 )
 
 // detours is what a Router knows of the relays that the members have named.
@@ -44,6 +46,8 @@ type detours struct {
 	mu sync.Mutex
 	// relays are in random order, so that Routers spread over them.
 	relays []string
+	// header is the relaysHeader that named them.
+	header string
 	// inUse is the detour that gave the last route. It is empty if that came directly.
 	inUse string
 	// waitingSince is when the first lookup since the last route was sent, or zero.
@@ -72,7 +76,60 @@ func (d *detours) hear(header string) {
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.relays = relays
+	if header != d.header {
+		d.header = header
+		d.relays = relays
+	}
+}
+
+// watchRelays keeps the list of relays current while no member answers watchMembers, since they may
+// all be replaced meanwhile.
+func (r *Router) watchRelays(ctx context.Context) {
+	for failures := 0; sleep(ctx, relaysPause); {
+		relay := r.detours.toAsk(failures)
+		polledAt := r.polledAt.Load()
+		if relay == "" || polledAt == nil || time.Since(*polledAt) < membersTimeout {
+			continue
+		}
+		if r.askForRelays(ctx, relay) {
+			failures = 0
+		} else {
+			failures++
+		}
+	}
+}
+
+// askForRelays takes no list that lacks the relay which brought it, as that of a member which has
+// just started may. That relay could be the only one in reach.
+func (r *Router) askForRelays(ctx context.Context, relay string) (heard bool) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	answer, err := r.call(ctx, http.MethodHead, detourPrefix+relay, "/route/v1")
+	if err != nil {
+		return false
+	}
+	answer.Body.Close()
+	header := answer.Header.Get(relaysHeader)
+	isListed := slices.Contains(strings.Split(header, ","), url.QueryEscape(relay))
+	if !isListed || r.checkCluster(ctx, detourPrefix+relay, answer) != nil {
+		return false
+	}
+	r.detours.hear(header)
+	return true
+}
+
+// toAsk returns the relay in use, and after failures each relay in turn. It is empty if none is
+// known.
+func (d *detours) toAsk(failures int) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.inUse != "" && failures == 0:
+		return strings.TrimPrefix(d.inUse, detourPrefix)
+	case len(d.relays) == 0:
+		return ""
+	}
+	return d.relays[failures%len(d.relays)]
 }
 
 // toFollow returns a few relays, among them the one in use.

@@ -44,3 +44,46 @@ func TestARouterUsesADetourOnlyWhileTheMembersAreOutOfReach(t *testing.T) {
 		}
 	})
 }
+
+// The member m0 names the relay m1, and is then cut off. Later m2 starts, and m1 stops.
+func TestARouterThatHasLostTheMembersHearsOfANewRelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		r := routerThrough(3, func(q *http.Request) (*http.Response, error) {
+			age := time.Since(began)
+			isUp := map[string]bool{
+				"m0:1": age < time.Minute, "m1:1": age < 3*time.Minute, "m2:1": age > 2*time.Minute,
+			}
+			if !isUp[q.URL.Host] {
+				return answerAfter(q, time.Hour, "")
+			}
+			if q.URL.Host != "m0:1" && age < time.Minute {
+				t.Error("a relay is asked while the member answers")
+			}
+			wait := time.Millisecond
+			body := anyRoute
+			if q.URL.Host == "m0:1" {
+				wait = 20 * time.Second
+				body = "m0:1"
+			}
+			answer, err := answerAfter(q, wait, body)
+			if err == nil {
+				answer.Header = http.Header{clusterHeader: {"7"}, relaysHeader: {"m1%3A1"}}
+				if isUp["m2:1"] {
+					answer.Header.Set(relaysHeader, "m1%3A1,m2%3A1")
+				}
+			}
+			return answer, err
+		})
+		r.seeds = r.seeds[:1]
+		r.cluster.Adopt(7)
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+		defer cancel()
+		go r.watchMembers(ctx)
+		go r.watchRelays(ctx)
+		time.Sleep(3 * time.Minute)
+		if _, err := r.fetch(ctx, []byte("k")); err != nil {
+			t.Error(err)
+		}
+	})
+}

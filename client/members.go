@@ -86,6 +86,8 @@ func (r *Router) pollMembers(ctx context.Context, addr string, known []string) [
 	if r.checkCluster(ctx, addr, answer) != nil {
 		return nil
 	}
+	now := time.Now()
+	r.polledAt.Store(&now)
 	r.detours.hear(answer.Header.Get(relaysHeader))
 	members, _ := parseAddrs(strings.Split(string(body), ","))
 	return members

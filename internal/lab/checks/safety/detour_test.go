@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,6 +130,26 @@ func TestARouterTakesNoRouteFromAStolenRelayThatItHasLearnedOf(t *testing.T) {
 			if tunnels.Load() == 0 {
 				t.Error("the Router never tried the relay")
 			}
+		})
+	}
+}
+
+// A Router that has lost the members asks a relay so, or under TLS the member behind its tunnel.
+func TestEveryFrontendNamesTheRelaysToARouter(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 1})
+	for _, n := range c.Nodes() {
+		labtest.Await(t, func() error {
+			answer, err := http.Head("http://" + n.Addr + "/route/v1")
+			if err != nil {
+				return err
+			}
+			answer.Body.Close()
+			named := answer.Header.Get("Meridian-Relays")
+			if named != url.QueryEscape(c.Relays[0].Addr) {
+				return fmt.Errorf("%s names the relays %q", n.Name, named)
+			}
+			return nil
 		})
 	}
 }
