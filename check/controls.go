@@ -63,6 +63,23 @@ var controls = map[string]func(r *record){
 	"live/outage": func(r *record) {
 		r.declare(keysServed, r.end(), r.end()+longestStall+time.Millisecond)
 	},
+	"live/stock-outage": func(r *record) {
+		// Another client is served throughout, and this one by all ranges but the last.
+		from := r.end()
+		to := from + longestStall + time.Millisecond
+		for i := range 2*registers - 1 {
+			o := op{Kind: kindInsert, Key: registerKey(i % registers), OK: true}
+			o.Via = []string{"another", ""}[i/registers]
+			o.Sent = from + second
+			o.Got = o.Sent
+			r.Ops = append(r.Ops, o)
+		}
+		r.declare(stockServed, from, to)
+	},
+	"P4/stock-rival": func(r *record) {
+		o := r.plant(op{Kind: kindStockTry})
+		r.declare(rebuiltAway, o.Sent, o.Got)
+	},
 	"live/service": func(r *record) { r.declare(mustServe, r.end(), r.end()+time.Minute) },
 	"timing/P8":    func(r *record) { r.declare(reachable, r.end(), r.end()+time.Minute) },
 	"timing/relay": func(r *record) { r.declare(servedByRelay, r.end(), r.end()+time.Minute) },

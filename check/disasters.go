@@ -15,15 +15,22 @@ func (l *lab) gather(homes func(prefix int) []*machine) {
 	router := l.newRouter()
 	defer router.Close()
 	l.insist("pause")
+	var nodes [registers][]uint64
 	for prefix := range registers {
-		var nodes []uint64
 		for _, m := range homes(prefix) {
-			nodes = append(nodes, l.nodeID(m))
+			nodes[prefix] = append(nodes[prefix], l.nodeID(m))
 		}
-		l.await("gathering the ranges", func() string {
-			return l.moveTowards(l.replicasOf(router, prefix), nodes)
+		l.awaitMoves(func() string {
+			return l.moveTowards(l.replicasOf(router, prefix), nodes[prefix])
 		})
 	}
+	// If the planner had to tidy up, it may have moved other ranges too.
+	l.awaitMoves(func() (lack string) {
+		for prefix := range registers {
+			lack += l.moveTowards(l.replicasOf(router, prefix), nodes[prefix])
+		}
+		return lack
+	})
 	l.settle()
 }
 

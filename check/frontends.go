@@ -43,6 +43,16 @@ func reachOnlyRelay(l *lab) {
 	l.settle()
 }
 
+// routeByRelay cuts the members off from a Router that was given only their addresses.
+func routeByRelay(l *lab) {
+	l.hold(22*second, "the Router hears of the relay, which can take 20 s")
+	l.fault("the clients reach no member")
+	each(l.members, func(m *machine) { m.drop("ip saddr " + clientsIP) })
+	l.holdAt("router", 12*second, "a Router reaches only the relay", servedByRelay)
+	l.heal()
+	l.settle()
+}
+
 func isolateRelayWithLeader(l *lab) {
 	l.isolate(l.leaderFirst()[0], l.relay)
 	l.holdAt(l.relay.name, 15*second, "the relay has only a deposed leader", isolated, mustServe)

@@ -52,6 +52,8 @@ var judges = []judge{
 	{"P9/too-bad", judgePessimism},
 	{"live/service", judgeService},
 	{"live/outage", judgeOutage},
+	{"live/stock-outage", judgeStockService},
+	{"P4/stock-rival", judgeStockRivals},
 	{"timing/reboot", judgeResumption},
 	{"timing/P8", judgeStalls},
 	{"timing/relay", judgeRelayStalls},
@@ -471,7 +473,8 @@ func judgeRelayStalls(r *record, fail failFunc) {
 			continue
 		}
 		isOther := func(o op) bool { return o.Via != w.Via }
-		ops := slices.DeleteFunc(r.answered(kindTimestamp), isOther)
+		ops := append(r.answered(kindTimestamp), r.answered(kindLookup)...)
+		ops = slices.DeleteFunc(ops, isOther)
 		if gap := longestGap(ops, w.From, w.To); gap > longestStall {
 			fail(w.From, "the client %s got nothing for %v in %q", w.Via, gap, w.Why)
 		}

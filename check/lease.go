@@ -83,10 +83,15 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 		l.heal()
 		l.hold(5*second, "the three reach everyone", mustServe)
 		l.findRivals(v, cutOff)
-		if rebuilt := l.requireBothSides(v.lost, cutOff, healed); rebuilt < mayRebuild {
+		lastOld, rebuilt := l.requireBothSides(v.lost, cutOff, healed)
+		if rebuilt < mayRebuild {
 			l.observe("P4/wait", "the new range served %v too early", mayRebuild-rebuilt)
 		}
-		l.expect(keysServed, lowerKeys, cutBegan, cutBegan+servingLease, "the three have leases")
+		// Nodes that reach no other server may refuse at once, for this is no outage of the
+		// coordinator. But if they go on, they rely on their leases, and those must last.
+		if lastOld > cutOff+longestStall {
+			l.expect(keysServed, lowerKeys, cutBegan, cutBegan+servingLease, "the three go on")
+		}
 		for _, m := range v.lost {
 			l.addWindow(window{Fact: keysStopped, Via: m.addr(), Why: "the lease has run out",
 				From: cutOff + servingLease, To: l.now()})
@@ -126,12 +131,22 @@ func (l *lab) gatherHalves(router *client.Router, stores []*machine) victims {
 		}
 		return ""
 	})
-	lastLack := ""
-	progressed := l.now()
-	l.await("gathering the ranges", func() (lack string) {
+	l.awaitMoves(func() (lack string) {
 		for prefix := range registers {
 			lack += l.moveTowards(l.replicasOf(router, prefix), halves[prefix/(registers/2)])
 		}
+		return lack
+	})
+	l.settle()
+	return victims{lost: stores[:3], ids: fmt.Sprint(halves[0][0], halves[0][1], halves[0][2])}
+}
+
+// awaitMoves repeats move, which says what is still lacking, while the planner is paused.
+func (l *lab) awaitMoves(move func() (lack string)) {
+	lastLack := ""
+	progressed := l.now()
+	l.await("gathering the ranges", func() string {
+		lack := move()
 		if lack != lastLack {
 			lastLack = lack
 			progressed = l.now()
@@ -144,8 +159,6 @@ func (l *lab) gatherHalves(router *client.Router, stores []*machine) victims {
 		}
 		return lack
 	})
-	l.settle()
-	return victims{lost: stores[:3], ids: fmt.Sprint(halves[0][0], halves[0][1], halves[0][2])}
 }
 
 // moveTowards asks for one move that brings a range closer to being on exactly these nodes.
@@ -203,27 +216,33 @@ func (l *lab) keepSendingAlong(routes func() []target) (stop func()) {
 	return stop
 }
 
-// requireBothSides is a control. A rival could not have been found unless, during the cut, clients
-// were served both by the lost nodes and by the range that replaced theirs. It returns when that
-// range first answered.
-func (l *lab) requireBothSides(lost []*machine, cutOff, healed time.Duration) time.Duration {
-	var lastOld, firstNew time.Duration
+// requireBothSides is a control. A rival could not have been found unless the lost nodes had served
+// a register, and were still sent its writes once the range that replaced theirs had answered. It
+// returns when the last write that they served was sent, and when that range first answered.
+func (l *lab) requireBothSides(
+	lost []*machine, cutOff, healed time.Duration,
+) (lastOld, firstNew time.Duration) {
+	var lastAsked time.Duration
 	for _, o := range l.snapshot().Ops {
-		isFirstRegister := o.Kind == kindWrite && o.Key == registerKey(0)
-		if !o.OK || !isFirstRegister || !o.within(cutOff, healed) {
+		if o.Kind != kindWrite || o.Key != registerKey(0) || o.Got > healed {
 			continue
 		}
-		if hasAddr(lost, o.Via) {
-			lastOld = max(lastOld, o.Sent-cutOff)
-		} else if firstNew == 0 {
-			firstNew = o.Got - cutOff
+		isOld := hasAddr(lost, o.Via)
+		if isOld {
+			lastAsked = max(lastAsked, o.Sent)
+		}
+		if isOld && o.OK {
+			lastOld = max(lastOld, o.Sent)
+		} else if o.OK && o.Sent >= cutOff && firstNew == 0 {
+			firstNew = o.Got
 		}
 	}
-	l.note("after the cut, the old range served for %v, and the new from %v", lastOld, firstNew)
-	if lastOld == 0 || firstNew == 0 {
-		panic(abandoned{"harness", "clients were not served by both the old range and the new"})
+	l.note("after the cut, the old range served for %v, and the new from %v",
+		lastOld-cutOff, firstNew-cutOff)
+	if lastOld < cutOff-longestStall || firstNew == 0 || lastAsked < firstNew {
+		panic(abandoned{"harness", "clients did not use both the old range and the new"})
 	}
-	return cutOff + firstNew
+	return lastOld, firstNew
 }
 
 // freezeRoutes stops the planner, since clients can learn no new route during an outage. It also

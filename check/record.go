@@ -40,6 +40,7 @@ const (
 	kindSafePoint kind = "safe-point" // Value is the GC safe point.
 	kindLie       kind = "lie"        // The thief Via answered with the timestamp Value.
 	kindHeld      kind = "held"       // The call Key met an election. Saw is its error, if any.
+	kindStockTry  kind = "stock-try"  // client-go sent the node Via one try of a call.
 )
 
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
@@ -94,6 +95,8 @@ const (
 	keysServed    fact = "keys served"     // Every range of Keys must keep taking writes.
 	clocksWrong   fact = "clocks wrong"    // Most wall clocks have been stepped.
 	keysStopped   fact = "keys stopped"    // Nobody may serve Keys, or the node Via may not.
+	stockServed   fact = "stock served"    // Every range must keep serving the stock client Via.
+	rebuiltAway   fact = "rebuilt away"    // The ranges of the node Via were rebuilt elsewhere.
 )
 
 // window is a period in which a fact held. It lies strictly inside the fault that caused it.

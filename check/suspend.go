@@ -11,6 +11,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/tikv/client-go/v2/rawkv"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
 	"golang.org/x/sys/unix"
 )
 
@@ -119,6 +122,7 @@ func rebuildBesideSuspendedRanges(l *lab) {
 		}
 		return ""
 	})
+	stockCalls := l.newIdleStockCalls(v.lost)
 	each(v.lost, (*machine).excuse)
 	each(v.lost, (*machine).pause)
 	suspended := l.now()
@@ -134,6 +138,9 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	each(v.lost, func(m *machine) { m.wakeBehind(lag) })
 	woke := l.now()
 	go l.direct.sendAlong(oldRoutes, 5*second)
+	for _, call := range stockCalls {
+		l.every(100*time.Millisecond, call)
+	}
 	for l.now() < woke+5*second {
 		for _, t := range oldRoutes {
 			ts := l.timestamp(txns)
@@ -147,6 +154,88 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	}
 	each(v.lost, (*machine).kill)
 	l.findAnswersFrom(v.lost, woke)
+	for _, m := range v.lost {
+		l.addWindow(window{Fact: rebuiltAway, Via: m.addr(), From: woke, To: l.now()})
+	}
+	l.awaitStockTries(v.lost, woke, false)
+}
+
+// tryTap records each request that a stock client sends to a node, and whether it was served.
+type tryTap struct {
+	tikv.Client
+	lab  *lab
+	name string
+}
+
+func (t tryTap) SendRequest(
+	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
+) (*tikvrpc.Response, error) {
+	o := op{Kind: kindStockTry, Via: addr, Key: t.name, Sent: t.lab.now()}
+	answer, err := t.Client.SendRequest(ctx, addr, request, timeout)
+	if err == nil {
+		refusal, _ := answer.GetRegionError()
+		failure, _ := answer.Resp.(interface{ GetError() string })
+		o.OK = refusal == nil && failure.GetError() == ""
+	}
+	t.lab.add(o)
+	return answer, err
+}
+
+var idleStockClients = []string{"idle-puts", "idle-gets", "idle-batches", "idle-swaps"}
+
+// newIdleStockCalls makes a client for each kind of raw call, and returns those calls for each of
+// the lower ranges. The clients are then left idle, so they keep their routes to these nodes.
+func (l *lab) newIdleStockCalls(nodes []*machine) (calls []func()) {
+	var clients []*rawkv.Client
+	for _, name := range idleStockClients {
+		c := l.newSwappingClient()
+		rawkv.ClientProbe{Client: c}.SetRPCClient(tryTap{tikv.NewRPCClient(), l, name})
+		clients = append(clients, c)
+	}
+	for prefix := range registers / 2 {
+		key := fmt.Sprintf("k%d/idle", prefix)
+		calls = append(calls,
+			func() { l.insertWith(clients[0], idleStockClients[0], prefix) },
+			func() { _, _ = clients[1].Get(l.load, []byte(key)) },
+			func() { _ = clients[2].BatchDelete(l.load, [][]byte{[]byte(key)}) },
+			func() { _, _, _ = clients[3].CompareAndSwap(l.load, []byte(key), nil, []byte("1")) })
+	}
+	since := l.now()
+	for _, call := range calls {
+		call()
+	}
+	l.awaitStockTries(nodes, since, true)
+	return calls
+}
+
+// awaitStockTries is a control: each idle client must have sent one of these nodes a request.
+func (l *lab) awaitStockTries(nodes []*machine, since time.Duration, mustBeServed bool) {
+	tries := map[string]int{}
+	l.await("the stock clients' tries, as a control", func() string {
+		clear(tries)
+		for _, o := range l.snapshot().Ops {
+			isTry := o.Kind == kindStockTry && o.Sent >= since && hasAddr(nodes, o.Via)
+			if isTry && (o.OK || !mustBeServed) {
+				tries[o.Key]++
+			}
+		}
+		if len(tries) < len(idleStockClients) {
+			return fmt.Sprint("there are only ", tries)
+		}
+		return ""
+	})
+	l.note("the stock clients' tries at %v were %v", nodes, tries)
+}
+
+// judgeStockRivals is apart from P4/rival, so that a bug of other clients cannot hide its findings.
+func judgeStockRivals(r *record, fail failFunc) {
+	for _, o := range r.answered(kindStockTry) {
+		for _, w := range r.Windows {
+			if w.Fact == rebuiltAway && w.Via == o.Via && o.within(w.From, w.To) {
+				fail(o.Got, "%s was given up, and served the stock client %s", o.Via, o.Key)
+			}
+		}
+	}
 }
 
 // servesSnapshot reports whether a replica answers a transaction's read.
