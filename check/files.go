@@ -149,16 +149,18 @@ func damageMemberFiles(l *lab) {
 // those when the scenario's mounts go.
 func useRealDisks(l *lab) {
 	saveState(l)
-	for _, m := range without(l.machines, l.relay) {
-		m.stop()
-		mount := l.newPath(l.dir, m.name)
-		shell(`mkdir %[1]s; truncate -s 2G %[1]s.img; mkfs.ext4 -q -E lazy_journal_init=1 %[1]s.img
-			mount -o loop,noinit_itable %[1]s.img %[1]s; cp -a %[2]s %[1]s/disk; sync -f %[1]s`,
-			mount, m.disk)
-		m.disk = mount + "/disk"
-		m.start()
-		l.settle()
-	}
+	each(without(l.machines, l.relay), l.giveFileSystem)
+}
+
+func (l *lab) giveFileSystem(m *machine) {
+	m.stop()
+	mount := l.newPath(l.dir, m.name)
+	shell(`mkdir %[1]s; truncate -s 2G %[1]s.img; mkfs.ext4 -q -E lazy_journal_init=1 %[1]s.img
+		mount -o loop,noinit_itable %[1]s.img %[1]s; cp -a %[2]s %[1]s/disk; sync -f %[1]s`,
+		mount, m.disk)
+	m.disk = mount + "/disk"
+	m.start()
+	l.settle()
 }
 
 // dropUnsyncedWrites cuts the power of every server at once, so that each file system keeps only

@@ -7,9 +7,9 @@
 //
 //	make check BINARY=bin/meridian SEED=1 DURATION=90s
 //
-// It needs root, loop devices, ip, nft, nsenter, tc and mkfs.ext4. The seed fixes the draw of
-// faults, but not the servers' timing. Package client is linked in, so to check a change of that,
-// build the check from the same tree as the binary.
+// It needs root, loop devices, ip, nft, nsenter, tc, fsfreeze and mkfs.ext4. The seed fixes the
+// draw of faults, but not the servers' timing. Package client is linked in, so to check a change of
+// that, build the check from the same tree as the binary.
 //
 // PROMISES.md lists the promises, with the scenarios that cover each and what those leave out. The
 // check ends with a verdict for each. The exit code is 1 if a promise of safety or liveness was

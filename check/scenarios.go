@@ -162,6 +162,7 @@ var scenarios = []scenario{
 	{"lying-node", 3, 3, true, false, never, steps(lieToRestore, finish)},
 	{"certificates", 3, 3, true, false, never, steps(renewCertificates, steerStockClients, finish)},
 	{"held-repair", 3, 4, false, false, 3 * second, steps(holdRepairBack, startEmptyByMistake)},
+	{"slow-survivor", 3, 4, false, false, 3 * second, steps(holdRepairBesideSlowDisk, finish)},
 	{"damaged-members", 3, 3, false, false, never, steps(once(saveState), damageMemberFiles)},
 	{"power-cuts", 3, 3, false, false, never, steps(once(useRealDisks), dropUnsyncedWrites)},
 	{"slow-members", 3, 3, false, false, never, steps(cutPowerOverSlowLinks, finish)},
