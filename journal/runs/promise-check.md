@@ -4,30 +4,35 @@
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
 that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
-run 7 as far as `adopted-copy-dropped`, and run 8 as far as `tombstone-returns`.
+run 7 as far as `adopted-copy-dropped`, and runs 8 and 9 as far as `tombstone-returns`.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 |
-|---|---|---|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 |
-| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 |
-| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 |
+|---|---|---|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 |
 
-| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 |
-|---|---|---|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 |
-| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 |
-| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 |
+| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 |
+|---|---|---|---|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 |
+| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 |
+| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 |
+
+In run 9, 94 of 108 scenarios passed. Seven provoke known issues, as in run 8, and **`suspended-ranges` lost 110 acknowledged raw writes**.
+`held-repair` showed [a new bug](#repair-in-maintenance), and [six failed for their machine or their set-up](#the-other-failures-of-run-9). Of all 96 promises,
+73 held and 23 were broken. Five of the 23 (14, 32, 49, 57 and 81) rest only on those six. [Eleven new scenarios](#the-scenarios-that-were-added-in-run-9)
+were then run on the same servers. **They break promises 51 and 82 too**, for `client-go`, although the table of run 9 marks those as held.
 
 In run 8, 101 of 108 scenarios passed, and nothing was run again. The other seven provoke known issues, and every finding has the signature of one.
 Of all 96 promises, 79 held and 17 were broken. **`suspended-ranges` lost 126 acknowledged raw writes**, by the open part of
@@ -60,13 +65,15 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `rebuild-handovers` | 2 | The same, with a handover every 30 s. | The same bug, provoked on purpose. |
 | `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
 | `suspended-ranges` | 8 | Nodes that had been given up served 333 raw requests. 126 acknowledged inserts were lost, and four registers were not linearizable. They served no new transaction. | [suspended-range](../bugs/suspended-range.md). All of those requests came from the check's own gRPC client, which is the case that is still open. |
-| `deadlines` | 1 to 8 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 8 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 8 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 8 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 8 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `suspended-ranges` | 9 | The same: 293 requests, 110 inserts and two registers. | The same. |
+| `held-repair` | 9 | A dead node in maintenance lost all 8 replicas to repair within 12 s. | [A new bug](#repair-in-maintenance), which release 0.1.0 has too. |
+| `deadlines` | 1 to 9 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 9 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 9 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 9 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 9 | Answers without a true majority, which `status` called served. In run 5, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 8 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 9 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
@@ -83,7 +90,64 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `total-loss` | 1 | A read found a value that no write in the record had. | The check. That write was on its way when the record ended, and such writes are now recorded. |
 | `restore-dead-node` | 1 | No range served after a restore beside a dead node. | The check's operator. The ranges now wait for `node remove`, [for safety](../bugs/restore-before-rebuild.md), and it gives the command that `status` prints. Promise 68 holds only with that command. |
 
+## Repair in maintenance
+
+Promise 60 says that nothing is repaired in maintenance, or within `repair_wait`. But if a surviving replica's node calls itself slow, the planner
+waits for only a tenth of `repair_wait`, and looks at maintenance only after that (`repairWaitFor`). That is deliberate, but no document for
+operators says so. No data is lost.
+
+The record of run 9 does not show whether a node was slow. The new `slow-survivor` shows the cause: nothing moved while a node was dead in
+maintenance, until another node's file system was frozen for 0.5 s at a time. The dead node then lost 2 replicas of 7, and under release 0.1.0, 6 of 8.
+`meridian moves` gave "its last copies are at risk" as the reason. That `repair_wait` and `rack_wait` are cut short was only read.
+
+## The other failures of run 9
+
+Up to seven clusters shared 8 cores, and the load average of the whole machine reached 400.
+
+| scenario | what showed | cause |
+|---|---|---|
+| `total-loss` | Ranges that were cut off took no write for the last 18 s of their lease. | One of their nodes got a SIGKILL that the check had not sent, and a node that restarts has no lease. The kernel had killed nothing for memory. The sender was not found. |
+| `cut-and-dead` | Its set-up never ended. | The check. An election left a range with four voters while the planner was paused. The set-up [now allows for that](../replaced-tests.md#changes-to-the-outside-check-in-run-9). But `meridian pause` does say that moves in flight are finished. |
+| `stolen-store` | Writes stalled for over 7 s, and routes for 6 s. | The shared disk stalled. In one second, all twelve members of four clusters said that their disks were slow or hung. |
+| `lying-node` | The judge of registers gave up on two histories. | The same stall, which left 20 s of writes with unknown outcomes. The zone test, as in [run 7](#the-disk-in-run-7), finds all eight registers linearizable, and catches a planted stale read in each. |
+| `storm-five` | The cluster was not healthy 75 s after the storm. | Probably the machine. All five members called their disks hung, and one saw a new leader 51 times in 90 s. Why the leadership moved so often was not traced. |
+| `reboots` | Service resumed after 5.5 s. | Probably the machine: the node took 2.1 s to begin. |
+
+The last five, and `held-repair`, were then run once more with the same servers and seed, at most five clusters at a time, and passed.
+So did `total-loss`, with another seed. `cut-and-dead` and `total-loss` had been changed by then. The failures in run 9 stand in the record.
+
+## The scenarios that were added in run 9
+
+They have not yet been in a whole run. By their durations, that should take about 13 minutes on 32 cores, with 17 at a time.
+
+| scenario | what it does | on 803697f | on release 0.1.0 |
+|---|---|---|---|
+| `stock-outage` | Five nodes, and the members are off for 40 s. `client-go` puts, swaps and reads on older streams. One client opens its first stream in the outage, and one only swaps. | **The last two got nothing from any range.** The others were served. That is the cost of [suspended-range](../bugs/suspended-range.md), and breaks promise 51. | All were served. |
+| `outage-bystanders` | The same with seven nodes and TLS, while the members hang, and three nodes without replicas fail. | The same, in both of two runs. | Not run. |
+| `thief-replies` | A thief takes a node's place, adds a foreign key to a batch, and plants a route. | **Both plain clients read forged values**, by [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md), which breaks promise 82. Both guarded ones did not. | Not run. |
+| `slow-survivor` | See [above](#repair-in-maintenance). | **Breaks promise 60.** | The same. |
+| `rebuild-twice` | All keys are rebuilt, and again after a `restore`. | Passed. | Caught [rebuilt-epoch-back](../bugs/rebuilt-epoch-back.md). |
+| `http-routes` | PD's HTTP API is asked for a route through a `recover`. | Passed. | Caught [http-old-route](../bugs/http-old-route.md). |
+| `four-voters` | Ranges get a fourth voter while two nodes stutter, and the other two disks are then lost. | Passed. | Not run. It is unlikely to hit the moment of [fourth-voter](../bugs/fourth-voter.md). |
+| `stranger` | A range leaves both partners of a hung node, and then loses a node and its route. | Passed twice. A first draft failed in its set-up. | Its range stopped, as in [stranger-without-route](../bugs/stranger-without-route.md). |
+| `returned-node` | A removed node returns after a `restore`, and leads. | Passed twice. | The running `rawkv` was never served again, as in [tombstone-returns](../bugs/tombstone-returns.md). |
+| `forgotten-node` | A new `rawkv` starts while every route names a node that a `restore` has forgotten. | Passed twice. | It stopped at an earlier bug, so it has not been shown to catch [empty-store-address](../bugs/empty-store-address.md). |
+| `router-detour` | A `Router` reaches only a relay that it was not given. | Passed. | It got no route: those members name no relays ([router-ignores-relays](../bugs/router-ignores-relays.md)). |
+
+`suspended-ranges` now also has idle `rawkv` clients send puts, gets, batches and swaps to the woken nodes, and the judge `P4/stock-rival`
+looks at each try. On 803697f the nodes served none of 75 tries, while they served 199 requests of the check's own client. On release 0.1.0 they served 5.
+In one earlier run on 803697f, the woken nodes served nobody at all, for a reason that was not found. So a pass of this scenario can be luck.
+
+`total-loss` [no longer needs](../replaced-tests.md#changes-to-the-outside-check-in-run-9) nodes that reach no other server to go on serving. It passed on 803697f,
+and on servers that were built to ask the coordinator for every request.
+
+Of the newest bugs, these still have no scenario: `consent-beyond-plan`, `leftover-without-routes`, `old-tombstone`, `disk-lost-across-restore`,
+`reverse-scan-first-range`, `copy-index`, `query-flood`, `pausing-relay`, `adopted-move-in-rack`, `ended-copy-adopted`, `swapped-address-advice`,
+`cert-issue-race`, `thief-names-cluster`, `new-node-joins-thief` and `second-word-not-sought`.
+
 ## What run 8 cannot see
+
+[The scenarios of run 9](#the-scenarios-that-were-added-in-run-9) have since closed the first and third of these gaps, and part of the fourth.
 
 - **The cost of [suspended-range](../bugs/suspended-range.md) to promise 51.** The judge `live/outage` counts only the writes of the check's own gRPC
   client, which the nodes do not take for `client-go`. In an outage, `client-go` is now served only on streams that were open before. So one that is new,
@@ -273,16 +337,18 @@ Some open bugs break promises that are marked as held, because no scenario reach
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
 certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges`.
 
-## Each promise, in run 8
+## Each promise, in run 9
 
-This is the check's own output. For 51, see [what it cannot see](#what-run-8-cannot-see). Promises
-86 to 96 were added to the list in a second reading.
+This is the check's own output, before the new scenarios. **With those, 51 and 82 are broken too.** For each cause that is marked as unknown, see
+[repair in maintenance](#repair-in-maintenance) and [the other failures](#the-other-failures-of-run-9). Promises 86 to 96 were added to the list in a second reading.
 
 Run 4 broke 1, 2, 3, 8, 15, 16, 20, 22, 24, 34, 44, 64, 65 and 74. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
 in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93. Run 6 broke the same as run 4, and 21.
 
 Run 7 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 63, 64, 65, 74, 80, 90 and 93.
 It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were judged afterwards, on the same servers: 87 was broken, and the others held.
+
+Run 8 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 64, 65, 70 and 74.
 
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
@@ -293,14 +359,14 @@ It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were j
 | 5 | With no reachable majority, requests for timestamps and … | held | left out: changes of placement |
 | 6 | A deposed leader never answers them. … | held |  |
 | 7 | A placement command applies only if its range's … | held | left out: merges, transfers and additions |
-| 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open); suspended-range (open in part) |
+| 8 | Stale routing yields a retryable error, never wrong … | broken | P4/registers in lying-node (UNKNOWN); raw-bound-scans (open); suspended-range (open in part) |
 | 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
 | 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
-| 11 | No scheduling action leaves a range with fewer … | held |  |
-| 12 | Acknowledged writes are never lost. … | broken | suspended-range (open in part) |
+| 11 | No scheduling action leaves a range with fewer … | held | not played to the end: cut-and-dead |
+| 12 | Acknowledged writes are never lost. … | broken | P4/registers in lying-node (UNKNOWN); suspended-range (open in part) |
 | 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
-| 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open); suspended-range (open in part) |
+| 14 | Replicas and leaders are moved as nodes die, … | broken | live/stuck in cut-and-dead (UNKNOWN) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | P4/registers in lying-node (UNKNOWN); live/stuck in cut-and-dead (UNKNOWN); live/stuck in storm-five (UNKNOWN); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open); suspended-range (open in part) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
@@ -317,7 +383,7 @@ It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were j
 | 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
 | 30 | A route contains its key, routes never overlap, … | held |  |
 | 31 | Router.Do gets a fresh route after a stale … | held | left out: `Do` itself: the check calls `Locate` |
-| 32 | A rebooted member needs no operator if a … | held |  |
+| 32 | A rebooted member needs no operator if a … | broken | timing/reboot in reboots (UNKNOWN) |
 | 33 | Of three, one that is down for over … | held |  |
 | 34 | A copy of a member's disk, a swapped … | broken | only-voter-copied (open) |
 | 35 | serve never founds a cluster. init does so … | held |  |
@@ -328,13 +394,13 @@ It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were j
 | 40 | A rolling restart that waits for ready costs … | held | left out: stock clients |
 | 41 | A member whose disk hangs or is full … | held | left out: hung disks; one full disk beside another fault |
 | 42 | A write is acknowledged only once a majority … | held |  |
-| 43 | A read sees every write that was acknowledged … | broken | suspended-range (open in part) |
+| 43 | A read sees every write that was acknowledged … | broken | P4/registers in lying-node (UNKNOWN); suspended-range (open in part) |
 | 44 | Optimistic transactions are atomic and read one snapshot, … | broken | raw-bound-scans (open) |
 | 45 | A crash leaves no split, merge, copy or … | held |  |
 | 46 | A range survives the loss of any minority … | held |  |
 | 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
 | 48 | A second process, from a copied volume or … | held |  |
-| 49 | A node that was stopped cleanly, or crashed … | held |  |
+| 49 | A node that was stopped cleanly, or crashed … | broken | timing/reboot in reboots (UNKNOWN) |
 | 50 | A node that was started empty by mistake … | held |  |
 | 51 | Ranges whose nodes are all alive serve through … | held |  |
 | 52 | No range serves later than 40 s into … | held |  |
@@ -342,10 +408,10 @@ It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were j
 | 54 | Every field of a request is honoured or … | held | left out: the members' options; checksums, heartbeats and the resolving of locks |
 | 55 | DeleteRange of rawkv and of txnkv each leave … | held |  |
 | 56 | The GC safe point never goes back, and … | held |  |
-| 57 | Repair finishes unaided, through failovers, if each range … | held | left out: the loss of most nodes at once |
+| 57 | Repair finishes unaided, through failovers, if each range … | broken | live/stuck in cut-and-dead (UNKNOWN) |
 | 58 | The budgets are hard limits on ordered copies, … | held | left out: all but the mean rate |
 | 59 | Replicas follow the rules and lie in different … | held | left out: labels in rules |
-| 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
+| 60 | Nothing is repaired within repair_wait or rack_wait, in … | broken | P6/placed in held-repair (UNKNOWN) |
 | 61 | drain empties a node without loss, and is … | held |  |
 | 62 | A range without a majority is never shrunk … | held |  |
 | 63 | range purge touches no data, and the routes … | held |  |
@@ -366,7 +432,7 @@ It did not check 29, 38, 78, 84, 87, 88, 89, 91, 92, 94, 95 and 96. Those were j
 | 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: most of the HTTP API |
 | 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback |
 | 80 | A revoked certificate loses its connections at every … | held | left out: revoked servers |
-| 81 | A stolen gateway, relay or store certificate cannot … | held | left out: false routes from a relay; a thief that has replicas; floods that fill a machine |
+| 81 | A stolen gateway, relay or store certificate cannot … | broken | live/outage in stolen-store (UNKNOWN); timing/P8 in stolen-store (UNKNOWN) |
 | 82 | A stolen store certificate cannot speak for another's … | held | left out: forged messages between storage nodes; a thief that has replicas of other ranges |
 | 83 | No one identity can use up a process's … | held | left out: floods; memory |
 | 84 | Every admin action is in the audit log, … | held | left out: changes of members, and the commands for disasters |
