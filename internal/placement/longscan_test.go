@@ -24,6 +24,7 @@ func TestAFollowerPassesOnAScanOfAllRoutes(t *testing.T) {
 	g.members[0].tell(reports...)
 	for _, m := range g.members[:2] {
 		scan := &pdpb.ScanRegionsRequest{Header: header(), StartKey: []byte(bound(0))}
+		//lint:ignore SA1019 Stock clients still make this call.
 		answer, err := m.pd.ScanRegions(g.ctx, scan, grpc.MaxCallRecvMsgSize(1<<30))
 		if err != nil || len(answer.Regions) != ranges {
 			t.Fatalf("%s gives %d routes, and %v", m.addr, len(answer.GetRegions()), err)
