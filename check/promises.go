@@ -111,7 +111,6 @@ var signatures = []signature{
 	{"refused-in-outage", "outage-bystanders", "live/stock-outage", "outage, " + onlySwaps},
 	{"planted-route", "thief-replies", "security/theft", "false route, for a plain"},
 	{"foreign-pairs", "thief-replies", "security/theft", "batch, for a plain"},
-	{"repair-in-maintenance", "slow-survivor", "P6/placed", "beside a slow one"},
 	{"name-reused-after-restore", "member-rules", "api/refusals", "refused after a restore"},
 	{"renewal-missed-by-handshake", "certificates", "security/rights", "after its renewal"},
 	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},

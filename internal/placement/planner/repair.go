@@ -132,12 +132,12 @@ func (p *Planner) repairWaitFor(n *node, atRisk, leaderHearsIt bool) (time.Durat
 	switch {
 	case !n.wanted():
 		return 0, MayReturn
-	case leaderHearsIt && !n.Maintenance:
+	case n.Maintenance:
+		return 0, InMaintenance
+	case leaderHearsIt:
 		return max(s.RackWait, unreachableWaits*s.RepairWait), Unreachable
 	case atRisk:
 		return s.RepairWait / 10, MayReturn
-	case n.Maintenance:
-		return 0, InMaintenance
 	case n.rack.silent && n.rack.silentSince < n.HeardAt+s.RepairWait:
 		// A node whose repair was due before its rack fell silent did not go with the rack.
 		return max(s.RackWait, s.RepairWait), RackSilent

@@ -3,6 +3,8 @@ package placesim
 import (
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // Both nodes may be stopped together, since one has only a learner when the operator asks.
@@ -37,5 +39,30 @@ func TestASwapDoesNotPutHalfOfTheVotersOnNodesInMaintenance(t *testing.T) {
 	stays := func(replica replica) bool { return !replica.node.Maintenance }
 	if !hasMajority(r.replicas, stays) {
 		t.Error("the range has no majority without the node in maintenance")
+	}
+}
+
+const besideASlowNode = `cluster --nodes 12 --racks 4 --ranges 120 --load 0
+	run 20m
+	sicken --node 2 --slow
+	run 1m`
+
+func TestASlowSurvivorEndsNoMaintenance(t *testing.T) {
+	w := play(t, 1, besideASlowNode)
+	lost := w.watchLosses(w.nodes[0])
+	w.then(t, "maintenance --node 1\nkill --node 1\nrun 10m")
+	if lost() > 0 {
+		t.Errorf("the node in maintenance lost %d replicas", lost())
+	}
+}
+
+// Release 0.1.0 promised that nothing is repaired within repair_wait.
+func TestASlowSurvivorShortensNoWait(t *testing.T) {
+	knownbug.Expect(t, "early-repair", "within half of repair_wait")
+	w := play(t, 1, besideASlowNode)
+	lost := w.watchLosses(w.nodes[0])
+	w.then(t, "kill --node 1\nrun %v", w.coordinator.planner.Policy().Settings.RepairWait/2)
+	if lost() > 0 {
+		t.Errorf("the node lost %d replicas within half of repair_wait", lost())
 	}
 }
