@@ -633,3 +633,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 |---|---|---|
 | `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | Awaits a second reader. |
 | `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | Awaits a second reader. |
+| `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Sound. With the tag taken out, the detector reports 20 races, and both sides of each are in PD's client, so the test could not pass there. Without the detector it runs, and checks what it did. |

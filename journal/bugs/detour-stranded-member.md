@@ -14,3 +14,6 @@ members, but not from the relay. 40 callers got 6 routes a second in place of 18
 **Cost.** While some members hear a leader, a gateway behind a relay does not hear the others' lists of revocations.
 
 **Tests.** `TestARelaysTunnelsAvoidAMemberThatIsCutOffFromTheGroup` in `internal/lab/checks/safety`.
+
+**Second reader.** The first case was run again on real processes. No lookup failed, and after one stall of 3 s at the cut the rate was as
+before. By reading, a tunnel still leads to some member when none hears a leader.

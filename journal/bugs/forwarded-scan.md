@@ -15,3 +15,5 @@ and "received message larger than max" at a follower. By estimate, the routes of
 over 256 MiB still fails everywhere, so give a limit.
 
 **Tests.** `TestAFollowerPassesOnAScanOfAllRoutes` in `internal/placement`.
+
+**Second reader.** Read, and its test was run. A relay forwards through the same function. It was not run on real processes, or at the full size.

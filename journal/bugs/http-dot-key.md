@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tests.** `TestPDsHTTPAPITakesAKeyThatLooksLikeAPath` in `internal/lab/checks/safety`.
+
+**Second reader.** The first case was run again on real processes, and each key got its range. By reading, "+" and escapes reach the handler as
+before.

@@ -15,3 +15,6 @@ had no route. `status` said so, but no paging alert fired, and the one that had 
 **Cost.** That alert also fires if a new or restored cluster has no route for some keys for over a minute.
 
 **Tests.** `TestKeysWithoutARouteCountAsUnknownInTheMetrics` in `internal/lab/checks/safety`.
+
+**Second reader.** The first case, with `restore`, was run again on real processes. `promtool` fired `MeridianRangesUnknown` on the scrapes, before
+and after `node remove`.

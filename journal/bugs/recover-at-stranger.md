@@ -14,3 +14,6 @@ all four addresses, and said that the fourth "has been removed from the group". 
 **Cost.** None. A survivor that answers over 0.3 s after the other is still passed over, and the refusal names the addresses to use.
 
 **Tests.** `TestWithoutALeaderAMemberOfTheGroupIsPreferred` in `internal/api/adminclient`.
+
+**Second reader.** Read, and its test was run 25 times. It was not run on real processes. The fix changes only whom the command asks, and that
+member makes every check as before. A member that was removed while it was cut off still lists itself, so it may still be asked, and refuse.

@@ -18,3 +18,6 @@ safety wins. Use six storage nodes or more, and remove those that are dead for g
 
 **Tests.** `TestAStockClientWithoutAStreamIsServedInAnOutage` and `TestARangeServesInAnOutageBesideADeadOutsider` in
 `internal/lab/checks/safety` are marked as expected to fail.
+
+**Second reader.** Each marked test failed as expected in 10 runs of 10, on crowded cores. Each passes once its trigger is left out: the first
+with a client that has read before, and the second with the outsider alive.

@@ -23,3 +23,10 @@ shows those relays. The clients of a dead relay may all go to one other relay, u
 
 **Tests.** In `internal/lab/checks/safety`, `TestAStockClientOutlivesOneOfItsTwoRelays` and `TestEtcdsClientKeepsTheRelaysWhomeverItAsks`.
 `TestEtcdsClientKeepsRelaysThatAreNotTrusted` is marked as expected to fail.
+
+**Second reader.** Both first cases were run again on real processes, without TLS and with `--trust-relays`, and nothing stalled. With 40 of
+PD's clients on four relays, one was started, stopped, killed and frozen. Errors and waits were about as without the fix. Two costs showed where
+the relays' addresses sort before the members': all clients of a killed relay went to one other relay and stayed there, and a frozen
+spare delayed them by 1 s. By reading, a stolen `relay` certificate gains nothing without `--trust-relays`, since no list then has a further
+relay. With that flag, a thief can now be in any gateway's list for etcd, and give it a false safe point. Storage nodes do not read that list.
+Release 0.1.0 and the full size were not tried.
