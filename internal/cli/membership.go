@@ -187,7 +187,7 @@ type addedMember struct {
 func (a addedMember) String() string {
 	others := "The others keep running. Give them the same --peers for their next start."
 	if len(a.Restart) > 0 {
-		others = "The group has outgrown the --peers of " + strings.Join(a.Restart, ", ") +
+		others = "The group may have outgrown the --peers of " + strings.Join(a.Restart, ", ") +
 			". Restart each with the same --peers, one at a time: the new vote waits for that."
 	}
 	return fmt.Sprintf("Member %s is added, and gets its vote once it has caught up. "+

@@ -22,6 +22,9 @@ type Node struct {
 	Version          string             `json:"version"`
 	Stats            rangemap.NodeStats `json:"stats"`
 	Totals           rangemap.Totals    `json:"totals"`
+	// SilenceIsBound says that this leader has had no heartbeat that was meant for it. Silence is
+	// then only a lower bound, and the node may never have been heard.
+	SilenceIsBound bool `json:"silence_is_lower_bound,omitempty"`
 	// Retired says that the node has noted its removal on its own disk, so that it is final.
 	Retired bool `json:"retired,omitempty"`
 }

@@ -61,6 +61,7 @@ func ListNodes(ctx context.Context, leader *placement.Leader) ([]admin.Node, err
 				Version:          record.Version,
 				Stats:            n.Stats,
 				Totals:           totals,
+				SilenceIsBound:   !n.Fresh,
 				Retired:          record.Retired,
 			})
 		}
