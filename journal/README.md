@@ -3,7 +3,7 @@
 The journal says why Meridian is built as it is. It keeps every decision, with its numbers and our
 wrong guesses.
 
-- **[Results](results.md)** has every figure that was asked for, met or missed. Start there.
+- **[Results](results.md)** has every figure that was asked of release 0.1.0, met or missed.
 - **Decisions** are the other files in this directory. Each opens with a summary of three sentences:
   the problem, the choice and the result. Where a decision has been replaced, a note at its top
   links to its successor.
@@ -123,7 +123,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [load](load.md) | Why the load generator can be believed. |
 | [impaired-networks](impaired-networks.md) | How the lab makes slow, lossy and one-way links on one machine. |
 | [torture](torture.md) | How real processes are broken at random, and what is checked. |
-| [group-simulator](group-simulator.md) | How the members' simulator reaches the hard states, and its 46 mutants. |
+| [group-simulator](group-simulator.md) | How the members' simulator reaches the hard states, and what its mutants show. |
 | [storage-simulator](storage-simulator.md) | How whole storage nodes run repeatably from a seed. |
 | [model-check](model-check.md) | How Spin checks the members' rules, and the seven holes that modelling found. |
 | [flaky-tests](flaky-tests.md) | How rare test failures were brought out, and the defects behind them. |
@@ -135,7 +135,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 ## Runs and checks
 
-| this version | what it records |
+| releases 0.1.0 and 0.1.1, and their builds | what it records |
 |---|---|
 | [issues-12-to-16](runs/issues-12-to-16.md) | The single runs on one machine that are behind the results. |
 | [after-the-rewrite](runs/after-the-rewrite.md) | The peak, the stalls and repair, timed before and after issue 17's rewrite. |
@@ -156,7 +156,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 | earlier versions | what it records |
 |---|---|
-| [a3ea655](runs/a3ea655.md) | Every figure that was asked of the previous version. |
+| [a3ea655](runs/a3ea655.md) | Every figure that was asked of the version before 0.1.0. |
 | [full-size](runs/full-size.md) | Its run at full size, on 104 machines. |
 | [impaired-networks](runs/impaired-networks.md) | What sick machines and links did to it. |
 | [independent-check-a3ea655](runs/independent-check-a3ea655.md), [fuzzing](runs/fuzzing.md) | Its check from outside, and its fuzzers. |
@@ -165,7 +165,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 ## Reading older entries
 
-**Two commits recur.** a3ea655 is the previous version, against which this one is measured. 3eba114
+**Two commits recur.** a3ea655 is the previous version, against which 0.1.0 was measured. 3eba114
 is the baseline, the first working version, against which a3ea655 was measured. In an entry, "now"
 means when that entry was written.
 

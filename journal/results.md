@@ -1,9 +1,11 @@
 # Results: every figure that was asked for
 
-This page has each figure that issues 11 to 17 asked for, whether it was met or missed. It compares
-this version with the previous one, commit a3ea655.
+This page has each figure that issues 11 to 17 asked for, whether it was met or missed. **"This
+version" and "now" mean builds that led to release 0.1.0,** which it compares with commit a3ea655.
+None was measured again on 0.1.1, but for [the peak load](runs/cost-of-0.1.1.md) on some of its builds.
 
-No run of this version gave a wrong timestamp. On one machine, a frozen or cut-off leader stalls
+None of these runs gave a wrong timestamp, but they did not provoke [the bugs](bugs) that were found
+later. On one machine, a frozen or cut-off leader stalls
 gateways for a third as long as on a3ea655, or less. A killed leader stalled them for less than half
 as long in two runs, and for as long in the third. This version also keeps serving through sick
 machines. **It still misses most of issue 13's targets for stalls.** On a quiet VM its p99 wait at
