@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/tikvrpc"
@@ -28,6 +29,10 @@ import (
 //
 // A write whose outcome is unknown may still be on its way, and arrive after its caller has
 // repeated it. So that repeat gets the retry mark, after which the nodes refuse the late one.
+//
+// The client takes a reply that is made up for a sign of life, and would never leave a leader
+// whose disk hangs. So after a long wait, the guard turns the next write to that replica away
+// unsent, with NotLeader. The client then asks the other replicas.
 //
 // See journal/bugs/raw-swap.md.
 
@@ -70,25 +75,25 @@ func writeIn(one *batchedRequest) rawWrite {
 	return rawWrite{}
 }
 
-// replyWith returns a reply of the write's kind that ends it with an error.
-func (w rawWrite) replyWith(failure string) *batchedReply {
+// replyWith returns a reply of the write's kind, with a final error or else a region error.
+func (w rawWrite) replyWith(failure string, refusal *errorpb.Error) *batchedReply {
 	reply := new(batchedReply)
 	switch w.request.(type) {
 	case *kvrpcpb.RawPutRequest:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawPut{
-			RawPut: &kvrpcpb.RawPutResponse{Error: failure}}
+			RawPut: &kvrpcpb.RawPutResponse{Error: failure, RegionError: refusal}}
 	case *kvrpcpb.RawDeleteRequest:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawDelete{
-			RawDelete: &kvrpcpb.RawDeleteResponse{Error: failure}}
+			RawDelete: &kvrpcpb.RawDeleteResponse{Error: failure, RegionError: refusal}}
 	case *kvrpcpb.RawBatchPutRequest:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawBatchPut{
-			RawBatchPut: &kvrpcpb.RawBatchPutResponse{Error: failure}}
+			RawBatchPut: &kvrpcpb.RawBatchPutResponse{Error: failure, RegionError: refusal}}
 	case *kvrpcpb.RawBatchDeleteRequest:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawBatchDelete{
-			RawBatchDelete: &kvrpcpb.RawBatchDeleteResponse{Error: failure}}
+			RawBatchDelete: &kvrpcpb.RawBatchDeleteResponse{Error: failure, RegionError: refusal}}
 	case *kvrpcpb.RawDeleteRangeRequest:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawDeleteRange{
-			RawDeleteRange: &kvrpcpb.RawDeleteRangeResponse{Error: failure}}
+			RawDeleteRange: &kvrpcpb.RawDeleteRangeResponse{Error: failure, RegionError: refusal}}
 	}
 	return reply
 }
@@ -130,10 +135,42 @@ type rawWrites struct {
 	lost map[uint64]time.Time
 	// sweptAt is when lost was last cleared of old ones.
 	sweptAt time.Time
+	// silent has the IDs of replicas that have left a write unanswered for answerTimeout.
+	silent map[uint64]bool
 }
 
 func newRawWrites() *rawWrites {
-	return &rawWrites{overdue: map[uint64]bool{}, lost: map[uint64]time.Time{}}
+	return &rawWrites{
+		overdue: map[uint64]bool{}, lost: map[uint64]time.Time{}, silent: map[uint64]bool{},
+	}
+}
+
+// routeOf returns nil for a request that is no raw write.
+func routeOf(request any) *kvrpcpb.Context {
+	switch request.(type) {
+	case *kvrpcpb.RawCASRequest, *kvrpcpb.RawPutRequest, *kvrpcpb.RawDeleteRequest,
+		*kvrpcpb.RawBatchPutRequest, *kvrpcpb.RawBatchDeleteRequest, *kvrpcpb.RawDeleteRangeRequest:
+		return request.(interface{ GetContext() *kvrpcpb.Context }).GetContext()
+	}
+	return nil
+}
+
+// noteSilence is for a write that has had no answer in time. The caller holds the lock.
+func (w *rawWrites) noteSilence(request any) {
+	if replica := routeOf(request).GetPeer(); replica != nil {
+		w.silent[replica.Id] = true
+	}
+}
+
+// turnAway returns the region error for a write to a silent replica, and otherwise nil. It does so
+// once, since the replica may be well and still lead. The caller holds the lock.
+func (w *rawWrites) turnAway(request any) *errorpb.Error {
+	route := routeOf(request)
+	if !w.silent[route.GetPeer().GetId()] {
+		return nil
+	}
+	delete(w.silent, route.GetPeer().GetId())
+	return &errorpb.Error{NotLeader: &errorpb.NotLeader{RegionId: route.GetRegionId()}}
 }
 
 // try is a write on a stream.
@@ -153,30 +190,48 @@ func (w *rawWrites) guardCall(
 	ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
+	w.mu.Lock()
+	refusal := w.turnAway(request)
+	w.mu.Unlock()
+	if refusal != nil && fillReply(reply, "", refusal) {
+		return nil
+	}
 	var reached peer.Peer // It stays empty if the call had no connection.
 	// The options that were passed are the connection's own, which all its calls share.
 	options = append(slices.Clip(options), grpc.Peer(&reached))
+	began := time.Now()
 	err := invoke(ctx, method, request, reply, conn, options...)
-	if err == nil || reached.Addr == nil || ctx.Err() == context.Canceled {
+	if err == nil || reached.Addr == nil || ctx.Err() == context.Canceled ||
+		!fillReply(reply, outcomeUnknown(err), nil) {
 		return err
 	}
-	switch r := reply.(type) {
-	case *kvrpcpb.RawCASResponse:
-		*r = kvrpcpb.RawCASResponse{Error: outcomeUnknown(err)}
-	case *kvrpcpb.RawPutResponse:
-		*r = kvrpcpb.RawPutResponse{Error: outcomeUnknown(err)}
-	case *kvrpcpb.RawDeleteResponse:
-		*r = kvrpcpb.RawDeleteResponse{Error: outcomeUnknown(err)}
-	case *kvrpcpb.RawBatchPutResponse:
-		*r = kvrpcpb.RawBatchPutResponse{Error: outcomeUnknown(err)}
-	case *kvrpcpb.RawBatchDeleteResponse:
-		*r = kvrpcpb.RawBatchDeleteResponse{Error: outcomeUnknown(err)}
-	case *kvrpcpb.RawDeleteRangeResponse:
-		*r = kvrpcpb.RawDeleteRangeResponse{Error: outcomeUnknown(err)}
-	default:
-		return err
+	if time.Since(began) >= answerTimeout {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.noteSilence(request)
 	}
 	return nil
+}
+
+// fillReply is like replyWith, for a call. It says whether the reply is that of a raw write.
+func fillReply(reply any, failure string, refusal *errorpb.Error) bool {
+	switch r := reply.(type) {
+	case *kvrpcpb.RawCASResponse:
+		*r = kvrpcpb.RawCASResponse{Error: failure, RegionError: refusal}
+	case *kvrpcpb.RawPutResponse:
+		*r = kvrpcpb.RawPutResponse{Error: failure, RegionError: refusal}
+	case *kvrpcpb.RawDeleteResponse:
+		*r = kvrpcpb.RawDeleteResponse{Error: failure, RegionError: refusal}
+	case *kvrpcpb.RawBatchPutResponse:
+		*r = kvrpcpb.RawBatchPutResponse{Error: failure, RegionError: refusal}
+	case *kvrpcpb.RawBatchDeleteResponse:
+		*r = kvrpcpb.RawBatchDeleteResponse{Error: failure, RegionError: refusal}
+	case *kvrpcpb.RawDeleteRangeResponse:
+		*r = kvrpcpb.RawDeleteRangeResponse{Error: failure, RegionError: refusal}
+	default:
+		return false
+	}
+	return true
 }
 
 func (w *rawWrites) guardStream(
@@ -205,6 +260,7 @@ func (w *rawWrites) noteOverdue() {
 		for _, f := range t.fingerprints() {
 			w.overdue[f] = true
 		}
+		w.noteSilence(t.request)
 		t.stream.answerUnknown(t, errNoAnswer)
 		t.stream.forget(t.id)
 	}
@@ -265,14 +321,18 @@ func (s *writeStream) wakeReceiver() {
 
 func (s *writeStream) answerUnknown(t *try, why error) {
 	if !t.isAnswered {
-		t.isAnswered = true
 		for _, f := range t.fingerprints() {
 			s.writes.lost[f] = time.Now()
 		}
-		s.madeUp.RequestIds = append(s.madeUp.RequestIds, t.id)
-		s.madeUp.Responses = append(s.madeUp.Responses, t.replyWith(outcomeUnknown(why)))
-		s.wakeReceiver()
+		s.answer(t, outcomeUnknown(why), nil)
 	}
+}
+
+func (s *writeStream) answer(t *try, failure string, refusal *errorpb.Error) {
+	t.isAnswered = true
+	s.madeUp.RequestIds = append(s.madeUp.RequestIds, t.id)
+	s.madeUp.Responses = append(s.madeUp.Responses, t.replyWith(failure, refusal))
+	s.wakeReceiver()
 }
 
 func (s *writeStream) forget(id uint64) {
@@ -325,6 +385,10 @@ func (s *writeStream) admit(
 			}
 			if s.writes.takeOverdue(t.rawWrite) {
 				s.answerUnknown(t, errNoAnswer)
+				continue
+			}
+			if refusal := s.writes.turnAway(write.request); refusal != nil {
+				s.answer(t, "", refusal)
 				continue
 			}
 			if route := write.request.GetContext(); route != nil && s.writes.repeatsLost(write) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
@@ -134,6 +135,60 @@ func TestACopyIsNotSentHoweverLateItComes(t *testing.T) {
 		s.mustDelete(3, "k", false)
 		s.expect(3, true)
 		s.mustDelete(4, "k", true) // This is the caller's own.
+	})
+}
+
+// The node answers pings and nothing else, as when its disk hangs. Only a region error makes the
+// client try another replica.
+func TestAWriteIsTurnedAwayOnceFromASilentReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStream(t, newRawWrites())
+		defer close(s.node.answers)
+		for id, replica := range []uint64{7, 8, 7, 7} {
+			request := &kvrpcpb.RawBatchDeleteRequest{
+				Context: &kvrpcpb.Context{Peer: &metapb.Peer{Id: replica}},
+				Keys:    [][]byte{{byte(id)}},
+			}
+			command := &tikvpb.BatchCommandsRequest_Request_RawBatchDelete{RawBatchDelete: request}
+			var got tikvpb.BatchCommandsResponse
+			err := errors.Join(s.SendMsg(&tikvpb.BatchCommandsRequest{
+				RequestIds: []uint64{uint64(id)}, Requests: []*batchedRequest{{Cmd: command}},
+			}), s.RecvMsg(&got))
+			if err != nil {
+				t.Fatal(err)
+			}
+			reply := got.Responses[0].GetRawBatchDelete()
+			isTurnedAway := reply.GetRegionError().GetNotLeader() != nil
+			if isTurnedAway != (id == 2) || isTurnedAway != (reply.Error == "") {
+				t.Errorf("write %d got the reply %v", id, reply)
+			}
+		}
+		if !slices.Equal(s.node.got, []uint64{0, 1, 3}) {
+			t.Errorf("the node has %v", s.node.got)
+		}
+	})
+}
+
+func TestASwapIsTurnedAwayOnceFromASilentReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newRawWrites()
+		request := &kvrpcpb.RawCASRequest{Context: &kvrpcpb.Context{Peer: &metapb.Peer{Id: 7}}}
+		for i, wait := range []time.Duration{time.Second, 30 * time.Second, 0, 0} {
+			var reply kvrpcpb.RawCASResponse
+			isSent := false
+			err := w.guardCall(t.Context(), "", request, &reply, nil, func(
+				_ context.Context, _ string, _, _ any, _ *grpc.ClientConn, with ...grpc.CallOption,
+			) error {
+				isSent = true
+				with[0].(grpc.PeerCallOption).PeerAddr.Addr = new(net.TCPAddr)
+				time.Sleep(wait)
+				return context.DeadlineExceeded
+			})
+			isTurnedAway := reply.GetRegionError().GetNotLeader() != nil
+			if err != nil || isTurnedAway != (i == 2) || isTurnedAway == isSent {
+				t.Errorf("swap %d got %v and %v; it was sent: %v", i, &reply, err, isSent)
+			}
+		}
 	})
 }
 
