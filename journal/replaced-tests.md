@@ -623,7 +623,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | Awaits a second reader. |
-| The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | Awaits a second reader. |
+| The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | As strict. Only the client is closed later. |
 | `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | Awaits a second reader. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Awaits a second reader. |
 
@@ -634,3 +634,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | Awaits a second reader. |
 | `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | Awaits a second reader. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Sound. With the tag taken out, the detector reports 20 races, and both sides of each are in PD's client, so the test could not pass there. Without the detector it runs, and checks what it did. |
+| `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | As strict. The race is in PD's client and is what the test provokes, and the file has no other test. The wrong answer that the detector brought out is fixed, and has a test of its own. |

@@ -32,6 +32,9 @@ empty, and in frames of one byte. Its connections were closed at the limit, and 
 480 MB for unfinished messages of 16 MiB. What is passed over costs 2 ms of CPU a megabyte, and two-byte
 fields 14 ms. Nothing limits that but the sender's speed. A new fuzzer found nothing in 200,000 runs.
 
+A later reading sent values of 17 MB, four at a time, and batches of 60 MB through one client with gzip, of zeros and of noise. Each value was
+refused for good and each batch was stored. None of 1,849 small puts beside them failed, and the slowest took 4 s.
+
 **Tests.** `TestAnOversizedRequestFailsNoOtherInItsBatch`, `TestEachRequestOfAnOversizedBatchIsServedOrRefused`
 and `TestAStockClientsLargeWritesFailNoOthers` in `internal/store/kvapi`, and
 `FuzzAListKeepsOrOmitsEachElementInItsPlace` in `internal/port`.

@@ -65,6 +65,18 @@ write ("two late copies of a batch in reverse order" in `internal/store/resend`)
 `Router.Do` in `client/README.md` sent a swap again without the mark, which was answered "not swapped". It
 now sets the mark. No test runs that text, and `Do` cannot enforce it, since it does not see the request.
 
+**Second reader of the records and the guard.** The guard had caused a bug. The client takes a reply that is made up for
+a sign of life, so a guarded client that only wrote never left a leader whose disk hung: every write failed, where an unguarded
+one recovered in 60 s. After a wait of 20 s, the guard now answers the next write to that replica with `NotLeader`, once, and
+does not send it. Both clients then recovered in 60 s. The recipe for a raw client under TLS also lacked the global setting
+by which `client-go` checks a node's health, so such a client lost for good each node that had failed it.
+
+The rest held, on real processes. Two guarded clients made 49,000 writes to shared keys under TLS and the race detector, amid kills,
+pauses of nodes and of the clients, lost answers, moves and merges. No value came back or was lost, and no goroutine of the guard was left. An unguarded
+client passed too, so that run does not show what the guard adds. Ranges with records moved to and from release 0.1.0, which also started on disks
+that had them. A copy that was slowed to 93 s, records included, was completed. After a million keys in batches a node started in about 2 s, with a peak of 150 MB. After a restart, a batch that restored
+earlier values was refused once, and a repeated `DeleteRange` [once for each range](delete-range-refused-per-range.md). No thief's records were sent.
+
 **Cost.** Raw writes get more errors. One that is retried after a failed call is refused for 15 minutes
 after its leader has started or received the range, or while the node applies over about a million raw
 keys in 15 minutes. A repeat of recent content can be refused after a change of leader, a restart or such
@@ -73,7 +85,7 @@ coordinator must wait. A node keeps up to about 72 MB of fingerprints, and decod
 Each key of a batch costs a SHA-256 of its value and a record of about 100 bytes at most, on every replica. The records
 have a new prefix on disk, which release 0.1.0 ignores, and are sent only to a node that asks for them. A leader of that
 release does not judge. A guarded raw client fails the writes that were under way when a connection broke, some of which it
-used to finish by itself.
+used to finish by itself. If a silent replica was well after all, the write that is turned away comes back marked, and can be refused.
 
 **Tests.** `TestAResentRawWriteUndoesNoLaterWrite`, `TestAMarkedRawWriteThatIsNoCopyIsServed` and
 `TestARawWriteIsNotMarkedOnItsWayToANewReplica` in `internal/store`, the tests of

@@ -19,6 +19,9 @@ it that (`stockclient/firstrange.go`). Other callers of the same client get the 
 To name the first range is a false answer for any other caller of `GetPrevRegion`, who sends the same bytes. `WrapTxn` gets a client
 that is already made, whose lookups can be intercepted only by a data race. So give such a scan a deadline, and repeat it.
 
+**Second reader.** On real processes under faults and merges, all of 1,956 reverse scans of a guarded client were answered. In a like run
+without the guard, one of 669 failed after 41 s.
+
 **Cost.** One more lookup in that case.
 
 **Tests.** `TestAGuardedReverseScanOutlivesAMergeIntoTheFirstRange` in `internal/lab/checks/safety`. There,
