@@ -78,3 +78,28 @@ func TestAProofThatWasHeldBackOverALapseIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// Two members of release 0.1.0 must answer to renew a second word, and they name no others.
+func TestARouterPollsEveryListedMemberForASecondWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := routerThrough(1, func(q *http.Request) (*http.Response, error) {
+			return answerAfter(q, time.Second, "m0:1,m1:1,m2:1")
+		})
+		var polled sync.Map
+		dial := func(_ context.Context, addr string) (net.Conn, error) {
+			polled.Store(addr, true)
+			return nil, net.ErrClosed
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		tally := revoked.NewTally(r.seeds, func(_, _ []string) {})
+		home := revoked.Home{Cluster: r.cluster.Chosen}
+		r.guard = &guard{watcher: revoked.Watch(ctx, tally, home, dial, false)}
+		r.watchMembers(ctx)
+		for _, addr := range []string{"m1:1", "m2:1"} {
+			if _, ok := polled.Load(addr); !ok {
+				t.Errorf("the Router never polls %s", addr)
+			}
+		}
+	})
+}

@@ -59,6 +59,9 @@ func (r *Router) watchMembers(ctx context.Context) {
 		default:
 			// One change of members is often followed by another, so the next poll starts at once.
 			r.members.Store(&members)
+			if r.guard != nil { // Members of release 0.1.0 name no others to the watcher.
+				r.guard.watcher.Add(members...)
+			}
 			untried = slices.Clone(members)
 			if !slices.Contains(members, addr) {
 				addr = members[0]

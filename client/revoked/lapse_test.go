@@ -250,3 +250,29 @@ func TestALapsedWordIsRenewedSoonAfterAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// A Router learns no cluster from members of release 0.1.0.
+func TestOldMembersRenewAWordThoughTheClusterIsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := conduct{isOld: true}
+		s := &scene{members: map[string]conduct{"a:1": old, "b:1": old, "c:1": old}}
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			return s.dial(ctx, addr, false)
+		}
+		tally := NewTally([]string{"a:1"}, func(_, _ []string) {})
+		home := Home{Cluster: func() uint64 { return 0 }}
+		s.Watcher = Watch(t.Context(), tally, home, dial, false)
+		s.Add("b:1", "c:1")
+		time.Sleep(time.Minute)
+		s.set(map[string]conduct{"b:1": old, "c:1": old})
+		time.Sleep(2 * WordLifetime)
+		if err := s.CheckSecond(); err != nil {
+			t.Errorf("with two members left, the error is %v", err)
+		}
+		s.set(map[string]conduct{"b:1": old})
+		time.Sleep(WordLifetime)
+		if !s.HasLapsed() {
+			t.Error("one member that is no seed renews the word")
+		}
+	})
+}

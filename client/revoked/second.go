@@ -125,16 +125,19 @@ func (w *Watcher) weighSecond(addr string, member *x509.Certificate, q question,
 }
 
 // mayRenew counts the members of the process's own cluster at any address, since all those at the
-// seeds may have been replaced. Release 0.1.0 names no cluster.
+// seeds may have been replaced. Release 0.1.0 names no cluster, so a Router may not know its own.
 func (w *Watcher) mayRenew(isSeed bool, member *x509.Certificate, answer Answer) bool {
 	if w.tally.hasConfirmed(member) {
 		return false
+	}
+	if answer.Cluster == nil {
+		return true
 	}
 	own := w.screen.home.Cluster()
 	if own == 0 {
 		return isSeed
 	}
-	return answer.Cluster == nil || *answer.Cluster == own
+	return *answer.Cluster == own
 }
 
 func (w *Watcher) isEndorsed(member *x509.Certificate, nonce string, answer Answer) bool {
