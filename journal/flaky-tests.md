@@ -89,6 +89,25 @@ a range was not served at the end of a minute's wait, and one log shows storage 
 falling silent. No answer was wrong. One of the two tests passed alone on those cores when the disk
 was quiet. That points at the shared disk, but does not prove it, so the failure is open.
 
+## On a starved machine
+
+**`TestHungNodeAndItsCloneAreNotBothMajorities`** failed twice, because the original's side answered
+nothing. The clone had been slow to start, so the original was frozen for over 3 s. After such a
+silence two nodes make a stamp check, and the clone's grant fails it. That must be so, since the
+original could be [a snapshot from before a restart](bugs/node-memory-rolled-back.md). The test was
+older than that rule. With the freeze made 0 to 10 s longer, 23 runs of 45 had answers and no failed
+check, and the other 22 had a failed check and no answer. The node refused in silence, and now warns.
+
+A run with the race detector failed eleven more tests. None had a wrong answer. Eight had failed only
+for a race in PD's client. The other three met a stall of the machine's disk:
+
+- `TestMemberReplaceCanBeRunAgainFromAnyStep` was rightly refused a removal in its set-up, as the
+  leader had not just heard the other voter. It now asks again after that one refusal.
+- `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gave about 2,000 synced writes one deadline,
+  and was still making them when it passed. Each now has its own.
+- `TestACallerLosesItsConnectionsWhenItsCertificateExpires` did not connect within the 15 s that its
+  certificate lasts. It is unchanged, so a stall of that length can still fail it.
+
 ## What is left
 
 - When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had

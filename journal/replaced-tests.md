@@ -635,3 +635,12 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | Awaits a second reader. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Sound. With the tag taken out, the detector reports 20 races, and both sides of each are in PD's client, so the test could not pass there. Without the detector it runs, and checks what it did. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | As strict. The race is in PD's client and is what the test provokes, and the file has no other test. The wrong answer that the detector brought out is fixed, and has a test of its own. |
+## Changes after a run on a starved machine
+
+[flaky-tests.md](flaky-tests.md#on-a-starved-machine) has the failures.
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestHungNodeAndItsCloneAreNotBothMajorities` lets the original's side answer nothing, but only if the original has logged that the clone's grant failed its stamp check. The key must then hold the old value or one of that side's. | After a freeze of over 3 s it demanded what [node-memory-rolled-back](bugs/node-memory-rolled-back.md) forbids. Faults and times are the same. After a shorter freeze no check fails, and it demands all that it did. | Awaits a second reader. |
+| `TestMemberReplaceCanBeRunAgainFromAnyStep` repeats the removal in its set-up while too few voters are up. | That refusal is right if the other voter is late. Any other error fails at once, and the commands under test still get one try. | Awaits a second reader. |
+| `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | Awaits a second reader. |

@@ -68,6 +68,8 @@ type stampChecks struct {
 	// turns has a channel for each peer that has asked for a fetch, with room for one question. A
 	// peer that asks without end thus takes only one place in the line for fetches.
 	turns sync.Map
+	// warnSuperseded logs the first check that fails at a later grant.
+	warnSuperseded sync.Once
 
 	// The rest belongs to the loop, and is about the checks that it has begun.
 	peers map[uint64]*stampCheck
@@ -119,6 +121,10 @@ func (n *node) checkOwnStamp(stamp incarnation.Stamp) error {
 func (n *node) checkOwnHolding(h pdext.Holding) error {
 	err := n.checkOwnStamp(h.Stamp)
 	if err == nil && h.Incarnation.Supersedes(n.history.Current) {
+		n.stampChecks.warnSuperseded.Do(func() {
+			slog.Warn("a stamp check shows that a later process has this node's ID, so ranges "+
+				"that need this one may wait: stop this process if that is so", "node", n.id)
+		})
 		return superseded{h.Incarnation}
 	}
 	return err

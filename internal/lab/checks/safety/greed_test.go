@@ -45,11 +45,11 @@ func guestGateway(t *testing.T, c *cluster.Cluster, name string) *client.Client 
 func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true, Members: 1, Stores: 1})
-	ctx := labtest.Context(t)
 	header := guestHeader(t, c)
 	register := func(pd pdpb.PDClient, id, floor uint64) (refusal string) {
 		store := &metapb.Store{Id: id, Address: fmt.Sprintf("node%d.invalid:1", id)}
 		pdext.SetJoin(store, pdext.Join{IDFloor: floor})
+		ctx := labtest.Context(t)
 		labtest.Await(t, func() error {
 			answer, err := pd.PutStore(ctx, &pdpb.PutStoreRequest{Header: header, Store: store})
 			refusal = answer.GetHeader().GetError().GetMessage()
@@ -63,7 +63,7 @@ func TestOneStoreCertificateCannotKeepOtherNodesFromJoining(t *testing.T) {
 	rogue := guestPD(t, guest(t, c, trust.Store, "rogue"), c.Members[0])
 	honest := guestPD(t, guest(t, c, trust.Store, "honest"), c.Members[0])
 	checkThatANodeJoins := func(after string) {
-		id, err := honest.AllocID(ctx, &pdpb.AllocIDRequest{Header: header})
+		id, err := honest.AllocID(labtest.Context(t), &pdpb.AllocIDRequest{Header: header})
 		labtest.Must(t, err)
 		if refusal := register(honest, id.Id, 0); refusal != "" {
 			t.Errorf("after %s, an honest node is refused: %s", after, refusal)

@@ -448,7 +448,14 @@ func TestMemberReplaceCanBeRunAgainFromAnyStep(t *testing.T) {
 	successor, err := c.Add(cluster.Member)
 	labtest.Must(t, err)
 	addr := "--addr=" + c.Members[0].Addr + "," + c.Members[1].Addr
-	mustOperate(t, "member", "remove", old.Name, "--yes", addr)
+	// The leader rightly refuses while it has not just heard from the one voter that is left.
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "member", "remove", old.Name, "--yes", addr)
+		if err != nil && !strings.Contains(err.Error(), "voters would be up") {
+			t.Fatal(err)
+		}
+		return err
+	})
 	var added struct{ Peers string }
 	for range 2 {
 		printed := mustOperate(t, "member", "replace", old.Name, successor.Name+"="+successor.Addr,

@@ -289,16 +289,30 @@ func TestHungNodeAndItsCloneAreNotBothMajorities(t *testing.T) {
 	if winners := swapEverywhere(); len(winners) > 0 {
 		t.Fatalf("a side that fails its ban check has answered: %v", winners)
 	}
-	// Once its peer reaches the coordinator, that side must serve. The original is still not told.
+	// Once its peer reaches the coordinator, that side must serve, unless the two have had to make
+	// a stamp check. They must after a silence of 3 s, which a slow start of the clone causes. The
+	// clone's grant fails that check, since the original could be a snapshot that was put back.
 	cluster.Rejoin(peers[:1], s.Members)
 	cluster.Rejoin(s.Members, peers[:1])
 	answers := swapEverywhere()
 	t.Logf("the original's side answered %d swaps", len(answers))
 	winners := slices.Compact(answers)
-	if len(winners) != 1 {
+	failedCheck := s.logged(original, "a stamp check shows that a later process") > 0
+	if len(winners) > 1 || (len(winners) == 0 && !failedCheck) {
 		t.Fatalf("exactly one swap should have replaced the value, but these did: %v", winners)
 	}
 	s.Heal()
+	if len(winners) == 0 {
+		var held string
+		labtest.Await(t, func() (err error) {
+			held, err = s.read("x")
+			return err
+		})
+		if held != "before" && !strings.HasPrefix(held, "left") {
+			t.Fatalf("the key holds %q, which the original's side did not write", held)
+		}
+		winners = []string{held}
+	}
 	s.mustHold("x", winners[0])
 	s.write("x", winners[0], "after")
 }
