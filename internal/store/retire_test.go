@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -51,6 +52,25 @@ func (h *host) wantRetired(id uint64) {
 func TestADrainedNodeStaysOutAfterARestore(t *testing.T) {
 	h := newCluster(t, 4, 1).hosts[3]
 	h.wantRetired(h.remove())
+}
+
+// Otherwise the coordinator would not drain it, and a rebuild could give it a range.
+func TestARunningRetiredNodeSaysSoAfterAnotherRestore(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	h := c.hosts[3]
+	id := h.remove()
+	h.wantRetired(id)
+	unlock := c.locked()
+	restored := *c.nodes[id]
+	restored.XXX_unrecognized = nil
+	c.nodes[id] = &restored
+	grants := maps.Clone(c.grants)
+	unlock()
+	c.recoverCoordinator(2, grants)
+	c.await("the node says that it has retired", func() bool {
+		defer c.locked()()
+		return pdext.IsRetired(c.nodes[id])
+	})
 }
 
 func TestANodeThatIsStoppedRightAfterItsDrainRetiresToo(t *testing.T) {

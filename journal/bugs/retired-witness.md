@@ -22,6 +22,10 @@ coordinator then drains it, which ends once every range has reported. A rebuild 
 nodes, stock clients must be restarted. A drained node that is removed, or is not started, is still a witness less
 ([no-witness-left](no-witness-left.md)).
 
+**Second reader.** On real processes, a second restore while the retired node ran made the coordinator forget the drain. A rebuild
+then put a range on it, which stock clients that knew it as a tombstone would never use. It now registers in every generation
+(`TestARunningRetiredNodeSaysSoAfterAnotherRestore`), and the range went to another node. By reading, it gets no replica from a split or as a first range.
+
 **Tests.** `TestADrainedNodeStillExposesAnOldDiskAfterARestore` in `internal/lab/checks/safety`, `TestARetiredNodeThatRegistersIsDrained`
 in `internal/placement`, `TestADrainingNodeIsGivenNoEmptyRange` in `internal/placement/rebuild`, and `TestADrainedNodeStaysOutAfterARestore`
 in `internal/store`.
