@@ -616,7 +616,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | The first half of `TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone` has become the helper `drainSixth`. In `internal/store`, the fake coordinator can refuse a drained node, and a host can be allowed to exit as removed ([tombstone-returns](bugs/tombstone-returns.md)). | New tests share them. No step or check has changed, and both additions are off unless a test asks. | As strict, says a second reader. The old test was not wrong, and keeps every step and check. Any other host that exits as removed still fails its test. |
 | `TestALookupLeavesADeadAddressForABusyOne` and `TestHedgesDoNotOverloadASlowGroup` run on one thread under the race detector. | The first crashed the detector in a quarter of its runs. Go 1.26 shares one state of the detector between all threads that fire a timer at once in simulated time. Five lines with only `time.NewTimer(0)` crash it too. Steps and limits are the same, and nothing changes without the detector. | As strict, says a second reader. The bodies are the same, time is simulated, and the detector goes by order and not by overlap. No test in that package runs in parallel. The crash was not repeated. |
 | The helper `fillReplica` in `internal/store` ingests all of a copy's tables ([copy-index](bugs/copy-index.md)). | A copy may now have several. No check has changed. | As strict, says a second reader. The old helper would have ingested only the first table of several. |
-| `wantRetired`, the last check of three tests in `internal/store/retire_test.go`, no longer wants the directory to exit after a restore. It wants it to run as the same node, to say that it has retired, and to take no replica when it is sent one. The fake coordinator counts only a shutdown as retirement ([retired-witness](bugs/retired-witness.md)). | The exit was the bug. What stock clients need is that the node holds nothing. | Awaits a second reader. |
+| `wantRetired`, the last check of three tests in `internal/store/retire_test.go`, no longer wants the directory to exit after a restore. It wants it to run as the same node, to say that it has retired, and to take no replica when it is sent one. The fake coordinator counts only a shutdown as retirement ([retired-witness](bugs/retired-witness.md)). | The exit was the bug. What stock clients need is that the node holds nothing. | As strict, says a second reader. The old check demanded the refusal that let old data be served. The new one sends a copy, and so tests what stock clients need. It did not cover a second restore, which now has a test. |
 
 ## Changes that came with second words that lapse
 
@@ -624,14 +624,14 @@ They are described in [the record of its runs](runs/promise-check.md).
 |---|---|---|
 | The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | Awaits a second reader. |
 | The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | As strict. Only the client is closed later. |
-| `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | Awaits a second reader. |
+| `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | As strict on safety, says a second reader, but **it demands less service**. With the outsiders' rule taken out, the unmarked test fails with its lost write, and the two of the four that were run still pass. The unmarked test was wrong, since no node could pass both its write and its check. The other four were not: they passed, and the documents of 0.1.0 did promise 40 s to a node that is cut off from the coordinator. With a spare node their old form now fails at the write after the cut. That is a cost of the fix. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Awaits a second reader. |
 
 ## Changes to the outside check, in run 9
 
 | change | why it was made | verdict |
 |---|---|---|
-| `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | Awaits a second reader. |
+| `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | **Not as strict**, says a second reader, who read it and did not run it. The old demand was in the documents of 0.1.0, though not in promise 51. But it cannot be met together with `suspended-ranges`, so safety wins. The three nodes now stop at once, so this scenario no longer tests the end of a lease. `long-outage` and the tests that use `cutOffAll` do. |
 | `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | Awaits a second reader. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Sound. With the tag taken out, the detector reports 20 races, and both sides of each are in PD's client, so the test could not pass there. Without the detector it runs, and checks what it did. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | As strict. The race is in PD's client and is what the test provokes, and the file has no other test. The wrong answer that the detector brought out is fixed, and has a test of its own. |

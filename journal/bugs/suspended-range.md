@@ -66,8 +66,8 @@ in each turn that has a request, and every node up to 24 a second. A cluster of 
 With ten nodes in one process on four cores, a lone read took about 0.4 ms instead of 0.2 ms. The cost in
 throughput is not known: the runs varied too much, and none was at full size.
 
-The check's scenario `total-loss` now fails, and has not been changed. It cuts three of six nodes off from all
-other servers, and requires their ranges to serve for 40 s. That is what they see on waking in `suspended-ranges`, so
+The check's scenario `total-loss` failed, and [now demands less](../replaced-tests.md). It cuts three of six nodes off from all
+other servers, and required their ranges to serve for 40 s. That is what they see on waking in `suspended-ranges`, so
 no node can pass both. With that demand left out, the old ranges served nothing after the cut, and were rebuilt.
 
 **Cost.** A request whose timestamp is over 40 s ahead of the oracle waits 5 ms and then for the
@@ -119,3 +119,10 @@ packages, two mutants, and `suspended-outsider` in the model.
 
 **Second reader, of that wait.** On real processes, a put, a batch and a `DeleteRange` of new clients all waited through outages of
 2.5 s and 3 s at restarted nodes, and succeeded.
+
+**Second reader, of the third fix.** `rawkv` wrote to one range on real processes, with 4, 5, 6, 12 and 40 nodes. Some runs had TLS, one
+shared certificate, outsiders of 0.1.0, or a restore. Members hung, singly and all for 8 s, and an outsider hung, restarted, died, and was
+removed, added and drained. The leader never moved. Writes failed only as the cost says: with one dead outsider of four or five nodes, in an outage.
+Those of its first seconds ended as unknown. With four nodes and without the fix, none failed. In one process, a leader that was cut off
+from the coordinator handed over after 6 s if it lacked outsiders, and after 15 s if not. No other way round the rule was found by reading, but
+a leader of 0.1.0 does not apply it. With twelve nodes on four cores of a busy machine, one range served about a third fewer reads.
