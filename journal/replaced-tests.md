@@ -542,6 +542,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | Before it kills the node, `held-repair` waits until the layout has lasted 12 s and no move is in flight. It used to sleep for 5 s. It now also requires that no range's replicas change at all, where it only counted the dead node's. | Maintenance does not stop balancing, and [a move that met the kill](runs/promise-check.md#held-repair-in-run-3) rightly dropped the dead replica. | A second reader, who read it and did not run it, agrees that the old wait was wrong, and that this is as strict. The faults, `repair_wait`, the hold and the old comparison are the same. The new one also catches a repair that has only added its learner. No scenario now has a move in flight as a node in maintenance dies. |
+
 ## A change that came with the fix of withheld-vote
 
 | change | why it was made | verdict |
@@ -564,11 +565,13 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
+
 ## A change that came with the fix of unended-request
 
 | change | why it was made | verdict |
 |---|---|---|
 | `TestLargeCompressedRequestsTakeTurns` calls `finish` after the codec, and also checks what was decoded. | The wait has moved there ([unended-request](bugs/unended-request.md)). | As strict, says a second reader: the same two checks of waiting, and one more. The old test required a wait in the codec, which was the bug. |
+
 ## A change that came with the second reading of rebuild-unnamed-node
 
 | change | why it was made | verdict |
@@ -625,7 +628,6 @@ They are described in [the record of its runs](runs/promise-check.md).
 | The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | Awaits a second reader. |
 | The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | As strict. Only the client is closed later. |
 | `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | As strict on safety, says a second reader, but **it demands less service**. With the outsiders' rule taken out, the unmarked test fails with its lost write, and the two of the four that were run still pass. The unmarked test was wrong, since no node could pass both its write and its check. The other four were not: they passed, and the documents of 0.1.0 did promise 40 s to a node that is cut off from the coordinator. With a spare node their old form now fails at the write after the cut. That is a cost of the fix. |
-| `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Awaits a second reader. |
 
 ## Changes to the outside check, in run 9
 
@@ -634,7 +636,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | **Not as strict**, says a second reader, who read it and did not run it. The old demand was in the documents of 0.1.0, though not in promise 51. But it cannot be met together with `suspended-ranges`, so safety wins. The three nodes now stop at once, so this scenario no longer tests the end of a lease. `long-outage` and the tests that use `cutOffAll` do. |
 | `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | Awaits a second reader. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Sound. With the tag taken out, the detector reports 20 races, and both sides of each are in PD's client, so the test could not pass there. Without the detector it runs, and checks what it did. |
-| `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | As strict. The race is in PD's client and is what the test provokes, and the file has no other test. The wrong answer that the detector brought out is fixed, and has a test of its own. |
+
 ## Changes after a run on a starved machine
 
 [flaky-tests.md](flaky-tests.md#on-a-starved-machine) has the failures.
