@@ -646,3 +646,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestHungNodeAndItsCloneAreNotBothMajorities` lets the original's side answer nothing, but only if the original has logged that the clone's grant failed its stamp check. The key must then hold the old value or one of that side's. | After a freeze of over 3 s it demanded what [node-memory-rolled-back](bugs/node-memory-rolled-back.md) forbids. Faults and times are the same. After a shorter freeze no check fails, and it demands all that it did. | Awaits a second reader. |
 | `TestMemberReplaceCanBeRunAgainFromAnyStep` repeats the removal in its set-up while too few voters are up. | That refusal is right if the other voter is late. Any other error fails at once, and the commands under test still get one try. | Awaits a second reader. |
 | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | Awaits a second reader. |
+| The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | As strict, says a second reader. The two earlier callers ignore the result, and their thieves last until the test ends. The old helper was not wrong. |
+| The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | Awaits a second reader. |
+| `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | Awaits a second reader. |
+| `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Awaits a second reader. |

@@ -31,7 +31,8 @@ On real processes, a gateway that reached one member had its first timestamp aft
 Of 120 gateways that started while the leader was killed or frozen, none failed, and the slowest took 2.5 s.
 
 **Under TLS, a gateway or relay that reaches only one of several addresses does not start while nobody can endorse that member.**
-One that already runs stops within 5 minutes, and after 2.5 at the soonest. It starts or resumes as soon as a second member or a storage node is up, or if it is given that address alone. That happens:
+One that already runs stops within 5 minutes, and after 2.5 at the soonest. It starts or resumes as soon as a second member or a storage node is up, or if it is given that address alone.
+A process that has lost half or more of its addresses, even its only one, is in the same case, whichever members it has found since. That happens:
 
 - after a `recover` onto one member, while no storage node runs;
 - in a group of one with no storage node, if half or more of the addresses are dead;
@@ -55,7 +56,7 @@ signed by the members and three storage nodes. That figure is computed, and was 
 - A stock client asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
   storage node. No fix is possible for either, short of refusing every such group.
 - A process that started before the revocation, and has heard no honest member since, believes the thief for up to 5 minutes. If most of its
-  addresses are honest relays in the same plight, their tunnels renew its word until their own lapse, which makes 10. No message can tell
+  addresses are the thief's or honest relays in the same plight, their tunnels renew its word until their own lapse, which makes 10. No message can tell
   it sooner, so only a second signature on every answer would end that. Processes of release 0.1.0 have no bound.
 - A second stolen certificate, of a member or a storage node, can endorse the first. So can an honest server that has missed the
   revocation, and an honest member of 0.1.0 counts as a second name although it gives gateways no list.
@@ -79,3 +80,15 @@ and took about twice as long as with 0.1.0 or more. Three faults were mended:
 - A `Router` that started through a relay could be left without a second word: [second-word-not-sought](second-word-not-sought.md).
 - Nobody endorsed a running member whose new certificate had another name. A server that is asked about an unknown certificate now polls
   every member on a new connection (`TestAMemberIsEndorsedUnderANewName`).
+
+**Second reader,** of the lapse. Gateways and Routers, busy, idle and pinned, ran on real processes for over 6 minutes in each case below. They were given all
+members, one, or relays, and some could reach only relays. None that had a way to the group lost its word with a dead relay, relays of 0.1.0, trusted relays,
+a load balancer, a group of one with a storage node, all members replaced (also under a shared name), a change of authority, a `recover`, a `restore`,
+or its links to all members cut. After 330 s with no member, all had answers within 2 s, and a new storage node that had waited joined.
+
+- A Router among members of 0.1.0 stopped, which is mended: [lapse-with-old-members](lapse-with-old-members.md).
+- In a group of one with no storage node, a gateway whose only given relay had died stopped after 5 minutes, though it reached the member. That is the cost above.
+- A revoked member was recovered into a group of one beside the honest cluster. The gateways that were given the members, and a relay, left it within 5 minutes.
+  Gateways that were given that relay still believed it after 6, when the run ended.
+
+A step of the wall clock was not tried. By reading, only the monotonic clock counts.
