@@ -188,5 +188,4 @@ A drained node that had retired could not be started to give its peers' stamps. 
 with only one disk put back. It is fixed: [retired-witness](bugs/retired-witness.md).
 
 In one run of `long-outage` on crowded cores, a range whose leader had hung took 18 s to serve again, where the check allows 10 s. Other ranges on the
-same nodes served. Without the coordinator an election needs every vote, so only the node with the longest log can win, and the others may keep
-restarting its timer. That was not shown. The run had the third fix of [suspended-range](bugs/suspended-range.md), and was not compared with one without it.
+same nodes served. That is fixed: [outage-election](bugs/outage-election.md).

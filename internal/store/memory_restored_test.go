@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
@@ -269,6 +272,33 @@ func TestAWholeRangeElectsALeaderWithoutTheCoordinator(t *testing.T) {
 		return c.hosts[0].count(leadsLater)+c.hosts[1].count(leadsLater)+
 			c.hosts[2].count(leadsLater) > 0
 	})
+}
+
+// Without the coordinator, a candidate that one voter refuses cannot win. The voter must not wait
+// for Raft's timeout, which the next such candidate would restart.
+func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.write(testKey(0), "", "a")
+	c.awaitQuiescence()
+	c.awaitCutOff(2)
+	var state raft.StateType
+	c.hostOf(2).inspect(func(n *node) {
+		clear(n.peers.silent)
+		for _, r := range n.replicas {
+			candidate := r.PeerOn(3)
+			n.stepRaft(r, candidate, &raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), From: &candidate.Id, To: &r.self.Id,
+				Term: new(r.Term + 1), Context: []byte("CampaignTransfer"), // No lease delays it.
+			}, 0)
+			n.advance(r)
+			n.now += heartbeatTicks
+			n.tickFollower(r)
+			state = r.group.raft.BasicStatus().RaftState
+		}
+	})
+	if state != raft.StatePreCandidate {
+		t.Fatalf("the voter is in %v", state)
+	}
 }
 
 // Only node 2 can be elected, and only node 3 can fetch the stamps.
