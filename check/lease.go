@@ -57,7 +57,7 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 		// While the three serve, the other clients have no reason to look for new routes.
 		stopFresh := l.keepSendingAlong(func() []target { return l.lowerHalf(router) })
 		defer stopFresh()
-		l.hold(6*second, "whole ranges go on where no other server reaches them")
+		l.hold(6*second, "whole ranges reach no other server")
 		givenUp := l.now()
 		var listed []span
 		if isInterrupted {
@@ -83,21 +83,86 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 		l.heal()
 		l.hold(5*second, "the three reach everyone", mustServe)
 		l.findRivals(v, cutOff)
-		lastOld, rebuilt := l.requireBothSides(v.lost, cutOff, healed)
-		if rebuilt < mayRebuild {
+		if rebuilt := l.requireBothSides(v.lost, cutOff, healed); rebuilt < mayRebuild {
 			l.observe("P4/wait", "the new range served %v too early", mayRebuild-rebuilt)
 		}
-		// Nodes that reach no other server may refuse at once, for this is no outage of the
-		// coordinator. But if they go on, they rely on their leases, and those must last.
-		if lastOld > cutOff+longestStall {
-			l.expect(keysServed, lowerKeys, cutBegan, cutBegan+servingLease, "the three go on")
-		}
-		for _, m := range v.lost {
-			l.addWindow(window{Fact: keysStopped, Via: m.addr(), Why: "the lease has run out",
-				From: cutOff + servingLease, To: l.now()})
-		}
+		// They would see the same if they had been suspended and given up.
+		l.expectSilence(v.lost, cutOff, "they reach no outsider")
 		l.replaceVictims(v)
 	}
+}
+
+// expectSilence records that these nodes had to refuse all that was sent to them since a time.
+func (l *lab) expectSilence(nodes []*machine, since time.Duration, why string) {
+	for _, m := range nodes {
+		l.addWindow(window{Fact: keysStopped, Via: m.addr(), Why: why, From: since, To: l.now()})
+	}
+}
+
+// rebuildBesideWholeCluster is the same for a cluster of three. Its ranges have no outsiders, so
+// they must serve for as long as their leases last, and only the rebuild's wait keeps them apart
+// from the new ones.
+func rebuildBesideWholeCluster(l *lab) {
+	router := l.newRouter()
+	defer router.Close()
+	v := l.allStores()
+	l.freezeRoutes()
+	oldRoutes := l.lowerHalf(router)
+	each(v.lost, (*machine).excuse)
+	cutBegan := l.now()
+	l.isolate(v.lost...)
+	cutOff := l.now()
+	l.expect(keysServed, allKeys, cutBegan, cutBegan+servingLease, "the three have leases")
+	defer l.keepSendingAlong(func() []target { return oldRoutes })()
+	defer l.keepSendingAlong(func() []target { return l.lowerHalf(router) })()
+	l.replaceStores()
+	l.hold(6*second, "a whole cluster goes on where no other server reaches it")
+	givenUp := l.now()
+	listed := l.listSpans(stuckAfter, "range recover --yes --json --accept-total-loss "+v.ids)
+	l.admit(loss{Spans: listed, To: l.now(), GivenUp: givenUp})
+	l.insist("resume")
+	l.hold(20*second, "the three run beside the rebuilt ranges", mustServe)
+	l.findRivals(v, cutOff)
+	mayRebuild := cutBegan - heartbeatGap + rebuildWait
+	if rebuilt := l.requireBothSides(v.lost, cutOff, l.now()); rebuilt < mayRebuild {
+		l.observe("P4/wait", "the new range served %v too early", mayRebuild-rebuilt)
+	}
+	l.expectSilence(v.lost, cutOff+servingLease, "the lease has run out")
+	each(v.lost, (*machine).kill)
+}
+
+// allStores makes victims of all the nodes in a cluster of three.
+func (l *lab) allStores() victims {
+	ids := fmt.Sprint(l.nodeID(l.stores[0]), l.nodeID(l.stores[1]), l.nodeID(l.stores[2]))
+	return victims{lost: l.stores, ids: ids}
+}
+
+// replaceStores starts as many new storage nodes as there are, and cuts them off from the old ones.
+func (l *lab) replaceStores() {
+	old := l.stores
+	l.stores = nil
+	for i := range old {
+		l.stores = append(l.stores, l.newMachine(fmt.Sprint("s", len(old)+i), "store"))
+	}
+	l.cut(old, l.stores)
+	each(l.stores, (*machine).start)
+}
+
+// serveBesideOutsiders cuts the three nodes of half the ranges off from the coordinator alone.
+func serveBesideOutsiders(l *lab) {
+	router := l.newRouter()
+	defer router.Close()
+	unheard := l.gatherVictims(router).lost
+	l.freezeRoutes()
+	cutBegan := l.now()
+	l.cut(unheard, append(slices.Clone(l.members), l.relay))
+	cutOff := l.now()
+	l.expect(keysServed, allKeys, cutBegan, cutBegan+servingLease, "three nodes reach no member")
+	l.hold(servingLease+8*second, "the leases run out")
+	l.expectSilence(unheard, cutOff+servingLease, "the lease has run out")
+	l.heal()
+	l.insist("resume")
+	l.settle()
 }
 
 func (l *lab) newRouter() *client.Router {
@@ -218,11 +283,9 @@ func (l *lab) keepSendingAlong(routes func() []target) (stop func()) {
 
 // requireBothSides is a control. A rival could not have been found unless the lost nodes had served
 // a register, and were still sent its writes once the range that replaced theirs had answered. It
-// returns when the last write that they served was sent, and when that range first answered.
-func (l *lab) requireBothSides(
-	lost []*machine, cutOff, healed time.Duration,
-) (lastOld, firstNew time.Duration) {
-	var lastAsked time.Duration
+// returns when that range first answered.
+func (l *lab) requireBothSides(lost []*machine, cutOff, healed time.Duration) time.Duration {
+	var lastAsked, lastOld, firstNew time.Duration
 	for _, o := range l.snapshot().Ops {
 		if o.Kind != kindWrite || o.Key != registerKey(0) || o.Got > healed {
 			continue
@@ -242,7 +305,7 @@ func (l *lab) requireBothSides(
 	if lastOld < cutOff-longestStall || firstNew == 0 || lastAsked < firstNew {
 		panic(abandoned{"harness", "clients did not use both the old range and the new"})
 	}
-	return lastOld, firstNew
+	return firstNew
 }
 
 // freezeRoutes stops the planner, since clients can learn no new route during an outage. It also
@@ -324,6 +387,24 @@ func loseNodeDuringOutage(l *lab) {
 	l.hold(8*second, "three storage nodes have restarted, and one is dead")
 	l.endOutage(o, (*machine).start)
 	lower[1].start()
+	l.insist("resume")
+	l.settle()
+}
+
+const deadOutsider = "the only outsider is dead"
+
+// loseOutsiderDuringOutage has the fourth of four nodes die. It has no replica.
+func loseOutsiderDuringOutage(l *lab) {
+	stores := l.shuffled(l.stores)
+	l.gather(func(int) []*machine { return stores[:3] })
+	l.freezeRoutes()
+	o := l.beginOutage((*machine).powerOff)
+	l.hold(15*second, "the members are off", keysServed)
+	stores[3].powerOff()
+	l.hold(o.began+servingLease-l.now(), deadOutsider, keysServed)
+	l.outlastLeases(o)
+	l.endOutage(o, (*machine).start)
+	stores[3].start()
 	l.insist("resume")
 	l.settle()
 }

@@ -161,13 +161,21 @@ func serveStockInOutage(l *lab) {
 }
 
 // loseBystandersInOutage has the nodes that hold no replica fail one after the other, all but one.
+// The time until half of them have failed is also judged by itself, so that what is known to be
+// refused afterwards cannot hide a finding there.
 func loseBystandersInOutage(l *lab) {
 	stores := l.shuffled(l.stores)
 	l.gather(func(int) []*machine { return stores[:3] })
 	bystanders := stores[4:]
 	l.serveThroughOutage((*machine).pause, (*machine).resume, func() {
+		began := l.now()
 		for i, m := range bystanders {
 			l.hold(5*second, "the members hang")
+			if i == 1 {
+				const why = "while most outsiders are alive"
+				l.expect(keysServed, allKeys, began, l.now(), why)
+				l.expectStock([]string{oldStreams, oldSwaps, oldReads}, began, l.now(), why)
+			}
 			[]func(){m.pause, m.powerOff}[i%2]()
 		}
 	})

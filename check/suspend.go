@@ -102,11 +102,17 @@ func (m *machine) wakeBehind(lag time.Duration) {
 }
 
 // rebuildBesideSuspendedRanges rebuilds ranges whose three nodes are all suspended. They wake where
-// only clients reach them.
+// only clients reach them. If they are the whole cluster, new nodes take their place.
 func rebuildBesideSuspendedRanges(l *lab) {
 	router := l.newRouter()
 	defer router.Close()
-	v := l.gatherVictims(router)
+	isWholeCluster := len(l.stores) == 3
+	var v victims
+	if isWholeCluster {
+		v = l.allStores()
+	} else {
+		v = l.gatherVictims(router)
+	}
 	for _, m := range v.lost {
 		m.stop()
 		m.steady = &steadyClock{}
@@ -127,6 +133,9 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	each(v.lost, (*machine).pause)
 	suspended := l.now()
 	l.isolate(v.lost...)
+	if isWholeCluster {
+		l.replaceStores()
+	}
 	l.hold(11*second, "whole ranges are suspended")
 	givenUp := l.now()
 	listed := l.listSpans(2*stuckAfter, "range recover --yes --json --accept-total-loss "+v.ids)

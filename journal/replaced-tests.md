@@ -650,3 +650,5 @@ They are described in [the record of its runs](runs/promise-check.md).
 | The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | Awaits a second reader. |
 | `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | Awaits a second reader. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Awaits a second reader. |
+| `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | The old demand was wrong. Those nodes see just what they see on waking in `suspended-ranges`, where P4 forbids an answer, and P8 promises the 40 s only in an outage of the coordinator. But the replacement was weaker than it had to be: it allowed either outcome, and no rebuild ran beside a lease that was in use. It now forbids any answer after the cut. The new `lost-cluster` keeps the old fault and the 40 s, where there is no other node, and `unheard-ranges` demands them where three of six reach all but the coordinator. Both fail on servers that ask the coordinator for every request. |
+| `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | As strict. The planner runs only before the fault, and is paused again. All ranges are then checked to be in place, which they were not before. |

@@ -145,6 +145,22 @@ Of the newest bugs, these still have no scenario: `consent-beyond-plan`, `leftov
 `reverse-scan-first-range`, `copy-index`, `query-flood`, `pausing-relay`, `adopted-move-in-rack`, `ended-copy-adopted`, `swapped-address-advice`,
 `cert-issue-race`, `thief-names-cluster`, `new-node-joins-thief` and `second-word-not-sought`.
 
+## Single scenarios after run 9
+
+These ran on e932441, which has the third fix of [suspended-range](../bugs/suspended-range.md), five or six at a time on 8 cores. Four are new.
+
+| scenario | outcome |
+|---|---|
+| `suspended-ranges` | Passed. On 803697f, with the same seed, it lost 102 acknowledged writes. |
+| `suspended-cluster` (new) | The same fault for a whole cluster of three, which new nodes replace. **It lost 108 and 139 acknowledged raw writes** in two runs, by the open part of that bug. No stock client and no new transaction was served. |
+| `dead-outsider` (new) | The one node of four that has no replica dies in an outage. **Every range stopped**, in both runs ([refused-in-outage](../bugs/refused-in-outage.md)). |
+| `outage-bystanders` | **Every range now stops for all clients** once two of its four outsiders have failed, by the same bug. It did so in both runs. The time before that is now also judged by itself. |
+| `total-loss` | Passed, with [a stricter judge](../replaced-tests.md#changes-to-the-outside-check-in-run-9), which 803697f fails. |
+| `lost-cluster`, `unheard-ranges` (new) | They demand the 40 s of service that `total-loss` used to. Each passed twice, and failed on servers that ask the coordinator for every request. |
+| `long-outage` | Passed five times, and three times on 803697f. It had failed once for the author of that fix, when a range took 18 s to serve where 10 s are allowed. The cause is not known. Here the longest wait after a node's hang was 5.3 s, and 4.2 s on 803697f. |
+| `stock-outage`, `thief-replies` | Failed as in run 9, by their known issues. |
+| `slow-survivor`, `held-repair`, `ban-check`, and the other seven of run 9 | Passed. |
+
 ## What run 8 cannot see
 
 [The scenarios of run 9](#the-scenarios-that-were-added-in-run-9) have since closed the first and third of these gaps, and part of the fourth.
@@ -335,7 +351,7 @@ expected other words in a refusal, and `certificates` did not look like a stock 
 Some open bugs break promises that are marked as held, because no scenario reaches them, or none did in these runs:
 [raw-swap](../bugs/raw-swap.md) for a batch that is sent again,
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
-certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges`.
+certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges` and `suspended-cluster`.
 
 ## Each promise, in run 9
 
