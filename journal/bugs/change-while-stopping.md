@@ -15,3 +15,7 @@ made from the records without it, and proposed. The GC safe point could so go ba
 **Cost.** None.
 
 **Tests.** `TestALeaderThatHasGivenUpOnOneChangeProposesNoOther` in `internal/placement`.
+
+**Second reader.** No sibling was found, by reading the other callers of `Term.Commit`. A revocation and a preferred leader can be given up while
+they are pending, but neither is computed from a record that it could undo. A renewal of the secret is, but it waits until the term or
+the member ends, and nothing is proposed after that. This was not tried on real processes.

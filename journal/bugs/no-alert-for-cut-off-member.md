@@ -14,3 +14,6 @@ No alert fired in an hour, so the next restart of a member would have stopped ti
 **Cost.** Load the new `deploy/alerts.yml`. A dead member now raises two tickets.
 
 **Tests.** "a member that is cut off is reported, and not those that it cannot hear" in `deploy/alerts_test.yml` (`make alerts`).
+
+**Second reader.** The case that showed it was run again on real processes, without load. The new rule fired for a member that was cut off from the
+other members, and from all servers. Both rules fired once it was killed.

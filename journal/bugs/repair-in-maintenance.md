@@ -14,3 +14,6 @@ the replicas that they shared. No data was lost.
 **Cost.** Such a range stays on two copies, one of them slow, until the maintenance ends.
 
 **Tests.** `TestASlowSurvivorEndsNoMaintenance` in `internal/lab/sim/placesim`, and the check's scenario `slow-survivor`.
+
+**Second reader.** `slow-survivor` passes on real processes. In the simulator, on three seeds, a dead node in maintenance lost no replica beside
+a survivor that was slow, stalled, draining, dead or flapping.

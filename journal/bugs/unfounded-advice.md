@@ -22,3 +22,5 @@ the start of the term for such a node.
 
 **Tests.** The three in `internal/api/health/remedy_test.go`, and `TestANodeThatARestoredGroupNeverHeardIsNotSaidToBeHeard` in
 `internal/lab/checks/safety`.
+
+**Second reader.** The change was read, and no fault was found. Of the four cases, only the last was run again on real processes, by its test.
