@@ -32,7 +32,7 @@ Tests are in `internal/lab/checks/safety`, and were run again for this list, unl
 | Another cluster's list of revoked certificates is dropped. | The second reader of [foreign-revocations](../bugs/foreign-revocations.md), on real processes. No thief was run. | held, but for [one way](../bugs/thief-names-cluster.md) that reading found, and that is fixed |
 | A revoked certificate loses its connections and stays refused. | Scenario `moved-member`, in the earlier runs. Review's tests `TestAGatewayTakesNoTimestampFromARevokedMember` and `TestARestartedRelayDoesNotFallToARevokedMember`. | held, but for the cases in the next row |
 | A gateway or relay that starts, and reaches only a revoked member among several addresses, does not believe it. | The second reader of [revoked-member-alone](../bugs/revoked-member-alone.md), on real processes. | **false** where a new storage node endorsed the thief, which was mended; it is open for stock clients, for a process that already runs or is given mostly the thief's addresses, and with a second theft |
-| A gateway, `Router` or relay that has had no second word for 5 minutes believes nobody. | Only the author's test. | not tried |
+| A gateway, `Router` or relay that has had no second word for 5 minutes believes nobody. | By hand, a gateway lost its two honest relays before a revocation. The thief forged proofs with the stolen secret, and its tunnels hung, or led to the revoked member. | held for a gateway: the last forgery was taken after 4 min 57 s; a `Router` and a relay have only the author's test, and the bound of 10 minutes was not tried |
 | A node does not store a revocation that only one of several members has told it of. | By hand, one member's certificate listed a false revocation at its own address and four more. The node was also restarted while the honest members were paused. | held: the node obeyed, stored nothing, and forgot it at a restart |
 | Renewal needs no restart. | Scenario `certificates`. By hand, [four lifetimes of every certificate](../bugs/expired-connection.md) under load. | held |
 
