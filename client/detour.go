@@ -46,8 +46,8 @@ type detours struct {
 	mu sync.Mutex
 	// relays are in random order, so that Routers spread over them.
 	relays []string
-	// header is the relaysHeader that named them.
-	header string
+	// named are those of them that a member has named in answer to watchMembers.
+	named []string
 	// inUse is the detour that gave the last route. It is empty if that came directly.
 	inUse string
 	// waitingSince is when the first lookup since the last route was sent, or zero.
@@ -64,22 +64,42 @@ func isDetour(addr string) bool { return strings.HasPrefix(addr, detourPrefix) }
 // hear takes a member's relaysHeader. An empty one changes nothing, since that member may have just
 // started, or be of release 0.1.0.
 func (d *detours) hear(header string) {
-	var relays []string
+	relays := parseRelays(header)
+	if len(relays) == 0 {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.named = relays
+	d.use(nil)
+}
+
+// hearThroughRelay drops no relay that a member has named directly. A stolen relay could bring the
+// list of a member that has just not heard the honest ones, and then withhold all others.
+func (d *detours) hearThroughRelay(header string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.use(parseRelays(header))
+}
+
+// use sets the relays to the named ones and more. The lock must be held.
+func (d *detours) use(more []string) {
+	relays := slices.Concat(d.named, more)
+	slices.Sort(relays)
+	relays = slices.Compact(relays)
+	if !slices.Equal(relays, slices.Sorted(slices.Values(d.relays))) {
+		rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+		d.relays = relays
+	}
+}
+
+func parseRelays(header string) (relays []string) {
 	for escaped := range strings.SplitSeq(header, ",") {
 		if addr, err := url.QueryUnescape(escaped); err == nil && addr != "" && isBareHost(addr) {
 			relays = append(relays, addr)
 		}
 	}
-	if len(relays) == 0 {
-		return
-	}
-	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if header != d.header {
-		d.header = header
-		d.relays = relays
-	}
+	return relays
 }
 
 // watchRelays keeps the list of relays current while no member answers watchMembers, since they may
@@ -114,7 +134,7 @@ func (r *Router) askForRelays(ctx context.Context, relay string) (heard bool) {
 	if !isListed || r.checkCluster(ctx, detourPrefix+relay, answer) != nil {
 		return false
 	}
-	r.detours.hear(header)
+	r.detours.hearThroughRelay(header)
 	return true
 }
 

@@ -87,3 +87,32 @@ func TestARouterThatHasLostTheMembersHearsOfANewRelay(t *testing.T) {
 		}
 	})
 }
+
+// A stolen relay chooses the member behind its tunnel, and the moment. So it can have a member
+// answer that has just not heard the other relays, and then withhold every route.
+func TestAListThatCameThroughARelayDropsNoRelayThatTheMembersNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := routerThrough(3, func(q *http.Request) (*http.Response, error) {
+			isThief := q.URL.Host == "m1:1"
+			if q.URL.Host == "m0:1" || (isThief && q.Method != http.MethodHead) {
+				return answerAfter(q, time.Hour, "")
+			}
+			answer, err := answerAfter(q, time.Millisecond, anyRoute)
+			if err == nil {
+				answer.Header = http.Header{clusterHeader: {"7"}, relaysHeader: {"m1%3A1"}}
+			}
+			return answer, err
+		})
+		r.seeds = r.seeds[:1]
+		r.cluster.Adopt(7)
+		r.detours.hear("m1%3A1,m2%3A1")
+		if !r.askForRelays(t.Context(), "m1:1") {
+			t.Fatal("the list is not taken")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := r.fetch(ctx, []byte("k")); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -16,5 +16,12 @@ The first case was run again, with and without TLS, and the Router did not stall
 **Cost.** In a long outage even an idle Router opens one tunnel every few seconds. It still misses a relay that replaces the last one
 that it reaches within about 30 s of the cut, or if the two run side by side for only seconds.
 
+**Second reader.** Under TLS a stolen relay cannot write the list. But it chooses which member answers, and when, and a member
+drops a relay that it has not heard for 1 s. So it could have the honest relays taken off a Router's list, and then withhold every
+route. A list that comes through a relay now drops none that a member has named directly
+(`TestAListThatCameThroughARelayDropsNoRelayThatTheMembersNamed`). That was shown in simulated time, not on real processes. A relay
+that has gone is thus still tried until a member is reached. A thief can still hide a relay that started after the cut, and can
+slow the search by announcing many addresses.
+
 **Tests.** `TestARouterThatHasLostTheMembersHearsOfANewRelay` in `client`, and `TestEveryFrontendNamesTheRelaysToARouter` in
 `internal/lab/checks/safety`.
