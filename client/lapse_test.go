@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,10 @@ import (
 
 // answerOnePoll connects to a member that is never heard again.
 func answerOnePoll(ctx context.Context) (net.Conn, error) {
+	return answerOnePollWith(ctx, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+}
+
+func answerOnePollWith(ctx context.Context, answer string) (net.Conn, error) {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{
 		Subject:  pkix.Name{OrganizationalUnit: []string{"member"}},
@@ -36,7 +41,7 @@ func answerOnePoll(ctx context.Context) (net.Conn, error) {
 		defer far.Close()
 		member := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{pair}})
 		if _, err := http.ReadRequest(bufio.NewReader(member)); err == nil {
-			io.WriteString(member, "HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+			io.WriteString(member, answer)
 		}
 	}()
 	conn := tls.Client(near, &tls.Config{InsecureSkipVerify: true})
@@ -100,6 +105,39 @@ func TestARouterPollsEveryListedMemberForASecondWord(t *testing.T) {
 			if _, ok := polled.Load(addr); !ok {
 				t.Errorf("the Router never polls %s", addr)
 			}
+		}
+	})
+}
+
+// The watcher gives up a member of release 0.1.0 once an upgraded one has answered for 10 minutes.
+// If that one has just died, it does not name the other again.
+func TestARouterGoesOnPollingAnOldMemberAfterAnUpgradedOneHasDied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := routerThrough(1, func(q *http.Request) (*http.Response, error) {
+			return answerAfter(q, 20*time.Second, "m0:1,m1:1,m2:1")
+		})
+		began := time.Now()
+		var isPolledLate atomic.Bool
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			age := time.Since(began)
+			switch {
+			case addr == "m1:1" && age < 11*time.Minute:
+				time.Sleep(revoked.LongPollTime)
+				return answerOnePollWith(ctx, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+			case addr == "m2:1":
+				isPolledLate.Store(age > 13*time.Minute)
+				return answerOnePoll(ctx)
+			}
+			return nil, net.ErrClosed
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		tally := revoked.NewTally(r.seeds, func(_, _ []string) {})
+		home := revoked.Home{Cluster: r.cluster.Chosen}
+		r.guard = &guard{watcher: revoked.Watch(ctx, tally, home, dial, false)}
+		r.watchMembers(ctx)
+		if !isPolledLate.Load() {
+			t.Error("the Router has stopped polling the old member")
 		}
 	})
 }

@@ -41,7 +41,12 @@ func (r *Router) watchMembers(ctx context.Context) {
 	untried := slices.Clone(r.seeds[1:])
 	for ctx.Err() == nil {
 		known := *r.members.Load()
-		switch members := r.pollMembers(ctx, addr, known); {
+		members := r.pollMembers(ctx, addr, known)
+		if r.guard != nil {
+			// Members of release 0.1.0 name no others to the watcher, and it may have given one up.
+			r.guard.watcher.Add(members...)
+		}
+		switch {
 		case members == nil:
 			// This address has failed, so the next one is tried. Another try here could take as
 			// long again, and all the others might be replaced meanwhile.
@@ -59,9 +64,6 @@ func (r *Router) watchMembers(ctx context.Context) {
 		default:
 			// One change of members is often followed by another, so the next poll starts at once.
 			r.members.Store(&members)
-			if r.guard != nil { // Members of release 0.1.0 name no others to the watcher.
-				r.guard.watcher.Add(members...)
-			}
 			untried = slices.Clone(members)
 			if !slices.Contains(members, addr) {
 				addr = members[0]

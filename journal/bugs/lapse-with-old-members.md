@@ -15,4 +15,9 @@ on its list. The first word must still come from the seeds. The same case then r
 
 **Cost.** A Router polls each member of 0.1.0 every 15 to 30 s.
 
+**Second reader.** By reading, one certificate renews no word at any number of addresses, since answers are counted by name. A thief
+that lists a member of 0.1.0 of another cluster with the same authority does get a second name, as it already did at a gateway.
+One fault was found in simulated time. An old member is given up once an upgraded one has answered for 10 minutes, and if that one had just died,
+nobody named it again. The Router now does after every poll (`TestARouterGoesOnPollingAnOldMemberAfterAnUpgradedOneHasDied`).
+
 **Tests.** `TestOldMembersRenewAWordThoughTheClusterIsUnknown` in `client/revoked`, and `TestARouterPollsEveryListedMemberForASecondWord` in `client`.
