@@ -71,6 +71,9 @@ one recovered in 60 s. After a wait of 20 s, the guard now answers the next writ
 does not send it. Both clients then recovered in 60 s. The recipe for a raw client under TLS also lacked the global setting
 by which `client-go` checks a node's health, so such a client lost for good each node that had failed it.
 
+A further reader found no fault in that refusal, by reading it and `client-go`. The write that is turned away was never sent, so its
+repeat is no second copy. Each refusal takes a write that has waited 20 s, so there is no loop.
+
 The rest held, on real processes. Two guarded clients made 49,000 writes to shared keys under TLS and the race detector, amid kills,
 pauses of nodes and of the clients, lost answers, moves and merges. No value came back or was lost, and no goroutine of the guard was left. An unguarded
 client passed too, so that run does not show what the guard adds. Ranges with records moved to and from release 0.1.0, which also started on disks

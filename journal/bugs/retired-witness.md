@@ -25,6 +25,7 @@ nodes, stock clients must be restarted. A drained node that is removed, or is no
 **Second reader.** On real processes, a second restore while the retired node ran made the coordinator forget the drain. A rebuild
 then put a range on it, which stock clients that knew it as a tombstone would never use. It now registers in every generation
 (`TestARunningRetiredNodeSaysSoAfterAnotherRestore`), and the range went to another node. By reading, it gets no replica from a split or as a first range.
+A further reader found no fault in that, by reading: the node registers before its first heartbeat, and a removed one is still refused.
 
 **Tests.** `TestADrainedNodeStillExposesAnOldDiskAfterARestore` in `internal/lab/checks/safety`, `TestARetiredNodeThatRegistersIsDrained`
 in `internal/placement`, `TestADrainingNodeIsGivenNoEmptyRange` in `internal/placement/rebuild`, and `TestADrainedNodeStaysOutAfterARestore`
