@@ -81,6 +81,12 @@ func TestGivenUpPairThatReachesEveryoneAnswersNothing(t *testing.T) {
 
 func TestWholeRangeServesWithoutTheCoordinator(t *testing.T) {
 	c := newCluster(t, 3, 1)
+	for _, h := range c.hosts {
+		c.await("the node's first heartbeat is accepted", func() (holds bool) {
+			h.inspect(func(n *node) { holds = n.bans.holdsLease() })
+			return holds
+		})
+	}
 	for node := range uint64(3) {
 		c.cutOff.Store(node+1, true)
 		c.unanswered.Store(node+1, true)

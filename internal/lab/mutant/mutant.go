@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -124,7 +125,8 @@ func Overlay(t testing.TB, edits []Edit) string {
 	if os.Getenv(quotesOnlyVariable) != "" {
 		t.Skip("the quoted text is in place, and " + quotesOnlyVariable + " asks for no more")
 	}
-	if runtime.NumCPU() < minCores && flag.Lookup("test.run").Value.String() == "" {
+	isMutant := slices.ContainsFunc(edits, func(e Edit) bool { return !filepath.IsAbs(e.File) })
+	if isMutant && runtime.NumCPU() < minCores && flag.Lookup("test.run").Value.String() == "" {
 		t.Skip("the quoted text is in place: on so few cores, run this by name to build its mutant")
 	}
 	index, _ := json.Marshal(map[string]any{"Replace": replace})
