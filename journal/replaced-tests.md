@@ -626,7 +626,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | As strict, says a second reader. The old helper was not wrong. The other tests' thieves run until the test ends, as before. |
-| `answerOnePoll` in `client` passes its answer to a new helper ([lapse-with-old-members](bugs/lapse-with-old-members.md)). | A new test needs another answer. This one's bytes are the same. | Awaits a second reader. |
+| `answerOnePoll` in `client` passes its answer to a new helper ([lapse-with-old-members](bugs/lapse-with-old-members.md)). | A new test needs another answer. This one's bytes are the same. | As strict, says a second reader. The old helper was not wrong. Its one earlier caller is unchanged, and gets the same certificate, answer and closed connection. |
 | The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | As strict. Only the client is closed later. |
 | `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | As strict on safety, says a second reader, but **it demands less service**. With the outsiders' rule taken out, the unmarked test fails with its lost write, and the two of the four that were run still pass. The unmarked test was wrong, since no node could pass both its write and its check. The other four were not: they passed, and the documents of 0.1.0 did promise 40 s to a node that is cut off from the coordinator. With a spare node their old form now fails at the write after the cut. That is a cost of the fix. |
 

@@ -16,4 +16,7 @@ so the Spin model is unchanged.
 
 **Cost.** If only that node is cut off, and the other candidate is slow to count its votes, the node may take a range that it then hands over.
 
+**Second reader.** Every vote is counted as before, and the test fails without the fix. With all three nodes cut off, 30 ranges had leaders in 2.6 s, and in 12 to 17 s without it.
+**One case is left:** if only the two shorter logs are cut off, the third node does not campaign early, and the same ranges took 16 to 18 s (18 to 21 s without the fix; two runs each).
+
 **Tests.** `TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator` in `internal/store`. `long-outage` was not run again.
