@@ -634,8 +634,8 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | **Not as strict**, says a second reader, who read it and did not run it. The old demand was in the documents of 0.1.0, though not in promise 51. But it cannot be met together with `suspended-ranges`, so safety wins. The three nodes now stop at once, so this scenario no longer tests the end of a lease. `long-outage` and the tests that use `cutOffAll` do. |
-| `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | Awaits a second reader. |
+| `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | **Not as strict**, says a second reader, who read it and did not run it. The old demand was in the documents of 0.1.0, though not in promise 51. But it cannot be met together with `suspended-ranges`, so safety wins. The three nodes now stop at once, so this scenario no longer tests the end of a lease. `long-outage` and the tests that use `cutOffAll` do. **Another reader, later:** The old demand was wrong. Those nodes see just what they see on waking in `suspended-ranges`, where P4 forbids an answer, and P8 promises the 40 s only in an outage of the coordinator. But the replacement was weaker than it had to be: it allowed either outcome, and no rebuild ran beside a lease that was in use. It now forbids any answer after the cut. The new `lost-cluster` keeps the old fault and the 40 s, where there is no other node, and `unheard-ranges` demands them where three of six reach all but the coordinator. Both fail on servers that ask the coordinator for every request. |
+| `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | As strict. The planner runs only before the fault, and is paused again. All ranges are then checked to be in place, which they were not before. |
 | `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Sound. With the tag taken out, the detector reports 20 races, and both sides of each are in PD's client, so the test could not pass there. Without the detector it runs, and checks what it did. |
 
 ## Changes after a run on a starved machine
@@ -644,15 +644,6 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 | change | why it was made | verdict |
 |---|---|---|
-| `TestHungNodeAndItsCloneAreNotBothMajorities` lets the original's side answer nothing, but only if the original has logged that the clone's grant failed its stamp check. The key must then hold the old value or one of that side's. | After a freeze of over 3 s it demanded what [node-memory-rolled-back](bugs/node-memory-rolled-back.md) forbids. Faults and times are the same. After a shorter freeze no check fails, and it demands all that it did. | Awaits a second reader. |
-| `TestMemberReplaceCanBeRunAgainFromAnyStep` repeats the removal in its set-up while too few voters are up. | That refusal is right if the other voter is late. Any other error fails at once, and the commands under test still get one try. | Awaits a second reader. |
-| `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | Awaits a second reader. |
-| The helper `impersonateWith` returns a function that stops its thief ([revoked-member-alone](bugs/revoked-member-alone.md)). | A new test gives the address back to the member. The thief's answers are the same, and no other test stops it early. | As strict, says a second reader. The two earlier callers ignore the result, and their thieves last until the test ends. The old helper was not wrong. |
-| The body of `TestAReverseScanOutlivesAMergeIntoTheFirstRange` has become a helper that takes options for its client ([reverse-scan-first-range](bugs/reverse-scan-first-range.md)). | The test of a guarded client shares it. No step or check has changed. | Awaits a second reader. |
-| `cutOffWhole` in `internal/lab/checks/safety` writes along the cached route just before its cut, and no longer after it ([suspended-range](bugs/suspended-range.md)). Its old form is `cutOffAll`. `TestOneRunningClockStopsAWholeRange`, `TestOneFastClockDoesNotEndARebuildsWaitEarly`, `TestARangeThatWasSuspendedWholeServesNoNewTransaction` and `TestARangeThatWasSuspendedWholeAnswersNoStockClient` now start their spare node after the cut. `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has lost its mark. | The helper required a raw write from a range that reaches neither the coordinator nor the cluster's other node. That is just what a range sees on waking after a rebuild, so no safe node can give it. P8 speaks of an outage of the coordinator only. With no other node at the cut, the four tests keep the write after the cut, and the new rule cannot pass them in place of the safeguards that they are about. Only the unmarked test goes without that write. | Awaits a second reader. |
-| `TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing` is left out of builds with the race detector ([timestamp-without-time](bugs/timestamp-without-time.md)). | It provokes a data race in PD's client on purpose, and the detector then failed about 30 other tests. `make test` runs it unchanged. | Awaits a second reader. |
-| `total-loss` lets three nodes that reach no other server refuse requests at once. It demands 40 s of service only if they serve a write that was sent over 5 s after the cut. Its control now requires that they served until the cut, and were still asked once the new range had answered. | Promise 51 is about an outage of the coordinator, and no promise named that finding of this scenario. **On this point the scenario demands less.** The judges of rivals, of the wait and of the lease's end are the same, and three other scenarios demand the 40 s in an outage. | The old demand was wrong. Those nodes see just what they see on waking in `suspended-ranges`, where P4 forbids an answer, and P8 promises the 40 s only in an outage of the coordinator. But the replacement was weaker than it had to be: it allowed either outcome, and no rebuild ran beside a lease that was in use. It now forbids any answer after the cut. The new `lost-cluster` keeps the old fault and the 40 s, where there is no other node, and `unheard-ranges` demands them where three of six reach all but the coordinator. Both fail on servers that ask the coordinator for every request. |
-| `gather` lets the planner run for a second if a move has stood still for 10 s, as `gatherHalves` did already. | In run 9, an election left a range with four voters while the planner was paused, and `cut-and-dead` never reached its fault. No judge or fault has changed. | As strict. The planner runs only before the fault, and is paused again. All ranges are then checked to be in place, which they were not before. |
 | `TestHungNodeAndItsCloneAreNotBothMajorities` lets the original's side answer nothing, but only if the original has logged that the clone's grant failed its stamp check. The key must then hold the old value or one of that side's. | After a freeze of over 3 s it demanded what [node-memory-rolled-back](bugs/node-memory-rolled-back.md) forbids. Faults and times are the same. After a shorter freeze no check fails, and it demands all that it did. | The old demand was wrong, says a second reader, but alone the test is **not quite as strict**. With 5 s more of freeze, the side answered only when the check of later grants was removed. Mutants were run 3 times at each freeze. A clone that trusts its disk fails the test at both. With no ban check, or one that never passes by the coordinator, it fails at the usual freeze and passes at the long one. The excuse does not ask why a check was made, so a needless one after a hand-over now passes too. `TestCutOffLeaderHandsOverARangeWithADeadNodeEarly` fails for that. A limit on the freeze would not mend it, since the usual 2.3 s is already near the silence. |
 | `TestMemberReplaceCanBeRunAgainFromAnyStep` repeats the removal in its set-up while too few voters are up. | That refusal is right if the other voter is late. Any other error fails at once, and the commands under test still get one try. | As strict, says a second reader. The old set-up was wrong to take that refusal for a fault. One that lasts still fails the test, and every check is the same. |
 | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | As strict in what it is about, says a second reader. Every refusal is judged as before, and a call that is stuck still fails. It no longer bounds the total time, which nothing promises. |
