@@ -108,6 +108,14 @@ for a race in PD's client. The other three met a stall of the machine's disk:
 - `TestACallerLosesItsConnectionsWhenItsCertificateExpires` did not connect within the 15 s that its
   certificate lasts. It is unchanged, so a stall of that length can still fail it.
 
+A run on two cores failed two more, in which a set-up had not waited:
+
+- `TestWholeRangeServesWithoutTheCoordinator` cut a follower off before it had a lease. Delaying that
+  node's first heartbeat gives the same failure. The test now waits for the leases.
+- `TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf` was refused a copy of a range
+  that it took to be the thief's. It had probably read the routes during a move that began before
+  the pause. That was not reproduced. It now waits until no move is under way.
+
 ## What is left
 
 - When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had

@@ -647,4 +647,5 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestHungNodeAndItsCloneAreNotBothMajorities` lets the original's side answer nothing, but only if the original has logged that the clone's grant failed its stamp check. The key must then hold the old value or one of that side's. | After a freeze of over 3 s it demanded what [node-memory-rolled-back](bugs/node-memory-rolled-back.md) forbids. Faults and times are the same. After a shorter freeze no check fails, and it demands all that it did. | The old demand was wrong, says a second reader, but alone the test is **not quite as strict**. With 5 s more of freeze, the side answered only when the check of later grants was removed. Mutants were run 3 times at each freeze. A clone that trusts its disk fails the test at both. With no ban check, or one that never passes by the coordinator, it fails at the usual freeze and passes at the long one. The excuse does not ask why a check was made, so a needless one after a hand-over now passes too. `TestCutOffLeaderHandsOverARangeWithADeadNodeEarly` fails for that. A limit on the freeze would not mend it, since the usual 2.3 s is already near the silence. |
 | `TestMemberReplaceCanBeRunAgainFromAnyStep` repeats the removal in its set-up while too few voters are up. | That refusal is right if the other voter is late. Any other error fails at once, and the commands under test still get one try. | As strict, says a second reader. The old set-up was wrong to take that refusal for a fault. One that lasts still fails the test, and every check is the same. |
 | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | As strict in what it is about, says a second reader. Every refusal is judged as before, and a call that is stuck still fails. It no longer bounds the total time, which nothing promises. |
-| `TestWholeRangeServesWithoutTheCoordinator` waits until every node holds a lease before it cuts them off. | It failed once on two cores, with no write ever proposed. Its set-up waited only for the range's report, and a node that has had no heartbeat accepted must not serve. That cause was read from the code, and did not recur in 48 set-ups. | Awaits a second reader. |
+| `TestWholeRangeServesWithoutTheCoordinator` waits until every node holds a lease before it cuts them off. | It failed once on two cores. Its set-up waited only for the range's report, and a node that has had no heartbeat accepted must answer no probe. That did not recur in 48 set-ups. | As strict, says a second reader, and the old set-up was wrong. With a follower's first heartbeat delayed, it sticks in the same state: writes are applied but not acknowledged until the leader's lease ends, and then the log rests (at 22, and at 20 in the failure). The new one passes with that delay, and 25 times without. The range is on all nodes, so it has no outsiders to wait for. |
+| `newForger`, the set-up of the tests with a stolen store certificate, waits until no move is under way before it reads the routes. | Probably: it took the routes for lasting, though a pause lets moves finish. Before a late pause the planner gives the thief a replica of range 12, which the set-up would then take to share with store6. If the thief is killed as a learner, the node may rightly come to refuse it. That move was seen, but the refusal was not reproduced. | Awaits a second reader. No check was changed. |

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -87,10 +88,17 @@ func sendOnLink(conn net.Conn, message []byte) error {
 	return writeLinkFrame(conn, append(head, message...))
 }
 
-// newForger kills a node, once all ranges have routes, and takes its place.
+// newForger kills a node, once all ranges have routes, and takes its place. It waits for the moves
+// that began before the planner was paused, since they would change the routes.
 func newForger(s *storage, robbed *cluster.Node, ranges int) *forger {
 	f := &forger{storage: s, dialer: s.Dialer(), id: s.nodeID(robbed), loot: make(chan []byte, 64)}
 	labtest.Await(s.t, func() error {
+		status, _ := s.run("status", "--json")
+		var overview health.Overview
+		_ = json.Unmarshal([]byte(status), &overview)
+		if overview.Census == nil || overview.Census.Progress.Moves > 0 {
+			return fmt.Errorf("the planner is still at work: %s", status)
+		}
 		scan := &pdpb.BatchScanRegionsRequest{Header: s.header, Ranges: []*pdpb.KeyRange{{}}}
 		all, err := s.pd.BatchScanRegions(s.t.Context(), scan)
 		f.routes = nil
