@@ -59,3 +59,18 @@ which adds some arithmetic to each answer at a gateway. Every run reached the ra
 
 The VM was noisy in the first two runs of 0.1.0. In the two quiet pairs, our client's p99 with TLS was 0.4 and 0.6 ms longer, and without
 TLS 0.3 ms longer and 0.2 ms shorter. All runs together took 5.5% more processor time, start-up included.
+
+## A fourth series
+
+8581d2a and 5e81c87 ran alternately, four times each, with the same load, on a noisy VM. 5e81c87 also lets a gateway's
+[second word](../bugs/revoked-member-alone.md) lapse. Every run reached the rate, and none had a wrong answer.
+
+| client | figure | 0.1.0, least | 0.1.0, most | 0.1.1, least | 0.1.1, most |
+|---|---|---|---|---|---|
+| ours | p99 wait, ms | 7.3 | 13.2 | 5.4 | 23.9 |
+| ours, with TLS | p99 wait, ms | 9.9 | 12.1 | 9.9 | 22.5 |
+| ours, with TLS and relays | p99 wait, ms | 15.6 | 21.1 | 12.7 | 20.5 |
+| PD's | p99 wait, ms | 46 | 55 | 46 | 50 |
+
+The worst runs of 0.1.1 were about 10 ms longer than those of 0.1.0, and the best ones no longer. All runs together took 7.4% more
+processor time, start-up included.
