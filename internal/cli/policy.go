@@ -16,8 +16,9 @@ type pauseCmd struct{ operatorFlags }
 
 func (c pauseCmd) Run(ctx context.Context) error {
 	return act(ctx, c.operatorFlags, "/api/pause", nil,
-		say("Paused. Moves in flight are finished, "+
-			"but nothing is repaired until `meridian resume`."))
+		say("Paused. Nothing is repaired until `meridian resume`. Moves in flight go on, "+
+			"but one that is interrupted, as by a change of leader, "+
+			"may leave an extra replica until then."))
 }
 
 type resumeCmd struct{ operatorFlags }

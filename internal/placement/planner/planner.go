@@ -25,7 +25,8 @@ type Policy struct {
 	Settings Settings `json:"settings"`
 	Rules    Rules    `json:"rules"`
 	// Paused stops the planner from beginning any move that an operator did not ask for. Moves that
-	// are under way are finished.
+	// are under way go on, and a successor adopts their learners. But it drops no extra voter,
+	// which a lowered rule could have left as well (journal/bugs/extra-voter-in-pause.md).
 	Paused bool `json:"paused"`
 }
 
