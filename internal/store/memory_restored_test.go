@@ -301,6 +301,52 @@ func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
 	}
 }
 
+// A voter cannot tell whether the candidate reaches the coordinator, so it does the same although
+// its own node does. But it leaves a candidate time to win, and does not disturb one that has.
+func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	cases := []struct {
+		name   string
+		waited tick
+		hasWon bool
+		want   raft.StateType
+	}{
+		{"the candidate has not won", heartbeatTicks, false, raft.StatePreCandidate},
+		{"the candidate has had no time", heartbeatTicks - 1, false, raft.StateFollower},
+		{"the candidate has won", heartbeatTicks, true, raft.StateFollower},
+	}
+	for i := range cases {
+		c.write(testKey(i), "", "a")
+	}
+	c.awaitQuiescence()
+	for i, each := range cases {
+		id := c.routeTo(testKey(i)).Region.Id
+		c.hostOf(2).inspect(func(n *node) {
+			clear(n.peers.silent)
+			n.stampChecks.isCutOff.Store(false)
+			r := n.replicas[id]
+			candidate := r.PeerOn(3)
+			term := r.Term + 1
+			receive := func(what raftpb.MessageType, context string) {
+				n.stepRaft(r, candidate, &raftpb.Message{
+					Type: &what, From: &candidate.Id, To: &r.self.Id, Term: &term,
+					Context: []byte(context),
+				}, 0)
+				n.advance(r)
+			}
+			receive(raftpb.MsgVote, "CampaignTransfer") // No lease delays it.
+			if each.hasWon {
+				receive(raftpb.MsgHeartbeat, "")
+			}
+			n.now += each.waited
+			n.tickFollower(r)
+			if state := r.group.raft.BasicStatus().RaftState; state != each.want {
+				t.Errorf("%s: the voter is in %v, want %v", each.name, state, each.want)
+			}
+		})
+	}
+}
+
 // Only node 2 can be elected, and only node 3 can fetch the stamps.
 func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
 	c := newCluster(t, 3, 1)

@@ -10,13 +10,26 @@ With nodes in one process, and a leader of 30 ranges cut off for 10 s, its last 
 **Cause.** Without the coordinator a candidate needs every vote ([node-memory-rolled-back](node-memory-rolled-back.md)), so only the longest
 log can win. The two shorter ones still passed each other's pre-vote, and each new term restarted the timer of the replica that could win.
 
-**Fix.** On a node that does not reach the coordinator, a replica that has refused a candidate for its shorter log campaigns 0.3 s later, unless
-the term has a leader by then. In the same experiment, all ranges had leaders within 3 s. Only a timer changes, and not who may vote or win,
-so the Spin model is unchanged.
+**Fix.** A replica that has refused a candidate for its shorter log campaigns 0.3 s later, unless the term has a leader by then. Only a timer
+changes, and not who may vote or win, so the Spin model is unchanged.
 
-**Cost.** If only that node is cut off, and the other candidate is slow to count its votes, the node may take a range that it then hands over.
+**Second reader.** The first fix did this only on a node that was itself cut off from the coordinator. With all three nodes cut off, 30 ranges
+had leaders in 2.6 s, and in 12 to 17 s without it. But if only the two shorter logs were cut off, they still took 16 to 18 s. So that condition
+is gone. A node that reaches the coordinator can check every vote, so the campaigns that this adds are ones that can be won.
 
-**Second reader.** Every vote is counted as before, and the test fails without the fix. With all three nodes cut off, 30 ranges had leaders in 2.6 s, and in 12 to 17 s without it.
-**One case is left:** if only the two shorter logs are cut off, the third node does not campaign early, and the same ranges took 16 to 18 s (18 to 21 s without the fix; two runs each).
+**Measured** with and without the condition, on 30 ranges with nodes in one process, in five runs each, side by side on three cores. The times
+are until the last range had a leader, and the terms are summed over the ranges.
 
-**Tests.** `TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator` in `internal/store`. `long-outage` was not run again.
+| case | seconds with it | seconds without | terms with it | terms without |
+|---|---|---|---|---|
+| The longest log returns, and only the other two are cut off | 18.7 to 34.2 | 2.5 to 2.8 | 242 to 282 | 184 to 193 |
+| The leader of three voters stops | 0.35 to 0.38 | 0.35 to 0.39 | 30 | 30 |
+| The leader of five stops, and one survivor has a longer log | 0.34 to 0.38 | 0.38 to 0.39 | 30 | 30 |
+| The same, while the coordinator stalls for 1 s | 1.01 to 1.06 | 1.01 to 1.03 | 30 | 44 to 52 |
+| 90 hand-overs, each after a write | 1.18 to 1.41 | 1.13 to 1.36 | 90 | 90 |
+
+**Cost.** If a candidate with a shorter log takes over 0.3 s to count its votes, the longer log takes the range in one more term. If its node
+is cut off, it then hands the range over.
+
+**Tests.** `TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator` and `TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins` in
+`internal/store`. The second fails with the condition. `long-outage` was not run again for either change.
