@@ -6,8 +6,8 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
@@ -79,14 +79,17 @@ func (n *node) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([
 	if leader == n.id {
 		return n.lookUpTxn(ctx, q), nil
 	}
-	stored, _ := n.questionsTo.LoadOrStore(leader, semaphore.NewWeighted(maxQuestions))
-	underWay := stored.(*semaphore.Weighted)
-	if err := underWay.Acquire(ctx, 1); err != nil {
+	stored, _ := n.questionsTo.LoadOrStore(leader, new(questionPlaces))
+	places := stored.(*questionPlaces)
+	position := keycodec.Encode([]byte(q.Primary))
+	place, err := places.take(ctx, position, func() *metapb.Region {
+		return n.regionAt(ctx, position)
+	})
+	if err != nil {
 		return nil, err
 	}
-	defer underWay.Release(1)
 	question := append(appendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
-	return n.mesh.AskOften(ctx, leader, question)
+	return n.askInPlace(ctx, leader, question, func() { places.release(place) })
 }
 
 // findLeader asks the coordinator which node leads a key's range, and tells the mesh its address.

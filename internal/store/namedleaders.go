@@ -41,15 +41,18 @@ func (l *namedLeaders) add(region *metapb.Region, node uint64) {
 }
 
 // at is the node that was last named for a position, or 0.
-func (l *namedLeaders) at(position []byte) uint64 {
+func (l *namedLeaders) at(position []byte) uint64 { return l.latestAt(position).node }
+
+// latestAt is the last answer for a position, or the zero value.
+func (l *namedLeaders) latestAt(position []byte) namedLeader {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, named := range slices.Backward(l.named) {
 		if named.holds(position) {
-			return named.node
+			return named
 		}
 	}
-	return 0
+	return namedLeader{}
 }
 
 func (l *namedLeaders) forget(position []byte) {

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
 )
 
 // Node 1 leads two ranges, and loses both followers of one. Another node asks it about both.
 func TestQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
-	knownbug.Expect(t, "questions-behind-stall", "a question about the sound range took")
+	labtest.Heavy(t) // Its callers never pause, and would starve other tests.
 	const stalled = 0
 	const sound = 1
 	c := newCluster(t, 5, 2)

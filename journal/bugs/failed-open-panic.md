@@ -14,4 +14,8 @@ waiting for that compaction, which then panics in a goroutine of its own.
 handles to them. A scheduler of our own could hold compactions back, but a flush also starts a job that reads the tables' statistics.
 Neither was built, since the start has failed in any case. Look for the error in the kernel's log.
 
+Two smaller remedies were weighed against Pebble's source. A first `Open` with both jobs switched off would flush the log safely. But every
+`Open` flushes at least an empty memtable, so the second could still begin a compaction. And `CompactionConcurrencyRange` cannot hold
+compactions back, since Pebble divides by it.
+
 **Tests.** `TestAStartThatMeetsAnIOErrorDoesNotPanic` in `internal/store` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # questions-behind-stall: a range that loses its majority holds up questions about others for seconds
 
-**Status:** open.
+**Status:** fixed for up to four stalled ranges of one leader. It is open for five or more.
 
 **How it showed.** On storage nodes in one process. A node led two ranges, and lost both followers of one. Another node kept 64 questions
 about transactions of that range under way. Its question about the sound range then took 4.2 s, where it had taken 1 ms. After that,
@@ -12,7 +12,20 @@ none took over 0.2 s in 16 s more. No answer was wrong. It was not tried on real
 keeps its place for the 2 s of a quorum check, until that range's leader steps down. Meanwhile a prewrite that passes a read on, or under
 TLS a request that meets a lock, waits or is told to try again.
 
-**Why it is not fixed.** The asker often does not know the range, so it cannot keep places for each. Giving a question up sooner would
-fail those about ranges that are only slow. The places bound what a stolen certificate can take. No fix was built.
+**Fix.** The asker knows the range, from the coordinator's answer or from its own replica. The last four of its 16 places now go only to
+a range with no question under way (`internal/store/questionplaces.go`). A question whose caller gives up keeps its place until it is
+answered, or is 2.5 s old, since the leader goes on with it. No question is refused, and no message or answer has changed.
 
-**Tests.** `TestQuestionsAboutAStalledRangeHoldUpNoOthers` in `internal/store` is marked as expected to fail.
+**What failed.** With the four places alone, callers that gave up still filled the leader's own 16.
+
+**Why the rest is open.** Each further stalled range takes one of the four. More places would raise what a stolen certificate can take,
+and giving a question up sooner would fail those about ranges that are only slow. By reading, nodes that share a name can also still
+fill the leader's places between them.
+
+**Cost.** One range gets 12 places, and not 16, so up to a quarter fewer questions a second from one node. Beside a stalled range, each
+other range gets one place. In one process on a crowded machine, three runs each, 64 callers got 17,000 to 39,000 answers a second, against
+19,000 to 33,000 before. With 2,000 callers it was 15,000 to 33,000, against 19,000 to 32,000.
+
+**Tests.** In `internal/store`, `TestQuestionsAboutAStalledRangeHoldUpNoOthers`, `TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers`,
+`TestFourStalledRangesLeaveAPlaceForAQuestion` and `TestPlacesForQuestionsAreNeitherExceededNorLost`.
+`TestFiveStalledRangesLeaveAPlaceForAQuestion` is marked as expected to fail.

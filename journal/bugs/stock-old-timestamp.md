@@ -47,7 +47,7 @@ an upgrade from 0.1.0. A thief's flood of questions of 1 MB left a node under 30
 cut off from the coordinator, contended transfers stalled for seconds and lost their locks, where they had run at their full rate.
 A node now falls back on the leader that was last named for the primary's range, of which it keeps 1,024
 (`TestAReadIsPassedOnByANodeThatHasLostTheCoordinator`). Under TLS they can still stall at [a lock](false-lock.md). PD was not tried.
-Questions about one stalled range can [hold up those about its leader's other ranges](questions-behind-stall.md).
+Questions about stalled ranges can [hold up those about their leader's other ranges](questions-behind-stall.md).
 By reading, each question to a node of 0.1.0 still costs a connection and a handshake.
 
 **Cost.** Each transactional read takes a mutex, and compares its keys with the open prewrites. A prewrite takes

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+)
+
+// A node has at most maxQuestions questions about transactions under way to any other. One about a
+// range that has just lost its majority keeps its place for a whole quorum check. If the places
+// were simply given out in order, a busy range in that state would take them all, and hold up the
+// questions about its leader's other ranges.
+//
+// So the last few places go only to a range that has no question under way. This changes only the
+// order in which questions are sent. None is refused, and a wrong idea of a range's bounds can cost
+// only time.
+
+const (
+	// sharedPlaces is how many places any question may take. With the other four, a sound range is
+	// still asked about beside four stalled ones.
+	sharedPlaces = maxQuestions - 4
+	// answerPatience is how long a question keeps its place even if its caller has given up. The
+	// other node goes on with the quorum check in any case, and has only maxQuestions places too.
+	answerPatience = time.Duration(quorumCheckTicks)*tickInterval + 500*time.Millisecond
+)
+
+// questionPlaces bounds the questions to one node. It is safe to use outside the loop.
+type questionPlaces struct {
+	mu       sync.Mutex
+	underWay []*questionPlace
+	// waiting has the oldest first. It is bounded by the clients' requests that the node serves.
+	waiting []*questionPlace
+}
+
+type questionPlace struct {
+	// position is that of the transaction's primary key.
+	position []byte
+	// region has that position, or is nil if the range is unknown. It and granted are set only for
+	// a question that has found no shared place.
+	region  *metapb.Region
+	granted chan struct{}
+}
+
+// take waits for a place, which the caller must release. It calls findRegion only if the shared
+// places are taken.
+func (p *questionPlaces) take(
+	ctx context.Context, position []byte, findRegion func() *metapb.Region,
+) (*questionPlace, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	place := &questionPlace{position: position}
+	if p.takeShared(place) {
+		return place, nil
+	}
+	place.region = findRegion()
+	place.granted = make(chan struct{})
+	p.enqueue(place)
+	select {
+	case <-place.granted:
+		return place, nil
+	case <-ctx.Done():
+		p.release(place)
+		return nil, ctx.Err()
+	}
+}
+
+// takeShared overtakes nobody, since no question waits while a shared place is free.
+func (p *questionPlaces) takeShared(place *questionPlace) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isFree := len(p.underWay) < sharedPlaces
+	if isFree {
+		p.underWay = append(p.underWay, place)
+	}
+	return isFree
+}
+
+func (p *questionPlaces) enqueue(place *questionPlace) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.tryGrant(place) {
+		p.waiting = append(p.waiting, place)
+	}
+}
+
+// release gives up a place, or the wait for one.
+func (p *questionPlaces) release(place *questionPlace) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if i := slices.Index(p.waiting, place); i >= 0 {
+		p.waiting = slices.Delete(p.waiting, i, i+1)
+		return
+	}
+	p.underWay = slices.DeleteFunc(p.underWay, func(o *questionPlace) bool { return o == place })
+	left := p.waiting[:0]
+	for _, next := range p.waiting {
+		if !p.tryGrant(next) {
+			left = append(left, next)
+		}
+	}
+	clear(p.waiting[len(left):])
+	p.waiting = left
+}
+
+// tryGrant lets a question go if there is a place for it. The caller holds mu.
+func (p *questionPlaces) tryGrant(place *questionPlace) bool {
+	mayShareRange := func(other *questionPlace) bool {
+		return place.region == nil ||
+			rangedesc.Descriptor{Region: place.region}.Contains(other.position)
+	}
+	taken := len(p.underWay)
+	if taken == maxQuestions ||
+		(taken >= sharedPlaces && slices.ContainsFunc(p.underWay, mayShareRange)) {
+		return false
+	}
+	p.underWay = append(p.underWay, place)
+	close(place.granted)
+	return true
+}
+
+// regionAt returns the range of a position, or nil if it is unknown. A question goes to a leader
+// that either the coordinator or a replica here has named, so one of them has given the bounds.
+func (n *node) regionAt(ctx context.Context, position []byte) *metapb.Region {
+	if region := n.namedLeaders.latestAt(position).region; region != nil {
+		return region
+	}
+	region, _ := await(ctx, n, func(finish func(*metapb.Region)) {
+		if r := n.replicaAt(position); r != nil {
+			finish(r.Region)
+		} else {
+			finish(nil)
+		}
+	})
+	return region
+}
+
+// askInPlace sends a question, and calls release once it is no longer under way. That can be after
+// it has returned: see answerPatience.
+func (n *node) askInPlace(
+	ctx context.Context, to uint64, question []byte, release func(),
+) ([]byte, error) {
+	type reply struct {
+		answer []byte
+		err    error
+	}
+	replies := make(chan reply, 1)
+	asking, hangUp := context.WithCancel(n.backgroundCtx)
+	hangUpAt := time.Now().Add(answerPatience)
+	n.background.Go(func() {
+		defer release()
+		defer hangUp()
+		answer, err := n.mesh.AskOften(asking, to, question)
+		replies <- reply{answer, err}
+	})
+	select {
+	case r := <-replies:
+		return r.answer, r.err
+	case <-ctx.Done():
+		time.AfterFunc(time.Until(hangUpAt), hangUp)
+		return nil, ctx.Err()
+	}
+}
