@@ -124,6 +124,33 @@ func TestLeaseEndsByTheOraclesTimeToo(t *testing.T) {
 	}
 }
 
+// The nodes are the whole cluster, and wake cut off from a suspension that stopped their clocks.
+// One node's wall clock is then set right. The next heartbeat gives that node a lease again.
+func TestLeaseEndsByTheWallClockToo(t *testing.T) {
+	for name, stepped := range map[string]uint64{"leader": 1, "follower": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 1)
+			c.lead(testKey(0), 1)
+			c.write(testKey(0), "", "a")
+			awaitLeases := func() {
+				for _, h := range c.hosts {
+					c.await("the node holds a lease", func() (holds bool) {
+						h.inspect(func(n *node) { holds = n.bans.holdsLease() })
+						return holds
+					})
+				}
+			}
+			awaitLeases()
+			c.loseCoordinator(1, 2, 3)
+			c.hostOf(stepped).wallSkew.Store(int64(pdext.LeaseWait))
+			c.mustServeNoRead(testKey(0), "a wall clock had passed the lease's end")
+			c.regainCoordinator()
+			c.write(testKey(0), "a", "b")
+			awaitLeases()
+		})
+	}
+}
+
 // The coordinator looks at a heartbeat, and then holds back its answer.
 func TestLeaseCountsFromWhenTheHeartbeatWasSent(t *testing.T) {
 	c := newCluster(t, 3, 1)
@@ -213,6 +240,8 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"j.mayHoldKeys() && l.fence", "false && l.fence", "is let in"},
 		{"TestLeaseEndsByTheOracle", "store/bancheck.go",
 			" || isAfterLease ||", " || (false && isAfterLease) ||", "on the word of peers"},
+		{"TestLeaseEndsByTheWall", "store/incarnate.go",
+			"n.bans.wall = n.Machine.Wall", "", "a wall clock had passed"},
 		{"TestARequestNeedsMost", "store/outsiders.go",
 			"passed > len(all)/2", "passed > 0", "answer: passes true"},
 		{"TestOneCertificateIsOne", "store/outsiders.go",

@@ -48,7 +48,7 @@ func (b *banCheck) enterGeneration(generation uint64) {
 	}
 	carried := map[uint64]bool{}
 	// Both clocks must agree, since this machine may have been suspended with its own.
-	if b.holdsLease() && leadership.BeganBy(generation) <= b.leaseEndsMillis.Load() {
+	if b.holdsSteadyLease() && leadership.BeganBy(generation) <= b.leaseEndsMillis.Load() {
 		for node := range w.accountedIn {
 			carried[node] = b.isAccountedFor(node)
 		}

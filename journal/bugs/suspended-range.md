@@ -7,7 +7,7 @@
 - Most of its outsiders were suspended with their clocks and given up too, or lie. With three replicas
   that takes one in a cluster of four, two of five or six, three of seven or eight, and otherwise four.
 
-Even there it is open only for requests that carry no time from after the rebuild (raw requests, reads
+Even there it ends once the wall clock of one of the range's nodes is set right. Until then it is open only for requests that carry no time from after the rebuild (raw requests, reads
 of the latest version, and the steps of older transactions), and in one of these cases:
 
 - The client is not `client-go`, which a node knows by the time limit in each request.
@@ -50,7 +50,16 @@ Its first form took every address from the lists that it fetched. That broke a c
 
 A node that is dead still counts as an outsider until it is removed, since it may return and take the rebuilt range.
 
-**Why the rest is open.** A whole cluster that wakes cut off sees just what it sees one second into an outage
+**Fourth fix.** An audit of the open bugs found that the lease ignored the wall clock. A hypervisor's agent or NTP may set that right after a
+suspension, while the steady clock stays behind. The lease now also ends 40 s after the last accepted heartbeat by the wall clock. This only
+shortens the harm, since requests can come before that step. The marked test's case was run once on real processes with the wall clocks set right
+on waking, and lost no write. The model is unchanged: there a suspended node keeps its lease for ever, which is still the worst case.
+
+The cost is up to three readings of the wall clock for each request, and one for each probe. A step forward of over 40 s ends a node's lease until its next
+heartbeat. Meanwhile the node is not ready, and its ranges need the coordinator's word, so in an outage they stop. Smaller steps shorten the
+lease by as much. `TestLeaseEndsByTheWallClockToo` in `internal/store` has a mutant. This fix has had no second reader.
+
+**Why the rest is open.** A whole cluster that wakes cut off, with both clocks behind, sees just what it sees one second into an outage
 of the coordinator, and P8 says that it serves then (`TestWholeRangeServesWithoutTheCoordinator`). Five of six nodes
 that wake see just what they see in an outage with one node dead, where the check's `long-outage` requires service.
 
