@@ -22,6 +22,10 @@ type restoreCmd struct {
 	Name  string `required:"" placeholder:"NAME" help:"The member whose directory to write."`
 	Data  string `required:"" placeholder:"DIR" help:"That member's data directory, which must be empty."`
 	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the members in the backup)."`
+	// AcceptSlowClocks lets a restore go on where the clocks cannot be set, so there is no gain to
+	// measure. It is off because timestamps can then go back. Turn it on only if the old group
+	// served nobody after its last stored write. See journal/bugs/restore-slow-clocks.md.
+	AcceptSlowClocks bool `help:"Go on even if the wall clocks are behind the backup's time. Timestamps may then go back."`
 	generationFlags
 	CertsFlag
 	JSONFlag
@@ -62,6 +66,9 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 		dialer := port.Dialer{Machine: m, Identity: id}
 		answers := recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
+		if err == nil && !c.AcceptSlowClocks {
+			err = answers.CheckClocks(plan)
+		}
 		if err != nil {
 			return plan, Refused(err)
 		}

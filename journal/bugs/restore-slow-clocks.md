@@ -1,6 +1,6 @@
 # restore-slow-clocks: timestamps go back if every machine has a slow clock at a restore
 
-**Status:** open. No fix is possible, for the reason below.
+**Status:** fixed in part. It is open for clocks that are slow, but not over a minute behind the backup.
 
 **How it showed.** In the simulator, a group served for a minute after its backup, and then lost every
 disk. The machines came back with wall clocks an hour behind, and the restored group gave timestamps
@@ -11,11 +11,24 @@ below those that clients had received.
 **Cause.** A timestamp that only a reader used is stored nowhere but in the members' log. Without that
 log, only the wall clocks bound it.
 
-**Why no fix can reach it.** Every disk and clock that is left reads just as it would if the group had
+**Fix.** This entry used to say that no fix was possible. An audit of the open bugs found that its own case was plain to see: the clocks
+read a time before the backup was taken, as they do after a reset. `restore` now refuses if the median wall clock is over a minute behind
+the backup, unless a storage node has read the oracle since it started (`internal/consensus/recovery/slowclocks.go`).
+
+**Cost.** The operator must then set the clocks, or add `--accept-slow-clocks`. So must one whose old group's time was over a minute ahead
+of clocks that are right. This fix has had no second reader.
+
+**What is left to try.** Clocks can also be plainly behind a stored write. Under TLS that is refused already. Without TLS,
+`TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` requires such a restore to go on, so it was not built.
+`recover` makes no such check either, which matters only if its best log is old.
+
+**Why no fix can reach the rest.** If the clocks are past all that is stored, every disk and clock reads just as it would if the group had
 been lost right after the last thing that was stored. The group may in truth have served for any length
 of time after that, so no fixed margin is enough. Having storage nodes store each ceiling would only move
 the problem to the loss of those nodes, and would make timestamps depend on them. Check the clocks before
 a restore. [restore-floor](restore-floor.md) is the part that can be fixed.
 
-**Tests.** `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in
+**Tests.** `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` in `internal/lab/checks/safety`, and
+`TestClocksThatAreBehindTheBackupBoundNothing` in `internal/consensus/recovery`, which has a mutant.
+`TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in
 `internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.
