@@ -649,3 +649,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | As strict in what it is about, says a second reader. Every refusal is judged as before, and a call that is stuck still fails. It no longer bounds the total time, which nothing promises. |
 | `TestWholeRangeServesWithoutTheCoordinator` waits until every node holds a lease before it cuts them off. | It failed once on two cores. Its set-up waited only for the range's report, and a node that has had no heartbeat accepted must answer no probe. That did not recur in 48 set-ups. | As strict, says a second reader, and the old set-up was wrong. With a follower's first heartbeat delayed, it sticks in the same state: writes are applied but not acknowledged until the leader's lease ends, and then the log rests (at 22, and at 20 in the failure). The new one passes with that delay, and 25 times without. The range is on all nodes, so it has no outsiders to wait for. |
 | `newForger`, the set-up of the tests with a stolen store certificate, waits until no move is under way before it reads the routes. | Probably: it took the routes for lasting, though a pause lets moves finish. Before a late pause the planner gives the thief a replica of range 12, which the set-up would then take to share with store6. If the thief is killed as a learner, the node may rightly come to refuse it. That move was seen, but the refusal was not reproduced. | Awaits a second reader. No check was changed. |
+
+## A change that came with the work on restore-slow-clocks
+
+| change | why it was made | verdict |
+|---|---|---|
+| The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | Awaits a second reader. |

@@ -66,7 +66,7 @@ func TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder(t *testing.T) {
 }
 
 // The group serves for a minute after its backup, and nothing stores those timestamps. Every disk
-// is then lost, and the machines come back with wall clocks that are an hour behind. To them the
+// is then lost, and the machines come back with wall clocks that are a minute behind. To them the
 // group was lost just after the backup.
 func TestARestoreUnderSlowClocksEverywhereKeepsTheOrder(t *testing.T) {
 	knownbug.Expect(t, "restore-slow-clocks", "P1: frontend")
@@ -76,7 +76,7 @@ func TestARestoreUnderSlowClocksEverywhereKeepsTheOrder(t *testing.T) {
 		s.Run(time.Minute)
 		for _, m := range s.Members {
 			m.PutBackDisk(leadership.Log{})
-			m.WallOffset = -time.Hour
+			m.WallOffset = -time.Minute
 		}
 		s.Run(2 * time.Second)
 		survey := s.newSurvey()
@@ -84,6 +84,9 @@ func TestARestoreUnderSlowClocksEverywhereKeepsTheOrder(t *testing.T) {
 			node.WallMillis = a.time().WallMillis
 		}
 		plan, err := survey.Restoration(backup, a.peers, a.time().WallMillis)
+		if err == nil {
+			err = survey.CheckClocks(plan)
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
