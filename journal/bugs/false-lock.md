@@ -1,6 +1,7 @@
 # false-lock: a stolen `store` certificate undoes a transaction that has no key in its ranges
 
-**Status:** open for `GetTxnStatus` of the misled client, which no node sees. It is mended for stored data and for reads.
+**Status:** open for `GetTxnStatus` of the misled client, which no node sees. It is mended for stored data and for reads,
+and for a caller that asks with `stockclient.TxnStatus`.
 
 **How it showed.** On real processes, with `client-go`, in which one reply was replaced as a thief that leads a range could.
 A transaction had committed its primary key, and its other key was still locked. A read in a third range was answered with that
@@ -24,7 +25,11 @@ try again. `Commit` and `BatchRollback` are not checked: `client-go` sends them 
 **What failed.** Checking `ResolveLock` alone was built and run. The write survived, but the misled client still read the key as absent.
 
 **What is left.** `client-go` answers `GetTxnStatus` from its cache, without a request, so no change to a node can correct it. Ask about
-an undetermined commit with a new client.
+an undetermined commit with `stockclient.TxnStatus`, which an audit of the open bugs added. It bypasses that cache, and so costs a request each time.
+It has had no second reader.
+
+A guard that refuses a lock on a key that was not asked for would pass the marked test, and mend nothing. The thief can name its own key, as it does in
+`TestAFalseLockDoesNotChangeWhatTxnStatusSays` in `internal/store/kvapi`.
 
 **Cost.** All of it is under TLS only. A commit asks no question.
 

@@ -1,0 +1,19 @@
+package stockclient
+
+import (
+	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/client-go/v2/txnkv/txnlock"
+)
+
+// TxnStatus asks how the transaction startTS has ended, as after an undetermined commit. Use it in
+// place of the GetTxnStatus of the client's lock resolver. Like that, it rolls the transaction back
+// if its primary lock is absent or has expired.
+//
+// The client's resolver caches outcomes by the start timestamp alone, whichever key it has asked.
+// So a storage node that shows it a false lock decides what it says of any transaction. Here the
+// answer always comes from the range of the given primary key.
+func TxnStatus(client *txnkv.Client, startTS uint64, primary []byte) (txnlock.TxnStatus, error) {
+	uncached := txnlock.NewLockResolver(client.KVStore)
+	defer uncached.Close()
+	return uncached.GetTxnStatus(startTS, 0, primary)
+}
