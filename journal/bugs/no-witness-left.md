@@ -1,6 +1,6 @@
 # no-witness-left: old data is served once every witness of the newer data is gone
 
-**Status:** open. No fix is possible, for the reason below.
+**Status:** open. No fix is possible if the witnesses are newer than the backup. Otherwise one was weighed and not built.
 
 **How it showed.** A range whose nodes were cut off was rebuilt on a new node, which took a write. That
 node went down, the coordinator was restored from a backup that was older than both, and the old nodes

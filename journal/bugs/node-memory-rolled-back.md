@@ -1,7 +1,7 @@
 # node-memory-rolled-back: a storage node that is put back with its memory elects a stale leader
 
 **Status:** open in part. It is fixed where the coordinator has a later stamp of the node. Where it has none,
-no fix is possible.
+no fix can reach all of it, and one for a part is left to try.
 
 **How it showed.** In a test. Nodes 1 and 2 committed a write while node 3 was down. Node 1 stopped, and
 node 2 went back to before the write, without knowing of any restart. It reached only node 3, which it
@@ -33,6 +33,9 @@ and node 1 died without committing anything. Nodes 2 and 3 and the coordinator h
 The range must serve in the second, so it serves in the first. Heartbeats are 0.5 s apart, and a failover of
 the coordinator forgets up to 2 s of them, or 16 s with 320 nodes. So this takes a snapshot that young, or a
 node that has been cut off from the coordinator since the snapshot.
+
+That argument needs a pause in which node 2's steady clock stood still, if the snapshot puts that back. Node 3 could see this, since nodes
+exchange their readings. So the fix that is left to try for [members](memory-rolled-back.md) applies here too, and was not built either.
 
 **What the checks can still miss.** These rest on timing, and were not provoked:
 

@@ -18,4 +18,8 @@ too. With the route put back, as by a `restore`, the old value was served again:
 cut of a range of three. And after a power cut, every election would wait for a lookup, where a range without a leader may
 have no route. So the change was not kept. It would help under PD.
 
+**What is left to try.** An audit of the open bugs noted that members avoid this by growing only once the earlier ones know of it. A range could likewise
+get its fifth voter only when all four have stored the list of four. One with a voter down could then not grow until that is replaced, and the
+replaced one could still return with its old list. It was not built.
+
 **Tests.** `TestTwoOldDisksOfFiveDoNotReviveTheListOfThree` in `internal/store/outgrown_test.go` is marked as expected to fail.

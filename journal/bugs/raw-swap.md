@@ -33,10 +33,22 @@ still on its way. `WrapTxn` puts the mark back on a rebuilt `DeleteRange`, and e
 does not match lets it apply twice if the value has come back. To refuse every marked write fails writes at
 each change of leader, since the client marks a write after a harmless `NotLeader` too.
 
+An audit of the open bugs built two rules for the batch whose answer was lost, and kept neither. Each was probed on real processes, with no
+fault, by batches that repeated one pair and changed another. Today none of those fails.
+
+| rule | the marked test | batches of one client that failed | of clients that send one batch each |
+|---|---|---|---|
+| Expect a copy of every batch. | passes | 100 of 200 | 10 of 20 |
+| Expect one only on a stream that was opened after the first. | fails, 6 times of 6 | 1 of 200 | 10 of 20 |
+
+The first is safe for that case, but fails every other batch of an ordinary caller. Under the second, by reading, the copy can take an older
+connection. One rule is left to try: expect a copy while the client's TCP has not acknowledged the answer, or if the connection ended before it did.
+It needs the socket beneath gRPC and TLS, and would not help behind a proxy.
+
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
 always tell. One is still applied:
 
-- if its leader sent an answer which was lost, and no marked copy has reached that leader. It then sees just
+- if its leader sent an answer which was lost, and no marked copy has reached that leader. In its requests it then sees just
   what it sees when a caller writes the same again, so to refuse it is to refuse every such caller;
 - if an equal write has used up the one refusal. Without that limit, the caller's own tries would fail too;
 - if it comes over 15 minutes late, as from a paused client, even with the mark. Any memory has an end;

@@ -54,7 +54,8 @@ signed by the members and three storage nodes. That figure is computed, and was 
 **What is left.**
 
 - A stock client asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
-  storage node. No fix is possible for either, short of refusing every such group.
+  storage node. No server can fix either, short of refusing every such group. But package `stockclient` could follow the revocations for a client
+  that it guards, and close its connections to a thief. That is left to try.
 - A process that started before the revocation, and has heard no honest member since, believes the thief for up to 5 minutes. If most of its
   addresses are the thief's or honest relays in the same plight, their tunnels renew its word until their own lapse, which makes 10. No message can tell
   it sooner, so only a second signature on every answer would end that. Processes of release 0.1.0 have no bound.

@@ -1,6 +1,6 @@
 # thief-decides-transaction: a stolen `store` certificate undoes a commit in a range that is not its own
 
-**Status:** open. No fix is possible while a range believes its leader.
+**Status:** open. No server can fix it while a range believes its leader. A fix of a part, in the client, is left to try.
 
 **How it showed.** On real processes. A transaction's primary key was in a range of the thief's, and its other key in a range
 of which the thief had no replica. The primary was committed. The thief then sent the honest replicas of its range an empty
@@ -16,11 +16,14 @@ has no such lock. A node that [asks about an old lock](forgotten-resolver.md) ta
 By reading, that question also tells the thief a little about any range: whether a key that it names has a lock or a version from
 a start timestamp that it names, and since [false-lock](false-lock.md) also when that was committed. The answering node cannot know that the asker has no such lock.
 
-**Why no fix is possible.** Take a second history, in which the client died before it committed, and the thief did nothing. The
+**Why no server can fix it.** Take a second history, in which the client died before it committed, and the thief did nothing. The
 other key's range holds the same bytes in both. The thief can give the primary's honest replicas the bytes of the second, since
 Raft lets a leader replace their state. The lock must be rolled back in the second, so it is in the first. Asking a majority of
 the replicas changes nothing, and was not built. It would take replication that tolerates a liar, or a client that confirms a
 commit only once it has committed every key, which `client-go` does not do.
+
+**What is left to try.** Package `stockclient` could be that client, and report a commit as undetermined until every key has it. That costs a round of
+writes for each commit, and keeps confirmed writes but not atomicity. It was not built.
 
 **Tests.** `TestAThiefCannotUndoACommitInARangeThatItHasNoReplicaOf` in `internal/lab/checks/safety` is marked as expected to fail.
 `TestACommitIsFinishedBesideAThiefThatDoesNothing` is its control.
