@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -91,6 +92,22 @@ func TestARetiredNodeThatRegistersIsDrained(t *testing.T) {
 	pdext.AddRetired(retired)
 	want(t, "the answer", m.put(retired).GetType(), pdpb.ErrorType_OK)
 	node, err := m.leader().Node(g.ctx, 6)
+	labtest.Must(t, err)
+	want(t, "its state", node.State, rangemap.Draining)
+}
+
+// It refuses every copy, so as a serving node it would only draw moves that fail.
+func TestTheDrainOfARetiredNodeCannotBeCancelled(t *testing.T) {
+	g := newGroup(t)
+	retired := store(6)
+	pdext.AddRetired(retired)
+	want(t, "the answer", g.members[0].put(retired).GetType(), pdpb.ErrorType_OK)
+	successor := g.members[1]
+	successor.lead()
+	if err := successor.leader().Undrain(g.ctx, 6); !errors.Is(err, placement.ErrRefused) {
+		t.Errorf("cancelling the drain was not refused: %v", err)
+	}
+	node, err := successor.leader().Node(g.ctx, 6)
 	labtest.Must(t, err)
 	want(t, "its state", node.State, rangemap.Draining)
 }
