@@ -12,13 +12,17 @@ import (
 // DeleteRange is the one write of a transactional client that has no timestamp, so a second copy of
 // it can destroy later commits. Nodes recognise a copy by its retry mark, which the client loses
 // when it builds the request anew. Here the guard sees which call a request belongs to, so it can
-// put the mark back.
+// put the mark back. It also marks the caller's own repeat, which a failed try may arrive after.
 
 // maxCopyDelay is well within the 15 minutes for which nodes remember a write.
 const maxCopyDelay = 5 * time.Minute
 
-// failedDeletions maps each deletion that has had a failed try to when the first such try began.
-type failedDeletions struct{ since sync.Map }
+type failedDeletions struct {
+	// since maps each deletion that has had a failed try to when the first such try began.
+	since sync.Map
+	// lost has the start key of each failed try, of any call, until a leader has seen a marked one.
+	lost sync.Map
+}
 
 // deletion is what stays the same when the client builds a request anew. Each call of DeleteRange
 // has a context of its own, which ends with it.
@@ -45,9 +49,16 @@ func (f *failedDeletions) guard(
 		reply := &kvrpcpb.DeleteRangeResponse{Error: outcomeUnknown(errNoAnswer)}
 		return &tikvrpc.Response{Resp: reply}, nil
 	}
-	request.IsRetryRequest = request.IsRetryRequest || hasFailed
+	_, isRepeat := f.lost.Load(d.start)
+	request.IsRetryRequest = request.IsRetryRequest || hasFailed || isRepeat
 	began := time.Now()
 	reply, err := send()
+	if err != nil {
+		f.lost.Store(d.start, began)
+		time.AfterFunc(lostFor, func() { f.lost.CompareAndDelete(d.start, began) })
+	} else if isRepeat && reply != nil && regionErrorOf(reply.Resp) == nil {
+		f.lost.Delete(d.start)
+	}
 	if err != nil && !hasFailed {
 		f.since.Store(d, began)
 		context.AfterFunc(ctx, func() { f.since.Delete(d) })

@@ -24,7 +24,8 @@ import (
 // asks the coordinator.
 //
 // A read also fails if a node answers it with a key that was not asked for. And a write that may
-// have reached a node is not sent again: it ends in "the outcome is unknown".
+// have reached a node is not sent again: it ends in "the outcome is unknown". Such a write may
+// still arrive, even after a read. To have the nodes refuse it, repeat it through the same client.
 func GuardRawRoutes() rawkv.ClientOpt { return perClient(newRawGuard) }
 
 // newRawGuard returns the options of one client. Another may be of a cluster with other bounds.
@@ -50,13 +51,17 @@ func perClient[Option ~func(Settings), Settings any](newOptions func() []Option)
 	}
 }
 
-// listingRoutes returns the part of a reply that lists routes, or nil if it has none.
-func listingRoutes(reply any) *errorpb.EpochNotMatch {
+func regionErrorOf(reply any) *errorpb.Error {
 	refusable, canRefuse := reply.(interface{ GetRegionError() *errorpb.Error })
 	if !canRefuse {
 		return nil
 	}
-	if stale := refusable.GetRegionError().GetEpochNotMatch(); len(stale.GetCurrentRegions()) > 0 {
+	return refusable.GetRegionError()
+}
+
+// listingRoutes returns the part of a reply that lists routes, or nil if it has none.
+func listingRoutes(reply any) *errorpb.EpochNotMatch {
+	if stale := regionErrorOf(reply).GetEpochNotMatch(); len(stale.GetCurrentRegions()) > 0 {
 		return stale
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/peer"
 )
 
@@ -28,22 +29,33 @@ import (
 // therefore also refuses the next write of the same content, however much later that comes.
 //
 // A write whose outcome is unknown may still be on its way, and arrive after its caller has
-// repeated it. So that repeat gets the retry mark, after which the nodes refuse the late one.
+// repeated it. So that repeat gets the retry mark, after which the nodes refuse the late one. On a
+// stream the guard cannot see that a caller has given up. So a write waits briefly for the answers
+// to equal ones, and takes those that get none for lost. To mark it at once would fail callers
+// that merely write the same at the same time.
+//
+// The client closes its connections to a node that answers any request with StoreNotMatch, and then
+// waits for no replies on them. Their writes are treated like those of a paused process.
 //
 // The client takes a reply that is made up for a sign of life, and would never leave a leader
 // whose disk hangs. So after a long wait, the guard turns the next write to that replica away
 // unsent, with NotLeader. The client then asks the other replicas.
 //
-// See journal/bugs/raw-swap.md.
+// See journal/bugs/raw-swap.md and late-first-try.md.
 
 var errNoAnswer = errors.New("a storage node has not answered this write, or the last one like it")
 
 func outcomeUnknown(why error) string {
-	return fmt.Sprintf("the outcome is unknown: %v: read the key to find out", why)
+	return fmt.Sprintf("the outcome is unknown: %v: "+
+		"the write may have taken effect, or may yet do so, even after a read", why)
 }
 
 // answerTimeout leaves 10 s of client-go's 30 s for the wait in its queue, before a write is sent.
 const answerTimeout = 20 * time.Second
+
+// equalTimeout is the age up to which a write is waited for by an equal one. That wait holds up all
+// requests to the node, so it is short, yet many times what a write takes. It was not tuned.
+const equalTimeout = 250 * time.Millisecond
 
 // lostFor is how long a write that was given up is taken to be on its way.
 const lostFor = 15 * time.Minute
@@ -106,6 +118,8 @@ func (w rawWrite) fingerprints() (all []uint64) {
 		all = append(all, maphash.Comparable(seed, [3]string{kind, string(key), string(value)}))
 	}
 	switch r := w.request.(type) {
+	case *kvrpcpb.RawCASRequest:
+		add("swap from "+string(r.PreviousValue), r.Key, r.Value)
 	case *kvrpcpb.RawPutRequest:
 		add("put", r.Key, r.Value)
 	case *kvrpcpb.RawDeleteRequest:
@@ -129,6 +143,8 @@ type rawWrites struct {
 	mu sync.Mutex
 	// unanswered has a *try for each write that awaits its reply, oldest first.
 	unanswered list.List
+	// onTheWay has those of them that have been sent and not given up, by each of their fingerprints.
+	onTheWay map[uint64][]*try
 	// overdue has the fingerprints of writes that the client may have given up on by itself.
 	overdue map[uint64]bool
 	// lost has the fingerprints of writes that may still arrive, and when each was given up.
@@ -142,6 +158,7 @@ type rawWrites struct {
 func newRawWrites() *rawWrites {
 	return &rawWrites{
 		overdue: map[uint64]bool{}, lost: map[uint64]time.Time{}, silent: map[uint64]bool{},
+		onTheWay: map[uint64][]*try{},
 	}
 }
 
@@ -183,6 +200,8 @@ type try struct {
 	isAnswered bool
 	// isRepeat says that the guard has marked it.
 	isRepeat bool
+	// ended is closed when it leaves onTheWay. It is nil while it is not there.
+	ended chan struct{}
 }
 
 // guardCall is for a swap, and for every write of a client that is set to use no streams.
@@ -190,8 +209,11 @@ func (w *rawWrites) guardCall(
 	ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
+	var write rawWrite
+	write.request, _ = request.(interface{ GetContext() *kvrpcpb.Context })
 	w.mu.Lock()
 	refusal := w.turnAway(request)
+	isRepeat := w.markRepeat(write)
 	w.mu.Unlock()
 	if refusal != nil && fillReply(reply, "", refusal) {
 		return nil
@@ -201,13 +223,19 @@ func (w *rawWrites) guardCall(
 	options = append(slices.Clip(options), grpc.Peer(&reached))
 	began := time.Now()
 	err := invoke(ctx, method, request, reply, conn, options...)
-	if err == nil || reached.Addr == nil || ctx.Err() == context.Canceled ||
-		!fillReply(reply, outcomeUnknown(err), nil) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && isRepeat {
+		w.noteReplyToRepeat(write, reply)
+	}
+	if err == nil || reached.Addr == nil {
+		return err
+	}
+	w.noteLost(write)
+	if ctx.Err() == context.Canceled || !fillReply(reply, outcomeUnknown(err), nil) {
 		return err
 	}
 	if time.Since(began) >= answerTimeout {
-		w.mu.Lock()
-		defer w.mu.Unlock()
 		w.noteSilence(request)
 	}
 	return nil
@@ -245,6 +273,7 @@ func (w *rawWrites) guardStream(
 	return &writeStream{
 		ClientStream: stream,
 		writes:       w,
+		conn:         conn,
 		tries:        map[uint64]*list.Element{},
 		wake:         make(chan struct{}, 1),
 	}, nil
@@ -257,12 +286,17 @@ func (w *rawWrites) noteOverdue() {
 		if time.Since(t.sentAt) < answerTimeout {
 			return
 		}
-		for _, f := range t.fingerprints() {
-			w.overdue[f] = true
-		}
+		w.expectCopy(t.rawWrite)
 		w.noteSilence(t.request)
 		t.stream.answerUnknown(t, errNoAnswer)
 		t.stream.forget(t.id)
+	}
+}
+
+// expectCopy is for a write that the client may send again by itself. The caller holds the lock.
+func (w *rawWrites) expectCopy(write rawWrite) {
+	for _, f := range write.fingerprints() {
+		w.overdue[f] = true
 	}
 }
 
@@ -279,21 +313,96 @@ func (w *rawWrites) takeOverdue(write rawWrite) (found bool) {
 	return found
 }
 
-// repeatsLost says whether a write is like one that may still arrive. The caller holds the lock.
-func (w *rawWrites) repeatsLost(write rawWrite) bool {
+// noteLost is for a write that may still arrive. The caller holds the lock.
+func (w *rawWrites) noteLost(write rawWrite) {
+	for _, f := range write.fingerprints() {
+		w.lost[f] = time.Now()
+	}
+}
+
+// markRepeat marks a write if it is like a lost one, and says so. The caller holds the lock.
+func (w *rawWrites) markRepeat(write rawWrite) bool {
 	if time.Since(w.sweptAt) > time.Minute {
 		w.sweptAt = time.Now()
 		isOld := func(_ uint64, at time.Time) bool { return time.Since(at) > lostFor }
 		maps.DeleteFunc(w.lost, isOld)
 	}
 	isLost := func(f uint64) bool { return !w.lost[f].IsZero() }
-	return len(w.lost) > 0 && slices.ContainsFunc(write.fingerprints(), isLost)
+	route := routeOf(write.request)
+	if route == nil || len(w.lost) == 0 || !slices.ContainsFunc(write.fingerprints(), isLost) {
+		return false
+	}
+	route.IsRetryRequest = true
+	return true
+}
+
+// noteReplyToRepeat ends the marking once a leader has seen the mark. It does so after an error
+// too, since a leader that has refused the mark would refuse it again, and expects the first try
+// all the same. The caller holds the lock.
+func (w *rawWrites) noteReplyToRepeat(write rawWrite, reply any) {
+	if regionErrorOf(reply) != nil {
+		return
+	}
+	for _, f := range write.fingerprints() {
+		delete(w.lost, f)
+	}
+}
+
+// noteSent puts a write in onTheWay. The caller holds the lock.
+func (w *rawWrites) noteSent(t *try) {
+	t.ended = make(chan struct{})
+	for _, f := range t.fingerprints() {
+		w.onTheWay[f] = append(w.onTheWay[f], t)
+	}
+}
+
+// noteEnded takes a write out of onTheWay, if it is there. The caller holds the lock.
+func (w *rawWrites) noteEnded(t *try) {
+	if t.ended == nil {
+		return
+	}
+	close(t.ended)
+	t.ended = nil
+	for _, f := range t.fingerprints() {
+		w.onTheWay[f] = slices.DeleteFunc(w.onTheWay[f], func(u *try) bool { return u == t })
+		if len(w.onTheWay[f]) == 0 {
+			delete(w.onTheWay, f)
+		}
+	}
+}
+
+// awaitEqual returns once each write on the way that is like one in a batch has been answered, or
+// is taken for lost. The caller holds the lock, which is released during the wait.
+func (w *rawWrites) awaitEqual(batch []*batchedRequest) {
+	var equal []*try
+	for _, one := range batch {
+		for _, f := range writeIn(one).fingerprints() {
+			equal = append(equal, w.onTheWay[f]...)
+		}
+	}
+	for _, t := range equal {
+		ended := t.ended
+		if ended == nil {
+			continue
+		}
+		w.mu.Unlock()
+		select {
+		case <-ended:
+		case <-time.After(equalTimeout - time.Since(t.sentAt)):
+		}
+		w.mu.Lock()
+		if t.ended != nil {
+			w.noteLost(t.rawWrite)
+			w.noteEnded(t)
+		}
+	}
 }
 
 // writeStream is a stream of batches that gives every write on it a reply, even if it breaks.
 type writeStream struct {
 	grpc.ClientStream
 	writes *rawWrites
+	conn   *grpc.ClientConn
 	// wake tells RecvMsg that there is a reply in madeUp, or a first write to time.
 	wake chan struct{}
 	// receiving gets the result of the node's next message. It is nil if none is being read.
@@ -321,9 +430,7 @@ func (s *writeStream) wakeReceiver() {
 
 func (s *writeStream) answerUnknown(t *try, why error) {
 	if !t.isAnswered {
-		for _, f := range t.fingerprints() {
-			s.writes.lost[f] = time.Now()
-		}
+		s.writes.noteLost(t.rawWrite)
 		s.answer(t, outcomeUnknown(why), nil)
 	}
 }
@@ -337,7 +444,7 @@ func (s *writeStream) answer(t *try, failure string, refusal *errorpb.Error) {
 
 func (s *writeStream) forget(id uint64) {
 	if e := s.tries[id]; e != nil {
-		s.writes.unanswered.Remove(e)
+		s.writes.noteEnded(s.writes.unanswered.Remove(e).(*try))
 		delete(s.tries, id)
 	}
 }
@@ -369,6 +476,7 @@ func (s *writeStream) admit(
 ) (admitted *tikvpb.BatchCommandsRequest, hasWrites bool, _ error) {
 	s.writes.mu.Lock()
 	defer s.writes.mu.Unlock()
+	s.writes.awaitEqual(decoded)
 	if s.broken != nil {
 		return nil, false, s.broken // Nothing has been sent, so the client may try again.
 	}
@@ -391,11 +499,11 @@ func (s *writeStream) admit(
 				s.answer(t, "", refusal)
 				continue
 			}
-			if route := write.request.GetContext(); route != nil && s.writes.repeatsLost(write) {
+			if s.writes.markRepeat(write) {
 				t.isRepeat = true
-				route.IsRetryRequest = true
 				request = decoded[i]
 			}
+			s.writes.noteSent(t)
 		}
 		admitted.RequestIds = append(admitted.RequestIds, id)
 		admitted.Requests = append(admitted.Requests, request)
@@ -461,28 +569,31 @@ func (s *writeStream) noteReceived(got received) {
 	s.writes.noteOverdue()
 	if got.err != nil {
 		s.broken = got.err
+		isClosedByClient := s.conn != nil && s.conn.GetState() == connectivity.Shutdown
 		for _, e := range s.tries {
-			s.answerUnknown(e.Value.(*try), got.err)
+			t := e.Value.(*try)
+			if isClosedByClient {
+				s.writes.expectCopy(t.rawWrite)
+			}
+			s.answerUnknown(t, got.err)
 		}
 		return
 	}
 	s.handedOver = got.batch.RequestIds
 	for i, id := range s.handedOver[:min(len(s.handedOver), len(got.batch.Responses))] {
 		e := s.tries[id]
-		if e == nil || !e.Value.(*try).isRepeat || hasRegionError(got.batch.Responses[i]) {
+		if e == nil {
 			continue
 		}
-		for _, f := range e.Value.(*try).fingerprints() {
-			delete(s.writes.lost, f) // A leader has judged the mark.
+		t := e.Value.(*try)
+		s.writes.noteEnded(t)
+		if !t.isRepeat {
+			continue
 		}
+		var reply any
+		if decoded, err := tikvrpc.FromBatchCommandsResponse(got.batch.Responses[i]); err == nil {
+			reply = decoded.Resp
+		}
+		s.writes.noteReplyToRepeat(t.rawWrite, reply)
 	}
-}
-
-func hasRegionError(one *batchedReply) bool {
-	reply, err := tikvrpc.FromBatchCommandsResponse(one)
-	if err != nil {
-		return false
-	}
-	refusal, _ := reply.GetRegionError()
-	return refusal != nil
 }

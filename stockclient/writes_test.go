@@ -255,6 +255,7 @@ func TestARebuiltDeleteRangeIsMarkedOrNotSent(t *testing.T) {
 		other, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		for _, call := range []context.Context{t.Context(), other, t.Context()} {
+			c.deletions.lost.Clear() // As when a leader has answered a marked repeat.
 			if _, err := send(call); err == nil {
 				t.Fatal("the client was not shown the failure of its node")
 			}

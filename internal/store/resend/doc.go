@@ -15,7 +15,9 @@
 // In two cases a copy has no mark. The client builds a batch or a DeleteRange anew whenever it
 // looks up a route. And a first copy may be overtaken by the second. So if a batch's answer may
 // have been lost, or a marked write has come, the next write of the same content is taken for a
-// copy. That is a guess, and is made once, so that the caller's own tries succeed after it.
+// copy. That is a guess, and is made once, so that the caller's own tries succeed after it. If
+// the marked write has failed, its caller repeats it without the mark, and may overtake the first
+// copy too. So the guess is made once more after the next such write has been applied.
 //
 // A node that has just started or received a range refuses every marked write. It cannot refuse
 // every batch, so those and DeleteRange have a Record, which is stored, and sent with a range.

@@ -16,15 +16,17 @@ const (
 	Window = 15 * time.Minute
 	// maxFingerprints bounds each of the two generations, to about 36 MB.
 	maxFingerprints = 1 << 20
+	// maxResent bounds Memory.resent, to about 9 MB.
+	maxResent = 1 << 18
 )
 
 // These are the reasons to refuse a write.
 var (
 	// ErrSeen says that a write of the same content has been applied, and that none is under way.
-	ErrSeen = errors.New("the client may have sent this write twice: read the key to find out")
+	ErrSeen = errors.New("the client may have sent this write twice")
 	// ErrCannotTell says that one is under way, or that the node may have missed it.
 	ErrCannotTell = errors.New("the client has sent this write again, and this node cannot tell " +
-		"what became of the first try: read the key to find out")
+		"what became of the first try")
 )
 
 // Memory is one node's record of recent raw writes, of all its replicas. Its zero value is that of
@@ -34,7 +36,11 @@ type Memory struct {
 	current, previous generation
 	// underWay counts this node's proposals that have not ended.
 	underWay map[attempt]int
-	gaps     []gap
+	// resent has the fingerprints of writes that have come with the mark and have not been applied
+	// since, and until when each counts. Their first tries may still be on the way. Such a try
+	// cannot be told from the caller's repeat, so one of the two is applied, and the other refused.
+	resent map[uint64]time.Duration
+	gaps   []gap
 }
 
 // attempt is one key of a write that has been proposed.
@@ -76,7 +82,9 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 	var seen, expected, underWay bool
 	for _, f := range w.fingerprints {
 		// A marked write that is under way may have overtaken this one, its first copy.
-		isOvertaken := m.underWay[attempt{f, true}] > 0
+		// So may the caller's repeat of a marked write that has failed.
+		isOvertaken := m.underWay[attempt{f, true}] > 0 ||
+			(m.underWay[attempt{f, false}] > 0 && now < m.resent[f])
 		expected = expected || isOvertaken
 		underWay = underWay || isOvertaken || m.underWay[attempt{f, false}] > 0
 		for _, g := range []*generation{&m.current, &m.previous} {
@@ -108,17 +116,22 @@ func (m *Memory) Begin(w Write, start, end []byte, now time.Duration) error {
 	return nil
 }
 
-// Arrived notes a write before its route is checked. If that has a mark and meets a region error,
-// as after a split, the client builds it anew. So the next copy is expected to have no mark.
+// Arrived notes a write before its route is checked. If that has a mark, its first try may still
+// come, whatever becomes of this one. And if it meets a region error, as after a split, the client
+// may build it anew. So the next copy is then expected to have no mark.
 func (m *Memory) Arrived(w Write, now time.Duration) {
-	if !w.marked || !w.rebuilt {
+	if !w.marked {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if len(m.resent) == 0 || len(m.resent) >= maxResent {
+		m.resent = map[uint64]time.Duration{}
+	}
 	for _, f := range w.fingerprints {
+		m.resent[f] = now + Window
 		for _, g := range []*generation{&m.current, &m.previous} {
-			if g.has(f, now) {
+			if w.rebuilt && g.has(f, now) {
 				g.expectsCopy[f] = true
 			}
 		}
@@ -203,6 +216,7 @@ func (m *Memory) remember(w Write, expectsCopy bool, now time.Duration) {
 	}
 	m.current.last = max(m.current.last, now)
 	for _, f := range w.fingerprints {
-		m.current.expectsCopy[f] = m.current.expectsCopy[f] || expectsCopy
+		m.current.expectsCopy[f] = m.current.expectsCopy[f] || expectsCopy || now < m.resent[f]
+		delete(m.resent, f)
 	}
 }
