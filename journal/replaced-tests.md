@@ -655,3 +655,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | Awaits a second reader. |
+| `TestARebuiltDeleteRangeIsMarkedOrNotSent` clears the guard's list of lost deletions before each try. | It required another call's equal `DeleteRange` to go unmarked after a failed one, which was [late-first-try](bugs/late-first-try.md). | Awaits a second reader. Its checks are the same, and still show that a call keeps its own mark. A new test covers the mark across calls. |

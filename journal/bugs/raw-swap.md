@@ -26,8 +26,8 @@ Two of the registers' clients now use `rawkv`, and the lab's direct clients look
 **A guarded client** does not depend on that guess (`stockclient/writes.go`). With `GuardRawRoutes`, a write that
 may have reached a node is not sent again: if its stream or call breaks, or it has no answer for 20 s, the guard makes up
 the final error. After such a wait it also refuses the next equal write, at any later time, since a pause may have
-let the client's own timer fire first. On a stream it marks the caller's repeat, so that the nodes refuse a first copy that is
-still on its way. `WrapTxn` puts the mark back on a rebuilt `DeleteRange`, and ends one whose first try is 5 minutes old.
+let the client's own timer fire first. It marks the caller's repeat, so that the nodes refuse a first copy that is
+still on its way. At first it did so only for some writes on streams ([late-first-try](late-first-try.md)). `WrapTxn` puts the mark back on a rebuilt `DeleteRange`, and ends one whose first try is 5 minutes old.
 
 **What failed.** Two simpler rules were dropped on reading the client. To refuse only a marked swap that
 does not match lets it apply twice if the value has come back. To refuse every marked write fails writes at
@@ -55,7 +55,8 @@ always tell. One is still applied:
 - if its record is missing: release 0.1.0 applied the write here or sent the range, or later records have
   pushed it out. A start reads at least the last 262,144, and a range takes its last 16,384 along.
 
-A full fix for every client needs request IDs in the protocol. A guarded raw client is left with two cases, in which
+A full fix for every client needs request IDs in the protocol. A write of unknown outcome may also
+[arrive late](late-first-try.md), even after a read. Besides that, a guarded raw client is left with two cases, in which
 only the nodes' rules protect it. Its write has waited over 10 s in the client's queue, which the guard cannot see, and then
 until the client's 30 s are up. Or the process was paused, and another caller's equal write takes the guard's one refusal.
 For a `DeleteRange` under `WrapTxn`, a first copy that was overtaken is applied if an equal one has used up the refusal,

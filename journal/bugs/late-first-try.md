@@ -1,0 +1,49 @@
+# late-first-try: a raw write of unknown outcome arrived after its caller had repeated it
+
+**Status:** fixed in part. See **What is open.**
+
+**How it showed.** A guarded client swapped a balance from 100 to 90, and was told "the outcome is unknown: read the key
+to find out". It read 100, swapped again, and deposited 10. Then the first try arrived, and the payment was made twice.
+One second of lost packets was enough, in 13 of 15 tries. A late put likewise overwrote a confirmed one. The usual
+checkers pass such a history, since a write of unknown outcome may take effect at any later time.
+
+**Found by** a tester, on real processes.
+
+**Cause.** A node refuses a late first try only if a copy with the retry mark has warned it ([raw-swap](raw-swap.md)).
+
+1. The guard did not mark the repeat of a failed call, and every swap is a call. Since it also stops the client's own
+   marked copy, a guarded client was worse off than an unguarded one.
+2. On a stream, the guard cannot see that a caller has given up, so it did not mark that caller's repeat.
+3. A node forgot a marked write that it had refused, as it does for 15 minutes after its start.
+
+There were three more of the kind. A node that had seen the same content before spent its one refusal on the caller's
+repeat. `WrapTxn` did not mark a caller's repeat of a `DeleteRange`. And after any `StoreNotMatch`, `client-go` closes
+its connections to that address and sends their writes again, without waiting for the guard's replies.
+
+**Fix.** The guard marks the repeat of any call that failed or was cancelled, also of a `DeleteRange`. On a stream, a write
+waits for equal ones until they are 250 ms old, and is marked if one is still unanswered. The writes of a connection that the
+client has closed are not sent again (`stockclient`). A node notes every marked write that arrives. When it next applies
+the same content, it expects the first try after that (`internal/store/resend`). The error and the guides now say that the
+write may yet take effect, even after a read.
+
+**What failed.** These were dropped on reading the code. To mark a write whenever an equal one is unanswered fails callers
+that write the same at once, with no fault. To expect the first try right after a refused mark spends the refusal on the
+caller's repeat. To keep marking after such a refusal fails every repeat for 15 minutes.
+
+**What is open.** A first try is byte for byte a new write, so only request IDs would end this. It can still undo a later write:
+
+- if the caller does not repeat it, or does so through another client or an unguarded one, so that no mark reaches the leader;
+- if an equal write has used up the one refusal, or the first try is over 15 minutes late;
+- if its node has restarted since the mark came, or has had over 262,144 keys of marked writes that it did not apply.
+
+By reading, one more gap is left: a reply that arrives in the instant in which the client closes its connections may be
+dropped unseen by the guard. The client's copy is then judged by the nodes alone, like an unguarded one.
+
+**Cost.** After a marked write that failed, one more write of that content can be refused. So can a guarded client's repeat of a
+swap or of a cancelled write, if the first try was applied or the leader has just started. A write that waits for an equal one holds up that
+client's other requests to the node, for 250 ms at most, and can be refused if the other takes longer. Neither was measured. A node keeps up
+to about 9 MB more.
+
+**Tests.** `stockclient/late_test.go` and `internal/store/resend/late_test.go`. In the latter,
+`TestAFirstTryIsRefusedAfterAnUnmarkedRepeat` and `TestAFirstTryIsRefusedAfterAnEqualWriteWas` show the open part, and are
+marked as expected to fail. The tester's cases with a guarded client now pass on real processes.
