@@ -24,8 +24,11 @@ func TestARepeatOfAFailedCallIsMarkedUntilALeaderHasAnsweredIt(t *testing.T) {
 	cancel()
 	for _, first := range []context.Context{t.Context(), cancelled} {
 		w := newRawWrites()
-		swap := func(ctx context.Context, from string, refusal *errorpb.Error, err error) (marked bool) {
-			request := &kvrpcpb.RawCASRequest{Context: new(kvrpcpb.Context), PreviousValue: []byte(from)}
+		swap := func(ctx context.Context, from string, refusal *errorpb.Error, err error) bool {
+			marked := false
+			request := &kvrpcpb.RawCASRequest{
+				Context: new(kvrpcpb.Context), PreviousValue: []byte(from),
+			}
 			reply := &kvrpcpb.RawCASResponse{RegionError: refusal}
 			_ = w.guardCall(ctx, "", request, reply, nil, func(
 				_ context.Context, _ string, _, _ any, _ *grpc.ClientConn, with ...grpc.CallOption,
@@ -54,7 +57,8 @@ func TestAWriteIsMarkedOnlyIfAnEqualOneStaysUnanswered(t *testing.T) {
 	for _, answerAfter := range []time.Duration{10 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newRawWrites()
-			first, second := openStream(t, w), openStream(t, w)
+			first := openStream(t, w)
+			second := openStream(t, w)
 			first.mustDelete(1, "k", true)
 			time.AfterFunc(answerAfter, func() {
 				first.node.answers <- 1

@@ -143,7 +143,7 @@ type rawWrites struct {
 	mu sync.Mutex
 	// unanswered has a *try for each write that awaits its reply, oldest first.
 	unanswered list.List
-	// onTheWay has those of them that have been sent and not given up, by each of their fingerprints.
+	// onTheWay has those of them that have been sent and not given up, by their fingerprints.
 	onTheWay map[uint64][]*try
 	// overdue has the fingerprints of writes that the client may have given up on by itself.
 	overdue map[uint64]bool

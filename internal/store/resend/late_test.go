@@ -9,7 +9,9 @@ import (
 // These tests are of journal/bugs/late-first-try.md. In each, a first try is held up on its way.
 
 func TestAFirstTryIsRefusedAfterTheRepeatOfARefusedCopy(t *testing.T) {
-	first, marked, repeat := put("1", false), put("1", true), put("1", false)
+	first := put("1", false)
+	marked := put("1", true)
+	repeat := first
 	for name, scene := range map[string]func(*leader){
 		"the leader has just started": func(l *leader) {
 			l.Miss(nil, nil, 0)
