@@ -22,10 +22,6 @@ type restoreCmd struct {
 	Name  string `required:"" placeholder:"NAME" help:"The member whose directory to write."`
 	Data  string `required:"" placeholder:"DIR" help:"That member's data directory, which must be empty."`
 	Peers string `placeholder:"NAME=HOST:PORT,..." help:"The new group (default: the members in the backup)."`
-	// AcceptSlowClocks lets a restore go on where the clocks cannot be set, so there is no gain to
-	// measure. It is off because timestamps can then go back. Turn it on only if the old group
-	// served nobody after its last stored write. See journal/bugs/restore-slow-clocks.md.
-	AcceptSlowClocks bool `help:"Go on even if the wall clocks are behind the backup's time. Timestamps may then go back."`
 	generationFlags
 	CertsFlag
 	JSONFlag

@@ -1,6 +1,6 @@
 # restore-slow-clocks: timestamps go back if every machine has a slow clock at a restore
 
-**Status:** fixed in part. It is open for clocks that are slow, but not over a minute behind the backup.
+**Status:** fixed in part. It is open for clocks that are slow, but not over a minute behind the backup, or the log of a `recover`.
 
 **How it showed.** In the simulator, a group served for a minute after its backup, and then lost every
 disk. The machines came back with wall clocks an hour behind, and the restored group gave timestamps
@@ -16,11 +16,10 @@ read a time before the backup was taken, as they do after a reset. `restore` now
 the backup, unless a storage node has read the oracle since it started (`internal/consensus/recovery/slowclocks.go`).
 
 **Cost.** The operator must then set the clocks, or add `--accept-slow-clocks`. So must one whose old group's time was over a minute ahead
-of clocks that are right. This fix has had no second reader.
+of clocks that are right.
 
 **What is left to try.** Clocks can also be plainly behind a stored write. Under TLS that is refused already. Without TLS,
 `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` requires such a restore to go on, so it was not built.
-`recover` makes no such check either, which matters only if its best log is old.
 
 **Why no fix can reach the rest.** If the clocks are past all that is stored, every disk and clock reads just as it would if the group had
 been lost right after the last thing that was stored. The group may in truth have served for any length
@@ -28,7 +27,19 @@ of time after that, so no fixed margin is enough. Having storage nodes store eac
 the problem to the loss of those nodes, and would make timestamps depend on them. Check the clocks before
 a restore. [restore-floor](restore-floor.md) is the part that can be fixed.
 
-**Tests.** `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` in `internal/lab/checks/safety`, and
+**Second reader.** The same cause had two other ways, and both are mended:
+
+- `recover` made no check. On real processes, with a survivor that had been down for an hour and a slow clock, timestamps went back by an hour.
+  It now makes the same check before it ends the old group, and takes the same flag. That also stops one whose log happens to be current,
+  since nothing shows that it is. A member of release 0.1.0 makes no check, and refuses the flag.
+- Any reading of the oracle waived the check, even that of a node which had been cut off since long before the backup. A reading now
+  counts only if the node's time is within that minute too. This was shown by a unit test only.
+
+Earlier recoveries put the group's time at most 20 s ahead, so they cause no refusal. Right clocks are refused only after most clocks had
+carried that time over a minute ahead, and then they do bound nothing. A backup that is older than that lead is not refused, and the bug is open
+there too. A thief's node can waive the check, which leaves what there was before. The check's `slow-clocks`, `restore` and `recover` pass.
+
+**Tests.** `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` and `TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog` in `internal/lab/checks/safety`, and
 `TestClocksThatAreBehindTheBackupBoundNothing` in `internal/consensus/recovery`, which has a mutant.
 `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in
 `internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.

@@ -49,6 +49,8 @@ type Recover struct {
 	GivenUp []rangemap.NodeID `json:"given_up,omitempty"`
 	// Revoked are revocations that the operator confirms, and is needed in the same case.
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
+	// AcceptSlowClocks lets the recovery go on although the wall clocks are behind the best log.
+	AcceptSlowClocks bool `json:"accept_slow_clocks,omitempty"`
 }
 
 // Revoke names one certificate by its serial number. Without a serial number, it names every

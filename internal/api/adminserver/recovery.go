@@ -69,6 +69,9 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 			self, survey.WhoIsSlow())
 	}
 	plan, err := survey.Recovery()
+	if err == nil && !request.AcceptSlowClocks {
+		err = survey.CheckClocks(plan)
+	}
 	if err != nil || request.DryRun {
 		return plan, httpjson.AsRefusal(err)
 	}

@@ -1,29 +1,35 @@
 package recovery
 
-import "fmt"
+import (
+	"fmt"
 
-// maxBehindBackupMillis is how far the wall clocks may be behind a backup's time. The group's clock
-// can lead right clocks by wrongClocksMillis, and storage nodes are allowed a minute too.
-const maxBehindBackupMillis = 60 * 1000
+	"github.com/ledgerline/meridian/client/timestamp"
+)
 
-// CheckClocks fails if the floor of a restoration rests on wall clocks that are plainly wrong.
+// maxBehindSourceMillis is how far the wall clocks may be behind the time of a backup or a log. The
+// group's clock can lead right clocks by wrongClocksMillis, and storage nodes are allowed a minute.
+const maxBehindSourceMillis = 60 * 1000
+
+// CheckClocks fails if the floor of a plan rests on wall clocks that are plainly wrong.
 //
 // The old group may have given timestamps long after the last one that was stored. A storage node
 // that has read the oracle knows how far those went, and otherwise only the wall clocks bound them.
-// Clocks that read a time before the backup was taken bound nothing.
+// A clock or a reading that is from before the backup or the log bounds nothing.
 func (s Survey) CheckClocks(p Plan) error {
-	backupMillis := p.SourceTime.UnixMilli()
-	if p.wallMillis >= backupMillis-maxBehindBackupMillis {
+	sourceMillis := p.SourceTime.UnixMilli()
+	leastMillis := sourceMillis - maxBehindSourceMillis
+	if p.wallMillis >= leastMillis {
 		return nil
 	}
 	for _, n := range s.Nodes {
-		if n != nil && n.Cluster == p.Cluster && n.Issued != 0 {
+		hasRead := n != nil && n.Cluster == p.Cluster && n.Issued != 0
+		if hasRead && timestamp.Timestamp(n.Timestamp).Millis() >= leastMillis {
 			return nil
 		}
 	}
-	return fmt.Errorf("the wall clocks say %s, but the backup was taken at %s, and no storage "+
-		"node knows how far the old group's time went, so timestamps could go back: set the "+
-		"clocks of this machine and of the storage nodes, "+
-		"or add --accept-slow-clocks to take that risk",
-		formatMillis(p.wallMillis), formatMillis(backupMillis))
+	return fmt.Errorf("the wall clocks say %s, but the old group's time in %s is already %s, and "+
+		"no storage node knows how far it went, so timestamps could go back: set the clocks of "+
+		"the members' machines and of the storage nodes, or add --accept-slow-clocks to take "+
+		"that risk. If the clocks are right, the old group's time was ahead of them",
+		formatMillis(p.wallMillis), p.Source, formatMillis(sourceMillis))
 }

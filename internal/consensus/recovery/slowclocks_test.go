@@ -15,6 +15,8 @@ func TestClocksThatAreBehindTheBackupBoundNothing(t *testing.T) {
 	foreign := *running
 	foreign.Cluster++
 	rebooted := node(slow, taken+1000)
+	cutOff := node(slow, taken-hour)
+	cutOff.Issued = running.Issued // That bound grows with the node's own clock.
 	for name, c := range map[string]struct {
 		survey    Survey
 		wall      int64
@@ -24,6 +26,7 @@ func TestClocksThatAreBehindTheBackupBoundNothing(t *testing.T) {
 		"the group's time had a lead":   {nodes(), taken - wrongClocksMillis, false},
 		"only our clock is slow":        {nodes(node(now, 0), node(now, 0)), slow, false},
 		"a node has read the oracle":    {nodes(running, node(slow, now)), slow, false},
+		"it read the oracle long ago":   {nodes(rebooted, cutOff), slow, true},
 		"no node answers":               {nodes(nil), slow, true},
 		"every machine has rebooted":    {nodes(rebooted, rebooted), slow, true},
 		"the clocks were reset":         {nodes(node(0, taken)), 0, true},

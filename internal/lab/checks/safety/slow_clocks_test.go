@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // The true time is two hours after this machine's. The backup is an hour old, and only a reader has
@@ -48,7 +50,7 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
 	}
 	awaitClock(`"nodes_heard": 1`)
 	if _, err := restore("--yes"); err != nil {
-		if !strings.Contains(err.Error(), "but the backup was taken at") {
+		if !strings.Contains(err.Error(), "time in the backup is already") {
 			t.Fatal(err)
 		}
 		// Of two clocks the later is believed, so it is enough to set the node's.
@@ -59,6 +61,61 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
 	s.must(member.Start())
 	s.findLeader()
 	if next := s.assumedTimestamp(); next <= received {
+		t.Errorf("P1: timestamp %d was received, and a later request got %d", received, next)
+	}
+}
+
+// The same for `recover`, whose only survivor has been down for the last hour.
+func TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog(t *testing.T) {
+	t.Parallel()
+	ctx := labtest.Context(t)
+	c := labtest.New(t, cluster.Config{Faulty: true, TLS: true})
+	survivor := c.Members[0]
+	lost := c.Members[1:]
+	for _, n := range c.Members {
+		n.Host.SetWall(time.Hour)
+	}
+	labtest.Must(t, c.Start(ctx))
+	labtest.Await(t, func() error { return c.Current(ctx, survivor) })
+	survivor.Kill()
+	for _, n := range lost {
+		n.Kill()
+		n.Host.SetWall(2 * time.Hour)
+	}
+	for _, n := range lost {
+		labtest.Must(t, n.Start())
+	}
+	gateway := dialOnly(t, c, c.Addrs())
+	var received client.Timestamp
+	labtest.Await(t, func() (err error) {
+		received, err = gateway.Timestamp(ctx)
+		if err == nil && time.Until(received.Time()) < 90*time.Minute {
+			err = fmt.Errorf("the group's time is still %v", received.Time())
+		}
+		return err
+	})
+
+	for _, n := range lost {
+		n.Kill()
+	}
+	survivor.Host.SetWall(0)
+	labtest.Must(t, survivor.Start())
+	recoverWith := func(flags ...string) error {
+		command := []string{"recover", "--addr", survivor.Addr, "--certs", c.Certs(trust.Admin)}
+		_, err := labtest.Run(t, append(command, flags...)...)
+		return err
+	}
+	labtest.Await(t, func() error { return recoverWith("--dry-run", "--accept-slow-clocks") })
+	if err := recoverWith("--yes"); err != nil {
+		if !strings.Contains(err.Error(), "--accept-slow-clocks") {
+			t.Fatal(err)
+		}
+		survivor.Host.SetWall(2 * time.Hour)
+		labtest.Must(t, recoverWith("--yes"))
+	}
+	next, err := dialOnly(t, c, []string{survivor.Addr}).Timestamp(ctx)
+	labtest.Must(t, err)
+	if next <= received {
 		t.Errorf("P1: timestamp %d was received, and a later request got %d", received, next)
 	}
 }
