@@ -26,7 +26,10 @@ try again. `Commit` and `BatchRollback` are not checked: `client-go` sends them 
 
 **What is left.** `client-go` answers `GetTxnStatus` from its cache, without a request, so no change to a node can correct it. Ask about
 an undetermined commit with `stockclient.TxnStatus`, which an audit of the open bugs added. It bypasses that cache, and so costs a request each time.
-It has had no second reader.
+
+**Second reader, of `TxnStatus`.** By `client-go`'s source, a new resolver shares only the client's routes, connections and oracle, and starts no
+goroutine. So its answer is as good as the route: without `WrapTxn` a thief can still [attract the question](planted-route.md). Its comment now says
+so, and that a transaction whose lock lives has no outcome yet. It was not run against a thief on real processes.
 
 A guard that refuses a lock on a key that was not asked for would pass the marked test, and mend nothing. The thief can name its own key, as it does in
 `TestAFalseLockDoesNotChangeWhatTxnStatusSays` in `internal/store/kvapi`.

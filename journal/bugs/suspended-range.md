@@ -57,7 +57,13 @@ on waking, and lost no write. The model is unchanged: there a suspended node kee
 
 The cost is up to three readings of the wall clock for each request, and one for each probe. A step forward of over 40 s ends a node's lease until its next
 heartbeat. Meanwhile the node is not ready, and its ranges need the coordinator's word, so in an outage they stop. Smaller steps shorten the
-lease by as much. `TestLeaseEndsByTheWallClockToo` in `internal/store` has a mutant. This fix has had no second reader.
+lease by as much. `TestLeaseEndsByTheWallClockToo` in `internal/store` has a mutant.
+
+**Second reader, of the fourth fix.** The wall clock can only end a lease, so no step makes a node serve for longer than before. A step back
+changes nothing, until the clock is set right again, which is a step forward. With the coordinator in reach, the next heartbeat mends it within
+half a second, and requests take the coordinator's word meanwhile. The check's `one-clock`, `all-clocks`, `long-outage` and `suspended-ranges`
+pass. But in an outage one node's step stops its ranges, even if it only follows them, and that breaks a promise of release 0.1.0. It was not among
+the known issues, and is now a case of [refused-in-outage](refused-in-outage.md), with a marked test. The fix stays, since lost writes are worse.
 
 **Why the rest is open.** A whole cluster that wakes cut off, with both clocks behind, sees just what it sees one second into an outage
 of the coordinator, and P8 says that it serves then (`TestWholeRangeServesWithoutTheCoordinator`). Five of six nodes

@@ -43,3 +43,18 @@ func TestARangeServesInAnOutageBesideADeadOutsider(t *testing.T) {
 		}
 	}
 }
+
+// The same promise, where the wall clock of one of the range's nodes steps forward in the outage.
+func TestARangeServesInAnOutageAfterAWallClockHasStepped(t *testing.T) {
+	knownbug.Expect(t, "refused-in-outage", "is not served in the outage")
+	s := startWithOutsiders(t, 0)
+	_, cached, _ := s.leaderOf("x")
+	s.mustWriteAlong(cached, "before the outage")
+	s.Members[0].Kill()
+	s.Stores[2].Host.SetWall(time.Minute)
+	for end := time.Now().Add(3 * time.Second); !s.writesAlong(cached); time.Sleep(time.Second) {
+		if time.Now().After(end) {
+			t.Fatal("a range whose nodes are all alive is not served in the outage")
+		}
+	}
+}
