@@ -38,6 +38,7 @@ a restore. [restore-floor](restore-floor.md) is the part that can be fixed.
 Earlier recoveries put the group's time at most 20 s ahead, so they cause no refusal. Right clocks are refused only after most clocks had
 carried that time over a minute ahead, and then they do bound nothing. A backup that is older than that lead is not refused, and the bug is open
 there too. A thief's node can waive the check, which leaves what there was before. The check's `slow-clocks`, `restore` and `recover` pass.
+Its `slow-reboot`, whose clocks are 50 s slow, still shows the bug.
 
 **Tests.** `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` and `TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog` in `internal/lab/checks/safety`, and
 `TestClocksThatAreBehindTheBackupBoundNothing` in `internal/consensus/recovery`, which has a mutant.
