@@ -116,6 +116,10 @@ A run on two cores failed two more, in which a set-up had not waited:
   that it took to be the thief's. It had probably read the routes during a move that began before
   the pause. That was not reproduced. It now waits until no move is under way.
 
+**`TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce`** failed under the race detector, as it had at release 0.1.0. It plays the
+planner, but did not renew its copy's grant, which lasts 30 s. If its writes took longer, the node rightly ended the copy. With a
+pause of 1 s after each write it failed twice with the very same count of bytes, and with renewals it passed twice.
+
 ## What is left
 
 - When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had

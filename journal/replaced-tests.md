@@ -657,3 +657,9 @@ They are described in [the record of its runs](runs/promise-check.md).
 | The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | Awaits a second reader. |
 | `TestARebuiltDeleteRangeIsMarkedOrNotSent` clears the guard's list of lost deletions before each try. | It required another call's equal `DeleteRange` to go unmarked after a failed one, which was [late-first-try](bugs/late-first-try.md). | Awaits a second reader. Its checks are the same, and still show that a call keeps its own mark. A new test covers the mark across calls. |
 | The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | As strict, says a second reader. The judge is the same, and smaller skew is the harder case: the clocks read 2 s past the backup, so no rule could refuse them. A refusal would fail the test with another message than the marked one. The old case is now required to be refused, on real processes. |
+
+## A change after a run under the race detector
+
+| change | why it was made | verdict |
+|---|---|---|
+| `TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce` repeats its order for the slow copy after each write. | A planner renews its grants, and the test did not. If its writes took over 30 s, the node rightly ended the copy ([the runs](flaky-tests.md#on-a-starved-machine)). The writes, the rates and the checks are the same. | Awaits a second reader. |

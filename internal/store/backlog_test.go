@@ -45,6 +45,9 @@ func TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce(t *testing.T) {
 	const valueBytes = 512 << 10
 	for i := range 5 * maxLogBytes / 4 / valueBytes {
 		c.write(append(testKey(0), byte(i)), "", strings.Repeat("x", valueBytes))
+		// A planner renews its grants. On a slow machine these writes outlast one.
+		r := c.routeTo(key)
+		c.send(c.stamp(r, at(1000)(r)))
 	}
 	c.insist(key, at(1<<30), func(r route) bool { return !slices.Contains(r.pending, to.id()) })
 	if copied := to.running.Load().Counts.CopiedInBytes.Load(); copied > maxLogBytes/2 {
