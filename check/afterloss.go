@@ -100,9 +100,9 @@ func meetStranger(l *lab) {
 	lost := stores[4]
 	router := l.newRouter()
 	defer router.Close()
-	l.gather(func(int) []*machine { return stores[:3] })
+	homes := func(int) []*machine { return stores[:3] }
+	l.gather(homes)
 	l.await("leaving a hung node behind", func() string {
-		l.awaitMoves(func() string { return l.moveTowards(l.replicasOf(router, 0), ids[:3]) })
 		l.operate(5*second, "range transfer --key k0/ --to %d", ids[1])
 		hung.pause()
 		l.operate(10*second, "range move --key k0/ --from %d --to %d", ids[2], ids[3])
@@ -116,7 +116,9 @@ func meetStranger(l *lab) {
 			return ""
 		}
 		hung.resume()
+		l.insist("resume") // Only the planner tidies up a move that an election left half done.
 		l.settleStores()
+		l.gather(homes)
 		return fmt.Sprint("the range is on ", nodes)
 	})
 	hung.kill()

@@ -663,3 +663,10 @@ They are described in [the record of its runs](runs/promise-check.md).
 | change | why it was made | verdict |
 |---|---|---|
 | `TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce` repeats its order for the slow copy after each write. | A planner renews its grants, and the test did not. If its writes took over 30 s, the node rightly ended the copy ([the runs](flaky-tests.md#on-a-starved-machine)). The writes, the rates and the checks are the same. | Awaits a second reader. |
+| `newForger`, the set-up of the tests with a stolen store certificate, waits until no move is under way before it reads the routes. | Probably: it took the routes for lasting, though a pause lets moves finish. Before a late pause the planner gives the thief a replica of range 12, which the set-up would then take to share with store6. If the thief is killed as a learner, the node may rightly come to refuse it. That move was seen, but the refusal was not reproduced. | As strict, says a second reader. No attack, check or limit has changed, and the count of moves is not cached. The old set-up was wrong to read routes that a move could still change. Whether that caused the failure is not shown. The eight tests of `forged_messages_test.go` were run once, and passed. |
+
+## A change to the outside check, after run 11
+
+| change | why it was made | verdict |
+|---|---|---|
+| If the moves of its set-up miss, `stranger` lets the planner run until the cluster is healthy, and gathers the ranges again, before its next try. | In run 10 an election left a range with four voters, and the set-up waited for health with the planner paused. With the leader killed amid a move, the old set-up stuck in the same way in one run of three. The new one passed five such runs, in which no fourth voter stayed, and three in which every range was given one. | Awaits a second reader. No fault or judge has changed, and the planner is paused again before the fault. |
