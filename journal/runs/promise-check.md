@@ -4,35 +4,39 @@
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
 that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
-run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, and run 10 as far as `lapse-with-old-members`.
+run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, and runs 10 and 11 as far as `lapse-with-old-members`.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f | 326690a |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 | 24833389 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 | 16 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios | 20, shared with a few tests |
-| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 | 17, then stopped |
-| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 | 122 of 123 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 | 1,758 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 | 4,443 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 | 3,171,835 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 | 377,612 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 | 496,853 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 | 19,397 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f | 326690a | 2a52ab3 |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 | 24833389 | 172525917 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 | 16 | 7 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios | 20, shared with a few tests | 10 |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 | 17, then stopped | 32 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 | 122 of 123 | 123 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 | 1,758 | 1,854 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 | 4,443 | 4,520 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 | 3,171,835 | 3,790,127 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 | 377,612 | 445,174 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 | 496,853 | 527,160 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 | 19,397 | 25,277 |
 
-| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 |
-|---|---|---|---|---|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 | 66 |
-| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 | 19 |
-| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 | 0 |
+| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 | 66 | 66 |
+| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 | 19 | 19 |
+| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 | 0 | 0 |
+
+In run 11, 112 of 123 scenarios passed, among them `stranger` and `many-ranges`. Every scenario was played to its end. The other eleven provoke
+known issues, and every finding has the signature of one. Of all 96 promises, 77 held, 19 were broken, and none went unchecked.
+**`suspended-cluster` lost 92 acknowledged raw writes**, by the open part of [suspended-range](../bugs/suspended-range.md).
 
 In run 10, 110 of 122 scenarios passed, among them `suspended-ranges`, `long-outage` and `slow-survivor`. The run was stopped for lack of time, so
 `many-ranges` was not judged. Ten failed by known issues, and [two never reached their faults](#the-other-failures-of-run-10). Of all 96 promises,
 77 held, 19 were broken, and none went unchecked. Two of the 19 (46 and 68) rest only on a set-up that failed. One of those two scenarios, **`suspended-cluster`, was run once more, and lost 93
-acknowledged raw writes** by the open part of [suspended-range](../bugs/suspended-range.md). **So 12, 43 and 70 are broken too**, although the table of run 10 marks them as held.
+acknowledged raw writes** by the open part of [suspended-range](../bugs/suspended-range.md). **So 12, 43 and 70 are broken too**, although run 10 itself counted them as held.
 
 In run 9, 94 of 108 scenarios passed. Seven provoke known issues, as in run 8, and **`suspended-ranges` lost 110 acknowledged raw writes**.
 `held-repair` showed [a new bug](#repair-in-maintenance), and [six failed for their machine or their set-up](#the-other-failures-of-run-9). Of all 96 promises,
@@ -71,16 +75,17 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
 | `suspended-ranges` | 8 | Nodes that had been given up served 333 raw requests. 126 acknowledged inserts were lost, and four registers were not linearizable. They served no new transaction. | [suspended-range](../bugs/suspended-range.md). All of those requests came from the check's own gRPC client, which is the case that is still open. |
 | `suspended-ranges` | 9 | The same: 293 requests, 110 inserts and two registers. | The same. |
+| `suspended-cluster` | 11 | The same: 269 requests, 92 inserts and five registers. No stock client was served. | The same bug, in a cluster that has no other storage node. |
 | `held-repair` | 9 | A dead node in maintenance lost all 8 replicas to repair within 12 s. | [A new bug](#repair-in-maintenance), which release 0.1.0 has too. |
-| `dead-outsider`, `stock-outage`, `outage-bystanders` | 10 | In an outage, ranges whose nodes were all alive refused some clients, or all, for up to 40 s. | [refused-in-outage](../bugs/refused-in-outage.md) |
-| `thief-replies` | 10 | Plain clients read forged values. | [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md) |
-| `deadlines` | 1 to 10 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 10 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 10 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 10 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 10 | Answers without a true majority, which `status` called served. In runs 5 and 10, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `dead-outsider`, `stock-outage`, `outage-bystanders` | 10, 11 | In an outage, ranges whose nodes were all alive refused some clients, or all, for up to 40 s. | [refused-in-outage](../bugs/refused-in-outage.md) |
+| `thief-replies` | 10, 11 | Plain clients read forged values. | [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md) |
+| `deadlines` | 1 to 11 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 11 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 11 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 11 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 11 | Answers without a true majority, which `status` called served. In runs 5 and 10, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 10 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 11 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
@@ -108,6 +113,7 @@ Sixteen clusters shared 20 cores, and the load average of the whole machine reac
 
 `suspended-cluster` was run once more, with the same servers and seed, and a higher priority for the processor. It reached its fault, and failed by its known issue:
 241 requests were served by nodes that had been given up, 93 inserts were lost, and eight registers were not linearizable. `stranger` was not run again.
+Both reached their faults in run 11, unchanged. The set-up of `stranger` [was mended afterwards](../replaced-tests.md#a-change-to-the-outside-check-after-run-11).
 
 ## Repair in maintenance
 
@@ -372,10 +378,9 @@ Some open bugs break promises that are marked as held, because no scenario reach
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
 certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges` and `suspended-cluster`.
 
-## Each promise, in run 10
+## Each promise, in run 11
 
-The check's own code made this table from the scenarios that had ended. **With the second run of `suspended-cluster`, 12, 43 and 70 are broken too.** For each
-cause that is marked as unknown, see [the other failures](#the-other-failures-of-run-10). Promises 86 to 96 were added to the list in a second reading.
+The check printed this table. Promises 86 to 96 were added to the list in a second reading.
 
 Run 4 broke 1, 2, 3, 8, 15, 16, 20, 22, 24, 34, 44, 64, 65 and 74. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
 in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93. Run 6 broke the same as run 4, and 21.
@@ -387,6 +392,8 @@ Run 8 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 64, 65, 70 and 74.
 
 Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 64, 65, 70, 74 and 81. Its new scenarios then broke 51 and 82.
 
+Run 10 broke 1, 2, 3, 8, 15, 16, 19, 20, 22, 24, 34, 44, 46, 51, 64, 65, 68, 74 and 82. The second run of `suspended-cluster` then broke 12, 43 and 70.
+
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
 | 1 | No timestamp is given twice, through crashes, pauses, … | broken | only-voter-copied (open); restore-slow-clocks (open) |
@@ -396,18 +403,18 @@ Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 
 | 5 | With no reachable majority, requests for timestamps and … | held | left out: changes of placement |
 | 6 | A deposed leader never answers them. … | held |  |
 | 7 | A placement command applies only if its range's … | held | left out: merges, transfers and additions |
-| 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open) |
+| 8 | Stale routing yields a retryable error, never wrong … | broken | raw-bound-scans (open); suspended-range (open in part) |
 | 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
 | 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
 | 11 | No scheduling action leaves a range with fewer … | held |  |
-| 12 | Acknowledged writes are never lost. … | held | left out: a rebuild whose witnesses are all gone |
-| 13 | A dead node or rack sets off no … | held | left out: the limits at each moment; not played to the end: many-ranges |
-| 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes; not played to the end: many-ranges |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | live/stuck in stranger (UNKNOWN); live/stuck in suspended-cluster (UNKNOWN); memory-rolled-back (open); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
+| 12 | Acknowledged writes are never lost. … | broken | suspended-range (open in part) |
+| 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
+| 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open); suspended-range (open in part) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
-| 19 | IDs are unique, also across recover and restore. … | broken | memory-rolled-back (open) |
+| 19 | IDs are unique, also across recover and restore. … | held |  |
 | 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open) |
 | 21 | The physical part stays near real time. No … | held | left out: most clocks wrong at once |
 | 22 | PD's Go client and client-go work unchanged, at … | broken | raw-bound-scans (open); stock-old-timestamp (open in part) |
@@ -431,13 +438,13 @@ Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 
 | 40 | A rolling restart that waits for ready costs … | held | left out: stock clients |
 | 41 | A member whose disk hangs or is full … | held | left out: hung disks; one full disk beside another fault |
 | 42 | A write is acknowledged only once a majority … | held |  |
-| 43 | A read sees every write that was acknowledged … | held |  |
+| 43 | A read sees every write that was acknowledged … | broken | suspended-range (open in part) |
 | 44 | Optimistic transactions are atomic and read one snapshot, … | broken | raw-bound-scans (open) |
 | 45 | A crash leaves no split, merge, copy or … | held |  |
-| 46 | A range survives the loss of any minority … | broken | live/stuck in stranger (UNKNOWN) |
+| 46 | A range survives the loss of any minority … | held |  |
 | 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
 | 48 | A second process, from a copied volume or … | held |  |
-| 49 | A node that was stopped cleanly, or crashed … | held | not played to the end: many-ranges |
+| 49 | A node that was stopped cleanly, or crashed … | held |  |
 | 50 | A node that was started empty by mistake … | held |  |
 | 51 | Ranges whose nodes are all alive serve through … | broken | refused-in-outage (open) |
 | 52 | No range serves later than 40 s into … | held |  |
@@ -445,7 +452,7 @@ Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 
 | 54 | Every field of a request is honoured or … | held | left out: the members' options; checksums, heartbeats and the resolving of locks |
 | 55 | DeleteRange of rawkv and of txnkv each leave … | held |  |
 | 56 | The GC safe point never goes back, and … | held |  |
-| 57 | Repair finishes unaided, through failovers, if each range … | held | left out: the loss of most nodes at once; not played to the end: many-ranges |
+| 57 | Repair finishes unaided, through failovers, if each range … | held | left out: the loss of most nodes at once |
 | 58 | The budgets are hard limits on ordered copies, … | held | left out: all but the mean rate |
 | 59 | Replicas follow the rules and lie in different … | held | left out: labels in rules |
 | 60 | Nothing is repaired within repair_wait or rack_wait, in … | held | left out: `rack_wait` |
@@ -456,9 +463,9 @@ Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 
 | 65 | recover is refused while a leader or a … | broken | recover-unreached-majority (open) |
 | 66 | restore refuses a damaged or foreign file, a … | held |  |
 | 67 | Members of the old generation are shut out … | held |  |
-| 68 | After either command, ranges report again and newer … | broken | live/stuck in stranger (UNKNOWN) |
+| 68 | After either command, ranges report again and newer … | held | left out: a large cluster. Beside a dead node, the operator gives the `node remove` that `status` prints |
 | 69 | range recover loses writes only to the keys … | held | left out: a search for locks that is cut short |
-| 70 | It never lets two groups serve one key, … | held | left out: fast clocks; not played to the end: suspended-cluster |
+| 70 | It never lets two groups serve one key, … | broken | suspended-range (open in part) |
 | 71 | It refuses a node that was heard within … | held |  |
 | 72 | It can be run again after an interruption … | held | left out: wide spans |
 | 73 | Nodes that it gave up never return as … | held | left out: a restore that no witness of the rebuild answers |
