@@ -1,6 +1,6 @@
 # stock-forgets-relays: a stock client that reaches no member forgets its other relays
 
-**Status:** fixed in part. It is open under TLS without `--trust-relays`, with `--no-steering`, and for a gateway that reaches
+**Status:** fixed in part. It is open for etcd's client, and so for `txnkv`. For PD's client it is open under TLS without `--trust-relays`, with `--no-steering`, and for a gateway that reaches
 only a few of over four relays. No answer is wrong.
 
 **How it showed.** A gateway was given two relays, and reached no member. When one relay was killed, its clients got no timestamp
@@ -12,21 +12,20 @@ read the GC safe point. Both break P8.
 **Cause.** PD's client and etcd's both replace their addresses with the list in the last answer. That had the members, and at most the
 relay that was asked.
 
-**Fix.** Where stock clients may be sent to relays, those lists now name up to four further relays (`spareRelays`). Members name them
-only to etcd's client, since they send PD's to a relay anyway.
+**Fix.** Where stock clients may be sent to relays, a relay now names up to four further relays to PD's client (`spareRelays`).
+The same was done for etcd's client, and was undone, because it led that client to another cluster ([etcd-foreign-cluster](etcd-foreign-cluster.md)).
 
 **Why the rest is open.** A server does not know which addresses a client was given. To name a relay that is not trusted would let a
 stolen certificate give stock clients wrong timestamps, so safety wins. Let those gateways reach the members.
 
-**Cost.** etcd's client keeps up to four more connections, or up to nine if it last asked a relay without TLS. `etcdctl member list`
-shows those relays. The clients of a dead relay may all go to one other relay, until steering spreads them.
+**Cost.** The clients of a dead relay may all go to one other relay, until steering spreads them.
 
-**Tests.** In `internal/lab/checks/safety`, `TestAStockClientOutlivesOneOfItsTwoRelays` and `TestEtcdsClientKeepsTheRelaysWhomeverItAsks`.
-`TestEtcdsClientKeepsRelaysThatAreNotTrusted` is marked as expected to fail.
+**Tests.** In `internal/lab/checks/safety`, `TestAStockClientOutlivesOneOfItsTwoRelays`. `TestEtcdsClientKeepsTheRelaysWhomeverItAsks`
+and `TestEtcdsClientKeepsRelaysThatAreNotTrusted` are marked as expected to fail.
 
-**Second reader.** Both first cases were run again on real processes, without TLS and with `--trust-relays`, and nothing stalled. With 40 of
+**Second reader,** before the part for etcd's client was undone. Both first cases were run again on real processes, without TLS and with `--trust-relays`, and nothing stalled. With 40 of
 PD's clients on four relays, one was started, stopped, killed and frozen. Errors and waits were about as without the fix. Two costs showed where
 the relays' addresses sort before the members': all clients of a killed relay went to one other relay and stayed there, and a frozen
 spare delayed them by 1 s. By reading, a stolen `relay` certificate gains nothing without `--trust-relays`, since no list then has a further
-relay. With that flag, a thief can now be in any gateway's list for etcd, and give it a false safe point. Storage nodes do not read that list.
+relay. With that flag, a thief could be in any gateway's list for etcd, and give it a false safe point. Storage nodes do not read that list.
 Release 0.1.0 and the full size were not tried.

@@ -69,6 +69,9 @@ func (e *Etcd) atLeader(ctx context.Context, do func(*placement.Leader) error) e
 
 // etcdMembers lets etcd's client find the other members. Without it, a client that was given a
 // single address would lose its safe point with that member, and 99 s later fail every read.
+//
+// It must name no relay. That client cannot tell one cluster from another, and a relay's address
+// may soon be another cluster's.
 type etcdMembers struct {
 	etcdpb.UnimplementedClusterServer
 	server *Server
@@ -95,7 +98,6 @@ func (e *etcdMembers) list(ctx context.Context, out *etcdpb.MemberListResponse) 
 	for _, m := range group.Members {
 		out.Members = append(out.Members, etcdMemberOf(m))
 	}
-	e.server.addEtcdRelays(out, e.server.spareRelays(ctx))
 	return nil
 }
 

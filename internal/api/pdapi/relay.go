@@ -131,7 +131,7 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 
 // listEtcdMembers adds this relay to the members. etcd's client replaces its addresses with that
 // list, and a gateway may reach no other. An admin is not given the relay, which cannot pass its
-// writes on.
+// writes on. No other relay is added: see etcdMembers.
 func (r *Relay) listEtcdMembers(method string, call grpc.ServerStream) error {
 	ctx := call.Context()
 	request := new(etcdpb.MemberListRequest)
@@ -143,7 +143,8 @@ func (r *Relay) listEtcdMembers(method string, call grpc.ServerStream) error {
 		return err
 	}
 	if trust.CallerFrom(ctx).Is(trust.Gateway) {
-		r.addEtcdRelays(list, append([]string{dialledAddr(ctx)}, r.spareRelays(ctx)...))
+		self := memberAt(r.Dialer.Identity.Scheme(), dialledAddr(ctx))
+		list.Members = append(list.Members, etcdMemberOf(self))
 	}
 	return call.SendMsg(list)
 }

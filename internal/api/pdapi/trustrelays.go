@@ -10,8 +10,6 @@ import (
 	"context"
 	"slices"
 
-	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -25,13 +23,14 @@ func (s *surveyor) candidates() []fastlane.Frontend {
 	})
 }
 
-// maxSpareRelays is small, because etcd's client keeps a connection to each address that it has.
+// maxSpareRelays is small, because a client that has lost its frontend tries its addresses in turn.
 const maxSpareRelays = 4
 
-// spareRelays returns a few relays besides this frontend, for a gateway to fall back on. Both stock
-// clients replace their addresses with the last list that they were given, and a gateway may reach
-// no member. They are those that follow this frontend in the order of addresses, so that the list
-// is steady, and each frontend names others.
+// spareRelays returns a few relays besides this frontend, for PD's client to fall back on. It
+// replaces its addresses with the last list that it was given, and a gateway may reach no member.
+// It asks them only for the members, and checks the cluster of the answer. They are those that
+// follow this frontend in the order of addresses, so that the list is steady, and each frontend
+// names others.
 func (s *Steering) spareRelays(ctx context.Context) []string {
 	if s.config.Off || !trust.CallerFrom(ctx).Is(trust.Gateway) {
 		return nil
@@ -51,17 +50,6 @@ func (s *Steering) spareRelays(ctx context.Context) []string {
 	}
 	relays := append(after, before...)
 	return relays[:min(len(relays), maxSpareRelays)]
-}
-
-// addEtcdRelays adds relays to a list for etcd's client, unless it has them.
-func (s *Steering) addEtcdRelays(list *etcdpb.MemberListResponse, relays []string) {
-	for _, addr := range relays {
-		relay := etcdMemberOf(memberAt(s.config.Dialer.Identity.Scheme(), addr))
-		isSame := func(m *etcdpb.Member) bool { return m.ID == relay.ID }
-		if !slices.ContainsFunc(list.Members, isSame) {
-			list.Members = append(list.Members, relay)
-		}
-	}
 }
 
 // KeptFromRelays counts the stock clients here that would go to any relay, if relays were trusted.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,52 +66,89 @@ func TestAStockClientOutlivesOneOfItsTwoRelays(t *testing.T) {
 
 // etcd's client reads the GC safe point. It replaces its addresses with a list from any of them.
 func TestEtcdsClientKeepsTheRelaysWhomeverItAsks(t *testing.T) {
+	knownbug.Expect(t, "stock-forgets-relays", "would forget the relay")
 	t.Parallel()
 	trusting := []string{"--trust-relays"}
 	flags := map[cluster.Role][]string{cluster.Member: trusting, cluster.Relay: trusting}
 	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2, TLS: true, Flags: flags})
-	for _, n := range c.Nodes() {
-		labtest.Await(t, func() error { return etcdKeepsEveryRelay(t, c, n) })
-	}
+	checkEtcdKeepsEveryRelay(t, c, c.Nodes()...)
 }
 
 func TestEtcdsClientKeepsRelaysThatAreNotTrusted(t *testing.T) {
 	knownbug.Expect(t, "stock-forgets-relays", "would forget the relay")
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2, TLS: true})
-	var err error
-	for range 10 {
-		err = etcdKeepsEveryRelay(t, c, c.Members[0])
-		if err == nil {
-			return
-		}
-		time.Sleep(time.Second)
-	}
-	t.Error(err)
+	checkEtcdKeepsEveryRelay(t, c, c.Members[0])
 }
 
-func etcdKeepsEveryRelay(t *testing.T, c *cluster.Cluster, asked *cluster.Node) error {
+// It would read and write whichever cluster comes to have that relay's address.
+func TestEtcdsClientIsLedToNoRelayThatItWasNotGiven(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2})
+	awaitRelaysKnown(t, c)
+	for _, asked := range c.Nodes() {
+		for _, addr := range listedForEtcd(t, c, asked) {
+			if addr != c.Members[0].Addr && addr != asked.Addr {
+				t.Errorf("a client that asks %s is led to %s", asked.Name, addr)
+			}
+		}
+	}
+}
+
+// awaitRelaysKnown waits until every node has heard of every relay.
+func awaitRelaysKnown(t *testing.T, c *cluster.Cluster) {
+	dialer := c.Dialer()
+	dialer.Expect = []trust.Role{trust.Member, trust.Relay}
+	caller := http.Client{Transport: dialer.HTTP()}
+	defer caller.CloseIdleConnections()
+	for _, n := range c.Nodes() {
+		labtest.Await(t, func() error {
+			answer, err := caller.Head("http://" + n.Addr + "/route/v1")
+			if err != nil {
+				return err
+			}
+			answer.Body.Close()
+			named := answer.Header.Get("Meridian-Relays")
+			if strings.Count(named, "%3A") < len(c.Relays) {
+				return fmt.Errorf("%s knows only the relays %q", n.Name, named)
+			}
+			return nil
+		})
+	}
+}
+
+func checkEtcdKeepsEveryRelay(t *testing.T, c *cluster.Cluster, nodes ...*cluster.Node) {
+	awaitRelaysKnown(t, c)
+	for _, asked := range nodes {
+		listed := listedForEtcd(t, c, asked)
+		for _, relay := range c.Relays {
+			if !slices.Contains(listed, relay.Addr) {
+				t.Errorf("a client that asks %s would forget the relay %s", asked.Name, relay.Name)
+			}
+		}
+	}
+}
+
+// listedForEtcd returns the addresses that a node gives a gateway's etcd client.
+func listedForEtcd(t *testing.T, c *cluster.Cluster, asked *cluster.Node) (addrs []string) {
 	gateway := c.Dialer()
 	if gateway.Identity != nil {
 		gateway = guest(t, c, trust.Gateway, "remote")
 		gateway.Expect = []trust.Role{trust.Member, trust.Relay}
 	}
 	conn, err := gateway.GRPC(asked.Addr)
-	if err != nil {
-		return err
-	}
+	labtest.Must(t, err)
 	defer conn.Close()
-	request := &etcdpb.MemberListRequest{Linearizable: true}
-	list, err := etcdpb.NewClusterClient(conn).MemberList(labtest.Context(t), request)
-	if err != nil {
+	var list *etcdpb.MemberListResponse
+	labtest.Await(t, func() error {
+		request := &etcdpb.MemberListRequest{Linearizable: true}
+		list, err = etcdpb.NewClusterClient(conn).MemberList(labtest.Context(t), request)
 		return err
-	}
-	for _, relay := range c.Relays {
-		isIt := func(m *etcdpb.Member) bool { return m.Name == relay.Addr }
-		if !slices.ContainsFunc(list.Members, isIt) {
-			return fmt.Errorf("a client that asks %s would forget the relay %s", asked.Name,
-				relay.Name)
+	})
+	for _, m := range list.Members {
+		for _, url := range m.ClientURLs {
+			addrs = append(addrs, strings.TrimPrefix(url, gateway.Identity.Scheme()+"://"))
 		}
 	}
-	return nil
+	return addrs
 }
