@@ -103,15 +103,14 @@ func parseRelays(header string) (relays []string) {
 }
 
 // watchRelays keeps the list of relays current while no member answers watchMembers, since they may
-// all be replaced meanwhile.
+// all be replaced meanwhile. A Router that has never reached a member starts from its seeds, of
+// which one may be a relay.
 func (r *Router) watchRelays(ctx context.Context) {
 	for failures := 0; sleep(ctx, relaysPause); {
-		relay := r.detours.toAsk(failures)
-		polledAt := r.polledAt.Load()
-		if relay == "" || polledAt == nil || time.Since(*polledAt) < membersTimeout {
+		if at := r.polledAt.Load(); at != nil && time.Since(*at) < membersTimeout {
 			continue
 		}
-		if r.askForRelays(ctx, relay) {
+		if r.askForRelays(ctx, r.detours.toAsk(failures, r.seeds)) {
 			failures = 0
 		} else {
 			failures++
@@ -120,7 +119,8 @@ func (r *Router) watchRelays(ctx context.Context) {
 }
 
 // askForRelays takes no list that lacks the relay which brought it, as that of a member which has
-// just started may. That relay could be the only one in reach.
+// just started may. That relay could be the only one in reach. A seed is never forgotten, and may
+// be listed by another name.
 func (r *Router) askForRelays(ctx context.Context, relay string) (heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
@@ -131,23 +131,24 @@ func (r *Router) askForRelays(ctx context.Context, relay string) (heard bool) {
 	answer.Body.Close()
 	header := answer.Header.Get(relaysHeader)
 	isListed := slices.Contains(strings.Split(header, ","), url.QueryEscape(relay))
-	if !isListed || r.checkCluster(ctx, detourPrefix+relay, answer) != nil {
+	isKept := isListed || (header != "" && slices.Contains(r.seeds, relay))
+	if !isKept || r.checkCluster(ctx, detourPrefix+relay, answer) != nil {
 		return false
 	}
 	r.detours.hearThroughRelay(header)
 	return true
 }
 
-// toAsk returns the relay in use, and after failures each relay in turn. It is empty if none is
-// known.
-func (d *detours) toAsk(failures int) string {
+// toAsk returns the relay in use, and after failures each relay in turn, or each seed if no relay
+// is known.
+func (d *detours) toAsk(failures int, seeds []string) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case d.inUse != "" && failures == 0:
 		return strings.TrimPrefix(d.inUse, detourPrefix)
 	case len(d.relays) == 0:
-		return ""
+		return seeds[failures%len(seeds)]
 	}
 	return d.relays[failures%len(d.relays)]
 }

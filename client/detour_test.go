@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // The members are m0 and m1. Only the last of three relays can be reached, and every caller gives
@@ -86,6 +88,48 @@ func TestARouterThatHasLostTheMembersHearsOfANewRelay(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// The Router is given the member m0, which it never reaches, and the relay m1. Later m2 starts, and
+// m1 stops. It takes m2's routes only if they are of the cluster that m1 has named as a seed.
+func TestARouterThatHasNeverReachedAMemberHearsOfANewRelay(t *testing.T) {
+	for _, clusterOfNew := range []string{"7", "8"} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			r := routerThrough(3, func(q *http.Request) (*http.Response, error) {
+				age := time.Since(began)
+				isUp := map[string]bool{"m1:1": age < 2*time.Minute, "m2:1": age > time.Minute}
+				if !isUp[q.URL.Host] || q.URL.Path != "/route/v1" {
+					return answerAfter(q, time.Hour, "")
+				}
+				answer, err := answerAfter(q, time.Millisecond, anyRoute)
+				if err != nil {
+					return nil, err
+				}
+				answer.Header = http.Header{clusterHeader: {"7"}, relaysHeader: {"m1%3A1"}}
+				if isUp["m2:1"] {
+					answer.Header.Set(relaysHeader, "m1%3A1,m2%3A1")
+				}
+				if q.URL.Host == "m2:1" {
+					answer.Header.Set(clusterHeader, clusterOfNew)
+				}
+				return answer, nil
+			})
+			r.seeds = r.seeds[:2]
+			r.cluster = fastlane.NewClusterChoice(r.seeds)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			for _, seed := range r.seeds {
+				go r.surveySeed(ctx, seed)
+			}
+			go r.watchMembers(ctx)
+			go r.watchRelays(ctx)
+			time.Sleep(2 * time.Minute)
+			if _, err := r.fetch(ctx, []byte("k")); (err == nil) != (clusterOfNew == "7") {
+				t.Errorf("with a new relay of cluster %s, the error is %v", clusterOfNew, err)
+			}
+		})
+	}
 }
 
 // A stolen relay chooses the member behind its tunnel, and the moment. So it can have a member
