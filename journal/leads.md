@@ -174,7 +174,7 @@ None of these lost data or gave a wrong answer.
   starts. Pebble's `Open` frees its caches when it fails, but leaves a compaction running. The next start worked each time.
   It is open: [failed-open-panic](bugs/failed-open-panic.md).
 - `ScanRegions` with no limit could exceed the 64 MiB that a member forwarded. That is fixed: [forwarded-scan](bugs/forwarded-scan.md).
-- etcd's client may adopt another cluster's members at an address that has been reused. This was only read.
+- etcd's client may adopt another cluster's members at an address that has been reused. It is real, and open: [stock-reused-address](bugs/stock-reused-address.md).
 - With two of four replicas lost, `status` called the keys unknown, and not unavailable, for over 2 minutes. That is meant. A route
   does not show a joint consensus, in which two of four voters can be enough, so the coordinator cannot know ([status](status.md)).
 - Without a leader, `recover` once chose a running member that had never been added, and refused. That is fixed: [recover-at-stranger](bugs/recover-at-stranger.md).

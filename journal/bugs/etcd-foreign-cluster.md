@@ -12,7 +12,8 @@ In one run it adopted B's members for good. A `txnkv` client took B's GC safe po
 That client names no cluster in its requests, and checks none in the answers.
 
 **Fix.** That part is undone. The list has the members, and a relay only if the client has asked that very relay. PD's client still
-gets spare relays: it asks them only for the members, and checks the cluster of that answer.
+gets spare relays: it asks them only for the members, and checks the cluster of that answer. The tester's case was run again, and no read
+or put went to B. At the address of a member, or of a relay that the client was given, it is [still open](stock-reused-address.md).
 
 **Cost.** The outage of stock-forgets-relays is open again for `txnkv`. A client that reaches no member keeps one relay at most, and
 fails its reads once it has had no safe point for about 90 s.

@@ -95,13 +95,13 @@ func TestEtcdsClientIsLedToNoRelayThatItWasNotGiven(t *testing.T) {
 	}
 }
 
-// awaitRelaysKnown waits until every node has heard of every relay.
+// awaitRelaysKnown waits until every frontend has heard of every relay.
 func awaitRelaysKnown(t *testing.T, c *cluster.Cluster) {
 	dialer := c.Dialer()
 	dialer.Expect = []trust.Role{trust.Member, trust.Relay}
 	caller := http.Client{Transport: dialer.HTTP()}
 	defer caller.CloseIdleConnections()
-	for _, n := range c.Nodes() {
+	for _, n := range slices.Concat(c.Members, c.Relays) {
 		labtest.Await(t, func() error {
 			answer, err := caller.Head("http://" + n.Addr + "/route/v1")
 			if err != nil {

@@ -1,0 +1,85 @@
+package safety
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tikv/client-go/v2/tikv"
+	pdhttp "github.com/tikv/pd/client/http"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+)
+
+// giveAway kills a node, and starts a relay of another cluster at its address.
+func giveAway(t *testing.T, n *cluster.Node, to *cluster.Cluster) {
+	n.Kill()
+	relay, err := to.Add(cluster.Relay)
+	labtest.Must(t, err)
+	relay.Addr = n.Addr
+	relay.SetFlag("--listen", n.Addr)
+	labtest.Must(t, relay.Start())
+	labtest.Await(t, func() error { return to.Get(labtest.Context(t), relay, "/readyz", nil) })
+}
+
+// The client is given all three members, and a follower's address goes to another cluster.
+func TestEtcdsClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
+	knownbug.Expect(t, "stock-reused-address", "read the other cluster's value")
+	t.Parallel()
+	own := labtest.Start(t, cluster.Config{})
+	other := labtest.Start(t, cluster.Config{Members: 1})
+	stock.Hush()
+	open := func(c *cluster.Cluster, value string) *tikv.EtcdSafePointKV {
+		kv, err := tikv.NewEtcdSafePointKV(c.Addrs(), nil)
+		labtest.Must(t, err)
+		t.Cleanup(func() { kv.Close() })
+		labtest.Await(t, func() error { return kv.Put("whose", value) })
+		return kv
+	}
+	open(other, "other")
+	kv := open(own, "own")
+	giveAway(t, cluster.Except(own.Members, labtest.Leader(t, own))[0], other)
+	// The client takes its addresses in turn, once it has connected again.
+	for began := time.Now(); time.Since(began) < time.Minute; {
+		if value, _ := kv.Get("whose"); value == "other" {
+			t.Fatal("the client has read the other cluster's value")
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// Without steering the client has the members' own URLs, and asks the leader first.
+func TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
+	knownbug.Expect(t, "stock-reused-address", "was given the other cluster's node")
+	t.Parallel()
+	flags := map[cluster.Role][]string{cluster.Member: {"--no-steering"}}
+	own := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, Flags: flags})
+	other := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	readRoutes(t, other).await(1)
+	stock.Hush()
+	web := pdhttp.NewClient("test", own.Addrs())
+	if web == nil {
+		t.Fatal("the client has not started")
+	}
+	defer web.Close()
+	giveAway(t, own.Members[0], other)
+	for range 20 {
+		_ = askForOwnNode(t, web, own) // An error is the right answer.
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func askForOwnNode(t *testing.T, web pdhttp.Client, own *cluster.Cluster) error {
+	stores, err := web.GetStores(labtest.Context(t))
+	if err != nil {
+		return err
+	}
+	for _, listed := range stores.Stores {
+		if listed.Store.Address != own.Stores[0].Addr {
+			t.Fatalf("the client was given the other cluster's node %s", listed.Store.Address)
+		}
+	}
+	return nil
+}
