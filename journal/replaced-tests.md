@@ -671,3 +671,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 |---|---|---|
 | If the moves of its set-up miss, `stranger` lets the planner run until the cluster is healthy, and gathers the ranges again, before its next try. | In run 10 an election left a range with four voters, and the set-up waited for health with the planner paused. With the leader killed amid a move, the old set-up stuck in the same way in one run of three. The new one passed five such runs, in which no fourth voter stayed, and three in which every range was given one. | Awaits a second reader. No fault or judge has changed, and the planner is paused again before the fault. |
 | `TestEtcdsClientKeepsTheRelaysWhomeverItAsks` is marked as expected to fail. It and `TestEtcdsClientKeepsRelaysThatAreNotTrusted` wait until every node knows the relays, and then judge one list from each node that they ask. | Its fix caused a wrong answer, and was undone ([etcd-foreign-cluster](bugs/etcd-foreign-cluster.md)). Waiting for the right list would take two minutes to fail. | Awaits a second reader. The same lists are demanded. |
+| `TestAStockClientOutlivesOneOfItsTwoRelays` and the tests of steering read the frontend's address from a URL that has a user name. | That URL now names the cluster ([http-foreign-cluster](bugs/http-foreign-cluster.md)). | Awaits a second reader. No check was changed. |

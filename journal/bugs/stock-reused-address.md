@@ -16,7 +16,10 @@ wrong server, the client adopts the wrong cluster for good. After it, the client
 must also dial and find in a certificate. Zeros before the port would carry a few bits, too few to tell clusters apart. That was not tried.
 `txnkv.NewClient` takes no options for its etcd client, so package `stockclient` cannot guard it.
 
-**PD's HTTP client** uses only URLs from `GetMembers`, and checks the cluster of that answer, so those URLs could name the cluster.
+**PD's HTTP client** uses only URLs from `GetMembers`, and checks the cluster of that answer, so those URLs could name the cluster. Steered ones
+now do ([http-foreign-cluster](http-foreign-cluster.md)). It is open with `--no-steering`, for an admin's certificate under TLS, and after an answer that
+was given while no frontend served. Those answers have the members' plain URLs, from which storage nodes cut addresses too. A separate answer
+for PD's Go client is left to try. A tool that calls a given address directly sends nothing that we chose.
 
 **What to do.** Give each cluster its own authority for TLS. Otherwise, reuse no address until the clients that knew it have been restarted without it.
 

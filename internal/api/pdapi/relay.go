@@ -3,6 +3,7 @@ package pdapi
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -159,6 +160,10 @@ func (r *Relay) Redirect(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, frontend.ErrNoLeader.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	url := r.Dialer.Identity.Scheme() + "://" + leader + request.URL.RequestURI()
-	http.Redirect(w, request, url, http.StatusTemporaryRedirect)
+	scheme := r.Dialer.Identity.Scheme()
+	url := scheme + "://" + leader
+	if user, _, _ := request.BasicAuth(); strings.HasPrefix(user, clusterUser) {
+		url = urlInCluster(scheme, r.Frontend.Cluster(), leader)
+	}
+	http.Redirect(w, request, url+request.URL.RequestURI(), http.StatusTemporaryRedirect)
 }

@@ -229,9 +229,9 @@ func (s *Steering) steer(ctx context.Context, r *pdpb.GetMembersRequest) *pdpb.G
 	if addr == "" {
 		return nil
 	}
-	answer := s.answerNaming(addr)
+	answer := s.answerSteeringTo(addr)
 	if here := dialledAddr(ctx); conn.beginMove(here, addr) {
-		answer.Members = s.answerNaming(here).Members
+		answer.Members = s.answerSteeringTo(here).Members
 	}
 	if s.config.IsRelay {
 		for _, relay := range s.spareRelays(ctx) {
@@ -408,6 +408,15 @@ func (s *Steering) answerNaming(addr string) *pdpb.GetMembersResponse {
 			answer.Members = append(answer.Members, memberAt(scheme, member))
 		}
 	}
+	return answer
+}
+
+// answerSteeringTo is answerNaming for PD's Go client, with the cluster in the frontend's URL.
+func (s *Steering) answerSteeringTo(addr string) *pdpb.GetMembersResponse {
+	answer := s.answerNaming(addr)
+	scheme := strings.ToUpper(s.config.Dialer.Identity.Scheme())
+	// The leader is also the first member.
+	answer.Leader.ClientUrls = []string{urlInCluster(scheme, answer.Header.ClusterId, addr)}
 	return answer
 }
 

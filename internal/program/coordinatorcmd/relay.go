@@ -103,7 +103,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	go d.Serve(p.Magic(fastlane.Magic))
 	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))
 	go relay.Server().Serve(pdapi.Listener(p.GRPC(), !c.NoBypass))
-	go port.NewHTTPServer(pdapi.KeepKeysInPaths(mux)).Serve(p.HTTP())
+	go port.NewHTTPServer(forwarder.RefuseOtherClusters(pdapi.KeepKeysInPaths(mux))).Serve(p.HTTP())
 	go p.Serve()
 	slog.Info("relay started", "addr", addr)
 	<-ctx.Done()

@@ -50,8 +50,8 @@ func (s steered) ask(ctx context.Context) (uint64, error) {
 }
 
 func (s steered) addr() string {
-	_, addr, _ := strings.Cut(s.GetLeaderURL(), "://")
-	return addr
+	url := s.GetLeaderURL()
+	return url[strings.LastIndexAny(url, "/@")+1:]
 }
 
 // mustOutwait repeats a call that has met the client's own deadline of 3 s, which a write to the

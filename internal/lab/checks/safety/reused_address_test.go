@@ -1,6 +1,11 @@
 package safety
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -82,4 +87,37 @@ func askForOwnNode(t *testing.T, web pdhttp.Client, own *cluster.Cluster) error 
 		}
 	}
 	return nil
+}
+
+// The client is given only the member, which sends it to the relay.
+func TestPDsHTTPClientUsesNoOtherClusterAtARelaysAddress(t *testing.T) {
+	t.Parallel()
+	own := labtest.Start(t, cluster.Config{Members: 1, Relays: 1, Stores: 1})
+	other := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	readRoutes(t, own).await(1)
+	readRoutes(t, other).await(1)
+	stock.Hush()
+	awaitRelaysKnown(t, own)
+	var web pdhttp.Client
+	labtest.Await(t, func() error {
+		var dialled sync.Map
+		dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+			dialled.Store(addr, true)
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}
+		caller := &http.Client{Transport: &http.Transport{DialContext: dial}}
+		web = pdhttp.NewClient("test", own.Addrs(), pdhttp.WithHTTPClient(caller))
+		if web == nil {
+			return errors.New("the client has not started")
+		}
+		_, err := web.GetStores(labtest.Context(t))
+		if _, isAtRelay := dialled.Load(own.Relays[0].Addr); err != nil || !isAtRelay {
+			web.Close()
+			return errors.Join(errors.New("the client is not served by the relay"), err)
+		}
+		return nil
+	})
+	defer web.Close()
+	giveAway(t, own.Relays[0], other)
+	labtest.Await(t, func() error { return askForOwnNode(t, web, own) })
 }

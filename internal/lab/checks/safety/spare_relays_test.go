@@ -55,7 +55,8 @@ func TestAStockClientOutlivesOneOfItsTwoRelays(t *testing.T) {
 		return err
 	})
 	inUse := slices.IndexFunc(c.Relays, func(n *cluster.Node) bool {
-		return client.GetLeaderURL() == "HTTP://"+n.Addr
+		id := client.GetClusterID(t.Context())
+		return client.GetLeaderURL() == fmt.Sprintf("HTTP://cluster-%d@%s", id, n.Addr)
 	})
 	if inUse < 0 {
 		t.Fatalf("the client is at %s", client.GetLeaderURL())

@@ -1,0 +1,19 @@
+# http-foreign-cluster: PD's HTTP client, given only its own member, was answered by another cluster
+
+**Status:** fixed for steered clients. The rest is [stock-reused-address](stock-reused-address.md).
+
+**How it showed.** The client was steered to a relay, without TLS. That relay was killed, and one of another cluster started at its address.
+`GetStores` then listed the other cluster's storage nodes. By reading, commands went there too, for up to a minute.
+
+**Found** on real processes, as a sibling of a tester's [etcd-foreign-cluster](etcd-foreign-cluster.md).
+
+**Cause.** That client sends its requests to the URL that steering has named. They name no cluster, and it checks none in the answers.
+
+**Fix.** That URL now has the cluster as its user name, as in `HTTP://cluster-7@host:2379`. Go's HTTP client sends it with each request, and
+PD's gRPC client dials only the host. A member or relay of another cluster answers 503, at which the client looks for another frontend.
+A relay keeps the name when it redirects to the leader.
+
+**Cost.** A program that cuts an address out of `GetLeaderURL` must parse it as a URL. By reading, a server of release 0.1.0 ignores the name, and
+during an upgrade a client that is sent from one release to the other changes its URL once more, which can fail a request in flight.
+
+**Tests.** `TestPDsHTTPClientUsesNoOtherClusterAtARelaysAddress` in `internal/lab/checks/safety`.
