@@ -648,13 +648,11 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestMemberReplaceCanBeRunAgainFromAnyStep` repeats the removal in its set-up while too few voters are up. | That refusal is right if the other voter is late. Any other error fails at once, and the commands under test still get one try. | As strict, says a second reader. The old set-up was wrong to take that refusal for a fault. One that lasts still fails the test, and every check is the same. |
 | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | As strict in what it is about, says a second reader. Every refusal is judged as before, and a call that is stuck still fails. It no longer bounds the total time, which nothing promises. |
 | `TestWholeRangeServesWithoutTheCoordinator` waits until every node holds a lease before it cuts them off. | It failed once on two cores. Its set-up waited only for the range's report, and a node that has had no heartbeat accepted must answer no probe. That did not recur in 48 set-ups. | As strict, says a second reader, and the old set-up was wrong. With a follower's first heartbeat delayed, it sticks in the same state: writes are applied but not acknowledged until the leader's lease ends, and then the log rests (at 22, and at 20 in the failure). The new one passes with that delay, and 25 times without. The range is on all nodes, so it has no outsiders to wait for. |
-| `newForger`, the set-up of the tests with a stolen store certificate, waits until no move is under way before it reads the routes. | Probably: it took the routes for lasting, though a pause lets moves finish. Before a late pause the planner gives the thief a replica of range 12, which the set-up would then take to share with store6. If the thief is killed as a learner, the node may rightly come to refuse it. That move was seen, but the refusal was not reproduced. | Awaits a second reader. No check was changed. |
 
 ## A change that came with the work on restore-slow-clocks
 
 | change | why it was made | verdict |
 |---|---|---|
-| The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | Awaits a second reader. |
 | `TestARebuiltDeleteRangeIsMarkedOrNotSent` clears the guard's list of lost deletions before each try. | It required another call's equal `DeleteRange` to go unmarked after a failed one, which was [late-first-try](bugs/late-first-try.md). | Awaits a second reader. Its checks are the same, and still show that a call keeps its own mark. A new test covers the mark across calls. |
 | The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | As strict, says a second reader. The judge is the same, and smaller skew is the harder case: the clocks read 2 s past the backup, so no rule could refuse them. A refusal would fail the test with another message than the marked one. The old case is now required to be refused, on real processes. |
 
