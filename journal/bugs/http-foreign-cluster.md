@@ -1,6 +1,6 @@
 # http-foreign-cluster: PD's HTTP client, given only its own member, was answered by another cluster
 
-**Status:** fixed for steered clients. The rest is [stock-reused-address](stock-reused-address.md).
+**Status:** fixed. For clients that are not steered, see [stock-reused-address](stock-reused-address.md).
 
 **How it showed.** The client was steered to a relay, without TLS. That relay was killed, and one of another cluster started at its address.
 `GetStores` then listed the other cluster's storage nodes. By reading, commands went there too, for up to a minute.
