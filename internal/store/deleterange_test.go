@@ -5,8 +5,11 @@ import (
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
 // deleteRange follows region errors, but for the one that ends a client's tries, and returns the
@@ -41,6 +44,40 @@ func TestNoCommandIsProposedThatWouldStopAnOlderPeer(t *testing.T) {
 	})
 	if failure := c.deleteRange([]byte("a"), false); failure != "" {
 		t.Errorf("among nodes of one release, a DeleteRange failed: %s", failure)
+	}
+}
+
+// The new replica could be on a node of release 0.1.0, which would get the command by the log.
+func TestANewCommandWaitsUntilANewLearnersReleaseIsKnown(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.write(key, "", "old")
+	leader := c.hostOf(c.routeTo(key).leader)
+	// That node cannot be dialled.
+	learner := &metapb.Peer{Id: c.newID(), StoreId: c.newID(), Role: metapb.PeerRole_Learner}
+	newCommand := []byte{byte(mvcc.LastCommand)}
+	var whileProposed, ordinary, whileUndialled error
+	added := make(chan error, 1)
+	leader.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		n.wake(r)
+		add := rangedesc.Change{
+			Kind: rangedesc.AddLearner, Peer: learner, Epoch: r.Region.RegionEpoch,
+		}
+		n.proposeChange(r, add, func(result outcome) {
+			whileUndialled = n.checkPeersDialled(r, newCommand)
+			added <- result.err
+		})
+		whileProposed = n.checkPeersKnow(r, newCommand)
+		ordinary = n.checkPeersKnow(r, []byte{link.LastCommandOfFirstRelease})
+	})
+	c.must(<-added)
+	if whileProposed == nil || whileUndialled == nil || ordinary != nil {
+		t.Errorf("a new command got %v and then %v, and an old one got %v",
+			whileProposed, whileUndialled, ordinary)
+	}
+	if failure := c.deleteRange([]byte("a"), false); failure != "" {
+		t.Errorf("beside a learner that is out of reach, a DeleteRange failed: %s", failure)
 	}
 }
 

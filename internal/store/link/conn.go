@@ -37,8 +37,8 @@ const (
 	stallTimeout = 30 * time.Second
 )
 
-// lastCommandOfFirstRelease is the Config.LastCommand of release 0.1.0.
-const lastCommandOfFirstRelease = 14
+// LastCommandOfFirstRelease is the Config.LastCommand of release 0.1.0.
+const LastCommandOfFirstRelease = 14
 
 // hello is the first frame from the node that dialled.
 type hello struct {
@@ -240,7 +240,7 @@ func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error
 		return nil, err
 	}
 	m.noteBarrier(p, barrier, answer.Record)
-	p.lastCommand.Store(int64(max(answer.LastCommand, lastCommandOfFirstRelease)))
+	p.lastCommand.Store(int64(max(answer.LastCommand, LastCommandOfFirstRelease)))
 	s.remote = answer.StartStamp.Incarnation
 	return s, nil
 }

@@ -1,0 +1,20 @@
+# delete-range-stops-old-learner: during an upgrade, a `DeleteRange` beside a move stopped a node of 0.1.0
+
+**Status:** fixed.
+
+**How it showed.** A range on new nodes took `DeleteRange` calls of `txnkv`, and was moved to a running node of 0.1.0. That node exited with
+"the log holds a command that this version does not know", and often again at every start. No fault was needed. No write was lost.
+
+**Found by** a tester, on real processes.
+
+**Cause.** The leader looked only at the replicas that it had applied, and let a node pass that it had never dialled. So a learner whose
+entry was still in the log got a copy from before the command, and then the command.
+
+**Fix.** The command now waits while a change of the range is unapplied, and for up to 2 s while a live peer has not told its release
+(`internal/store/olderpeers.go`). It is then refused if a peer is old. No other command is new in this release.
+
+**Cost.** Such a `DeleteRange` waits for one more round of replication beside a move or a split, and each of its portions for up to 2 s
+beside a live node that the leader cannot dial. An old node that is down, or out of reach for that long, still stops when it gets
+the command, as [the guide](../../docs/upgrading.md) says.
+
+**Tests.** `TestANewCommandWaitsUntilANewLearnersReleaseIsKnown` in `internal/store`.
