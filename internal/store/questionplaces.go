@@ -1,6 +1,7 @@
 package store
 
 import (
+	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -33,8 +34,16 @@ const (
 type questionPlaces struct {
 	mu       sync.Mutex
 	underWay []*questionPlace
-	// waiting has the oldest first. It is bounded by the clients' requests that the node serves.
-	waiting []*questionPlace
+	// waiting has a queue for each range, and they take turns. Only a queue's first question is
+	// looked at, since thousands can wait: as many as the clients' requests that the node serves.
+	waiting []*questionQueue
+}
+
+type questionQueue struct {
+	// regionID is 0 for the questions whose range is unknown.
+	regionID uint64
+	// places has *questionPlace, with the oldest first. It is never empty.
+	places list.List
 }
 
 type questionPlace struct {
@@ -44,6 +53,9 @@ type questionPlace struct {
 	// a question that has found no shared place.
 	region  *metapb.Region
 	granted chan struct{}
+	// queue and inQueue are set while the question waits.
+	queue   *questionQueue
+	inQueue *list.Element
 }
 
 // take waits for a place, which the caller must release. It calls findRegion only if the shared
@@ -84,28 +96,52 @@ func (p *questionPlaces) takeShared(place *questionPlace) bool {
 func (p *questionPlaces) enqueue(place *questionPlace) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.tryGrant(place) {
-		p.waiting = append(p.waiting, place)
+	if p.tryGrant(place) {
+		return
 	}
+	id := place.region.GetId()
+	i := slices.IndexFunc(p.waiting, func(q *questionQueue) bool { return q.regionID == id })
+	if i < 0 {
+		i = len(p.waiting)
+		p.waiting = append(p.waiting, &questionQueue{regionID: id})
+	}
+	place.queue = p.waiting[i]
+	place.inQueue = place.queue.places.PushBack(place)
 }
 
 // release gives up a place, or the wait for one.
 func (p *questionPlaces) release(place *questionPlace) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if i := slices.Index(p.waiting, place); i >= 0 {
-		p.waiting = slices.Delete(p.waiting, i, i+1)
+	if queue := place.queue; queue != nil {
+		queue.remove(place)
+		if queue.places.Len() == 0 {
+			p.waiting = slices.DeleteFunc(p.waiting, func(q *questionQueue) bool {
+				return q == queue
+			})
+		}
 		return
 	}
 	p.underWay = slices.DeleteFunc(p.underWay, func(o *questionPlace) bool { return o == place })
-	left := p.waiting[:0]
-	for _, next := range p.waiting {
+	for i := 0; i < len(p.waiting) && len(p.underWay) < maxQuestions; {
+		queue := p.waiting[i]
+		next := queue.places.Front().Value.(*questionPlace)
 		if !p.tryGrant(next) {
-			left = append(left, next)
+			i++
+			continue
+		}
+		queue.remove(next)
+		p.waiting = slices.Delete(p.waiting, i, i+1)
+		if queue.places.Len() > 0 {
+			p.waiting = append(p.waiting, queue)
 		}
 	}
-	clear(p.waiting[len(left):])
-	p.waiting = left
+}
+
+func (q *questionQueue) remove(place *questionPlace) {
+	q.places.Remove(place.inQueue)
+	place.queue = nil
+	place.inQueue = nil
 }
 
 // tryGrant lets a question go if there is a place for it. The caller holds mu.

@@ -19,9 +19,13 @@ import (
 
 // takeFor waits for a place for a question about the range of the keys that begin with a byte.
 func takeFor(ctx context.Context, p *questionPlaces, first byte) (*questionPlace, error) {
-	return p.take(ctx, []byte{first, 'x'}, func() *metapb.Region {
-		return &metapb.Region{StartKey: []byte{first}, EndKey: []byte{first + 1}}
-	})
+	return p.take(ctx, []byte{first, 'x'}, func() *metapb.Region { return regionFrom(first) })
+}
+
+func regionFrom(first byte) *metapb.Region {
+	return &metapb.Region{
+		Id: uint64(first) + 1, StartKey: []byte{first}, EndKey: []byte{first + 1},
+	}
 }
 
 func TestFourStalledRangesLeaveAPlaceForAQuestion(t *testing.T) {
@@ -90,6 +94,33 @@ func TestPlacesForQuestionsAreNeitherExceededNorLost(t *testing.T) {
 			t.Errorf("%d questions have not given up their places", left)
 		}
 	})
+}
+
+// This takes a tenth of a second. If each release looked at every waiting question, it would take
+// minutes, and a backlog would slow a node until nearly all of its questions timed out.
+func TestABacklogOfQuestionsDoesNotSlowEachOne(t *testing.T) {
+	var places questionPlaces
+	region := regionFrom(0)
+	backlog := make([]*questionPlace, 400_000)
+	for i := range backlog {
+		backlog[i] = &questionPlace{
+			position: region.StartKey, region: region, granted: make(chan struct{}),
+		}
+		places.enqueue(backlog[i])
+	}
+	deadline := time.Now().Add(20 * time.Second)
+	for i := range len(backlog) / 2 {
+		select {
+		case <-backlog[i].granted:
+		default:
+			t.Fatalf("question %d is the oldest, and has no place", i)
+		}
+		places.release(backlog[i])
+		places.release(backlog[len(backlog)-1-i]) // The newest gives up.
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d questions have had their turn", i)
+		}
+	}
 }
 
 // This is TestQuestionsAboutAStalledRangeHoldUpNoOthers with callers that give up. Each of their

@@ -33,3 +33,5 @@ is cut off, it then hands the range over.
 
 **Tests.** `TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator` and `TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins` in
 `internal/store`. The second fails with the condition. `long-outage` was not run again for either change.
+
+A further reader then ran `long-outage` with both changes, and it passed.

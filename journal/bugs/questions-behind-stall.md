@@ -29,3 +29,7 @@ other range gets one place. In one process on a crowded machine, three runs each
 **Tests.** In `internal/store`, `TestQuestionsAboutAStalledRangeHoldUpNoOthers`, `TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers`,
 `TestFourStalledRangesLeaveAPlaceForAQuestion` and `TestPlacesForQuestionsAreNeitherExceededNorLost`.
 `TestFiveStalledRangesLeaveAPlaceForAQuestion` is marked as expected to fail.
+
+**Second reader.** The fix had a bug of its own. Each release of a place looked at every waiting question, so a long backlog slowed all of
+them. Each range now has a queue, and only its first question is looked at (`TestABacklogOfQuestionsDoesNotSlowEachOne`). Another reader
+found no fault in that, by reading. The stall itself was not tried on real processes.
