@@ -33,6 +33,10 @@ neither has another voter to ask. Run three members, or stop the original before
 store its machine's ID, and wait for an operator if that changes. Every move would then need one, as would a container whose
 ID changes at each start. A cloned machine that is cut off defeats both.
 
+**Second reader.** No honest start was stopped. On real processes, an only voter was started six times right after a SIGTERM to
+the old process, six times after its exit, and once behind a proxy at its listed address. By reading, no member forwards the
+status, and torture clones only a member that has peers. The check's `only-voter-copied` cuts its copy off, and still shows the bug.
+
 **Tests.** `TestACopyOfAnOnlyVoterStopsIfItReachesTheOriginal` in `internal/lab/checks/safety/copied_voter_test.go` fails without
 the fix, and `TestAnOnlyVoterLeadsUnlessItsOwnCopyHasItsAddress` has the starts that must go on.
 `TestTwoCopiesOfAnOnlyVoterDoNotBothLead` in `internal/lab/sim/groupsim/undetectable_test.go`

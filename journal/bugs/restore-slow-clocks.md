@@ -40,6 +40,10 @@ carried that time over a minute ahead, and then they do bound nothing. A backup 
 there too. A thief's node can waive the check, which leaves what there was before. The check's `slow-clocks`, `restore` and `recover` pass.
 Its `slow-reboot`, whose clocks are 50 s slow, still shows the bug.
 
+**Third reader.** By reading, `recover` checks only before the promise, so a refusal leaves nothing half done. Two runs of torture with
+`clock-step`, `clock-leap`, `recover` and `restore` (seed 41, and seed 44 without storage nodes) had no violation. Also by reading: if
+only two clocks answer and one is over a year slow, that one is believed, so the command can refuse until it is set.
+
 **Tests.** `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` and `TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog` in `internal/lab/checks/safety`, and
 `TestClocksThatAreBehindTheBackupBoundNothing` in `internal/consensus/recovery`, which has a mutant.
 `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in

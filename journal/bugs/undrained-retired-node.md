@@ -14,4 +14,7 @@ could then choose it for moves that must fail. No data was at risk.
 
 **Cost.** That record has one new optional key. A leader of release 0.1.0 does not refuse.
 
+**Second reader.** On real processes, a node was drained after a backup, and started again after the restore. `drain --cancel` was
+refused, also after the member was killed and restarted. Once the other nodes were back, the drain ended and the node exited.
+
 **Tests.** `TestTheDrainOfARetiredNodeCannotBeCancelled` in `internal/placement`.
