@@ -3,7 +3,7 @@
 In the first series, nothing measurable without TLS, and with TLS the p99 wait rose by about 1 ms, or a third. In
 [a later one](#a-later-series) it rose by 1 to 5 ms, also without TLS. The cause was not traced, and
 each gateway's new [polls for revocations](../bugs/revoked-member.md) are the likeliest. In [a third](#a-third-series) the
-difference was within the noise.
+difference was within the noise. [The last](#a-fifth-series) showed none without TLS, and up to 4 ms with it.
 
 8581d2a and 5fa6508 ran alternately, four times each, on a quiet 32-core EPYC VM. The load was the peak: 2,500
 gateways and 1.5 million timestamps a second, for about 6 s a run. Every run reached that rate, and none had a wrong answer.
@@ -73,4 +73,19 @@ TLS 0.3 ms longer and 0.2 ms shorter. All runs together took 5.5% more processor
 | PD's | p99 wait, ms | 46 | 55 | 46 | 50 |
 
 The worst runs of 0.1.1 were about 10 ms longer than those of 0.1.0, and the best ones no longer. All runs together took 7.4% more
+processor time, start-up included.
+
+## A fifth series
+
+8581d2a and 315169a ran alternately, four times each, with the same load, on a quieter VM. Every run reached the rate, and none had a
+wrong answer.
+
+| client | figure | 0.1.0, least | 0.1.0, most | 0.1.1, least | 0.1.1, most |
+|---|---|---|---|---|---|
+| ours | p99 wait, ms | 3.3 | 4.4 | 3.2 | 4.2 |
+| ours, with TLS | p99 wait, ms | 4.1 | 5.1 | 4.6 | 8.8 |
+| ours, with TLS and relays | p99 wait, ms | 8.4 | 10.8 | 8.4 | 11.3 |
+| PD's | p99 wait, ms | 31 | 38 | 31 | 35 |
+
+With TLS, our client's p99 was 3.9, 0.8 and 0.4 ms longer in three pairs, and 0.4 ms shorter in one. All runs together took 5.3% more
 processor time, start-up included.
