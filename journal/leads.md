@@ -189,3 +189,18 @@ with only one disk put back. It is fixed: [retired-witness](bugs/retired-witness
 
 In one run of `long-outage` on crowded cores, a range whose leader had hung took 18 s to serve again, where the check allows 10 s. Other ranges on the
 same nodes served. That is fixed: [outage-election](bugs/outage-election.md).
+
+## Leads that nobody had time for
+
+None of these has a test, and none was seen to lose data or give a wrong answer.
+
+- With the planner paused, the leading member was killed amid a `range move --from A --to B`. The range then lost another replica than A's.
+  Its data was whole. A new leader does not know a move by hand, and probably chose for itself.
+- Under TLS on starved cores, a `Router`'s lookup through a relay took about 2 s. It probably tries each member first.
+- In one torture run with clock faults (seed 2719194187), status calls to the members timed out for a minute before any fault. Its three cores
+  were shared with three other clusters. On idle cores the same seed passed. Starvation is likely, and was not shown.
+- A rotation of the authority among processes of both releases missed three windows of 1 s for service, on saturated cores. It was not repeated.
+- One run of the raw tests of `internal/lab/checks/safety` failed, and its message was lost. The log points to
+  `TestASplitAtARawKeyPartsTheKeysAroundIt`, which then passed over 200 crowded runs.
+- By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
+  a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then.

@@ -11,7 +11,8 @@
 entry was still in the log got a copy from before the command, and then the command.
 
 **Fix.** The command now waits while a change of the range is unapplied, and for up to 2 s while a live peer has not told its release
-(`internal/store/olderpeers.go`). It is then refused if a peer is old. No other command is new in this release.
+(`internal/store/olderpeers.go`). It is then refused if a peer is old. No other command is new in this release. The first case was
+run again, once, and no node stopped.
 
 **Cost.** Such a `DeleteRange` waits for one more round of replication beside a move or a split, and each of its portions for up to 2 s
 beside a live node that the leader cannot dial. An old node that is down, or out of reach for that long, still stops when it gets
