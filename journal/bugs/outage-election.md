@@ -32,6 +32,4 @@ are until the last range had a leader, and the terms are summed over the ranges.
 is cut off, it then hands the range over.
 
 **Tests.** `TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator` and `TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins` in
-`internal/store`. The second fails with the condition. `long-outage` was not run again for either change.
-
-A further reader then ran `long-outage` with both changes, and it passed.
+`internal/store`. The second fails with the condition. With both changes, a second reader ran `long-outage` once (seed 7101), with no finding.

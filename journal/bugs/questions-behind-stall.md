@@ -26,10 +26,12 @@ fill the leader's places between them.
 other range gets one place. In one process on a crowded machine, three runs each, 64 callers got 17,000 to 39,000 answers a second, against
 19,000 to 33,000 before. With 2,000 callers it was 15,000 to 33,000, against 19,000 to 32,000.
 
+**Second reader.** Each release looked at every waiting question. With 10,000 callers a node got 6,000 answers a second, and with 40,000 it
+got 700, against over 21,000 before the fix. Each range now has a queue, and they take turns, which gave 26,000 and 21,000. Over 16 ranges,
+40,000 callers still got only 14,000, against 24,000, and some timed out. These are single runs, in one process.
+`TestABacklogOfQuestionsDoesNotSlowEachOne` covers it. On real processes, contended transfers ran as fast as before, with and without TLS, and
+18 nodes that were stopped amid them each ended within 0.3 s. A further reader found no fault in the queues, by reading.
+
 **Tests.** In `internal/store`, `TestQuestionsAboutAStalledRangeHoldUpNoOthers`, `TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers`,
 `TestFourStalledRangesLeaveAPlaceForAQuestion` and `TestPlacesForQuestionsAreNeitherExceededNorLost`.
 `TestFiveStalledRangesLeaveAPlaceForAQuestion` is marked as expected to fail.
-
-**Second reader.** The fix had a bug of its own. Each release of a place looked at every waiting question, so a long backlog slowed all of
-them. Each range now has a queue, and only its first question is looked at (`TestABacklogOfQuestionsDoesNotSlowEachOne`). Another reader
-found no fault in that, by reading. The stall itself was not tried on real processes.
