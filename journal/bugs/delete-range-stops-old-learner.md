@@ -19,3 +19,9 @@ beside a live node that the leader cannot dial. An old node that is down, or out
 the command, as [the guide](../../docs/upgrading.md) says.
 
 **Tests.** `TestANewCommandWaitsUntilANewLearnersReleaseIsKnown` in `internal/store`.
+
+**Second reader.** The test fails without either check. It still passes if `Propose` does not call `checkPeersDialled`. Reading found no
+hang, and no way to apply a `DeleteRange` twice. A call that ends while it waits is remembered as unanswered, so an equal one may be refused
+once. Two narrow ways to an old node remain, and neither was reproduced. The 2 s count from the request's arrival, so a change that takes
+that long to apply leaves no time to dial its learner. And a command that is held back (`internal/store/growth.go`) is not checked again,
+though a new learner's entry may overtake it.
