@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -58,6 +59,7 @@ func TestANewCommandWaitsUntilANewLearnersReleaseIsKnown(t *testing.T) {
 	newCommand := []byte{byte(mvcc.LastCommand)}
 	var whileProposed, ordinary, whileUndialled error
 	added := make(chan error, 1)
+	began := time.Now()
 	leader.inspect(func(n *node) {
 		r := n.replicaAt(key)
 		n.wake(r)
@@ -78,6 +80,10 @@ func TestANewCommandWaitsUntilANewLearnersReleaseIsKnown(t *testing.T) {
 	}
 	if failure := c.deleteRange([]byte("a"), false); failure != "" {
 		t.Errorf("beside a learner that is out of reach, a DeleteRange failed: %s", failure)
+	}
+	// A node is taken for dead only after a longer silence.
+	if waited := time.Since(began); waited < dialWait {
+		t.Errorf("the DeleteRange waited only %v for that learner", waited)
 	}
 }
 

@@ -20,8 +20,7 @@ the command, as [the guide](../../docs/upgrading.md) says.
 
 **Tests.** `TestANewCommandWaitsUntilANewLearnersReleaseIsKnown` in `internal/store`.
 
-**Second reader.** The test fails without either check. It still passes if `Propose` does not call `checkPeersDialled`. Reading found no
-hang, and no way to apply a `DeleteRange` twice. A call that ends while it waits is remembered as unanswered, so an equal one may be refused
-once. Two narrow ways to an old node remain, and neither was reproduced. The 2 s count from the request's arrival, so a change that takes
-that long to apply leaves no time to dial its learner. And a command that is held back (`internal/store/growth.go`) is not checked again,
-though a new learner's entry may overtake it.
+**Second reader.** Reading found no hang, and no way to apply a `DeleteRange` twice. A call that ends while it waits is remembered as
+unanswered, so an equal one may be refused once. Two faults were mended, and had no further reader: the 2 s counted from the request's
+arrival, so other delays could use them up, and the test did not notice if nothing waited. One narrow way is [a lead](../leads.md), and was
+not reproduced: a command that is held back (`internal/store/growth.go`) is not checked again, though a new learner's entry may overtake it.
