@@ -201,6 +201,6 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   were shared with three other clusters. On idle cores the same seed passed. Starvation is likely, and was not shown.
 - A rotation of the authority among processes of both releases missed three windows of 1 s for service, on saturated cores. It was not repeated.
 - One run of the raw tests of `internal/lab/checks/safety` failed, and its message was lost. The log points to
-  `TestASplitAtARawKeyPartsTheKeysAroundIt`, which then passed over 200 crowded runs.
+  `TestASplitAtARawKeyPartsTheKeysAroundIt`, which then passed over 200 crowded runs. The whole set passed four more.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
-  a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then.
+  a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.

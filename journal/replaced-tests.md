@@ -649,24 +649,16 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestOneStoreCertificateCannotKeepOtherNodesFromJoining` gives each call the usual two minutes, and not all of them together. | That limit is meant to catch a system that is stuck, and it measured the disk's speed. The checks are the same. | As strict in what it is about, says a second reader. Every refusal is judged as before, and a call that is stuck still fails. It no longer bounds the total time, which nothing promises. |
 | `TestWholeRangeServesWithoutTheCoordinator` waits until every node holds a lease before it cuts them off. | It failed once on two cores. Its set-up waited only for the range's report, and a node that has had no heartbeat accepted must answer no probe. That did not recur in 48 set-ups. | As strict, says a second reader, and the old set-up was wrong. With a follower's first heartbeat delayed, it sticks in the same state: writes are applied but not acknowledged until the leader's lease ends, and then the log rests (at 22, and at 20 in the failure). The new one passes with that delay, and 25 times without. The range is on all nodes, so it has no outsiders to wait for. |
 
-## A change that came with the work on restore-slow-clocks
+## Changes that came with the last fixes of 0.1.1
 
 | change | why it was made | verdict |
 |---|---|---|
 | `TestARebuiltDeleteRangeIsMarkedOrNotSent` clears the guard's list of lost deletions before each try. | It required another call's equal `DeleteRange` to go unmarked after a failed one, which was [late-first-try](bugs/late-first-try.md). | A second reader found it as strict, but for the one demand that was the bug. Its checks are the same, and still show that a call keeps its own mark. A new test covers the mark across calls. |
 | The marked `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` checks the clocks as the command does, and they are a minute behind, not an hour. | The command now refuses the old case ([restore-slow-clocks](bugs/restore-slow-clocks.md)), so the test must show what is left. It fails with the same message. | As strict, says a second reader. The judge is the same, and smaller skew is the harder case: the clocks read 2 s past the backup, so no rule could refuse them. A refusal would fail the test with another message than the marked one. The old case is now required to be refused, on real processes. |
-
-## A change after a run under the race detector
-
-| change | why it was made | verdict |
-|---|---|---|
 | `TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce` repeats its order for the slow copy after each write. | A planner renews its grants, and the test did not. If its writes took over 30 s, the node rightly ended the copy ([the runs](flaky-tests.md#on-a-starved-machine)). The writes, the rates and the checks are the same. | A second reader found it as strict: the repeated order names the same learner and rate, so a second copy would still be counted. |
 | `newForger`, the set-up of the tests with a stolen store certificate, waits until no move is under way before it reads the routes. | Probably: it took the routes for lasting, though a pause lets moves finish. Before a late pause the planner gives the thief a replica of range 12, which the set-up would then take to share with store6. If the thief is killed as a learner, the node may rightly come to refuse it. That move was seen, but the refusal was not reproduced. | As strict, says a second reader. No attack, check or limit has changed, and the count of moves is not cached. The old set-up was wrong to read routes that a move could still change. Whether that caused the failure is not shown. The eight tests of `forged_messages_test.go` were run once, and passed. |
-
-## A change to the outside check, after run 11
-
-| change | why it was made | verdict |
-|---|---|---|
 | If the moves of its set-up miss, `stranger` lets the planner run until the cluster is healthy, and gathers the ranges again, before its next try. | In run 10 an election left a range with four voters, and the set-up waited for health with the planner paused. With the leader killed amid a move, the old set-up stuck in the same way in one run of three. The new one passed five such runs, in which no fourth voter stayed, and three in which every range was given one. | A second reader found it as strict: each try still begins with the ranges gathered, and must leave the same layout. No fault or judge has changed, and the planner is paused again before the fault. |
 | `TestEtcdsClientKeepsTheRelaysWhomeverItAsks` is marked as expected to fail. It and `TestEtcdsClientKeepsRelaysThatAreNotTrusted` wait until every node knows the relays, and then judge one list from each node that they ask. | Its fix caused a wrong answer, and was undone ([etcd-foreign-cluster](bugs/etcd-foreign-cluster.md)). Waiting for the right list would take two minutes to fail. | A second reader found the checks as strict: they judge one answer, by its URLs. The mark is a real loss, and stands for an open bug. The same lists are demanded. |
 | `TestAStockClientOutlivesOneOfItsTwoRelays` and the tests of steering read the frontend's address from a URL that has a user name. | That URL now names the cluster ([http-foreign-cluster](bugs/http-foreign-cluster.md)). | A second reader found them as strict. The first now demands the cluster's ID too. No check was changed. |
+| `TestQuestionsAboutAStalledRangeHoldUpNoOthers` has lost its mark, and is now heavy. | [Its case](bugs/questions-behind-stall.md) is fixed, and it keeps 64 callers busy for 10 s. | As strict, says a second reader. Its body is the same, and CI runs the heavy tests. |
+| `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` expects other words in the refusal. | `recover` now gives [that message](bugs/restore-slow-clocks.md) too. | As strict, says a second reader. |

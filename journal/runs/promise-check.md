@@ -113,7 +113,7 @@ Sixteen clusters shared 20 cores, and the load average of the whole machine reac
 
 `suspended-cluster` was run once more, with the same servers and seed, and a higher priority for the processor. It reached its fault, and failed by its known issue:
 241 requests were served by nodes that had been given up, 93 inserts were lost, and eight registers were not linearizable. `stranger` was not run again.
-Both reached their faults in run 11, unchanged. The set-up of `stranger` [was mended afterwards](../replaced-tests.md#a-change-to-the-outside-check-after-run-11).
+Both reached their faults in run 11, unchanged. The set-up of `stranger` [was mended afterwards](../replaced-tests.md#changes-that-came-with-the-last-fixes-of-011).
 
 ## Repair in maintenance
 
