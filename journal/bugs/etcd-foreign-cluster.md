@@ -19,3 +19,6 @@ or put went to B. At the address of a member, or of a relay that the client was 
 fails its reads once it has had no safe point for about 90 s.
 
 **Tests.** `TestEtcdsClientIsLedToNoRelayThatItWasNotGiven` in `internal/lab/checks/safety`.
+
+**Second reader.** Read the change, and ran its new test once, which passed. Found no fault.
+The first case was not run again, nor the test without the fix.

@@ -17,3 +17,6 @@ A relay keeps the name when it redirects to the leader.
 during an upgrade a client that is sent from one release to the other changes its URL once more, which can fail a request in flight.
 
 **Tests.** `TestPDsHTTPClientUsesNoOtherClusterAtARelaysAddress` in `internal/lab/checks/safety`.
+
+**Second reader.** In five rolling upgrades from 0.1.0 under 12 of PD's clients, 8 to 10 calls for a timestamp failed in each, and 0 to 2 without the user name.
+No timestamp was wrong, and no client stuck. TLS and IPv6 worked, and the test fails without the name. `client-go` was read, and not run.

@@ -15,3 +15,6 @@ function then sent nothing more, but still ranged over one of those lists. A tor
 **Cost.** None.
 
 **Tests.** `TestASessionThatEndsReadsNothingOfItsLastEvent` in `internal/store`, which shows it only under `make race`.
+
+**Second reader.** Read the change and the other callers of `call`, and found no fault. Under the race detector the test passed 25 times,
+and fails without the fix. Nothing was run on real processes.

@@ -19,3 +19,6 @@ relay's address delays the first list by up to 9 s. A Router that already knows 
 that no member has named.
 
 **Tests.** `TestARouterThatHasNeverReachedAMemberHearsOfANewRelay` in `client`.
+
+**Second reader.** Read the change, and found no fault. Its test passed 25 times, and fails without the fix.
+Nothing was run on real processes.
