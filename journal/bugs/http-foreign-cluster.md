@@ -13,8 +13,8 @@
 PD's gRPC client dials only the host. A member or relay of another cluster answers 503, at which the client looks for another frontend.
 A relay keeps the name when it redirects to the leader.
 
-**Cost.** A program that cuts an address out of `GetLeaderURL` must parse it as a URL. By reading, a server of release 0.1.0 ignores the name, and
-during an upgrade a client that is sent from one release to the other changes its URL once more, which can fail a request in flight.
+**Cost.** A program that cuts an address out of `GetLeaderURL` must parse it as a URL. A server of release 0.1.0 ignores the name, and
+an upgrade [fails a call at most clients](upgrade-url-switch.md).
 
 **Tests.** `TestPDsHTTPClientUsesNoOtherClusterAtARelaysAddress` in `internal/lab/checks/safety`.
 
