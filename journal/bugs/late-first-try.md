@@ -48,3 +48,15 @@ to about 9 MB more.
 **Tests.** `stockclient/late_test.go` and `internal/store/resend/late_test.go`. In the latter,
 `TestAFirstTryIsRefusedAfterAnUnmarkedRepeat` and `TestAFirstTryIsRefusedAfterAnEqualWriteWas` show the open part, and are
 marked as expected to fail. The tester's cases with a guarded client now pass on real processes.
+
+**Second reader.** On real processes, the tester's cases with a guarded client passed, and the race detector found nothing
+in that client. The new tests passed 25 times under it; they were not run without the fix. Reading showed no deadlock. Two
+faults were found, and are not mended:
+
+- A first try is still applied if the lead moves away and back. The second leader refuses the marked repeat, and applies the
+  next one, which has no mark. So the first leader never sees a mark. A payment was made twice, or a later put undone, in
+  4 of 4 runs, one of them with no restart.
+- Writes are refused with no fault. Of 6,305 writes by 16 guarded callers to three keys on a crowded machine, 4 were refused,
+  and of 8,137 unguarded ones none. And if a batch takes over 250 ms while a write waits for one of its keys, all its keys
+  stay marked as lost, even once it has succeeded. After one pause of 500 ms, later batch deletions of each of
+  49 other keys were refused three times.
