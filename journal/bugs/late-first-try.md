@@ -33,6 +33,7 @@ caller's repeat. To keep marking after such a refusal fails every repeat for 15 
 **What is open.** A first try is byte for byte a new write, so only request IDs would end this. It can still undo a later write:
 
 - if the caller does not repeat it, or does so through another client or an unguarded one, so that no mark reaches the leader;
+- if the range's lead has moved away and back, so that only another node saw the mark. The first then sees what it sees in the case above;
 - if an equal write has used up the one refusal, or the first try is over 15 minutes late;
 - if its node has restarted since the mark came, or has had over 262,144 keys of marked writes that it did not apply.
 
@@ -41,7 +42,8 @@ dropped unseen by the guard. The client's copy is then judged by the nodes alone
 
 **Cost.** After a marked write that failed, one more write of that content can be refused. So can a guarded client's repeat of a
 swap or of a cancelled write, if the first try was applied or the leader has just started. A write that waits for an equal one holds up that
-client's other requests to the node, for 250 ms at most, and can be refused if the other takes longer. With 32 callers that put one value to
+client's other requests to the node, for 250 ms at most, and can be refused if the other takes longer, with no fault. So can later
+writes to the other keys of such a slow batch. With 32 callers that put one value to
 one key, a guarded client made 54% and 74% as many puts as an unguarded one in two short runs, and none failed. A node keeps up
 to about 9 MB more.
 

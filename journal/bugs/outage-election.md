@@ -33,3 +33,4 @@ is cut off, it then hands the range over.
 
 **Tests.** `TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator` and `TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins` in
 `internal/store`. The second fails with the condition. With both changes, a second reader ran `long-outage` once (seed 7101), with no finding.
+The storage simulator passed on 800 fresh seeds, and on 200 more with the later fixes.
