@@ -145,7 +145,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [release-checks](runs/release-checks.md) | Long searches, fuzzing and torture before the release, with the failures that are open. |
 | [cost-of-0.1.1](runs/cost-of-0.1.1.md) | The peak load on releases 0.1.0 and 0.1.1, alternately. |
 | [full-ranges](runs/full-ranges.md) | Gigabytes of real rows, through restarts, repairs, a drain, GC and a deletion. |
-| [torture-0.1.1](runs/torture-0.1.1.md) | Four runs of 15 minutes, with three members and five, with and without TLS. |
+| [torture-0.1.1](runs/torture-0.1.1.md) | Eight runs of 15 minutes, with three members and five, with and without TLS. |
+| [long-checks-0.1.1](runs/long-checks-0.1.1.md) | The race detector, fuzzers, models and simulators, and the tests on two cores. |
 | [promise-check](runs/promise-check.md) | The same check, extended for release 0.1.1, with a verdict on each promise. |
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |

@@ -4,30 +4,36 @@
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
 that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
-run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, and runs 10 and 11 as far as `lapse-with-old-members`.
+run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, runs 10 and 11 as far as `lapse-with-old-members`, and run 12 all of them.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 |
-|---|---|---|---|---|---|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f | 326690a | 2a52ab3 |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 | 24833389 | 172525917 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 | 16 | 7 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios | 20, shared with a few tests | 10 |
-| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 | 17, then stopped | 32 |
-| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 | 122 of 123 | 123 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 | 1,758 | 1,854 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 | 4,443 | 4,520 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 | 3,171,835 | 3,790,127 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 | 377,612 | 445,174 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 | 496,853 | 527,160 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 | 19,397 | 25,277 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 | run 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f | 326690a | 2a52ab3 | 8c3ead0 |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 | 24833389 | 172525917 | 115618056 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 | 16 | 7 | 17 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios | 20, shared with a few tests | 10 | 30, shared with a run under the race detector |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 | 17, then stopped | 32 | 14 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 | 122 of 123 | 123 | 123 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 | 1,758 | 1,854 | 1,896 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 | 4,443 | 4,520 | 4,520 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 | 3,171,835 | 3,790,127 | 5,116,767 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 | 377,612 | 445,174 | 584,273 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 | 496,853 | 527,160 | 547,116 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 | 19,397 | 25,277 | 36,396 |
 
-| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 |
-|---|---|---|---|---|---|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 | 66 | 66 |
-| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 | 19 | 19 |
-| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 | 0 | 0 |
+| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 | run 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 | 66 | 66 | 66 |
+| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 | 19 | 19 | 19 |
+| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 | 0 | 0 | 0 |
+
+In run 12, 112 of 123 scenarios passed. These failed: `suspended-cluster`, `dead-outsider`, `stock-outage`, `outage-bystanders`, `deadlines`, `thief-replies`, `only-voter-copied`, `memory-rolled-back`, `recover-unreached`, `raw-bound-scans` and `slow-reboot`.
+Of all 96 promises, 77 held, 19 were broken, and none went unchecked.
+Each provokes a known issue, and every finding has the signature of one. **`suspended-cluster` lost 124 acknowledged raw writes.** The programs have
+not changed since this run. It was started by an author of some of the fixes, with the check unchanged. No scenario provokes the bugs that were
+found after run 11 began, such as [late-first-try](../bugs/late-first-try.md) and [stock-reused-address](../bugs/stock-reused-address.md), so a promise that held here may still be broken by one of them.
 
 In run 11, 112 of 123 scenarios passed, among them `stranger` and `many-ranges`. Every scenario was played to its end. The other eleven provoke
 known issues, and every finding has the signature of one. Of all 96 promises, 77 held, 19 were broken, and none went unchecked.
@@ -75,17 +81,17 @@ Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in
 | `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
 | `suspended-ranges` | 8 | Nodes that had been given up served 333 raw requests. 126 acknowledged inserts were lost, and four registers were not linearizable. They served no new transaction. | [suspended-range](../bugs/suspended-range.md). All of those requests came from the check's own gRPC client, which is the case that is still open. |
 | `suspended-ranges` | 9 | The same: 293 requests, 110 inserts and two registers. | The same. |
-| `suspended-cluster` | 11 | The same: 269 requests, 92 inserts and five registers. No stock client was served. | The same bug, in a cluster that has no other storage node. |
+| `suspended-cluster` | 11, 12 | The same: 269 and 330 requests, 92 and 124 inserts, and five and eight registers. No stock client was served. | The same bug, in a cluster that has no other storage node. |
 | `held-repair` | 9 | A dead node in maintenance lost all 8 replicas to repair within 12 s. | [A new bug](#repair-in-maintenance), which release 0.1.0 has too. |
-| `dead-outsider`, `stock-outage`, `outage-bystanders` | 10, 11 | In an outage, ranges whose nodes were all alive refused some clients, or all, for up to 40 s. | [refused-in-outage](../bugs/refused-in-outage.md) |
-| `thief-replies` | 10, 11 | Plain clients read forged values. | [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md) |
-| `deadlines` | 1 to 11 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 11 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 11 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 11 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 11 | Answers without a true majority, which `status` called served. In runs 5 and 10, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `dead-outsider`, `stock-outage`, `outage-bystanders` | 10 to 12 | In an outage, ranges whose nodes were all alive refused some clients, or all, for up to 40 s. | [refused-in-outage](../bugs/refused-in-outage.md) |
+| `thief-replies` | 10 to 12 | Plain clients read forged values. | [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md) |
+| `deadlines` | 1 to 12 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 12 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 12 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 12 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 12 | Answers without a true majority, which `status` called served. In runs 5 and 10, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 11 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 12 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
@@ -378,7 +384,7 @@ Some open bugs break promises that are marked as held, because no scenario reach
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
 certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges` and `suspended-cluster`.
 
-## Each promise, in run 11
+## Each promise, in run 12
 
 The check printed this table. Promises 86 to 96 were added to the list in a second reading.
 
@@ -394,11 +400,13 @@ Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 
 
 Run 10 broke 1, 2, 3, 8, 15, 16, 19, 20, 22, 24, 34, 44, 46, 51, 64, 65, 68, 74 and 82. The second run of `suspended-cluster` then broke 12, 43 and 70.
 
+Run 11 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 and 82.
+
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
-| 1 | No timestamp is given twice, through crashes, pauses, … | broken | only-voter-copied (open); restore-slow-clocks (open) |
-| 2 | Each timestamp is above every one that any … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open) |
-| 3 | A wall clock that jumps or goes back, … | broken | restore-slow-clocks (open) |
+| 1 | No timestamp is given twice, through crashes, pauses, … | broken | only-voter-copied (open); restore-slow-clocks (open in part) |
+| 2 | Each timestamp is above every one that any … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open in part) |
+| 3 | A wall clock that jumps or goes back, … | broken | restore-slow-clocks (open in part) |
 | 4 | A storm of timestamp requests causes no repeated … | held | left out: the peak load |
 | 5 | With no reachable majority, requests for timestamps and … | held | left out: changes of placement |
 | 6 | A deposed leader never answers them. … | held |  |
@@ -410,16 +418,16 @@ Run 10 broke 1, 2, 3, 8, 15, 16, 19, 20, 22, 24, 34, 44, 46, 51, 64, 65, 68, 74 
 | 12 | Acknowledged writes are never lost. … | broken | suspended-range (open in part) |
 | 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
 | 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open); suspended-range (open in part) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open in part); suspended-range (open in part) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
 | 19 | IDs are unique, also across recover and restore. … | held |  |
-| 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open) |
+| 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open in part) |
 | 21 | The physical part stays near real time. No … | held | left out: most clocks wrong at once |
 | 22 | PD's Go client and client-go work unchanged, at … | broken | raw-bound-scans (open); stock-old-timestamp (open in part) |
 | 23 | To our client a failover is no error: … | held |  |
-| 24 | Our client refuses a timestamp below one that … | broken | recover-unreached-majority (open); restore-slow-clocks (open) |
+| 24 | Our client refuses a timestamp below one that … | broken | recover-unreached-majority (open); restore-slow-clocks (open in part) |
 | 25 | Clients, relays and storage nodes use only their … | held | left out: clients and relays that start among two clusters |
 | 26 | With TLS, our client keeps 1 and 2 … | held | left out: a relay that lies in its tunnel, or in datagrams |
 | 27 | While a majority with verified disks is connected, … | held | left out: a stock client that starts |
@@ -459,7 +467,7 @@ Run 10 broke 1, 2, 3, 8, 15, 16, 19, 20, 22, 24, 34, 44, 46, 51, 64, 65, 68, 74 
 | 61 | drain empties a node without loss, and is … | held |  |
 | 62 | A range without a majority is never shrunk … | held |  |
 | 63 | range purge touches no data, and the routes … | held |  |
-| 64 | After recover or restore, even twice from one … | broken | restore-slow-clocks (open) |
+| 64 | After recover or restore, even twice from one … | broken | restore-slow-clocks (open in part) |
 | 65 | recover is refused while a leader or a … | broken | recover-unreached-majority (open) |
 | 66 | restore refuses a damaged or foreign file, a … | held |  |
 | 67 | Members of the old generation are shut out … | held |  |
