@@ -120,6 +120,9 @@ A run on two cores failed two more, in which a set-up had not waited:
 planner, but did not renew its copy's grant, which lasts 30 s. If its writes took longer, the node rightly ended the copy. With a
 pause of 1 s after each write it failed twice with the very same count of bytes, and with renewals it passed twice.
 
+**`TestDeleteRangeGivesTheDiskSpaceBack`** failed in CI, and its limit was passed again in 1 of 40 runs. The cause was in the product
+([dropped-log-space](bugs/dropped-log-space.md)).
+
 ## What is left
 
 - When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had

@@ -71,7 +71,18 @@ func (n *node) reclaimErased(r *replica) {
 			n.reclaimErased(r)
 		}
 	}
+	n.reclaimLog(r)
 	n.afterCommit(func() {
 		n.disk.reclaimer.add(n.disk.db, keys, func() { _ = n.post(n.backgroundCtx, compacted) })
 	})
+}
+
+// reclaimLog has the span of a replica's log compacted after this turn, if it takes much space.
+// Every value was once in an entry, and the tombstone of a dropped entry is small too.
+func (n *node) reclaimLog(r *replica) {
+	d := n.disk
+	entries := span{key(keyLog, r.id()), key(keyLog, r.id()+1)}
+	if stored, _ := d.db.EstimateDiskUsage(entries.lower, entries.upper); stored >= minErasedBytes {
+		d.emptied = append(d.emptied, entries)
+	}
 }

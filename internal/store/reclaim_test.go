@@ -101,6 +101,46 @@ func TestEveryKindOfDeletionGivesTheSpaceBack(t *testing.T) {
 	}
 }
 
+// Every value was once in an entry of the log. Here those entries reach the lowest level before
+// they are dropped, as some do whenever a range is written quickly.
+func TestTheLogsSpaceComesBackWithTheDatas(t *testing.T) {
+	const (
+		values     = 12
+		valueBytes = 1 << 20
+	)
+	for name, erase := range map[string]func(c *cluster, positions [][]byte){
+		"the keys are deleted": func(c *cluster, positions [][]byte) {
+			c.mustApply(&kvrpcpb.RawBatchDeleteRequest{Keys: positions})
+		},
+		"the replica is removed": func(c *cluster, _ [][]byte) {
+			id := c.routeTo(testKey(0)).Region.Id
+			for _, h := range c.hosts {
+				h.inspect(func(n *node) { n.dropReplica(n.replicas[id]) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, 1)
+			var d *disk
+			c.hostOf(c.routeTo(testKey(0)).leader).inspect(func(n *node) { d = n.disk })
+			var positions [][]byte
+			for i := range values {
+				positions = append(positions, boundAfter(0, byte(i)))
+				value := make([]byte, valueBytes)
+				rand.Read(value)
+				c.mustApply(&kvrpcpb.RawPutRequest{Key: positions[i], Value: value})
+				c.must(d.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			}
+			c.awaitQuiescence()
+			erase(c, positions)
+			c.await("the log's space is free", func() bool {
+				stored, err := d.db.EstimateDiskUsage(key(keyLog), key(keyLog+1))
+				return err == nil && stored < minErasedBytes
+			})
+		})
+	}
+}
+
 // An outgoing copy of any range holds a snapshot of the whole disk, for which the reclaimer's
 // compaction must keep the data. Pebble has to drop that by itself once the snapshot is closed.
 func TestSpaceThatASnapshotHeldComesBackToo(t *testing.T) {

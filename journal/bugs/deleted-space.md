@@ -16,7 +16,7 @@ compaction, and the node started none itself.
 `Delete` and `BatchDelete`, and the collection of old versions. A batch is estimated by its first value.
 
 The count is not stored. So what was deleted before a restart or a copy, or is less than those amounts,
-waits until Pebble compacts those tables by itself.
+waits until Pebble compacts those tables by itself. This fix missed the values' copies in the log ([dropped-log-space](dropped-log-space.md)).
 
 **Cost.** The compactions, each of which rewrites about as much as it frees. A raw deletion reads one
 value, which it did not before. No format changes, and no command has another effect.
