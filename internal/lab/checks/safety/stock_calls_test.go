@@ -1,0 +1,171 @@
+package safety
+
+import (
+	"context"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/tikv/client-go/v2/config"
+	tikverr "github.com/tikv/client-go/v2/error"
+	"github.com/tikv/client-go/v2/tikv"
+	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/tikv/pd/client/opt"
+	"google.golang.org/grpc"
+
+	pd "github.com/tikv/pd/client"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/stockclient"
+)
+
+// These tests show bugs of client-go that need no fault, and that its wrapper does not prevent.
+
+// The context ends just as the routes have been looked up. The client then chooses at random
+// between reporting that and not, so the scene is repeated.
+func TestADeleteRangeThatSucceedsHasDeletedItsKeys(t *testing.T) {
+	knownbug.Expect(t, "delete-range-not-done", "is still there")
+	c := reverseScanCluster(t)
+	ctx := labtest.Context(t)
+	type cancelKey struct{}
+	cancelAfterLookup := opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		call grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		if cancel, ok := ctx.Value(cancelKey{}).(context.CancelFunc); ok {
+			defer cancel()
+		}
+		return call(ctx, method, request, reply, conn, options...)
+	}))
+	routes, err := pd.NewClientWithContext(ctx, c.Addrs(), pd.SecurityOption{}, cancelAfterLookup)
+	labtest.Must(t, err)
+	coded := tikv.NewCodecPDClient(tikv.ModeTxn, routes)
+	store, err := tikv.NewKVStore(t.Name(), coded, tikv.NewMockSafePointKV(),
+		tikv.NewRPCClient(tikv.WithCodec(coded.GetCodec())))
+	labtest.Must(t, err)
+	defer store.Close()
+	txns := &txnkv.Client{KVStore: store}
+	stockclient.WrapTxn(txns)
+	// After this read the client knows the nodes' addresses, and has only routes to look up.
+	_, err = txns.GetSnapshot(timestampOf(t, txns)).Get(ctx, []byte("a1"))
+	labtest.Must(t, err)
+
+	for range 64 {
+		brief, cancel := context.WithCancel(ctx)
+		brief = context.WithValue(brief, cancelKey{}, cancel)
+		_, err := txns.DeleteRange(brief, []byte("a1"), []byte("a2"), 1)
+		cancel()
+		if err != nil {
+			continue
+		}
+		_, err = txns.GetSnapshot(timestampOf(t, txns)).Get(ctx, []byte("a1"))
+		if !tikverr.IsErrNotFound(err) {
+			labtest.Must(t, err)
+			t.Fatal("DeleteRange has returned no error, and the key is still there")
+		}
+	}
+}
+
+func timestampOf(t *testing.T, txns *txnkv.Client) uint64 {
+	ts, err := txns.GetTimestamp(t.Context())
+	labtest.Must(t, err)
+	return ts
+}
+
+// leavesSecondaries is the client of a gateway that stops once it has committed the key a1.
+type leavesSecondaries struct{ tikv.Client }
+
+func (c leavesSecondaries) SendRequest(
+	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
+) (*tikvrpc.Response, error) {
+	if request.Type == tikvrpc.CmdCommit && string(request.Commit().Keys[0]) != "a1" {
+		return &tikvrpc.Response{Resp: new(kvrpcpb.CommitResponse)}, nil
+	}
+	return c.Client.SendRequest(ctx, addr, request, timeout)
+}
+
+func TestASnapshotThatIsMovedBackSeesNoLaterCommit(t *testing.T) {
+	knownbug.Expect(t, "snapshot-keeps-outcomes", "from before its commit")
+	c := reverseScanCluster(t)
+	ctx := labtest.Context(t)
+	txns, err := stock.Txn(ctx, c.Addrs(), "")
+	labtest.Must(t, err)
+	defer txns.Close()
+	txns.SetTiKVClient(leavesSecondaries{txns.GetTiKVClient()})
+	txn, err := txns.Begin()
+	labtest.Must(t, err)
+	for _, key := range []string{"a1", "b1", "c1"} {
+		labtest.Must(t, txn.Set([]byte(key), []byte("new")))
+	}
+	earlier := timestampOf(t, txns)
+	labtest.Must(t, txn.Commit(ctx))
+
+	snapshot := txns.GetSnapshot(timestampOf(t, txns))
+	_, err = snapshot.Get(ctx, []byte("b1"))
+	labtest.Must(t, err)
+	snapshot.SetSnapshotTS(earlier)
+	found, err := snapshot.Get(ctx, []byte("c1"))
+	labtest.Must(t, err)
+	if string(found.Value) == "new" {
+		t.Fatal("a transaction's write was read at a timestamp from before its commit")
+	}
+}
+
+// endsAsRepliesCome is a context that ends just as the replies come for which an asynchronous
+// BatchGet waits. All other parts of the client see it go on.
+type endsAsRepliesCome struct {
+	context.Context
+	ended chan struct{}
+}
+
+func (c endsAsRepliesCome) Done() <-chan struct{} {
+	caller, _, _, _ := runtime.Caller(1)
+	if !strings.HasSuffix(runtime.FuncForPC(caller).Name(), "RunLoop).Exec") {
+		return nil
+	}
+	if c.Err() == nil {
+		time.Sleep(50 * time.Millisecond)
+		close(c.ended)
+	}
+	return c.ended
+}
+
+func (c endsAsRepliesCome) Err() error {
+	select {
+	case <-c.ended:
+		return context.DeadlineExceeded
+	default:
+		return nil
+	}
+}
+
+// The client chooses at random between a reply and the end of the context, so the scene is
+// repeated. The test changes the client's global settings, so it must not run in parallel.
+func TestAnExpiredBatchGetHoldsUpNoLaterRead(t *testing.T) {
+	knownbug.Expect(t, "async-batch-get-hangs", "a later read has no answer")
+	c := reverseScanCluster(t)
+	t.Cleanup(config.UpdateGlobal(func(c *config.Config) {
+		c.EnableAsyncBatchGet = true
+		c.TiKVClient.GrpcConnectionCount = 1
+	}))
+	ctx := labtest.Context(t)
+	txns, err := stock.Txn(ctx, c.Addrs(), "")
+	labtest.Must(t, err)
+	defer txns.Close()
+	ts := timestampOf(t, txns)
+	keys := [][]byte{[]byte("a1"), []byte("b1")}
+	for range 64 {
+		_, _ = txns.GetSnapshot(ts).BatchGet(endsAsRepliesCome{ctx, make(chan struct{})}, keys)
+		patient, cancel := context.WithTimeout(ctx, 5*time.Second)
+		_, err := txns.GetSnapshot(ts).BatchGet(patient, keys)
+		cancel()
+		if err != nil {
+			t.Fatalf("a later read has no answer: %v", err)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# delete-range-not-done: `DeleteRange` of `txnkv` can return no error, and delete nothing
+
+**Status:** open.
+
+**How it showed.** With no fault, a wrapped client gave each `DeleteRange` a deadline of about the time that a lookup of routes takes.
+29 of 714 calls returned no error, and a later read still found the key. So did 8 of 226 under TLS. With a deadline of a minute, none of 246 did.
+That breaks promises 12 and 22.
+
+**Found by** a tester, who read `client-go` and then tried it on real processes.
+
+**Cause.** The client's `RunOnRange` looks up the routes, and then either queues the work or sees that its context has ended. In the second
+case it returns only the errors of its workers, which have had nothing to do. No request reaches a storage node, so no server can prevent it.
+By reading, a span of over 128 ranges can be left half deleted in the same way. `GC` uses that code too, but its next call then fails.
+
+**What may fix it.** A function in package `stockclient` that calls `DeleteRange`, and returns the context's error if that has ended.
+`WrapTxn` cannot do it, since the call passes nothing that it wraps. Until then, look at the context after the call.
+
+**Tests.** `TestADeleteRangeThatSucceedsHasDeletedItsKeys` in `internal/lab/checks/safety` is marked as expected to fail.
