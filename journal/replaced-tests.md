@@ -662,3 +662,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestAStockClientOutlivesOneOfItsTwoRelays` and the tests of steering read the frontend's address from a URL that has a user name. | That URL now names the cluster ([http-foreign-cluster](bugs/http-foreign-cluster.md)). | A second reader found them as strict. The first now demands the cluster's ID too. No check was changed. |
 | `TestQuestionsAboutAStalledRangeHoldUpNoOthers` has lost its mark, and is now heavy. | [Its case](bugs/questions-behind-stall.md) is fixed, and it keeps 64 callers busy for 10 s. | As strict, says a second reader. Its body is the same, and CI runs the heavy tests. |
 | `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` expects other words in the refusal. | `recover` now gives [that message](bugs/restore-slow-clocks.md) too. | As strict, says a second reader. |
+| The helper `delete` in `stockclient/writes_test.go` takes several keys. | The test of [a slow batch](bugs/late-first-try.md) needs them. | Not read by a second reader. Its other callers pass one key, and send the same request as before. |

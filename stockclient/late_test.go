@@ -129,3 +129,53 @@ func TestARepeatOfAFailedDeleteRangeIsMarkedUntilALeaderHasAnsweredIt(t *testing
 		t.Errorf("the deletions have the marks %v", marks)
 	}
 }
+
+// Write 1 is a batch of the keys a, b and c. Write 2, of a, waits for it in vain. Write 4 is of b.
+func TestTheKeysOfASlowBatchAreMarkedOnlyWhileItMayStillArrive(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   func(w *rawWrites, batch, other testStream)
+		marked []uint64
+	}{
+		"it stays unanswered": {func(*rawWrites, testStream, testStream) {}, []uint64{2, 4}},
+		"it is answered": {func(_ *rawWrites, batch, _ testStream) {
+			batch.node.answers <- 1
+			batch.expect(1, false)
+		}, []uint64{2}},
+		"its stream breaks": {func(_ *rawWrites, batch, _ testStream) {
+			close(batch.node.answers)
+			batch.expect(1, true)
+		}, []uint64{2, 4}},
+		"it is answered, but an equal write is lost": {func(w *rawWrites, batch, _ testStream) {
+			broken := openStream(batch.T, w)
+			broken.mustDelete(3, "b", true)
+			close(broken.node.answers)
+			broken.expect(3, true)
+			batch.node.answers <- 1
+			batch.expect(1, false)
+		}, []uint64{2, 4}},
+		"a leader has seen the mark": {func(_ *rawWrites, _, other testStream) {
+			other.mustDelete(3, "b", true)
+			other.node.answers <- 3
+			other.expect(3, false)
+		}, []uint64{2, 3}},
+		"a leader has seen the mark on another key": {func(_ *rawWrites, _, other testStream) {
+			other.node.answers <- 2
+			other.expect(2, false)
+		}, []uint64{2, 4}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newRawWrites()
+			batch := openStream(t, w)
+			other := openStream(t, w)
+			if err := batch.delete(1, "a", "b", "c"); err != nil {
+				t.Fatal(err)
+			}
+			other.mustDelete(2, "a", true)
+			c.then(w, batch, other)
+			other.mustDelete(4, "b", true)
+			if !slices.Equal(other.node.marked, c.marked) {
+				t.Errorf("if %s, the marked writes are %v", name, other.node.marked)
+			}
+		})
+	}
+}

@@ -31,8 +31,8 @@ import (
 // A write whose outcome is unknown may still be on its way, and arrive after its caller has
 // repeated it. So that repeat gets the retry mark, after which the nodes refuse the late one. On a
 // stream the guard cannot see that a caller has given up. So a write waits briefly for the answers
-// to equal ones, and takes those that get none for lost. To mark it at once would fail callers
-// that merely write the same at the same time.
+// to equal ones, and treats those that get none like lost ones, until they do. To mark it at once
+// would fail callers that merely write the same at the same time.
 //
 // The client closes its connections to a node that answers any request with StoreNotMatch, and then
 // waits for no replies on them. Their writes are treated like those of a paused process.
@@ -144,6 +144,7 @@ type rawWrites struct {
 	// unanswered has a *try for each write that awaits its reply, oldest first.
 	unanswered list.List
 	// onTheWay has those of them that have been sent and not given up, by their fingerprints.
+	// A slow one is no longer listed under a fingerprint that a leader has seen with the mark.
 	onTheWay map[uint64][]*try
 	// overdue has the fingerprints of writes that the client may have given up on by itself.
 	overdue map[uint64]bool
@@ -200,9 +201,13 @@ type try struct {
 	isAnswered bool
 	// isRepeat says that the guard has marked it.
 	isRepeat bool
-	// ended is closed when it leaves onTheWay. It is nil while it is not there.
+	// isSlow says that an equal write has waited for it in vain.
+	isSlow bool
+	// ended is closed when it is answered or given up. It is nil before it is sent, and after that.
 	ended chan struct{}
 }
+
+func isSlow(t *try) bool { return t.isSlow }
 
 // guardCall is for a swap, and for every write of a client that is set to use no streams.
 func (w *rawWrites) guardCall(
@@ -320,16 +325,19 @@ func (w *rawWrites) noteLost(write rawWrite) {
 	}
 }
 
-// markRepeat marks a write if it is like a lost one, and says so. The caller holds the lock.
+// markRepeat marks a write if it is like a lost one, or like a slow one that is still on the way,
+// and says so. The caller holds the lock.
 func (w *rawWrites) markRepeat(write rawWrite) bool {
 	if time.Since(w.sweptAt) > time.Minute {
 		w.sweptAt = time.Now()
 		isOld := func(_ uint64, at time.Time) bool { return time.Since(at) > lostFor }
 		maps.DeleteFunc(w.lost, isOld)
 	}
-	isLost := func(f uint64) bool { return !w.lost[f].IsZero() }
+	mayArrive := func(f uint64) bool {
+		return !w.lost[f].IsZero() || slices.ContainsFunc(w.onTheWay[f], isSlow)
+	}
 	route := routeOf(write.request)
-	if route == nil || len(w.lost) == 0 || !slices.ContainsFunc(write.fingerprints(), isLost) {
+	if route == nil || !slices.ContainsFunc(write.fingerprints(), mayArrive) {
 		return false
 	}
 	route.IsRetryRequest = true
@@ -345,6 +353,7 @@ func (w *rawWrites) noteReplyToRepeat(write rawWrite, reply any) {
 	}
 	for _, f := range write.fingerprints() {
 		delete(w.lost, f)
+		w.dropFromTheWay(f, isSlow)
 	}
 }
 
@@ -364,15 +373,20 @@ func (w *rawWrites) noteEnded(t *try) {
 	close(t.ended)
 	t.ended = nil
 	for _, f := range t.fingerprints() {
-		w.onTheWay[f] = slices.DeleteFunc(w.onTheWay[f], func(u *try) bool { return u == t })
-		if len(w.onTheWay[f]) == 0 {
-			delete(w.onTheWay, f)
-		}
+		w.dropFromTheWay(f, func(u *try) bool { return u == t })
+	}
+}
+
+// dropFromTheWay takes some writes out of one entry of onTheWay. The caller holds the lock.
+func (w *rawWrites) dropFromTheWay(fingerprint uint64, isDropped func(*try) bool) {
+	w.onTheWay[fingerprint] = slices.DeleteFunc(w.onTheWay[fingerprint], isDropped)
+	if len(w.onTheWay[fingerprint]) == 0 {
+		delete(w.onTheWay, fingerprint)
 	}
 }
 
 // awaitEqual returns once each write on the way that is like one in a batch has been answered, or
-// is taken for lost. The caller holds the lock, which is released during the wait.
+// is noted as slow. The caller holds the lock, which is released during the wait.
 func (w *rawWrites) awaitEqual(batch []*batchedRequest) {
 	var equal []*try
 	for _, one := range batch {
@@ -382,7 +396,7 @@ func (w *rawWrites) awaitEqual(batch []*batchedRequest) {
 	}
 	for _, t := range equal {
 		ended := t.ended
-		if ended == nil {
+		if ended == nil || t.isSlow {
 			continue
 		}
 		w.mu.Unlock()
@@ -391,10 +405,7 @@ func (w *rawWrites) awaitEqual(batch []*batchedRequest) {
 		case <-time.After(equalTimeout - time.Since(t.sentAt)):
 		}
 		w.mu.Lock()
-		if t.ended != nil {
-			w.noteLost(t.rawWrite)
-			w.noteEnded(t)
-		}
+		t.isSlow = t.ended != nil
 	}
 }
 

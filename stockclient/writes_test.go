@@ -63,9 +63,10 @@ func openStream(t *testing.T, w *rawWrites) testStream {
 	return testStream{t, stream, node}
 }
 
-func (s testStream) delete(id uint64, key string) error {
-	request := &kvrpcpb.RawBatchDeleteRequest{
-		Context: new(kvrpcpb.Context), Keys: [][]byte{[]byte(key)},
+func (s testStream) delete(id uint64, keys ...string) error {
+	request := &kvrpcpb.RawBatchDeleteRequest{Context: new(kvrpcpb.Context)}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, []byte(key))
 	}
 	return s.SendMsg(&tikvpb.BatchCommandsRequest{
 		RequestIds: []uint64{id},

@@ -42,8 +42,8 @@ dropped unseen by the guard. The client's copy is then judged by the nodes alone
 
 **Cost.** After a marked write that failed, one more write of that content can be refused. So can a guarded client's repeat of a
 swap or of a cancelled write, if the first try was applied or the leader has just started. A write that waits for an equal one holds up that
-client's other requests to the node, for 250 ms at most, and can be refused if the other takes longer, with no fault. So can later
-writes to the other keys of such a slow batch. With 32 callers that put one value to
+client's other requests to the node, for 250 ms at most, and if the other takes longer, either can be refused, with no fault. So can
+other writes of the slow one's content until it is answered, and the next few of the content of any write that was marked. With 32 callers that put one value to
 one key, a guarded client made 54% and 74% as many puts as an unguarded one in two short runs, and none failed. A node keeps up
 to about 9 MB more.
 
@@ -53,12 +53,22 @@ marked as expected to fail. The tester's cases with a guarded client now pass on
 
 **Second reader.** On real processes, the tester's cases with a guarded client passed, and the race detector found nothing
 in that client. The new tests passed 25 times under it; they were not run without the fix. Reading showed no deadlock. Two
-faults were found, and are not mended:
+faults were found. The first is not mended, and the second in part (see below):
 
 - A first try is still applied if the lead moves away and back. The second leader refuses the marked repeat, and applies the
   next one, which has no mark. So the first leader never sees a mark. A payment was made twice, or a later put undone, in
   4 of 4 runs, one of them with no restart.
 - Writes are refused with no fault. Of 6,305 writes by 16 guarded callers to three keys on a crowded machine, 4 were refused,
   and of 8,137 unguarded ones none. And if a batch takes over 250 ms while a write waits for one of its keys, all its keys
-  stay marked as lost, even once it has succeeded. After one pause of 500 ms, later batch deletions of each of
+  stayed marked as lost, even once it has succeeded. After one pause of 500 ms, later batch deletions of each of
   49 other keys were refused three times.
+
+**The slow batch.** The guard had put a slow write among the lost ones, where its answer could not find it. Now it stays among those
+on the way, and causes marks only until it is answered or given up. The keys of an equal write that was really lost stay marked.
+`TestTheKeysOfASlowBatchAreMarkedOnlyWhileItMayStillArrive` fails without this. On real processes, the case with the pause had 49 later
+deletions refused just before the change, and none in four runs after it. Seven cases of late or repeated writes at one leader still passed.
+The 16 callers had none of 11,800 writes refused, but in one run on cores that were not crowded, which shows little.
+
+One of the two batches that overlap in that pause is still refused, in each run. After 250 ms the guard cannot tell a slow write from
+one whose caller has given up and is repeating it. To leave the mark off would bring back the double payment, and a longer wait would hold up all
+requests to the node for longer. So that cost is kept.
