@@ -19,6 +19,7 @@ or put went to B. At the address of a member, or of a relay that the client was 
 fails its reads once it has had no safe point for about 90 s.
 
 **Tests.** `TestEtcdsClientIsLedToNoRelayThatItWasNotGiven` in `internal/lab/checks/safety`.
+With the fix undone it failed, since the member and both relays each listed a relay that was not asked, and with the fix back it passed.
 
 **Second reader.** Read the change, and ran its new test once, which passed. Found no fault.
-The first case was not run again, nor the test without the fix.
+The first case was not run again by that reader.
