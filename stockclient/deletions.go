@@ -7,7 +7,20 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/tikvrpc"
+	"github.com/tikv/client-go/v2/txnkv"
 )
+
+// DeleteRange is to be used in place of the client's own, which can return no error when ctx has
+// ended before all of the span was deleted. After any error, some of the keys may be gone.
+func DeleteRange(
+	ctx context.Context, client *txnkv.Client, start, end []byte, concurrency int,
+) (completedRanges int, err error) {
+	completedRanges, err = client.DeleteRange(ctx, start, end, concurrency)
+	if err == nil {
+		err = ctx.Err()
+	}
+	return completedRanges, err
+}
 
 // DeleteRange is the one write of a transactional client that has no timestamp, so a second copy of
 // it can destroy later commits. Nodes recognise a copy by its retry mark, which the client loses

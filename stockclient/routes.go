@@ -166,7 +166,17 @@ func (c guardedClient) SendRequestAsync(
 	done.Inject(func(reply *tikvrpc.Response, err error) (*tikvrpc.Response, error) {
 		return guardReply(request, reply, err)
 	})
-	c.Client.SendRequestAsync(ctx, addr, request, done)
+	c.Client.SendRequestAsync(ctx, addr, request, detachedCallback{done})
+}
+
+// detachedCallback hands its result over in a goroutine of its own. The client's Schedule can block
+// for ever if the caller's context has just ended, and would stop all replies on its connection.
+type detachedCallback struct {
+	async.Callback[*tikvrpc.Response]
+}
+
+func (c detachedCallback) Schedule(reply *tikvrpc.Response, err error) {
+	go c.Callback.Schedule(reply, err)
 }
 
 // guardReply makes a new reply, since client-go can hand the same one to several callers.

@@ -1,6 +1,6 @@
 # async-batch-get-hangs: an asynchronous `BatchGet` whose context ends can block a connection for good
 
-**Status:** open. It takes `client-go`'s setting `EnableAsyncBatchGet`, which is off by default.
+**Status:** fixed in part. It is open for a client that is not wrapped. It takes `client-go`'s setting `EnableAsyncBatchGet`, which is off by default.
 
 **How it showed.** With no fault, some scans of a wrapped client waited for 60 s each, while `status` called the cluster healthy. After 10 s of
 `BatchGet` calls with deadlines of up to 5 ms, that client had no answer to any of 12 reads, while a new client was served. Without the setting,
@@ -12,7 +12,10 @@ or without the deadlines, all 12 were answered. No answer was wrong. That breaks
 nobody receives. The goroutine that reads the connection's replies then waits for ever, either there or behind another goroutine that does.
 The client goes on sending to that connection, so a share of its requests to the node time out.
 
-**What may fix it.** The guard of `WrapTxn` sees each such request. It could pass on a callback whose `Schedule` hands the result over in a new
-goroutine. That one may still be left behind, but no connection would wait for it.
+**Fix.** The guard of `WrapTxn` hands each such result over in a new goroutine (`stockclient/routes.go`). That one may still be left
+behind, but no connection waits for it. The fault is inside the client, so no server can prevent it.
 
-**Tests.** `TestAnExpiredBatchGetHoldsUpNoLaterRead` in `internal/lab/checks/safety` is marked as expected to fail.
+**Cost.** One goroutine for each asynchronous request.
+
+**Tests.** `TestAGuardedClientsExpiredBatchGetHoldsUpNoLaterRead` in `internal/lab/checks/safety`. `TestAnExpiredBatchGetHoldsUpNoLaterRead`
+is the same scene without the guard, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # delete-range-not-done: `DeleteRange` of `txnkv` can return no error, and delete nothing
 
-**Status:** open.
+**Status:** fixed in part. It is open for callers that do not use `stockclient.DeleteRange`.
 
 **How it showed.** With no fault, a wrapped client gave each `DeleteRange` a deadline of about the time that a lookup of routes takes.
 29 of 714 calls returned no error, and a later read still found the key. So did 8 of 226 under TLS. With a deadline of a minute, none of 246 did.
@@ -12,7 +12,10 @@ That breaks promises 12 and 22.
 case it returns only the errors of its workers, which have had nothing to do. No request reaches a storage node, so no server can prevent it.
 By reading, a span of over 128 ranges can be left half deleted in the same way. `GC` uses that code too, but its next call then fails.
 
-**What may fix it.** A function in package `stockclient` that calls `DeleteRange`, and returns the context's error if that has ended.
-`WrapTxn` cannot do it, since the call passes nothing that it wraps. Until then, look at the context after the call.
+**Fix.** `stockclient.DeleteRange` makes the call, and returns the context's error if that has ended. `WrapTxn` cannot do it, since the choice
+is made after the last call to anything that it wraps.
 
-**Tests.** `TestADeleteRangeThatSucceedsHasDeletedItsKeys` in `internal/lab/checks/safety` is marked as expected to fail.
+**Cost.** A deletion that was complete just as its context ended is reported as failed.
+
+**Tests.** `TestAGuardedDeleteRangeThatSucceedsHasDeletedItsKeys` in `internal/lab/checks/safety`. `TestADeleteRangeThatSucceedsHasDeletedItsKeys`
+is the same scene without the fix, and is marked as expected to fail.

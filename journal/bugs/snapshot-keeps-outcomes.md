@@ -1,6 +1,6 @@
 # snapshot-keeps-outcomes: a snapshot of `txnkv` that is moved back can read half a transaction
 
-**Status:** open without TLS. With TLS it does not happen.
+**Status:** fixed.
 
 **How it showed.** A gateway committed three keys in three ranges and closed its client, which left two of them locked. A reader got one of those at
 a new timestamp, and called `SetSnapshotTS` with a timestamp from before the commit. It then read the old value of one key and the new value of
@@ -12,10 +12,16 @@ That breaks promises 22, 43 and 44.
 
 **Cause.** With each read, a snapshot sends the transactions whose locks it takes for committed, and those whose locks it passes over.
 The first list holds only from the snapshot's timestamp on, but `SetSnapshotTS` clears only the second. For the latest version, the second holds only
-at the moment of one read. Without TLS, a storage node believes both lists.
+at the moment of one read. Without TLS, a storage node believed both lists.
 
-**What may fix it.** Under TLS a node checks each entry at the transaction's primary key ([false-lock](false-lock.md)). `takeClaims` in
-`internal/store/kvapi/outcomes.go` could do so without TLS too, at least for the first list and for reads of the latest version.
-Each read that meets such a lock would then wait for the primary key's range.
+**Fix.** Under TLS a node checks each entry at the transaction's primary key ([false-lock](false-lock.md)). It now does so without TLS too,
+for the first list, and for both in a read of the latest version (`takeClaims` in `internal/store/kvapi/outcomes.go`). Until an upgrade is over,
+the client is still believed where release 0.1.0 leads the range of the lock or of its primary key.
 
-**Tests.** `TestASnapshotThatIsMovedBackSeesNoLaterCommit` in `internal/lab/checks/safety` is marked as expected to fail.
+To check every entry would be simpler. But then no read would get past an undecided transaction in an outage of the coordinator, for no gain in safety.
+
+**Cost.** Without TLS, a read that meets such a lock asks the range of its primary key. If that is another range, it may need the coordinator.
+A committed lock is also resolved by the client, so this can stop only a read of the latest version, until the transaction has ended. No format changes.
+
+**Tests.** `TestASnapshotThatIsMovedBackSeesNoLaterCommit` in `internal/lab/checks/safety`, and `TestWithoutTLSAReadIsNotMisledByAnOldList`
+in `internal/store/kvapi`.

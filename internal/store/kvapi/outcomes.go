@@ -177,21 +177,27 @@ func (s *server) resolve(
 
 // takeClaims removes from a read the lists of transactions whose locks it wants to get past, if
 // they have to be checked. It returns what the lists say about each transaction.
+//
+// Without TLS the lists are honest, but may be out of date. client-go keeps the committed ones
+// when a snapshot is moved back. And at the latest version it goes on passing over a transaction
+// that has committed since. So only what is passed over at a fixed timestamp is believed.
 func (s *server) takeClaims(request routed) map[uint64]mvcc.Outcome {
 	route := request.GetContext()
 	hasLists := len(route.GetResolvedLocks())+len(route.GetCommittedLocks()) > 0
-	if !hasLists || snapshotOf(request) == 0 || !s.ranges.PeersMayLie() {
+	if !hasLists || snapshotOf(request) == 0 {
 		return nil
 	}
 	claims := map[uint64]mvcc.Outcome{}
 	for _, startTS := range route.CommittedLocks {
 		claims[startTS] = mvcc.Outcome{IsDecided: true, CommitTS: snapshotOf(request)}
 	}
-	for _, startTS := range route.ResolvedLocks {
-		claims[startTS] = mvcc.Outcome{IsDecided: true}
-	}
-	route.ResolvedLocks = nil
 	route.CommittedLocks = nil
+	if snapshotOf(request) == math.MaxUint64 || s.ranges.PeersMayLie() {
+		for _, startTS := range route.ResolvedLocks {
+			claims[startTS] = mvcc.Outcome{IsDecided: true}
+		}
+		route.ResolvedLocks = nil
+	}
 	return claims
 }
 

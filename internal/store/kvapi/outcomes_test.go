@@ -175,3 +175,20 @@ func TestABatchOfResolutionsSettlesWhatIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+// Each list was true of an earlier read of the same snapshot.
+func TestWithoutTLSAReadIsNotMisledByAnOldList(t *testing.T) {
+	s := newLockScene(t)
+	s.cluster.ChecksOutcomes.Store(false)
+	startTS, commitTS := s.leave("committed", "a", "z")
+	movedBack := s.route("z")
+	movedBack.CommittedLocks = []uint64{startTS}
+	if got := s.get(movedBack, "z", commitTS-1); got != "" {
+		t.Errorf("a read from before the commit got %q", got)
+	}
+	usedAgain := s.route("z")
+	usedAgain.ResolvedLocks = []uint64{startTS}
+	if got := s.get(usedAgain, "z", math.MaxUint64); got != "paid" {
+		t.Errorf("a read of the latest version got %q", got)
+	}
+}

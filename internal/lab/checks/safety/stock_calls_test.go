@@ -24,12 +24,27 @@ import (
 	"github.com/ledgerline/meridian/stockclient"
 )
 
-// These tests show bugs of client-go that need no fault, and that its wrapper does not prevent.
+// These tests show bugs of client-go that need no fault.
 
-// The context ends just as the routes have been looked up. The client then chooses at random
-// between reporting that and not, so the scene is repeated.
 func TestADeleteRangeThatSucceedsHasDeletedItsKeys(t *testing.T) {
 	knownbug.Expect(t, "delete-range-not-done", "is still there")
+	cancelDeletions(t, func(
+		ctx context.Context, client *txnkv.Client, start, end []byte, concurrency int,
+	) (int, error) {
+		return client.DeleteRange(ctx, start, end, concurrency)
+	})
+}
+
+func TestAGuardedDeleteRangeThatSucceedsHasDeletedItsKeys(t *testing.T) {
+	cancelDeletions(t, stockclient.DeleteRange)
+}
+
+// cancelDeletions ends the context just as the routes have been looked up. The client then chooses
+// at random between reporting that and not, so the scene is repeated.
+func cancelDeletions(
+	t *testing.T,
+	deleteRange func(context.Context, *txnkv.Client, []byte, []byte, int) (int, error),
+) {
 	c := reverseScanCluster(t)
 	ctx := labtest.Context(t)
 	type cancelKey struct{}
@@ -58,7 +73,7 @@ func TestADeleteRangeThatSucceedsHasDeletedItsKeys(t *testing.T) {
 	for range 64 {
 		brief, cancel := context.WithCancel(ctx)
 		brief = context.WithValue(brief, cancelKey{}, cancel)
-		_, err := txns.DeleteRange(brief, []byte("a1"), []byte("a2"), 1)
+		_, err := deleteRange(brief, txns, []byte("a1"), []byte("a2"), 1)
 		cancel()
 		if err != nil {
 			continue
@@ -90,7 +105,6 @@ func (c leavesSecondaries) SendRequest(
 }
 
 func TestASnapshotThatIsMovedBackSeesNoLaterCommit(t *testing.T) {
-	knownbug.Expect(t, "snapshot-keeps-outcomes", "from before its commit")
 	c := reverseScanCluster(t)
 	ctx := labtest.Context(t)
 	txns, err := stock.Txn(ctx, c.Addrs(), "")
@@ -144,24 +158,34 @@ func (c endsAsRepliesCome) Err() error {
 	}
 }
 
-// The client chooses at random between a reply and the end of the context, so the scene is
-// repeated. The test changes the client's global settings, so it must not run in parallel.
 func TestAnExpiredBatchGetHoldsUpNoLaterRead(t *testing.T) {
 	knownbug.Expect(t, "async-batch-get-hangs", "a later read has no answer")
+	expireBatchGets(t, func(*txnkv.Client) {})
+}
+
+func TestAGuardedClientsExpiredBatchGetHoldsUpNoLaterRead(t *testing.T) {
+	labtest.Heavy(t) // It needs a process of its own, since it changes the global settings.
+	expireBatchGets(t, stockclient.WrapTxn)
+}
+
+// The client chooses at random between a reply and the end of the context, so the scene is
+// repeated.
+func expireBatchGets(t *testing.T, wrap func(*txnkv.Client)) {
 	c := reverseScanCluster(t)
 	t.Cleanup(config.UpdateGlobal(func(c *config.Config) {
 		c.EnableAsyncBatchGet = true
 		c.TiKVClient.GrpcConnectionCount = 1
 	}))
 	ctx := labtest.Context(t)
-	txns, err := stock.Txn(ctx, c.Addrs(), "")
+	txns, err := txnkv.NewClient(c.Addrs())
 	labtest.Must(t, err)
 	defer txns.Close()
+	wrap(txns)
 	ts := timestampOf(t, txns)
 	keys := [][]byte{[]byte("a1"), []byte("b1")}
-	for range 64 {
+	for range 256 {
 		_, _ = txns.GetSnapshot(ts).BatchGet(endsAsRepliesCome{ctx, make(chan struct{})}, keys)
-		patient, cancel := context.WithTimeout(ctx, 5*time.Second)
+		patient, cancel := context.WithTimeout(ctx, 20*time.Second)
 		_, err := txns.GetSnapshot(ts).BatchGet(patient, keys)
 		cancel()
 		if err != nil {
