@@ -33,3 +33,8 @@ write and a flush of the memtable, and one that replaces a replica needs disk in
 `TestASnapshotOutlastsTheReplacementOfItsReplica` and `TestNoPowerCutIsTakenForDamageOrLeavesHalfABatch`.
 At full size: `TestRemovingAFullReplicaDoesNotStopItsNode` and
 `TestNodeThatReturnsAfterItsRepairDoesNotPanic`.
+
+**Second reader.** Nothing was found. On real processes, a range of 1,000 to 60,000 raw keys of 100 bytes was moved off a node, which was killed within 50 ms
+of the move's end. Half of the keys were deleted, and the range was moved back, with another kill within 0.4 s of that move's start. The node was then made leader, and
+all keys were read, with 500 in each neighbouring range. In 12 rounds no deleted key came back, no other was missing, and no node exited by itself. A
+thirteenth was not judged, since its deletion kept ending with an unknown outcome. Power cuts and ranges of full size were not tried.

@@ -18,3 +18,7 @@ fail is the sibling, and is reported too ([voter-never-catches-up](voter-never-c
 
 **Tests.** `TestDeadReplicaOnALiveNodeIsReportedThoughItsLoopStalls` in
 `internal/store/stalled_replica_test.go`.
+
+**Second reader.** Nothing was found, in one run on real processes. A voter missed 42 MB of writes, and returned on a disk with no room for the copy. Its
+process was stopped for 2 s at a time, with 0.4 s or more between. It was reported as down after about 30 s, the limit for a voter that answers and
+stays behind, and remained so for the other 37 s of the fault. It caught up once there was room. A replica that is missing altogether, and its limit of 10 s, were not staged.

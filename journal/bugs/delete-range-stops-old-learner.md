@@ -24,3 +24,8 @@ the command, as [the guide](../../docs/upgrading.md) says.
 unanswered, so an equal one may be refused once. Two faults were mended, and had no further reader: the 2 s counted from the request's
 arrival, so other delays could use them up, and the test did not notice if nothing waited. One narrow way is [a lead](../leads.md), and was
 not reproduced: a command that is held back (`internal/store/growth.go`) is not checked again, though a new learner's entry may overtake it.
+
+**Second reader.** Another read the last mend, and found nothing: only the pauses for a dial count towards the 2 s. On real processes, four
+callers repeated `DeleteRange` in one range, beside four new nodes and one of 0.1.0. The range was moved to the old node five times: twice just after its leader
+had restarted, and twice with the old node frozen for the first 1.5 s. Its rule was raised from three replicas to five and lowered again 11 times, to have commands held back.
+2,734 calls succeeded, 5,111 failed, and no node stopped. No change of replicas was slowed beyond 2 s on purpose, and no node was rolled back.
