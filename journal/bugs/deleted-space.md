@@ -24,3 +24,9 @@ value, which it did not before. No format changes, and no command has another ef
 **Tests.** `TestDeleteRangeGivesTheDiskSpaceBack` in `internal/lab/checks/safety/deleted_space_test.go`.
 In `internal/store`, `TestEveryKindOfDeletionGivesTheSpaceBack` and
 `TestSpaceThatASnapshotHeldComesBackToo`.
+
+**Second reader.** No fault was found, with the fix of dropped-log-space in place. Without either fix, `TestDeleteRangeGivesTheDiskSpaceBack` failed.
+On three real nodes, 60 MB were written and deleted
+16 times, half of them with one node down during the writes. Within moments of each deletion all three nodes were killed or stopped, and then
+restarted. No other value was lost, no deleted key came back, and the three always stopped within a second. After such a restart a disk held up to 90 MB,
+since an interrupted compaction is not begun again. Release 0.1.0 was not mixed in.

@@ -20,3 +20,10 @@ Dropped entries of a range that is neither emptied nor removed still wait for Pe
 **Cost.** One more compaction in the background, which rewrites the entries that the log still has. No format changes.
 
 **Tests.** `TestTheLogsSpaceComesBackWithTheDatas` in `internal/store`. Both of its cases fail without the fix.
+
+**Second reader.** No fault was found. Both cases of the new test failed without the fix. With it they passed 60 runs on two crowded cores,
+40 in which the process was paused for up to 5 s at a time, and 3 under the race detector. `TestDeleteRangeGivesTheDiskSpaceBack` passed 29 runs,
+9 of them with the node paused for most of the time. The disk fell below the limit of 100 MB within 2 s, and ended at 26 to 53 MB, all in
+write-ahead files. An idle Pebble keeps at most six, of 8.8 MB each. A file takes twice that if a batch of over 4 MB ends it, which happened to one file
+in 2 of the paused runs and in no other. It would have to happen to all six for them to pass the limit. By the code, entries that the log still has when
+it is compacted, as it does for a node that is away, also wait for Pebble once they are dropped.
