@@ -124,6 +124,13 @@ func (c drainCmd) progress(ctx context.Context, plan drainPlan) (string, error) 
 	if err := c.api.Get(ctx, "/api/nodes", &nodes); err != nil {
 		return "", err
 	}
+	for _, id := range plan.Nodes {
+		// A removed node stays in the list.
+		if !slices.ContainsFunc(nodes, func(n admin.Node) bool { return n.ID == id }) {
+			return "", fmt.Errorf("a restore or a recovery has forgotten node %d, "+
+				"which may still hold data: drain it again once it is listed", id)
+		}
+	}
 	nodes = slices.DeleteFunc(nodes, func(n admin.Node) bool {
 		return !slices.Contains(plan.Nodes, n.ID) || n.Intent == rangemap.Removed
 	})
@@ -133,7 +140,7 @@ func (c drainCmd) progress(ctx context.Context, plan drainPlan) (string, error) 
 	var left rangemap.Totals
 	for _, n := range nodes {
 		if n.Intent != rangemap.Draining {
-			return "", errors.New("someone has cancelled the drain")
+			return "", errors.New("someone has cancelled the drain, or a restore has undone it")
 		}
 		left.Replicas += n.Totals.Replicas
 		left.Bytes += n.Totals.Bytes

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/adminclient"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
@@ -44,7 +43,6 @@ func TestADrainWaitsBrieflyForItsNodeToRetire(t *testing.T) {
 // A coordinator that was restored from before node 4 joined does not list it until it registers.
 // It then lists the node as serving, with the replicas that it still has.
 func TestADrainDoesNotSucceedForANodeThatARestoreForgot(t *testing.T) {
-	knownbug.Expect(t, "drain-outlasts-restore", "succeeded, though node 4 was never emptied")
 	lists := []string{
 		`[{"id":1,"intent":"serving"},{"id":4,"intent":"draining","totals":{"replicas":1}}]`,
 		`[{"id":1,"intent":"serving"}]`,

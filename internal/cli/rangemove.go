@@ -53,11 +53,17 @@ func (f moveFlags) request(
 		var now admin.ExplainedRange
 		switch err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now); {
 		case httpjson.StatusOf(err) == http.StatusNotFound, err == nil && done(before, now.Range):
+			wasMissing := err != nil
 			after = nil
-			// The two halves of a split report separately, so wait until the keys are covered.
-			err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after)
-			if err != nil || covers(after, before) {
+			if err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after); err != nil {
 				return "", err
+			}
+			// After a restore, a range is missing only until it reports.
+			isBack := wasMissing &&
+				slices.ContainsFunc(after, func(r admin.Range) bool { return r.ID == m.Range })
+			// The two halves of a split report separately, so wait until the keys are covered.
+			if covers(after, before) && !isBack {
+				return "", nil
 			}
 			return "waiting for the new ranges to report", nil
 		case err != nil:

@@ -1,6 +1,6 @@
 # drain-outlasts-restore: `drain` says that nodes are emptied and removed, when a restore has only forgotten them
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** Three nodes that were newer than the last backup held a range, and `meridian drain` was watching them. The members were lost, and
 restored from that backup. The command printed "Emptied and removed nodes 12, 15 and 18", and exited with 0. All three still had their replicas, and
@@ -12,14 +12,15 @@ look. By reading, a `recover` from a log that is older than the node does the sa
 
 **Found by** a tester, on real processes.
 
-**Cause.** `progress` in `internal/cli/drain.go` looks for the nodes that are listed and not yet removed. So it takes a node that is not listed
-for a removed one. [plan-outlasts-restore](plan-outlasts-restore.md) mended the like only for `range recover`.
+**Cause.** `progress` in `internal/cli/drain.go` looked for the nodes that were listed and not yet removed. So it took a node that was not listed
+for a removed one. [plan-outlasts-restore](plan-outlasts-restore.md) had mended the like only for `range recover`.
 
-`range move` has a sibling. It takes a range that has yet to report after a restore for one that was merged away, and exits with 0 while the
-replica is still on its node, as in two runs of three. The table that it prints is true. By reading, so do `range split`, `merge` and `transfer` (`request` in
-`internal/cli/rangemove.go`). No test shows that.
+`range move` had a sibling. It took a range that had yet to report after a restore for one that was merged away, and exited with 0 while the
+replica was still on its node, in two runs of three. `range split`, `merge` and `transfer` share that code (`internal/cli/rangemove.go`).
 
-**The smallest fix.** Fail if a node of the plan is not listed, since a removed node always is. With those five lines, in a trial, the test passed,
-and the first case ended with exit code 1 and all its data. For the sibling, go on watching if the ranges that cover the keys include the same range.
+**Fix.** `drain` fails if one of its nodes is not listed, since a removed node always is. The range commands go on watching if the ranges that cover
+the keys include the one that was missing.
 
-**Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot` in `internal/cli` is marked as expected to fail.
+**Cost.** None.
+
+**Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot` and `TestARangeThatARestoreForgotIsNotTakenForMergedAway` in `internal/cli`.

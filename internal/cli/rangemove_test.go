@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+// The coordinator is restored during a merge. It misses the range at the first look, and then has
+// it again, with no move under way.
+func TestARangeThatARestoreForgotIsNotTakenForMergedAway(t *testing.T) {
+	t.Parallel()
+	var looks atomic.Int32
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/api/ranges":
+			fmt.Fprint(w, `[{"id":7}]`)
+		case r.URL.Path == "/api/ranges/7" && looks.Add(1) == 1:
+			http.Error(w, `{"error":"there is no range 7"}`, http.StatusNotFound)
+		default:
+			fmt.Fprint(w, `{"id":7}`)
+		}
+	}))
+	defer leader.Close()
+	var command rangeMergeCmd
+	command.ID = 7
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	err := command.Run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "is no longer being moved") {
+		t.Errorf("the merge ends with %v", err)
+	}
+}
