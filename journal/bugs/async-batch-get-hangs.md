@@ -19,3 +19,6 @@ behind, but no connection waits for it. The fault is inside the client, so no se
 
 **Tests.** `TestAGuardedClientsExpiredBatchGetHoldsUpNoLaterRead` in `internal/lab/checks/safety`. `TestAnExpiredBatchGetHoldsUpNoLaterRead`
 is the same scene without the guard, and is marked as expected to fail.
+
+**Second reader.** In the first case on real processes, 6,823 of 7,235 calls failed at their deadlines, and the same client then had all 12 reads answered.
+A goroutine that is left behind keeps its reply in memory for good. How many are left was not measured.

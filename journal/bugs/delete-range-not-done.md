@@ -19,3 +19,7 @@ is made after the last call to anything that it wraps.
 
 **Tests.** `TestAGuardedDeleteRangeThatSucceedsHasDeletedItsKeys` in `internal/lab/checks/safety`. `TestADeleteRangeThatSucceedsHasDeletedItsKeys`
 is the same scene without the fix, and is marked as expected to fail.
+
+**Second reader.** With `stockclient.DeleteRange`, 3 of 1,130 calls of the first case succeeded on real processes, and each had deleted its key.
+By reading, the client leaves its loop early only if a worker has failed or the context has ended, and both are now reported. The tests have no
+call that must succeed.

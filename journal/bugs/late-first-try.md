@@ -72,3 +72,6 @@ The 16 callers had none of 11,800 writes refused, but in one run on cores that w
 One of the two batches that overlap in that pause is still refused, in each run. After 250 ms the guard cannot tell a slow write from
 one whose caller has given up and is repeating it. To leave the mark off would bring back the double payment, and a longer wait would hold up all
 requests to the node for longer. So that cost is kept.
+
+A second reader found no fault in this change. Its test fails without it, and passed 25 times under the race detector. On real processes, the case with the
+pause had no later deletion refused, and four cases of a late swap or put still passed.

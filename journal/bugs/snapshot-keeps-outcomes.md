@@ -21,7 +21,16 @@ the client is still believed where release 0.1.0 leads the range of the lock or 
 To check every entry would be simpler. But then no read would get past an undecided transaction in an outage of the coordinator, for no gain in safety.
 
 **Cost.** Without TLS, a read that meets such a lock asks the range of its primary key. If that is another range, it may need the coordinator.
-A committed lock is also resolved by the client, so this can stop only a read of the latest version, until the transaction has ended. No format changes.
+Without an answer, a read that takes the lock for committed is shown it, and its client resolves it. That took 4 s with the coordinator paused,
+and 10 s with the primary key's nodes paused.
+A read of the latest version that would pass over the lock is refused, until there is an answer or the lock is gone. `client-go` then drops
+its route to that range, and needs the coordinator for a new one. No format changes.
 
 **Tests.** `TestASnapshotThatIsMovedBackSeesNoLaterCommit` in `internal/lab/checks/safety`, and `TestWithoutTLSAReadIsNotMisledByAnOldList`
-in `internal/store/kvapi`.
+and `TestWithoutTLSAReadIsShownALockWhoseCommitIsNotConfirmed` in `internal/store/kvapi`.
+
+**Second reader.** On real processes the first cases now gave 0 of 20 and 0 of 229, and the second gave 34 of 435 without the fix. But at first a
+node refused every read whose list it could not check, which broke promise 51. With the coordinator killed, a snapshot that had met one lock
+of a committed transaction failed at its second, in 6 of 6 reads. It was never shown that lock, so it never resolved it. It now is, and 6 of 6 were
+served. With one or two of three nodes on 0.1.0, no read was refused, and a snapshot that was moved back read wrongly just where this entry says.
+With two nodes of the primary key's range killed, such a read failed after 25 s at first, and now took 15 ms.

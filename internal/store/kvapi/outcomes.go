@@ -220,7 +220,8 @@ func (s *server) checkClaims(
 	readTS := snapshotOf(request)
 	outcomes := s.askPrimaries(ctx, route, met, claims)
 	for _, lock := range met {
-		if _, isClaimed := claims[lock.LockVersion]; !isClaimed {
+		claim, isClaimed := claims[lock.LockVersion]
+		if !isClaimed {
 			continue // An earlier lock was of the same transaction.
 		}
 		delete(claims, lock.LockVersion)
@@ -233,6 +234,9 @@ func (s *server) checkClaims(
 			route.CommittedLocks = append(route.CommittedLocks, lock.LockVersion)
 		case outcome.IsDecided || commitsLater:
 			route.ResolvedLocks = append(route.ResolvedLocks, lock.LockVersion)
+		case claim.CommitTS != 0 && !s.ranges.PeersMayLie():
+			// The client is shown the lock. It knows the commit timestamp, and its ResolveLock is
+			// believed. If it were refused, it would never learn that this key is locked.
 		default:
 			return false, s.unconfirmed(ctx, []*kvrpcpb.LockInfo{lock})
 		}

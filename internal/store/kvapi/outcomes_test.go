@@ -192,3 +192,15 @@ func TestWithoutTLSAReadIsNotMisledByAnOldList(t *testing.T) {
 		t.Errorf("a read of the latest version got %q", got)
 	}
 }
+
+// The primary key's range does not confirm the commit, as when it cannot be asked.
+func TestWithoutTLSAReadIsShownALockWhoseCommitIsNotConfirmed(t *testing.T) {
+	s := newLockScene(t)
+	s.cluster.ChecksOutcomes.Store(false)
+	startTS, _ := s.leave("absent", "a", "z")
+	believing := s.route("z")
+	believing.CommittedLocks = []uint64{startTS}
+	if got := s.get(believing, "z", s.now()); got != "locked" {
+		t.Errorf("the read got %q", got)
+	}
+}
