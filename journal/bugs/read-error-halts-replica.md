@@ -1,0 +1,28 @@
+# read-error-halts-replica: under TLS, a passing read error halts a replica until its node is restarted
+
+**Status:** open.
+
+**How it showed.** On real processes with TLS, a follower's reads of its tables failed with `EIO` for 2 s, and meanwhile it applied a raw
+deletion. The node ran on, but that replica took no further part in its range. The log blamed a stolen certificate.
+
+- With three storage nodes the replica was never repaired, since no other node could take it. `meridian explain` advised adding one.
+- If that deletion was the range's last write, the replica was not replaced even with a node to spare. `status` said "degraded", and
+  `meridian explain` said "nothing needs to move".
+
+When another of the range's nodes was then killed, the range stopped, although two sound disks had it. A restart of the first node mended
+that at once, and `status` does not advise it. No write was lost, and no answer was wrong. Without TLS the node exits, and is whole
+once it has been started again.
+
+**Found by** a tester.
+
+**Cause.** `mvcc.Apply` returns the same kind of error for an entry that is bad and for a disk that cannot be read. `node.apply` passes
+both to `failReplica`, which under TLS takes them for a peer's lie, and halts the replica until the next start.
+
+The replica had acknowledged the entry before it halted. So if no write follows, its leader finds nobody behind and quiesces, and never
+reports the replica as down.
+
+**The smallest fix,** which has not been tried: mark the errors that Pebble returns in `access.stored` and `access.iterate`, and have
+`node.apply` pass those to `disk.fail`, as every other failed read in the loop is. Errors of decoding must still halt only the replica.
+
+**Tests.** `TestAReadErrorUnderTLSDoesNotHaltAReplica` in `internal/store` is marked as expected to fail.
+`TestAReadErrorWithoutTLSStopsTheNode` is its control.
