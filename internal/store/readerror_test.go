@@ -12,7 +12,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -20,10 +19,9 @@ import (
 // A node that stops is started again, and then applies the entry. A halted replica is never tried
 // again while its process runs.
 func TestAReadErrorUnderTLSDoesNotHaltAReplica(t *testing.T) {
-	knownbug.Expect(t, "read-error-halts-replica", "the replica is halted, and the node runs on")
 	n, r := applyWhileReadsFail(t, true)
-	if r.halted && n.disk.err == nil {
-		t.Fatal("the replica is halted, and the node runs on")
+	if r.halted || !errors.Is(n.disk.err, errorfs.ErrInjected) {
+		t.Fatalf("halted is %v, and the disk's error is %v", r.halted, n.disk.err)
 	}
 }
 

@@ -1,6 +1,6 @@
 # read-error-halts-replica: under TLS, a passing read error halts a replica until its node is restarted
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** On real processes with TLS, a follower's reads of its tables failed with `EIO` for 2 s, and meanwhile it applied a raw
 deletion. The node ran on, but that replica took no further part in its range. The log blamed a stolen certificate.
@@ -15,14 +15,15 @@ once it has been started again.
 
 **Found by** a tester.
 
-**Cause.** `mvcc.Apply` returns the same kind of error for an entry that is bad and for a disk that cannot be read. `node.apply` passes
+**Cause.** `mvcc.Apply` returned the same kind of error for an entry that is bad and for a disk that cannot be read. `node.apply` passed
 both to `failReplica`, which under TLS takes them for a peer's lie, and halts the replica until the next start.
 
 The replica had acknowledged the entry before it halted. So if no write follows, its leader finds nobody behind and quiesces, and never
-reports the replica as down.
+reports the replica as down. That still holds for a replica that is halted for a real lie, whose range the liar can ruin in any case.
 
-**The smallest fix,** which has not been tried: mark the errors that Pebble returns in `access.stored` and `access.iterate`, and have
-`node.apply` pass those to `disk.fail`, as every other failed read in the loop is. Errors of decoding must still halt only the replica.
+**Fix.** Pebble's errors are marked as `mvcc.ErrUnreadable`, and stop the node, as every other failed read in its loop does. Errors of decoding
+still halt only the replica.
 
-**Tests.** `TestAReadErrorUnderTLSDoesNotHaltAReplica` in `internal/store` is marked as expected to fail.
-`TestAReadErrorWithoutTLSStopsTheNode` is its control.
+**Cost.** Under TLS, such an error now stops the whole node until it is started again, as it does without TLS and in 0.1.0.
+
+**Tests.** `TestAReadErrorUnderTLSDoesNotHaltAReplica` in `internal/store`. `TestAReadErrorWithoutTLSStopsTheNode` is its control.
