@@ -49,7 +49,11 @@ func (c maintenanceStartCmd) Run(ctx context.Context) error {
 			if err := c.api.Get(ctx, fmt.Sprint("/api/nodes/", id), &n); err != nil {
 				return "", err
 			}
-			if n.Totals.Leaders > 0 && !n.MaintenanceUntil.IsZero() {
+			if n.MaintenanceUntil.IsZero() {
+				return "", fmt.Errorf("node %d is no longer in maintenance: someone has ended it, "+
+					"its time is up, or a restore has undone it", id)
+			}
+			if n.Totals.Leaders > 0 {
 				return fmt.Sprintf("node %d still leads %s; %s",
 					id, words.Count(n.Totals.Leaders, "range"), sentences(n.Reasons)), nil
 			}

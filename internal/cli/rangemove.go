@@ -58,11 +58,13 @@ func (f moveFlags) request(
 			if err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after); err != nil {
 				return "", err
 			}
-			// After a restore, a range is missing only until it reports.
-			isBack := wasMissing &&
-				slices.ContainsFunc(after, func(r admin.Range) bool { return r.ID == m.Range })
+			// After a restore, a range is missing only until it reports. After a recovery, a route
+			// from before it was split off may have its keys meanwhile.
+			isUnmerged := wasMissing && slices.ContainsFunc(after, func(r admin.Range) bool {
+				return r.ID == m.Range || r.Epoch.Version < before.Epoch.Version
+			})
 			// The two halves of a split report separately, so wait until the keys are covered.
-			if covers(after, before) && !isBack {
+			if covers(after, before) && !isUnmerged {
 				return "", nil
 			}
 			return "waiting for the new ranges to report", nil

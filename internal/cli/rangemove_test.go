@@ -38,3 +38,30 @@ func TestARangeThatARestoreForgotIsNotTakenForMergedAway(t *testing.T) {
 		t.Errorf("the merge ends with %v", err)
 	}
 }
+
+// A recovery brings back the route of range 3, from before range 7 was split off it. The second
+// list shows the real merge.
+func TestARangeIsNotTakenForMergedIntoAnOlderRoute(t *testing.T) {
+	t.Parallel()
+	var lists atomic.Int32
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/api/ranges/7":
+			http.Error(w, `{"error":"there is no range 7"}`, http.StatusNotFound)
+		case r.URL.Path != "/api/ranges":
+			fmt.Fprint(w, `{"id":7,"epoch":{"version":2}}`)
+		case lists.Add(1) == 1:
+			fmt.Fprint(w, `[{"id":3,"epoch":{"version":1}}]`)
+		default:
+			fmt.Fprint(w, `[{"id":3,"epoch":{"version":3}}]`)
+		}
+	}))
+	defer leader.Close()
+	var command rangeMergeCmd
+	command.ID = 7
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	if err := command.Run(t.Context()); err != nil || lists.Load() < 2 {
+		t.Errorf("after %d lists, the merge ends with %v", lists.Load(), err)
+	}
+}

@@ -19,8 +19,22 @@ for a removed one. [plan-outlasts-restore](plan-outlasts-restore.md) had mended 
 replica was still on its node, in two runs of three. `range split`, `merge` and `transfer` share that code (`internal/cli/rangemove.go`).
 
 **Fix.** `drain` fails if one of its nodes is not listed, since a removed node always is. The range commands go on watching if the ranges that cover
-the keys include the one that was missing.
+the keys include the one that was missing, or an older route. `maintenance start` fails if one of its nodes is no longer in maintenance.
 
-**Cost.** None.
+**Cost.** `maintenance start` fails if its `--for` runs out before the leaders have moved.
 
-**Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot` and `TestARangeThatARestoreForgotIsNotTakenForMergedAway` in `internal/cli`.
+**Second reader.** On real processes, the first case now ended with exit code 1 and all its data, twice. In four runs of four, `range move` waited
+until its replica had moved. Two siblings were left, and are mended:
+
+- `maintenance start` said that maintenance had begun, while its node led a range and was not in maintenance. That showed after a `maintenance end`,
+  after a restore, and when its time ran out.
+- `range move` still exited with 0 too early, in two runs of two, after a `recover` from disks older than the split that made its range. Two of the
+  range's nodes were down, so the parent's old route covered the keys. With disks from after the split, the command went on waiting.
+
+In 45 s of splits, merges and maintenance, followed by two drains, no command failed while it waited. With the members killed in turn, 15 times, three
+range commands said that their move was forgotten, as a failover allows, and no drain or maintenance failed. By reading, `member replace` and
+`member remove` have no such fault. Not tried: a backup that was taken while `maintenance start` waited. The maintenance then outlasts the restore, but
+the command may return before the leaders have moved, since it counts them by the routes.
+
+**Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot`, `TestARangeThatARestoreForgotIsNotTakenForMergedAway`,
+`TestARangeIsNotTakenForMergedIntoAnOlderRoute` and `TestMaintenanceThatEndsDuringTheWaitHasNotBegun` in `internal/cli`. Each fails without its fix.

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/adminclient"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/port"
+)
+
+// At the first look, the node is in maintenance and leads a range. Each case is the second look. A
+// coordinator that was just restored has no routes, and so counts no leaders.
+func TestMaintenanceThatEndsDuringTheWaitHasNotBegun(t *testing.T) {
+	t.Parallel()
+	const until = `"maintenance_until":"2030-01-01T00:00:00Z"`
+	for second, hasBegun := range map[string]bool{
+		`{"id":4,"totals":{"leaders":1}}`: false,
+		`{"id":4}`:                        false,
+		`{"id":4,` + until + `}`:          true,
+	} {
+		var looks atomic.Int32
+		leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/api/nodes/4" && looks.Add(1) > 1 {
+				fmt.Fprint(w, second)
+				return
+			}
+			fmt.Fprint(w, `{"id":4,"totals":{"leaders":1},`+until+`}`)
+		}))
+		defer leader.Close()
+		command := maintenanceStartCmd{For: time.Hour}
+		command.Nodes = []rangemap.NodeID{4}
+		addrs := []string{leader.Listener.Addr().String()}
+		command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+		err := command.Run(t.Context())
+		hasEnded := err != nil && strings.Contains(err.Error(), "no longer in maintenance")
+		if (hasBegun && err != nil) || (!hasBegun && !hasEnded) {
+			t.Errorf("after %s, the command ends with %v", second, err)
+		}
+	}
+}
