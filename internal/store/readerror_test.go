@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -32,9 +33,36 @@ func TestAReadErrorWithoutTLSStopsTheNode(t *testing.T) {
 	}
 }
 
-// applyWhileReadsFail has a replica apply an honest deletion of a key whose table cannot be read.
-func applyWhileReadsFail(t *testing.T, underTLS bool) (*node, *replica) {
-	var isFailing atomic.Bool
+// Pebble keeps an overwritten value in a block of its own, while a snapshot needs it. If that block
+// cannot be read, Get returns an empty value and no error.
+func TestAValueThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
+	d, isFailing := openFailingDisk(t)
+	put := func(value string) {
+		command, err := mvcc.Command(&kvrpcpb.RawPutRequest{Key: []byte("k"), Value: []byte(value)})
+		labtest.Must(t, err)
+		_, err = mvcc.Apply(d.batch, new(mvcc.Range), command)
+		labtest.Must(t, errors.Join(err, d.commit()))
+	}
+	get := func(from pebble.Reader) (mvcc.Result, error) {
+		return mvcc.Read(from, mvcc.Range{}, &kvrpcpb.RawGetRequest{Key: []byte("k")}, 1<<20)
+	}
+	put("the old value")
+	snapshot := d.db.NewSnapshot()
+	defer snapshot.Close()
+	put("the new value")
+	labtest.Must(t, d.db.Flush())
+	_, err := get(d.db) // This brings all the other blocks into the cache.
+	labtest.Must(t, err)
+
+	isFailing.Store(true)
+	if result, err := get(snapshot); !errors.Is(err, errorfs.ErrInjected) {
+		t.Fatalf("the read got {%v}, and the error %v", result.Reply, err)
+	}
+}
+
+// openFailingDisk returns a disk whose tables cannot be read while isFailing is set.
+func openFailingDisk(t *testing.T) (_ *disk, isFailing *atomic.Bool) {
+	isFailing = new(atomic.Bool)
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isFailing.Load() && op.Kind == errorfs.OpFileReadAt &&
 			strings.HasSuffix(op.Path, ".sst") {
@@ -45,6 +73,12 @@ func applyWhileReadsFail(t *testing.T, underTLS bool) (*node, *replica) {
 	d, err := openDisk(fs, currentDir)
 	labtest.Must(t, err)
 	t.Cleanup(func() { _ = d.close() })
+	return d, isFailing
+}
+
+// applyWhileReadsFail has a replica apply an honest deletion of a key whose table cannot be read.
+func applyWhileReadsFail(t *testing.T, underTLS bool) (*node, *replica) {
+	d, isFailing := openFailingDisk(t)
 	n := newNode(Config{}, nil, identity{Node: 1}, d)
 	n.peersMayLie = underTLS
 	r := &replica{self: &metapb.Peer{Id: 3, StoreId: 1}, group: new(group)}

@@ -27,3 +27,10 @@ still halt only the replica.
 **Cost.** Under TLS, such an error now stops the whole node until it is started again, as it does without TLS and in 0.1.0.
 
 **Tests.** `TestAReadErrorUnderTLSDoesNotHaltAReplica` in `internal/store`. `TestAReadErrorWithoutTLSStopsTheNode` is its control.
+
+**Second reader.** In both first cases on real processes, the node now exited and was whole after its restart, and the range outlived the second kill.
+The test fails without the fix. In a trial that was not kept, each read of a table was failed in turn, under eleven kinds of write and under scans.
+All 20,194 failures came back marked: none was swallowed, or became a panic. But a read from a snapshot could swallow one
+([read-error-empty-value](read-error-empty-value.md)). By reading, a failed read of the kept log or in a change of a range already stops the node.
+No way was found for a peer to make Pebble fail: a copy brings only keys and values, from which the node builds its own tables. That was not tried
+with a stolen certificate. A table that stays unreadable stops the node again at each start, as it does without TLS.

@@ -34,3 +34,6 @@ node refused every read whose list it could not check, which broke promise 51. W
 of a committed transaction failed at its second, in 6 of 6 reads. It was never shown that lock, so it never resolved it. It now is, and 6 of 6 were
 served. With one or two of three nodes on 0.1.0, no read was refused, and a snapshot that was moved back read wrongly just where this entry says.
 With two nodes of the primary key's range killed, such a read failed after 25 s at first, and now took 15 ms.
+
+Another reader found no fault in that last change, by reading alone: a lock that is shown gives no value, each repeat of the read uses up a claim,
+and nothing changes under TLS. Its test fails without it.
