@@ -123,6 +123,10 @@ pause of 1 s after each write it failed twice with the very same count of bytes,
 **`TestDeleteRangeGivesTheDiskSpaceBack`** failed in CI, and its limit was passed again in 1 of 40 runs. The cause was in the product
 ([dropped-log-space](bugs/dropped-log-space.md)).
 
+**`TestStrainedSimulatorCatchesMutants`** stopped catching `move-beside-dead` after the fix of dropped-log-space, which only drew other random numbers.
+The mutant was caught by 2 of 6,000 seeds before that change and by 1 of 8,000 after it, and the test tries 2,000. It needs a spare node that the dead one
+has never attested, and most storms had moved replicas everywhere before the death. Now some begin with it, and 19 of 4,000 seeds catch the mutant.
+
 ## What is left
 
 - When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had

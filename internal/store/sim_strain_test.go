@@ -26,7 +26,7 @@ import (
 // journal/bugs/early-commit.md.
 var simStrained = flag.Bool("sim.strained", false, "for TestSimulatorUnderStrain alone")
 
-const ciStrainedSeeds = 100
+const ciStrainedSeeds = 120
 
 // The verdicts of the checks that need a hook.
 const (
@@ -91,6 +91,8 @@ type strainer struct {
 	// endsWithADeath says that every range must get by without the node at dead.
 	endsWithADeath bool
 	dead           *site
+	// diesFirst has that node die before a move can make it attest the disks of the spare nodes.
+	diesFirst bool
 	// onChange, if not nil, is told of each change that a replica has applied.
 	onChange func(*site, *replica, *rangedesc.Change)
 	// committed has the changes that have been applied anywhere, by range ID, index and term.
@@ -147,9 +149,12 @@ func (s *strainer) storm() {
 	gap := oneOf(2*time.Second, 5*time.Second, 15*time.Second)
 	go w.repeat(gap, func() { go w.deal(oneOf(outages...)) })
 	lasts := rand.N(stormTime)
+	if s.diesFirst {
+		lasts = 0
+	}
 	time.Sleep(lasts)
 	s.killForGood()
-	if oneIn(2) {
+	if s.diesFirst || oneIn(2) {
 		time.Sleep(stormTime - lasts) // The planner goes on moving replicas.
 	}
 	w.calm()
@@ -165,6 +170,7 @@ func (s *strainer) losePowerOnce() {
 	if !within(2*time.Minute, isOver) {
 		w.judge.fail(stuck, "a new cluster did not come back from a power cut")
 	}
+	s.diesFirst = oneIn(2)
 }
 
 func (s *strainer) siteOf(n *node) *site {
@@ -254,7 +260,7 @@ func (s *strainer) longOutage() {
 func (s *strainer) killForGood() {
 	w := s.w
 	mend := func() {}
-	if oneIn(2) {
+	if !s.diesFirst && oneIn(2) {
 		s.onChange = func(at *site, r *replica, _ *rangedesc.Change) {
 			if s.dead == nil && r.leads() && oneIn(2) && len(claim(1, at)) == 1 {
 				s.dead = at

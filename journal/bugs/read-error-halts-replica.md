@@ -24,7 +24,7 @@ reports the replica as down. That still holds for a replica that is halted for a
 **Fix.** Pebble's errors are marked as `mvcc.ErrUnreadable`, and stop the node, as every other failed read in its loop does. Errors of decoding
 still halt only the replica.
 
-**Cost.** Under TLS, such an error now stops the whole node until it is started again, as it does without TLS and in 0.1.0.
+**Cost.** Under TLS, such an error now stops the whole node until it is started again, as it does without TLS.
 
 **Tests.** `TestAReadErrorUnderTLSDoesNotHaltAReplica` in `internal/store`. `TestAReadErrorWithoutTLSStopsTheNode` is its control.
 
