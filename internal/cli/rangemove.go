@@ -51,8 +51,12 @@ func (f moveFlags) request(
 	lastUnderWay := time.Now()
 	err = f.watch(ctx, func() (string, error) {
 		var now admin.ExplainedRange
-		switch err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now); {
-		case httpjson.StatusOf(err) == http.StatusNotFound, err == nil && done(before, now.Range):
+		err := f.api.Get(ctx, fmt.Sprint("/api/ranges/", m.Range), &now)
+		// A recovery can bring back a route from before the replica came to the node that it is to
+		// leave.
+		isDone := err == nil && !now.Epoch.Before(before.Epoch) && done(before, now.Range)
+		switch {
+		case httpjson.StatusOf(err) == http.StatusNotFound, isDone:
 			wasMissing := err != nil
 			after = nil
 			if err := f.api.Get(ctx, "/api/ranges?"+span.Encode(), &after); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -63,5 +64,35 @@ func TestARangeIsNotTakenForMergedIntoAnOlderRoute(t *testing.T) {
 	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
 	if err := command.Run(t.Context()); err != nil || lists.Load() < 2 {
 		t.Errorf("after %d lists, the merge ends with %v", lists.Load(), err)
+	}
+}
+
+// A recovery brings back a route from before the replica came to node 10. The range then reports
+// it there, and the third look shows that it has left.
+func TestAReplicaIsNotTakenForMovedByAnOlderRoute(t *testing.T) {
+	t.Parallel()
+	route := func(confVer, node int) string {
+		return fmt.Sprintf(`{"id":7,"epoch":{"conf_ver":%d},"replicas":[{"node":%d}],`+
+			`"reasons":[{"cause":%q}]}`, confVer, node, planner.Requested)
+	}
+	routes := []string{route(1, 4), route(5, 10), route(9, 4)}
+	var looks atomic.Int32
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/api/ranges/7":
+			fmt.Fprint(w, routes[min(looks.Add(1), 3)-1])
+		case "/api/ranges":
+			fmt.Fprint(w, `[{"id":7}]`)
+		default:
+			fmt.Fprint(w, routes[1])
+		}
+	}))
+	defer leader.Close()
+	command := rangeMoveCmd{From: 10}
+	command.ID = 7
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	if err := command.Run(t.Context()); err != nil || looks.Load() != 3 {
+		t.Errorf("after %d looks, the move ends with %v", looks.Load(), err)
 	}
 }

@@ -36,5 +36,11 @@ range commands said that their move was forgotten, as a failover allows, and no 
 `member remove` have no such fault. Not tried: a backup that was taken while `maintenance start` waited. The maintenance then outlasts the restore, but
 the command may return before the leaders have moved, since it counts them by the routes.
 
+A third reader found no fault in those two mends, and one more sibling, which is mended. After a `recover` from disks older than the replica's arrival on its
+node, `range move` took the old route for the result. It exited with 0 in two runs of two, and the replica stayed. With disks from after the arrival, it went on
+waiting. A route with an earlier epoch now ends no wait. In two runs of the same case, the command then said that its move was forgotten, and exited with 1.
+That last mend has had no other reader. By reading, `range transfer` can still be misled by an old route of the same epoch that names its node as the leader.
+
 **Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot`, `TestARangeThatARestoreForgotIsNotTakenForMergedAway`,
-`TestARangeIsNotTakenForMergedIntoAnOlderRoute` and `TestMaintenanceThatEndsDuringTheWaitHasNotBegun` in `internal/cli`. Each fails without its fix.
+`TestARangeIsNotTakenForMergedIntoAnOlderRoute`, `TestAReplicaIsNotTakenForMovedByAnOlderRoute` and
+`TestMaintenanceThatEndsDuringTheWaitHasNotBegun` in `internal/cli`. Each fails without its fix.
