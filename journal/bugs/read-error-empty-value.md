@@ -13,6 +13,11 @@ If that block cannot be read, `Get` returns an empty value and no error. Only th
 An apply reads only the latest values, which are stored with their keys, so replicas did not diverge.
 
 **Fix.** The closer's error fails the request. The one other call of Pebble's `Get` already checked it. With the fix, none of 4,991 answers was wrong
-in two runs of the same case. It has had no second reader.
+in two runs of the same case.
+
+**Second reader.** In the same case, none of 2,252 answers was wrong. No sibling was found. Every other use of a value from Pebble ends with a check of its
+iterator, and none seeks in between, which would clear the error. An outgoing copy ends without its last frame, and is not installed. In a test, each read of a
+table was failed in turn, under snapshots, for reads, searches for locks and garbage, and copies. All 364,176 failures were reported, and compactions that met one
+changed no data. The members' log and backups do not use Pebble, and by reading, their readers report a failed read.
 
 **Test.** `TestAValueThatCannotBeReadIsNotTakenForEmpty` in `internal/store`.
