@@ -201,7 +201,12 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   were shared with three other clusters. On idle cores the same seed passed. Starvation is likely, and was not shown.
 - A rotation of the authority among processes of both releases missed three windows of 1 s for service, on saturated cores. It was not repeated.
 - One run of the raw tests of `internal/lab/checks/safety` failed, and its message was lost. The log points to
-  `TestASplitAtARawKeyPartsTheKeysAroundIt`, which then passed over 200 crowded runs. The whole set passed four more.
+  `TestASplitAtARawKeyPartsTheKeysAroundIt`, which then passed over 500 crowded runs. The whole set passed eight more.
+- Amid splits and transfers, but with no fault, 32 of 4,330 raw `BatchPut` calls ended with an unknown outcome. So did a `BatchDelete` of 30,000 keys,
+  five times running, after a restart.
+- A storage node that met an I/O error as it opened a log panicked inside a compaction of Pebble. That resembles [failed-open-panic](bugs/failed-open-panic.md).
+- Seen once each, and not explained: `range move` said that a range was no longer being moved, though the move completed, and a raw client
+  kept calling a dead node for 25 s.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
   a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.
 - A node that has been attested after a power cut syncs that fact only with its next synced write, up to 2 s later. If it is killed before, it waits for that

@@ -10,6 +10,10 @@ import (
 // if its primary lock is absent or has expired. While that lock lives, the status is neither
 // committed nor rolled back, so ask again.
 //
+// The primary key is the smallest that the transaction sets, deletes or locks. A key does not count
+// if the client drops its change: one that a KVFilter rejects, or that was flagged as new and then
+// deleted. Any other key can give a false "rolled back".
+//
 // The client's resolver caches outcomes by the start timestamp alone, whichever key it has asked.
 // So a storage node that shows it a false lock decides what it says of any transaction. Here the
 // answer comes from the range of the given primary key. That needs a client which WrapTxn guards,

@@ -5,6 +5,7 @@ It shows the least that a correct client must do, with Python's standard library
 request in flight, over TCP, and moves to the next address when an answer is late. It leaves out
 datagrams, batching and hedging, which only make a client faster. With TLS it talks only to members:
 a relay's answers need proofs, and the standard library has no SipHash with which to check them.
+It does not follow revocations, and a client must not be shared across a fork.
 
 Each line of input is a number of timestamps. The output is the first and the last of them:
 

@@ -1,7 +1,7 @@
 # The long checks of 0.1.1
 
-The models, fuzzers and simulators passed. **Two checks have not passed as a whole:** `make race`, and `make test` on two cores. All ran on
-a crowded machine. [Torture](torture-0.1.1.md) and [the check of every promise](promise-check.md) have records of their own.
+The models, fuzzers and simulators passed, and so did `make test` on two cores. **`make race` has never passed in one run,** though each package has. All ran on
+a crowded machine, and most before the last fixes. [Torture](torture-0.1.1.md) and [the check of every promise](promise-check.md) have records of their own.
 
 | check | commit | result |
 |---|---|---|
@@ -17,5 +17,5 @@ a crowded machine. [Torture](torture-0.1.1.md) and [the check of every promise](
 | The race detector on `client`, `stockclient`, the API, the storage node and three more packages | b183076 | `internal/store` **timed out** after 28 minutes, with no race and no failed test until then. The others passed. |
 | `make test` on two cores | a3ae86e | **Two tests failed** [in their set-ups](../flaky-tests.md#on-a-starved-machine), after 36 minutes, so torture did not run. Both have been changed. |
 | `make test` on two cores | b183076 | **Stopped** after 30 minutes, with no failed test. `internal/store` and `internal/lab/checks/safety` had not ended, and torture had not begun. The others passed. |
-
-After b183076, only the wait in [one fix](../bugs/delete-range-stops-old-learner.md) has changed in the programs.
+| `make test` on two cores | 0714581 | Passed, in 40 minutes. |
+| The race detector on `internal/store` | daa5699 | Passed, in 21 minutes. |
