@@ -185,11 +185,14 @@ func (n *node) introduce(node uint64) {
 	}
 }
 
-// noteAttestation records that a node has attested the disk.
+// noteAttestation records that a node has attested the disk. It is synced in this turn, before any
+// vote or acknowledgement that it allows. That node may be dead by the next start, which would then
+// wait for it in ranges that have come to count on this one.
 func (n *node) noteAttestation(node uint64) {
 	if n.diskState.idFloor != 0 && !n.diskState.attestedBy[node] {
 		n.diskState.attestedBy[node] = true
 		n.disk.set(key(keyAttested, node), nil)
+		n.disk.mustSync = true
 	}
 }
 

@@ -223,6 +223,43 @@ func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
 	c.expect(key, "a")
 }
 
+// killAfter runs an event in a turn of its own, and starts the node again with only what was synced
+// by then. The machine is not rebooted, so the new start continues the old one.
+func (h *host) killAfter(event func(*node)) {
+	h.inspect(func(n *node) {
+		n.now += diskProbeTicks - n.now%diskProbeTicks // It puts off the periodic sync.
+		n.disk.mustSync = true
+	})
+	h.inspect(event)
+	h.cutPower()
+	h.start()
+}
+
+// Node 1 attests the disk of node 2 and dies, and node 2 is killed. No other node runs just then,
+// so that nothing else causes a sync.
+func TestAnAttestationOutlastsAKill(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	key := testKey(0)
+	c.write(key, "", "a")
+	c.hosts[0].stop()
+	rebooted := c.hosts[1]
+	rebooted.cutPower()
+	rebooted.reboot()
+	rebooted.start()
+	awaited := func() (nodes []uint64) {
+		rebooted.inspect(func(n *node) { nodes = n.awaitedNodes() })
+		return nodes
+	}
+	c.await("only node 1 is awaited", func() bool { return slices.Equal(awaited(), []uint64{1}) })
+	c.hosts[2].stop()
+	rebooted.killAfter(func(n *node) { n.noteAttestation(1) })
+	if nodes := awaited(); len(nodes) > 0 {
+		t.Fatalf("the node waits again for %v", nodes)
+	}
+	c.hosts[2].start()
+	c.write(key, "a", "b")
+}
+
 func TestEmptyDiskDoesNotLayItselfOutAgain(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	key := testKey(0)

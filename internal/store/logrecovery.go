@@ -251,7 +251,8 @@ func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
 			n.saveRecovery(r) // Once r has the later list, nothing would make it ask again.
 		}
 	case earlier.isAheadOf(entryID{state.LastIndex, state.LastTerm}):
-		r.recovery.Answers[from] = state // It need not be stored, since it can be asked for again.
+		r.recovery.Answers[from] = state
+		n.saveRecovery(r) // That node may be dead by the next start.
 	}
 }
 

@@ -77,6 +77,44 @@ func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
 	c.write(key, "new", "newer")
 }
 
+// A voter names an entry that no candidate has, takes that back, and dies. The node that asked is
+// then killed, and must not go back to the first answer.
+func TestALowerAnswerOutlastsAKill(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	key := testKey(0)
+	rebooted := c.hosts[3]
+	c.grow(key, rebooted.id())
+	c.await("the fourth voter knows that it votes", func() bool {
+		return rebooted.count(func(r *replica) bool { return countVoters(r.Descriptor) == 4 }) == 1
+	})
+	rebooted.cutPower()
+	rebooted.reboot()
+	rebooted.start()
+	c.await("the voters have answered", func() (have bool) {
+		rebooted.inspect(func(n *node) { have = !n.mustAbstain(n.replicaAt(key)) })
+		return have
+	})
+	for _, h := range c.hosts[:3] {
+		h.stop()
+	}
+	var lower voterState
+	rebooted.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		lower = r.recovery.Answers[1]
+		r.recovery.Answers[1] = voterState{lower.Term, lower.LastTerm, lower.LastIndex + 100}
+		n.saveRecovery(r)
+	})
+	rebooted.killAfter(func(n *node) {
+		reply := message{Index: n.diskState.idFloor, Body: appendNumbers(nil, lower.numbers()...)}
+		n.noteRecoveryReply(n.replicaAt(key), 1, reply)
+	})
+	var kept voterState
+	rebooted.inspect(func(n *node) { kept = n.replicaAt(key).recovery.Answers[1] })
+	if kept != lower {
+		t.Errorf("the node goes by the answer %+v, and the last one was %+v", kept, lower)
+	}
+}
+
 // A removed voter's second answer takes the place of its first. It must not let an old disk vote
 // for a log from before the removal, and so found a rival group with other stale replicas.
 func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
