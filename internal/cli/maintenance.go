@@ -57,6 +57,9 @@ func (c maintenanceStartCmd) Run(ctx context.Context) error {
 				return fmt.Sprintf("node %d still leads %s; %s",
 					id, words.Count(n.Totals.Leaders, "range"), sentences(n.Reasons)), nil
 			}
+			if n.MayLeadMore {
+				return fmt.Sprintf("waiting for the ranges of node %d to report", id), nil
+			}
 		}
 		return "", nil
 	})

@@ -45,3 +45,27 @@ func TestMaintenanceThatEndsDuringTheWaitHasNotBegun(t *testing.T) {
 		}
 	}
 }
+
+// A backup was taken while the command waited, so the maintenance outlasts the restore. At the
+// second look the coordinator has no routes yet, and only at the fourth has the leader moved.
+func TestMaintenanceWaitsForTheRoutesThatARestoreForgot(t *testing.T) {
+	t.Parallel()
+	const leads = `"totals":{"leaders":1}`
+	answers := []string{leads, `"may_lead_more":true`, leads, `"totals":{}`}
+	var looks atomic.Int32
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := leads
+		if r.URL.Path == "/api/nodes/4" {
+			answer = answers[min(looks.Add(1), 4)-1]
+		}
+		fmt.Fprintf(w, `{"id":4,"maintenance_until":"2030-01-01T00:00:00Z",%s}`, answer)
+	}))
+	defer leader.Close()
+	command := maintenanceStartCmd{For: time.Hour}
+	command.Nodes = []rangemap.NodeID{4}
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	if err := command.Run(t.Context()); err != nil || looks.Load() != 4 {
+		t.Errorf("after %d looks, the command ends with %v", looks.Load(), err)
+	}
+}

@@ -167,8 +167,9 @@ type rangeTransferCmd struct {
 
 func (c rangeTransferCmd) Run(ctx context.Context) error {
 	return c.request(ctx, c.rangeChoice, admin.MoveRequest{Kind: planner.Transfer, To: c.To},
-		func(_, now admin.Range) bool {
-			return now.Leader == c.To
+		func(before, now admin.Range) bool {
+			// A recovery can bring back a route of the same epoch, from when that node last led.
+			return now.Leader == c.To && now.Term >= before.Term
 		})
 }
 

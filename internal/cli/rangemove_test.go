@@ -96,3 +96,35 @@ func TestAReplicaIsNotTakenForMovedByAnOlderRoute(t *testing.T) {
 		t.Errorf("after %d looks, the move ends with %v", looks.Load(), err)
 	}
 }
+
+// A recovery brings back a route from when node 10 last led. The range then reports that node 4
+// still leads, and the third look shows the transfer.
+func TestALeaderIsNotTakenForTransferredByAnOlderRoute(t *testing.T) {
+	t.Parallel()
+	route := func(term, leader int) string {
+		return fmt.Sprintf(`{"id":7,"term":%d,"leader":%d,"reasons":[{"cause":%q}]}`,
+			term, leader, planner.Requested)
+	}
+	routes := []string{route(1, 10), route(2, 4), route(3, 10)}
+	var looks atomic.Int32
+	leader := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/api/ranges/7":
+			fmt.Fprint(w, routes[min(looks.Add(1), 3)-1])
+		case "/api/ranges":
+			fmt.Fprint(w, `[{"id":7}]`)
+		case "/api/moves":
+			fmt.Fprint(w, routes[1])
+		default:
+			fmt.Fprint(w, `{}`)
+		}
+	}))
+	defer leader.Close()
+	command := rangeTransferCmd{To: 10}
+	command.ID = 7
+	addrs := []string{leader.Listener.Addr().String()}
+	command.api = adminclient.New(addrs, port.Dialer{Machine: machine.Real()})
+	if err := command.Run(t.Context()); err != nil || looks.Load() != 3 {
+		t.Errorf("after %d looks, the transfer ends with %v", looks.Load(), err)
+	}
+}

@@ -39,6 +39,9 @@ type ExplainedNode struct {
 	// WaitsFor are the nodes that have yet to verify its disk, and Unheard those it does not hear.
 	WaitsFor []uint64 `json:"waits_for,omitempty"`
 	Unheard  []uint64 `json:"unheard,omitempty"`
+	// MayLeadMore says that some of its ranges may have yet to report to this leader, so that
+	// Totals.Leaders may be too low.
+	MayLeadMore bool `json:"may_lead_more,omitempty"`
 }
 
 // DefaultMaintenance is how long maintenance lasts if it is started through PD's API, which has no

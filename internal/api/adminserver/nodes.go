@@ -39,9 +39,13 @@ func explainNode(r *http.Request, leader *placement.Leader) (any, error) {
 	}
 	explained := admin.ExplainedNode{Node: node}
 	err = leader.Inspect(r.Context(),
-		func(_ *rangemap.Map, p *planner.Planner, now time.Duration) error {
+		func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {
 			why, err := p.ExplainNode(node.ID)
 			explained.Explanation = admin.ExplanationOf(why, now)
+			if n := v.Node(node.ID); n != nil { // These two must be of the same moment.
+				explained.Totals.Leaders = n.Totals.Leaders
+				explained.MayLeadMore = p.MayLeadMore(n.ID)
+			}
 			if evidence := leader.Evidence(node.ID); evidence.Serving != nil {
 				explained.WaitsFor = evidence.WaitsFor
 				explained.Unheard = evidence.Unheard

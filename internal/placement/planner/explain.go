@@ -300,6 +300,21 @@ func (p *Planner) ExplainNode(id rangemap.NodeID) (Explanation, error) {
 	return e, nil
 }
 
+// MayLeadMore says whether a node may lead ranges that its totals do not count. After a restore
+// the routes are missing, and after a recovery they are old, until their ranges have reported.
+func (p *Planner) MayLeadMore(id rangemap.NodeID) bool {
+	n := p.node(id)
+	if p.ranges.AllFresh() || n.gone() {
+		return false
+	}
+	for i := range n.Totals.Replicas {
+		if !p.ranges.RangeOn(n.Node, i).Fresh {
+			return true
+		}
+	}
+	return !n.Fresh || n.Stats.Replicas > n.Totals.Replicas
+}
+
 // Trouble is what is wrong with a node, or the zero Reason if it is fit to take replicas and to
 // lead.
 func (p *Planner) Trouble(id rangemap.NodeID) Reason {
