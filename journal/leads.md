@@ -209,8 +209,7 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   kept calling a dead node for 25 s.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
   a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.
-- A node that has been attested after a power cut syncs that fact only with its next synced write, up to 2 s later. If it is killed before, it waits for that
-  peer again, and if the peer has died, its ranges stop until `meridian node remove`. `TestSimulatorUnderStrain` fails so with the seeds 770361 and 880020, where
-  the kill comes within 50 ms, and 880271 looks the same. Those are 3 of 1,000 fresh seeds, and none is in CI.
-  On real processes, two of twelve tries ended in that wait, but the attestation may not have arrived by then. A sync in
-  `noteAttestation` would shorten the window to that sync. It was not tried.
+- The storage simulator's judge can call an old disk intact. In 1 of 1,000 fresh strained seeds (6200031, at the fix of [forgotten-attestation](bugs/forgotten-attestation.md)),
+  a hung node woke after its clone had acknowledged 125 writes, and the simulated operator destroyed the clone. `hasGotOverDamage` then cleared the suspicion of the
+  original, whose superseded process still had its old attestations. At its next start a peer rightly exposed the disk, and the judge failed the run for P7.
+  The fault is the test's, and no seed of CI meets it. It is not mended.

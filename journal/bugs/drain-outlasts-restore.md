@@ -33,14 +33,25 @@ until its replica had moved. Two siblings were left, and are mended:
 
 In 45 s of splits, merges and maintenance, followed by two drains, no command failed while it waited. With the members killed in turn, 15 times, three
 range commands said that their move was forgotten, as a failover allows, and no drain or maintenance failed. By reading, `member replace` and
-`member remove` have no such fault. Not tried: a backup that was taken while `maintenance start` waited. The maintenance then outlasts the restore, but
-the command may return before the leaders have moved, since it counts them by the routes.
+`member remove` have no such fault.
 
 A third reader found no fault in those two mends, and one more sibling, which is mended. After a `recover` from disks older than the replica's arrival on its
 node, `range move` took the old route for the result. It exited with 0 in two runs of two, and the replica stayed. With disks from after the arrival, it went on
 waiting. A route with an earlier epoch now ends no wait. In two runs of the same case, the command then said that its move was forgotten, and exited with 1.
-That last mend has had no other reader. By reading, `range transfer` can still be misled by an old route of the same epoch that names its node as the leader.
+
+A fourth reader found that last mend sound, by reading. A range's epoch only rises, so the check refuses no true result, and a route of the same epoch has the
+same replicas and bounds, so it ends no move or split. Its test fails without it. That reader reproduced two more siblings on real processes, each in two
+runs of two. Both are mended, and those mends have had no other reader:
+
+- `range transfer` exited with 0 after a `recover`, by an old route of the same epoch from when its node last led. That node was dead. The route must now also
+  be of no earlier Raft term. In three runs, the command then said that its move was forgotten, and exited with 1. A storage node that reports no terms gets no such check.
+- `maintenance start` exited with 0 while its node led two ranges, after the restore of a backup that was taken while it waited. The maintenance outlasted
+  the restore, and the command counted the leaders by routes that were not there yet. The coordinator now says if some of a node's ranges may have yet to
+  report (`Planner.MayLeadMore`), and the command waits for them. In six runs, it never returned early. In one of those, one leader had not moved 8 s after planning was
+  resumed, which was not explained. The cost is a longer wait while one of the node's ranges cannot report, or while any range cannot and the node has a
+  leftover replica. With a leading member of 0.1.0, the command behaves as before.
 
 **Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot`, `TestARangeThatARestoreForgotIsNotTakenForMergedAway`,
-`TestARangeIsNotTakenForMergedIntoAnOlderRoute`, `TestAReplicaIsNotTakenForMovedByAnOlderRoute` and
-`TestMaintenanceThatEndsDuringTheWaitHasNotBegun` in `internal/cli`. Each fails without its fix.
+`TestARangeIsNotTakenForMergedIntoAnOlderRoute`, `TestAReplicaIsNotTakenForMovedByAnOlderRoute`, `TestALeaderIsNotTakenForTransferredByAnOlderRoute`,
+`TestMaintenanceThatEndsDuringTheWaitHasNotBegun` and `TestMaintenanceWaitsForTheRoutesThatARestoreForgot` in `internal/cli`. Each fails without its fix.
+`TestANodeMayLeadMoreUntilItsRangesHaveReported` in `internal/placement/planner` has the coordinator's part.
