@@ -117,6 +117,8 @@ var controls = map[string]func(r *record){
 	"P4/scans":        plantWrongAnswer(kindScan),
 	"P4/constants":    plantWrongAnswer(kindConstant),
 	"P4/outcomes":     plantWrongAnswer(kindOutcome),
+	"P4/lasting":      plantWrongAnswer(kindLasting),
+	"P9/success":      plantWrongAnswer(kindSuccess),
 	"P6/placed":       plantWrongAnswer(kindPlaced),
 	"api/limits":      plantWrongAnswer(kindLimit),
 	"api/refusals":    plantWrongAnswer(kindRefusal),

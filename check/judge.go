@@ -63,6 +63,8 @@ var judges = []judge{
 	{"P4/scans", judgeAnswers(kindScan)},
 	{"P4/constants", judgeAnswers(kindConstant)},
 	{"P4/outcomes", judgeAnswers(kindOutcome)},
+	{"P4/lasting", judgeAnswers(kindLasting)},
+	{"P9/success", judgeAnswers(kindSuccess)},
 	{"P6/placed", judgeAnswers(kindPlaced)},
 	{"api/limits", judgeAnswers(kindLimit)},
 	{"api/refusals", judgeAnswers(kindRefusal)},

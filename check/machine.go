@@ -32,7 +32,7 @@ type machine struct {
 	wanted  bool
 	mayExit bool          // It was copied, damaged or removed, so it may refuse to run.
 	skew    time.Duration // Its wall clock is ahead by this much.
-	steady  *steadyClock  // If it is set before a start, the server's clocks can be stopped.
+	kernel  falseKernel   // If it is set before a start, it answers some of the server's calls.
 
 	isForeign atomic.Bool // It has been given to another cluster, so it is no longer probed.
 }
@@ -141,10 +141,10 @@ func (m *machine) launch(args []string, memory string) {
 	cmd.Env = append(os.Environ(), "MERIDIAN_BOOT_DIR="+memory, "GOMAXPROCS=2")
 	cmd.Stdout = log
 	cmd.Stderr = log
-	if m.steady == nil {
+	if m.kernel == nil {
 		must(cmd.Start())
 	} else {
-		must(m.steady.start(cmd.Start))
+		must(startUnder(m.kernel, cmd.Start))
 	}
 	if m.skew != 0 {
 		must(skewProcess(cmd.Process.Pid, m.skew))

@@ -244,3 +244,36 @@ func startEmptyByMistake(l *lab) {
 	l.insist("resume")
 	l.settle()
 }
+
+// restoreAmidDrain restores a backup from before a node joined, while `drain` watches that node. It
+// hangs, and the planner is paused, so it keeps its replicas and does not register again.
+func restoreAmidDrain(l *lab) {
+	l.insist("pause")
+	backup := l.newPath(l.dir, "backup")
+	l.insist("backup %s", backup)
+	m := l.newMachine("newer", "store")
+	m.start()
+	l.stores = append(l.stores, m)
+	l.gather(func(int) []*machine { return l.stores[1:] })
+	id := l.nodeID(m)
+	sent := l.now()
+	succeeded := make(chan bool, 1)
+	go func() { succeeded <- l.operate(stuckAfter, "drain --yes %d", id) }()
+	l.await("the start of the drain", func() string {
+		var nodes []nodeInfo
+		l.query(&nodes, "node list")
+		isDraining := func(n nodeInfo) bool { return n.ID == id && n.Intent == "draining" }
+		if !slices.ContainsFunc(nodes, isDraining) {
+			return fmt.Sprintf("the nodes are %+v", nodes)
+		}
+		return ""
+	})
+	m.pause()
+	l.restoreFrom(backup)
+	l.compare(kindSuccess, sent, "whether drain succeeds for a node that has all its replicas",
+		<-succeeded, false)
+	m.resume()
+	l.settleStores()
+	l.compare(kindKept, l.now(), "the ID of a node whose drain was forgotten", l.nodeID(m), id)
+	l.insist("resume")
+}

@@ -116,6 +116,13 @@ var signatures = []signature{
 	{"name-reused-after-restore", "member-rules", "api/refusals", "refused after a restore"},
 	{"renewal-missed-by-handshake", "certificates", "security/rights", "after its renewal"},
 	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},
+	{"late-first-try", "plain-calls", "P4/lasting", lateFirstTry},
+	{"delete-range-not-done", "plain-calls", "P4/lasting", hastyDeletion},
+	{"async-batch-get-hangs", "plain-calls", "live/stuck", afterHastyBatches},
+	{"snapshot-keeps-outcomes", "reused-snapshots", "P4/outcomes", "a snapshot"},
+	{"read-error-empty-value", "unreadable-values", "P4/lasting", ""},
+	{"read-error-halts-replica", "unreadable-tables", "live/stuck", "writing to every range"},
+	{"drain-outlasts-restore", "drain-and-restore", "P9/success", ""},
 }
 
 // blame names the known bug that a finding looks like, or else the finding itself.

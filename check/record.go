@@ -47,6 +47,8 @@ const (
 const (
 	kindScan     kind = "scan"     // A scan of keys that never change.
 	kindConstant kind = "constant" // A read of a key that was written earlier, and never again.
+	kindLasting  kind = "lasting"  // A read of a key after its last write was acknowledged.
+	kindSuccess  kind = "success"  // Whether a command claimed to have done what was not done.
 	kindOutcome  kind = "outcome"  // The accounts of a transfer, after its gateway failed.
 	kindLimit    kind = "limit"    // A request that must be refused, or else honoured in full.
 	kindKept     kind = "kept"     // What the operator had set, after a fault.

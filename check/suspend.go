@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,69 +24,25 @@ import (
 // steadyClock is the CLOCK_BOOTTIME of one machine, which is behind the true one by lag.
 type steadyClock struct{ lag atomic.Int64 }
 
-// start runs a function that starts a process. The process inherits a filter from the thread, which
-// ends afterwards because it stays locked.
-func (c *steadyClock) start(start func() error) error {
-	const (
-		load        = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
-		jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
-		// Without the second flag, a signal could end a call while its answer is being written.
-		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
-	)
-	filter := []unix.SockFilter{
-		{Code: load, K: 0}, // The number of the call.
-		{Code: jumpIfEqual, K: unix.SYS_CLOCK_GETTIME, Jf: 3},
-		{Code: load, K: 16}, // Its first argument.
-		{Code: jumpIfEqual, K: unix.CLOCK_BOOTTIME, Jf: 1},
+func (c *steadyClock) filter() []unix.SockFilter {
+	return []unix.SockFilter{
+		{Code: bpfLoad, K: 0}, // The number of the call.
+		{Code: bpfJumpIfEqual, K: unix.SYS_CLOCK_GETTIME, Jf: 3},
+		{Code: bpfLoad, K: 16}, // Its first argument.
+		{Code: bpfJumpIfEqual, K: unix.CLOCK_BOOTTIME, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
-	started := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags,
-			uintptr(unsafe.Pointer(&program)))
-		if errno != 0 {
-			started <- fmt.Errorf("cannot install a seccomp filter: %w", errno)
-			return
-		}
-		go c.answer(listener)
-		started <- start()
-	}()
-	return <-started
 }
 
-// answer returns once no process has the filter.
-func (c *steadyClock) answer(listener uintptr) {
-	defer unix.Close(int(listener))
-	for {
-		events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-		_, _ = unix.Poll(events, -1)
-		if events[0].Revents&unix.POLLHUP != 0 {
-			return
-		}
-		var call struct { // This is the kernel's struct seccomp_notif.
-			id     uint64
-			thread uint32
-			_      [20]byte
-			args   [6]uint64
-		}
-		_, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV,
-			uintptr(unsafe.Pointer(&call)))
-		if errno != 0 {
-			continue
-		}
-		var now unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
-		now = unix.NsecToTimespec(now.Nano() - c.lag.Load())
-		_, _ = unix.ProcessVMWritev(int(call.thread),
-			[]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&now)), Len: 16}},
-			[]unix.RemoteIovec{{Base: uintptr(call.args[1]), Len: 16}}, 0)
-		success := [3]uint64{call.id} // This is a struct seccomp_notif_resp.
-		_, _, _ = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND,
-			uintptr(unsafe.Pointer(&success)))
-	}
+func (c *steadyClock) answer(call systemCall) {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
+	now = unix.NsecToTimespec(now.Nano() - c.lag.Load())
+	_, _ = unix.ProcessVMWritev(int(call.thread),
+		[]unix.Iovec{{Base: (*byte)(unsafe.Pointer(&now)), Len: 16}},
+		[]unix.RemoteIovec{{Base: uintptr(call.args[1]), Len: 16}}, 0)
+	call.end(0)
 }
 
 // wakeBehind resumes a server that has been paused for at least lag, with all of its clocks behind
@@ -95,7 +50,7 @@ func (c *steadyClock) answer(listener uintptr) {
 func (m *machine) wakeBehind(lag time.Duration) {
 	lag = lag.Truncate(second)
 	m.lab.fault("%s wakes with its clocks %v behind", m, lag)
-	m.steady.lag.Add(int64(lag))
+	m.kernel.(*steadyClock).lag.Add(int64(lag))
 	code := skewedClock(-lag)
 	code[10] = 0 // The jump for other clocks than the wall clock now goes to the addition too.
 	must(replaceClock(m.signal(0), code))
@@ -115,7 +70,7 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	}
 	for _, m := range v.lost {
 		m.stop()
-		m.steady = &steadyClock{}
+		m.kernel = &steadyClock{}
 		m.start()
 	}
 	l.settleStores()

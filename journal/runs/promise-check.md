@@ -71,6 +71,26 @@ reboot or a finding that is about another promise. [Ten new scenarios](#the-scen
 Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in run 2: `rebuild-handovers`, `total-loss`,
 `cut-and-dead`, `reboots`, `many-ranges` and `padded-range`.
 
+## The scenarios that were added after run 12
+
+These six provoke the bugs that were found last. They were first run by themselves on 6662a77, on 4 crowded cores. Each also ran against code from before its
+fix: the servers of 0714581, or for `guarded-calls` the package `stockclient` of 4c39a15, with the client's own `DeleteRange`.
+
+| scenario | what it does | on 6662a77 | before the fix |
+|---|---|---|---|
+| `reused-snapshots` | A gateway commits only its primary key. One snapshot meets a lock and is moved back, and one reads the latest version twice. | Passed. | 10 of 10 rounds read wrongly, by [snapshot-keeps-outcomes](../bugs/snapshot-keeps-outcomes.md). |
+| `unreadable-values` | A read stalls while its key is overwritten, and the old value's block then fails with `EIO`. | Passed. | Two reads got an empty value, by [read-error-empty-value](../bugs/read-error-empty-value.md). |
+| `unreadable-tables` | Under TLS, a node cannot read a key that it must delete. Each other node is then killed in turn. | Passed. | The range stopped, by [read-error-halts-replica](../bugs/read-error-halts-replica.md). |
+| `drain-and-restore` | A `restore` forgets the node that `drain` is watching. | Passed. | The command claimed success, by [drain-outlasts-restore](../bugs/drain-outlasts-restore.md). |
+| `guarded-calls` | The first try of six kinds of raw write arrives after its caller's repeat. `DeleteRange` and asynchronous `BatchGet` get short deadlines. | Passed. | A swap was made twice, deleted keys stayed, and the client hung. The other five kinds of write were refused even then. |
+| `plain-calls` | The same, but the repeat goes through another client, and the transactional client is not wrapped. | **Failed in two runs of two**, by the open parts of [late-first-try](../bugs/late-first-try.md), [delete-range-not-done](../bugs/delete-range-not-done.md) and [async-batch-get-hangs](../bugs/async-batch-get-hangs.md). | Not run. |
+
+First drafts of two failed on 6662a77 by their own set-up, at a load average of 290. In `reused-snapshots` the gateway's lock expired while the scenario held it,
+and in `unreadable-values` the fault missed the read twice. A first draft of `guarded-calls` made too few calls on that machine to catch the old `DeleteRange` or `BatchGet`.
+
+These still have no scenario: the siblings of drain-outlasts-restore in `range move` and `maintenance start`, a late first try whose range changes its leader,
+and [dropped-log-space](../bugs/dropped-log-space.md), which breaks no promise of the list.
+
 ## The breaches and their causes
 
 | scenario | run | what showed | cause |
