@@ -1,6 +1,7 @@
 package pdhttp
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
@@ -118,37 +119,51 @@ func (s *server) pdRegions(selects func(*http.Request) (query.Search, error)) ht
 			httpjson.WriteError(w, err)
 			return
 		}
-		w.Header().Set("Content-Type", "application/json")
-		count := 0
-		before := `{"regions": [` + "\n"
-		out := json.NewEncoder(w)
-		for page := wanted; count < wanted.Limit; {
-			page.Limit = min(wanted.Limit-count, pdPage)
-			found, err := asRoutes(r, leader, func() ([]admin.Range, error) {
+		writeRegions(w, wanted, func(page query.Search) ([]admin.Range, error) {
+			return asRoutes(r, leader, func() ([]admin.Range, error) {
 				return page.First(r.Context(), leader)
 			})
-			if err != nil && count > 0 {
-				// We have sent the status 200 already. Break the connection, so that the client
-				// cannot take half a list for the whole.
-				panic(http.ErrAbortHandler)
-			} else if err != nil {
-				httpjson.WriteError(w, err)
-				return
-			}
-			http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpjson.AnswerTimeout))
-			for _, each := range found {
-				fmt.Fprint(w, before)
-				out.Encode(regionOf(each.Range))
-				count++
-				before = ","
-				page.Start = each.End
-			}
-			if len(found) < page.Limit || len(page.Start) == 0 {
-				break
-			}
-		}
-		fmt.Fprintf(w, `%s], "count": %d}`+"\n", strings.TrimPrefix(before, ","), count)
+		})
 	}))
+}
+
+// writeRegions sends the list that a search selects, and calls read for each of its pages.
+func writeRegions(
+	w http.ResponseWriter, wanted query.Search, read func(query.Search) ([]admin.Range, error),
+) {
+	w.Header().Set("Content-Type", "application/json")
+	count := 0
+	before := `{"regions": [` + "\n"
+	out := json.NewEncoder(w)
+	for page := wanted; count < wanted.Limit; {
+		page.Limit = min(wanted.Limit-count, pdPage)
+		found, err := read(page)
+		if err != nil && count > 0 {
+			// We have sent the status 200 already. Break the connection, so that the client
+			// cannot take half a list for the whole.
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			httpjson.WriteError(w, err)
+			return
+		}
+		http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpjson.AnswerTimeout))
+		for _, each := range found {
+			if count > 0 && bytes.Compare(each.Start, page.Start) < 0 {
+				// A range that we have listed has since been merged with the next. Routes must
+				// not overlap, and we cannot take the older one back.
+				panic(http.ErrAbortHandler)
+			}
+			fmt.Fprint(w, before)
+			out.Encode(regionOf(each.Range))
+			count++
+			before = ","
+			page.Start = each.End
+		}
+		if len(found) < page.Limit || len(page.Start) == 0 {
+			break
+		}
+	}
+	fmt.Fprintf(w, `%s], "count": %d}`+"\n", strings.TrimPrefix(before, ","), count)
 }
 
 func pdAll(*http.Request) (query.Search, error) { return query.Search{Limit: math.MaxInt}, nil }

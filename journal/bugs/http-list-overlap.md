@@ -1,0 +1,21 @@
+# http-list-overlap: a list of PD's HTTP API could have two routes for one key
+
+**Status:** fixed.
+
+**How it showed.** With no fault, a slow client read `/pd/api/v1/regions` of 2,100 ranges while the 2,048th was merged with the next.
+In 3 tries of 3 the answer was 200, and had both that range and the merged one. Without the merge it never had. That breaks promise 30.
+Nodes refuse the older route, so no data was harmed.
+
+**Found by** a tester, on real processes.
+
+**Cause.** A long list is read and sent in pages, and each page begins with the range that holds the end of the last. A scan over gRPC
+drops the ranges that a later one overlaps, but this list has sent them already.
+
+**Fix.** Such a list is broken off, as one is whose later page fails (`writeRegions` in `internal/api/pdhttp`).
+
+**Cost.** A list of over 256 ranges fails if a merge crosses the bound between two pages just as that is passed, and must be asked for again.
+
+**What is left.** By reading, `meridian range list` can still show both ranges, and the counts of `stats/region` can include both. They are
+views for operators, and not routes.
+
+**Tests.** `TestAListHasNoRoutesThatOverlap` in `internal/api/pdhttp`.
