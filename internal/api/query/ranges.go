@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -141,9 +142,18 @@ func (s Search) First(ctx context.Context, leader *placement.Leader) ([]admin.Ra
 }
 
 // Top returns the Limit matching ranges with the highest scores, leaving out those that score zero.
-// To bound its memory, it sorts and drops the lower half whenever it holds twice that many.
 func (s Search) Top(
 	ctx context.Context, leader *placement.Leader, score func(*rangemap.Range) int64,
+) ([]admin.Range, error) {
+	return top(s.Limit, score, func(visit func(*rangemap.Range) bool) error {
+		return s.each(ctx, leader, visit)
+	})
+}
+
+// top ranks the ranges of a sweep. To bound its memory, it sorts and drops the lower half whenever
+// it holds twice the limit.
+func top(
+	limit int, score func(*rangemap.Range) int64, sweep func(func(*rangemap.Range) bool) error,
 ) ([]admin.Range, error) {
 	found := []admin.Range{}
 	floor := int64(0)
@@ -151,15 +161,23 @@ func (s Search) Top(
 		slices.SortStableFunc(found, func(a, b admin.Range) int {
 			return cmp.Compare(score(&b.Range), score(&a.Range))
 		})
-		found = found[:min(len(found), s.Limit)]
+		found = found[:min(len(found), limit)]
 	}
-	err := s.each(ctx, leader, func(r *rangemap.Range) bool {
+	var sweptTo []byte
+	err := sweep(func(r *rangemap.Range) bool {
+		if bytes.Compare(r.Start, sweptTo) < 0 {
+			// It was merged between two pages of the sweep, and takes the place of its parts.
+			found = slices.DeleteFunc(found, func(earlier admin.Range) bool {
+				return bytes.Compare(earlier.End, r.Start) > 0
+			})
+		}
+		sweptTo = append(sweptTo[:0], r.End...)
 		if score(r) > floor {
 			found = append(found, admin.RangeOf(r))
 		}
-		if len(found) == 2*s.Limit {
+		if len(found) == 2*limit {
 			trim()
-			floor = score(&found[s.Limit-1].Range)
+			floor = score(&found[limit-1].Range)
 		}
 		return true
 	})
