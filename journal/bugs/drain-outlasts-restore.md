@@ -41,7 +41,7 @@ waiting. A route with an earlier epoch now ends no wait. In two runs of the same
 
 A fourth reader found that last mend sound, by reading. A range's epoch only rises, so the check refuses no true result, and a route of the same epoch has the
 same replicas and bounds, so it ends no move or split. Its test fails without it. That reader reproduced two more siblings on real processes, each in two
-runs of two. Both are mended, and those mends have had no other reader:
+runs of two. Both are mended:
 
 - `range transfer` exited with 0 after a `recover`, by an old route of the same epoch from when its node last led. That node was dead. The route must now also
   be of no earlier Raft term. In three runs, the command then said that its move was forgotten, and exited with 1. A storage node that reports no terms gets no such check.
@@ -50,6 +50,10 @@ runs of two. Both are mended, and those mends have had no other reader:
   report (`Planner.MayLeadMore`), and the command waits for them. In six runs, it never returned early. In one of those, one leader had not moved 8 s after planning was
   resumed, which was not explained. The cost is a longer wait while one of the node's ranges cannot report, or while any range cannot and the node has a
   leftover replica. With a leading member of 0.1.0, the command behaves as before.
+
+A fifth reader found no fault in those two mends. On real processes, 9 `maintenance start` and 4 `range transfer` each ended well within a second: with no fault,
+just after a restart of all members, with a dead node, for the dead node itself, and while three ranges of other nodes had no majority and had not reported.
+For a node of those three ranges, maintenance was refused, as before. The `restore` and the `recover` were not run again.
 
 **Tests.** `TestADrainDoesNotSucceedForANodeThatARestoreForgot`, `TestARangeThatARestoreForgotIsNotTakenForMergedAway`,
 `TestARangeIsNotTakenForMergedIntoAnOlderRoute`, `TestAReplicaIsNotTakenForMovedByAnOlderRoute`, `TestALeaderIsNotTakenForTransferredByAnOlderRoute`,

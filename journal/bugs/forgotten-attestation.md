@@ -26,4 +26,9 @@ stored an attestation in the step that gave it.
 **Tests.** `TestAnAttestationOutlastsAKill` and `TestALowerAnswerOutlastsAKill` in `internal/store`. Each hands the fact to the node by hand, and fails without
 its fix. Any change redraws the simulator's seeds, so the three prove nothing now. Instead the scene was forced for one trial, with kills within a millisecond
 of the last attestation: 12 of 100 seeds failed before the fix, and none of 600 after it.
-Of 1,000 fresh strained seeds, one failed, for [a fault of the judge](../leads.md#leads-that-nobody-had-time-for). The fix has had no second reader, and was not tried on real processes.
+Of 1,000 fresh strained seeds, one failed, for [a fault of the judge](../leads.md#leads-that-nobody-had-time-for).
+
+**A second reading** found no fault. On real processes, a rebooted node was killed as soon as its last peer had attested it, and that peer was killed too. Without
+the fix, it waited for the dead peer in 8 tries of 8. With it, it was ready again within 1.1 s in all 8. A rebooted node with 6,000 replicas and five peers was
+ready in 7.9 to 10.2 s, against 8.3 to 9.5 s without the fix, in three starts each on a busy machine. A start with 320 peers was not run. By reading,
+attestations that arrive in one turn share a sync, and the number of replicas does not matter.
