@@ -1,6 +1,7 @@
 # restore-slow-clocks: timestamps go back if every machine has a slow clock at a restore
 
-**Status:** fixed in part. It is open for clocks that are slow, but not over a minute behind the backup, or the log of a `recover`.
+**Status:** fixed in part. It is open for clocks that are slow, but not over a minute behind the backup, the log of a `recover`,
+or a write on a storage node that answers.
 
 **How it showed.** In the simulator, a group served for a minute after its backup, and then lost every
 disk. The machines came back with wall clocks an hour behind, and the restored group gave timestamps
@@ -18,8 +19,10 @@ the backup, unless a storage node has read the oracle since it started (`interna
 **Cost.** The operator must then set the clocks, or add `--accept-slow-clocks`. So must one whose old group's time was over a minute ahead
 of clocks that are right.
 
-**What is left to try.** Clocks can also be plainly behind a stored write. Under TLS that is refused already. Without TLS,
-`TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` requires such a restore to go on, so it was not built.
+**Clocks behind a stored write.** Without TLS, clocks that were past the backup but 20 minutes behind a write were still believed, and on real
+processes timestamps went back by 20 minutes. The check now goes by the latest write that the plan believes, if that is later than the backup
+or the log. So a client's invented timestamp can cause a refusal too, once no node that answers has read the oracle. A write that is over a year
+ahead of all else is still left out, with a caveat. One drill required such a restore to go on, and [now gives the flag](../replaced-tests.md).
 
 **Why no fix can reach the rest.** If the clocks are past all that is stored, every disk and clock reads just as it would if the group had
 been lost right after the last thing that was stored. The group may in truth have served for any length
@@ -44,7 +47,7 @@ Its `slow-reboot`, whose clocks are 50 s slow, still shows the bug.
 `clock-step`, `clock-leap`, `recover` and `restore` (seed 41, and seed 44 without storage nodes) had no violation. Also by reading: if
 only two clocks answer and one is over a year slow, that one is believed, so the command can refuse until it is set.
 
-**Tests.** `TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup` and `TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog` in `internal/lab/checks/safety`, and
-`TestClocksThatAreBehindTheBackupBoundNothing` in `internal/consensus/recovery`, which has a mutant.
+**Tests.** The three in `internal/lab/checks/safety/slow_clocks_test.go`, and those in `internal/consensus/recovery/slowclocks_test.go`,
+which have a mutant.
 `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in
 `internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.

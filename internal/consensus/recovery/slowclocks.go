@@ -6,18 +6,26 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 )
 
-// maxBehindSourceMillis is how far the wall clocks may be behind the time of a backup or a log. The
-// group's clock can lead right clocks by wrongClocksMillis, and storage nodes are allowed a minute.
-const maxBehindSourceMillis = 60 * 1000
+// maxBehindStoredMillis is how far the wall clocks may be behind the time of a backup, a log or a
+// write. The group's clock can lead right clocks by wrongClocksMillis, and storage nodes are
+// allowed a minute.
+const maxBehindStoredMillis = 60 * 1000
 
 // CheckClocks fails if the floor of a plan rests on wall clocks that are plainly wrong.
 //
 // The old group may have given timestamps long after the last one that was stored. A storage node
 // that has read the oracle knows how far those went, and otherwise only the wall clocks bound them.
-// A clock or a reading that is from before the backup or the log bounds nothing.
+// A clock or a reading that is from before the backup, the log or a stored write bounds nothing.
 func (s Survey) CheckClocks(p Plan) error {
-	sourceMillis := p.SourceTime.UnixMilli()
-	leastMillis := sourceMillis - maxBehindSourceMillis
+	storedMillis := p.SourceTime.UnixMilli()
+	storedIn := p.Source
+	var ifItLies string
+	if p.writtenMillis > storedMillis {
+		storedMillis = p.writtenMillis
+		storedIn = "the data of the storage node at " + p.writtenAddr
+		ifItLies = s.ifItLies(p.writtenAddr)
+	}
+	leastMillis := storedMillis - maxBehindStoredMillis
 	if p.wallMillis >= leastMillis {
 		return nil
 	}
@@ -30,6 +38,6 @@ func (s Survey) CheckClocks(p Plan) error {
 	return fmt.Errorf("the wall clocks say %s, but the old group's time in %s is already %s, and "+
 		"no storage node knows how far it went, so timestamps could go back: set the clocks of "+
 		"the members' machines and of the storage nodes, or add --accept-slow-clocks to take "+
-		"that risk. If the clocks are right, the old group's time was ahead of them",
-		formatMillis(p.wallMillis), p.Source, formatMillis(sourceMillis))
+		"that risk. If the clocks are right, the old group's time was ahead of them%s",
+		formatMillis(p.wallMillis), storedIn, formatMillis(storedMillis), ifItLies)
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -37,6 +38,38 @@ func TestClocksThatAreBehindTheBackupBoundNothing(t *testing.T) {
 			t.Fatalf("%s: %v", name, err)
 		}
 		if err := c.survey.CheckClocks(p); (err != nil) != c.isRefused {
+			t.Errorf("%s: the check of the clocks says %v", name, err)
+		}
+	}
+}
+
+// The backup is a day old, so only the storage nodes' data shows that the clocks are slow.
+func TestClocksThatAreBehindAStoredWriteBoundNothing(t *testing.T) {
+	const slow = now - hour/2
+	rebooted := node(slow, now)
+	running := node(slow, now)
+	running.Issued = uint64(timestamp.At(now))
+	cutOff := node(slow, slow)
+	cutOff.Issued = running.Issued
+	foreign := *rebooted
+	foreign.Cluster++
+	for name, c := range map[string]struct {
+		survey    Survey
+		isRefused bool
+	}{
+		"every machine has rebooted":     {nodes(rebooted, node(slow, slow)), true},
+		"the oracle was read before it":  {nodes(rebooted, cutOff), true},
+		"the oracle was read after it":   {nodes(rebooted, running), false},
+		"the group's time had a lead":    {nodes(node(slow, slow+wrongClocksMillis)), false},
+		"the write is absurd":            {nodes(node(slow, now+century)), false},
+		"the write is another cluster's": {nodes(node(slow, slow), &foreign), false},
+	} {
+		p, err := c.survey.Restoration(backup, members, slow)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		err = c.survey.CheckClocks(p)
+		if (err != nil) != c.isRefused || (err != nil && !strings.Contains(err.Error(), "at 1 ")) {
 			t.Errorf("%s: the check of the clocks says %v", name, err)
 		}
 	}

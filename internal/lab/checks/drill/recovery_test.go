@@ -143,12 +143,15 @@ func TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock(t *tes
 		labtest.Must(t, n.Start())
 	}
 	labtest.Await(t, func() error {
-		if plan := restore(t, c, file, c.Members[1], "--dry-run"); plan.Nodes != 3 {
+		plan := restore(t, c, file, c.Members[1], "--dry-run", "--accept-slow-clocks")
+		if plan.Nodes != 3 {
 			return fmt.Errorf("the plan is %+v", plan)
 		}
 		return nil
 	})
-	restore(t, c, file, c.Members[1])
+	mustFail(t, "--accept-slow-clocks", "restore", file, "--name", c.Members[1].Name,
+		"--data", c.Members[1].DataDir(), "--yes")
+	restore(t, c, file, c.Members[1], "--accept-slow-clocks")
 	labtest.Must(t, c.Start(labtest.Context(t)))
 
 	traffic.expectUnnoticed()

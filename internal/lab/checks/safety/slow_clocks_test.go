@@ -65,6 +65,55 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
 	}
 }
 
+// The clocks are past the backup, but behind a write. The last timestamp is stored nowhere.
+func TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite(t *testing.T) {
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 1, Ranges: 1, Faulty: true})
+	member := s.Members[0]
+	node := s.Stores[0]
+	rebootMemberAt := func(skew time.Duration) {
+		member.Kill()
+		member.Host.SetWall(skew)
+		s.must(member.Start())
+		s.findLeader()
+	}
+	s.assumedTransact("balance", "100")
+	backup := s.backUp()
+	rebootMemberAt(20 * time.Minute)
+	s.assumedTransact("balance", "200")
+	node.Kill()
+	rebootMemberAt(40 * time.Minute)
+	received := s.assumedTimestamp()
+
+	member.Kill()
+	s.must(member.Wipe())
+	member.Host.SetWall(0)
+	s.must(node.Start())
+	restore := func(flags ...string) (string, error) {
+		command := []string{"restore", backup, "--name", member.Name, "--data", member.DataDir()}
+		return labtest.Run(t, append(command, flags...)...)
+	}
+	labtest.Await(t, func() error {
+		plan, err := restore("--dry-run", "--json", "--accept-slow-clocks")
+		if err == nil && !strings.Contains(plan, `"nodes_heard": 1`) {
+			err = fmt.Errorf("the storage node was not heard: %s", plan)
+		}
+		return err
+	})
+	if _, err := restore("--yes"); err != nil {
+		if !strings.Contains(err.Error(), "the data of the storage node at "+node.Addr) {
+			t.Fatal(err)
+		}
+		node.Host.SetWall(40 * time.Minute) // Of two clocks the later is believed.
+		_, err = restore("--yes")
+		s.must(err)
+	}
+	s.must(member.Start())
+	s.findLeader()
+	if next := s.assumedTimestamp(); next <= received {
+		t.Errorf("P1: timestamp %d was received, and a later request got %d", received, next)
+	}
+}
+
 // The same for `recover`, whose only survivor has been down for the last hour.
 func TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog(t *testing.T) {
 	t.Parallel()
