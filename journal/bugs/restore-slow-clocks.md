@@ -47,6 +47,12 @@ Its `slow-reboot`, whose clocks are 50 s slow, still shows the bug.
 `clock-step`, `clock-leap`, `recover` and `restore` (seed 41, and seed 44 without storage nodes) had no violation. Also by reading: if
 only two clocks answer and one is over a year slow, that one is believed, so the command can refuse until it is set.
 
+**Fourth reader, on stored writes.** Right clocks are newly refused only if a write is over a minute ahead of them, and its holders have
+all restarted in the outage or are of release 0.1.0, which reports no reading. A node that holds the write waives the check with any reading,
+even one from long before that write. So by reading, the bug is also open if such a node was cut off from the old group but still took writes.
+The remedy for the warning `writes-ahead` rests on that waiver: `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` gives no flag, and passed
+60 runs of 60. Torture allows no timestamp to be a minute from the true time, so right clocks are not refused in a sound run.
+
 **Tests.** The three in `internal/lab/checks/safety/slow_clocks_test.go`, and those in `internal/consensus/recovery/slowclocks_test.go`,
 which have a mutant.
 `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in
