@@ -1,6 +1,7 @@
 # stock-reused-address: etcd's client and PD's HTTP client use another cluster that has taken an address
 
-**Status:** open. It gives wrong answers, and loses confirmed writes of etcd keys. By reading, it is also in 0.1.0.
+**Status:** fixed for PD's Go HTTP client. It is open for etcd's client, and for tools that call a given address. It gives wrong answers,
+and loses confirmed writes of etcd keys. By reading, it is also in 0.1.0.
 
 **How it showed.** A member was killed, and a relay of another cluster started at its address, without TLS. `client-go`'s etcd client, which had
 been given the three members, then read the other cluster's value. PD's HTTP client listed the other cluster's storage nodes.
@@ -16,12 +17,16 @@ wrong server, the client adopts the wrong cluster for good. After it, the client
 must also dial and find in a certificate. Zeros before the port would carry a few bits, too few to tell clusters apart. That was not tried.
 `txnkv.NewClient` takes no options for its etcd client, so package `stockclient` cannot guard it.
 
-**PD's HTTP client** uses only URLs from `GetMembers`, and checks the cluster of that answer, so those URLs could name the cluster. Steered ones
-now do ([http-foreign-cluster](http-foreign-cluster.md)). It is open with `--no-steering`, for an admin's certificate under TLS, and after an answer that
-was given while no frontend served. Those answers have the members' plain URLs, from which storage nodes cut addresses too. A separate answer
-for PD's Go client is left to try. A tool that calls a given address directly sends nothing that we chose.
+**Fix for PD's HTTP client.** It uses only URLs from `GetMembers`, and checks the cluster of that answer. Steered URLs already named the cluster
+([http-foreign-cluster](http-foreign-cluster.md)). Now every answer to that client's search for the leader does (`internal/api/pdapi/clusterurl.go`):
+with `--no-steering`, for an admin's certificate under TLS, and when no frontend served as the search began. Other callers, such as storage
+nodes, still get plain URLs. A tool that calls a given address directly sends nothing that we chose, and a server of release 0.1.0 ignores the name.
+
+**Cost.** Clients that are not steered now pay what steered ones did. `GetLeaderURL` has a user name. The HTTP client's `WithTargetURL` finds no
+member under a plain URL, as was shown on real processes, so it must be given one of the client's own. By reading, an upgrade from 0.1.0
+[can fail a call](upgrade-url-switch.md) at these clients too. Any Go program that calls `GetMembers` with no header and a deadline of up to 1 s is taken for that client.
 
 **What to do.** Give each cluster its own authority for TLS. Otherwise, reuse no address until the clients that knew it have been restarted without it.
 
-**Tests.** `TestEtcdsClientUsesNoOtherClusterAtAMembersAddress` and `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` in
-`internal/lab/checks/safety` are marked as expected to fail.
+**Tests.** In `internal/lab/checks/safety`: `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` and the tests of `unsteered_url_test.go`, each
+of which fails without the fix. `TestEtcdsClientUsesNoOtherClusterAtAMembersAddress` is marked as expected to fail.

@@ -105,6 +105,7 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 	if r.leaving.Load() {
 		return errLeaving
 	}
+	nameCluster := r.clusterNamer(ctx, request)
 	if !r.Ready(ctx) {
 		return status.Error(codes.Unavailable, frontend.ErrNoLeader.Error())
 	}
@@ -113,6 +114,7 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 		answer := r.answerNaming(dialledAddr(ctx))
 		// This is not PD's Go client, so it may not accept a scheme in capitals. See steer.go.
 		answer.Leader = memberAt(scheme, dialledAddr(ctx))
+		nameCluster(answer)
 		return call.SendMsg(answer)
 	}
 	// A relay cannot forward calls with the rights of a storage node or an admin, so it sends those
@@ -127,6 +129,7 @@ func (r *Relay) getMembers(call grpc.ServerStream) error {
 			answer.Leader = memberAt(scheme, addr)
 		}
 	}
+	nameCluster(answer)
 	return call.SendMsg(answer)
 }
 

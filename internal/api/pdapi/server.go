@@ -95,6 +95,7 @@ func (s *Server) GetMembers(
 	if isGreeting(ctx, r) {
 		defer noteGreeting(ctx)
 	}
+	nameCluster := s.clusterNamer(ctx, r) // This goes by the deadline, which is shortened next.
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
 	// The caller may have seen the leader die before this member has, so make a new quorum check.
@@ -111,6 +112,7 @@ func (s *Server) GetMembers(
 	if group.Leader != "" {
 		pdext.SetFence(answer.Header, fence)
 	}
+	nameCluster(answer)
 	return answer, nil
 }
 

@@ -198,12 +198,16 @@ func (c *stockConn) awaitStream() bool {
 // isDiscovery recognises the call by which PD's Go client looks for the leader. With TLS, only a
 // gateway is steered: other roles have more rights than a relay could forward calls with.
 func isDiscovery(ctx context.Context, r *pdpb.GetMembersRequest) bool {
+	return isLeaderSearch(ctx, r) && trust.CallerFrom(ctx).Is(trust.Gateway)
+}
+
+// isLeaderSearch is isDiscovery for a caller of any role.
+func isLeaderSearch(ctx context.Context, r *pdpb.GetMembersRequest) bool {
 	deadline, hasDeadline := ctx.Deadline()
 	agent := strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " ")
 	isGo := strings.Contains(agent, "grpc-go") && !strings.HasPrefix(agent, port.UserAgent)
 	hasShortDeadline := hasDeadline && time.Until(deadline) <= discoveryTimeout
-	isGateway := trust.CallerFrom(ctx).Is(trust.Gateway)
-	return isGo && r.GetHeader() == nil && hasShortDeadline && isGateway
+	return isGo && r.GetHeader() == nil && hasShortDeadline
 }
 
 // isGreeting recognises the call of GetMembers by which a starting client learns the cluster's ID.

@@ -58,7 +58,6 @@ func TestEtcdsClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
 
 // Without steering the client has the members' own URLs, and asks the leader first.
 func TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
-	knownbug.Expect(t, "stock-reused-address", "was given the other cluster's node")
 	t.Parallel()
 	flags := map[cluster.Role][]string{cluster.Member: {"--no-steering"}}
 	own := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, Flags: flags})
