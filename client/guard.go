@@ -37,6 +37,23 @@ func (r *Router) DialNode(ctx context.Context, addr string, config *tls.Config) 
 	return r.guard.dial(ctx, addr, config)
 }
 
+// CheckServer is for a TLS connection to the member or relay at addr that the Router has not made.
+// It returns an error if that server's certificate is revoked, or is a member's and the Router has
+// no second word. It may wait for either. The Router must have been made WithTLS.
+func (r *Router) CheckServer(ctx context.Context, addr string, state tls.ConnectionState) error {
+	if r.guard == nil || len(state.PeerCertificates) == 0 {
+		return errors.New("CheckServer needs a TLS connection, and a Router made WithTLS")
+	}
+	if err := r.guard.awaitList(ctx, addr, state); err != nil {
+		return err
+	}
+	// The caller believes relays too, so it must have the list before it uses one.
+	if err := r.guard.watcher.AwaitSurvey(ctx); err != nil {
+		return fmt.Errorf("the members have yet to say who is revoked: %w", err)
+	}
+	return r.guard.check(state.PeerCertificates[0])
+}
+
 // guard makes a Router's TLS connections, and keeps watch over them.
 type guard struct {
 	life    context.Context
@@ -91,24 +108,29 @@ func (g *guard) dial(ctx context.Context, addr string, config *tls.Config) (net.
 	return conn, nil
 }
 
-// admit believes no member until the list rests on more than one member's word. Nothing that a
+// awaitList believes no member until the list rests on more than one member's word. Nothing that a
 // relay says is believed anyway.
+func (g *guard) awaitList(ctx context.Context, addr string, state tls.ConnectionState) error {
+	if fastlane.MustProve(&state) {
+		return nil
+	}
+	g.watcher.Add(addr)
+	if err := g.watcher.AwaitSurvey(ctx); err != nil {
+		return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
+	}
+	if err := g.watcher.AwaitSecond(ctx); err != nil {
+		return err
+	}
+	briefly, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return g.watcher.AwaitRenewal(briefly)
+}
+
 func (g *guard) admit(
 	ctx context.Context, addr string, conn *guardedConn, state tls.ConnectionState,
 ) error {
-	if !fastlane.MustProve(&state) {
-		g.watcher.Add(addr)
-		if err := g.watcher.AwaitSurvey(ctx); err != nil {
-			return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
-		}
-		if err := g.watcher.AwaitSecond(ctx); err != nil {
-			return err
-		}
-		briefly, cancel := context.WithTimeout(ctx, connectTimeout)
-		defer cancel()
-		if err := g.watcher.AwaitRenewal(briefly); err != nil {
-			return err
-		}
+	if err := g.awaitList(ctx, addr, state); err != nil {
+		return err
 	}
 	cert := state.PeerCertificates[0]
 	g.mu.Lock()

@@ -9,7 +9,8 @@
 // call instead. One unwrapped call can spoil a wrapped one, so wrap a client as soon as it is made.
 //
 // The package also keeps client-go from taking routes from storage nodes, and from sending a raw
-// write twice: see GuardRawRoutes. TxnStatus asks how a transaction has ended.
+// write twice: see GuardRawRoutes. TxnStatus asks how a transaction has ended. With
+// RefuseRevoked, PD's client believes no member or relay whose certificate has been revoked.
 //
 // This package is not in the module of Meridian's own client, which does not have the bug, so that
 // gateways which use that one do not depend on TiKV's clients.

@@ -1,7 +1,7 @@
 # revoked-member-alone: a process that hears no honest member believes a revoked one
 
-**Status:** open for stock clients, and in the cases under "What is left". It is mended for a gateway, a `Router` or a relay
-that has several addresses: at once if it starts after the revocation, and within 5 minutes if it was running.
+**Status:** open for stock clients that are not guarded, and in the cases under "What is left". It is mended for a gateway, a `Router` or a relay
+that has several addresses: at once if it starts after the revocation, and within 5 minutes if it was running. A guarded client of PD is as safe as its `Router`.
 
 **How it showed.** A member's certificate was revoked, and the other members were then stopped. A new
 gateway took a repeated timestamp from the thief, which listened at that member's address.
@@ -20,6 +20,10 @@ cluster. A server signs only for a certificate that has answered its own polls f
 A second word lapses after 5 minutes (`client/revoked/lapse.go`). A gateway then drops every answer and tells its observer, and a `Router`
 or a relay closes its connections to members. The long polls renew the word while two members answer. Otherwise the process asks for an
 endorsement when the word is 75 to 150 s old, with a new nonce each time. For a renewal, members of its own cluster count at any address.
+
+**A guarded client of PD** is made with `stockclient.RefuseRevoked` and a `Router`. Each of its gRPC answers counts only if the Router believes the
+certificate that gave it, and a refused connection is closed. That takes a few locks for each batch of timestamps, whose cost was not measured.
+Such a client stops whenever its Router has no second word, as under **Cost**. No second reader has tried it yet.
 
 **What failed.** Asking for two names, with no endorsement, kept every new gateway from starting after a `recover` onto one
 member, and broke [P8](../../docs/promises.md). Two other designs were weighed and not built. A follower's tag in a proof is
@@ -53,9 +57,10 @@ signed by the members and three storage nodes. That figure is computed, and was 
 
 **What is left.**
 
-- A stock client asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
-  storage node. No server can fix either, short of refusing every such group. But package `stockclient` could follow the revocations for a client
-  that it guards, and close its connections to a thief. That is left to try.
+- A stock client that is not guarded asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
+  storage node. No server can fix either, short of refusing every such group. `txnkv.NewClient` takes no options for the client of PD that it makes, so it
+  cannot be guarded. Nor does the guard cover etcd's client, PD's HTTP client or connections to storage nodes. And it believes a relay until its Router
+  hears that the relay is revoked, with no bound.
 - A process that started before the revocation, and has heard no honest member since, believes the thief for up to 5 minutes. If most of its
   addresses are the thief's or honest relays in the same plight, their tunnels renew its word until their own lapse, which makes 10. No message can tell
   it sooner, so only a second signature on every answer would end that. Processes of release 0.1.0 have no bound.
@@ -69,6 +74,7 @@ and relays' lists. Certificates with a short life bound the harm, since [connect
 `TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp`, `TestAGatewayOrRelayStartsWithOneHonestMember` and
 `TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` is marked as expected to fail.
 `TestNoThiefIsBelievedOnceASecondWordHasLapsed` there is heavy, since it waits out the 5 minutes on real processes.
+For the guard: `TestANewGuardedStockClientTakesNoTimestampFromARevokedMember` and `TestAGuardedStockClientLeavesAMemberThatIsRevoked`.
 In `client/revoked`: `TestAMemberWithNoListCountsForItsAddress`, `TestASecondWordLapsesWhenOnlyAThiefIsLeft`,
 `TestASecondWordIsRenewedThroughOrdinaryFaults` and `TestALapsedWordIsRenewedSoonAfterAnOutage`.
 
