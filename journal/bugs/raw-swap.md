@@ -42,8 +42,18 @@ fault, by batches that repeated one pair and changed another. Today none of thos
 | Expect one only on a stream that was opened after the first. | fails, 6 times of 6 | 1 of 200 | 10 of 20 |
 
 The first is safe for that case, but fails every other batch of an ordinary caller. Under the second, by reading, the copy can take an older
-connection. One rule is left to try: expect a copy while the client's TCP has not acknowledged the answer, or if the connection ended before it did.
-It needs the socket beneath gRPC and TLS, and would not help behind a proxy.
+connection.
+
+Two more rules were built as prototypes, which read `TCP_INFO` from the socket beneath gRPC. Each had the same probes, three times, and a new scene in
+which a firewall drops the answer's packets and the client then resets its connection. With neither rule, that batch was applied twice in all three runs.
+
+| rule | the marked test | the dropped answer | batches of one client that failed | of clients that send one batch each |
+|---|---|---|---|---|
+| Expect a copy while the client's TCP has not acknowledged the answer. | fails | copy refused | 84 to 90 of 200 | 0 of 20 |
+| Expect one only if that lasts for 0.5 s, or until the connection ends. | fails | copy refused | 0 of 200 | 0 of 20 |
+
+The first fails ordinary callers, probably because their next batch takes another connection while the acknowledgement is delayed. Neither passes
+the marked test, whose answer is lost after TCP has acknowledged it, as it would be behind a proxy. The second did no harm in these probes, and is not merged.
 
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
 always tell. One is still applied:
