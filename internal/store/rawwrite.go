@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/resend"
@@ -92,6 +94,15 @@ func (n *node) awaitServing(ctx context.Context, route kvapi.Route) error {
 		return v.err
 	}
 	return v.snapshot.Close()
+}
+
+// watchAnswer expects a copy of a batch if its answer is lost on the wire. A DeleteRange is left
+// out, because it may take further steps before it is answered.
+func (n *node) watchAnswer(ctx context.Context, request any, raw resend.Write, at time.Duration) {
+	switch request.(type) {
+	case *kvrpcpb.RawBatchPutRequest, *kvrpcpb.RawBatchDeleteRequest:
+		port.OnLostAnswer(ctx, func() { n.rawWrites.Unanswered(raw, at) })
+	}
 }
 
 // noteForeignWrite is for a write that this node has applied, but does not answer.

@@ -53,13 +53,16 @@ which a firewall drops the answer's packets and the client then resets its conne
 | Expect one only if that lasts for 0.5 s, or until the connection ends. | fails | copy refused | 0 of 200 | 0 of 20 |
 
 The first fails ordinary callers, probably because their next batch takes another connection while the acknowledgement is delayed. Neither passes
-the marked test, whose answer is lost after TCP has acknowledged it, as it would be behind a proxy. The second did no harm in these probes, and is not merged.
+the marked test, whose answer is lost after TCP has acknowledged it, as it would be behind a proxy.
+The second is now the rule for `BatchPut` and `BatchDelete` (`internal/port/lostanswer.go`). It costs each batch four system calls and a timer, which were not
+measured, and a batch that repeats a pair can be refused once after a network has stalled. No second reader has tried it yet.
 
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
 always tell. One is still applied:
 
 - if its leader sent an answer which was lost, and no marked copy has reached that leader. In its requests it then sees just
-  what it sees when a caller writes the same again, so to refuse it is to refuse every such caller;
+  what it sees when a caller writes the same again, so to refuse it is to refuse every such caller. Only a batch is spared, and only if the
+  client's TCP has acknowledged nothing since, and the node has waited 0.5 s or seen the connection end before the copy comes;
 - if an equal write has used up the one refusal. Without that limit, the caller's own tries would fail too;
 - if it comes over 15 minutes late, as from a paused client, even with the mark. Any memory has an end;
 - if its record is missing: release 0.1.0 applied the write here or sent the range, or later records have
@@ -118,6 +121,7 @@ used to finish by itself. If a silent replica was well after all, the write that
 `internal/store/resend`, and the four tests in `internal/lab/checks/safety/raw_resend_test.go`.
 For the records: `TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart`,
 `TestARebuiltWriteUndoesNoLaterWriteAfterARegionError` and `internal/store/recentwrites_test.go`.
+For an answer that TCP has not acknowledged: `internal/lab/checks/safety/raw_dropped_answer_test.go`, and `internal/port/lostanswer_test.go`.
 For the guards: `TestAGuardedClientDoesNotRepeatABatchWhoseAnswerWasLost` and `stockclient/writes_test.go`.
 `TestARebuiltRawBatchUndoesNoLaterWriteAfterALostAnswer` in `internal/lab/checks/safety` shows the open part,
 and is marked as expected to fail.
