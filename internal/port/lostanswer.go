@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ackWait is well above the 200 ms for which Linux may delay an acknowledgement.
-const ackWait = 500 * time.Millisecond
+// ackWait is above the 200 ms for which Linux may delay an acknowledgement.
+const ackWait = 250 * time.Millisecond
 
-// awaitedAnswers holds the answers that are being watched, each for about ackWait.
+// awaitedAnswers holds the answers that are being watched, most of them for one ackWait.
 type awaitedAnswers struct {
 	mu      sync.Mutex
 	answers map[*awaitedAnswer]struct{}
@@ -43,15 +43,22 @@ func (c *accountedConn) watchNextAnswer(lost func()) {
 	}
 	answer := &awaitedAnswer{after: acked + unacked, lost: lost}
 	c.awaited.add(answer)
-	c.judgeLater(answer)
+	c.judgeLater(answer, false)
 }
 
-func (c *accountedConn) judgeLater(answer *awaitedAnswer) {
+// judgeLater calls an answer lost only at the second look in a row that finds it unacknowledged. At
+// the first it may only just have been written, by a process that was paused.
+func (c *accountedConn) judgeLater(answer *awaitedAnswer, wasUnacked bool) {
 	time.AfterFunc(ackWait, func() {
 		acked, unacked := c.sentBytes()
-		if acked == answer.after && unacked == 0 {
-			c.judgeLater(answer) // This process has not written the answer yet.
-		} else if c.awaited.remove(answer) && acked <= answer.after {
+		switch {
+		case acked > answer.after:
+			c.awaited.remove(answer)
+		case acked == answer.after && unacked == 0:
+			c.judgeLater(answer, false) // This process has not written the answer yet.
+		case !wasUnacked:
+			c.judgeLater(answer, true)
+		case c.awaited.remove(answer):
 			answer.lost()
 		}
 	})
