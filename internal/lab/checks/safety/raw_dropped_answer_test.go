@@ -37,6 +37,9 @@ func deafen(t *testing.T, conn *net.TCPConn) {
 	_ = socket.Control(func(fd uintptr) { // It fails only if the client has closed the connection.
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
 	})
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("this kernel lets only a privileged process put a filter on a TCP socket")
+	}
 	labtest.Must(t, err)
 }
 
