@@ -55,7 +55,12 @@ which a firewall drops the answer's packets and the client then resets its conne
 The first fails ordinary callers, probably because their next batch takes another connection while the acknowledgement is delayed. Neither passes
 the marked test, whose answer is lost after TCP has acknowledged it, as it would be behind a proxy.
 The second is now the rule for `BatchPut` and `BatchDelete` (`internal/port/lostanswer.go`). It costs each batch four system calls and a timer, which were not
-measured, and a batch that repeats a pair can be refused once after a network has stalled. No second reader has tried it yet.
+measured, and a batch that repeats a pair can be refused once after a network has stalled.
+
+A second reader found that a node which was paused before it had written an answer looked for the acknowledgement at once. In 180 pauses of 0.6 s
+under 24 clients, 36 batches were refused for that, and none once a verdict took two looks (`TestAnAnswerThatIsWrittenLateHasTimeToBeAcknowledged`).
+By reading, a wrong verdict gives only an error: a suspected copy is told of success only if its keys already are as it would leave them. A link that is
+merely slow, with 0.5 s of other answers queued ahead, counts as stalled.
 
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
 always tell. One is still applied:

@@ -1,7 +1,7 @@
 # revoked-member-alone: a process that hears no honest member believes a revoked one
 
 **Status:** open for stock clients that are not guarded, and in the cases under "What is left". It is mended for a gateway, a `Router` or a relay
-that has several addresses: at once if it starts after the revocation, and within 5 minutes if it was running. A guarded client of PD is as safe as its `Router`.
+that has several addresses: at once if it starts after the revocation, and within 5 minutes if it was running. A guarded client of PD believes only the members that its `Router` does.
 
 **How it showed.** A member's certificate was revoked, and the other members were then stopped. A new
 gateway took a repeated timestamp from the thief, which listened at that member's address.
@@ -23,7 +23,8 @@ endorsement when the word is 75 to 150 s old, with a new nonce each time. For a 
 
 **A guarded client of PD** is made with `stockclient.RefuseRevoked` and a `Router`. Each of its gRPC answers counts only if the Router believes the
 certificate that gave it, and a refused connection is closed. That takes a few locks for each batch of timestamps, whose cost was not measured.
-Such a client stops whenever its Router has no second word, as under **Cost**. No second reader has tried it yet.
+Such a client stops whenever its Router has no second word, as under **Cost**. A second reader found no fault. On real processes, guarded clients came through a
+rolling restart, a killed leader, a frozen one and an outage, with about as many errors as unguarded ones. Relays were only read.
 
 **What failed.** Asking for two names, with no endorsement, kept every new gateway from starting after a `recover` onto one
 member, and broke [P8](../../docs/promises.md). Two other designs were weighed and not built. A follower's tag in a proof is

@@ -23,8 +23,13 @@ with `--no-steering`, for an admin's certificate under TLS, and when no frontend
 nodes, still get plain URLs. A tool that calls a given address directly sends nothing that we chose, and a server of release 0.1.0 ignores the name.
 
 **Cost.** Clients that are not steered now pay what steered ones did. `GetLeaderURL` has a user name. The HTTP client's `WithTargetURL` finds no
-member under a plain URL, as was shown on real processes, so it must be given one of the client's own. By reading, an upgrade from 0.1.0
-[can fail a call](upgrade-url-switch.md) at these clients too. Any Go program that calls `GetMembers` with no header and a deadline of up to 1 s is taken for that client.
+member under a plain URL, as was shown on real processes, so it must be given one of the client's own. An upgrade from 0.1.0
+[fails a call](upgrade-url-switch.md) at these clients too. Any Go program that calls `GetMembers` with no header and a deadline of up to 1 s is taken for that client.
+
+**Second reader.** On real processes, PD's gRPC and HTTP clients came through a rolling restart, a killed leader, a frozen one and an outage: with `--no-steering`,
+with and without TLS, with an admin's certificate, and with forwarding or the follower proxy. None stuck, and no timestamp went back. In one upgrade from 0.1.0 with
+`--no-steering`, each of three clients lost one or two calls. Storage nodes of both releases have a user agent of their own, so they keep plain URLs.
+`pd-ctl` was not run.
 
 **What to do.** Give each cluster its own authority for TLS. Otherwise, reuse no address until the clients that knew it have been restarted without it.
 
