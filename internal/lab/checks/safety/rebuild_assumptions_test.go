@@ -240,6 +240,80 @@ func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
 	}
 }
 
+// The reverse: the survivor lacks the rollback of a transaction whose gateway had hung after its
+// prewrites. The other key has no lock left, so the command cannot list it. Then the gateway
+// commits.
+func TestARebuildLetsNoTransactionCommitThatWasRolledBack(t *testing.T) {
+	knownbug.Expect(t, "rebuild-revives-transaction", "was acknowledged after the rebuild")
+	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s.write("a", "", "old")
+	s.mustRun("range", "split", "--key", "m")
+	s.moveToNewNodes("x", 1, 2)
+	lost := s.Stores[:2]
+	survivor := s.Stores[2]
+	start := s.assumedTimestamp()
+	s.assumedPrewrite("a", "debited", "a", start)
+	s.assumedPrewrite("x", "credited", "a", start)
+	s.awaitQuiescence()
+	survivor.Kill()
+	s.resolveAsAReader("x", "a", start)
+	for _, n := range lost {
+		n.Kill()
+	}
+	s.must(survivor.Start())
+	labtest.Await(t, func() error {
+		_, err := s.run(s.recoverArgs(lost, "--dry-run")...)
+		return err
+	})
+	s.mustRun(s.recoverArgs(lost, "--yes")...)
+
+	var isAcknowledged bool
+	commit := s.assumedTimestamp()
+	s.assumedCall("a", func(ctx context.Context, r rawRoute) error {
+		reply, err := s.client(r.addr).KvCommit(ctx, &kvrpcpb.CommitRequest{
+			Context: r.context, StartVersion: start, CommitVersion: commit,
+			Keys: [][]byte{[]byte("a")},
+		})
+		if err != nil || reply.RegionError != nil {
+			return fmt.Errorf("commit: %v %v", reply, err)
+		}
+		isAcknowledged = reply.Error == nil
+		return nil
+	})
+	if got := s.assumedGet("x", s.assumedTimestamp()); isAcknowledged && got != "credited" {
+		t.Errorf("lost write: x=%q was acknowledged after the rebuild, and reads %q",
+			"credited", got)
+	}
+}
+
+// resolveAsAReader does what any reader of a key does when it meets a transaction's lock. It waits
+// for that transaction to end or expire.
+func (s *storage) resolveAsAReader(key, primary string, start uint64) {
+	s.t.Helper()
+	var status *kvrpcpb.CheckTxnStatusResponse
+	s.assumedCall(primary, func(ctx context.Context, r rawRoute) (err error) {
+		now := s.assumedTimestamp()
+		status, err = s.client(r.addr).KvCheckTxnStatus(ctx, &kvrpcpb.CheckTxnStatusRequest{
+			Context: r.context, PrimaryKey: []byte(primary), LockTs: start,
+			CallerStartTs: now, CurrentTs: now,
+		})
+		if err != nil || status.RegionError != nil || status.Error != nil || status.LockTtl != 0 {
+			return fmt.Errorf("status: %v %v", status, err)
+		}
+		return nil
+	})
+	s.assumedCall(key, func(ctx context.Context, r rawRoute) error {
+		reply, err := s.client(r.addr).KvResolveLock(ctx, &kvrpcpb.ResolveLockRequest{
+			Context: r.context, StartVersion: start, CommitVersion: status.CommitVersion,
+			Keys: [][]byte{[]byte(key)},
+		})
+		if err != nil || reply.RegionError != nil || reply.Error != nil {
+			return fmt.Errorf("resolve: %v %v", reply, err)
+		}
+		return nil
+	})
+}
+
 // The rebuild gives up nodes that a restore had forgotten, and that nobody names. They stay
 // switched off until a second restore of the same backup has heard every survivor, as P4 asks. In
 // the control there is no second restore.
