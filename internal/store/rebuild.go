@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -31,6 +33,9 @@ func (n *node) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, erro
 	if orders.Number == 0 {
 		return struct{}{}, errors.New("orders need a ballot")
 	}
+	// The new ranges take the time of the rebuild from the oracle's last answer. If this call
+	// fails, an earlier one will do: nodes ask every 10 s, and the rebuild has waited for 45 s.
+	_ = n.coordinator.issued.Refresh(ctx)
 	for _, stage := range []func(pdext.Order) error{n.replayFor, n.carryOut} {
 		for some := range slices.Chunk(orders.Orders, ordersPerTurn) {
 			err := n.underBallot(ctx, orders.Ballot, func() (err error) {
@@ -157,6 +162,7 @@ func (n *node) carryOut(order pdext.Order) error {
 		n.dropWithTombstone(source, source.Region.Peers)
 		n.deleteAllBut(source.Region, descriptors)
 	}
+	watermarks.Rebuilt = max(watermarks.Rebuilt, n.coordinator.issued.Reached(0))
 	for _, s := range descriptors {
 		if source == nil {
 			n.disk.deleteData(s) // There may be leftovers: see node.install.
@@ -166,6 +172,31 @@ func (n *node) carryOut(order pdext.Order) error {
 		created := n.create(s, initialProgress(s.Region.Peers[0].Id, watermarks))
 		n.reports.add(created)
 		slog.Warn("rebuilt a range", "node", n.id, "range", created.id(), "from", order.Source)
+	}
+	return nil
+}
+
+// checkBeganAfterRebuild keeps a transaction from going on across a rebuild of r's keys. That may
+// have lost its rollback, and left its primary key's lock, or nothing that refuses a late prewrite.
+// It would then commit without the keys that were rolled back in other ranges.
+//
+// The rebuild may as well have lost its commit, so a commit is not told that it has failed. The
+// locks are left to whoever meets them.
+func checkBeganAfterRebuild(r *replica, request mvcc.Write) error {
+	const why = "the transaction began before `meridian range recover` rebuilt its keys"
+	switch req := request.(type) {
+	case *kvrpcpb.PrewriteRequest:
+		if req.StartVersion < r.Watermarks.Rebuilt {
+			// This is the one region error that clients hand to their caller at once.
+			return refusal(errorpb.Error{
+				Message:           why + ": run it again",
+				RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: r.id()},
+			})
+		}
+	case *kvrpcpb.CommitRequest:
+		if req.StartVersion < r.Watermarks.Rebuilt {
+			return errors.New(why)
+		}
 	}
 	return nil
 }

@@ -2,15 +2,18 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -180,6 +183,68 @@ func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
 	}
 	s.must(s.rebuildEach(s.ballot, replicas[1:]))
 	s.expect(key, "v")
+}
+
+// The survivor has a transaction's primary lock, and may lack its outcome.
+func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
+	s := newSurvivor(t, 1)
+	s.hasSlowOracle.Store(true)
+	s.await("the oracle has answered", func() (has bool) {
+		s.inspect(func(n *node) { has = n.coordinator.issued.Reached(0) != 0 })
+		return has
+	})
+	key := testKey(0)
+	prewrite := func(start uint64) mvcc.Write {
+		return &kvrpcpb.PrewriteRequest{
+			StartVersion: start, PrimaryLock: key, LockTtl: 3000,
+			Mutations: []*kvrpcpb.Mutation{{Key: key, Value: []byte("v")}},
+		}
+	}
+	commit := func(start uint64) mvcc.Write {
+		return &kvrpcpb.CommitRequest{
+			StartVersion: start, CommitVersion: start + 1, Keys: [][]byte{key},
+		}
+	}
+	const early = 1
+	locking, err := mvcc.Command(prewrite(early))
+	s.must(err)
+	s.inspect(func(n *node) {
+		r := n.replicaAt(key)
+		appendUnapplied(n, r, proposal{Version: versionOf(r.Region), Write: locking})
+	})
+	s.must(s.rebuildEach(s.ballot, s.sealAll().Replicas))
+	s.write(key, "", "synced")
+	s.stop()
+	s.start()
+	s.expect(key, "synced")
+
+	// isRefused repeats a write until it is either carried out, or refused for the rebuild.
+	isRefused := func(request mvcc.Write) (refused bool) {
+		command, err := mvcc.Command(request)
+		s.must(err)
+		s.await("the write is answered", func() bool {
+			here := s.running.Load().ranges
+			route, leads := here.Leading(key)
+			if !leads {
+				return false
+			}
+			_, err := here.Propose(t.Context(), route, command)
+			refused = strings.Contains(fmt.Sprint(err), "the transaction began before")
+			return refused || err == nil
+		})
+		return refused
+	}
+	if !isRefused(prewrite(early)) || !isRefused(commit(early)) {
+		t.Error("a transaction from before the rebuild goes on")
+	}
+	var late uint64
+	s.must(s.running.Load().ranges.with(func(n *node) (err error) {
+		late, err = n.coordinator.timestamp(t.Context())
+		return err
+	}))
+	if isRefused(prewrite(late)) || isRefused(commit(late)) {
+		t.Error("a transaction from after the rebuild is refused")
+	}
 }
 
 func TestASurveyNamesTheFollowersThatALeaderCountsOn(t *testing.T) {

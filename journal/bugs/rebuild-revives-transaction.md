@@ -1,6 +1,6 @@
 # rebuild-revives-transaction: a transaction that was rolled back commits after `range recover`, without its other keys
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** A `txnkv` gateway was paused between the prewrites and the commit of a transfer. A follower of the primary key's range
 then died, and a reader of the other key rolled the expired transaction back. The range's other two disks were lost, and `range recover`
@@ -11,22 +11,24 @@ It showed with and without TLS. If the follower died after the rollback, the com
 
 **Found by** a tester, on real processes.
 
-**Cause.** The survivor has the primary key's lock, and lacks its rollback. The rebuilt range keeps that lock (`carryOut` in
-`internal/store/rebuild.go`), and a commit asks only whether its lock is there. The search that was added for
+**Cause.** The survivor has the primary key's lock, and lacks its rollback. The rebuilt range kept that lock (`carryOut` in
+`internal/store/rebuild.go`), and a commit asked only whether its lock was there. The search that was added for
 [rebuild-unlisted-key](rebuild-unlisted-key.md) lists keys that are still locked, and the other key no longer is.
 
 It takes a gateway that goes on with a transaction after about a minute or more, and no reader or writer of the primary key between the
 rebuild and that commit. By reading, a primary key's prewrite that is as late does the same, since the rebuilt range lacks the rollback
 record that would refuse it.
 
-**Until it is fixed,** restart any gateway that hangs before you run `range recover`.
+**Fix.** A rebuilt range remembers the oracle's time at its rebuild, as a third watermark, which splits, merges and copies pass on. Its leader
+proposes no prewrite or commit of a transaction that began before that (`checkBeganAfterRebuild`). The prewrite fails. The commit gets "the
+outcome is unknown", because the rebuild may as well have lost a commit. Locks are resolved as before, by whoever meets them.
 
-**Ways to fix it.** Neither was tried.
+To roll back the primary locks in the rebuild was rejected. That takes a search of the keys, leaves the late prewrite, and tells a gateway
+that repeats a lost commit to run its transaction again.
 
-- The rebuild could roll back every primary lock that it keeps. That takes a search of the rebuilt keys, and leaves the late prewrite. If
-  the lost outcome was a commit, a gateway that repeats it would be told to run the transaction again, although its other keys may be committed.
-- A range could remember when its keys were rebuilt, and give "the outcome is unknown" for any older transaction that would commit or lock
-  a primary key. That covers both cases. It needs a new watermark in each replica's record, and in copies. The GC horizon is no
-  substitute, since it refuses no commit of a lock that is there.
+**Cost.** A transaction that waits through a rebuild now fails, and `client-go` repeats a refused commit for about 40 s first. After a merge, that also
+holds for the neighbour's keys. A rebuilt replica's record has one more number, and its copy one more key. Release 0.1.0 ignores and drops both, so the
+fix needs the range's nodes to be new. A false leader can plant this watermark in a copy, as it can the GC horizon.
 
-**Tests.** `TestARebuildLetsNoTransactionCommitThatWasRolledBack` in `internal/lab/checks/safety` is marked as expected to fail.
+**Tests.** `TestARebuildLetsNoTransactionCommitThatWasRolledBack` in `internal/lab/checks/safety`, and `TestNoTransactionGoesOnAcrossARebuild` in
+`internal/store`.

@@ -45,11 +45,17 @@ type Watermarks struct {
 	Horizon uint64
 	// Newest is the highest timestamp written here: a restored coordinator must start above it.
 	Newest uint64
+	// Rebuilt is when `meridian range recover` last rebuilt some of these keys, or 0. Apply takes
+	// no notice of it, since release 0.1.0 drops it.
+	Rebuilt uint64 `json:",omitempty"`
 }
 
 // Max returns the watermarks of a range that holds the data of both.
 func (m Watermarks) Max(other Watermarks) Watermarks {
-	return Watermarks{Horizon: max(m.Horizon, other.Horizon), Newest: max(m.Newest, other.Newest)}
+	return Watermarks{
+		Horizon: max(m.Horizon, other.Horizon), Newest: max(m.Newest, other.Newest),
+		Rebuilt: max(m.Rebuilt, other.Rebuilt),
+	}
 }
 
 func (r Range) contains(position []byte) bool {

@@ -244,7 +244,6 @@ func TestARebuildLosesNoWriteToAKeyThatItDoesNotList(t *testing.T) {
 // prewrites. The other key has no lock left, so the command cannot list it. Then the gateway
 // commits.
 func TestARebuildLetsNoTransactionCommitThatWasRolledBack(t *testing.T) {
-	knownbug.Expect(t, "rebuild-revives-transaction", "was acknowledged after the rebuild")
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("a", "", "old")
 	s.mustRun("range", "split", "--key", "m")
@@ -274,6 +273,9 @@ func TestARebuildLetsNoTransactionCommitThatWasRolledBack(t *testing.T) {
 			Context: r.context, StartVersion: start, CommitVersion: commit,
 			Keys: [][]byte{[]byte("a")},
 		})
+		if err != nil && strings.Contains(err.Error(), "the transaction began before") {
+			return nil
+		}
 		if err != nil || reply.RegionError != nil {
 			return fmt.Errorf("commit: %v %v", reply, err)
 		}
