@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
@@ -237,11 +239,7 @@ func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
 	if !isRefused(prewrite(early)) || !isRefused(commit(early)) {
 		t.Error("a transaction from before the rebuild goes on")
 	}
-	var late uint64
-	s.must(s.running.Load().ranges.with(func(n *node) (err error) {
-		late, err = n.coordinator.timestamp(t.Context())
-		return err
-	}))
+	late := uint64(timestamp.At(time.Now().UnixMilli())) // The oracle goes by this clock too.
 	if isRefused(prewrite(late)) || isRefused(commit(late)) {
 		t.Error("a transaction from after the rebuild is refused")
 	}
