@@ -162,7 +162,9 @@ func (n *node) carryOut(order pdext.Order) error {
 		n.dropWithTombstone(source, source.Region.Peers)
 		n.deleteAllBut(source.Region, descriptors)
 	}
-	watermarks.Rebuilt = max(watermarks.Rebuilt, n.coordinator.issued.Reached(0))
+	// A restored coordinator must start above this time, or its transactions would be refused.
+	now := n.coordinator.issued.Reached(0)
+	watermarks = watermarks.Max(mvcc.Watermarks{Rebuilt: now, Newest: now})
 	for _, s := range descriptors {
 		if source == nil {
 			n.disk.deleteData(s) // There may be leftovers: see node.install.

@@ -57,6 +57,14 @@ func (s *survivor) sealAll() *pdext.Findings {
 	return s.survey(pdext.Survey{Ballot: s.ballot, Lost: lost, Seal: []pdext.Span{{}}})
 }
 
+func (s *survivor) startOracle() {
+	s.hasSlowOracle.Store(true)
+	s.await("the oracle has answered", func() (has bool) {
+		s.inspect(func(n *node) { has = n.coordinator.issued.Reached(0) != 0 })
+		return has
+	})
+}
+
 // rebuildEach makes one new range of each replica.
 func (s *survivor) rebuildEach(ballot pdext.Ballot, replicas []pdext.Survivor) error {
 	orders := pdext.Orders{Ballot: ballot}
@@ -190,11 +198,7 @@ func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
 // The survivor has a transaction's primary lock, and may lack its outcome.
 func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
 	s := newSurvivor(t, 1)
-	s.hasSlowOracle.Store(true)
-	s.await("the oracle has answered", func() (has bool) {
-		s.inspect(func(n *node) { has = n.coordinator.issued.Reached(0) != 0 })
-		return has
-	})
+	s.startOracle()
 	key := testKey(0)
 	prewrite := func(start uint64) mvcc.Write {
 		return &kvrpcpb.PrewriteRequest{
@@ -242,6 +246,22 @@ func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
 	late := uint64(timestamp.At(time.Now().UnixMilli())) // The oracle goes by this clock too.
 	if isRefused(prewrite(late)) || isRefused(commit(late)) {
 		t.Error("a transaction from after the rebuild is refused")
+	}
+}
+
+// A restored coordinator that started below the time of a rebuild would have all its transactions
+// refused there.
+func TestARestoreIsToldTheTimeOfARebuild(t *testing.T) {
+	s := newSurvivor(t, 1)
+	began := uint64(timestamp.At(time.Now().UnixMilli()))
+	s.startOracle()
+	s.must(s.rebuildEach(s.ballot, s.sealAll().Replicas))
+	s.write(testKey(0), "", "synced")
+	found, err := s.running.Load().recovery.read()
+	s.must(err)
+	if found.Timestamp < began {
+		t.Errorf("the disk tells of the timestamp %d, and was rebuilt after %d",
+			found.Timestamp, began)
 	}
 }
 
