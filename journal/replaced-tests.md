@@ -672,3 +672,4 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
 | `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. | [Its case](bugs/stock-reused-address.md) is fixed. | Its body is the same, and it fails without the fix. No second reader has checked that yet. |
 | `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. | [Its case](bugs/stock-reused-address.md) is fixed. | As strict, says a second reader. Its body is the same, and it fails without the fix. |
+| `TestARebuildLetsNoTransactionCommitThatWasRolledBack` has lost its mark, and takes the new refusal of its commit for an answer. | [Its bug](bugs/rebuild-revives-transaction.md) is fixed. It would have repeated that commit until its deadline. | As strict, says a second reader. Only that one message ends the repeats, and an acknowledged commit is judged as before. |

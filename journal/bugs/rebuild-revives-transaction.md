@@ -30,5 +30,13 @@ that repeats a lost commit to run its transaction again.
 holds for the neighbour's keys. A rebuilt replica's record has one more number, and its copy one more key. Release 0.1.0 ignores and drops both, so the
 fix needs the range's nodes to be new. A false leader can plant this watermark in a copy, as it can the GC horizon.
 
-**Tests.** `TestARebuildLetsNoTransactionCommitThatWasRolledBack` in `internal/lab/checks/safety`, and `TestNoTransactionGoesOnAcrossARebuild` in
-`internal/store`.
+**Second reader.** On real processes, the commit was still refused after the range had been copied, split and merged, its survivor was gone, and the
+other nodes had restarted. Nodes of 0.1.0 started on those disks, and took copies. A transaction whose primary key was elsewhere committed under TLS, and a
+reader finished its key in the rebuilt range. One fault was mended: `restore` was not told the time of a rebuild, so under slow clocks it could start below
+that, and have every transaction refused there. The rebuild now raises the range's newest timestamp too.
+
+By reading, the time is too low if the survivor cannot read the oracle as it rebuilds, and its last reading is older than the transaction. That reading is
+normally under 10 s old, so this takes lost nodes that served until then, or a survivor whose calls to the oracle have failed all along.
+
+**Tests.** `TestARebuildLetsNoTransactionCommitThatWasRolledBack` in `internal/lab/checks/safety`, and `TestNoTransactionGoesOnAcrossARebuild` and
+`TestARestoreIsToldTheTimeOfARebuild` in `internal/store`.
