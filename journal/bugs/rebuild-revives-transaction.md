@@ -26,9 +26,12 @@ outcome is unknown", because the rebuild may as well have lost a commit. Locks a
 To roll back the primary locks in the rebuild was rejected. That takes a search of the keys, leaves the late prewrite, and tells a gateway
 that repeats a lost commit to run its transaction again.
 
-**Cost.** A transaction that waits through a rebuild now fails, and `client-go` repeats a refused commit for about 40 s first. After a merge, that also
+**Cost.** A transaction that waits through a rebuild now fails, and `client-go` repeats a refused commit for about 80 s first. After a merge, that also
 holds for the neighbour's keys. A rebuilt replica's record has one more number, and its copy one more key. Release 0.1.0 ignores and drops both, so the
 fix needs the range's nodes to be new. A false leader can plant this watermark in a copy, as it can the GC horizon.
+
+**Not explained.** After one of five rebuilds under load with this fix, a client's batch read of thousands of keys timed out twice, after 40 s each, while its other
+transactions went on. That client was repeating a refused commit for most of that time. It is not known whether the fix caused that.
 
 **Second reader.** On real processes, the commit was still refused after the range had been copied, split and merged, its survivor was gone, and the
 other nodes had restarted. Nodes of 0.1.0 started on those disks, and took copies. A transaction whose primary key was elsewhere committed under TLS, and a
