@@ -670,6 +670,6 @@ They are described in [the record of its runs](runs/promise-check.md).
 | In one strained run of eight, the node that stays dead now dies as the storm begins. `TestSimulatorUnderStrain` has 120 seeds, and not 100. | `TestStrainedSimulatorCatchesMutants` passed by luck: [it needed a scene that was too rare](flaky-tests.md). | Sound, says a second reader. The old test was wrong: it could fail with no fault in the product. No check or limit is looser, and about 105 seeds still have the old workload. One scene is thinner: a power cut and a later death now get about 15 seeds, and not 25. The seed that catches the mutant passes without it. Three of 1,000 fresh seeds failed in the new scene, for [a bug that is now fixed](bugs/forgotten-attestation.md). |
 | In one strained run of eight, the node that stays dead now dies as the storm begins. `TestSimulatorUnderStrain` has 120 seeds, and not 100. | `TestStrainedSimulatorCatchesMutants` passed by luck: [it needed a scene that was too rare](flaky-tests.md). | Sound, says a second reader. The old test was wrong: it could fail with no fault in the product. No check or limit is looser, and about 105 seeds still have the old workload. One scene is thinner: a power cut and a later death now get about 15 seeds, and not 25. The seed that catches the mutant passes without it. Three of 1,000 fresh seeds fail in the new scene: see [the last lead](leads.md#leads-that-nobody-had-time-for). |
 | `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
-| `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. | [Its case](bugs/stock-reused-address.md) is fixed. | Its body is the same, and it fails without the fix. No second reader has checked that yet. |
 | `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. | [Its case](bugs/stock-reused-address.md) is fixed. | As strict, says a second reader. Its body is the same, and it fails without the fix. |
 | `TestARebuildLetsNoTransactionCommitThatWasRolledBack` has lost its mark, and takes the new refusal of its commit for an answer. | [Its bug](bugs/rebuild-revives-transaction.md) is fixed. It would have repeated that commit until its deadline. | As strict, says a second reader. Only that one message ends the repeats, and an acknowledged commit is judged as before. |
+| `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out, or if the stored writes are left out of the floor. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
