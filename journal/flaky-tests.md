@@ -129,6 +129,9 @@ has never attested, and most storms had moved replicas everywhere before the dea
 
 ## What is left
 
+- Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,
+  and the members changed leaders every few seconds. Four met errors of that, or timed out, and `TestOneGatewayStarvesAllOthers` compared latencies of half a second.
+  None is changed, so such a machine can fail them again.
 - When this was written, `checkNothingWasReplaced` in `drill` skipped its test if the machine had
   made a storage node slow.
 - With about a tenth of a core, torture's cluster does not start within its minute, commands time

@@ -209,7 +209,9 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   kept calling a dead node for 25 s.
 - By reading, a storage node that has been rolled back to 0.1.0 counts as new until its peer has dialled it again, so it could be sent
   a [`DeleteRange`](bugs/delete-range-stops-old-learner.md) just then. One that was held back while its range grew is not checked again either.
-- The storage simulator's judge can call an old disk intact. In 1 of 1,000 fresh strained seeds (6200031, at the fix of [forgotten-attestation](bugs/forgotten-attestation.md)),
-  a hung node woke after its clone had acknowledged 125 writes, and the simulated operator destroyed the clone. `hasGotOverDamage` then cleared the suspicion of the
-  original, whose superseded process still had its old attestations. At its next start a peer rightly exposed the disk, and the judge failed the run for P7.
-  The fault is the test's, and no seed of CI meets it. It is not mended.
+- A new leader of the members kept an adopted copy going to a full node for over 30 s, twice. The ranges were served, and had three voters.
+- By reading, a range that has shrunk to one replica cannot get its route back if the members lose the newer routes, and a removed replica has
+  missed its removal. That could not be staged, since routes are saved at once.
+- By reading, `WrapPD` does not always end before its client does, so a double race could give a timestamp of 0. 1,800 closes under load showed none.
+- On overloaded cores, the check's scenario `lost-primaries` once stuck before its rebuild, with extra replicas under a paused planner. That resembles
+  [extra-voter-in-pause](bugs/extra-voter-in-pause.md).

@@ -668,8 +668,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestADrainDoesNotSucceedForANodeThatARestoreForgot` has lost its mark. | [Its case](bugs/drain-outlasts-restore.md) is fixed. | As strict, says a second reader. Its body is the same, and it fails without the fix. |
 | `TestAReadErrorUnderTLSDoesNotHaltAReplica` has lost its mark, and demands that the node's disk has failed with the injected error. Its disk now comes from a helper. | [Its bug](bugs/read-error-halts-replica.md) is fixed. | Stricter, says a second reader. The old check also passed if the error was swallowed, or if the replica was halted as well. That reader then moved the disk's set-up, unchanged, into the helper. |
 | In one strained run of eight, the node that stays dead now dies as the storm begins. `TestSimulatorUnderStrain` has 120 seeds, and not 100. | `TestStrainedSimulatorCatchesMutants` passed by luck: [it needed a scene that was too rare](flaky-tests.md). | Sound, says a second reader. The old test was wrong: it could fail with no fault in the product. No check or limit is looser, and about 105 seeds still have the old workload. One scene is thinner: a power cut and a later death now get about 15 seeds, and not 25. The seed that catches the mutant passes without it. Three of 1,000 fresh seeds failed in the new scene, for [a bug that is now fixed](bugs/forgotten-attestation.md). |
-| In one strained run of eight, the node that stays dead now dies as the storm begins. `TestSimulatorUnderStrain` has 120 seeds, and not 100. | `TestStrainedSimulatorCatchesMutants` passed by luck: [it needed a scene that was too rare](flaky-tests.md). | Sound, says a second reader. The old test was wrong: it could fail with no fault in the product. No check or limit is looser, and about 105 seeds still have the old workload. One scene is thinner: a power cut and a later death now get about 15 seeds, and not 25. The seed that catches the mutant passes without it. Three of 1,000 fresh seeds fail in the new scene: see [the last lead](leads.md#leads-that-nobody-had-time-for). |
-| `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
+| `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out, or if the stored writes are left out of the floor. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
 | `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. | [Its case](bugs/stock-reused-address.md) is fixed. | As strict, says a second reader. Its body is the same, and it fails without the fix. |
 | `TestARebuildLetsNoTransactionCommitThatWasRolledBack` has lost its mark, and takes the new refusal of its commit for an answer. | [Its bug](bugs/rebuild-revives-transaction.md) is fixed. It would have repeated that commit until its deadline. | As strict, says a second reader. Only that one message ends the repeats, and an acknowledged commit is judged as before. |
-| `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out, or if the stored writes are left out of the floor. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
+| The storage simulator's judge keeps suspecting a disk while the run that a clone had superseded goes on. The next damage waits for as long. | It called an old disk intact, in 1 of 1,000 fresh strained seeds. A hung node woke after its clone had acknowledged 125 writes, and the simulated operator destroyed the clone. A peer then rightly exposed the original, and the judge failed the run for P7. With the change, that seed runs alike until then, and passes. | Not yet read. |

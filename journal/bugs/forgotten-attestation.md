@@ -26,7 +26,7 @@ stored an attestation in the step that gave it.
 **Tests.** `TestAnAttestationOutlastsAKill` and `TestALowerAnswerOutlastsAKill` in `internal/store`. Each hands the fact to the node by hand, and fails without
 its fix. Any change redraws the simulator's seeds, so the three prove nothing now. Instead the scene was forced for one trial, with kills within a millisecond
 of the last attestation: 12 of 100 seeds failed before the fix, and none of 600 after it.
-Of 1,000 fresh strained seeds, one failed, for [a fault of the judge](../leads.md#leads-that-nobody-had-time-for).
+Of 1,000 fresh strained seeds, one failed, for [a fault of the judge](../replaced-tests.md), which is mended.
 
 **A second reading** found no fault. On real processes, a rebooted node was killed as soon as its last peer had attested it, and that peer was killed too. Without
 the fix, it waited for the dead peer in 8 tries of 8. With it, it was ready again within 1.1 s in all 8. A rebooted node with 6,000 replicas and five peers was
