@@ -1,0 +1,17 @@
+# leaving-leader-deadlock: a range stops for good under a leader that has been removed
+
+**Status:** open.
+
+**How it showed.** On real processes, the rule was lowered from three replicas to two, and a node was killed and
+started again meanwhile. In 5 of 25 runs some of the 300 ranges were never served again, with all nodes up. Without the
+kill it was 0 of 6. No data was lost. Such a range reports nothing, so balancing waits in the whole cluster.
+Five voters to four does the same while one more is dead.
+
+**Found by** a tester.
+
+**Cause.** The leader applied the removal, and died before the others heard of the commit. They elected the voter that
+was leaving. Since the fix for [leaving-voter](leaving-voter.md), that one commits only with a majority of the voters that
+stay, so it needs the old leader. But that answers it only with notices of removal, for which `judgeRemoval` finds no
+second source. The third voter follows the new leader and has the longer log, so nobody else is elected.
+
+**Tests.** `TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection` in `internal/store` is marked as expected to fail.
