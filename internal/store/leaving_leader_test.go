@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -35,7 +34,7 @@ func (h *host) applyRemovalAlone(from uint64) {
 	h.deafTo.Store(0)
 }
 
-// winElection has h campaign until it leads, and every other running voter has its whole log.
+// winElection has h campaign until it leads, and so many followers have its whole log.
 func (h *host) winElection(followers int) {
 	h.await("the leaving voter is elected", func() (isFollowed bool) {
 		h.inspect(func(n *node) {
@@ -61,7 +60,6 @@ func (h *host) winElection(followers int) {
 // The voter that is leaving is elected by those that have not heard that its removal is committed.
 // It needs the old leader to commit anything, and that one no longer takes it for a replica.
 func TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection(t *testing.T) {
-	knownbug.Expect(t, "leaving-leader-deadlock", "the range has served nothing")
 	for name, voters := range map[string]int{"three voters": 3, "five, and one is dead": 5} {
 		t.Run(name, func(t *testing.T) {
 			c := newRangeOf(t, voters)
@@ -86,6 +84,43 @@ func TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection(t *testing.T) {
 			}
 			c.write(key, "old", "new")
 			c.await("the removed replica is destroyed", leaving.isEmpty)
+		})
+	}
+}
+
+// The removal is in two logs of three, and cannot be committed while the third voter is down. A
+// notice that says otherwise may move the lead, but must not make anyone apply the removal.
+func TestAFalseNoticeDoesNotRemoveALeavingLeader(t *testing.T) {
+	for name, liar := range map[string]int{"from its follower": 0, "from the absent voter": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newRangeOf(t, 3)
+			key := testKey(0)
+			absent := c.hosts[1]
+			leaving := c.hosts[2]
+			from := c.hosts[liar].id()
+			absent.stop()
+			removal, _ := c.hosts[0].removeAndWrite(leaving.id())
+			c.await("the leaving voter has its removal", func() bool {
+				return leaving.count(func(r *replica) bool { return r.Last > removal }) == 1
+			})
+			leaving.winElection(1)
+			leaving.inspect(func(n *node) {
+				r := n.replicaAt(key)
+				n.deliver(r.PeerOn(from), message{
+					Kind: kindRemoved, Range: r.id(), From: r.PeerOn(from).Id, To: r.self.Id,
+					Index: removal, Term: n.entryAt(r, removal).term,
+				}, nil)
+			})
+			isBelieved := func() bool {
+				awaits := func(r *replica) bool { return r.Applied < removal }
+				return leaving.count(awaits)+c.hosts[0].count(awaits) != 2
+			}
+			if within(2*time.Second, isBelieved) {
+				t.Fatalf("a removal that is not committed was applied:\n%s", c.describe())
+			}
+			absent.start()
+			c.expect(key, "new")
+			c.await("the removal ends", leaving.isEmpty)
 		})
 	}
 }

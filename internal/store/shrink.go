@@ -87,6 +87,31 @@ func (n *node) understateAck(r *replica, from *metapb.Peer, m *raftpb.Message) {
 	m.Index = new(min(m.GetIndex(), max(onMajority, s.index-1)))
 }
 
+// handOverIfLeaving is for a leader that was elected with its own removal in its log, and has had a
+// notice of it. A voter that has applied the removal no longer answers this leader, which may then
+// never commit, while its followers elect nobody else. That voter does answer any that stays.
+//
+// The notice may be false, so it only moves the lead, and never to its sender. Raft's own transfer
+// would wait for an acknowledgement that understateAck holds back.
+func (n *node) handOverIfLeaving(r *replica) {
+	s := r.pendingShrink()
+	if s == nil || s.leaving.Id != r.self.Id || r.serves() || n.mustAbstain(r) {
+		return
+	}
+	for _, p := range s.staying {
+		f := n.follower(r, p.Id)
+		answers := n.alive(p) && n.now-f.heardAt <= lagTicks &&
+			!slices.Contains(r.news().removalReportedBy, p.StoreId)
+		if answers && f.shrinkAck == r.Last {
+			n.sendRaft(r, &raftpb.Message{
+				Type: new(raftpb.MsgTimeoutNow), From: new(r.self.Id), To: new(p.Id),
+				Term: new(r.Term),
+			})
+			return
+		}
+	}
+}
+
 // canCommitWith says whether the replicas for which counts is true are enough for r to commit.
 func (r *replica) canCommitWith(counts func(*metapb.Peer) bool) bool {
 	if s := r.pendingShrink(); s != nil {

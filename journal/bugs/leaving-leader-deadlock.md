@@ -1,6 +1,6 @@
 # leaving-leader-deadlock: a range stops for good under a leader that has been removed
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** On real processes, the rule was lowered from three replicas to two, and a node was killed and
 started again meanwhile. In 5 of 25 runs some of the 300 ranges were never served again, with all nodes up. Without the
@@ -14,4 +14,14 @@ was leaving. Since the fix for [leaving-voter](leaving-voter.md), that one commi
 stay, so it needs the old leader. But that answers it only with notices of removal, for which `judgeRemoval` finds no
 second source. The third voter follows the new leader and has the longer log, so nobody else is elected.
 
-**Tests.** `TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection` in `internal/store` is marked as expected to fail.
+**Fix.** At a notice, such a leader hands the lead to a voter that stays and has its whole log (`handOverIfLeaving`).
+The old leader answers that one. A notice is believed no more than before: a false one can only move the lead, away from a leader
+that is leaving and does not serve, and never to its sender.
+
+**What failed.** The leader could apply its removal at the notice. That freed the 8 stuck ranges on which it was tried, but lets
+one node's word destroy a replica whose removal is not committed.
+
+**Cost.** One more election. No format or protocol changed.
+
+**Tests.** `TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection` and `TestAFalseNoticeDoesNotRemoveALeavingLeader` in
+`internal/store`. The Spin model has neither notices nor handovers, and does not check that waiting ends.
