@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -57,20 +59,36 @@ func (h *host) winElection(followers int) {
 	})
 }
 
+// proposeLargeWrites gives a leader entries of 256 KiB that no other replica has.
+func (h *host) proposeLargeWrites(count int) {
+	write, _ := mvcc.Command(&kvrpcpb.RawPutRequest{Key: testKey(1), Value: make([]byte, 256<<10)})
+	h.inspect(func(n *node) {
+		r := n.replicaAt(testKey(0))
+		for range count {
+			n.propose(r, proposal{Version: versionOf(r.Region), Write: write}, nil)
+		}
+	})
+}
+
 // The voter that is leaving is elected by those that have not heard that its removal is committed.
 // It needs the old leader to commit anything, and that one no longer takes it for a replica.
 func TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection(t *testing.T) {
-	for name, voters := range map[string]int{"three voters": 3, "five, and one is dead": 5} {
+	for name, scene := range map[string]struct{ voters, largeWrites int }{
+		"three voters":          {3, 0},
+		"five, and one is dead": {5, 0},
+		"its log is 6 MiB long": {3, 24},
+	} {
 		t.Run(name, func(t *testing.T) {
-			c := newRangeOf(t, voters)
+			c := newRangeOf(t, scene.voters)
 			key := testKey(0)
 			old := c.hosts[0]
 			leaving := c.hosts[2]
-			if voters == 5 {
+			if scene.voters == 5 {
 				c.hosts[4].stop()
 			}
 			old.applyRemovalAlone(leaving.id())
-			leaving.winElection(voters / 2)
+			leaving.winElection(scene.voters / 2)
+			leaving.proposeLargeWrites(scene.largeWrites)
 			old.start()
 
 			serves := within(30*time.Second, func() bool {

@@ -98,18 +98,35 @@ func (n *node) handOverIfLeaving(r *replica) {
 	if s == nil || s.leaving.Id != r.self.Id || r.serves() || n.mustAbstain(r) {
 		return
 	}
+	var successor, reached uint64
 	for _, p := range s.staying {
 		f := n.follower(r, p.Id)
 		answers := n.alive(p) && n.now-f.heardAt <= lagTicks &&
 			!slices.Contains(r.news().removalReportedBy, p.StoreId)
-		if answers && f.shrinkAck == r.Last {
-			n.sendRaft(r, &raftpb.Message{
-				Type: new(raftpb.MsgTimeoutNow), From: new(r.self.Id), To: new(p.Id),
-				Term: new(r.Term),
-			})
-			return
+		if answers && f.shrinkAck > reached {
+			successor = p.Id
+			reached = f.shrinkAck
 		}
 	}
+	if reached < s.index {
+		return // Raft brings a follower that far by itself.
+	}
+	m := &raftpb.Message{
+		Type: new(raftpb.MsgTimeoutNow), From: new(r.self.Id), To: &successor, Term: new(r.Term),
+	}
+	if reached < r.Last {
+		// Raft sends only a window of entries beyond what it has seen acknowledged. So the rest go
+		// from here, a message at each notice, and each heartbeat brings a notice.
+		entries, err := r.group.log.Entries(reached+1, r.Last+1, maxAppendBytes)
+		if err != nil {
+			return
+		}
+		m.Type = new(raftpb.MsgApp)
+		m.Index = &reached
+		m.LogTerm = new(n.entryAt(r, reached).term)
+		m.Entries = entries
+	}
+	n.sendRaft(r, m)
 }
 
 // canCommitWith says whether the replicas for which counts is true are enough for r to commit.

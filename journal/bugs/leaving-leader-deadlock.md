@@ -19,7 +19,8 @@ The old leader answers that one. A notice is believed no more than before: a fal
 that is leaving and does not serve, and never to its sender.
 
 **What failed.** The leader could apply its removal at the notice. That freed the 8 stuck ranges on which it was tried, but lets
-one node's word destroy a replica whose removal is not committed.
+one node's word destroy a replica whose removal is not committed. The first handover waited for Raft to bring the successor
+up to date. But Raft sends only 4 MiB beyond the understated acknowledgement, so the leader now sends the rest itself.
 
 **Cost.** One more election. No format or protocol changed.
 
