@@ -26,3 +26,5 @@ up to date. But Raft sends only 4 MiB beyond the understated acknowledgement, so
 
 **Tests.** `TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection` and `TestAFalseNoticeDoesNotRemoveALeavingLeader` in
 `internal/store`. The Spin model has neither notices nor handovers, and does not check that waiting ends.
+On real processes, the tester's case passed 16 of 16 runs. Six clusters that the old programs had left with 29 stuck ranges
+served all 300 once they were restarted with the fix.
