@@ -26,6 +26,13 @@ a second on each node. That fails a transaction which is over 3 s old and has ye
 and that key. It could already have a client do both, by showing it a false lock. The client that had cached the commit still
 reports it from `GetTxnStatus`, as it did in 0.1.0.
 
-**Tests.** `TestAClientOutlivesALostCommitUnderTLS`, its control `TestAClientOutlivesALostCommitWithoutTLS`, and
+**A second case, without TLS.** A tester saw a batch read of thousands of keys time out twice after a rebuild under load. A second reader traced that to the fix of
+[snapshot-keeps-outcomes](snapshot-keeps-outcomes.md), which shows a read the lock whose commit is not confirmed, so that its client resolves it. But a survivor that lagged
+brings back the primary key's own lock, and `client-go` sends no `ResolveLock` for that one. A client that had cached the commit asked again without a pause,
+until another client read the key. On real processes two reads in a row timed out, and none did for a client that had not learnt of the commit. No answer was wrong.
+A primary lock is now treated as under TLS (`checkClaims` in `kvapi/outcomes.go`), and the same reads were then answered. That mend has had no other reader.
+
+**Tests.** `TestAClientReadsAPrimaryKeyWhoseCommitIsLost`, which fails without that mend,
+`TestAClientOutlivesALostCommitUnderTLS`, its control `TestAClientOutlivesALostCommitWithoutTLS`, and
 `TestOnlyAnAbandonedTransactionIsEndedForAnotherNode` in `internal/store/kvapi`. On real processes,
 `TestAClientOutlivesACommitThatRangeRecoverHasLost` in `internal/lab/checks/safety`.

@@ -30,8 +30,11 @@ that repeats a lost commit to run its transaction again.
 holds for the neighbour's keys. A rebuilt replica's record has one more number, and its copy one more key. Release 0.1.0 ignores and drops both, so the
 fix needs the range's nodes to be new. A false leader can plant this watermark in a copy, as it can the GC horizon.
 
-**Not explained.** After one of five rebuilds under load with this fix, a client's batch read of thousands of keys timed out twice, after 40 s each, while its other
-transactions went on. That client was repeating a refused commit for most of that time. It is not known whether the fix caused that.
+**A stalled read that had another cause.** After one of five rebuilds under load with this fix, a client's batch read of thousands of keys timed out twice, after 40 s each.
+The same error was then staged with and without this fix, and with no refused commit: it is the second case of [cached-lost-outcome](cached-lost-outcome.md). What that client had cached
+was not recorded, but the disks of the run still had a primary lock from the moment of the fault, in the rebuilt range of the node that the error named.
+A new client read all 11,021 transactional keys from them. The accounts had their total, and each group of keys that is written together had one value. The client's list
+of acknowledged writes was gone, so that round was not checked against it.
 
 **Second reader.** On real processes, the commit was still refused after the range had been copied, split and merged, its survivor was gone, and the
 other nodes had restarted. Nodes of 0.1.0 started on those disks, and took copies. A transaction whose primary key was elsewhere committed under TLS, and a

@@ -36,4 +36,5 @@ served. With one or two of three nodes on 0.1.0, no read was refused, and a snap
 With two nodes of the primary key's range killed, such a read failed after 25 s at first, and now took 15 ms.
 
 Another reader found no fault in that last change, by reading alone: a lock that is shown gives no value, each repeat of the read uses up a claim,
-and nothing changes under TLS. Its test fails without it.
+and nothing changes under TLS. Its test fails without it. Both missed that no client resolves a primary lock which a rebuild has brought back. That read
+went on for ever, and is mended under [cached-lost-outcome](cached-lost-outcome.md).

@@ -61,6 +61,45 @@ func writeAfterLostCommit(t *testing.T, checksOutcomes bool) {
 	}
 }
 
+// A client learns of a commit, and the primary key is then locked again, as it is after a rebuild
+// from a replica that lagged. client-go never asks for that lock to be resolved.
+func TestAClientReadsAPrimaryKeyWhoseCommitIsLost(t *testing.T) {
+	for name, checksOutcomes := range map[string]bool{"without TLS": false, "under TLS": true} {
+		t.Run(name, func(t *testing.T) { readAfterLostCommit(t, checksOutcomes) })
+	}
+}
+
+func readAfterLostCommit(t *testing.T, checksOutcomes bool) {
+	s := newLockScene(t)
+	s.cluster.ChecksOutcomes.Store(checksOutcomes)
+	primary := []byte("a")
+	startTS := s.now()
+	lock := func() {
+		must(s.node.KvPrewrite(t.Context(), &kvrpcpb.PrewriteRequest{
+			Context: s.route("a"), StartVersion: startTS, PrimaryLock: primary, LockTtl: 1,
+			Mutations: []*kvrpcpb.Mutation{{Key: primary, Value: []byte("paid")}},
+		}))
+	}
+	lock()
+	must(s.node.KvCommit(t.Context(), &kvrpcpb.CommitRequest{
+		Context: s.route("a"), Keys: [][]byte{primary},
+		StartVersion: startTS, CommitVersion: s.now(),
+	}))
+	if !must(s.txns.GetLockResolver().GetTxnStatus(startTS, 0, primary)).IsCommitted() {
+		t.Fatal("the transaction was not committed")
+	}
+	lower, upper := mvcc.Span(keycodec.Encode(primary), keycodec.Encode([]byte("m")))
+	labtest.Must(t, s.cluster.DB.DeleteRange(lower, upper, pebble.NoSync))
+	lock()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	found, err := s.txns.GetSnapshot(s.now()).BatchGet(ctx, [][]byte{primary})
+	if err != nil || len(found) != 0 {
+		t.Errorf("the client read %v (%v)", found, err)
+	}
+}
+
 // A node with a stolen certificate can ask for any transaction to be ended, at any key.
 func TestOnlyAnAbandonedTransactionIsEndedForAnotherNode(t *testing.T) {
 	s := newLockScene(t)

@@ -1,6 +1,7 @@
 package kvapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -229,12 +230,15 @@ func (s *server) checkClaims(
 		// A read of the latest version can go before any transaction that is still undecided.
 		commitsLater := outcome.MinCommitTS > readTS ||
 			(outcome.MinCommitTS != 0 && readTS == math.MaxUint64)
+		// If `meridian range recover` has lost a commit, its primary lock may be back. client-go
+		// sends no ResolveLock for that one, and would meet it again for ever (abandoned.go).
+		clientResolves := !s.ranges.PeersMayLie() && !bytes.Equal(lock.Key, lock.PrimaryLock)
 		switch {
 		case outcome.CommitTS != 0 && outcome.CommitTS <= readTS:
 			route.CommittedLocks = append(route.CommittedLocks, lock.LockVersion)
 		case outcome.IsDecided || commitsLater:
 			route.ResolvedLocks = append(route.ResolvedLocks, lock.LockVersion)
-		case claim.CommitTS != 0 && !s.ranges.PeersMayLie():
+		case claim.CommitTS != 0 && clientResolves:
 			// The client is shown the lock. It knows the commit timestamp, and its ResolveLock is
 			// believed. If it were refused, it would never learn that this key is locked.
 		default:
