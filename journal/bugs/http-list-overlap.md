@@ -18,7 +18,8 @@ drops the ranges that a later one overlaps, but this list has sent them already.
 **A second reading.** On real processes, the list was broken off at the leader and through both other members. While 112 merges crossed the bound
 of a page, 4 of 3,177 lists failed and none overlapped. But the ranked lists (`regions/version`, `size`, `confver`, `readflow` and `writeflow`) had the same
 fault: 3 of 660 answers of the first had both routes. They are sent whole, so the merged range now takes the place of its parts (`top` in
-`internal/api/query`). After that, none of 2,787 had, during 120 merges. That mend has had no other reader.
+`internal/api/query`). After that, none of 2,787 had, during 120 merges. Another reader found no fault in that mend, by reading. A ranking
+that has dropped a part can come out short, or lack a range that had been cut from it before.
 
 **What is left.** By reading, `meridian range list` can still show both ranges, and the counts of `stats/region` can include both. They are
 views for operators, and not routes.

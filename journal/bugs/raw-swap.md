@@ -60,7 +60,8 @@ measured, and a batch that repeats a pair can be refused once after a network ha
 A second reader found that a node which was paused before it had written an answer looked for the acknowledgement at once. In 180 pauses of 0.6 s
 under 24 clients, 36 batches were refused for that, and none once a verdict took two looks (`TestAnAnswerThatIsWrittenLateHasTimeToBeAcknowledged`).
 By reading, a wrong verdict gives only an error: a suspected copy is told of success only if its keys already are as it would leave them. A link that is
-merely slow, with 0.5 s of other answers queued ahead, counts as stalled.
+merely slow, with 0.5 s of other answers queued ahead, counts as stalled. Another reader found no fault in the two looks, by reading: an answer that is written
+at once is still judged after 0.5 s, one that is written late gets at least 250 ms, and the end of the connection reports it once.
 
 **What is open.** A copy without the mark is byte for byte a new write of the same content, so no node can
 always tell. One is still applied:

@@ -39,7 +39,8 @@ of acknowledged writes was gone, so that round was not checked against it.
 **Second reader.** On real processes, the commit was still refused after the range had been copied, split and merged, its survivor was gone, and the
 other nodes had restarted. Nodes of 0.1.0 started on those disks, and took copies. A transaction whose primary key was elsewhere committed under TLS, and a
 reader finished its key in the rebuilt range. One fault was mended: `restore` was not told the time of a rebuild, so under slow clocks it could start below
-that, and have every transaction refused there. The rebuild now raises the range's newest timestamp too.
+that, and have every transaction refused there. The rebuild now raises the range's newest timestamp too. Another reader found no fault in that mend, by reading:
+the time is one that the oracle has issued, and the newest timestamp is only used as a floor for the oracle.
 
 By reading, the time is too low if the survivor cannot read the oracle as it rebuilds, and its last reading is older than the transaction. That reading is
 normally under 10 s old, so this takes lost nodes that served until then, or a survivor whose calls to the oracle have failed all along.
