@@ -127,6 +127,10 @@ pause of 1 s after each write it failed twice with the very same count of bytes,
 The mutant was caught by 2 of 6,000 seeds before that change and by 1 of 8,000 after it, and the test tries 2,000. It needs a spare node that the dead one
 has never attested, and most storms had moved replicas everywhere before the death. Now some begin with it, and 19 of 4,000 seeds catch the mutant.
 
+**`TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback`** failed once, when its last late prewrite was refused. It made and removed five locks in turn.
+A removal leaves a rollback record, and if the node's collector ran just then, the range's horizon rose above the prewrites that were still to come. The node was right.
+With a pause of 15 s before the last one, it failed three times of three. It now makes all five locks first, and passes with such pauses.
+
 ## What is left
 
 - Five tests of `internal/lab/checks/safety` failed within the same two minutes of one run, at a load average of about 270 on 32 cores. Syncs stalled for seconds,

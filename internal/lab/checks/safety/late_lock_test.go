@@ -72,31 +72,31 @@ func TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback(t *testing.T) {
 		t.Fatalf("after those resolvers, GetTxnStatus got %v, %v", outcome, err)
 	}
 
-	lock := func(key string) []byte {
+	// All are locked before any is removed. A removal leaves garbage, and once the range has
+	// collected that, it rightly refuses prewrites as old as these.
+	for key, startTS := range late {
 		reply := s.send(key, tikvrpc.CmdPrewrite, &kvrpcpb.PrewriteRequest{
-			PrimaryLock: primary, StartVersion: late[key], LockTtl: 1,
+			PrimaryLock: primary, StartVersion: startTS, LockTtl: 1,
 			Mutations: []*kvrpcpb.Mutation{{Key: []byte(key), Value: []byte("late")}},
 		}).(*kvrpcpb.PrewriteResponse)
 		if len(reply.Errors) > 0 {
 			t.Fatalf("%q was not locked: %v", key, reply)
 		}
-		return []byte(key)
 	}
-	value, err := s.other.GetSnapshot(s.now()).Get(ctx, lock("z-get"))
+	value, err := s.other.GetSnapshot(s.now()).Get(ctx, []byte("z-get"))
 	if !tikverr.IsErrNotFound(err) {
 		t.Errorf("a read got %v, %v", value, err)
 	}
-	found, err := s.other.GetSnapshot(s.now()).BatchGet(ctx, [][]byte{lock("z-batch")})
+	found, err := s.other.GetSnapshot(s.now()).BatchGet(ctx, [][]byte{[]byte("z-batch")})
 	if err != nil || len(found) > 0 {
 		t.Errorf("a batch of reads got %v, %v", found, err)
 	}
-	rows, err := s.other.GetSnapshot(s.now()).Iter(lock("z-scan"), nil)
+	rows, err := s.other.GetSnapshot(s.now()).Iter([]byte("z-scan"), []byte("z-write"))
 	if err != nil || rows.Valid() {
 		t.Errorf("a scan found a row, or failed: %v", err)
 	}
-	if err := s.write(s.other, string(lock("z-write")), "new"); err != nil {
+	if err := s.write(s.other, "z-write", "new"); err != nil {
 		t.Errorf("a write got %v", err)
 	}
-	lock("z-gc")
 	labtest.Must(t, s.stockGC(s.now()))
 }
