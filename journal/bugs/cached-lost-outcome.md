@@ -30,7 +30,9 @@ reports it from `GetTxnStatus`, as it did in 0.1.0.
 [snapshot-keeps-outcomes](snapshot-keeps-outcomes.md), which shows a read the lock whose commit is not confirmed, so that its client resolves it. But a survivor that lagged
 brings back the primary key's own lock, and `client-go` sends no `ResolveLock` for that one. A client that had cached the commit asked again without a pause,
 until another client read the key. On real processes two reads in a row timed out, and none did for a client that had not learnt of the commit. No answer was wrong.
-A primary lock is now treated as under TLS (`checkClaims` in `kvapi/outcomes.go`), and the same reads were then answered. That mend has had no other reader.
+A primary lock is now treated as under TLS (`checkClaims` in `kvapi/outcomes.go`), and the same reads were then answered.
+Another reader found no fault in that mend, and saw its test fail without it. The node has no async commit, so only a rebuild lets an honest client know of a commit whose
+primary lock is still there. That lock is ended only once it has expired, by the `CheckTxnStatus` that any other client would send. Until then the read may be refused.
 
 **Tests.** `TestAClientReadsAPrimaryKeyWhoseCommitIsLost`, which fails without that mend,
 `TestAClientOutlivesALostCommitUnderTLS`, its control `TestAClientOutlivesALostCommitWithoutTLS`, and

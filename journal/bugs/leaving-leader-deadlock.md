@@ -28,3 +28,8 @@ up to date. But Raft sends only 4 MiB beyond the understated acknowledgement, so
 `internal/store`. The Spin model has neither notices nor handovers, and does not check that waiting ends.
 On real processes, the tester's case passed 16 of 16 runs. Six clusters that the old programs had left with 29 stuck ranges
 served all 300 once they were restarted with the fix.
+
+**A second reading** found no fault. It used no real processes. The term, the lead and the log that the two messages are made from all change together
+(`storeReady`), so each is one that the leader of that term could have sent, even if Raft has just stepped down. They leave only after the turn's batch is stored.
+The append names no commit index, and its answer is understated like any other. The successor has acknowledged the whole log in this term, which is what
+Raft's own transfer asks, and it too commits only with a majority of those that stay. All three scenes of the first test fail without the handover.
