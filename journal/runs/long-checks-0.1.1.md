@@ -19,3 +19,4 @@ a crowded machine, and most before the last fixes. [Torture](torture-0.1.1.md) a
 | `make test` on two cores | b183076 | **Stopped** after 30 minutes, with no failed test. `internal/store` and `internal/lab/checks/safety` had not ended, and torture had not begun. The others passed. |
 | `make test` on two cores | 0714581 | Passed, in 40 minutes. |
 | The race detector on `internal/store` | daa5699 | Passed, in 21 minutes. |
+| Storage simulator, twice 200 fresh seeds | the fix of [leaving-leader-deadlock](../bugs/leaving-leader-deadlock.md) | Passed. |

@@ -4,7 +4,8 @@
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
 that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
-run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, runs 10 and 11 as far as `lapse-with-old-members`, and run 12 all of them.
+run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, runs 10 and 11 as far as `lapse-with-old-members`, and run 12 as far as `late-first-try`.
+**The whole check has not run on the final code.** It predates `dropped-log-space` and every fix after that.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
@@ -32,7 +33,7 @@ run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-return
 In run 12, 112 of 123 scenarios passed. These failed: `suspended-cluster`, `dead-outsider`, `stock-outage`, `outage-bystanders`, `deadlines`, `thief-replies`, `only-voter-copied`, `memory-rolled-back`, `recover-unreached`, `raw-bound-scans` and `slow-reboot`.
 Of all 96 promises, 77 held, 19 were broken, and none went unchecked.
 Each provokes a known issue, and every finding has the signature of one. **`suspended-cluster` lost 124 acknowledged raw writes.** The programs have
-not changed since this run. It was started by an author of some of the fixes, with the check unchanged. No scenario provokes the bugs that were
+changed since this run. It was started by an author of some of the fixes, with the check unchanged. No scenario provokes the bugs that were
 found after run 11 began, such as [late-first-try](../bugs/late-first-try.md) and [stock-reused-address](../bugs/stock-reused-address.md), so a promise that held here may still be broken by one of them.
 
 In run 11, 112 of 123 scenarios passed, among them `stranger` and `many-ranges`. Every scenario was played to its end. The other eleven provoke
