@@ -671,5 +671,5 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock` demands that its restore is refused, and then gives `--accept-slow-clocks`. | It required a restore to go on under clocks an hour behind a stored write, which [can repeat timestamps](bugs/restore-slow-clocks.md). Its faults and its checks of the floors are the same. | As strict about safety, says a second reader. The flag only skips the refusal, so the floors are worked out and judged as before, and the drill fails if the refusal is taken out, or if the stored writes are left out of the floor. It no longer shows that such a restore needs no word from the operator. No promise says so, and 64 forbids the repeated timestamps that going on can cause. |
 | `TestPDsHTTPClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. | [Its case](bugs/stock-reused-address.md) is fixed. | As strict, says a second reader. Its body is the same, and it fails without the fix. |
 | `TestARebuildLetsNoTransactionCommitThatWasRolledBack` has lost its mark, and takes the new refusal of its commit for an answer. | [Its bug](bugs/rebuild-revives-transaction.md) is fixed. It would have repeated that commit until its deadline. | As strict, says a second reader. Only that one message ends the repeats, and an acknowledged commit is judged as before. |
-| `TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback` makes its five locks before it meets any, and its scan ends before the lock that the write is to meet. | [It raced with the collector](flaky-tests.md). | Not yet read. |
+| `TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback` makes its five locks before it meets any, and its scan ends before the lock that the write is to meet. | [It raced with the collector](flaky-tests.md). | As strict, says a second reader, by reading alone. Each of the five requests still meets only its own lock, since a node removes only the locks that a reply would show, and without its new bound the scan would take the write's. The old test was wrong: nodes learn a safe point up to 2 s apart, so the second range could collect a rollback record between two prewrites, and then had to refuse the next. |
 | The storage simulator's judge keeps suspecting a disk while the run that a clone had superseded goes on. The next damage waits for as long. | It called an old disk intact, in 1 of 1,000 fresh strained seeds. A hung node woke after its clone had acknowledged 125 writes, and the simulated operator destroyed the clone. A peer then rightly exposed the original, and the judge failed the run for P7. With the change, that seed runs alike until then, and passes. | Sound, says a second reader. The old judge was wrong, since that disk did lack acknowledged writes. Suspicion excuses only that one site's exit or new node ID, and after its next start the old rule applies again. No check of answers or data changes. The case arose for none of 172 clones in 200 fresh seeds, so hardly any damage is put off. That reader did not replay the failing seed. |
