@@ -4,37 +4,42 @@
 sent and got back against [the promises](../../check/PROMISES.md). Whoever ran it wrote none of the servers' code. Every run is
 here, the failed ones too. The code of run 2 is release 0.1.1 as far as the fix of [large-rack](../bugs/large-rack.md),
 that of run 3 has the later fixes too, and that of runs 4 and 5 is later still. Run 6 has the fixes as far as `learner-resends`,
-run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, runs 10 and 11 as far as `lapse-with-old-members`, and run 12 as far as `late-first-try`.
-**The whole check has not run on the final code.** It predates `dropped-log-space` and every fix after that.
+run 7 as far as `adopted-copy-dropped`, runs 8 and 9 as far as `tombstone-returns`, runs 10 and 11 as far as `lapse-with-old-members`, run 12 as far as `late-first-try`,
+and run 13 has all of them.
 
     check/run COMMIT SEED -parallel N -duration 30s
 
-| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 | run 12 |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f | 326690a | 2a52ab3 | 8c3ead0 |
-| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 | 24833389 | 172525917 | 115618056 |
-| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 | 16 | 7 | 17 |
-| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios | 20, shared with a few tests | 10 | 30, shared with a run under the race detector |
-| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 | 17, then stopped | 32 | 14 |
-| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 | 122 of 123 | 123 | 123 |
-| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 | 1,758 | 1,854 | 1,896 |
-| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 | 4,443 | 4,520 | 4,520 |
-| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 | 3,171,835 | 3,790,127 | 5,116,767 |
-| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 | 377,612 | 445,174 | 584,273 |
-| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 | 496,853 | 527,160 | 547,116 |
-| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 | 19,397 | 25,277 | 36,396 |
+| | run 1 | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 | run 12 | run 13 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| commit | 5c993f7 | 30c3006 | 523d686 | f963405 | f963405 | 6081c74 | 4e5fb1b | 5dac505 | 803697f | 326690a | 2a52ab3 | 8c3ead0 | f81739d |
+| seed | 1057141788 | 987850648 | 230548735 | 770125 | 106566182 | 3097479914 | 1876805820 | 152192 | 45275 | 24833389 | 172525917 | 115618056 | 6877561 |
+| scenarios at a time (N) | 6 | 6 | 14 | 16 | 6 | 15 | 5 | 17 | 5 | 16 | 7 | 17 | 17 |
+| cores, all saturated | 8 | 8 | 32 | 32 | 7 | 28, shared with other tests | 8, shared with drafts of new scenarios | 32 | 8, shared with drafts of new scenarios | 20, shared with a few tests | 10 | 30, shared with a run under the race detector | 30 |
+| minutes | 23 | 28 | 12 | not noted | 42 | 13 | 43 | 12 | 45 | 17, then stopped | 32 | 14 | 16 |
+| scenarios | 69 | 87 | 87 | 87 | 87 | 98 | 98 | 108 | 108 | 122 of 123 | 123 | 123 | 129 |
+| faults | 1,182 | 1,449 | 1,582 | 1,539 | 1,335 | 1,566 | 1,500 | 1,814 | 1,670 | 1,758 | 1,854 | 1,896 | 1,907 |
+| controls caught | 2,179 | 2,573 | 2,739 | 2,740 | 2,734 | 3,323 | 3,215 | 3,745 | 3,667 | 4,443 | 4,520 | 4,520 | 4,957 |
+| answers with timestamps | 2,297,956 | 3,084,443 | 4,974,977 | 5,020,518 | 2,711,855 | 3,807,858 | 3,350,643 | 4,930,165 | 2,985,301 | 3,171,835 | 3,790,127 | 5,116,767 | 4,050,545 |
+| writes to registers | 261,592 | 366,086 | 574,207 | 584,959 | 339,402 | 458,313 | 362,517 | 580,657 | 358,436 | 377,612 | 445,174 | 584,273 | 469,409 |
+| inserts | 309,129 | 389,221 | 458,931 | 460,888 | 468,715 | 452,153 | 458,500 | 507,575 | 477,877 | 496,853 | 527,160 | 547,116 | 555,441 |
+| transfers | 13,822 | 21,233 | 44,047 | 44,417 | 19,125 | 30,979 | 23,071 | 38,097 | 19,353 | 19,397 | 25,277 | 36,396 | 26,655 |
 
-| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 | run 12 |
-|---|---|---|---|---|---|---|---|---|---|---|---|
-| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 | 66 | 66 | 66 |
-| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 | 19 | 19 | 19 |
-| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 | 0 | 0 | 0 |
+| | run 2 | run 3 | run 4 | run 5 | run 6 | run 7 | run 8 | run 9 | run 10 | run 11 | run 12 | run 13 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| promises held, of 1 to 85 | 63 | 68 | 69 | 61 | 70 | 61 | 68 | 62 | 66 | 66 | 66 | 64 |
+| broken | 20 | 15 | 14 | 22 | 15 | 20 | 17 | 23 | 19 | 19 | 19 | 21 |
+| not checked | 2 | 2 | 2 | 2 | 0 | 4 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+In run 13, 116 of 129 scenarios passed, and nothing was run again. Twelve provoke known issues, and every finding of theirs has the signature of one: the eleven that failed in
+run 12, and the new `plain-calls`. **`suspended-cluster` lost 22 acknowledged raw writes.** In the thirteenth, `reboots`, [service resumed after 4.1 s](#the-slow-reboot-in-run-13), where the limit is 2 s.
+Of all 96 promises, 75 held, 21 were broken, and none went unchecked. Two of the 21 (32 and 49) rest only on that slow reboot.
+[Some of the latest bugs have no scenario](#the-scenarios-that-were-added-after-run-12), so the run does not show that their fixes work.
 
 In run 12, 112 of 123 scenarios passed. These failed: `suspended-cluster`, `dead-outsider`, `stock-outage`, `outage-bystanders`, `deadlines`, `thief-replies`, `only-voter-copied`, `memory-rolled-back`, `recover-unreached`, `raw-bound-scans` and `slow-reboot`.
 Of all 96 promises, 77 held, 19 were broken, and none went unchecked.
-Each provokes a known issue, and every finding has the signature of one. **`suspended-cluster` lost 124 acknowledged raw writes.** The programs have
-changed since this run. It was started by an author of some of the fixes, with the check unchanged. No scenario provokes the bugs that were
-found after run 11 began, such as [late-first-try](../bugs/late-first-try.md) and [stock-reused-address](../bugs/stock-reused-address.md), so a promise that held here may still be broken by one of them.
+Each provokes a known issue, and every finding has the signature of one. **`suspended-cluster` lost 124 acknowledged raw writes.** The run
+was started by an author of some of the fixes, with the check unchanged. None of its scenarios provoked the bugs that were
+found after run 11 began, such as [late-first-try](../bugs/late-first-try.md) and [stock-reused-address](../bugs/stock-reused-address.md), so a promise that held there may still have been broken by one of them.
 
 In run 11, 112 of 123 scenarios passed, among them `stranger` and `many-ranges`. Every scenario was played to its end. The other eleven provoke
 known issues, and every finding has the signature of one. Of all 96 promises, 77 held, 19 were broken, and none went unchecked.
@@ -72,9 +77,19 @@ reboot or a finding that is about another promise. [Ten new scenarios](#the-scen
 Of the 87 scenarios of run 3, 80 passed. They include these, which had failed in run 2: `rebuild-handovers`, `total-loss`,
 `cut-and-dead`, `reboots`, `many-ranges` and `padded-range`.
 
+## The slow reboot in run 13
+
+With one of three storage nodes dead, a second was shut down cleanly and rebooted. Its process took 1.1 s to begin, and it found its disk current at once.
+Two of the eight ranges took a write 1.5 s after the start, and the other six after 3.2 to 4.1 s. No answer was wrong, and no write was lost.
+Ten seconds earlier, the same reboot of the other node had passed: it began after 1.2 s, and all ranges served after 1.7 s.
+
+Seventeen clusters shared 30 cores, and the load average was about 300 when it was read, a few minutes later. That probably explains the 1.1 s. The further wait of the six ranges fits
+a first election that failed, and Raft's fallback timer of 1.5 to 3 s. **That was not shown**, since the nodes log no elections, so a cause in the servers is not ruled out.
+Runs 1, 2, 5, 7 and 9 had the same symptom, before the last fixes. Promise 32, which is about members, is marked as broken only because it shares the finding's name.
+
 ## The scenarios that were added after run 12
 
-These six provoke the bugs that were found last. They were first run by themselves on 6662a77, on 4 crowded cores. Each also ran against code from before its
+These six provoke bugs that were found late. In run 13, `plain-calls` failed as below, and the other five passed. They were first run by themselves on 6662a77, on 4 crowded cores. Each also ran against code from before its
 fix: the servers of 0714581, or for `guarded-calls` the package `stockclient` of 4c39a15, with the client's own `DeleteRange`.
 
 | scenario | what it does | on 6662a77 | before the fix |
@@ -90,7 +105,8 @@ First drafts of two failed on 6662a77 by their own set-up, at a load average of 
 and in `unreadable-values` the fault missed the read twice. A first draft of `guarded-calls` made too few calls on that machine to catch the old `DeleteRange` or `BatchGet`.
 
 These still have no scenario: the siblings of drain-outlasts-restore in `range move` and `maintenance start`, a late first try whose range changes its leader,
-and [dropped-log-space](../bugs/dropped-log-space.md), which breaks no promise of the list.
+and [dropped-log-space](../bugs/dropped-log-space.md), which breaks no promise of the list. Nor has one been added for the bugs that were found after these six were written:
+[forgotten-attestation](../bugs/forgotten-attestation.md), [http-list-overlap](../bugs/http-list-overlap.md), [rebuild-revives-transaction](../bugs/rebuild-revives-transaction.md) and [leaving-leader-deadlock](../bugs/leaving-leader-deadlock.md).
 
 ## The breaches and their causes
 
@@ -102,21 +118,23 @@ and [dropped-log-space](../bugs/dropped-log-space.md), which breaks no promise o
 | `long-outage` | 6 | After a pause of all members, 15 answers were 45 to 47 s behind the clock. They were in order. | [A new bug](#old-time-after-a-late-election), whose code release 0.1.0 has too. |
 | `suspended-ranges` | 8 | Nodes that had been given up served 333 raw requests. 126 acknowledged inserts were lost, and four registers were not linearizable. They served no new transaction. | [suspended-range](../bugs/suspended-range.md). All of those requests came from the check's own gRPC client, which is the case that is still open. |
 | `suspended-ranges` | 9 | The same: 293 requests, 110 inserts and two registers. | The same. |
-| `suspended-cluster` | 11, 12 | The same: 269 and 330 requests, 92 and 124 inserts, and five and eight registers. No stock client was served. | The same bug, in a cluster that has no other storage node. |
+| `suspended-cluster` | 11 to 13 | The same: 269, 330 and 61 requests, 92, 124 and 22 inserts, and five, eight and one of the registers. No stock client was served. | The same bug, in a cluster that has no other storage node. |
 | `held-repair` | 9 | A dead node in maintenance lost all 8 replicas to repair within 12 s. | [A new bug](#repair-in-maintenance), which release 0.1.0 has too. |
-| `dead-outsider`, `stock-outage`, `outage-bystanders` | 10 to 12 | In an outage, ranges whose nodes were all alive refused some clients, or all, for up to 40 s. | [refused-in-outage](../bugs/refused-in-outage.md) |
-| `thief-replies` | 10 to 12 | Plain clients read forged values. | [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md) |
-| `deadlines` | 1 to 12 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
-| `only-voter-copied` | 2 to 12 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
-| `slow-reboot` | 2 to 12 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
-| `recover-unreached` | 2 to 12 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
-| `memory-rolled-back` | 2 to 12 | Answers without a true majority, which `status` called served. In runs 5 and 10, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
+| `dead-outsider`, `stock-outage`, `outage-bystanders` | 10 to 13 | In an outage, ranges whose nodes were all alive refused some clients, or all, for up to 40 s. | [refused-in-outage](../bugs/refused-in-outage.md) |
+| `thief-replies` | 10 to 13 | Plain clients read forged values. | [foreign-pairs](../bugs/foreign-pairs.md) and [planted-route](../bugs/planted-route.md) |
+| `plain-calls` | 13 | Late first tries undid later writes, `DeleteRange` left its keys, and a client hung after its batches had expired. | The open parts of [late-first-try](../bugs/late-first-try.md), [delete-range-not-done](../bugs/delete-range-not-done.md) and [async-batch-get-hangs](../bugs/async-batch-get-hangs.md). With the guards, `guarded-calls` passes. |
+| `deadlines` | 1 to 13 | The stock client returned 0 and old timestamps. | [stock-old-timestamp](../bugs/stock-old-timestamp.md). With the wrapper, `wrapped-deadlines` passes. |
+| `only-voter-copied` | 2 to 13 | Timestamps twice, and out of order. | [only-voter-copied](../bugs/only-voter-copied.md) |
+| `slow-reboot` | 2 to 13 | The same. | [restore-slow-clocks](../bugs/restore-slow-clocks.md) |
+| `recover-unreached` | 2 to 13 | Timestamps out of order. | [recover-unreached-majority](../bugs/recover-unreached-majority.md) |
+| `memory-rolled-back` | 2 to 13 | Answers without a true majority, which `status` called served. In runs 5 and 10, IDs twice. Until run 5, the former leader then stayed a learner. | [memory-rolled-back](../bugs/memory-rolled-back.md). The two members did serve, so `status` only repeats that bug. The learner is [a bug of its own](#a-member-with-a-forked-log). |
 | `cut-and-dead` | 2 | No repair. | [cut-and-dead](../bugs/cut-and-dead.md), which was fixed before run 3. |
-| `raw-bound-scans` | 2 to 12 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
+| `raw-bound-scans` | 2 to 13 | A scan failed. It gave no wrong key. | [raw-bound-scans](../bugs/raw-bound-scans.md) |
 | `one-prefix` | 1 | 67 ranges for 20 MB. | [endless-splits](../bugs/endless-splits.md), which was fixed before run 2. |
 | `reboots` | 1, 2 | Service resumed after 5.9 s and 3.6 s. The limit is 2 s. | A starved machine: the node took 2.8 s and 1.2 s to begin. See the runs below. |
 | `reboots` | 5 | The same, after 8.1 s and 4.8 s. | A starved machine: the nodes took 3.8 s and 1.6 s to begin. The rest of each wait was not traced. |
 | `reboots` | 7 | The same, after 5.7 s and 5.8 s. | A starved machine: the nodes took 2.0 s and 3.2 s to begin. The rest of each wait was not traced. |
+| `reboots` | 13 | The same, after 4.1 s. | The node took 1.1 s to begin, on a starved machine. The rest of the wait [has only a likely cause](#the-slow-reboot-in-run-13). |
 | `rights`, `refusals`, `operator` | 7 | The cluster did not become healthy in 75 s. In `operator`, purged routes were late too. | [The disk stalled](#the-disk-in-run-7) for two minutes. |
 | `refusals`, `operator`, `odd-fields`, `saved-state` | 7 | The judge of registers gave up on 12 histories, after a minute each. | The check, after the same stall. Another method finds all of them linearizable. |
 | `certificates` | 7 | A member showed its old certificate just after a renewal. | [A new bug](#a-handshake-that-misses-a-renewal), which release 0.1.0 has too. |
@@ -405,9 +423,9 @@ Some open bugs break promises that are marked as held, because no scenario reach
 [no-witness-left](../bugs/no-witness-left.md), [node-memory-rolled-back](../bugs/node-memory-rolled-back.md), those that need a stolen
 certificate with replicas, or a member's, and the rest of [the known issues](../../README.md#known-issues) that the table above does not name. Steady clocks are changed only in `suspended-ranges` and `suspended-cluster`.
 
-## Each promise, in run 12
+## Each promise, in run 13
 
-The check printed this table. Promises 86 to 96 were added to the list in a second reading.
+The check printed this table. The cause that it calls unknown is [the slow reboot](#the-slow-reboot-in-run-13). Promises 86 to 96 were added to the list in a second reading.
 
 Run 4 broke 1, 2, 3, 8, 15, 16, 20, 22, 24, 34, 44, 64, 65 and 74. Run 5 also broke 19, by memory-rolled-back, and 4, 21, 27, 28, 29, 32 and 49,
 in the six scenarios that its machine disturbed. Neither had scenarios for 81, 82, 86, 90 and 93. Run 6 broke the same as run 4, and 21.
@@ -421,7 +439,7 @@ Run 9 broke 1, 2, 3, 8, 12, 14, 15, 16, 20, 22, 24, 32, 34, 43, 44, 49, 57, 60, 
 
 Run 10 broke 1, 2, 3, 8, 15, 16, 19, 20, 22, 24, 34, 44, 46, 51, 64, 65, 68, 74 and 82. The second run of `suspended-cluster` then broke 12, 43 and 70.
 
-Run 11 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 and 82.
+Runs 11 and 12 each broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 and 82.
 
 | # | promise | verdict | cause, or limits |
 |---|---|---|---|
@@ -436,17 +454,17 @@ Run 11 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 
 | 9 | Commands from a deposed leader are harmless. … | held | left out: merges, transfers and additions |
 | 10 | A new leader issues no move on a … | held | left out: moves other than repairs |
 | 11 | No scheduling action leaves a range with fewer … | held |  |
-| 12 | Acknowledged writes are never lost. … | broken | suspended-range (open in part) |
+| 12 | Acknowledged writes are never lost. … | broken | delete-range-not-done (open in part); late-first-try (open in part); suspended-range (open in part) |
 | 13 | A dead node or rack sets off no … | held | left out: the limits at each moment |
 | 14 | Replicas and leaders are moved as nodes die, … | held | left out: full or hot nodes |
-| 15 | Killing, pausing, cutting off or restarting any node … | broken | only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open in part); suspended-range (open in part) |
+| 15 | Killing, pausing, cutting off or restarting any node … | broken | async-batch-get-hangs (open in part); only-voter-copied (open); recover-unreached-majority (open); restore-slow-clocks (open in part); suspended-range (open in part) |
 | 16 | A member that comes back with an old … | broken | memory-rolled-back (open) |
 | 17 | So does a storage node. … | held |  |
 | 18 | What the coordinator has confirmed as saved is … | held | left out: `recover` and `restore` |
 | 19 | IDs are unique, also across recover and restore. … | held |  |
 | 20 | A batch is exactly as many consecutive timestamps … | broken | only-voter-copied (open); restore-slow-clocks (open in part) |
 | 21 | The physical part stays near real time. No … | held | left out: most clocks wrong at once |
-| 22 | PD's Go client and client-go work unchanged, at … | broken | raw-bound-scans (open); stock-old-timestamp (open in part) |
+| 22 | PD's Go client and client-go work unchanged, at … | broken | async-batch-get-hangs (open in part); delete-range-not-done (open in part); late-first-try (open in part); raw-bound-scans (open); stock-old-timestamp (open in part) |
 | 23 | To our client a failover is no error: … | held |  |
 | 24 | Our client refuses a timestamp below one that … | broken | recover-unreached-majority (open); restore-slow-clocks (open in part) |
 | 25 | Clients, relays and storage nodes use only their … | held | left out: clients and relays that start among two clusters |
@@ -456,7 +474,7 @@ Run 11 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 
 | 29 | Leadership does not bounce, and stays on a … | held | left out: sick links |
 | 30 | A route contains its key, routes never overlap, … | held |  |
 | 31 | Router.Do gets a fresh route after a stale … | held | left out: `Do` itself: the check calls `Locate` |
-| 32 | A rebooted member needs no operator if a … | held |  |
+| 32 | A rebooted member needs no operator if a … | broken | timing/reboot in reboots (UNKNOWN) |
 | 33 | Of three, one that is down for over … | held |  |
 | 34 | A copy of a member's disk, a swapped … | broken | only-voter-copied (open) |
 | 35 | serve never founds a cluster. init does so … | held |  |
@@ -473,7 +491,7 @@ Run 11 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 
 | 46 | A range survives the loss of any minority … | held |  |
 | 47 | A node with an old disk never takes … | held | left out: that the directory is set aside |
 | 48 | A second process, from a copied volume or … | held |  |
-| 49 | A node that was stopped cleanly, or crashed … | held |  |
+| 49 | A node that was stopped cleanly, or crashed … | broken | timing/reboot in reboots (UNKNOWN) |
 | 50 | A node that was started empty by mistake … | held |  |
 | 51 | Ranges whose nodes are all alive serve through … | broken | refused-in-outage (open) |
 | 52 | No range serves later than 40 s into … | held |  |
@@ -500,7 +518,7 @@ Run 11 broke 1, 2, 3, 8, 12, 15, 16, 20, 22, 24, 34, 43, 44, 51, 64, 65, 70, 74 
 | 73 | Nodes that it gave up never return as … | held | left out: a restore that no witness of the rebuild answers |
 | 74 | status calls keys or timestamps served only on … | broken | memory-rolled-back (open) |
 | 75 | It calls them unavailable only if they are, … | held |  |
-| 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy, and one claim of a spare member |
+| 76 | Every other warning, remedy and message claims only … | held | left out: all but that a sound cluster is called healthy, one claim of a spare member, and the success of `drain` |
 | 77 | status works without a majority, and says who … | held | left out: most kinds of wait |
 | 78 | Exit codes 2 and 4, and HTTP statuses … | held | left out: most of the HTTP API |
 | 79 | Without --certs or --insecure a server listens only … | held | left out: most methods; listening on loopback |
