@@ -8,14 +8,14 @@ import (
 )
 
 type upgradeCmd struct {
-	Finalize upgradeFinalizeCmd `cmd:"" help:"Let the members use the new version's formats. It cannot be undone."`
+	Finalize upgradeFinalizeCmd `cmd:"" help:"Let the cluster use the new version's formats. It cannot be undone."`
 }
 
 func (upgradeCmd) Help() string {
-	return `To upgrade, restart the members one at a time with the new version. They keep to the old
-version's formats, so any of them can be rolled back in the same way. Once you are sure that you
-will not roll back, finalize the upgrade. That is refused unless every member is up and runs a
-version that reads the new formats.
+	return `To upgrade, restart the members, the relays and the storage nodes one at a time with the
+new version. They keep to the old version's formats, so any of them can be rolled back in the same
+way. Once you are sure that you will not roll back, finalize the upgrade. That is refused unless
+every member and storage node is up and runs a version that reads the new formats.
 
     meridian status
     meridian backup /backups/meridian-before-finalizing
@@ -28,7 +28,7 @@ type upgradeFinalizeCmd struct {
 }
 
 func (c upgradeFinalizeCmd) Run(ctx context.Context) error {
-	err := c.confirm(ctx, "After this, no member can be rolled back to an earlier format. Go on?")
+	err := c.confirm(ctx, "After this, nothing can be rolled back to an earlier format. Go on?")
 	if err != nil {
 		return err
 	}
@@ -39,6 +39,6 @@ func (c upgradeFinalizeCmd) Run(ctx context.Context) error {
 			return
 		}
 		fmt.Printf("Format level %d is now active. Versions that lack it can no longer run as "+
-			"members.\n", f.Level)
+			"members or storage nodes.\n", f.Level)
 	})
 }

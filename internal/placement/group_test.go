@@ -31,6 +31,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 const clusterID = 7
@@ -49,6 +50,8 @@ type group struct {
 	oracleTime atomic.Pointer[[2]time.Duration]
 	// recoveries is added to the generation, which is 1 at first.
 	recoveries atomic.Uint64
+	// unfinalized holds the format level one below the newest, until RaiseFormatLevel.
+	unfinalized atomic.Bool
 	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
 	listeners sync.Map
 
@@ -303,6 +306,17 @@ func (m *member) HandOverTo(_ context.Context, addr string) error {
 		}
 	}
 	return nil
+}
+
+func (g *group) FormatLevel() int {
+	if g.unfinalized.Load() {
+		return version.MaxFormatLevel - 1
+	}
+	return version.MaxFormatLevel
+}
+
+func (t *term) RaiseFormatLevel(context.Context) error {
+	return t.ifCurrent(func() { t.unfinalized.Store(false) })
 }
 
 func (g *group) Busy() bool { return false }

@@ -16,6 +16,8 @@ type Member interface {
 	LeaderAddr() string
 	// Records returns the log's records under a prefix, as applied here.
 	Records(prefix string) map[string][]byte
+	// FormatLevel is the log's active format level, as applied here.
+	FormatLevel() int
 	// OracleTime bounds the oracle's time, in Unix milliseconds. No timestamp so far is above the
 	// ceiling, and no later one is below the clock.
 	OracleTime() (clockMillis, ceilingMillis int64)
@@ -37,6 +39,7 @@ type Term interface {
 	Commit(ctx context.Context, records map[string][]byte) error
 	AllocIDs(ctx context.Context, n uint64) (first uint64, err error)
 	RaiseIDs(ctx context.Context, floor uint64) error
+	RaiseFormatLevel(context.Context) error
 }
 
 // MemberOf returns the Member for a running coordinator.
@@ -70,6 +73,8 @@ func (m running) OracleTime() (clockMillis, ceilingMillis int64) {
 	state := m.State()
 	return state.ClockMillis, state.Ceiling.Millis()
 }
+
+func (m running) FormatLevel() int { return m.State().ActiveFormatLevel() }
 
 func (m running) Busy() bool { return m.Frontend().Busy() }
 

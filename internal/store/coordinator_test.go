@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 const testCluster = 7
@@ -51,6 +52,9 @@ type fakeCoordinator struct {
 	ranges  map[uint64]route
 	streams map[chan *pdpb.RegionHeartbeatResponse]bool
 
+	// formatLevel is the active one. It is the newest unless a test sets it before the nodes start.
+	formatLevel int
+
 	// It grants an incarnation to whoever asks, even while the holder is alive.
 	grants map[uint64]incarnation.Record
 	stamps map[uint64]incarnation.Stamp
@@ -70,6 +74,8 @@ func newFakeCoordinator(addr string, fence leadership.Fence) *fakeCoordinator {
 		known:   map[uint64]leadership.Fence{},
 		ranges:  map[uint64]route{},
 		streams: map[chan *pdpb.RegionHeartbeatResponse]bool{},
+
+		formatLevel: version.MaxFormatLevel,
 
 		grants:    map[uint64]incarnation.Record{},
 		stamps:    map[uint64]incarnation.Stamp{},
@@ -100,6 +106,18 @@ func (p *fakeCoordinator) refusal(why pdpb.ErrorType) *pdpb.ResponseHeader {
 func (p *fakeCoordinator) locked() (unlock func()) {
 	p.mu.Lock()
 	return p.mu.Unlock
+}
+
+func (p *fakeCoordinator) appendFormatLevel(unknown []byte) []byte {
+	if p.fence == (leadership.Fence{}) {
+		return unknown
+	}
+	return pdext.AppendFormatLevel(unknown, p.formatLevel)
+}
+
+func (p *fakeCoordinator) setFormatLevel(level int) {
+	defer p.locked()()
+	p.formatLevel = level
 }
 
 // isPD says that it has no fence, and is blind to everything else that PD's protocol lacks.
@@ -195,6 +213,7 @@ func (p *fakeCoordinator) PutStore(
 	if claim.AsksForGrant() {
 		p.grants[id] = p.grants[id].Granted(p.fence.Generation, claim.Incarnation.Run, claim.Above)
 		pdext.SetGrant(answer, p.grants[id].Grant)
+		answer.XXX_unrecognized = p.appendFormatLevel(answer.XXX_unrecognized)
 		if hook, ok := p.afterGrant.Load(id); ok && hook.(func() bool)() {
 			return nil, context.Canceled
 		}
@@ -269,7 +288,7 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	p.stats[r.Stats.StoreId] = r.Stats
 	p.known[r.Stats.StoreId], _ = pdext.KnownFence(r.Header)
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
-	answer.XXX_unrecognized = p.holding(r.Stats.StoreId)
+	answer.XXX_unrecognized = p.appendFormatLevel(p.holding(r.Stats.StoreId))
 	p.noteStamp(r.Stats.StoreId, pdext.StampOf(r))
 	return answer, nil
 }

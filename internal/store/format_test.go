@@ -1,16 +1,19 @@
 package store
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 func TestADirectoryOfAnotherFormatIsRefused(t *testing.T) {
 	for format, want := range map[int]string{
-		1:              "from before 0.1.0",
-		diskFormat + 1: "upgrade meridian",
+		1:                 "from before 0.1.0",
+		maxDiskFormat + 1: "upgrade meridian",
 	} {
 		d, err := openDisk(vfs.NewMem(), "data")
 		if err != nil {
@@ -25,4 +28,32 @@ func TestADirectoryOfAnotherFormatIsRefused(t *testing.T) {
 			t.Errorf("format %d: want %q, got %v", format, want, err)
 		}
 	}
+}
+
+func TestARunningNodeStoresAHigherLevelAndNeverGoesBack(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	h := c.hosts[0]
+	storedFormat := func() (format int) {
+		h.inspect(func(n *node) {
+			n.disk.get(key(keyIdentity), func(value []byte) error {
+				var who identity
+				defer func() { format = who.Format }()
+				return json.Unmarshal(value, &who)
+			})
+		})
+		return format
+	}
+	if got := storedFormat(); got != maxDiskFormat {
+		t.Fatalf("a node of a new cluster has format %d, want %d", got, maxDiskFormat)
+	}
+
+	c.setFormatLevel(1)
+	h.cutPower()
+	h.start()
+	if got := storedFormat(); got != maxDiskFormat {
+		t.Fatalf("after a restore to level 1 it has format %d, want %d", got, maxDiskFormat)
+	}
+
+	c.setFormatLevel(version.MaxFormatLevel + 1)
+	c.await("the next level is stored", func() bool { return storedFormat() == maxDiskFormat+1 })
 }

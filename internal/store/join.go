@@ -19,10 +19,12 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 const (
-	diskFormat = 2
+	// maxDiskFormat is the newest format of a directory that this release reads. See format.go.
+	maxDiskFormat = firstDiskFormat + version.MaxFormatLevel - 1
 	// protocolVersion is the TiKV release that a node claims to be. It is the last one without
 	// joint consensus, so PD sends only commands that this node knows.
 	protocolVersion = "4.0.0"
@@ -63,12 +65,12 @@ func (s *server) join(ctx context.Context, d *disk) (*start, error) {
 	if d.err != nil {
 		return nil, d.err
 	}
-	if who.Format > diskFormat {
+	if who.Format > maxDiskFormat {
 		return nil, fmt.Errorf(
 			"%s was written in format %d, and this version reads %d: upgrade meridian",
-			s.Dir, who.Format, diskFormat)
+			s.Dir, who.Format, maxDiskFormat)
 	}
-	if !st.isNew && who.Format < diskFormat {
+	if !st.isNew && who.Format < firstDiskFormat {
 		// No peer has a signed stamp from such a disk, so an old one would pass for up to date.
 		return nil, fmt.Errorf("%s was written by a build from before 0.1.0, whose data this "+
 			"version cannot read: go on running that build, or start a new cluster on empty "+
@@ -168,7 +170,7 @@ func (s *server) nodeAtAddr(nodes []*metapb.Store) (latest uint64) {
 func (s *server) initDisk(
 	ctx context.Context, c *leaderConn, d *disk, nodes []*metapb.Store,
 ) (identity, error) {
-	who := identity{Format: diskFormat, Cluster: c.cluster, Replaces: s.nodeAtAddr(nodes)}
+	who := identity{Format: firstDiskFormat, Cluster: c.cluster, Replaces: s.nodeAtAddr(nodes)}
 	who.Secret = newSecret()
 	d.clear() // A layout may have been cut short.
 	l := s.Layout

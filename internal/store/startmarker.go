@@ -82,7 +82,7 @@ func (s *server) findUnused(
 		return err
 	}
 	// If it got as far as recording its grant on this disk, that was its only write.
-	if grant.Incarnation == st.last || st.continues(grant, end) {
+	if grant.Incarnation == st.last || st.continues(grant.Grant, end) {
 		st.unused = last.Run
 	}
 	return nil

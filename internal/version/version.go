@@ -7,8 +7,9 @@ import "runtime/debug"
 const Release = "0.1.1"
 
 // MaxFormatLevel is the newest format level that this release reads. The level covers what members
-// store and send to each other, and their backups. docs/upgrading.md says when to raise it.
-const MaxFormatLevel = 1
+// and storage nodes store and send to each other, and backups. docs/upgrading.md says when to raise
+// it.
+const MaxFormatLevel = 2
 
 // Commit returns the Git commit of the build, with "-modified" after it if the checkout had
 // uncommitted changes. It returns "unknown" if the program was not built from a Git checkout.

@@ -83,9 +83,9 @@ func (s *Server) handover(r *http.Request) (any, error) {
 
 func (s *Server) finalizeUpgrade(r *http.Request) (any, error) {
 	previous := s.member.State().ActiveFormatLevel()
-	term, err := s.member.Term()
+	leader, err := s.placement.Leader(r.Context())
 	if err == nil {
-		err = term.RaiseFormatLevel(r.Context())
+		err = leader.FinalizeUpgrade(r.Context())
 	}
 	level := s.member.State().ActiveFormatLevel()
 	return admin.Finalized{PreviousLevel: previous, Level: level}, httpjson.AsRefusal(err)

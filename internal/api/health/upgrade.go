@@ -23,7 +23,8 @@ func (o *Overview) noteFormatLevel(leader *Status) {
 			"format than level %d, which the group still uses.", o.FormatLevel))
 	default:
 		o.Notes = append(o.Notes, fmt.Sprintf("Every member reads a newer format than level %d, "+
-			"which the group still uses so that they can be rolled back. To end the upgrade, run "+
-			"`meridian upgrade finalize`.", o.FormatLevel))
+			"which the group still uses so that they can be rolled back. To end the upgrade "+
+			"once the storage nodes have been upgraded too, run `meridian upgrade finalize`.",
+			o.FormatLevel))
 	}
 }

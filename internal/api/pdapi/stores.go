@@ -52,9 +52,12 @@ func (p *Placement) PutStore(
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
 		joiner := joinerOf(ctx, r.Store)
 		joiner.Claim = pdext.ClaimOf(r)
+		joiner.MaxFormatLevel = pdext.FormatLevelIn(r.XXX_unrecognized)
 		grant, err := l.Register(ctx, joiner)
 		if err == nil && joiner.Claim.AsksForGrant() {
 			pdext.SetGrant(out, grant)
+			// The level may have risen since the grant, but only if this process reads it.
+			out.XXX_unrecognized = pdext.AppendFormatLevel(out.XXX_unrecognized, l.FormatLevel())
 		}
 		return err
 	})
@@ -180,23 +183,28 @@ func (p *Placement) StoreHeartbeat(
 ) (out *pdpb.StoreHeartbeatResponse, err error) {
 	out = new(pdpb.StoreHeartbeatResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
-		holding, err := l.HeartbeatStamp(ctx,
-			rangemap.NodeID(r.Stats.GetStoreId()), pdext.StampOf(r))
+		id := rangemap.NodeID(r.Stats.GetStoreId())
+		stamp := pdext.StampOf(r)
+		holding, err := l.HeartbeatStamp(ctx, id, stamp)
 		out.XXX_unrecognized = pdext.AppendHolding(out.XXX_unrecognized, holding)
+		out.XXX_unrecognized = pdext.AppendFormatLevel(out.XXX_unrecognized, l.FormatLevel())
+		if err == nil {
+			maxLevel := pdext.FormatLevelIn(r.XXX_unrecognized)
+			err = l.HeartbeatFormatLevel(id, stamp.Incarnation.Run, maxLevel)
+		}
 		if err != nil {
 			return l.Confirmed(ctx, err)
 		}
 		extras := pdext.NodeOf(r.Stats)
 		seen := placement.Highest{Timestamp: extras.HighestTimestamp, ID: extras.HighestID}
-		state, err := l.Heartbeat(ctx, rangemap.NodeID(r.Stats.GetStoreId()),
-			statsOf(r.Stats, extras), seen, knewFence(l, r.Header))
+		state, err := l.Heartbeat(ctx, id, statsOf(r.Stats, extras), seen, knewFence(l, r.Header))
 		_, out.State = StatesOf(rangemap.NodeRecord{State: state})
 		if err != nil {
 			return err
 		}
 		out.ClusterVersion = p.clusterVersion.of(l)
 		lists, digest := pdext.ServingOf(r.Stats)
-		return l.HeartbeatServing(rangemap.NodeID(r.Stats.GetStoreId()), lists, digest)
+		return l.HeartbeatServing(id, lists, digest)
 	})
 	return out, err
 }

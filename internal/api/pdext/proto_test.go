@@ -66,6 +66,9 @@ func extendedMessages() []any {
 	heartbeat := new(pdpb.StoreHeartbeatRequest)
 	stats := new(pdpb.StoreStats)
 	SetStamp(heartbeat, incarnation.Stamp{})
+	claim.XXX_unrecognized = AppendFormatLevel(claim.XXX_unrecognized, 1)
+	grant.XXX_unrecognized = AppendFormatLevel(grant.XXX_unrecognized, 1)
+	heartbeat.XXX_unrecognized = AppendFormatLevel(heartbeat.XXX_unrecognized, 1)
 	SetNode(stats, Node{})
 	AddInheritedCopies(stats, []rangemap.Copy{{}})
 	AddAdvancingCopies(stats, []rangemap.CopyProgress{{}})
@@ -96,7 +99,7 @@ func extendedMessages() []any {
 		&questions,
 		&differing,
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
-		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: holding},
+		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendFormatLevel(slices.Clip(holding), 1)},
 		PackAnswers(nil, 1, nil),
 		PackConfirmation(nil, nil),
 		PackDigest(nil, 1, new(rangemap.Digest)),

@@ -42,19 +42,20 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 	a := r.Members[0]
 	b := r.Members[1]
 	c := r.Members[2]
-	servers := slices.Concat(r.Relays, r.Stores)
 
 	t.Log("upgrade one member, and let it fill an old member that has lost its disk")
 	labtest.Must(t, r.roll(r.next, a))
 	r.expectStatus(`(?m)^a .* leader .* `+nextRelease+` `, `(?m)^b .* `+version.Release+` `,
 		fmt.Sprintf("use format level %d", version.MaxFormatLevel), "An upgrade is under way")
+	r.expectRefusal("upgrade every storage node first", r.next, "upgrade", "finalize", "--yes")
+	labtest.Must(t, r.roll(r.next, r.Stores...))
 	r.expectRefusal("b, c cannot read format level", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, errors.Join(b.Stop(), b.Wipe()))
 	labtest.Must(t, r.roll(r.old, b))
 
 	t.Log("upgrade everything else")
 	labtest.Must(t, r.roll(r.next, b, c))
-	labtest.Must(t, r.roll(r.next, servers...))
+	labtest.Must(t, r.roll(r.next, r.Relays...))
 	r.expectStatus("run `meridian upgrade finalize`")
 	if bytes.Contains(r.backUp(r.old), []byte(newStateKey)) {
 		t.Fatal("the new format is in use before the upgrade has been finalized")
@@ -63,8 +64,8 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 	t.Log("roll everything back")
 	labtest.Must(t, r.roll(r.old, r.Nodes()...))
 
-	t.Log("upgrade the members again, and finalize")
-	labtest.Must(t, r.roll(r.next, r.Members...))
+	t.Log("upgrade the members and the storage nodes again, and finalize")
+	labtest.Must(t, r.roll(r.next, slices.Concat(r.Members, r.Stores)...))
 	labtest.Must(t, a.Stop())
 	r.expectRefusal("does not hear a", r.next, "upgrade", "finalize", "--yes")
 	labtest.Must(t, r.roll(r.next, a))
@@ -78,11 +79,12 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 		return nil
 	}))
 
-	t.Log("old relays and storage nodes still work, but the old release can be no member")
-	labtest.Must(t, r.roll(r.old, r.Relays[0], r.Stores[0]))
+	t.Log("old relays still work, but the old release can be no member or storage node")
+	labtest.Must(t, r.roll(r.old, r.Relays[0]))
+	r.expectOldStoreRefused(r.Stores[0])
 	r.expectOldMemberRefused(c)
 	r.expectOldBackupsRefused()
-	labtest.Must(t, r.roll(r.next, servers...))
+	labtest.Must(t, r.roll(r.next, r.Relays...))
 	r.load.finish(t)
 }
 
@@ -210,6 +212,20 @@ func (r *rollout) expectOldMemberRefused(n *cluster.Node) {
 	expectStop()
 	if _, err := os.Stat(logPath); err == nil {
 		t.Fatal("the old release has stored a log that it cannot read")
+	}
+	labtest.Must(t, r.roll(r.next, n))
+}
+
+// expectOldStoreRefused starts the old release on a storage node's directory.
+func (r *rollout) expectOldStoreRefused(n *cluster.Node) {
+	t := r.t
+	labtest.Must(t, r.roll(r.next, n)) // It has registered, so its disk has the new level.
+	labtest.Must(t, n.Stop())
+	n.Install(r.old)
+	labtest.Must(t, n.Start())
+	err := n.AwaitCrash(labtest.Context(t))
+	if err == nil || !strings.Contains(n.LogTail(1), "upgrade meridian") {
+		t.Fatalf("the old release should stop, and name the remedy: %v", err)
 	}
 	labtest.Must(t, r.roll(r.next, n))
 }

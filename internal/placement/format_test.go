@@ -1,0 +1,94 @@
+package placement_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/version"
+)
+
+func readingNewest(unknown []byte) []byte {
+	return pdext.AppendFormatLevel(unknown, version.MaxFormatLevel)
+}
+
+// startOlderProcess registers node 7 as release 0.1.1 does, which names no format level.
+func (m *member) startOlderProcess(run uint64) *pdpb.Error {
+	m.leader()
+	m.skipped.Add(int64(3 * time.Second)) // Any earlier process has fallen silent.
+	m.listeners.Store(store(7).Address, pdext.ProbeReply{Run: run})
+	request := &pdpb.PutStoreRequest{Header: header(), Store: store(7)}
+	pdext.SetClaim(request, asking(run))
+	return m.refusal(m.pd.PutStore(m.ctx, request))
+}
+
+// heartbeatReading sends a heartbeat of node 7, and returns the active level from the answer.
+func (m *member) heartbeatReading(from incarnation.Incarnation, maxLevel int) (int, *pdpb.Error) {
+	request := &pdpb.StoreHeartbeatRequest{Header: header(), Stats: &pdpb.StoreStats{StoreId: 7}}
+	pdext.SetStamp(request, incarnation.Stamp{Incarnation: from})
+	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized, maxLevel)
+	answer, err := m.pd.StoreHeartbeat(m.ctx, request)
+	refusal := m.refusal(answer, err)
+	return pdext.FormatLevelIn(answer.XXX_unrecognized), refusal
+}
+
+func TestFinalizingWaitsForEveryNode(t *testing.T) {
+	g := newGroup(t) // Nodes 1 to 6 have no incarnations, like TiKV, and hold nothing up.
+	g.unfinalized.Store(true)
+	a := g.members[0]
+	b := g.members[1]
+	expectRefusal := func(m *member, why string) {
+		t.Helper()
+		err := m.leader().FinalizeUpgrade(g.ctx)
+		if err == nil || !strings.Contains(err.Error(), why) || !g.unfinalized.Load() {
+			t.Fatalf("want the refusal %q, got %v", why, err)
+		}
+	}
+
+	// The node is upgraded, and then rolled back.
+	if _, refusal := a.startProcess(store(7)); refusal != nil {
+		t.Fatal(refusal)
+	}
+	if refusal := a.startOlderProcess(11); refusal != nil {
+		t.Fatal(refusal)
+	}
+	expectRefusal(a, "storage node 7 cannot read")
+
+	grant, refusal := a.startProcess(store(7))
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	b.lead()
+	expectRefusal(b, "has not heard storage node 7")
+
+	if _, refusal := b.heartbeatReading(grant.Incarnation, version.MaxFormatLevel); refusal != nil {
+		t.Fatal(refusal)
+	}
+	if err := b.leader().FinalizeUpgrade(g.ctx); err != nil {
+		t.Fatal(err)
+	}
+	level, _ := b.heartbeatReading(grant.Incarnation, version.MaxFormatLevel)
+	if level != version.MaxFormatLevel {
+		t.Fatalf("the node is told level %d, want %d", level, version.MaxFormatLevel)
+	}
+}
+
+func TestAnOlderNodeIsTurnedAway(t *testing.T) {
+	a := newGroup(t).members[0]
+	const remedy = "run the newer version"
+	if refusal := a.startOlderProcess(11); !strings.Contains(refusal.GetMessage(), remedy) {
+		t.Fatalf("an older process got in, or is not told why: %v", refusal)
+	}
+	grant, refusal := a.startProcess(store(7))
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	_, refusal = a.heartbeatReading(grant.Incarnation, 1)
+	if !strings.Contains(refusal.GetMessage(), remedy) {
+		t.Fatalf("an older process got in by a heartbeat: %v", refusal)
+	}
+}

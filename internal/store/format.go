@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+)
+
+// This file keeps the cluster's format level, which says what a node may write and send. The
+// coordinator raises it when an operator finalizes an upgrade, and only if every node reads the new
+// level. So once a node has learned of a level, every peer that can still run reads it, although a
+// peer may learn of it a heartbeat later, or after an outage.
+//
+// The level is stored as the format of the directory, which an earlier release refuses to open.
+
+// firstDiskFormat is the format of a directory at level 1. Format 1 was never released.
+const firstDiskFormat = 2
+
+func diskFormatAt(level int) int { return firstDiskFormat + level - 1 }
+
+func (who identity) formatLevel() int { return who.Format - firstDiskFormat + 1 }
+
+// formatLevel is the highest level that is on this node's disk. It never falls, and is safe to read
+// outside the loop. Under PD it is 1.
+func (n *node) formatLevel() int { return int(n.activeLevel.Load()) }
+
+// currentIdentity is the identity as it is on the disk. The node's own copy never changes.
+func (n *node) currentIdentity() identity {
+	who := n.identity
+	who.Format = diskFormatAt(n.formatLevel())
+	return who
+}
+
+// learnFormatLevel takes the level from the coordinator's answer to a heartbeat. It returns once
+// that is on the disk.
+func (n *node) learnFormatLevel(ctx context.Context, level int) error {
+	if level <= n.formatLevel() {
+		return nil
+	}
+	return n.call(ctx, func() {
+		n.saveFormatLevel(level)
+		n.afterCommit(func() {
+			n.activeLevel.Store(int64(level))
+			slog.Info("the upgrade has been finalized", "node", n.id, "format_level", level)
+		})
+	})
+}
+
+// saveFormatLevel adds the level to the turn's batch.
+func (n *node) saveFormatLevel(level int) {
+	who := n.identity
+	who.Format = diskFormatAt(level)
+	n.disk.set(key(keyIdentity), encodeJSON(who))
+	n.disk.mustSync = true
+}
