@@ -26,6 +26,7 @@ var (
 		"internal/placement/routesync", "internal/incarnation", "client/gateway",
 		"internal/consensus/quorum", "internal/consensus/linkmap",
 		"client/timestamp", "client/keycodec",
+		"internal/seats",
 	}
 
 	// layers go from the inside out. A package may import its own layer and those before it.

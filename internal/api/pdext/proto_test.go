@@ -23,6 +23,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
 )
 
 // documentedFields returns "Message.number" for each field in the .proto file.
@@ -69,6 +70,7 @@ func extendedMessages() []any {
 	claim.XXX_unrecognized = AppendFormatLevel(claim.XXX_unrecognized, 1)
 	grant.XXX_unrecognized = AppendFormatLevel(grant.XXX_unrecognized, 1)
 	heartbeat.XXX_unrecognized = AppendFormatLevel(heartbeat.XXX_unrecognized, 1)
+	AddConsent(heartbeat, seats.Consent{Version: 1})
 	SetNode(stats, Node{})
 	AddInheritedCopies(stats, []rangemap.Copy{{}})
 	AddAdvancingCopies(stats, []rangemap.CopyProgress{{}})
@@ -98,6 +100,8 @@ func extendedMessages() []any {
 		&command,
 		&questions,
 		&differing,
+		&pdpb.PutStoreResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
+		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendFormatLevel(slices.Clip(holding), 1)},
 		PackAnswers(nil, 1, nil),

@@ -1,0 +1,50 @@
+package pdext
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+var someSeating = Seating{
+	Assignment: seats.Assignment{
+		Version: 1<<32 + 4, Seats: seats.Seats{seats.Log, 2, 3}, Next: seats.Seats{2, 3, 900},
+		Seated: true, Floor: incarnation.Stamp{Writes: 7},
+	},
+	Addrs: map[uint64]string{2: "b:1", 3: "", 900: "d:1"},
+	Gone:  []uint64{3},
+}
+
+func TestASeatingArrivesWholeOrNotAtAll(t *testing.T) {
+	encoded := AppendSeating(AppendHolding(nil, Holding{}), someSeating)
+	if got := SeatingIn(encoded); !reflect.DeepEqual(got, someSeating) {
+		t.Errorf("sent %+v, and read %+v", someSeating, got)
+	}
+	for size := range encoded {
+		if got := SeatingIn(encoded[:size]); !got.IsZero() {
+			t.Errorf("the first %d bytes read as %+v", size, got)
+		}
+	}
+	doubled := someSeating
+	doubled.Seats = seats.Seats{2, 2, 3}
+	if got := SeatingIn(AppendSeating(nil, doubled)); !got.IsZero() {
+		t.Errorf("a notary with two seats reads as %+v", got)
+	}
+}
+
+func TestAConsentTravelsBesideTheHeartbeatsOwnStamp(t *testing.T) {
+	var r pdpb.StoreHeartbeatRequest
+	SetStamp(&r, incarnation.Stamp{Writes: 9})
+	if got := ConsentOf(&r); got != (seats.Consent{}) {
+		t.Errorf("a heartbeat without a consent has %+v", got)
+	}
+	sent := seats.Consent{Version: 3, Stamp: incarnation.Stamp{Writes: 8}, ByBoth: true}
+	AddConsent(&r, sent)
+	if got := ConsentOf(&r); got != sent || StampOf(&r).Writes != 9 {
+		t.Errorf("read %+v, and the stamp %+v", got, StampOf(&r))
+	}
+}
