@@ -4,7 +4,6 @@ package labtest
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"os"
@@ -14,8 +13,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/network"
@@ -129,31 +126,9 @@ func Program(t testing.TB, name string) string {
 	return filepath.Join(dir, name)
 }
 
-// buildOnce builds the programs, and returns their directory. All test packages of one checkout
-// share that directory, under a file lock, so that the programs are linked once and not by each
-// package.
+// buildOnce builds the programs, and returns their directory.
 var buildOnce = sync.OnceValues(func() (string, error) {
-	root, err := Root()
-	if err != nil {
-		return "", err
-	}
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		cache = os.TempDir()
-	}
-	dir := filepath.Join(cache, "meridian-lab", fmt.Sprintf("%.8x", sha256.Sum256([]byte(root))))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", err
-	}
-	lock, err := os.Open(dir)
-	if err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return "", err
-	}
-	return dir, build(dir+"/", "./cmd/...")
+	return Built("programs", func(dir string) error { return build(dir+"/", "./cmd/...") })
 })
 
 // Build builds meridian-lab with extra flags for go build.

@@ -7,7 +7,6 @@
 package mutant
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -48,17 +47,22 @@ func Binary(t testing.TB, edits ...Edit) string {
 // edit takes effect only when the environment names it.
 func TestBinary(t testing.TB, pkg string, edits ...Edit) string {
 	t.Helper()
-	root, err := labtest.Root()
-	labtest.Must(t, err)
 	binary := filepath.Join(t.TempDir(), "mutant.test")
-	args := []string{"test", Overlay(t, edits), "-vet=off", "-c", "-o", binary, pkg}
-	cmd := exec.CommandContext(t.Context(), "go", args...)
-	cmd.Dir = root
-	output, err := cmd.CombinedOutput()
-	if err != nil {
-		t.Fatalf("the mutants do not build: %v\n%s", err, output)
-	}
+	labtest.Must(t, compile(binary, pkg, Overlay(t, edits)))
 	return binary
+}
+
+func compile(binary, pkg, overlay string) error {
+	root, err := labtest.Root()
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command("go", "test", overlay, "-vet=off", "-ldflags=-w", "-c", "-o", binary, pkg)
+	cmd.Dir = root
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("a mutant does not build: %w\n%s", err, output)
+	}
+	return nil
 }
 
 // Mutant is one edit, and the failure that it causes. Says is as for Caught.
@@ -73,14 +77,18 @@ func (m Mutant) CaughtBy(t testing.TB, pkg, run string) {
 // Caught runs the tests of pkg (such as ./internal/tso/oracle) that match the pattern run, with the
 // edits. One of them must fail with words that match the regular expression says, since a failure
 // for any other reason shows nothing about the safeguard. run must not match the calling test.
+//
+// The mutants of one top-level test share a build, if they edit only the bodies of functions. That
+// test is run twice, so it should do nothing but declare mutants.
 func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 	t.Helper()
-	root, err := labtest.Root()
-	labtest.Must(t, err)
-	cmd := exec.CommandContext(t.Context(), "go", "test", Overlay(t, edits), "-vet=off", "-count=1",
-		"-failfast", "-run", run, pkg)
-	cmd.Dir = root
-	output, err := cmd.CombinedOutput()
+	mutant := declared{Pkg: pkg, Edits: edits}
+	if os.Getenv(listVariable) != "" {
+		mutant.print()
+		return
+	}
+	checkQuotes(t, edits)
+	output, err := batchOf(t, mutant).run(t, run, edits)
 	switch {
 	case err == nil:
 		t.Fatalf("%s in %s passes in spite of %+v:\n%s", run, pkg, edits, output)
@@ -94,43 +102,22 @@ func Caught(t testing.TB, pkg, run, says string, edits ...Edit) {
 // Overlay writes the edited files, and returns the flag that makes the go command read them.
 func Overlay(t testing.TB, edits []Edit) string {
 	t.Helper()
-	root, err := labtest.Root()
+	checkQuotes(t, edits)
+	overlay, err := WriteOverlay(t.TempDir(), edits)
 	labtest.Must(t, err)
-	dir := t.TempDir()
-	replace := map[string]string{}
-	stale := false
-	for i, edit := range edits {
-		original := filepath.Join(root, edit.File)
-		if filepath.IsAbs(edit.File) {
-			original = edit.File
-		}
-		from, edited := replace[original]
-		if !edited {
-			from = original
-		}
-		source, err := os.ReadFile(from)
-		labtest.Must(t, err)
-		if n := strings.Count(string(source), edit.Old); n != 1 {
-			t.Errorf("%s has %d places that read %q: make the mutant name exactly one",
-				edit.File, n, edit.Old)
-			stale = true
-		}
-		replace[original] = filepath.Join(dir, fmt.Sprintf("%d.go", i))
-		mutated := strings.Replace(string(source), edit.Old, edit.New, 1)
-		labtest.Must(t, os.WriteFile(replace[original], []byte(mutated), 0o600))
-	}
-	if stale {
-		t.FailNow()
-	}
-	if os.Getenv(quotesOnlyVariable) != "" {
+	return overlay
+}
+
+// checkQuotes fails the test if an edit no longer applies, and skips it if no more is asked for.
+func checkQuotes(t testing.TB, edits []Edit) {
+	t.Helper()
+	_, err := apply(edits)
+	labtest.Must(t, err)
+	isMutant := slices.ContainsFunc(edits, func(e Edit) bool { return !filepath.IsAbs(e.File) })
+	if isMutant && os.Getenv(quotesOnlyVariable) != "" {
 		t.Skip("the quoted text is in place, and " + quotesOnlyVariable + " asks for no more")
 	}
-	isMutant := slices.ContainsFunc(edits, func(e Edit) bool { return !filepath.IsAbs(e.File) })
 	if isMutant && runtime.NumCPU() < minCores && flag.Lookup("test.run").Value.String() == "" {
 		t.Skip("the quoted text is in place: on so few cores, run this by name to build its mutant")
 	}
-	index, _ := json.Marshal(map[string]any{"Replace": replace})
-	path := filepath.Join(dir, "overlay.json")
-	labtest.Must(t, os.WriteFile(path, index, 0o600))
-	return "-overlay=" + path
 }
