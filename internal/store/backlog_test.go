@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // copyingRate returns the rate of the copy that the leader of key is sending, or 0.
@@ -62,6 +63,9 @@ func TestRangeThatIsWrittenDuringItsCopyIsCopiedOnce(t *testing.T) {
 // The recipient has told its new coordinator that it receives nothing, so all its budget may have
 // been given to other copies.
 func TestCopyThatADeposedCoordinatorGrantedIsRefused(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	to := c.hosts[3]

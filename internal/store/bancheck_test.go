@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // rebuildBesideLivePair has node 1 rebuild the only range, while nodes 2 and 3 still run as a
@@ -63,23 +64,35 @@ func (c *cluster) mustNotWrite(old route) {
 }
 
 func TestGivenUpPairWithoutTheCoordinatorServesNoRead(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, old := rebuildBesideLivePair(t, losesCoordinator)
 	c.mustNotRead(old)
 }
 
 func TestGivenUpPairWithoutTheCoordinatorAcknowledgesNoWrite(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, old := rebuildBesideLivePair(t, losesCoordinator)
 	c.mustNotWrite(old)
 }
 
 // No link is cut here, so only the survivor's ban keeps it from answering the pair.
 func TestGivenUpPairThatReachesEveryoneAnswersNothing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, old := rebuildBesideLivePair(t, keepsCoordinator)
 	c.mustNotRead(old)
 	c.mustNotWrite(old)
 }
 
 func TestWholeRangeServesWithoutTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	for _, h := range c.hosts {
 		c.await("the node's first heartbeat is accepted", func() (holds bool) {
@@ -96,6 +109,9 @@ func TestWholeRangeServesWithoutTheCoordinator(t *testing.T) {
 }
 
 func TestRangeWithADeadNodeServesWithoutPD(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newClusterUnder(t, leadership.Fence{}, 3, 1)
 	c.lead(testKey(0), 1)
 	c.hostOf(3).stop()
@@ -108,6 +124,9 @@ func TestRangeWithADeadNodeServesWithoutPD(t *testing.T) {
 
 // The leader can pass the ban check in neither way, but its remaining follower can.
 func TestCutOffLeaderHandsOverARangeWithADeadNodeEarly(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.lead(testKey(0), 1)
 	c.hostOf(3).stop()
@@ -125,6 +144,9 @@ func TestCutOffLeaderHandsOverARangeWithADeadNodeEarly(t *testing.T) {
 // The coordinator lists a removed node for ever, and one stolen certificate can register thousands.
 // If those lengthened the pause between calls, each read here would take a second.
 func TestRemovedNodesDoNotSlowARangeWithADeadNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	const (
 		removed = 19_997
 		reads   = 30

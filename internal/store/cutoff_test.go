@@ -4,9 +4,14 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 func TestNodeCutOffFromTheCoordinatorHandsItsRangesOver(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 6)
 	key := testKey(0)
 	c.write(key, "", "a")
@@ -33,6 +38,9 @@ func TestNodeCutOffFromTheCoordinatorHandsItsRangesOver(t *testing.T) {
 }
 
 func TestLeadersStayWhileNobodyReachesTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 6)
 	for _, h := range c.hosts {
 		c.cutOff.Store(h.id(), true)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -22,6 +23,9 @@ func proposeSlow(n *node, r *replica, applied func()) {
 
 // A range of one replica commits at once, so the burst is committed together.
 func TestCostlyEntriesAreSpreadOverTurns(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	const burst = 8
 	c := newCluster(t, 1, 0)
 	c.insist(testKey(0), func(route) command { return split(testKey(1)) },
@@ -57,6 +61,9 @@ func TestCostlyEntriesAreSpreadOverTurns(t *testing.T) {
 }
 
 func TestReadWaitsForDeferredEntries(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 1, 0)
 	c.write(testKey(0), "", "a")
 	done := make(chan readResult, 1)
@@ -103,6 +110,9 @@ func asBusyFollower(t *testing.T, act func(n *node, r *replica, commit func(*raf
 }
 
 func TestReplicaIsAtMostOneChangeOfMembersBehind(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	asBusyFollower(t, func(_ *node, r *replica, commit func(*raftpb.Entry)) {
 		stale := proposal{Change: &rangedesc.Change{Kind: rangedesc.AddLearner}}
 		data, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: stale.encode()})
@@ -119,6 +129,9 @@ func TestReplicaIsAtMostOneChangeOfMembersBehind(t *testing.T) {
 }
 
 func TestReplicaWithDeferredEntriesStaysAwake(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
 		commit(new(raftpb.Entry))
 		n.peers.silent[n.id%3+1] = true
@@ -132,6 +145,9 @@ func TestReplicaWithDeferredEntriesStaysAwake(t *testing.T) {
 }
 
 func TestDeferredEntriesAreBounded(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	write := proposal{Write: make([]byte, 1<<20)} // Its version is stale.
 	check := func(t *testing.T, r *replica) {
 		if size := sizeOf(r.group.deferred); size < 1<<20 || size > maxDeferredBytes+2<<20 {

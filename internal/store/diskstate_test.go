@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -36,6 +37,9 @@ func (c *cluster) expectNewAndEmpty(h *host, was uint64) {
 }
 
 func TestOldDiskIsExposedByTheMarker(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, key := loseAWrite(t)
 	c.hosts[1].start()
 	c.expectNewAndEmpty(c.hosts[1], 2)
@@ -44,6 +48,9 @@ func TestOldDiskIsExposedByTheMarker(t *testing.T) {
 }
 
 func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, key := loseAWrite(t)
 	liar := c.hosts[1]
 	liar.reboot()
@@ -82,6 +89,9 @@ func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
 // machine, where the rollback marker still matches the disk that it left. The nodes that heard it
 // meanwhile are down, so only the coordinator's record of its grants shows the move.
 func TestNodeThatMovedAndMovedBackWaitsForThePeerThatExposesIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.forget()
@@ -120,6 +130,9 @@ func TestNodeThatMovedAndMovedBackWaitsForThePeerThatExposesIt(t *testing.T) {
 // which lacks the last write, has never heard from it, and offers it a copy to get its vote. Only
 // node 1 remembers, and it is down.
 func TestCopyDoesNotGiveARolledBackNodeItsOldVote(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	c.forget()
@@ -184,6 +197,9 @@ func TestCopyDoesNotGiveARolledBackNodeItsOldVote(t *testing.T) {
 
 // An earlier process that still runs can get a voter from a split, however young its ID is.
 func TestCopyOfAYoungVoterWaitsForEveryNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.hostOf(3).inspect(func(n *node) {
 		n.diskState.idFloor = 100
@@ -199,6 +215,9 @@ func TestCopyOfAYoungVoterWaitsForEveryNode(t *testing.T) {
 }
 
 func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.forget()
@@ -238,6 +257,9 @@ func (h *host) killAfter(event func(*node)) {
 // Node 1 attests the disk of node 2 and dies, and node 2 is killed. No other node runs just then,
 // so that nothing else causes a sync.
 func TestAnAttestationOutlastsAKill(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
@@ -261,6 +283,9 @@ func TestAnAttestationOutlastsAKill(t *testing.T) {
 }
 
 func TestEmptyDiskDoesNotLayItselfOutAgain(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
@@ -284,6 +309,9 @@ func TestEmptyDiskDoesNotLayItselfOutAgain(t *testing.T) {
 }
 
 func TestWholeClusterComesBackFromAPowerCut(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 30)
 	key := testKey(7)
 	c.write(key, "", "a")

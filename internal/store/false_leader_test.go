@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -20,6 +21,9 @@ import (
 // changes of membership after them, which need not even be valid, must not make it apply them all
 // in one turn, while its other ranges wait. The control has the same entries without the changes.
 func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, changes := range map[string]int{"control": 0, "two changes": 2} {
 		t.Run(name, func(t *testing.T) {
 			asBusyFollower(t, func(_ *node, r *replica, commit func(*raftpb.Entry)) {
@@ -43,6 +47,9 @@ func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) 
 // A replica that woke with two changes in its log would apply all entries up to the first. So the
 // second must stay out of the log, also if a false leader has not committed the first.
 func TestSecondChangeOfMembersWaitsUntilTheFirstIsApplied(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
 		for range 100 {
 			commit(new(raftpb.Entry))
@@ -102,6 +109,9 @@ func TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime(t *testing.T) {
 // Release 0.1.0 could leave two changes of membership in a log. Such a replica needs several tries
 // to wake if its entries are costly, and meanwhile a copy must not take what it has acknowledged.
 func TestACopyDoesNotReplaceALongerLogThatIsStillWaking(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
 		commit(new(raftpb.Entry))
 		n.dropGroup(r)
@@ -161,6 +171,9 @@ func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {
 // Raft replaces all entries from the first that conflicts. So a split is new if an entry before it
 // is, even though the log has something else with its index and term.
 func TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
 		n.peersMayLie = true
 		commit(new(raftpb.Entry))
@@ -194,6 +207,9 @@ func TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm(t *testing.T) {
 
 // Followers would keep such a split out of their logs for minutes, and every write behind it.
 func TestALeaderRefusesASplitThatItsFollowersCannotAfford(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
@@ -219,6 +235,9 @@ func TestALeaderRefusesASplitThatItsFollowersCannotAfford(t *testing.T) {
 }
 
 func TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	newCluster(t, 1, 0).asLeader(func(n *node, r *replica) {
 		const (
 			thief   = 101

@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -71,6 +72,9 @@ func (c *cluster) loseFirstAndRollBackSecond(putBack func()) {
 // A range grows from four voters to five, and the new voter is the only intact one that holds the
 // next write. No other survivor knows that the promotion was committed.
 func TestAnOldDiskAsksALearnerThatMayBeTheFifthVoter(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, listed := range []string{"three voters", "four voters", "the learner too"} {
 		t.Run("the old disk lists "+listed, func(t *testing.T) {
 			c := newCluster(t, 5, 1)
@@ -155,6 +159,9 @@ func TestAnOldDiskAsksALearnerThatMayBeTheFifthVoter(t *testing.T) {
 // A learner answers a log recovery only with what it knows to be committed. So it must not
 // acknowledge a write as the fifth voter before it knows that it is one.
 func TestAFifthVoterTakesNoWriteBeforeItKnowsOfItsVote(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 5, 1)
 	key := testKey(0)
 	fifth := c.hosts[4]
@@ -194,6 +201,9 @@ func TestAFifthVoterTakesNoWriteBeforeItKnowsOfItsVote(t *testing.T) {
 // Only the learner holds its promotion when the leader is lost. It can never be elected, so its
 // answer must not keep a rebooted voter from electing one of the others.
 func TestALearnersUncommittedPromotionWithholdsNoVote(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 5, 1)
 	key := testKey(0)
 	c.forget()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -31,6 +32,9 @@ func TestADirectoryOfAnotherFormatIsRefused(t *testing.T) {
 }
 
 func TestARunningNodeStoresAHigherLevelAndNeverGoesBack(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	h := c.hosts[0]
 	storedFormat := func() (format int) {

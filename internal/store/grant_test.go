@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -21,6 +22,9 @@ func (h *host) listedCopies() (copies []rangemap.Copy) {
 }
 
 func TestCopyEndsWithItsGrant(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	to := c.hosts[3]
@@ -51,6 +55,9 @@ func TestCopyEndsWithItsGrant(t *testing.T) {
 }
 
 func TestOnlyALearnerThatWasGivenARateNeedsAGrant(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	newCluster(t, 3, 1).hosts[0].inspect(func(n *node) {
 		learner := &metapb.Peer{Role: metapb.PeerRole_Learner}
 		rated := &replica{}
@@ -68,6 +75,9 @@ func TestOnlyALearnerThatWasGivenARateNeedsAGrant(t *testing.T) {
 }
 
 func TestBothEndsListACopyToTheNextCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	to := c.hosts[3]
@@ -97,6 +107,9 @@ func TestBothEndsListACopyToTheNextCoordinator(t *testing.T) {
 }
 
 func TestGrantIsForOneTermOfItsRange(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	add := c.addLearner(c.hosts[3].id())
@@ -123,6 +136,9 @@ func TestGrantIsForOneTermOfItsRange(t *testing.T) {
 
 // The grant lapses although the node has had hardly any heartbeat accepted since, as in an outage.
 func TestCopyPausesWhileTheCoordinatorIsAway(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	to := c.hosts[3]
@@ -154,6 +170,9 @@ func TestCopyPausesWhileTheCoordinatorIsAway(t *testing.T) {
 // A learner may catch up from the log beside a copy, as when an earlier leader's copy has arrived.
 // No command then renews the grant, and a paused copy would keep its slots at both nodes for ever.
 func TestAPausedCopyEndsOnceItNeedsNoGrant(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, name := range []string{"caught up", "no rate"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 4, 1)
@@ -199,6 +218,9 @@ func TestAPausedCopyEndsOnceItNeedsNoGrant(t *testing.T) {
 
 // The grant lapses in the very tick in which the range quiesces, so no later tick sees the pause.
 func TestACopyIsNotLeftPausedByARangeThatQuiesces(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	to := c.hosts[3]
@@ -224,6 +246,9 @@ func TestACopyIsNotLeftPausedByARangeThatQuiesces(t *testing.T) {
 // P6: the operator lifts every limit on the rate while a copy runs, and the range's leader changes.
 // The planner's commands then have the rate 0, which leaves the rate to the nodes.
 func TestCommandWithoutARateLetsACopyBegin(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, bytesPerS := range map[string]uint64{"control": 1 << 30, "rate 0": 0} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 4, 1)

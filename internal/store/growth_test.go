@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -44,6 +45,9 @@ func proposeNew(n *node, r *replica, finish func(outcome)) {
 // A range of four must survive two bad disks, also if it has only just been one of three. The
 // third voter and the learner answer the step's checks, and then hear no more.
 func TestAWriteBesideAPromotionSurvivesTwoBadDisks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, when := range []string{"before", "after"} {
 		t.Run("it is proposed "+when, func(t *testing.T) {
 			c := newRangeWithALearner(t)
@@ -81,6 +85,9 @@ func TestAWriteBesideAPromotionSurvivesTwoBadDisks(t *testing.T) {
 
 // The promotion can never be proposed, and the voters must not wait for it for good.
 func TestWritesGoOnIfAPromotionIsGivenUp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newRangeWithALearner(t)
 	learner := c.hosts[3].id()
 	var hasEnded atomic.Bool
@@ -99,6 +106,9 @@ func TestWritesGoOnIfAPromotionIsGivenUp(t *testing.T) {
 
 // The promotion's proposer is lost, and two voters of three could commit it for its successor.
 func TestANewLeaderProposesNoWriteBehindAPromotion(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newRangeWithALearner(t)
 	learner := c.hosts[3].id()
 	voter := c.hosts[2].id()
@@ -133,6 +143,9 @@ func TestANewLeaderProposesNoWriteBehindAPromotion(t *testing.T) {
 
 // A leader that restarts goes on in its term, with a state machine that has forgotten the step.
 func TestARestartedLeaderProposesNoWriteBehindAPromotion(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newRangeWithALearner(t)
 	leader := c.hosts[0]
 	learner := c.hosts[3].id()

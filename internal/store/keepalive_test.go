@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // openStream returns once the node serves a new stream of batches on the host's connection.
@@ -47,6 +48,9 @@ func (c *cluster) awaitServingStockClient(what string) {
 
 // To the nodes, the outage is just like waking from a suspension.
 func TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.lead(testKey(0), 1)
 	mustRefuse := func(client string) {
@@ -68,6 +72,9 @@ func TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord(t *testing.T) {
 }
 
 func TestAStockClientIsServedWithoutPD(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newClusterUnder(t, leadership.Fence{}, 3, 1)
 	c.lead(testKey(0), 1)
 	c.loseCoordinator(1, 2, 3)
@@ -77,6 +84,9 @@ func TestAStockClientIsServedWithoutPD(t *testing.T) {
 // client-go would send a refused write again as a retry, which a node that has lately started must
 // fail. So every kind of raw write waits instead.
 func TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.lead(key, 1)

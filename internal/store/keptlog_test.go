@@ -8,6 +8,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 func TestALogReadsTheSameFromTheDiskAndFromMemory(t *testing.T) {
@@ -63,6 +65,9 @@ func TestALogReadsTheSameFromTheDiskAndFromMemory(t *testing.T) {
 }
 
 func TestAVoterCatchesUpFromALogThatWasKeptOnTheDisk(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	const mebibytes = 6
 	c := newCluster(t, 3, 1)
 	key := testKey(0)

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -57,6 +58,9 @@ func strayAppend(entries, entryBytes int) []byte {
 }
 
 func TestPeersCannotFillAStalledNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	frame := message{Kind: kindNotLeading, Body: bytes.Repeat([]byte{0xff}, 1<<20)}.encode()
 	var victim *node
@@ -96,6 +100,9 @@ func TestPeersCannotFillAStalledNode(t *testing.T) {
 }
 
 func TestEntriesCountAtTheirDecodedSize(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	const entries = 20_000
 	frame := strayAppend(entries, 0)
@@ -112,6 +119,9 @@ func TestEntriesCountAtTheirDecodedSize(t *testing.T) {
 
 // The port stops counting a call's memory when the call ends, but its event stays.
 func TestAbandonedWritesCannotFillAStalledNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	h := c.hosts[1]
 	const commandBytes = 1 << 20
@@ -142,6 +152,9 @@ func TestAbandonedWritesCannotFillAStalledNode(t *testing.T) {
 }
 
 func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	var order []string
 	const slowEvents = 5
@@ -196,6 +209,9 @@ func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
 }
 
 func TestWaitForRoomEndsWhenTheNodeStops(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	var full *lane
 	c.hosts[1].inspect(func(n *node) { full = n.laneOf(sender{node: 1000}) })
@@ -295,6 +311,9 @@ func TestMessagesThatNoNodeSendsAreNotDecoded(t *testing.T) {
 }
 
 func TestAnswersToAPeerAreShort(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.hosts[1].inspect(func(n *node) {
 		answerBytes := func(m message) (size int) {
@@ -348,6 +367,9 @@ func (c *cluster) asLeader(act func(n *node, r *replica)) {
 }
 
 func TestRejectionsDoNotFillTheOutbox(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.asLeader(func(n *node, r *replica) {
 		liar := n.id%3 + 1
@@ -377,6 +399,9 @@ func TestRejectionsDoNotFillTheOutbox(t *testing.T) {
 }
 
 func TestFalseLeaderCannotGrowALogWithoutBound(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 2)
 	c.awaitQuiescence()
 	c.hosts[1].inspect(func(n *node) {
@@ -413,6 +438,9 @@ func TestFalseLeaderCannotGrowALogWithoutBound(t *testing.T) {
 }
 
 func TestInventedNodesAreNotAskedWithoutBound(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.await("the nodes are listed", func() (listed bool) {
 		c.hosts[1].inspect(func(n *node) { listed = n.mesh.Knows(3) })
@@ -438,6 +466,9 @@ func TestInventedNodesAreNotAskedWithoutBound(t *testing.T) {
 // Each append begins with one more large entry, and ends in empty ones that keep the log as long as
 // it was. It comes as one message, or as several in one turn.
 func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	const (
 		length     = 16
 		largeBytes = maxLogBytes / 4

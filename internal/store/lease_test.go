@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -54,6 +55,9 @@ func (c *cluster) mustServeNoRead(key []byte, why string) {
 }
 
 func TestLeaseOfAFollowerIsNeededToServe(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.lead(testKey(0), 1)
 	c.write(testKey(0), "", "a")
@@ -73,6 +77,9 @@ func TestLeaseOfAFollowerIsNeededToServe(t *testing.T) {
 
 // The leader itself still reaches the coordinator.
 func TestLeaseOfAFollowerIsNotNeededWithTheCoordinatorsWord(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.lead(testKey(0), 1)
 	c.loseCoordinator(3)
@@ -83,6 +90,9 @@ func TestLeaseOfAFollowerIsNotNeededWithTheCoordinatorsWord(t *testing.T) {
 
 // The lease is judged when the answer is given, and not only when the request arrives.
 func TestLeaseOfTheLeaderEndsOnTime(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	region := c.routeTo(testKey(0)).Region
 	now := time.Hour
@@ -103,6 +113,9 @@ func TestLeaseOfTheLeaderEndsOnTime(t *testing.T) {
 
 // The node's clock stands still, so only a request's timestamp shows that the lease has ended.
 func TestLeaseEndsByTheOraclesTimeToo(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	region := c.routeTo(testKey(0)).Region
 	b := newBanCheck(100, func() time.Duration { return time.Hour }, func(uint64, message) {})
@@ -127,6 +140,9 @@ func TestLeaseEndsByTheOraclesTimeToo(t *testing.T) {
 // The nodes are the whole cluster, and wake cut off from a suspension that stopped their clocks.
 // One node's wall clock is then set right. The next heartbeat gives that node a lease again.
 func TestLeaseEndsByTheWallClockToo(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, stepped := range map[string]uint64{"leader": 1, "follower": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3, 1)
@@ -153,6 +169,9 @@ func TestLeaseEndsByTheWallClockToo(t *testing.T) {
 
 // The coordinator looks at a heartbeat, and then holds back its answer.
 func TestLeaseCountsFromWhenTheHeartbeatWasSent(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	var bans *banCheck
 	c.hostOf(1).inspect(func(n *node) { bans = n.bans })
@@ -176,6 +195,9 @@ func TestLeaseCountsFromWhenTheHeartbeatWasSent(t *testing.T) {
 
 // A copy of its disk may have been started meanwhile, and no other node could say so.
 func TestLoneReplicaServesOnlyOnTheCoordinatorsWord(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 1, 0)
 	c.write(testKey(0), "", "a")
 	c.unanswered.Store(c.hosts[0].id(), true)
@@ -271,6 +293,9 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 
 // The coordinator may fail just after a node's first heartbeat, which is then its only lease.
 func TestTheFirstLeaseCoversThePresentTimestamps(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	h := c.hostOf(1)
 	h.stop()

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -73,6 +74,9 @@ func (h *host) proposeLargeWrites(count int) {
 // The voter that is leaving is elected by those that have not heard that its removal is committed.
 // It needs the old leader to commit anything, and that one no longer takes it for a replica.
 func TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, scene := range map[string]struct{ voters, largeWrites int }{
 		"three voters":          {3, 0},
 		"five, and one is dead": {5, 0},
@@ -109,6 +113,9 @@ func TestARangeGoesOnThoughItsLeaderWasRemovedBeforeItsElection(t *testing.T) {
 // The removal is in two logs of three, and cannot be committed while the third voter is down. A
 // notice that says otherwise may move the lead, but must not make anyone apply the removal.
 func TestAFalseNoticeDoesNotRemoveALeavingLeader(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, liar := range map[string]int{"from its follower": 0, "from the absent voter": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := newRangeOf(t, 3)

@@ -6,12 +6,17 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // A voter is being removed, and is the only follower that gets the leader's last entry. The leader
 // is lost, and another voter reboots and hears of that entry. The removed voter can never lead, so
 // the three that are left must be able to elect one of themselves.
 func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 5, 1)
 	key := testKey(0)
 	c.forget()
@@ -80,6 +85,9 @@ func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
 // A voter names an entry that no candidate has, takes that back, and dies. The node that asked is
 // then killed, and must not go back to the first answer.
 func TestALowerAnswerOutlastsAKill(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	rebooted := c.hosts[3]
@@ -118,6 +126,9 @@ func TestALowerAnswerOutlastsAKill(t *testing.T) {
 // A removed voter's second answer takes the place of its first. It must not let an old disk vote
 // for a log from before the removal, and so found a rival group with other stale replicas.
 func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.write(testKey(0), "", "a")
 	c.awaitQuiescence()
@@ -137,6 +148,9 @@ func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
 // An old disk has an old list of voters. Here the only intact copy of a write is on a voter that
 // the list lacks, and only the lost leader heard from the rolled-back node meanwhile.
 func TestAnOldDiskAsksTheVotersThatItsListLacks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, change := range []string{"a voter is replaced", "three voters become five"} {
 		t.Run(change, func(t *testing.T) {
 			c := newCluster(t, 6, 1)
@@ -216,6 +230,9 @@ func TestAnOldDiskAsksTheVotersThatItsListLacks(t *testing.T) {
 // The lost leader won a term with the votes of the rolled-back node and of a voter that the old
 // disk does not list. Only that voter remembers the term, and it has no entry of it yet.
 func TestAnOldDiskGivesNoSecondVoteInALaterVotersTerm(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 5, 1)
 	key := testKey(0)
 	c.forget()

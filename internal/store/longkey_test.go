@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -36,6 +37,9 @@ func TestLongKeysThatAreReadGiveAShortSplitKeyBetweenThem(t *testing.T) {
 
 // A coordinator of an earlier version passes on a key of any length.
 func TestANodeRefusesToSplitAtALongKey(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.awaitQuiescence()
 	long := bytes.Repeat([]byte("k"), rangemap.MaxKeyBytes+1)

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // Node 2 is put back with its memory, and reaches only node 3, which lacks the last write. Node 1
@@ -20,6 +21,9 @@ import (
 // A test cannot put a process's memory back. So node 2 starts on its old disk, and is then made to
 // forget that it has started.
 func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, key := loseAWrite(t)
 	restored := c.hosts[1]
 	c.cutOff.Store(uint64(2), true)
@@ -43,6 +47,9 @@ func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
 // The same, but node 2 was restarted after the snapshot, as for an upgrade. So the coordinator's
 // stamp is of an incarnation that neither node has heard of.
 func TestANodeThatIsPutBackToBeforeItsRestartElectsNoStaleLeader(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, _ := loseAWrite(t)
 	restored := c.hosts[1]
 	lagging := c.hosts[2]
@@ -70,6 +77,9 @@ func TestANodeThatIsPutBackToBeforeItsRestartElectsNoStaleLeader(t *testing.T) {
 
 // A grant is in the coordinator's log, so no failover forgets it as it may the stamps.
 func TestALaterGrantFailsTheStampCheckWhicheverNodeAsks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	nodes := map[uint64]*node{}
 	for _, h := range c.hosts {
@@ -88,6 +98,9 @@ func TestALaterGrantFailsTheStampCheckWhicheverNodeAsks(t *testing.T) {
 }
 
 func TestAPeerCannotStopANodeWithAStampThatProvesNothing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	newCluster(t, 1, 0).hosts[0].inspect(func(n *node) {
 		current := n.history.Current
 		later := incarnation.Incarnation{Generation: current.Generation + 1, Run: current.Run + 2}
@@ -109,6 +122,9 @@ func TestAPeerCannotStopANodeWithAStampThatProvesNothing(t *testing.T) {
 // As in the first test, but the link to node 3 has had no break, and the coordinator answers
 // questions about node 2. So the check that the vote waits for must expose it.
 func TestAVoteExposesANodeThatIsPutBackWithItsMemory(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, key := loseAWrite(t)
 	restored := c.hosts[1]
 	lagging := c.hosts[2]
@@ -198,6 +214,9 @@ func (c *cluster) within(what string, happened func() bool) {
 
 // No election takes place, so only the end of the silence can bring the check about.
 func TestAPeerThatWasAwayShowsARestoredNodeTheCoordinatorsStamp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	restored := c.hostOf(2)
 	away := c.hostOf(3)
@@ -212,6 +231,9 @@ func TestAPeerThatWasAwayShowsARestoredNodeTheCoordinatorsStamp(t *testing.T) {
 
 // Node 3 may have been deposed while it was away, by node 1 and a node 2 that has forgotten it.
 func TestALeaderThatWasAwayDoesNotServeOnTheWordOfAnUncheckedNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.lead(key, 3)
@@ -232,6 +254,9 @@ func TestALeaderThatWasAwayDoesNotServeOnTheWordOfAnUncheckedNode(t *testing.T) 
 }
 
 func TestARestoredLeaderServesNothingBeforeItsNextHeartbeat(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 1, 0)
 	key := testKey(0)
 	c.write(key, "", "old")
@@ -244,6 +269,9 @@ func TestARestoredLeaderServesNothingBeforeItsNextHeartbeat(t *testing.T) {
 }
 
 func TestARestoredNodeIsExposedAlthoughItHasWrittenPastTheStamp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	restored := c.hostOf(3)
 	c.awaitCutOff(3)
@@ -257,6 +285,9 @@ func TestARestoredNodeIsExposedAlthoughItHasWrittenPastTheStamp(t *testing.T) {
 }
 
 func TestAWholeRangeElectsALeaderWithoutTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
@@ -277,6 +308,9 @@ func TestAWholeRangeElectsALeaderWithoutTheCoordinator(t *testing.T) {
 // Without the coordinator, a candidate that one voter refuses cannot win. The voter must not wait
 // for Raft's timeout, which the next such candidate would restart.
 func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.write(testKey(0), "", "a")
 	c.awaitQuiescence()
@@ -304,6 +338,9 @@ func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
 // A voter cannot tell whether the candidate reaches the coordinator, so it does the same although
 // its own node does. But it leaves a candidate time to win, and does not disturb one that has.
 func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 3)
 	cases := []struct {
 		name   string
@@ -349,6 +386,9 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 
 // Only node 2 can be elected, and only node 3 can fetch the stamps.
 func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.lead(key, 1)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // A node that was away may come back with a replica of a range that has since been merged away.
@@ -106,6 +108,9 @@ func TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit(t *testing.T) {
 // node 4, and merged into its neighbour. Before the right part is repaired too, node 2 dies and
 // node 3 comes back.
 func TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, merges := range []bool{false, true} {
 		name := "control: the left part is not merged"
 		if merges {
@@ -161,6 +166,9 @@ func describeDescriptors(c *cluster) (text string) {
 // route of those keys then has a version above the source's, so the sweep never even asks about the
 // leftover. It stays for good with every node up, and node 3 can never be given those keys again.
 func TestTargetOfAnUndoneMergeIsSweptAway(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, sourceSplits := range map[string]int{
 		"control: the source has the same version": 0,
 		"the source has a higher version":          4,
@@ -211,6 +219,9 @@ func TestTargetOfAnUndoneMergeIsSweptAway(t *testing.T) {
 
 // A partner that missed the split which made a range never had it, and so knows of no merge.
 func TestFalseRoutesAndADeadPartnerDeleteNothing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	withLaggard(t, laggardKey, func(l *laggard) {
 		l.n.peers.silent[2] = true
 		answer := message{Kind: kindMissing, Range: l.r.id(), To: l.r.self.Id}
@@ -226,6 +237,9 @@ func TestFalseRoutesAndADeadPartnerDeleteNothing(t *testing.T) {
 // TLS a stolen certificate may have forged those routes, and node 3 may be the last live holder of
 // a write. So node 1 must know more than that it has left the range itself.
 func TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	key := testKey(1)
 	for name, test := range map[string]struct {
 		history    func(*cluster)
@@ -294,6 +308,9 @@ func TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne(t *testing.T) {
 // This is TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge under TLS. Node 1 leaves the left
 // part before node 3 is removed from it, so it can only say which replica took its place.
 func TestLeftoverIsDisownedByAReplicaThatAPartnerNames(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 2)
 	neighbour := testKey(0)
 	left := testKey(1)

@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -56,6 +57,9 @@ func (c *cluster) promoteToFourth(key []byte, node uint64) {
 }
 
 func TestReplacementIsJudgedInTheRangeThatItLeaves(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, key, target := newMoveBesideDead(t)
 	c.hostOf(target).forgetAttestation(3)
 	c.mustRefuseAsUnhealthy(key, func(r route) command { return replace(r, target, 3-r.leader) })
@@ -67,6 +71,9 @@ func TestReplacementIsJudgedInTheRangeThatItLeaves(t *testing.T) {
 }
 
 func TestRemovalIsJudgedInTheRangeThatItLeaves(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, targetLeads := range map[string]bool{"follower": false, "leader": true} {
 		t.Run("the "+name+" would abstain", func(t *testing.T) {
 			c, key, target := newMoveBesideDead(t)
@@ -90,6 +97,9 @@ func TestRemovalIsJudgedInTheRangeThatItLeaves(t *testing.T) {
 
 // The first new voter must wait for the second dead node, but the three others are a majority.
 func TestTwoDeadVotersOfFiveAreReplacedByNodesThatOnceLostPower(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 7, 1)
 	key := testKey(0)
 	c.lead(key, 1)

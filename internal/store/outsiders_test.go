@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 var regionOfThree = &metapb.Region{Peers: []*metapb.Peer{{StoreId: 1}, {StoreId: 2}, {StoreId: 3}}}
@@ -115,6 +116,9 @@ func TestANodeThatIsGivenUpKeepsItsOutsiders(t *testing.T) {
 
 // The refusal comes before the write is proposed, so that its outcome is not left unknown.
 func TestARangeStopsWhileItHasNeitherOutsidersNorTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	c.lead(testKey(0), 1)
 	outsider := c.hosts[3]

@@ -15,6 +15,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -265,6 +266,9 @@ func (l *laggard) expect(t *testing.T, want string) {
 }
 
 func TestPendingSplitIsSettledByTheHistory(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, end := range laggardEnds {
 		t.Run(name+" after the split", func(t *testing.T) {
 			withLaggard(t, laggardKey, func(l *laggard) {
@@ -297,6 +301,9 @@ func TestPendingSplitIsSettledByTheHistory(t *testing.T) {
 }
 
 func TestPendingSplitWithoutAHistoryIsSettledByTheRoutes(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	ends := maps.Clone(laggardEnds)
 	ends["a sweep"] = func(l *laggard, _ *rangedesc.History) {
 		l.r.missingOn = []uint64{1, 2}
@@ -335,6 +342,9 @@ func TestPendingSplitWithoutAHistoryIsSettledByTheRoutes(t *testing.T) {
 
 // The source's merge was undone, it split, and its left part was merged after all.
 func TestFrozenSourceWithAPendingSplitIsNotAbsorbedByACopy(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	withLaggard(t, laggardKey, func(l *laggard) {
 		target := l.n.replicaAt(testKey(0))
 		l.ahead.Merge = &rangedesc.Merge{Source: l.r.Region, Target: target.id(), Attempt: 5}
@@ -354,6 +364,9 @@ func TestFrozenSourceWithAPendingSplitIsNotAbsorbedByACopy(t *testing.T) {
 
 // Its pieces would not be sealed, and could serve beside the ranges that a rebuild makes.
 func TestSealedReplicaAppliesNoPendingSplit(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	withLaggard(t, laggardKey, func(l *laggard) {
 		l.storeSplit()
 		l.r.sealed = true

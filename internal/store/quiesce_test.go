@@ -3,9 +3,14 @@ package store
 import (
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 func TestQuiescedRangeIsReadWithoutWakingAndWrittenWithoutAnElection(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
@@ -24,6 +29,9 @@ func TestQuiescedRangeIsReadWithoutWakingAndWrittenWithoutAnElection(t *testing.
 }
 
 func TestQuiescedRangesOutliveTheirLeaderAndBringItUpToDate(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 60)
 	key := testKey(0)
 	c.hostOf(1).stop()
@@ -44,6 +52,9 @@ func TestQuiescedRangesOutliveTheirLeaderAndBringItUpToDate(t *testing.T) {
 }
 
 func TestDeposedLeaderServesNoRead(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "old")

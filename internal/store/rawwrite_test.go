@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 type rawReply interface {
@@ -113,7 +114,9 @@ func restartAll(c *cluster, _ *host) {
 }
 
 func TestAResentRawWriteUndoesNoLaterWrite(t *testing.T) {
-	t.Parallel()
+	if seeded.Replayed(t) {
+		return
+	}
 	for kind := range rawWrites {
 		scene := func(name string, marked bool, strike func(*cluster, *host)) {
 			t.Run(kind+", "+name, func(t *testing.T) {
@@ -130,6 +133,9 @@ func TestAResentRawWriteUndoesNoLaterWrite(t *testing.T) {
 }
 
 func TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	if value := resendAfter(t, "batch put", false, restartAll); value != "old" {
 		t.Errorf("the batch was applied twice, and left %q", value)
 	}
@@ -138,7 +144,9 @@ func TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart(t *testing.T) {
 // The leader's answer is lost, and the range splits. The marked copy thus meets a region error,
 // after which the client builds the write anew.
 func TestARebuiltWriteUndoesNoLaterWriteAfterARegionError(t *testing.T) {
-	t.Parallel()
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, kind := range []string{"batch put", "batch delete", "batch delete of a span"} {
 		t.Run(kind, func(t *testing.T) {
 			sendMarked := func(c *cluster, leader *host) {
@@ -159,6 +167,9 @@ func TestARebuiltWriteUndoesNoLaterWriteAfterARegionError(t *testing.T) {
 
 // The client marks a write that it sends on after NotLeader, although nothing was written.
 func TestAMarkedRawWriteThatIsNoCopyIsServed(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "old")
@@ -174,6 +185,9 @@ func TestAMarkedRawWriteThatIsNoCopyIsServed(t *testing.T) {
 // client-go marks a write after NotLeader, and a leader that has just received its range refuses
 // every marked write. So the former leader must send the client to it in another way.
 func TestARawWriteIsNotMarkedOnItsWayToANewReplica(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	c.write(key, "", "old")

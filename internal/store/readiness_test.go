@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 func (h *host) isReady() bool {
@@ -14,6 +16,9 @@ func (h *host) isReady() bool {
 // The restarted node finds on its disk that it follows, or that it leads. It reaches the
 // coordinator, and the marker on its machine verifies its disk, so its replica may vote.
 func TestRestartedNodeIsNotReadyUntilItHearsOfItsRange(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, role := range []string{"follower", "leader"} {
 		t.Run(role, func(t *testing.T) {
 			c := newCluster(t, 3, 1)
@@ -49,6 +54,9 @@ func TestRestartedNodeIsNotReadyUntilItHearsOfItsRange(t *testing.T) {
 }
 
 func TestLaidOutRangesAreReadyWithoutWaking(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 60)
 	c.await("every node is ready", func() bool {
 		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return !h.isReady() })

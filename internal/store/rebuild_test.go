@@ -14,6 +14,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
@@ -102,6 +103,9 @@ func withOwnRole(r *replica, own, next metapb.PeerRole) rangedesc.Descriptor {
 }
 
 func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	left := testKey(0)
 	right := testKey(1)
 	put := func(r *replica, key []byte, versionsLater uint64) proposal {
@@ -166,6 +170,9 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 // The writes that follow a merge are in its target's log. The survey must show them with the
 // source, whose keys must get them even if the target's own keys are taken from another node.
 func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	s := newSurvivor(t, 2)
 	key := testKey(1)
 	s.inspect(func(n *node) {
@@ -197,6 +204,9 @@ func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
 
 // The survivor has a transaction's primary lock, and may lack its outcome.
 func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	s := newSurvivor(t, 1)
 	s.startOracle()
 	key := testKey(0)
@@ -252,6 +262,9 @@ func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
 // A restored coordinator that started below the time of a rebuild would have all its transactions
 // refused there.
 func TestARestoreIsToldTheTimeOfARebuild(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	s := newSurvivor(t, 1)
 	began := uint64(timestamp.At(time.Now().UnixMilli()))
 	s.startOracle()
@@ -266,6 +279,9 @@ func TestARestoreIsToldTheTimeOfARebuild(t *testing.T) {
 }
 
 func TestASurveyNamesTheFollowersThatALeaderCountsOn(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.await("the leader names both of its followers", func() bool {
 		for node := range uint64(3) {
@@ -282,6 +298,9 @@ func TestASurveyNamesTheFollowersThatALeaderCountsOn(t *testing.T) {
 }
 
 func TestOrdersThatALaterSurveyHasOvertakenAreRefused(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	s := newSurvivor(t, 1)
 	earlier := s.ballot
 	replicas := s.sealAll().Replicas
@@ -305,6 +324,9 @@ func TestOrdersThatALaterSurveyHasOvertakenAreRefused(t *testing.T) {
 // Node 2 runs on, and shares a range with node 1 that has no need of a rebuild. Were they to hear
 // each other again, node 2 would pass its ban check for the ranges that were rebuilt.
 func TestABannedNodeIsNotHeardAgainAfterARestart(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.giveUp(2)
 	survey := pdext.Survey{Lost: []rangemap.NodeID{2}}

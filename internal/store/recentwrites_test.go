@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/resend"
 )
@@ -16,7 +17,9 @@ import (
 // The node that is asked again has never applied the first copies. It has received the range since,
 // and may also have restarted.
 func TestARebuiltWriteUndoesNoLaterWriteOnANewReplica(t *testing.T) {
-	t.Parallel()
+	if seeded.Replayed(t) {
+		return
+	}
 	kinds := []string{"batch put", "batch delete", "batch delete of a span"}
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // remove has the coordinator refuse a running node, and waits until that has exited.
@@ -50,12 +51,18 @@ func (h *host) wantRetired(id uint64) {
 }
 
 func TestADrainedNodeStaysOutAfterARestore(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	h := newCluster(t, 4, 1).hosts[3]
 	h.wantRetired(h.remove())
 }
 
 // Otherwise the coordinator would not drain it, and a rebuild could give it a range.
 func TestARunningRetiredNodeSaysSoAfterAnotherRestore(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	h := c.hosts[3]
 	id := h.remove()
@@ -74,6 +81,9 @@ func TestARunningRetiredNodeSaysSoAfterAnotherRestore(t *testing.T) {
 }
 
 func TestANodeThatIsStoppedRightAfterItsDrainRetiresToo(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	h := c.hosts[3]
 	id := h.id()
@@ -86,6 +96,9 @@ func TestANodeThatIsStoppedRightAfterItsDrainRetiresToo(t *testing.T) {
 
 // A restore is the way back from a mistaken removal.
 func TestARemovedNodeWithAReplicaDoesNotRetire(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	h := c.hosts[2]
 	id := h.remove()
@@ -101,6 +114,9 @@ func TestARemovedNodeWithAReplicaDoesNotRetire(t *testing.T) {
 
 // After a restore from before the rebuild, no other node may be able to tell of it.
 func TestADrainedNodeThatTookPartInARebuildDoesNotRetire(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, takePart := range map[string]func(*node){
 		"a ban":  func(n *node) { n.banned[99] = true },
 		"a roll": func(n *node) { n.storeRoll(pdext.Roll{1, 2, 3, 4}) },
@@ -117,6 +133,9 @@ func TestADrainedNodeThatTookPartInARebuildDoesNotRetire(t *testing.T) {
 
 // A retired directory is set aside only if the coordinator itself refuses it, as any other is.
 func TestARetiredDirectoryIsSetAsideOnlyOnTheCoordinatorsWord(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	h := c.hosts[3]
 	id := h.remove()

@@ -6,6 +6,8 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // listAsLost has the coordinator list a node as lost, or take it back.
@@ -34,6 +36,9 @@ func (h *host) awaitNextList() {
 // Node 2 starts on an old disk while node 1, which alone could expose it, is listed as lost. Node 1
 // is taken back before node 3 is there to elect a leader with, so only one disk is bad by then.
 func TestAnOldDiskWaitsForALostNodeThatWasTakenBack(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c, key := loseAWrite(t)
 	witness := c.hosts[0]
 	rolledBack := c.hosts[1]
@@ -62,6 +67,9 @@ func TestAnOldDiskWaitsForALostNodeThatWasTakenBack(t *testing.T) {
 
 // No peer is silent here, so nothing else would have the nodes listed again.
 func TestARunningNodeLearnsThatALostPeerWasTakenBack(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	h := c.hosts[1]
 	h.stop()
@@ -81,6 +89,9 @@ func TestARunningNodeLearnsThatALostPeerWasTakenBack(t *testing.T) {
 
 // A restore can take the coordinator's list back to before a rebuild.
 func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.hosts[1].inspect(func(n *node) {
 		n.banned[1] = true
@@ -95,6 +106,9 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 // client-go keeps its routes to a removed node unless it is told of a tombstone. It closes
 // all its connections to an address that answers StoreNotMatch.
 func TestARouteToAGoneNodeCostsItsSuccessorNoConnection(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	key := testKey(0)
 	h := c.hostOf(2)

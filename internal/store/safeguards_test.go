@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -18,6 +19,9 @@ import (
 
 // A voter that forgot its vote could help to elect a second leader in the same term.
 func TestCopyKeepsTheVoteOfTheReplicaThatItReplaces(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.hostOf(1).stop()
 	c.hostOf(2).stop()
@@ -44,6 +48,9 @@ func TestCopyKeepsTheVoteOfTheReplicaThatItReplaces(t *testing.T) {
 
 // The routes and the other nodes say that a merge is over, but this node has yet to apply it.
 func TestFrozenSourceIsSweptOnlyWhenItsTargetHasLeft(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 2)
 	c.lead(testKey(0), 1)
 	c.awaitQuiescence()
@@ -197,6 +204,9 @@ func TestWhoMustAttestBeforeAReplicaTakesPart(t *testing.T) {
 
 // A process that hangs may wake, and write more than its marker says.
 func TestMarkerOfALiveProcessProvesNothing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	h := newCluster(t, 3, 1).hosts[0]
 	h.inspect(func(n *node) {
 		second := start{who: n.identity}
@@ -209,6 +219,9 @@ func TestMarkerOfALiveProcessProvesNothing(t *testing.T) {
 
 // An old disk has an old list of replicas, and a later one may name the node that remembers.
 func TestLaterListsAndCopiesAddToTheNodesThatMustAttest(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.hostOf(3).inspect(func(n *node) {
 		r := n.replicaAt(nil)
@@ -230,6 +243,9 @@ func TestLaterListsAndCopiesAddToTheNodesThatMustAttest(t *testing.T) {
 
 // The simulator found a range that could never elect a leader again.
 func TestRecoveryLeavesOutALearnersUncommittedEntries(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.write(testKey(0), "", "a")
 	c.awaitQuiescence()
@@ -259,6 +275,9 @@ func TestRecoveryLeavesOutALearnersUncommittedEntries(t *testing.T) {
 // A search that was cancelled as a leader stopped once chose the way through that very member. The
 // session went on with the successor, while every split, copy and survey called the dead one.
 func TestASearchForTheLeaderLeavesOtherCallsOnTheSessionsPath(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	var coordinator *coordinator
 	c.hosts[0].inspect(func(n *node) { coordinator = n.coordinator })

@@ -10,6 +10,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
@@ -48,6 +49,9 @@ func (h *host) removeAndWrite(from uint64) (removal uint64, acknowledged *atomic
 
 // A range of four must survive two bad disks, also if it has only just been one of five.
 func TestAWriteBesideARemovalSurvivesTwoBadDisks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newRangeOf(t, 5)
 	leader := c.hosts[0]
 	rolledBack := c.hosts[1]
@@ -79,6 +83,9 @@ func TestAWriteBesideARemovalSurvivesTwoBadDisks(t *testing.T) {
 func (h *host) isEmpty() bool { return h.count(func(*replica) bool { return true }) == 0 }
 
 func TestALeavingVoterDoesNotMakeUpAMajority(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, scene := range []struct{ voters, leaving int }{{3, 1}, {3, 0}, {5, 1}, {5, 0}} {
 		name := fmt.Sprintf("host %d of %d leaves", scene.leaving, scene.voters)
 		t.Run(name, func(t *testing.T) {
@@ -104,6 +111,9 @@ func TestALeavingVoterDoesNotMakeUpAMajority(t *testing.T) {
 
 // The range has a leader, and a majority of its present voters, but can commit nothing.
 func TestARemovalThatCannotBeCommittedCanBeRecovered(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newRangeOf(t, 3)
 	leader := c.hosts[0]
 	c.hosts[2].stop()

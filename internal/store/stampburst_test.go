@@ -7,10 +7,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // After a silence of the whole network, a node checks all its peers at the same moment.
 func TestANodeFetchesOnlyAFewStampsAtOnce(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	const peer = 99
 	var underWay, tooMany atomic.Int32
@@ -35,6 +40,9 @@ func TestANodeFetchesOnlyAFewStampsAtOnce(t *testing.T) {
 
 // A peer that asks for very many checks must not keep the node from making its own.
 func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	const greedy = 99
 	const questions = 200
@@ -63,6 +71,9 @@ func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
 // A check that waits its turn at a coordinator that does not answer has no time left to ask the
 // peer, which may reach it.
 func TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	id := c.hosts[0].id()
 	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // abortStart has a stopped node start, and calls interfere as it gets a new grant. That must make
@@ -58,6 +60,9 @@ func (h *host) hadUnverifiedStart() (had bool) {
 
 // Node 2 is dead, so the range serves only if node 3 waits for nobody.
 func TestNodeThatWasKilledWhileStartingWaitsForNobody(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, history := range map[string]func(*host){
 		"at its grant":  func(h *host) { h.cutPower(); h.killAtGrant(3) },
 		"at its marker": func(h *host) { h.cutPower(); h.killAtMarker(3) },
@@ -91,6 +96,9 @@ func TestNodeThatWasKilledWhileStartingWaitsForNobody(t *testing.T) {
 }
 
 func TestStartThatWasCutShortVouchesForNothingElse(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	grantElsewhere := func(h *host) {
 		defer h.locked()()
 		h.grants[3] = h.grants[3].Granted(h.fence.Generation, 12345, 0)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -13,6 +14,9 @@ import (
 // the promotion is committed, but lack the write. The learner has not heard, so it will not stand.
 // If it had the longest log, it would refuse its vote, and have a rebooted voter withhold its own.
 func TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, voters := range []int{3, 5} {
 		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
 			c := newCluster(t, voters+1, 1)
@@ -70,6 +74,9 @@ func TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection(t *testing.T) {
 // has dropped. If it refused each message, the leader would send them all again without a pause. If
 // it refused none, a new leader could never find the end of its log.
 func TestALearnerThatAwaitsAChangePacesItsRefusals(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	c.forget()

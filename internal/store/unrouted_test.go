@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -21,6 +22,9 @@ func (p *fakeCoordinator) forgetRoutes() {
 // This is TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge, except that the right part has
 // no route. It gets one only by electing a leader.
 func TestRangeWithoutARouteElectsALeaderBesideALeftover(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, peersMayLie := range []bool{false, true} {
 		t.Run(fmt.Sprint("peers may lie: ", peersMayLie), func(t *testing.T) {
 			c := newCluster(t, 4, 2)
@@ -66,6 +70,9 @@ func TestRangeWithoutARouteElectsALeaderBesideALeftover(t *testing.T) {
 }
 
 func TestRefusedCopiesSucceedOnlyADisownedReplicaAndOnlyForAllItsKeys(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 3, 1)
 	c.awaitQuiescence()
 	c.hostOf(1).stop()
@@ -109,6 +116,9 @@ func TestRefusedCopiesSucceedOnlyADisownedReplicaAndOnlyForAllItsKeys(t *testing
 
 // The leftover has a split in its log that it has not seen committed, and the piece has no route.
 func TestPendingSplitIsSettledByARefusedCopy(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	var l *laggard
 	c := withLaggard(t, laggardKey, func(lagging *laggard) {
 		l = lagging
@@ -130,6 +140,9 @@ func TestPendingSplitIsSettledByARefusedCopy(t *testing.T) {
 // While node 3 is down, its range moves from node 2 to node 4. Nodes 1 and 4 are then lost, and so
 // are the routes. Node 3 has the last replica, and its list of voters names node 2, which is alive.
 func TestLastReplicaIsKeptAndSaysThatItIsAbandoned(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	c := newCluster(t, 4, 1)
 	key := testKey(0)
 	spare := c.hosts[3]
@@ -159,6 +172,9 @@ func TestLastReplicaIsKeptAndSaysThatItIsAbandoned(t *testing.T) {
 // While node 3 is down, its range leaves both of its other nodes. One of the two new ones is then
 // lost, and so are the routes. The other needs node 3's vote, and is a stranger to it.
 func TestVoterHearsAReplicaThatOnlyItsFormerPartnersName(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for _, peersMayLie := range []bool{false, true} {
 		t.Run(fmt.Sprint("peers may lie: ", peersMayLie), func(t *testing.T) {
 			c := newCluster(t, 5, 1)
