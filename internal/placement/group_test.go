@@ -22,6 +22,7 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdapi"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -317,6 +318,11 @@ func (g *group) FormatLevel() int {
 
 func (t *term) RaiseFormatLevel(context.Context) error {
 	return t.ifCurrent(func() { t.unfinalized.Store(false) })
+}
+
+func (g *group) Timestamp(context.Context) (timestamp.Timestamp, error) {
+	clockMillis, _ := g.OracleTime()
+	return timestamp.At(clockMillis) + 1, nil
 }
 
 func (g *group) Busy() bool { return false }

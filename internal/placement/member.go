@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
@@ -21,6 +22,8 @@ type Member interface {
 	// OracleTime bounds the oracle's time, in Unix milliseconds. No timestamp so far is above the
 	// ceiling, and no later one is below the clock.
 	OracleTime() (clockMillis, ceilingMillis int64)
+	// Timestamp takes one from the oracle.
+	Timestamp(context.Context) (timestamp.Timestamp, error)
 	// Busy says whether timestamp requests are using much of the members' CPU, so that background
 	// work should slow down.
 	Busy() bool
@@ -75,6 +78,11 @@ func (m running) OracleTime() (clockMillis, ceilingMillis int64) {
 }
 
 func (m running) FormatLevel() int { return m.State().ActiveFormatLevel() }
+
+func (m running) Timestamp(ctx context.Context) (timestamp.Timestamp, error) {
+	now, _, err := m.Frontend().Take(ctx, 1)
+	return now, err
+}
 
 func (m running) Busy() bool { return m.Frontend().Busy() }
 

@@ -52,6 +52,8 @@ type fakeCoordinator struct {
 	ranges  map[uint64]route
 	streams map[chan *pdpb.RegionHeartbeatResponse]bool
 
+	// rebuildTime is what it tells a node that registers.
+	rebuildTime atomic.Uint64
 	// formatLevel is the active one. It is the newest unless a test sets it before the nodes start.
 	formatLevel int
 
@@ -214,6 +216,7 @@ func (p *fakeCoordinator) PutStore(
 		p.grants[id] = p.grants[id].Granted(p.fence.Generation, claim.Incarnation.Run, claim.Above)
 		pdext.SetGrant(answer, p.grants[id].Grant)
 		answer.XXX_unrecognized = p.appendFormatLevel(answer.XXX_unrecognized)
+		pdext.AddRebuildTime(answer, p.rebuildTime.Load())
 		if hook, ok := p.afterGrant.Load(id); ok && hook.(func() bool)() {
 			return nil, context.Canceled
 		}

@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/pingcap/kvproto/pkg/errorpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -33,8 +31,8 @@ func (n *node) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, erro
 	if orders.Number == 0 {
 		return struct{}{}, errors.New("orders need a ballot")
 	}
-	// The new ranges take the time of the rebuild from the oracle's last answer. If this call
-	// fails, an earlier one will do: nodes ask every 10 s, and the rebuild has waited for 45 s.
+	// A member of release 0.1.1 gives no time of the rebuild, so the oracle's must do. If this call
+	// fails, an earlier one will: nodes ask every 10 s, and the rebuild has waited for 45 s.
 	_ = n.coordinator.issued.Refresh(ctx)
 	for _, stage := range []func(pdext.Order) error{n.replayFor, n.carryOut} {
 		for some := range slices.Chunk(orders.Orders, ordersPerTurn) {
@@ -163,7 +161,7 @@ func (n *node) carryOut(order pdext.Order) error {
 		n.deleteAllBut(source.Region, descriptors)
 	}
 	// A restored coordinator must start above this time, or its transactions would be refused.
-	now := n.coordinator.issued.Reached(0)
+	now := max(n.rebuildTime, n.coordinator.issued.Reached(0))
 	watermarks = watermarks.Max(mvcc.Watermarks{Rebuilt: now, Newest: now})
 	for _, s := range descriptors {
 		if source == nil {
@@ -174,31 +172,6 @@ func (n *node) carryOut(order pdext.Order) error {
 		created := n.create(s, initialProgress(s.Region.Peers[0].Id, watermarks))
 		n.reports.add(created)
 		slog.Warn("rebuilt a range", "node", n.id, "range", created.id(), "from", order.Source)
-	}
-	return nil
-}
-
-// checkBeganAfterRebuild keeps a transaction from going on across a rebuild of r's keys. That may
-// have lost its rollback, and left its primary key's lock, or nothing that refuses a late prewrite.
-// It would then commit without the keys that were rolled back in other ranges.
-//
-// The rebuild may as well have lost its commit, so a commit is not told that it has failed. The
-// locks are left to whoever meets them.
-func checkBeganAfterRebuild(r *replica, request mvcc.Write) error {
-	const why = "the transaction began before `meridian range recover` rebuilt its keys"
-	switch req := request.(type) {
-	case *kvrpcpb.PrewriteRequest:
-		if req.StartVersion < r.Watermarks.Rebuilt {
-			// This is the one region error that clients hand to their caller at once.
-			return refusal(errorpb.Error{
-				Message:           why + ": run it again",
-				RaftEntryTooLarge: &errorpb.RaftEntryTooLarge{RegionId: r.id()},
-			})
-		}
-	case *kvrpcpb.CommitRequest:
-		if req.StartVersion < r.Watermarks.Rebuilt {
-			return errors.New(why)
-		}
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -58,6 +59,10 @@ func (p *Placement) PutStore(
 			pdext.SetGrant(out, grant)
 			// The level may have risen since the grant, but only if this process reads it.
 			out.XXX_unrecognized = pdext.AppendFormatLevel(out.XXX_unrecognized, l.FormatLevel())
+			// A rebuild that logs its time later finds this node registered, and surveys it.
+			var rebuildTime timestamp.Timestamp
+			rebuildTime, err = l.RebuildTime()
+			pdext.AddRebuildTime(out, uint64(rebuildTime))
 		}
 		return err
 	})

@@ -64,6 +64,7 @@ func extendedMessages() []any {
 	grant := new(pdpb.PutStoreResponse)
 	SetClaim(claim, Claim{})
 	SetGrant(grant, incarnation.Grant{})
+	AddRebuildTime(grant, 1)
 	heartbeat := new(pdpb.StoreHeartbeatRequest)
 	stats := new(pdpb.StoreStats)
 	SetStamp(heartbeat, incarnation.Stamp{})

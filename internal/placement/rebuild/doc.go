@@ -22,7 +22,8 @@
 //  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
 //     majority, or whose latest replicas have none without voters that have left the range. Seal
 //     every replica that overlaps one, so that it never votes or changes again. Repeat this until
-//     a survey finds the same spans, and nothing more to seal.
+//     a survey finds the same spans, and nothing more to seal. These surveys also have every node
+//     store the time of the rebuild, a timestamp that was logged after the wait.
 //  4. Choose the best sealed replica for each key (plan.go). Its node applies the rest of its log,
 //     and in one write replaces it by a new range, with a new ID and itself as the only voter.
 //     Before that, list the keys elsewhere whose locks depend on these keys (locks.go).
@@ -51,6 +52,14 @@
 // node without one answers no probe. This assumes that the steady clock of one of the group's lost
 // nodes runs. Every rebuild waits, since the coordinator cannot tell which groups are like this.
 // The wait is timed by the leader and by half of the live nodes, so no one fast clock ends it.
+//
+// # Why no transaction commits by half afterwards
+//
+// Only a write that a lost node has acknowledged can be missing, and the lost nodes had ceased to
+// serve by the time of the rebuild. So only a transaction that began before that time can have lost
+// a lock. Before any new range can be read, every node has stored the time, and rolls such a
+// transaction back when it tries to commit its primary key (store/kvapi/rebuildtime.go). A commit
+// that was proposed earlier is behind its lock, where every reader waits for it.
 //
 // journal/range-recover.md has the options that were rejected.
 package rebuild

@@ -23,7 +23,7 @@ func (s *server) KvCommit(
 	if reply, err := admit[kvrpcpb.CommitResponse](ctx, s, req); reply != nil || err != nil {
 		return reply, err
 	}
-	result, err := propose(ctx, s.ranges, req.Context, req)
+	result, err := s.commit(ctx, req)
 	if err == nil && result.Outside == nil && result.Forgotten {
 		err = errForgotten
 	}
