@@ -31,8 +31,12 @@ type rollout struct {
 }
 
 func startRollout(t *testing.T, next string) *rollout {
-	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 2, Stores: 3, Ranges: 6})
-	r := &rollout{Cluster: c, t: t, load: startLoad(t, c), old: labtest.Binary(t), next: next}
+	return startRolloutFrom(t, labtest.Binary(t), next)
+}
+
+func startRolloutFrom(t *testing.T, old, next string) *rollout {
+	c := labtest.Start(t, cluster.Config{Binary: old, TLS: true, Relays: 2, Stores: 3, Ranges: 6})
+	r := &rollout{Cluster: c, t: t, load: startLoad(t, c), old: old, next: next}
 	labtest.Must(t, r.await(r.load.progressed()))
 	return r
 }
@@ -88,7 +92,21 @@ func TestARollingUpgradeARollbackAndFinalizingUnderLoad(t *testing.T) {
 	r.load.finish(t)
 }
 
-// The first step of the test above must catch a release that does not wait for finalizing.
+// The protocols of level 2 take over from those of level 1 while the cluster serves.
+func TestFinalizingLevel2UnderLoad(t *testing.T) {
+	r := startRolloutFrom(t, labtest.BinaryAtFirstLevel(t), labtest.Binary(t))
+	labtest.Must(t, r.roll(r.next, r.Nodes()...))
+	r.expectStatus("use format level 1", "run `meridian upgrade finalize`")
+	_, err := r.run(r.next, "upgrade", "finalize", "--yes")
+	labtest.Must(t, err)
+	r.expectStatus("use format level 2")
+	labtest.Must(t, r.await(r.load.progressed()))
+	labtest.Must(t, r.roll(r.next, r.Nodes()...))
+	r.load.finish(t)
+}
+
+// The first step of TestARollingUpgradeARollbackAndFinalizingUnderLoad must catch a release that
+// does not wait for finalizing.
 func TestAReleaseThatUsesItsNewFormatEarlyIsCaught(t *testing.T) {
 	r := startRollout(t, buildNextRelease(t, "true"))
 	err := r.roll(r.next, r.Members[0])
