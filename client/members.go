@@ -24,6 +24,10 @@ const (
 	maxMembersBytes = 8 << 10
 )
 
+// Addrs returns the addresses at which the cluster can be asked now, for a call that the Router
+// does not make itself.
+func (r *Router) Addrs() []string { return r.addrs() }
+
 // addrs returns the members' latest known addresses, and then the seeds that are not among them.
 func (r *Router) addrs() []string {
 	addrs := slices.Clone(*r.members.Load())

@@ -9,14 +9,30 @@ import (
 	"testing"
 )
 
-// Whatever the client's go.mod requires, every gateway must build with. The file names the older
-// of the two newest Go releases, and only small modules that have no dependencies themselves.
+// Whatever the client's go.mod requires, every gateway's own go.mod inherits. The file names the
+// older of the two newest Go releases, and few modules.
 const clientGoVersion = "1.25"
 
+// A gateway that takes only timestamps and routes links no others than these.
 var clientRequirements = []string{
 	"github.com/dchest/siphash",
 	"github.com/tidwall/btree",
 	"pgregory.net/rapid", // Only tests import it.
+}
+
+// Package txn needs these as well, to call storage nodes.
+var txnRequirements = []string{
+	"github.com/pingcap/kvproto", "golang.org/x/sync", "google.golang.org/grpc",
+}
+
+func TestTimestampsAloneLinkNothingOfTransactions(t *testing.T) {
+	const moduleOfEach = "{{with .Module}}{{.Path}}{{end}}"
+	linked := goInClient(t, "list", "-deps", "-f", moduleOfEach, ".", "./fake")
+	for _, path := range strings.Fields(string(linked)) {
+		if path != module+"client" && !slices.Contains(clientRequirements, path) {
+			t.Errorf("a gateway that takes only timestamps and routes links %s", path)
+		}
+	}
 }
 
 func TestTheClientModuleStandsAlone(t *testing.T) {
@@ -26,8 +42,11 @@ func TestTheClientModuleStandsAlone(t *testing.T) {
 	}
 	var goMod struct {
 		Go, Toolchain string
-		Require       []struct{ Path string }
-		Replace       []any
+		Require       []struct {
+			Path     string
+			Indirect bool
+		}
+		Replace []any
 	}
 	if err := json.Unmarshal(goInClient(t, "mod", "edit", "-json"), &goMod); err != nil {
 		t.Fatal(err)
@@ -37,7 +56,8 @@ func TestTheClientModuleStandsAlone(t *testing.T) {
 			clientGoVersion, goMod)
 	}
 	for _, required := range goMod.Require {
-		if !slices.Contains(clientRequirements, required.Path) {
+		listed := slices.Concat(clientRequirements, txnRequirements)
+		if !slices.Contains(listed, required.Path) && !required.Indirect {
 			t.Errorf("client/go.mod requires %s, which every gateway would inherit", required.Path)
 		}
 	}

@@ -1,0 +1,250 @@
+package txn
+
+// This file deals with the locks of other transactions. Nothing that is learned here is cached,
+// because a node could show a false lock that names any transaction, with a primary key of its own.
+//
+// For the same reason, an outcome goes only to the node that showed the lock. If that node is
+// honest, the lock named the true primary key. So the outcome can be sent as a plain commit or
+// rollback, which the node takes without a question to any other. It does check a ResolveLock under
+// TLS, since clients that cache send those.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/keycodec"
+)
+
+// State says how far a transaction has come.
+type State int
+
+const (
+	// Pending is a transaction whose lock is alive. Ask again: a lock that its client has left
+	// expires within seconds.
+	Pending State = iota
+	// Committed is final.
+	Committed
+	// RolledBack is final. The transaction has written nothing, and can be run again.
+	RolledBack
+)
+
+func (s State) String() string { return [...]string{"pending", "committed", "rolled back"}[s] }
+
+// Status is what a transaction's primary key says of it.
+type Status struct {
+	State State
+	// CommitTS is 0 unless the transaction is committed.
+	CommitTS client.Timestamp
+}
+
+// errForgotten says that a primary key has no record of a transaction, and may have collected it.
+var errForgotten = fmt.Errorf("%w: it began below the GC safe point", ErrUndetermined)
+
+// TxnStatus says how a transaction has ended, as after ErrUndetermined. It takes the results of
+// Txn.StartTS and Txn.Primary, and any DB can be asked. Any other key than the primary can give a
+// false "rolled back". It rolls the transaction back if its primary lock is absent or has expired.
+//
+// It returns ErrUndetermined if garbage collection may have removed the record of a commit.
+func (db *DB) TxnStatus(
+	ctx context.Context, startTS client.Timestamp, primary []byte,
+) (Status, error) {
+	now, err := db.Timestamp(ctx)
+	if err != nil {
+		return Status{}, err
+	}
+	status, _, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
+		PrimaryKey: primary, LockTs: uint64(startTS), CurrentTs: uint64(now),
+		RollbackIfNotExist: true,
+	})
+	return status, err
+}
+
+// askPrimary also says whether a pending transaction can now commit only above CallerStartTs.
+func (db *DB) askPrimary(
+	ctx context.Context, question kvrpcpb.CheckTxnStatusRequest,
+) (status Status, commitsLater bool, _ error) {
+	question.VerifyIsPrimary = true
+	ask := func(ctx context.Context, to target) error {
+		request := question
+		request.Context = to.header()
+		reply, err := call(ctx, to, tikvpb.TikvClient.KvCheckTxnStatus, &request)
+		switch {
+		case err != nil:
+			return err
+		case reply.Error.GetTxnNotFound() != nil:
+			return nil // The prewrite of the primary key may still be on its way.
+		case strings.HasPrefix(reply.Error.GetAbort(), "the outcome is unknown"):
+			err = errForgotten
+		case reply.Error != nil:
+			return errorOf(reply.Error)
+		case reply.LockTtl != 0:
+			commitsLater = reply.Action == kvrpcpb.Action_MinCommitTSPushed
+			return nil
+		}
+		if err := db.checkStillHolds(ctx, to, question.PrimaryKey); err != nil {
+			return err
+		}
+		if err == nil {
+			status = Status{RolledBack, client.Timestamp(reply.CommitVersion)}
+		}
+		if status.CommitTS != 0 {
+			status.State = Committed
+		}
+		return err
+	}
+	err := db.atLeader(ctx, db.rangeOf(question.PrimaryKey), ask)
+	return status, commitsLater, err
+}
+
+// checkStillHolds has the coordinator confirm that a node holds a key. A cached route may be days
+// old, and a thief must not decide transactions in a range that has since left its node.
+func (db *DB) checkStillHolds(ctx context.Context, asked target, key []byte) error {
+	if db.certs == nil {
+		return nil
+	}
+	route, err := db.router.Refresh(ctx, keycodec.Encode(key))
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(route.Replicas, asked.replica) {
+		return errStaleRoute
+	}
+	return nil
+}
+
+// lockQuestion says what a caller wants of the transactions whose locks it has met.
+type lockQuestion struct {
+	// readTS is a reader's snapshot. A live transaction is made to commit above it.
+	readTS client.Timestamp
+	// endsLive rolls a transaction back even if its lock is alive.
+	endsLive bool
+}
+
+// metLocks sorts the keys of some locks by what has become of them. Each list is in order.
+type metLocks struct {
+	// resolved keys have lost the lock that was met.
+	resolved [][]byte
+	// later keys are still locked, by a transaction that cannot commit at or below readTS.
+	later [][]byte
+	// held keys are still locked, and the caller must wait.
+	held [][]byte
+}
+
+func errLocked(key []byte) error {
+	return fmt.Errorf("another transaction still has a lock on %.64q", key)
+}
+
+// resolve commits or rolls back those of a node's locks whose transactions have ended.
+func (db *DB) resolve(
+	ctx context.Context, shownBy target, locks []*kvrpcpb.LockInfo, question lockQuestion,
+) (met metLocks, _ error) {
+	now := client.Timestamp(math.MaxUint64)
+	if !question.endsLive {
+		var err error
+		now, err = db.Timestamp(ctx)
+		if err != nil {
+			return met, err
+		}
+	}
+	type owner struct {
+		startTS uint64
+		primary string
+	}
+	byOwner := map[owner][]*kvrpcpb.LockInfo{}
+	for _, lock := range locks {
+		o := owner{lock.LockVersion, string(lock.PrimaryLock)}
+		byOwner[o] = append(byOwner[o], lock)
+	}
+	var mu sync.Mutex
+	owners, ctx := errgroup.WithContext(ctx)
+	owners.SetLimit(requestsAtOnce)
+	for _, locks := range byOwner {
+		owners.Go(func() error {
+			isResolved, isLater, err := db.resolveOne(ctx, shownBy, locks, question.readTS, now)
+			mu.Lock()
+			defer mu.Unlock()
+			list := &met.held
+			if isResolved {
+				list = &met.resolved
+			} else if isLater {
+				list = &met.later
+			}
+			for _, lock := range locks {
+				*list = append(*list, lock.Key)
+			}
+			return err
+		})
+	}
+	err := owners.Wait()
+	for _, keys := range [][][]byte{met.resolved, met.later, met.held} {
+		slices.SortFunc(keys, bytes.Compare)
+	}
+	return met, err
+}
+
+// resolveOne is resolve for the locks of one transaction.
+func (db *DB) resolveOne(
+	ctx context.Context, shownBy target, locks []*kvrpcpb.LockInfo, readTS, now client.Timestamp,
+) (isResolved, commitsLater bool, _ error) {
+	lock := locks[0]
+	ageMillis := now.Millis() - client.Timestamp(lock.LockVersion).Millis()
+	status, commitsLater, err := db.askPrimary(ctx, kvrpcpb.CheckTxnStatusRequest{
+		PrimaryKey: lock.PrimaryLock, LockTs: lock.LockVersion,
+		CallerStartTs: uint64(readTS), CurrentTs: uint64(now),
+		RollbackIfNotExist: ageMillis > 0 && uint64(ageMillis) > lock.LockTtl,
+	})
+	if errors.Is(err, errForgotten) {
+		// No version is collected while its transaction has a lock. So if these locks are still
+		// there, it never committed. If they are gone, a rollback changes nothing.
+		status.State = RolledBack
+	} else if err != nil || status.State == Pending {
+		return false, commitsLater, err
+	}
+	var secondaries [][]byte
+	for _, lock := range locks {
+		if !bytes.Equal(lock.Key, lock.PrimaryLock) {
+			secondaries = append(secondaries, lock.Key)
+		}
+	}
+	if len(secondaries) == 0 {
+		return true, false, nil
+	}
+	var objection *kvrpcpb.KeyError
+	if status.State == Committed {
+		objection, err = commitKeys(ctx, shownBy, secondaries, lock.LockVersion, status.CommitTS)
+	} else {
+		objection, err = rollBackKeys(ctx, shownBy, secondaries, lock.LockVersion)
+	}
+	// After an objection the caller pauses, and then sees which of the locks are left.
+	return objection == nil, false, err
+}
+
+func commitKeys(
+	ctx context.Context, to target, keys [][]byte, startTS uint64, commitTS client.Timestamp,
+) (*kvrpcpb.KeyError, error) {
+	reply, err := call(ctx, to, tikvpb.TikvClient.KvCommit, &kvrpcpb.CommitRequest{
+		Context: to.header(), Keys: keys, StartVersion: startTS, CommitVersion: uint64(commitTS),
+	})
+	return reply.GetError(), err
+}
+
+func rollBackKeys(
+	ctx context.Context, to target, keys [][]byte, startTS uint64,
+) (*kvrpcpb.KeyError, error) {
+	request := &kvrpcpb.BatchRollbackRequest{
+		Context: to.header(), Keys: keys, StartVersion: startTS,
+	}
+	reply, err := call(ctx, to, tikvpb.TikvClient.KvBatchRollback, request)
+	return reply.GetError(), err
+}

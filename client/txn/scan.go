@@ -1,0 +1,173 @@
+package txn
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+)
+
+// Pair is a key with its value.
+type Pair struct{ Key, Value []byte }
+
+// Scan returns the first limit pairs from start up to but excluding end, in ascending order. An
+// empty end is no bound, and a limit of 0 is no limit.
+func (s *Snapshot) Scan(ctx context.Context, start, end []byte, limit int) ([]Pair, error) {
+	return s.scan(ctx, scan{start: start, end: end, limit: limit})
+}
+
+// ReverseScan is Scan in descending order. It takes the same span, so it begins just below end.
+func (s *Snapshot) ReverseScan(ctx context.Context, start, end []byte, limit int) ([]Pair, error) {
+	return s.scan(ctx, scan{start: start, end: end, limit: limit, isReverse: true})
+}
+
+// scan is what remains to be read of a span.
+type scan struct {
+	start, end []byte
+	limit      int
+	isReverse  bool
+	keysOnly   bool
+	isDone     bool
+}
+
+func (c scan) holds(key []byte) bool {
+	return bytes.Compare(key, c.start) >= 0 && isBelow(key, c.end)
+}
+
+func (c scan) check() error {
+	if c.limit < 0 {
+		return fmt.Errorf("the limit of a scan is %d: use 0 for no limit", c.limit)
+	}
+	if len(c.end) > 0 && bytes.Compare(c.start, c.end) > 0 {
+		return fmt.Errorf("the span's start %.64q is after its end %.64q", c.start, c.end)
+	}
+	return nil
+}
+
+// after returns what remains once key has been read.
+func (c scan) after(key []byte) scan {
+	if c.isReverse {
+		c.end = key
+	} else {
+		c.start = append(slices.Clip(key), 0)
+	}
+	return c
+}
+
+func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) {
+	if err := rest.check(); err != nil {
+		return nil, err
+	}
+	if err := s.db.checkIssued(ctx, s.ts); err != nil {
+		return nil, err
+	}
+	// A reverse scan could not go on below the empty key, since an empty end is no bound. So that
+	// key is read apart.
+	endsOnEmptyKey := rest.isReverse && len(rest.start) == 0
+	if endsOnEmptyKey {
+		rest.start = []byte{0}
+	}
+	wantsMore := func() bool { return rest.limit == 0 || len(pairs) < rest.limit }
+	for !rest.isDone && isBelow(rest.start, rest.end) && wantsMore() {
+		count := batchKeys
+		if rest.limit != 0 {
+			count = min(count, rest.limit-len(pairs))
+		}
+		locate := s.db.rangeOf(rest.start)
+		if rest.isReverse {
+			locate = s.db.rangeBelow(rest.end)
+		}
+		err := s.db.atLeader(ctx, locate, func(ctx context.Context, to target) error {
+			page, next, err := s.readPage(ctx, to, rest, count)
+			if err == nil {
+				pairs = append(pairs, page...)
+				rest = next
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if endsOnEmptyKey && wantsMore() {
+		value, err := s.Get(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		if value != nil {
+			pairs = append(pairs, Pair{[]byte{}, value})
+		}
+	}
+	return pairs, nil
+}
+
+// readPage reads up to count pairs from one range, and returns what then remains of the scan.
+func (s *Snapshot) readPage(
+	ctx context.Context, to target, rest scan, count int,
+) (page []Pair, _ scan, _ error) {
+	request := &kvrpcpb.ScanRequest{
+		Context: to.header(), Version: uint64(s.ts), StartKey: rest.start, EndKey: rest.end,
+		Limit: uint32(count), Reverse: rest.isReverse, KeyOnly: rest.keysOnly,
+	}
+	if rest.isReverse {
+		request.StartKey, request.EndKey = request.EndKey, request.StartKey
+	}
+	reply, err := call(ctx, to, tikvpb.TikvClient.KvScan, request)
+	if mayBeTooLarge(err) && count > 1 {
+		return s.readPage(ctx, to, rest, count/2)
+	}
+	if err != nil {
+		return nil, rest, err
+	}
+	if reply.Error != nil {
+		return nil, rest, errorOf(reply.Error)
+	}
+	var locked [][]byte
+	for i, pair := range reply.Pairs {
+		isInOrder := rest.holds(pair.Key) && i < count
+		if !isInOrder || !holds(to.route, pair.Key) {
+			return nil, rest, errForeignKey(to, pair.Key)
+		}
+		rest = rest.after(pair.Key)
+		if pair.Error != nil {
+			locked = append(locked, pair.Key)
+		}
+	}
+	slices.SortFunc(locked, bytes.Compare)
+	unlocked, err := s.readPastLocks(ctx, to, locked)
+	if err != nil {
+		return nil, rest, err
+	}
+	for _, pair := range reply.Pairs {
+		value := notNil(pair.Value)
+		if pair.Error != nil {
+			value = unlocked[string(pair.Key)]
+		}
+		if value != nil {
+			page = append(page, Pair{notNil(pair.Key), value})
+		}
+	}
+	if len(reply.Pairs) < count {
+		rest, err = rest.beyond(to)
+	}
+	return page, rest, err
+}
+
+// beyond returns what remains once a range has been read to its bound.
+func (c scan) beyond(read target) (scan, error) {
+	if !c.isReverse {
+		c.start = firstKeyFrom(read.route.End)
+		c.isDone = len(read.route.End) == 0
+		return c, nil
+	}
+	c.end = firstKeyFrom(read.route.Start)
+	c.isDone = len(c.end) == 0
+	if !c.isDone && isBelow(c.start, c.end) && !isKeyPosition(read.route.Start) {
+		return c, fmt.Errorf("a reverse scan cannot cross a bound that was made for raw keys: "+
+			"merge range %d with the one before it", read.route.Range)
+	}
+	return c, nil
+}

@@ -1,0 +1,218 @@
+package txn
+
+// This file gets a request to the leader of its range. Every request of the protocol can be
+// repeated, so after any failure it is simply sent again, to the same replica or another.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/errorpb"
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"github.com/pingcap/kvproto/pkg/tikvpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/client"
+)
+
+// RequestSource is in the context of every request to a storage node. It says that the request's
+// timestamps are from Meridian's own client. It is a label, and no credential.
+const RequestSource = "meridian-txn"
+
+const (
+	// A call is given up after firstTimeout, since its node may be frozen or cut off. The timeout
+	// then doubles, so that a node which is only slow gets few repeats, and finishes one of them.
+	firstTimeout = 2 * time.Second
+	maxTimeout   = 16 * time.Second
+
+	// The pauses between tries double between these bounds.
+	minPause = 2 * time.Millisecond
+	maxPause = 128 * time.Millisecond
+
+	// maxLeaders is how many ranges' leaders are remembered.
+	maxLeaders = 1 << 16
+)
+
+// target is the replica that one try goes to.
+type target struct {
+	route   *client.Route
+	replica client.Replica
+	node    tikvpb.TikvClient
+	timeout time.Duration
+}
+
+// header returns the context for a request.
+func (t target) header() *kvrpcpb.Context {
+	epoch := t.route.Epoch
+	return &kvrpcpb.Context{
+		ClusterId:     t.route.Cluster,
+		RegionId:      t.route.Range,
+		RegionEpoch:   &metapb.RegionEpoch{Version: epoch.Version, ConfVer: epoch.ConfVer},
+		Peer:          &metapb.Peer{Id: t.replica.ID, StoreId: t.replica.Node},
+		RequestSource: RequestSource,
+	}
+}
+
+// refusal is a range's word that a request has had no effect.
+type refusal struct{ reason *errorpb.Error }
+
+func (r refusal) Error() string { return cmp.Or(r.reason.Message, r.reason.String()) }
+
+// isFinal says whether no repeat can help. Nodes give every such refusal as RaftEntryTooLarge.
+func (r refusal) isFinal() bool { return r.reason.RaftEntryTooLarge != nil }
+
+var errStaleRoute = refusal{&errorpb.Error{Message: "the coordinator no longer names this replica"}}
+
+// lostCall is a call without an answer. It may have taken effect, or may yet do so.
+type lostCall struct{ err error }
+
+func (l lostCall) Error() string { return l.err.Error() }
+
+func isLost(err error) bool { return errors.As(err, new(lostCall)) }
+
+// call makes one call. Its error is a refusal or a lostCall.
+func call[Request any, Reply interface{ GetRegionError() *errorpb.Error }](
+	ctx context.Context, to target,
+	method func(tikvpb.TikvClient, context.Context, Request, ...grpc.CallOption) (Reply, error),
+	request Request,
+) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, to.timeout)
+	defer cancel()
+	reply, err := method(to.node, ctx, request)
+	switch {
+	case err != nil:
+		return reply, lostCall{err}
+	case reply.GetRegionError() != nil:
+		return reply, refusal{reply.GetRegionError()}
+	}
+	return reply, nil
+}
+
+// locator finds the route for a request.
+type locator func(context.Context) (*client.Route, error)
+
+// atLeader calls try with one replica after another, for as long as it returns a refusal or a
+// lostCall. The error that atLeader returns is neither, so calls of it can be nested.
+func (db *DB) atLeader(
+	ctx context.Context, locate locator, try func(context.Context, target) error,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	defer context.AfterFunc(db.life, cancel)()
+	timeout := firstTimeout
+	var pauses backoff
+	var lastFailure error
+	for {
+		route, err := locate(ctx)
+		if err != nil {
+			return errors.Join(err, lastFailure)
+		}
+		if route.Cluster != db.oracle.Cluster() {
+			return errors.New("timestamps and routes come from two clusters: check the addresses")
+		}
+		untried := db.leaders.order(route)
+		for len(untried) > 0 {
+			to := target{route: route, replica: untried[0], timeout: timeout}
+			untried = untried[1:]
+			conn, err := db.nodes.at(to.replica.Addr)
+			if err != nil {
+				return err
+			}
+			to.node = tikvpb.NewTikvClient(conn)
+			err = try(ctx, to)
+			var refused refusal
+			var lost lostCall
+			if !errors.As(err, &refused) && !errors.As(err, &lost) {
+				db.leaders.note(route, to.replica)
+				return err
+			}
+			lastFailure = fmt.Errorf("range %d at %s: %v", route.Range, to.replica.Addr, err)
+			switch {
+			case ctx.Err() != nil:
+				return errors.Join(ctx.Err(), lastFailure)
+			case status.Code(lost.err) == codes.PermissionDenied:
+				return lastFailure
+			case status.Code(lost.err) == codes.DeadlineExceeded:
+				timeout = min(2*timeout, maxTimeout)
+			case lost.err != nil || refused.reason.RegionNotFound != nil:
+				// The node is down, or has lost its replica. Another may lead.
+			case refused.isFinal():
+				return lastFailure
+			case refused.reason.NotLeader != nil:
+				moveToFront(untried, refused.reason.NotLeader.GetLeader().GetStoreId())
+			case refused.reason.MaxTimestampNotSynced != nil:
+				// The node leads, but cannot serve yet. It may hand the range over meanwhile.
+			default:
+				untried = nil // The route is out of date.
+			}
+		}
+		db.leaders.forget(route)
+		db.router.Forget(route)
+		if err := pauses.wait(ctx); err != nil {
+			return errors.Join(err, lastFailure)
+		}
+	}
+}
+
+func moveToFront(replicas []client.Replica, node uint64) {
+	i := slices.IndexFunc(replicas, func(r client.Replica) bool { return r.Node == node })
+	if i > 0 {
+		replicas[0], replicas[i] = replicas[i], replicas[0]
+	}
+}
+
+// leaders remembers the ranges that were last served by another node than their routes name first.
+// So a change of leader needs no word from the coordinator.
+type leaders struct {
+	mu      sync.Mutex
+	byRange map[uint64]uint64
+}
+
+// order returns a range's replicas, with the likely leader first.
+func (l *leaders) order(route *client.Route) []client.Replica {
+	replicas := slices.Clone(route.Replicas)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	moveToFront(replicas, l.byRange[route.Range])
+	return replicas
+}
+
+func (l *leaders) note(route *client.Route, served client.Replica) {
+	if served == route.Replicas[0] {
+		l.forget(route)
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byRange == nil || len(l.byRange) >= maxLeaders {
+		l.byRange = map[uint64]uint64{}
+	}
+	l.byRange[route.Range] = served.Node
+}
+
+func (l *leaders) forget(route *client.Route) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.byRange, route.Range)
+}
+
+// backoff is exponential, with jitter so that gateways do not retry in step.
+type backoff struct{ pause time.Duration }
+
+func (b *backoff) wait(ctx context.Context) error {
+	b.pause = min(max(2*b.pause, minPause), maxPause)
+	select {
+	case <-time.After(b.pause/2 + rand.N(b.pause/2)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
