@@ -150,10 +150,14 @@ func (n *Node) hearLeader(p *peer) {
 // LinkDown reports that a member's connection has closed, and last is the last header that came on
 // it. That is how a crash looks, so a leader is suspected without waiting for a timeout. If only
 // the connection failed, the others still hear the leader, and refuse our pre-vote.
+//
+// Just after a long pause of this process it shows nothing. The peers have given up a connection in
+// each second of that pause, and all of those are found closed now.
 func (n *Node) LinkDown(t Time, last Header) {
 	n.advanceTime(t)
 	p := n.peer(last.From.ID())
-	if p != nil && n.raft != nil && p.last.Incarnation == last.Incarnation {
+	justWoke := n.Now < n.wakingUntil
+	if p != nil && n.raft != nil && p.last.Incarnation == last.Incarnation && !justWoke {
 		p.excused = -upWithin
 		p.closedUntil = n.Now + tickEvery
 		if p.ID() == n.election.leader && !n.election.suspecting {
@@ -198,7 +202,7 @@ func (n *Node) suspect() {
 	e.inLine = true
 	for _, p := range n.otherVoters() {
 		if p.ID() != e.leader && n.up(p) && n.admitted(p) && n.standsBefore(p) {
-			e.campaignAt += headStart + 2*p.minRoundTrip()
+			e.campaignAt += headStart + min(2*p.minRoundTrip(), maxLeaderTimeout)
 		}
 	}
 	if n.fitness() == Sick {

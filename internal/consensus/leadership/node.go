@@ -103,6 +103,8 @@ type Node struct {
 	startedAt, nextTick time.Duration
 	// unsettledUntil is unsettledFor after the start, or after the last pause of this process.
 	unsettledUntil time.Duration
+	// Until wakingUntil, this process is reading what has piled up during a long pause.
+	wakingUntil time.Duration
 	// proposeAt is the earliest time at which to propose a regrouping, after one that met a rival.
 	proposeAt time.Duration
 	// wokeAt is when the last long pause ended, or zero. If this member begins to serve before
@@ -246,6 +248,7 @@ func (n *Node) advanceTime(t Time) {
 		if pause > longPause {
 			n.clock.Skip(pause)
 			n.wokeAt = t.Now
+			n.wakingUntil = t.Now + upWithin
 		}
 	}
 	n.Time = t

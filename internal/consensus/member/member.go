@@ -294,6 +294,32 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 		go m.withLinks(func(*linkmap.Map, leadership.Time) {})
 	}
 	logChange(old.status, v.status)
+	logVotes(old.state.Members, v.state.Members)
+}
+
+// logVotes reports each member that has lost or gained its vote.
+func logVotes(before, after leadership.Members) {
+	if slices.Equal(before, after) {
+		return
+	}
+	voters := len(after.Voters())
+	for _, is := range after {
+		was, listed := before.Find(is.ID())
+		switch {
+		case !listed || was.Learner == is.Learner || is.Returning || was.Returning:
+			// A member whose voter ID is replaced lacks its vote for only one round trip.
+		case is.Demoted:
+			slog.Warn("a silent member has lost its vote, and gets it back once it has caught up",
+				"member", is.Name, "voters", voters)
+		case is.Learner:
+			slog.Warn("a member has no vote until it has caught up",
+				"member", is.Name, "voters", voters)
+		case was.Demoted:
+			slog.Info("a member has its vote back", "member", is.Name, "voters", voters)
+		default:
+			slog.Info("a member has been given its vote", "member", is.Name, "voters", voters)
+		}
+	}
 }
 
 func logChange(was, is Status) {

@@ -55,6 +55,9 @@ var harms = map[string][]string{
 	"the group commits nothing": {
 		"demote-beside-a-full-disk", "remove-without-a-probe",
 	},
+	"still without its vote": {
+		"abandoned-is-a-crash", "wait-for-a-pause",
+	},
 	"say what is wrong": {
 		"lists-always-compared", "lists-never-compared",
 	},
