@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/api/words"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
 )
 
 type explainCmd struct {
@@ -103,12 +104,29 @@ func (c explainNodeCmd) Run(ctx context.Context) error {
 		if len(n.Unheard) > 0 {
 			fmt.Printf("\nIt does not hear %s.\n", words.List("node", n.Unheard))
 		}
+		if len(n.Notaries) > 0 {
+			fmt.Printf("\nIts notaries: %s.\n", nameNotaries(n.Notaries))
+		}
+		if len(n.NextNotaries) > 0 {
+			fmt.Printf("It is changing to: %s.\n", nameNotaries(n.NextNotaries))
+		}
 		if !n.MaintenanceUntil.IsZero() {
 			fmt.Println("\nIts maintenance ends at",
 				n.MaintenanceUntil.Local().Format(time.DateTime))
 		}
 		printExplanation(n.Explanation)
 	})
+}
+
+func nameNotaries(notaries seats.Seats) string {
+	var parts []string
+	if nodes := notaries.Nodes(); len(nodes) > 0 {
+		parts = append(parts, words.List("node", nodes))
+	}
+	if notaries.Has(seats.Log) {
+		parts = append(parts, "the coordinator")
+	}
+	return strings.Join(parts, ", and ")
 }
 
 func printExplanation(e admin.Explanation) {

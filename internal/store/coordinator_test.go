@@ -57,6 +57,8 @@ type fakeCoordinator struct {
 	// formatLevel is the active one. It is the newest unless a test sets it before the nodes start.
 	formatLevel int
 
+	seating fakeSeating
+
 	// It grants an incarnation to whoever asks, even while the holder is alive.
 	grants map[uint64]incarnation.Record
 	stamps map[uint64]incarnation.Stamp
@@ -231,6 +233,9 @@ func (p *fakeCoordinator) PutStore(
 	}
 	p.nodes[r.Store.Id] = r.Store
 	p.lastID = max(p.lastID, join.IDFloor)
+	if claim.AsksForGrant() {
+		answer.XXX_unrecognized = p.appendSeating(answer.XXX_unrecognized, id)
+	}
 	return answer, nil
 }
 
@@ -293,6 +298,8 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
 	answer.XXX_unrecognized = p.appendFormatLevel(p.holding(r.Stats.StoreId))
 	p.noteStamp(r.Stats.StoreId, pdext.StampOf(r))
+	p.reviewSeats(r.Stats.StoreId, pdext.ConsentOf(r))
+	answer.XXX_unrecognized = p.appendSeating(answer.XXX_unrecognized, r.Stats.StoreId)
 	return answer, nil
 }
 

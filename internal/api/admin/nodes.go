@@ -39,6 +39,10 @@ type ExplainedNode struct {
 	// WaitsFor are the nodes that have yet to verify its disk, and Unheard those it does not hear.
 	WaitsFor []uint64 `json:"waits_for,omitempty"`
 	Unheard  []uint64 `json:"unheard,omitempty"`
+	// Notaries are the nodes that remember its writes, where 0 stands for the coordinator's log.
+	// NextNotaries are those that it is changing to, if any.
+	Notaries     []uint64 `json:"notaries,omitempty"`
+	NextNotaries []uint64 `json:"next_notaries,omitempty"`
 	// MayLeadMore says that some of its ranges may have yet to report to this leader, so that
 	// Totals.Leaders may be too low.
 	MayLeadMore bool `json:"may_lead_more,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
 )
 
 func listNodes(r *http.Request, leader *placement.Leader) (any, error) {
@@ -37,7 +38,13 @@ func explainNode(r *http.Request, leader *placement.Leader) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	explained := admin.ExplainedNode{Node: node}
+	seating, err := leader.Seating(node.ID, seats.Consent{})
+	if err != nil {
+		return nil, err
+	}
+	explained := admin.ExplainedNode{
+		Node: node, Notaries: seating.Seats, NextNotaries: seating.Next,
+	}
 	err = leader.Inspect(r.Context(),
 		func(v *rangemap.Map, p *planner.Planner, now time.Duration) error {
 			why, err := p.ExplainNode(node.ID)

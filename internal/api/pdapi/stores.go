@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -63,6 +64,12 @@ func (p *Placement) PutStore(
 			var rebuildTime timestamp.Timestamp
 			rebuildTime, err = l.RebuildTime()
 			pdext.AddRebuildTime(out, uint64(rebuildTime))
+			if err != nil {
+				return err
+			}
+			var seating pdext.Seating
+			seating, err = l.Seating(joiner.ID, seats.Consent{})
+			out.XXX_unrecognized = pdext.AppendSeating(out.XXX_unrecognized, seating)
 		}
 		return err
 	})
@@ -209,7 +216,12 @@ func (p *Placement) StoreHeartbeat(
 		}
 		out.ClusterVersion = p.clusterVersion.of(l)
 		lists, digest := pdext.ServingOf(r.Stats)
-		return l.HeartbeatServing(id, lists, digest)
+		if err := l.HeartbeatServing(id, lists, digest); err != nil {
+			return err
+		}
+		seating, err := l.Seating(id, pdext.ConsentOf(r))
+		out.XXX_unrecognized = pdext.AppendSeating(out.XXX_unrecognized, seating)
+		return err
 	})
 	return out, err
 }

@@ -1,0 +1,169 @@
+package placement
+
+import (
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// This file keeps each storage node's notaries in the log, and tells the node of them. Package
+// seats makes every decision. A node that has no incarnations, such as TiKV, has no notaries and is
+// nobody's.
+
+const (
+	seatsPrefix = recordPrefix + "seats/"
+	// seatsFormatLevel is the format level from which nodes have notaries.
+	seatsFormatLevel = 2
+
+	// notaryDeadAfter is the silence after which a notary is replaced. It outlasts a restart of the
+	// process, and a change of seats copies no data, so there is no reason to wait for a reboot.
+	notaryDeadAfter = 10 * time.Second
+	// seatsReviewInterval is half the interval of the heartbeats that carry each step of a change.
+	seatsReviewInterval = 250 * time.Millisecond
+)
+
+// seatTable has a lock of its own, so that no lookup of a route waits for a review. It is never
+// held together with the map lock, except while a term is loaded.
+type seatTable struct {
+	mu sync.Mutex
+	seats.Table
+}
+
+func (t *seatTable) of(node rangemap.NodeID) seats.Record {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.Of(uint64(node))
+}
+
+func (t *seatTable) noteConsent(node rangemap.NodeID, consent seats.Consent) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.NoteConsent(uint64(node), consent)
+}
+
+func (t *seatTable) review(in seats.Review) map[uint64]seats.Record {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.Review(in)
+}
+
+func (t *seatTable) put(records map[uint64]seats.Record) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for node, record := range records {
+		t.Put(node, record)
+	}
+}
+
+func seatsKey(node uint64) string { return seatsPrefix + strconv.FormatUint(node, 10) }
+
+func (l *Leader) loadSeats(records map[string][]byte) error {
+	for id := range l.nodes {
+		var record seats.Record
+		if err := decodeRecord(records, seatsKey(uint64(id)), &record); err != nil {
+			return err
+		}
+		l.seats.Put(uint64(id), record)
+	}
+	return nil
+}
+
+func (l *Leader) hasSeats(node *nodeState) bool {
+	return node != nil && node.record.Incarnations.Incarnation.Run != 0 &&
+		node.record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
+}
+
+// Seating takes the consent of a heartbeat that Heartbeat has accepted, and returns what to tell
+// the node of its notaries. Every other caller passes a zero consent.
+func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Seating, err error) {
+	assignment := l.seats.of(id).Assignment
+	var isFromIncumbent bool
+	err = l.withMap(func(*rangemap.Map) error {
+		node := l.nodes[id]
+		if !l.hasSeats(node) {
+			return nil
+		}
+		isFromIncumbent = consent.Stamp.Incarnation == node.record.Incarnations.Incarnation
+		s.Assignment = assignment
+		s.Addrs = map[uint64]string{}
+		for _, notary := range s.Nodes() {
+			known := l.nodes[rangemap.NodeID(notary)]
+			if known != nil && known.record.gone() {
+				s.Gone = append(s.Gone, notary)
+			} else if known != nil {
+				s.Addrs[notary] = known.record.Addr
+			}
+		}
+		return nil
+	})
+	if isFromIncumbent {
+		l.seats.noteConsent(id, consent)
+	}
+	return s, err
+}
+
+func (l *Leader) seatsLoop() {
+	for machine.Sleep(l.ctx, seatsReviewInterval) {
+		l.recordsMu.Lock()
+		err := l.reviewSeats()
+		l.recordsMu.Unlock()
+		if err != nil {
+			slog.Debug("cannot change the seats of notaries", "error", err)
+		}
+	}
+}
+
+// reviewSeats takes every node's seats one step further. The caller holds recordsMu, so no node is
+// given up or granted an incarnation meanwhile.
+func (l *Leader) reviewSeats() error {
+	review := seats.Review{Generation: l.fence.Generation, IsSettled: true}
+	err := l.withMap(func(m *rangemap.Map) error {
+		for _, n := range m.Nodes() {
+			if l.hasSeats(l.nodes[n.ID]) {
+				review.Nodes = append(review.Nodes, l.asNotary(n))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	changed := l.seats.review(review)
+	if len(changed) == 0 {
+		return nil
+	}
+	values := map[string]any{}
+	for node, record := range changed {
+		values[seatsKey(node)] = record
+	}
+	if err := l.commit(values); err != nil {
+		return err
+	}
+	l.seats.put(changed)
+	return nil
+}
+
+func (l *Leader) asNotary(n *rangemap.Node) seats.Node {
+	state := l.nodes[n.ID]
+	notary := seats.Node{
+		ID: uint64(n.ID), Holder: state.record.Holder,
+		Zone: n.Labels["zone"], Rack: n.Labels["rack"], Host: n.Labels["host"],
+	}
+	switch silence := l.now() - n.HeardAt; {
+	case state.record.gone() || state.record.BannedBy != 0:
+		notary.Health = seats.Gone
+	case silence >= notaryDeadAfter:
+		notary.Health = seats.Dead
+	case n.State == rangemap.Draining:
+		notary.Health = seats.Leaving
+	case silence >= aliveWithin || state.acceptedAt == 0:
+		notary.Health = seats.Quiet
+	}
+	return notary
+}

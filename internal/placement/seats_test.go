@@ -1,0 +1,129 @@
+package placement_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// seatedNodes stands in for storage nodes that consent to every change of their seats.
+type seatedNodes struct {
+	// running has the incarnation of each node that sends heartbeats.
+	running map[uint64]incarnation.Incarnation
+	told    map[uint64]pdext.Seating
+}
+
+func (m *member) startSeatedNodes(ids ...uint64) seatedNodes {
+	s := seatedNodes{map[uint64]incarnation.Incarnation{}, map[uint64]pdext.Seating{}}
+	for _, id := range ids {
+		grant, refusal := m.claim(store(id), asking(id))
+		want(m.t, "registering", refusal, nil)
+		s.running[id] = grant.Incarnation
+	}
+	return s
+}
+
+func (m *member) beatConsenting(
+	node uint64, from incarnation.Incarnation, consent seats.Consent,
+) pdext.Seating {
+	request := &pdpb.StoreHeartbeatRequest{Header: header(), Stats: &pdpb.StoreStats{StoreId: node}}
+	pdext.SetStamp(request, incarnation.Stamp{Incarnation: from})
+	pdext.AddConsent(request, consent)
+	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
+	answer, err := m.pd.StoreHeartbeat(m.ctx, request)
+	m.accepted(answer, err)
+	return pdext.SeatingIn(answer.XXX_unrecognized)
+}
+
+// await sends heartbeats until node 1 has just these seats.
+func (s seatedNodes) await(m *member, wanted ...uint64) pdext.Seating {
+	m.t.Helper()
+	m.leader()
+	labtest.Await(m.t, func() error {
+		for node, from := range s.running {
+			stamp := incarnation.Stamp{Incarnation: from, Writes: 5}
+			consent := seats.Consent{Version: s.told[node].Version, Stamp: stamp, ByBoth: true}
+			s.told[node] = m.beatConsenting(node, from, consent)
+		}
+		if got := s.told[1]; !got.Seated || got.IsChanging() || !slices.Equal(got.Seats, wanted) {
+			return fmt.Errorf("node 1 has %+v, and not the seats %v", got, wanted)
+		}
+		return nil
+	})
+	return s.told[1]
+}
+
+func TestSeatsAreLoggedAndADeadNotaryIsReplaced(t *testing.T) {
+	g := newGroup(t) // Nodes 5 and 6 have no incarnations, like TiKV.
+	a := g.members[0]
+	b := g.members[1]
+	nodes := a.startSeatedNodes(1, 2, 3, 4)
+	before := nodes.await(a, 2, 3, 4)
+	want(t, "the address of a notary", before.Addrs[3], store(3).Address)
+	want(t, "the floor", before.Floor.Writes, 5)
+
+	b.lead()
+	b.leader()
+	after := b.beatConsenting(1, nodes.running[1], seats.Consent{})
+	want(t, "the version after a failover", after.Version, before.Version)
+
+	delete(nodes.running, 4)
+	g.skipped.Add(int64(11 * time.Second))
+	nodes.await(b, seats.Log, 2, 3)
+
+	request := &pdpb.PutStoreRequest{Header: header(), Store: store(1)}
+	pdext.SetClaim(request, asking(77))
+	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
+	g.skipped.Add(int64(3 * time.Second))
+	answer, err := b.pd.PutStore(g.ctx, request)
+	g.accepted(answer, err)
+	atStart := pdext.SeatingIn(answer.XXX_unrecognized)
+	want(t, "the seats at a start", fmt.Sprint(atStart.Seats), "[0 2 3]")
+}
+
+func TestNoSeatsAreGivenOrLoggedUntilAnUpgradeIsFinalized(t *testing.T) {
+	g := newGroup(t)
+	g.unfinalized.Store(true)
+	a := g.members[0]
+	nodes := a.startSeatedNodes(1, 2, 3)
+	for range 4 {
+		for node, from := range nodes.running {
+			want(t, "has no seats", a.beatConsenting(node, from, seats.Consent{}).IsZero(), true)
+		}
+		g.clock.sleep(200 * time.Millisecond)
+	}
+	want(t, "records of seats", len(g.Records("placement/seats/")), 0)
+	labtest.Must(t, a.leader().FinalizeUpgrade(g.ctx))
+	nodes.await(a, seats.Log, 2, 3)
+}
+
+func TestOnlyTheIncumbentConsentsToAChangeOfSeats(t *testing.T) {
+	g := newGroup(t)
+	a := g.members[0]
+	nodes := a.startSeatedNodes(1)
+	earlier := incarnation.Stamp{Incarnation: incarnation.Incarnation{Generation: 1, Run: 9}}
+	var told pdext.Seating
+	beat := func() error {
+		consent := seats.Consent{Version: told.Version, Stamp: earlier, ByBoth: true}
+		told = a.beatConsenting(1, nodes.running[1], consent)
+		if told.Version == 1 {
+			return fmt.Errorf("no change has begun: %+v", told)
+		}
+		return nil
+	}
+	labtest.Await(t, beat)
+	for range 5 {
+		labtest.Must(t, beat())
+		g.clock.sleep(200 * time.Millisecond)
+	}
+	want(t, "seated by another process", told.Seated, false)
+	nodes.await(a, seats.Log)
+}

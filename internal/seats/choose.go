@@ -1,0 +1,247 @@
+package seats
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A set of seats is judged by its flaws, the worst first:
+//
+//  1. A notary is dead.
+//  2. Another certificate has a majority of the seats.
+//  3. A notary has too many owners.
+//  4. One zone, rack or host has a majority of the seats.
+//  5. A failure domain other than the owner's has two seats. A start needs four notaries of five,
+//     so the owner could not reboot while that domain is down. Its own domain does not count here,
+//     since the owner is down with it.
+//  6. The owner's domain has two seats. Its disks may be put back together with the owner's.
+//  7. The log has a seat.
+//  8. Two of the owner and its notaries share a host, a rack or a zone.
+//
+// With three zones that gives two seats in the owner's zone, one in each other zone, and the log's.
+
+const (
+	// fairLoad is the number of nodes for which one may be a notary before it is relieved. The mean
+	// is at most Max.
+	fairLoad = Max + 2
+	// maxLoad is the load at which a node is given no more seats, even if its zone needs them. The
+	// only node of a zone would otherwise be probed by the whole cluster.
+	maxLoad = 12
+	// reliefMargin is how much less load a successor must have, so that a seat never moves back.
+	reliefMargin = 2
+)
+
+// level is a kind of failure domain.
+type level int
+
+const (
+	byHolder level = iota
+	byZone
+	byRack
+	byHost
+	levels
+)
+
+// shares says whether two nodes are in the same domain. Each zone may have its own rack "r1".
+func (n *Node) shares(at level, other *Node) bool {
+	switch at {
+	case byHolder:
+		return n.Holder != "" && n.Holder == other.Holder
+	case byZone:
+		return n.Zone != "" && n.Zone == other.Zone
+	case byRack:
+		return n.Rack != "" && n.Rack == other.Rack && n.Zone == other.Zone
+	default:
+		return n.Host != "" && n.Host == other.Host && n.Rack == other.Rack && n.Zone == other.Zone
+	}
+}
+
+// flaws counts each kind of flaw, the worst first, so that fewer is better in lexical order.
+type flaws [flawKinds]int
+
+// These are the places in flaws. Most kinds have one for each level.
+const (
+	deadFlaw       = 0
+	capturedFlaw   = deadFlaw + 1
+	overloadFlaw   = capturedFlaw + 1
+	majorityFlaw   = overloadFlaw + 1
+	otherTwiceFlaw = majorityFlaw + levels
+	ownTwiceFlaw   = otherTwiceFlaw + levels
+	logFlaw        = ownTwiceFlaw + levels
+	pairFlaw       = logFlaw + 1
+	flawKinds      = pairFlaw + levels
+)
+
+func (f flaws) compare(other flaws) int { return slices.Compare(f[:], other[:]) }
+
+// choice is the search for one node's seats.
+type choice struct {
+	owner *Node
+	// present is the seats that the owner has, or is changing to.
+	present Seats
+	pool    *pool
+	// loads counts the nodes for which each is a notary.
+	loads map[uint64]int
+}
+
+// judge finds the flaws of some notaries that have, or will have, a place among size seats.
+func (c choice) judge(notaries []*Node, size int) (f flaws) {
+	for i, n := range notaries {
+		if n.Health == Dead {
+			f[deadFlaw]++
+		}
+		if c.loadWithOwner(n.ID) > maxLoad {
+			f[overloadFlaw]++
+		}
+		for at := range levels {
+			seatsInDomain := 1
+			for _, earlier := range notaries[:i] {
+				if n.shares(at, earlier) {
+					seatsInDomain++
+				}
+			}
+			isOwn := n.shares(at, c.owner)
+			if isOwn && at == byHolder {
+				continue // Whoever has the owner's certificate needs no notary to harm it.
+			}
+			if seatsInDomain > size/2 && at == byHolder {
+				f[capturedFlaw] = 1
+			} else if seatsInDomain > size/2 {
+				f[majorityFlaw+at] = 1
+			}
+			pairs := seatsInDomain - 1
+			if isOwn {
+				pairs++
+			}
+			f[pairFlaw+levels-1-at] += pairs
+			switch {
+			case seatsInDomain > 1 && isOwn:
+				f[ownTwiceFlaw+at] = 1
+			case seatsInDomain > 1:
+				f[otherTwiceFlaw+at] = 1
+			}
+		}
+	}
+	return f
+}
+
+// best returns the present seats, unless it finds better ones.
+func (c choice) best() Seats {
+	candidates := c.candidates()
+	size := sizeFor(len(candidates))
+	best := c.fill(candidates, size, true)
+	if len(candidates) >= size && size > 1 {
+		if withoutLog := c.fill(candidates, size, false); c.compare(withoutLog, best) < 0 {
+			best = withoutLog
+		}
+	}
+	mustGo := func(notary uint64) bool { return c.pool.health(notary) >= Leaving }
+	if size != len(c.present) || slices.ContainsFunc(c.present, mustGo) {
+		return best
+	}
+	if order := c.compare(best, c.present); order < 0 || (order == 0 && c.relieves(best)) {
+		return best
+	}
+	return c.present
+}
+
+// sizeFor is the number of seats for an owner that has so many other nodes to choose from.
+func sizeFor(candidates int) int {
+	switch {
+	case candidates >= Max-1:
+		return Max
+	case candidates >= 2:
+		return 3
+	}
+	return 1
+}
+
+// candidates lists the present notaries that may stay, and a shortlist of others.
+func (c choice) candidates() (found []*Node) {
+	for _, notary := range c.present.Nodes() {
+		if c.pool.health(notary) < Leaving {
+			found = append(found, c.pool.byID[notary])
+		}
+	}
+	for _, n := range c.pool.shortlist(c.owner) {
+		if n != c.owner && !slices.Contains(found, n) {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+// fill is greedy: each seat goes to the candidate that adds the least flaws, and then the least
+// cost.
+func (c choice) fill(candidates []*Node, size int, seatsLog bool) (filled Seats) {
+	if seatsLog {
+		filled = Seats{Log}
+	}
+	chosen := make([]*Node, 0, size)
+	for len(filled) < size {
+		var best *Node
+		var least flaws
+		for _, n := range candidates {
+			if filled.Has(n.ID) {
+				continue
+			}
+			f := c.judge(append(chosen, n), size)
+			if best == nil || cmp.Or(f.compare(least), c.cost(n.ID)-c.cost(best.ID)) < 0 {
+				best = n
+				least = f
+			}
+		}
+		chosen = append(chosen, best)
+		filled = append(filled, best.ID)
+	}
+	slices.Sort(filled)
+	return filled
+}
+
+func (c choice) loadWithOwner(notary uint64) int {
+	if c.present.Has(notary) {
+		return c.loads[notary]
+	}
+	return c.loads[notary] + 1
+}
+
+// cost favours a present notary, and otherwise one that has little load.
+func (c choice) cost(notary uint64) int {
+	switch load := c.loads[notary]; {
+	case !c.present.Has(notary):
+		return 2 * load
+	case load > fairLoad:
+		return 2*(load-reliefMargin) + 1
+	}
+	return -1
+}
+
+func (c choice) compare(a, b Seats) int { return c.flawsOf(a).compare(c.flawsOf(b)) }
+
+func (c choice) flawsOf(s Seats) flaws {
+	var notaries []*Node
+	for _, notary := range s.Nodes() {
+		notaries = append(notaries, c.pool.byID[notary])
+	}
+	f := c.judge(notaries, len(s))
+	if s.Has(Log) {
+		f[logFlaw] = 1
+	}
+	return f
+}
+
+// relieves says that other seats differ from the present ones only by moving load away from
+// notaries that have too much.
+func (c choice) relieves(other Seats) bool {
+	for _, leaver := range c.present.Nodes() {
+		if !other.Has(leaver) && c.loads[leaver] <= fairLoad {
+			return false
+		}
+	}
+	for _, joiner := range other.Nodes() {
+		if !c.present.Has(joiner) && c.loads[joiner] >= fairLoad {
+			return false
+		}
+	}
+	return true
+}

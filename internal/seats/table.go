@@ -1,0 +1,199 @@
+package seats
+
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/incarnation"
+)
+
+// generationShift puts the coordinator's generation in the upper bits of a version. A restore can
+// forget versions, and the next generation's must still be higher.
+const generationShift = 32
+
+// maxChoices is how many nodes' seats one review chooses. A choice was measured at 0.15 ms.
+const maxChoices = 64
+
+// MaxChanges is the most records that one review returns. They take under 200 kB as JSON.
+const MaxChanges = 256
+
+// Record is what the coordinator's log holds of one node's seats.
+type Record struct {
+	Assignment
+	// Agreed says that the node has consented to Next, with the stamp NextFloor.
+	Agreed    bool              `json:"agreed,omitempty"`
+	NextFloor incarnation.Stamp `json:"next_floor,omitzero"`
+}
+
+// first is the record of a node that has none in the log.
+var first = Record{Assignment: Assignment{Version: 1, Seats: Seats{Log}}}
+
+// Restored is the record for seats that a restore or a recovery has found outside the log. They
+// must be what Durable returned. It has no floor, since those seats have countersigned it.
+func Restored(generation uint64, durable Seats) Record {
+	version := generation << generationShift
+	return Record{Assignment: Assignment{Version: version, Seats: durable, Seated: true}}
+}
+
+// Durable returns seats of which the node is sure to need a majority, until another change is
+// agreed. They are what a restore must find, and what a rebuild judges by.
+func (r Record) Durable() Seats {
+	if r.Agreed {
+		return r.Next
+	}
+	return r.Seats
+}
+
+// target is the seats that the node will have if nothing intervenes.
+func (r Record) target() Seats {
+	if r.IsChanging() {
+		return r.Next
+	}
+	return r.Seats
+}
+
+// Table is every node's seats, as the coordinator's log has them. Its zero value is empty.
+type Table struct {
+	records map[uint64]Record
+	// consents has the last consent of each node whose record has not changed since.
+	consents map[uint64]Consent
+	// nodes is the input of the last review, and reviewed has the owners for which no better seats
+	// were found among just those nodes.
+	nodes    []Node
+	reviewed map[uint64]bool
+	// resumeAt is the place in nodes at which the last review made its last choice.
+	resumeAt int
+}
+
+// Of returns a node's record. A node that has none has only the log for a notary.
+func (t *Table) Of(node uint64) Record {
+	if r, ok := t.records[node]; ok {
+		return r
+	}
+	return first
+}
+
+// Put takes a record that has been logged. A zero one deletes the node's.
+func (t *Table) Put(node uint64, r Record) {
+	if t.records == nil {
+		t.records = map[uint64]Record{}
+	}
+	t.records[node] = r
+	if r.IsZero() {
+		delete(t.records, node)
+	}
+	delete(t.consents, node)
+}
+
+// NoteConsent takes the consent in a heartbeat of a node's present process.
+func (t *Table) NoteConsent(node uint64, c Consent) {
+	r := t.Of(node)
+	if c.Version != r.Version || !r.IsChanging() || r.Agreed {
+		return
+	}
+	if t.consents == nil {
+		t.consents = map[uint64]Consent{}
+	}
+	t.consents[node] = c
+}
+
+// Review is the input of one step of every node's seats.
+type Review struct {
+	Generation uint64
+	// Nodes has every node that can have or be a notary, in a lasting order. The table keeps it.
+	Nodes []Node
+	// IsSettled says that a restore or a recovery would find every change that is agreed so far.
+	IsSettled bool
+}
+
+// Review returns the records that should change. The caller logs them, and then calls Put for each.
+// It must not begin another review before that.
+func (t *Table) Review(in Review) (changed map[uint64]Record) {
+	if t.reviewed == nil || !slices.Equal(in.Nodes, t.nodes) {
+		t.reviewed = map[uint64]bool{}
+	}
+	t.nodes = in.Nodes
+	p := newPool(in.Nodes)
+	loads := t.loads(p)
+	changed = map[uint64]Record{}
+	choices := 0
+	start := t.resumeAt
+	for step := 0; step < len(in.Nodes) && len(changed) < MaxChanges; step++ {
+		i := (start + step) % len(in.Nodes)
+		owner := &in.Nodes[i]
+		r := t.Of(owner.ID)
+		switch {
+		case r.Agreed && in.IsSettled:
+			changed[owner.ID] = r.completed(in.Generation)
+		case r.Agreed || owner.Health == Gone:
+			// An agreed change cannot be withdrawn, and a rebuild needs the seats of a lost node.
+		case t.hasConsent(owner.ID, p):
+			r.Agreed = true
+			r.NextFloor = t.consents[owner.ID].Stamp
+			changed[owner.ID] = r
+		case t.reviewed[owner.ID] || choices == maxChoices:
+			// It has the best seats already, or must wait for its turn.
+		case owner.Health == Live || owner.Health == Leaving:
+			choices++
+			t.resumeAt = i
+			best := choice{owner: owner, present: r.target(), pool: p, loads: loads}.best()
+			next, differs := r.proposing(best, in.Generation)
+			if !differs {
+				t.reviewed[owner.ID] = true
+				continue
+			}
+			addLoad(loads, r.target(), -1)
+			addLoad(loads, best, 1)
+			changed[owner.ID] = next
+		}
+	}
+	return changed
+}
+
+// hasConsent does not wait for the present seats' countersignature if most of them are dead.
+func (t *Table) hasConsent(node uint64, p *pool) bool {
+	consent, ok := t.consents[node]
+	mayAnswer := func(notary uint64) bool {
+		return p.health(notary) != Dead && p.health(notary) != Gone
+	}
+	return ok && (consent.ByBoth || !t.Of(node).Seats.Majority(mayAnswer))
+}
+
+func (t *Table) loads(p *pool) map[uint64]int {
+	loads := make(map[uint64]int, len(t.records))
+	for owner, r := range t.records {
+		if p.health(owner) != Gone {
+			addLoad(loads, r.target(), 1)
+		}
+	}
+	return loads
+}
+
+func addLoad(loads map[uint64]int, s Seats, load int) {
+	for _, notary := range s.Nodes() {
+		loads[notary] += load
+	}
+}
+
+// proposing returns the record that begins a change, or amends one that is not yet agreed.
+//
+// A node makes one change even if its seats stay the same: at first, so that the log has a floor,
+// and in each generation, so that the node and the log agree again whatever the log has forgotten.
+func (r Record) proposing(best Seats, generation uint64) (_ Record, differs bool) {
+	isOfGeneration := r.Version>>generationShift == generation
+	if isOfGeneration && slices.Equal(best, r.target()) {
+		return r, false
+	}
+	r.Next = best
+	r.Version = r.nextVersion(generation)
+	return r, true
+}
+
+func (r Record) completed(generation uint64) Record {
+	return Record{Assignment: Assignment{
+		Version: r.nextVersion(generation), Seats: r.Next, Seated: true, Floor: r.NextFloor,
+	}}
+}
+
+func (r Record) nextVersion(generation uint64) uint64 {
+	return max(r.Version, generation<<generationShift) + 1
+}
