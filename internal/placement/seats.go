@@ -82,14 +82,12 @@ func (l *Leader) hasSeats(node *nodeState) bool {
 // Seating takes the consent of a heartbeat that Heartbeat has accepted, and returns what to tell
 // the node of its notaries. Every other caller passes a zero consent.
 func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Seating, err error) {
+	l.seats.noteConsent(id, consent)
 	assignment := l.seats.of(id).Assignment
-	var isFromIncumbent bool
 	err = l.withMap(func(*rangemap.Map) error {
-		node := l.nodes[id]
-		if !l.hasSeats(node) {
+		if !l.hasSeats(l.nodes[id]) {
 			return nil
 		}
-		isFromIncumbent = consent.Stamp.Incarnation == node.record.Incarnations.Incarnation
 		s.Assignment = assignment
 		s.Addrs = map[uint64]string{}
 		for _, notary := range s.Nodes() {
@@ -102,9 +100,6 @@ func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Sea
 		}
 		return nil
 	})
-	if isFromIncumbent {
-		l.seats.noteConsent(id, consent)
-	}
 	return s, err
 }
 

@@ -49,8 +49,7 @@ func (s seatedNodes) await(m *member, wanted ...uint64) pdext.Seating {
 	m.leader()
 	labtest.Await(m.t, func() error {
 		for node, from := range s.running {
-			stamp := incarnation.Stamp{Incarnation: from, Writes: 5}
-			consent := seats.Consent{Version: s.told[node].Version, Stamp: stamp, ByBoth: true}
+			consent := seats.Consent{Version: s.told[node].Version, ByBoth: true}
 			s.told[node] = m.beatConsenting(node, from, consent)
 		}
 		if got := s.told[1]; !got.Seated || got.IsChanging() || !slices.Equal(got.Seats, wanted) {
@@ -68,7 +67,6 @@ func TestSeatsAreLoggedAndADeadNotaryIsReplaced(t *testing.T) {
 	nodes := a.startSeatedNodes(1, 2, 3, 4)
 	before := nodes.await(a, 2, 3, 4)
 	want(t, "the address of a notary", before.Addrs[3], store(3).Address)
-	want(t, "the floor", before.Floor.Writes, 5)
 
 	b.lead()
 	b.leader()
@@ -103,27 +101,4 @@ func TestNoSeatsAreGivenOrLoggedUntilAnUpgradeIsFinalized(t *testing.T) {
 	want(t, "records of seats", len(g.Records("placement/seats/")), 0)
 	labtest.Must(t, a.leader().FinalizeUpgrade(g.ctx))
 	nodes.await(a, seats.Log, 2, 3)
-}
-
-func TestOnlyTheIncumbentConsentsToAChangeOfSeats(t *testing.T) {
-	g := newGroup(t)
-	a := g.members[0]
-	nodes := a.startSeatedNodes(1)
-	earlier := incarnation.Stamp{Incarnation: incarnation.Incarnation{Generation: 1, Run: 9}}
-	var told pdext.Seating
-	beat := func() error {
-		consent := seats.Consent{Version: told.Version, Stamp: earlier, ByBoth: true}
-		told = a.beatConsenting(1, nodes.running[1], consent)
-		if told.Version == 1 {
-			return fmt.Errorf("no change has begun: %+v", told)
-		}
-		return nil
-	}
-	labtest.Await(t, beat)
-	for range 5 {
-		labtest.Must(t, beat())
-		g.clock.sleep(200 * time.Millisecond)
-	}
-	want(t, "seated by another process", told.Seated, false)
-	nodes.await(a, seats.Log)
 }

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/ledgerline/meridian/internal/incarnation"
 )
 
 // world is a coordinator whose nodes consent at once, unless they are silent.
@@ -59,8 +57,7 @@ func (w *world) review(isSettled bool) (changed map[uint64]Record) {
 }
 
 func (w *world) consent(node uint64, byBoth bool) {
-	version := w.Of(node).Version
-	w.NoteConsent(node, Consent{version, incarnation.Stamp{Writes: version}, byBoth})
+	w.NoteConsent(node, Consent{w.Of(node).Version, byBoth})
 }
 
 // settle runs reviews until every node has been looked at, and none has changed.

@@ -7,7 +7,7 @@
 // A node's disk or memory may be put back to an earlier state, and a node may be given up while it
 // is only suspended. The node cannot see either by itself. The other replicas of a range are poor
 // witnesses: one of them may just have died, and an old disk has an old list of them. So each node
-// has a few notaries, which depend on no range. They remember its latest stamp, and they stop
+// has a few notaries, which depend on no range. They remember its latest write, and they stop
 // answering it once it is banned. Whatever a majority of them has vouched for, any later majority
 // knows of.
 //
@@ -26,19 +26,17 @@
 //
 //  1. The coordinator logs the next seats, and tells the node.
 //  2. The node stores that with a synced write. From then on it needs a majority of both the
-//     present and the next seats. Once both have countersigned a stamp that covers that write, it
-//     sends the stamp to the coordinator, in a [Consent].
-//  3. The coordinator logs the stamp, as the floor that every later start of the node must reach.
-//     The change is now agreed, and cannot be withdrawn.
+//     present and the next seats. Once both have countersigned that write, it sends a [Consent].
+//  3. The coordinator logs the consent. The change is now agreed, and cannot be withdrawn.
 //  4. Once a restore of the coordinator can no longer forget the change, the coordinator logs the
 //     next seats as the only ones, and tells the node.
 //
 // # Why that is safe
 //
 // Until step 4 the node needs a majority of the old seats, and from step 2 on it needs one of the
-// new. So whichever the coordinator believes in, a majority of those has seen all that the node has
-// promised, or else the floor covers it. A process that is put back with its memory to before step
-// 2 still asks the old seats, and those have the stamp of step 2, which exposes it.
+// new. So whichever the coordinator believes in, the node cannot do without a majority of those,
+// and that is what a rebuild relies on. A disk or a process that is put back to before step 2 still
+// asks the old seats, and those remember step 2, which exposes it.
 //
 // If a majority of the old seats is dead, step 2 cannot ask them, and the coordinator takes the
 // new seats' word alone. The dead notaries then count as lost disks.

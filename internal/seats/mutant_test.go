@@ -7,7 +7,8 @@ import (
 )
 
 func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
-	const table, choose = "internal/seats/table.go", "internal/seats/choose.go"
+	const table = "internal/seats/table.go"
+	const choose = "internal/seats/choose.go"
 	for name, c := range map[string]struct {
 		test string
 		mutant.Mutant

@@ -1,10 +1,6 @@
 package seats
 
-import (
-	"slices"
-
-	"github.com/ledgerline/meridian/internal/incarnation"
-)
+import "slices"
 
 const (
 	// Log stands for the coordinator's log where a notary's node ID is expected. No node has it.
@@ -55,11 +51,9 @@ type Assignment struct {
 	// Seats are the notaries that verify a start. Next is empty unless they are being changed.
 	Seats Seats `json:"seats"`
 	Next  Seats `json:"next,omitempty"`
-	// Seated says that a change has been completed, and Floor is the stamp that was logged with the
-	// last one. The disk of every later start must hold it. Until then the log has the only seat,
-	// and knows nothing of what the node promised at format level 1.
-	Seated bool              `json:"seated,omitempty"`
-	Floor  incarnation.Stamp `json:"floor,omitzero"`
+	// Seated says that a change has been completed. Until then the log has the only seat, and the
+	// node may not have heard even of that.
+	Seated bool `json:"seated,omitempty"`
 }
 
 // IsZero says that there are no seats.
@@ -83,10 +77,9 @@ func (a Assignment) Nodes() []uint64 {
 // Consent is a node's answer to a change of its seats. Its zero value consents to nothing. Only a
 // process whose disk is verified gives it.
 type Consent struct {
-	// Version is that of the joint assignment, which the node has synced and obeys.
+	// Version is that of the joint assignment. The node has synced it and obeys it, and a majority
+	// of the next seats has countersigned that write.
 	Version uint64
-	// Stamp covers that write, and a majority of the next seats has countersigned it.
-	Stamp incarnation.Stamp
 	// ByBoth says that a majority of the present seats has countersigned it too.
 	ByBoth bool
 }

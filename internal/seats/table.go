@@ -1,10 +1,6 @@
 package seats
 
-import (
-	"slices"
-
-	"github.com/ledgerline/meridian/internal/incarnation"
-)
+import "slices"
 
 // generationShift puts the coordinator's generation in the upper bits of a version. A restore can
 // forget versions, and the next generation's must still be higher.
@@ -19,16 +15,15 @@ const MaxChanges = 256
 // Record is what the coordinator's log holds of one node's seats.
 type Record struct {
 	Assignment
-	// Agreed says that the node has consented to Next, with the stamp NextFloor.
-	Agreed    bool              `json:"agreed,omitempty"`
-	NextFloor incarnation.Stamp `json:"next_floor,omitzero"`
+	// Agreed says that the node has consented to Next.
+	Agreed bool `json:"agreed,omitempty"`
 }
 
 // first is the record of a node that has none in the log.
 var first = Record{Assignment: Assignment{Version: 1, Seats: Seats{Log}}}
 
 // Restored is the record for seats that a restore or a recovery has found outside the log. They
-// must be what Durable returned. It has no floor, since those seats have countersigned it.
+// must be what Durable returned.
 func Restored(generation uint64, durable Seats) Record {
 	version := generation << generationShift
 	return Record{Assignment: Assignment{Version: version, Seats: durable, Seated: true}}
@@ -128,7 +123,6 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 			// An agreed change cannot be withdrawn, and a rebuild needs the seats of a lost node.
 		case t.hasConsent(owner.ID, p):
 			r.Agreed = true
-			r.NextFloor = t.consents[owner.ID].Stamp
 			changed[owner.ID] = r
 		case t.reviewed[owner.ID] || choices == maxChoices:
 			// It has the best seats already, or must wait for its turn.
@@ -176,7 +170,7 @@ func addLoad(loads map[uint64]int, s Seats, load int) {
 
 // proposing returns the record that begins a change, or amends one that is not yet agreed.
 //
-// A node makes one change even if its seats stay the same: at first, so that the log has a floor,
+// A node makes one change even if its seats stay the same: at first, to show that it obeys them,
 // and in each generation, so that the node and the log agree again whatever the log has forgotten.
 func (r Record) proposing(best Seats, generation uint64) (_ Record, differs bool) {
 	isOfGeneration := r.Version>>generationShift == generation
@@ -189,9 +183,8 @@ func (r Record) proposing(best Seats, generation uint64) (_ Record, differs bool
 }
 
 func (r Record) completed(generation uint64) Record {
-	return Record{Assignment: Assignment{
-		Version: r.nextVersion(generation), Seats: r.Next, Seated: true, Floor: r.NextFloor,
-	}}
+	version := r.nextVersion(generation)
+	return Record{Assignment: Assignment{Version: version, Seats: r.Next, Seated: true}}
 }
 
 func (r Record) nextVersion(generation uint64) uint64 {

@@ -51,7 +51,7 @@ func TestAChangeWaitsForConsentAndThenForSettling(t *testing.T) {
 	}
 	w.review(true)
 	r = w.Of(1)
-	if r.IsChanging() || !slices.Equal(r.Seats, joint.Next) || r.Floor.Writes != joint.Version {
+	if r.IsChanging() || !slices.Equal(r.Seats, joint.Next) {
 		t.Fatalf("the change ended with %+v", r)
 	}
 }

@@ -16,6 +16,8 @@ const fakeNotaryDeadAfter = 10 * time.Second
 // fakeSeating is the fake coordinator's part in choosing notaries. It runs the table that ships, at
 // each heartbeat. The fake coordinator's mutex guards it.
 type fakeSeating struct {
+	// isOn must be set before the nodes start. Otherwise they get no seats.
+	isOn    bool
 	table   seats.Table
 	heardAt map[uint64]time.Time
 	// lastHeardAt is the time of the last heartbeat of any node.
@@ -23,7 +25,7 @@ type fakeSeating struct {
 }
 
 func (p *fakeCoordinator) hasSeats() bool {
-	return p.fence != (leadership.Fence{}) && p.formatLevel >= 2
+	return p.seating.isOn && p.fence != (leadership.Fence{}) && p.formatLevel >= 2
 }
 
 func (p *fakeCoordinator) reviewSeats(from uint64, consent seats.Consent) {
@@ -38,9 +40,7 @@ func (p *fakeCoordinator) reviewSeats(from uint64, consent seats.Consent) {
 	if !p.hasSeats() {
 		return
 	}
-	if consent.Stamp.Incarnation == p.grants[from].Incarnation {
-		s.table.NoteConsent(from, consent)
-	}
+	s.table.NoteConsent(from, consent)
 	review := seats.Review{Generation: p.fence.Generation, IsSettled: true}
 	for _, id := range slices.Sorted(maps.Keys(p.nodes)) {
 		if s.heardAt[id].IsZero() {

@@ -2,22 +2,18 @@ package pdext
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/seats"
 )
 
 // The coordinator tells each node who its notaries are. Package seats has the rules.
 const (
 	seatsField protowire.Number = 7951 + iota
-	seatsFloorField
 	notaryAddrsField
 	consentField
-	consentStampField
 )
 
 // Seating is what the answer to a registration or a heartbeat says of the node's notaries. It is
@@ -47,8 +43,9 @@ func AppendSeating(unknown []byte, s Seating) []byte {
 	for _, node := range s.Nodes() {
 		addrs = protowire.AppendString(addrs, s.Addrs[node])
 	}
-	return slices.Concat(unknown, field(seatsField, numbers...),
-		encodeBytes(seatsFloorField, s.Floor.Append(nil)), encodeBytes(notaryAddrsField, addrs))
+	unknown = append(unknown, field(seatsField, numbers...)...)
+	unknown = protowire.AppendTag(unknown, notaryAddrsField, protowire.BytesType)
+	return protowire.AppendBytes(unknown, addrs)
 }
 
 // SeatingIn reads the unknown fields of an answer to PutStore or StoreHeartbeat. A malformed
@@ -75,10 +72,7 @@ func SeatingIn(unknown []byte) (s Seating) {
 	s.Seats = nextList()
 	s.Next = nextList()
 	s.Gone = nextList()
-	floor, _ := find(unknown, seatsFloorField)
-	var err error
-	s.Floor, _, err = incarnation.ReadStamp(floor)
-	if err != nil || !isWhole || s.IsZero() || !s.Seats.IsValid() || !s.Next.IsValid() {
+	if !isWhole || s.IsZero() || !s.Seats.IsValid() || !s.Next.IsValid() {
 		return Seating{}
 	}
 	addrs, _ := find(unknown, notaryAddrsField)
@@ -103,8 +97,7 @@ func AddConsent(r *pdpb.StoreHeartbeatRequest, c seats.Consent) {
 	if c.ByBoth {
 		byBoth = 1
 	}
-	r.XXX_unrecognized = slices.Concat(r.XXX_unrecognized, field(consentField, c.Version, byBoth),
-		encodeBytes(consentStampField, c.Stamp.Append(nil)))
+	r.XXX_unrecognized = append(r.XXX_unrecognized, field(consentField, c.Version, byBoth)...)
 }
 
 // ConsentOf returns a heartbeat's consent, which is zero if it has none.
@@ -112,16 +105,5 @@ func ConsentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
 	var byBoth uint64
 	read(r.XXX_unrecognized, consentField, &c.Version, &byBoth)
 	c.ByBoth = byBoth != 0
-	stamp, _ := find(r.XXX_unrecognized, consentStampField)
-	var err error
-	c.Stamp, _, err = incarnation.ReadStamp(stamp)
-	if err != nil {
-		return seats.Consent{}
-	}
 	return c
-}
-
-// encodeBytes encodes a length-delimited protobuf field.
-func encodeBytes(number protowire.Number, body []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), body)
 }

@@ -13,7 +13,7 @@ import (
 var someSeating = Seating{
 	Assignment: seats.Assignment{
 		Version: 1<<32 + 4, Seats: seats.Seats{seats.Log, 2, 3}, Next: seats.Seats{2, 3, 900},
-		Seated: true, Floor: incarnation.Stamp{Writes: 7},
+		Seated: true,
 	},
 	Addrs: map[uint64]string{2: "b:1", 3: "", 900: "d:1"},
 	Gone:  []uint64{3},
@@ -42,7 +42,7 @@ func TestAConsentTravelsBesideTheHeartbeatsOwnStamp(t *testing.T) {
 	if got := ConsentOf(&r); got != (seats.Consent{}) {
 		t.Errorf("a heartbeat without a consent has %+v", got)
 	}
-	sent := seats.Consent{Version: 3, Stamp: incarnation.Stamp{Writes: 8}, ByBoth: true}
+	sent := seats.Consent{Version: 3, ByBoth: true}
 	AddConsent(&r, sent)
 	if got := ConsentOf(&r); got != sent || StampOf(&r).Writes != 9 {
 		t.Errorf("read %+v, and the stamp %+v", got, StampOf(&r))
