@@ -26,8 +26,7 @@ func (f *AddrFlag) AfterApply() error {
 		return fmt.Errorf("--addr is empty: give a member's HOST:PORT")
 	}
 	for i, addr := range f.Addr {
-		addr = strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(addr), "http://"),
-			"https://")
+		addr = strings.TrimPrefix(strings.TrimPrefix(addr, "http://"), "https://")
 		f.Addr[i] = strings.TrimSuffix(addr, "/")
 		if err := CheckAddr("--addr", f.Addr[i]); err != nil {
 			return err
@@ -38,11 +37,11 @@ func (f *AddrFlag) AfterApply() error {
 
 // CheckAddr refuses a flag's value that is not HOST:PORT.
 func CheckAddr(flag, addr string) error {
-	_, number, err := net.SplitHostPort(addr)
+	host, number, err := net.SplitHostPort(addr)
 	if err == nil {
 		_, err = strconv.ParseUint(number, 10, 16)
 	}
-	if err != nil {
+	if err != nil || strings.ContainsAny(host, " \t;,=/\"'") {
 		return fmt.Errorf("%s %q is not an address: write HOST:PORT, such as 127.0.0.1:2379",
 			flag, addr)
 	}
@@ -56,7 +55,7 @@ func idMapper(noun string) kong.MapperFunc {
 		if err := ctx.Scan.PopValueInto("ID", &text); err != nil {
 			return err
 		}
-		id, err := strconv.ParseUint(text, 10, 63)
+		id, err := strconv.ParseUint(strings.TrimSpace(text), 10, 63)
 		if err != nil || id == 0 {
 			return fmt.Errorf("%q is not a %s's ID: give a number from `meridian %[2]s list`",
 				text, noun)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/keytext"
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
@@ -58,18 +60,23 @@ func printRules(rules []admin.Rule) {
 }
 
 type ruleSetCmd struct {
-	Name     string            `arg:"" help:"The rule's name."`
-	Replicas int               `required:"" placeholder:"N" help:"How many replicas each range gets."`
-	Start    keytext.Key       `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
-	End      keytext.Key       `placeholder:"KEY" help:"The first key after it (default: none)."`
-	Spread   string            `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
-	Require  map[string]string `mapsep:"," placeholder:"K=V,..." help:"Labels that a replica's node must have."`
-	Leader   map[string]string `mapsep:"," placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
+	Name     string      `arg:"" help:"The rule's name."`
+	Replicas int         `required:"" placeholder:"N" help:"How many replicas each range gets."`
+	Start    keytext.Key `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
+	End      keytext.Key `placeholder:"KEY" help:"The first key after it (default: none)."`
+	Spread   string      `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
+	Require  label.Set   `placeholder:"K=V,..." help:"Labels that a replica's node must have."`
+	Leader   label.Set   `placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
 	yesFlag
 	operatorFlags
 }
 
 func (c ruleSetCmd) Run(ctx context.Context) error {
+	isEmpty := func(given label.Set) bool { return given != nil && len(given) == 0 }
+	if isEmpty(c.Require) || isEmpty(c.Leader) {
+		// A script's variable may be unset, and the rule would then allow every node.
+		return BadInput(errors.New("--require or --leader is empty: give labels, or leave it out"))
+	}
 	rule := admin.Rule{
 		Rule: planner.Rule{
 			Name:     c.Name,
@@ -177,6 +184,12 @@ func (c settingsSetCmd) Run(ctx context.Context) error {
 		if !ok {
 			return BadInput(fmt.Errorf("%q has no value: write NAME=VALUE, such as repair_wait=10m",
 				pair))
+		}
+		name = strings.TrimSpace(name)
+		value = strings.TrimSpace(value)
+		if earlier, isRepeated := values[name]; isRepeated && earlier != value {
+			return BadInput(
+				fmt.Errorf("%s is given as both %q and %q: keep one", name, earlier, value))
 		}
 		values[name] = value
 	}

@@ -11,6 +11,10 @@ func TestANodesRecordIsBoundedAsItIsEncoded(t *testing.T) {
 	escaped := strings.Repeat("<", maxNameBytes)
 	plain := strings.Repeat("a", maxNameBytes)
 	long := map[string]string{plain: plain}
+	many := map[string]string{}
+	for _, name := range strings.Split("abcdefgh", "") {
+		many[name] = plain
+	}
 	bulky := map[string]string{escaped: escaped}
 	old := nodeRecord{NodeRecord: rangemap.NodeRecord{Addr: escaped, Labels: bulky}}
 	for name, test := range map[string]struct {
@@ -19,11 +23,12 @@ func TestANodesRecordIsBoundedAsItIsEncoded(t *testing.T) {
 		fits   bool
 	}{
 		"long plain text":    {Joiner{Addr: plain, Labels: long}, old, true},
+		"many labels":        {Joiner{Addr: "a:1", Labels: many}, nodeRecord{}, false},
 		"escaped labels":     {Joiner{Addr: "a:1", Labels: bulky}, nodeRecord{}, false},
 		"an escaped address": {Joiner{Addr: escaped}, nodeRecord{}, false},
 		"what 0.1.0 took":    {Joiner{Addr: escaped, Labels: bulky, Version: "2"}, old, true},
 	} {
-		if err := test.joiner.checkSize(test.old); (err == nil) != test.fits {
+		if err := test.joiner.checkDescription(test.old); (err == nil) != test.fits {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -96,6 +96,7 @@ func (p Program) parser(bindings ...kong.Option) *kong.Kong {
 		kong.Description(p.Description),
 		kong.ConfigureHelp(help),
 		kong.PostBuild(inheritExamples),
+		kong.PostBuild(readFlagsStrictly),
 		kong.Vars{"version": versionLine},
 		cli.NodeIDs, cli.RangeIDs, cli.Vars,
 	)...)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -30,7 +31,10 @@ type Node struct {
 }
 
 // Rack names the node's rack, as ZONE/RACK if it has a zone, and is empty if it has no such label.
-func (n Node) Rack() string { return availability.RackOf(n.Labels) }
+func (n Node) Rack() string { return availability.RackOf(label.Folded(n.Labels)) }
+
+// IsInRack compares Rack with a name as an operator has typed it.
+func (n Node) IsInRack(name string) bool { return n.Rack() == label.Fold(name) }
 
 // ExplainedNode is a node, with the reasons why replicas do or do not move to or from it.
 type ExplainedNode struct {

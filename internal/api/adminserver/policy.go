@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/keytext"
 	"github.com/ledgerline/meridian/internal/api/router"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
@@ -72,8 +73,21 @@ func putRule(p *planner.Policy, r admin.Rule) error {
 				bound, planner.RawPrefixBytes)
 		}
 	}
+	if err := checkLabels(&planned); err != nil {
+		return httpjson.Errorf(http.StatusBadRequest, "rule %q: %v", r.Name, err)
+	}
 	p.Rules = p.Rules.With(planned)
 	return nil
+}
+
+// checkLabels refuses a rule whose labels are doubtful, and tidies the others.
+func checkLabels(r *planner.Rule) (err error) {
+	r.Spread = label.Fold(r.Spread)
+	r.Require, err = label.Checked(r.Require)
+	if err == nil {
+		r.Leader, err = label.Checked(r.Leader)
+	}
+	return err
 }
 
 // removeRule deletes the rule that has r's name. It ignores r's other fields.
@@ -142,6 +156,10 @@ func (k settingField) set(text string) error {
 		}
 		*value = parsed
 	case *int64:
+		if strings.Contains(text, ",") { // The parser would drop it, and read 1,5GB as 15GB.
+			return httpjson.Errorf(http.StatusBadRequest, "%s cannot be %q: a comma is ambiguous, "+
+				"so write 1.5GB or 1500MB, and part settings with spaces", k.name, text)
+		}
 		parsed, err := humanize.ParseBytes(text)
 		// The planner adds these up over as many as 1,000 nodes, and the sum must not overflow.
 		if err != nil || parsed > math.MaxInt64>>10 {

@@ -27,6 +27,9 @@ type Census struct {
 	// Ailing lists, by state, the nodes that are neither up nor removed. It also lists those that
 	// are full or that copy slowly, so a node may appear more than once.
 	Ailing map[planner.Cause][]rangemap.NodeID `json:"ailing"`
+	// Unlabelled are the nodes that hold replicas, and lack a zone or a rack although others have
+	// one. Any of them may really stand in another's rack.
+	Unlabelled []rangemap.NodeID `json:"unlabelled,omitempty"`
 	// Ahead are the nodes that hold a write whose timestamp is above the ceiling, and so above
 	// every timestamp that the group has issued.
 	Ahead []rangemap.NodeID `json:"ahead,omitempty"`
@@ -97,6 +100,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 		}
 		delete(racks, "")
 		c.Racks = len(racks)
+		c.Unlabelled = unlabelledAmong(v.Nodes())
 		return nil
 	})
 	if err != nil {

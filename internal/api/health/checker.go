@@ -119,6 +119,7 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	}
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
+	o.noteUnlabelled()
 	o.noteFormatLevel(leader)
 	return o
 }

@@ -293,7 +293,7 @@ func (o *Overview) evaluate(now time.Time) {
 		if o.Keys == availability.Served && c.Unreported == 0 {
 			o.Survives.StoresKnown = true
 			o.Survives.Stores = c.SpareVoters
-			o.Survives.Rack = c.RackBound == 0 && o.Survives.Members > 0
+			o.Survives.Rack = c.RackBound == 0 && len(c.Unlabelled) == 0 && o.Survives.Members > 0
 		}
 	}
 	o.Waits = o.listWaits()

@@ -3,12 +3,17 @@
 package httpjson
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 const (
@@ -38,11 +43,16 @@ const (
 )
 
 // Decode reads a request's JSON body. An empty body gives the zero value. An unknown field is an
-// error, so that a misspelt "dry_run" cannot turn into a real action.
+// error, so that a misspelt "dry_run" cannot turn into a real action. So are a repeated key and a
+// second value, of which encoding/json would silently drop a part.
 func Decode[T any](r *http.Request) (value T, err error) {
-	decoder := json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&value); err != nil && err != io.EOF {
+	body, err := io.ReadAll(r.Body)
+	if err == nil && len(bytes.TrimSpace(body)) > 0 {
+		err = jsonv2.Unmarshal(body, &value, jsonv1.DefaultOptionsV1(),
+			jsonv2.RejectUnknownMembers(true), jsontext.AllowDuplicateNames(false),
+			jsonv1.ReportErrorsWithLegacySemantics(false))
+	}
+	if err != nil {
 		return value, Errorf(http.StatusBadRequest, "cannot understand the request: %v", err)
 	}
 	return value, nil

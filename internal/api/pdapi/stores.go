@@ -41,7 +41,11 @@ func (p *Placement) Bootstrap(
 	ctx context.Context, r *pdpb.BootstrapRequest,
 ) (*pdpb.BootstrapResponse, error) {
 	header, err := p.answer(ctx, r.Header, func(l *placement.Leader) error {
-		return l.Bootstrap(ctx, joinerOf(ctx, r.Store), pdext.RangeOf(r.Region))
+		joiner, err := joinerOf(ctx, r.Store)
+		if err != nil {
+			return err
+		}
+		return l.Bootstrap(ctx, joiner, pdext.RangeOf(r.Region))
 	})
 	return &pdpb.BootstrapResponse{Header: header}, err
 }
@@ -52,7 +56,10 @@ func (p *Placement) PutStore(
 ) (out *pdpb.PutStoreResponse, err error) {
 	out = new(pdpb.PutStoreResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
-		joiner := joinerOf(ctx, r.Store)
+		joiner, err := joinerOf(ctx, r.Store)
+		if err != nil {
+			return err
+		}
 		joiner.Claim = pdext.ClaimOf(r)
 		joiner.MaxFormatLevel = pdext.FormatLevelIn(r.XXX_unrecognized)
 		grant, err := l.Register(ctx, joiner)
@@ -76,7 +83,7 @@ func (p *Placement) PutStore(
 	return out, err
 }
 
-func joinerOf(ctx context.Context, store *metapb.Store) placement.Joiner {
+func joinerOf(ctx context.Context, store *metapb.Store) (placement.Joiner, error) {
 	j := placement.Joiner{
 		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
 		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
@@ -87,9 +94,13 @@ func joinerOf(ctx context.Context, store *metapb.Store) placement.Joiner {
 		if j.Labels == nil {
 			j.Labels = map[string]string{}
 		}
+		if earlier, ok := j.Labels[label.GetKey()]; ok && earlier != label.GetValue() {
+			return j, fmt.Errorf("%w: node %d gives the label %.64q two values: keep one",
+				placement.ErrInvalid, j.ID, label.GetKey())
+		}
 		j.Labels[label.GetKey()] = label.GetValue()
 	}
-	return j
+	return j, nil
 }
 
 // GetStore returns one store.
@@ -172,8 +183,9 @@ func storeOf(node placement.Node) *metapb.Store {
 		pdext.MarkShutOut(store)
 	}
 	store.State, store.NodeState = StatesOf(node.NodeRecord)
-	for _, key := range slices.Sorted(maps.Keys(node.Labels)) {
-		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: node.Labels[key]})
+	for _, key := range slices.Sorted(maps.Keys(node.GivenLabels)) {
+		value := node.GivenLabels[key]
+		store.Labels = append(store.Labels, &metapb.StoreLabel{Key: key, Value: value})
 	}
 	return store
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -106,6 +107,8 @@ type rule struct {
 	Rule
 	// level is the index of Spread in levels, or -1 if Spread is empty.
 	level int
+	// required and preferred are Require and Leader, folded like a node's labels.
+	required, preferred map[string]string
 	// leastPenalty is the penalty of the best placement that the present nodes allow. A range that
 	// has reached it needs no search for a better one.
 	leastPenalty int
@@ -117,7 +120,10 @@ type ruleSet []*rule
 func (rules Rules) compile() ruleSet {
 	compiled := make(ruleSet, len(rules))
 	for i, r := range rules {
-		compiled[i] = &rule{Rule: r, level: slices.Index(levels[:], r.Spread)}
+		compiled[i] = &rule{
+			Rule: r, level: slices.Index(levels[:], r.Spread),
+			required: label.Folded(r.Require), preferred: label.Folded(r.Leader),
+		}
 	}
 	slices.SortFunc(compiled, func(a, b *rule) int {
 		return cmp.Or(trueFirst(a.Name == DefaultRule, b.Name == DefaultRule),
@@ -164,12 +170,12 @@ func (s ruleSet) span(key []byte) (_ *rule, end []byte) {
 // allows says whether a node may hold a replica under this rule. Every hard constraint on a single
 // node belongs here. A rule with a Spread needs the node to have a label for that level.
 func (r *rule) allows(n *node) bool {
-	return hasLabels(n, r.Require) && (r.level < 0 || n.Labels[r.Spread] != "")
+	return hasLabels(n, r.required) && (r.level < 0 || n.Labels[r.Spread] != "")
 }
 
 // prefers says whether a node should lead the rule's ranges. If the rule has no preference, it is
 // true of every node.
-func (r *rule) prefers(n *node) bool { return hasLabels(n, r.Leader) }
+func (r *rule) prefers(n *node) bool { return hasLabels(n, r.preferred) }
 
 func hasLabels(n *node, labels map[string]string) bool {
 	if len(labels) == 0 {

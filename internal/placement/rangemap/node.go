@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/label"
 )
 
 const maxNodeBytes = 1 << 60
@@ -151,9 +153,11 @@ type Node struct {
 }
 
 // PutNode adds a node, counting it as heard at now, or changes the record of one that is known.
+// The map holds its labels folded, so that all who read them compare alike.
 func (m *Map) PutNode(record NodeRecord, now time.Duration) {
 	n := m.nodeEntry(record.ID)
 	n.NodeRecord = record
+	n.Labels = label.Folded(record.Labels)
 	if n.recorded {
 		return
 	}
