@@ -189,7 +189,7 @@ func (c *commit) commitPrimary(
 		mayHaveCommitted := false
 		try := func(ctx context.Context, to target) (err error) {
 			count = countHeld(to.route, keys)
-			objection, err = commitKeys(ctx, to, keys[:count], c.startTS, commitTS)
+			objection, err = c.commitKeys(ctx, to, keys[:count], commitTS)
 			mayHaveCommitted = mayHaveCommitted || isLost(err)
 			return err
 		}
@@ -208,6 +208,15 @@ func (c *commit) commitPrimary(
 	}
 }
 
+func (c *commit) commitKeys(
+	ctx context.Context, to target, keys [][]byte, commitTS client.Timestamp,
+) (*kvrpcpb.KeyError, error) {
+	reply, err := call(ctx, to, tikvpb.TikvClient.KvCommit, &kvrpcpb.CommitRequest{
+		Context: to.header(), Keys: keys, StartVersion: c.startTS, CommitVersion: uint64(commitTS),
+	})
+	return reply.GetError(), err
+}
+
 // finish commits the other keys of a transaction that has been decided. Any reader would do so too,
 // by asking the primary's range. Under TLS a thief may be in that range, and deny the commit, so
 // the caller must wait.
@@ -217,7 +226,7 @@ func (c *commit) finish(ctx context.Context, rest [][][]byte, commitTS client.Ti
 	}
 	commitRest := func(ctx context.Context) error {
 		return c.db.sendAll(ctx, rest, func(ctx context.Context, to target, keys [][]byte) error {
-			objection, err := commitKeys(ctx, to, keys, c.startTS, commitTS)
+			objection, err := c.commitKeys(ctx, to, keys, commitTS)
 			if err != nil {
 				return err
 			}
@@ -246,7 +255,10 @@ func (c *commit) rollBack(ctx context.Context) {
 	}
 	done := c.db.cleanUp(func(ctx context.Context) {
 		_ = c.db.sendAll(ctx, batches, func(ctx context.Context, to target, keys [][]byte) error {
-			_, err := rollBackKeys(ctx, to, keys, c.startTS)
+			request := &kvrpcpb.BatchRollbackRequest{
+				Context: to.header(), Keys: keys, StartVersion: c.startTS,
+			}
+			_, err := call(ctx, to, tikvpb.TikvClient.KvBatchRollback, request)
 			return err
 		})
 	})

@@ -70,7 +70,7 @@ func (db *DB) clearLocks(
 				return rest, errors.Join(err, errLocked(met.held[0]))
 			}
 		case len(reply.Locks) < batchKeys:
-			return rest.beyond(to)
+			return rest.beyond(to.route), nil
 		default:
 			return rest.after(reply.Locks[len(reply.Locks)-1].Key), nil
 		}

@@ -93,6 +93,16 @@ func firstKeyFrom(bound []byte) []byte {
 	return append(key, group[:length]...)
 }
 
+// lastKeyBelow returns the greatest key that can be stored below another, which is not empty.
+func lastKeyBelow(key []byte) []byte {
+	last := len(key) - 1
+	if key[last] == 0 {
+		return key[:last]
+	}
+	padding := bytes.Repeat([]byte{0xFF}, max(MaxKeyBytes-len(key), 0))
+	return slices.Concat(key[:last], []byte{key[last] - 1}, padding)
+}
+
 // batches cuts sorted keys into lists that each fit in one request to one range. sizeOf gives the
 // bytes that a key adds to a request.
 func (db *DB) batches(

@@ -4,9 +4,8 @@ package txn
 // because a node could show a false lock that names any transaction, with a primary key of its own.
 //
 // For the same reason, an outcome goes only to the node that showed the lock. If that node is
-// honest, the lock named the true primary key. So the outcome can be sent as a plain commit or
-// rollback, which the node takes without a question to any other. It does check a ResolveLock under
-// TLS, since clients that cache send those.
+// honest, the lock named the true primary key. So the node can take the outcome as it is, whereas
+// under TLS it asks the primary's range about one that comes from client-go.
 
 import (
 	"bytes"
@@ -220,31 +219,12 @@ func (db *DB) resolveOne(
 	if len(secondaries) == 0 {
 		return true, false, nil
 	}
-	var objection *kvrpcpb.KeyError
-	if status.State == Committed {
-		objection, err = commitKeys(ctx, shownBy, secondaries, lock.LockVersion, status.CommitTS)
-	} else {
-		objection, err = rollBackKeys(ctx, shownBy, secondaries, lock.LockVersion)
-	}
-	// After an objection the caller pauses, and then sees which of the locks are left.
-	return objection == nil, false, err
-}
-
-func commitKeys(
-	ctx context.Context, to target, keys [][]byte, startTS uint64, commitTS client.Timestamp,
-) (*kvrpcpb.KeyError, error) {
-	reply, err := call(ctx, to, tikvpb.TikvClient.KvCommit, &kvrpcpb.CommitRequest{
-		Context: to.header(), Keys: keys, StartVersion: startTS, CommitVersion: uint64(commitTS),
+	reply, err := call(ctx, shownBy, tikvpb.TikvClient.KvResolveLock, &kvrpcpb.ResolveLockRequest{
+		Context: shownBy.header(), Keys: secondaries,
+		StartVersion: lock.LockVersion, CommitVersion: uint64(status.CommitTS),
 	})
-	return reply.GetError(), err
-}
-
-func rollBackKeys(
-	ctx context.Context, to target, keys [][]byte, startTS uint64,
-) (*kvrpcpb.KeyError, error) {
-	request := &kvrpcpb.BatchRollbackRequest{
-		Context: to.header(), Keys: keys, StartVersion: startTS,
+	if err != nil {
+		return false, false, err
 	}
-	reply, err := call(ctx, to, tikvpb.TikvClient.KvBatchRollback, request)
-	return reply.GetError(), err
+	return true, false, errorOf(reply.Error)
 }

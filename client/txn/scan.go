@@ -8,6 +8,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
+
+	"github.com/ledgerline/meridian/client"
 )
 
 // Pair is a key with its value.
@@ -31,6 +33,8 @@ type scan struct {
 	isReverse  bool
 	keysOnly   bool
 	isDone     bool
+	// includesEnd says that a reverse scan has yet to read the key end itself.
+	includesEnd bool
 }
 
 func (c scan) holds(key []byte) bool {
@@ -71,7 +75,24 @@ func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) 
 		rest.start = []byte{0}
 	}
 	wantsMore := func() bool { return rest.limit == 0 || len(pairs) < rest.limit }
-	for !rest.isDone && isBelow(rest.start, rest.end) && wantsMore() {
+	readApart := func(key []byte) error {
+		value, err := s.Get(ctx, key)
+		if value != nil {
+			pairs = append(pairs, Pair{key, value})
+		}
+		return err
+	}
+	for !rest.isDone && wantsMore() {
+		if rest.includesEnd {
+			rest.includesEnd = false
+			if err := readApart(rest.end); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if !isBelow(rest.start, rest.end) {
+			break
+		}
 		count := batchKeys
 		if rest.limit != 0 {
 			count = min(count, rest.limit-len(pairs))
@@ -93,12 +114,8 @@ func (s *Snapshot) scan(ctx context.Context, rest scan) (pairs []Pair, _ error) 
 		}
 	}
 	if endsOnEmptyKey && wantsMore() {
-		value, err := s.Get(ctx, nil)
-		if err != nil {
+		if err := readApart([]byte{}); err != nil {
 			return nil, err
-		}
-		if value != nil {
-			pairs = append(pairs, Pair{[]byte{}, value})
 		}
 	}
 	return pairs, nil
@@ -151,23 +168,24 @@ func (s *Snapshot) readPage(
 		}
 	}
 	if len(reply.Pairs) < count {
-		rest, err = rest.beyond(to)
+		rest = rest.beyond(to.route)
 	}
-	return page, rest, err
+	return page, rest, nil
 }
 
 // beyond returns what remains once a range has been read to its bound.
-func (c scan) beyond(read target) (scan, error) {
+func (c scan) beyond(read *client.Route) scan {
 	if !c.isReverse {
-		c.start = firstKeyFrom(read.route.End)
-		c.isDone = len(read.route.End) == 0
-		return c, nil
+		c.start = firstKeyFrom(read.End)
+		c.isDone = len(read.End) == 0
+		return c
 	}
-	c.end = firstKeyFrom(read.route.Start)
-	c.isDone = len(c.end) == 0
-	if !c.isDone && isBelow(c.start, c.end) && !isKeyPosition(read.route.Start) {
-		return c, fmt.Errorf("a reverse scan cannot cross a bound that was made for raw keys: "+
-			"merge range %d with the one before it", read.route.Range)
+	c.end = firstKeyFrom(read.Start)
+	c.isDone = len(c.end) == 0 || !isBelow(c.start, c.end)
+	if !c.isDone && !isKeyPosition(read.Start) {
+		// The bound was made for raw keys, so what lies just below end is still in this range.
+		c.end = lastKeyBelow(c.end)
+		c.includesEnd = true
 	}
-	return c, nil
+	return c
 }
