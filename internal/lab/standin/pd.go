@@ -34,21 +34,27 @@ func (c *Cluster) GetMembers(
 	}, nil
 }
 
+// issue returns the last of count new timestamps.
+func (c *Cluster) issue(count uint32) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !happens(c.faults.RepeatTimestamp) {
+		c.timestamp = max(c.timestamp, oracle.GoTimeToTS(time.Now())) + uint64(count)
+	}
+	return c.timestamp
+}
+
 func (c *Cluster) Tso(stream pdpb.PD_TsoServer) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		c.mu.Lock()
-		if !happens(c.faults.RepeatTimestamp) {
-			c.timestamp = max(c.timestamp, oracle.GoTimeToTS(time.Now())) + uint64(request.Count)
-		}
+		issued := c.issue(request.Count)
 		last := &pdpb.Timestamp{
-			Physical: oracle.ExtractPhysical(c.timestamp),
-			Logical:  oracle.ExtractLogical(c.timestamp),
+			Physical: oracle.ExtractPhysical(issued),
+			Logical:  oracle.ExtractLogical(issued),
 		}
-		c.mu.Unlock()
 		if err := stream.Send(&pdpb.TsoResponse{
 			Header:    header,
 			Count:     request.Count,

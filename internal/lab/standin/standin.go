@@ -1,6 +1,6 @@
 // Package standin is a fake cluster for tests: a coordinator and a storage node in one process,
 // without replication. It has two uses. It tests the real transaction code of package mvcc against
-// the stock clients. And it can give wrong answers on request, which shows that a workload's checks
+// real clients. And it can give wrong answers on request, which shows that a workload's checks
 // can fail.
 package standin
 
@@ -9,7 +9,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +24,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -84,7 +85,7 @@ func Start(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := port.Listen("127.0.0.1:0", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -98,8 +99,16 @@ func Start(t testing.TB) *Cluster {
 	etcdpb.RegisterKVServer(server, new(emptyEtcd))
 	c.issued = kvapi.NewIssued(machine.Real().Now, c.now)
 	c.raiseHere = kvapi.Register(server, c, c.issued)
-	go server.Serve(listener)
-	t.Cleanup(server.Stop)
+	web := port.NewHTTPServer(http.HandlerFunc(c.serveRoute))
+	go server.Serve(listener.GRPC())
+	go web.Serve(listener.HTTP())
+	go port.Accept(listener.Magic(fastlane.Magic), c.serveFastLane)
+	go listener.Serve()
+	t.Cleanup(func() {
+		server.Stop()
+		web.Close()
+		listener.Close()
+	})
 	return c
 }
 

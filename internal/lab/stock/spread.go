@@ -4,7 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	pd "github.com/tikv/pd/client"
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/keycodec"
 )
 
 // laidOutKeyFormat gives the start key of a range from its number, in a cluster that was started
@@ -12,18 +13,29 @@ import (
 const laidOutKeyFormat = "k%08d"
 
 // Spread returns n ascending prefixes for transactional keys, spaced evenly over the laid-out
-// ranges. routes must come from a txnkv.Client, because that one decodes the ranges' bounds.
-func Spread(ctx context.Context, routes pd.Client, n int) ([]string, error) {
-	last, err := routes.GetRegion(ctx, fmt.Appendf(nil, laidOutKeyFormat, 99_999_999))
+// ranges. certs is a directory, or empty for plaintext.
+func Spread(ctx context.Context, addrs []string, certs string, n int) ([]string, error) {
+	var options []client.Option
+	if certs != "" {
+		loaded, err := client.LoadCertificates(certs)
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, client.WithTLS(loaded.CoordinatorTLS()))
+	}
+	router, err := client.NewRouter(addrs, options...)
 	if err != nil {
 		return nil, err
 	}
-	if last == nil || last.Meta == nil {
-		return nil, fmt.Errorf("the cluster has no ranges yet: start its storage nodes")
+	defer router.Close()
+	last, err := router.Locate(ctx, keycodec.Encode(fmt.Appendf(nil, laidOutKeyFormat, 99_999_999)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: check that the storage nodes have started", err)
 	}
+	start, _, _ := keycodec.Decode(last.Start)
 	var highest int
 	// If the cluster has no layout, this fails and leaves highest at 0.
-	fmt.Sscanf(string(last.Meta.StartKey), laidOutKeyFormat, &highest)
+	fmt.Sscanf(string(start), laidOutKeyFormat, &highest)
 	prefixes := make([]string, n)
 	for i := range prefixes {
 		prefixes[i] = fmt.Sprintf(laidOutKeyFormat+"/%04d", i*(highest+1)/n, i)

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tikv/client-go/v2/txnkv"
 	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/store/layout"
 )
@@ -35,7 +35,7 @@ func startAppender(ctx context.Context, addrs []string, bytesPerS int64) (*appen
 	if bytesPerS == 0 {
 		return a, nil
 	}
-	client, err := stock.Txn(ctx, addrs, "")
+	client, err := stock.DB(ctx, addrs, "")
 	if err != nil {
 		return nil, err
 	}
@@ -61,17 +61,10 @@ func startAppender(ctx context.Context, addrs []string, bytesPerS int64) (*appen
 }
 
 // write does not retry. A failure shows as a lower rate in the report.
-func (a *appender) write(ctx context.Context, client *txnkv.Client, value []byte) {
+func (a *appender) write(ctx context.Context, client *txn.DB, value []byte) {
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
-	txn, err := client.Begin()
-	if err == nil {
-		err = txn.Set(appendedKey(a.keys.Add(1)), value)
-	}
-	if err == nil {
-		err = txn.Commit(ctx)
-	}
-	if err == nil {
+	if client.Put(ctx, appendedKey(a.keys.Add(1)), value) == nil {
 		a.bytes.Add(int64(len(value)))
 	}
 }

@@ -1,16 +1,16 @@
 package bank
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
 
-	"github.com/tikv/client-go/v2/oracle"
-	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 )
 
@@ -56,15 +56,15 @@ func (b *bank) decode(key, value []byte) int64 {
 // open creates the accounts and the journals. Their keys contain a fresh timestamp, so that neither
 // another run nor an earlier attempt of this one shares them.
 func (b *bank) open(ctx context.Context) error {
-	prefixes, err := stock.Spread(ctx, b.client.GetPDClient(), max(1, b.Accounts/accountsPerBranch))
+	prefixes, err := stock.Spread(ctx, b.Addrs, b.Certs, max(1, b.Accounts/accountsPerBranch))
 	if err != nil {
 		return err
 	}
-	ts, err := b.timestamp(ctx, b.client)
+	opening, err := b.begin(ctx, b.client)
 	if err != nil {
 		return err
 	}
-	b.keyLayout = newKeyLayout(prefixes, ts, b.Accounts, b.Workers)
+	b.keyLayout = newKeyLayout(prefixes, uint64(opening.StartTS()), b.Accounts, b.Workers)
 	values := map[string]int64{}
 	for _, key := range b.accounts {
 		values[string(key)] = openingBalance
@@ -72,36 +72,31 @@ func (b *bank) open(ctx context.Context) error {
 	for _, key := range b.journals {
 		values[string(key)] = 0
 	}
-	return b.write(ctx, ts, values)
+	return b.write(ctx, opening, values)
 }
 
-// write commits a transaction that started at ts.
-func (b *bank) write(ctx context.Context, ts uint64, values map[string]int64) error {
-	txn, err := b.client.Begin(tikv.WithStartTS(ts))
-	if err != nil {
-		return err
-	}
+// write commits a transaction with these values.
+func (b *bank) write(ctx context.Context, in *txn.Txn, values map[string]int64) error {
 	for key, n := range values {
-		if err := txn.Set([]byte(key), strconv.AppendInt(nil, n, 10)); err != nil {
-			return err
-		}
+		in.Put([]byte(key), strconv.AppendInt(nil, n, 10))
 	}
-	return txn.Commit(ctx)
+	return b.judge(in.Commit(ctx))
 }
 
 // audit reads every account in one snapshot, and checks the sum. It uses scans because they expose
 // a node that accepts a stale route: such a node would cut a scan short, without any error.
 func (b *bank) audit(ctx context.Context) (map[string]int64, error) {
-	ts, err := b.timestamp(ctx, b.auditor)
+	reading, err := b.begin(ctx, b.auditor)
 	if err != nil {
 		return nil, err
 	}
+	ts := reading.StartTS()
 	branches := make([]map[string]int64, len(b.branches))
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(concurrentScans)
 	for i, branch := range b.branches {
 		scans.Go(func() (err error) {
-			branches[i], err = b.scanWithin(ctx, b.auditor.GetSnapshot(ts), branch)
+			branches[i], err = b.scanBranch(ctx, b.auditor.Snapshot(ts), branch)
 			return err
 		})
 	}
@@ -124,29 +119,18 @@ func (b *bank) audit(ctx context.Context) (map[string]int64, error) {
 	return balances, nil
 }
 
-// scanWithin scans one branch, and gives up when ctx ends. The client's scan takes no context, so
-// it runs on in the background until the client's own time limits end it.
-func (b *bank) scanWithin(
-	ctx context.Context, snapshot *txnsnapshot.KVSnapshot, branch string,
+func (b *bank) scanBranch(
+	ctx context.Context, snapshot *txn.Snapshot, branch string,
 ) (map[string]int64, error) {
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
+	accounts, err := snapshot.Scan(ctx, []byte(branch+"account/"), []byte(branch+"account0"), 0)
 	balances := map[string]int64{}
-	done := make(chan error, 1)
-	go func() {
-		accounts, err := snapshot.Iter([]byte(branch+"account/"), []byte(branch+"account0"))
-		for ; err == nil && accounts.Valid(); err = accounts.Next() {
-			balances[string(accounts.Key())] = b.decode(accounts.Key(), accounts.Value())
+	for _, account := range accounts {
+		// Other workloads write beside the bounds of ranges, under keys that have a zero byte.
+		if !bytes.ContainsRune(account.Key, 0) {
+			balances[string(account.Key)] = b.decode(account.Key, account.Value)
 		}
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return balances, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
+	return balances, b.judge(err)
 }
 
 // close settles every attempt whose outcome is still unknown, and then compares each balance with
@@ -178,9 +162,9 @@ func (b *bank) close(ctx context.Context, tellers []*teller) error {
 }
 
 func (b *bank) collectGarbage(ctx context.Context) error {
-	ts, err := b.timestamp(ctx, b.auditor)
+	now, err := b.auditor.Timestamp(ctx)
 	if err == nil {
-		_, err = b.auditor.GC(ctx, oracle.GoTimeToTS(oracle.GetTimeFromTS(ts).Add(-b.Retain)))
+		_, err = b.auditor.GC(ctx, timestamp.At(now.Millis()-b.Retain.Milliseconds()))
 	}
-	return err
+	return b.judge(err)
 }

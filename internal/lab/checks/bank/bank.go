@@ -1,5 +1,5 @@
 // Package bank is a transactional workload that checks snapshot isolation and durability. It
-// transfers money between accounts, some far busier than others, through client-go's txnkv, and
+// transfers money between accounts, some far busier than others, through package client/txn, and
 // checks that no money is made or lost. Each run opens accounts of its own, so any number of runs
 // can share a cluster.
 //
@@ -14,20 +14,20 @@ package bank
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tikv/client-go/v2/txnkv"
-
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
 const (
-	// attemptTimeout ends an attempt that is stuck at a frozen node, which makes the client look
-	// for another leader.
+	// attemptTimeout ends an attempt that is stuck, as at a range without a majority.
 	attemptTimeout = 5 * time.Second
 	// setupTimeout is how long opening the accounts, and checking them at the end, may wait for a
 	// cluster that is unhealthy.
@@ -65,10 +65,9 @@ type bank struct {
 	*keyLayout
 	// The auditor has a client of its own, so that it shares no routes or timestamps with the
 	// tellers.
-	client, auditor *txnkv.Client
+	client, auditor *txn.DB
 	// newest is the highest timestamp that either client has been given.
 	newest atomic.Uint64
-	alarms int64 // stock.Alarms when the run began.
 }
 
 // Run opens the accounts, transfers until the time is up, and checks the books. If ctx ends first,
@@ -78,28 +77,24 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	config.Workers = cmp.Or(config.Workers, 16)
 	config.Accounts = cmp.Or(config.Accounts, 1000)
 	config.AuditEvery = cmp.Or(config.AuditEvery, 500*time.Millisecond)
-	b := &bank{Config: config, tally: newTally(), alarms: stock.Alarms()}
+	b := &bank{Config: config, tally: newTally()}
 	err := b.run(ctx)
-	if n := stock.Alarms() - b.alarms; n > 0 {
-		b.violation("the stock client raised %d alarms, as it does when a timestamp goes back", n)
-	}
 	return b.report(), err
 }
 
 func (b *bank) run(ctx context.Context) (err error) {
-	for _, client := range []**txnkv.Client{&b.client, &b.auditor} {
-		*client, err = stock.Txn(ctx, b.Addrs, b.Certs)
+	for _, db := range []**txn.DB{&b.client, &b.auditor} {
+		*db, err = stock.DB(ctx, b.Addrs, b.Certs)
 		if err != nil {
 			return err
 		}
-		defer (*client).Close()
+		defer (*db).Close()
 	}
 	if err := retryUntilSuccess(ctx, b.open); err != nil {
 		return fmt.Errorf("cannot open the accounts: %w", err)
 	}
 	tellers := b.runTransfers(ctx)
-	// After an alarm a stock client no longer works, so the final check could not be made.
-	if ctx.Err() != nil || stock.Alarms() > b.alarms {
+	if ctx.Err() != nil {
 		return nil
 	}
 	if err := b.close(ctx, tellers); err != nil {
@@ -153,18 +148,30 @@ func (b *bank) runTransfers(ctx context.Context) []*teller {
 	return tellers
 }
 
-// timestamp gets a new timestamp, and checks that it is above every one that had been received when
-// it was asked for.
-func (b *bank) timestamp(ctx context.Context, client *txnkv.Client) (uint64, error) {
+// begin starts a transaction, and checks that its timestamp is above every one that had been
+// received when it was asked for.
+func (b *bank) begin(ctx context.Context, db *txn.DB) (*txn.Txn, error) {
 	before := b.newest.Load()
-	ts, err := client.GetTimestamp(ctx)
-	if err == nil && ts <= before {
+	t, err := db.Begin(ctx)
+	if err != nil {
+		return nil, b.judge(err)
+	}
+	ts := uint64(t.StartTS())
+	if ts <= before {
 		b.violation("timestamp %d was asked for after %d had been given", ts, before)
 	}
 	for ts > before && !b.newest.CompareAndSwap(before, ts) {
 		before = b.newest.Load()
 	}
-	return ts, err
+	return t, nil
+}
+
+// judge passes an error on. It counts as a violation if the client has caught an old timestamp.
+func (b *bank) judge(err error) error {
+	if errors.Is(err, client.ErrWentBack) {
+		b.violation("%v", err)
+	}
+	return err
 }
 
 // retryUntilSuccess calls try until it succeeds or setupTimeout has passed.

@@ -15,8 +15,8 @@ import (
 
 // openBank is a small one whose tellers the test drives.
 func openBank(t *testing.T, cluster *standin.Cluster) (*bank, []*teller) {
-	b := &bank{Config: Config{Accounts: 12, Workers: 3}, tally: newTally()}
-	client, err := stock.Txn(t.Context(), cluster.Addrs, "")
+	b := &bank{Config: Config{Addrs: cluster.Addrs, Accounts: 12, Workers: 3}, tally: newTally()}
+	client, err := stock.DB(t.Context(), cluster.Addrs, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -112,15 +112,18 @@ func TestAScanOnAStaleRouteIsNoticed(t *testing.T) {
 
 func TestRepeatedTimestampsAreNoticed(t *testing.T) {
 	cluster := standin.Start(t)
-	ctx, stop := context.WithCancel(t.Context())
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer stop()
-	alarms := stock.Alarms()
-	report, _ := Run(ctx, Config{Addrs: cluster.Addrs, Accounts: 12, Progress: func(Second) {
+	b := &bank{Config: Config{Addrs: cluster.Addrs, Accounts: 12, Workers: 16}, tally: newTally()}
+	b.AuditEvery = time.Second
+	b.Progress = func(Second) {
 		cluster.Misbehave(standin.Faults{RepeatTimestamp: 10})
-		if stock.Alarms() > alarms {
+		if b.report().Violations > 0 {
 			stop()
 		}
-	}})
+	}
+	_ = b.run(ctx)
+	report := b.report()
 	if report.Violations == 0 {
 		t.Fatalf("nothing was noticed: %+v", report)
 	}

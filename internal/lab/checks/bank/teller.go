@@ -2,12 +2,12 @@ package bank
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	tikverr "github.com/tikv/client-go/v2/error"
-
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -75,7 +75,7 @@ func (t *teller) work(ctx context.Context, queue *queue) {
 				}
 				break
 			}
-			if tikverr.IsErrWriteConflict(err) {
+			if errors.Is(err, txn.ErrConflict) {
 				t.tally.conflict()
 			} else if ctx.Err() == nil {
 				t.tally.failure(err)
@@ -89,7 +89,7 @@ func (t *teller) work(ctx context.Context, queue *queue) {
 func (t *teller) signOff(ctx context.Context) error { return t.attempt(ctx, transfer{}) }
 
 func (t *teller) attempt(ctx context.Context, next transfer) error {
-	ts, err := t.timestamp(ctx, t.client)
+	in, err := t.begin(ctx, t.client)
 	if err != nil {
 		return err
 	}
@@ -97,13 +97,13 @@ func (t *teller) attempt(ctx context.Context, next transfer) error {
 	if next.amount != 0 {
 		keys = append(keys, t.accounts[next.from], t.accounts[next.to])
 	}
-	found, err := t.client.GetSnapshot(ts).BatchGet(ctx, keys)
+	found, err := in.BatchGet(ctx, keys)
 	if err != nil {
-		return err
+		return t.judge(err)
 	}
 	values := map[string]int64{}
 	for _, key := range keys {
-		values[string(key)] = t.decode(key, found[string(key)].Value)
+		values[string(key)] = t.decode(key, found[string(key)])
 	}
 	t.settle(values[string(t.journal)])
 
@@ -113,11 +113,11 @@ func (t *teller) attempt(ctx context.Context, next transfer) error {
 		values[string(t.accounts[next.from])] -= next.amount
 		values[string(t.accounts[next.to])] += next.amount
 	}
-	err = t.write(ctx, ts, values)
+	err = t.write(ctx, in, values)
 	switch {
 	case err == nil:
 		t.recordCommit(t.attempts, next)
-	case !tikverr.IsErrWriteConflict(err):
+	case errors.Is(err, txn.ErrUndetermined):
 		t.inDoubt[t.attempts] = next
 	}
 	return err

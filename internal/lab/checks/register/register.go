@@ -132,7 +132,7 @@ func newKeys(ctx context.Context, config Config) (keys [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	prefixes, err := stock.Spread(ctx, client.GetPDClient(), places)
+	prefixes, err := stock.Spread(ctx, config.Addrs, config.Certs, places)
 	for _, prefix := range prefixes {
 		for i := range neighbors {
 			keys = append(keys,
