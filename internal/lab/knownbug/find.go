@@ -11,12 +11,12 @@ import (
 	"strings"
 )
 
-// Test is a test that runs only when it is named, because it calls Expect or labtest.Heavy.
+// Test is a test that calls Expect.
 type Test struct {
 	// Dir is its package's directory, from the top of the checkout.
 	Dir  string
 	Name string
-	// Bug is the name that it gives to Expect. It is empty if the test is only heavy.
+	// Bug is the name that it gives to Expect.
 	Bug string
 }
 
@@ -48,21 +48,16 @@ func Find(tree fs.FS) (tests []Test, err error) {
 	return tests, err
 }
 
-// markOf also finds a call in a function that is no test. Running that by name then fails, which
-// is better than a test that never runs.
 func markOf(function *ast.FuncDecl) (bug string, found bool) {
 	for node := range ast.Preorder(function) {
 		call, ok := node.(*ast.CallExpr)
 		if !ok {
 			continue
 		}
-		switch types.ExprString(call.Fun) {
-		case "labtest.Heavy":
-			found = true
-		case "knownbug.Expect":
+		if types.ExprString(call.Fun) == "knownbug.Expect" {
 			bug, _ = strconv.Unquote(types.ExprString(call.Args[1]))
 			return bug, true
 		}
 	}
-	return "", found
+	return "", false
 }

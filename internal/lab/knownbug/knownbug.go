@@ -31,14 +31,14 @@ const AsExpected = "failed as expected"
 //
 // If the test fails in that way, it ends as skipped. If it passes, or fails in another way, it ends
 // as failed. Many marked tests starve a machine, so one runs only when the flag -run chooses it, as
-// `make known-bugs` does.
+// `make faults` does.
 func Expect(t *testing.T, name, message string) {
 	t.Helper()
 	if os.Getenv(showVariable) != "" {
 		return
 	}
 	if flag.Lookup("test.run").Value.String() == "" {
-		t.Skipf("this shows the known bug %s: run it by name, or with `make known-bugs`", name)
+		t.Skipf("this shows the known bug %s: run it by name, or with `make faults`", name)
 	}
 	output, err := runUnmarked(t)
 	if err == nil && strings.Contains(output, "--- SKIP: "+t.Name()+" ") {

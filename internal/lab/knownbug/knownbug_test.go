@@ -68,10 +68,8 @@ func TestOpenBugsAndOnlyThoseAreMarkedAndInTheREADME(t *testing.T) {
 	}
 	marked := map[string]bool{}
 	for _, test := range tests {
-		if test.Bug != "" {
-			marked[test.Bug] = true
-			read("journal/bugs/" + test.Bug + ".md")
-		}
+		marked[test.Bug] = true
+		read("journal/bugs/" + test.Bug + ".md")
 	}
 	_, known, _ := strings.Cut(read("README.md"), "\n## Known issues\n")
 	known, _, _ = strings.Cut(known, "\n## ")

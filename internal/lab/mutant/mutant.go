@@ -21,9 +21,9 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
-// quotesOnlyVariable names an environment variable. When it is set, a mutant's test checks that the
+// QuotesOnlyVariable names an environment variable. When it is set, a mutant's test checks that the
 // text of each edit is still in its file, and is then skipped instead of building anything.
-const quotesOnlyVariable = "MERIDIAN_MUTANT_QUOTES_ONLY"
+const QuotesOnlyVariable = "MERIDIAN_MUTANT_QUOTES_ONLY"
 
 // minCores is the least with which a run of all tests builds the mutants. On two, that takes hours.
 const minCores = 8
@@ -114,8 +114,8 @@ func checkQuotes(t testing.TB, edits []Edit) {
 	_, err := apply(edits)
 	labtest.Must(t, err)
 	isMutant := slices.ContainsFunc(edits, func(e Edit) bool { return !filepath.IsAbs(e.File) })
-	if isMutant && os.Getenv(quotesOnlyVariable) != "" {
-		t.Skip("the quoted text is in place, and " + quotesOnlyVariable + " asks for no more")
+	if isMutant && os.Getenv(QuotesOnlyVariable) != "" {
+		t.Skip("the quoted text is in place, and " + QuotesOnlyVariable + " asks for no more")
 	}
 	if isMutant && runtime.NumCPU() < minCores && flag.Lookup("test.run").Value.String() == "" {
 		t.Skip("the quoted text is in place: on so few cores, run this by name to build its mutant")

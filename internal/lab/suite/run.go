@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+// runner builds and runs jobs, and prints each outcome at once.
+type runner struct {
+	// dir holds the binaries, and each running test's output.
+	dir   string
+	cores int
+
+	mu       sync.Mutex // guards the fields below
+	out      io.Writer
+	outcomes []outcome
+}
+
+type outcome struct {
+	job
+	verdict verdict
+	took    timing
+}
+
+type verdict string
+
+const (
+	passed verdict = "ok"
+	failed verdict = "FAIL"
+	// stillShows is the test of a known bug that has failed as its mark says.
+	stillShows verdict = "known"
+	skipped    verdict = "skip"
+)
+
+func (r *runner) binary(dir string) string { return filepath.Join(r.dir, "tests", dir, "test") }
+
+// build compiles the tests of every package that has a job.
+func (r *runner) build(ctx context.Context, jobs []job) error {
+	goIn := func(dir string, args ...string) error {
+		cmd := exec.CommandContext(ctx, "go", args...)
+		cmd.Dir = dir
+		if output, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("building in %s: %w\n%s", dir, err, output)
+		}
+		return nil
+	}
+	// With an empty cache, the commands below would each compile the same dependencies.
+	if err := goIn(".", "build", "./..."); err != nil {
+		return err
+	}
+	var builds errgroup.Group
+	builds.SetLimit(r.cores)
+	isBuilt := map[string]bool{}
+	for _, j := range jobs {
+		if !isBuilt[j.dir] {
+			isBuilt[j.dir] = true
+			builds.Go(func() error {
+				return goIn(j.dir, "test", "-c", "-vet=off", "-ldflags=-w", "-o", r.binary(j.dir))
+			})
+		}
+	}
+	return builds.Wait()
+}
+
+func (r *runner) run(ctx context.Context, j job) {
+	output, took, err := r.execute(ctx, j)
+	if ctx.Err() != nil {
+		return
+	}
+	o := outcome{j, judge(j, output, err), took}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.outcomes = append(r.outcomes, o)
+	fmt.Fprintf(r.out, "%-5s %6.1f s %6.1f cpu-s  %s\n",
+		o.verdict, took.wall.Seconds(), took.cpu.Seconds(), j)
+	if o.verdict == failed {
+		fmt.Fprintf(r.out, "%s\nIt ended with: %v. To repeat it:\n\t%s\n\n",
+			output, err, j.command())
+	}
+}
+
+func (r *runner) execute(ctx context.Context, j job) (output string, took timing, err error) {
+	// A pipe would stay open for as long as any process that the test left behind.
+	log, err := os.CreateTemp(r.dir, "output")
+	if err != nil {
+		return "", took, err
+	}
+	defer os.Remove(log.Name())
+	defer log.Close()
+	// A test has 20 minutes on 16 cores or more, and longer in proportion on fewer.
+	timeout := 20 * time.Minute * time.Duration(max(1, 16/r.cores))
+	cmd := exec.CommandContext(ctx, r.binary(j.dir), "-test.v", "-test.run=^"+j.name+"$",
+		"-test.paniconexit0", fmt.Sprint("-test.timeout=", timeout))
+	cmd.Dir = j.dir
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.Env = append(cmd.Environ(), labtest.BuildsVariable+"="+r.dir)
+	if j.quotesOnly {
+		cmd.Env = append(cmd.Env, mutant.QuotesOnlyVariable+"=1")
+	}
+	if j.width > 0 {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", j.width))
+	}
+	// An interrupt ends the processes that the test has started, too.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	if j.yields() {
+		// The child inherits this thread's policy. The thread ends with the goroutine, since that
+		// never unlocks it.
+		runtime.LockOSThread()
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+			fmt.Fprintf(log, "this runs at ordinary priority: %v\n", err)
+		}
+	}
+
+	began := time.Now()
+	ended := cmd.Run()
+	took.wall = time.Since(began)
+	if cmd.ProcessState != nil {
+		took.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	text, err := os.ReadFile(log.Name())
+	if ended != nil {
+		err = ended
+	}
+	return string(text), took, err
+}
+
+// judge takes a test to have passed only if it says so, and its process has ended well.
+func judge(j job, output string, err error) verdict {
+	says := func(word string) bool { return strings.Contains(output, "--- "+word+": "+j.name+" ") }
+	switch {
+	case err != nil:
+		return failed
+	case j.kind == knownBug && strings.Contains(output, knownbug.AsExpected):
+		return stillShows
+	case says("SKIP") && !j.quotesOnly:
+		return skipped
+	case says("PASS") || says("SKIP"):
+		return passed
+	}
+	return failed
+}
+
+func (j job) command() string {
+	command := fmt.Sprintf("go -C %s test -count=1 -v -run '^%s$'", j.dir, j.name)
+	if j.quotesOnly {
+		return mutant.QuotesOnlyVariable + "=1 " + command
+	}
+	return command
+}
+
+// summarize names the failed tests again, and counts all. It returns whether none has failed.
+func summarize(out io.Writer, outcomes []outcome) bool {
+	count := map[verdict]int{}
+	for _, o := range outcomes {
+		count[o.verdict]++
+		if o.verdict == failed {
+			fmt.Fprintf(out, "failed: %s\n", o.command())
+		}
+	}
+	fmt.Fprintf(out, "%d skipped themselves, and %d still show a known bug\n",
+		count[skipped], count[stillShows])
+	fmt.Fprintf(out, "%d passed, %d failed\n", count[passed]+count[stillShows], count[failed])
+	return count[failed] == 0
+}
