@@ -29,6 +29,7 @@ func linkedPackages(t *testing.T, program, pattern string) (found []string) {
 	return found
 }
 
+//suite:smoke
 func TestServersLinkNothingFromTheLab(t *testing.T) {
 	labtest.Binary(t) // This makes `go test` run the test again when any source file changes.
 	const storageNode = `/meridian/internal/store|/tikv/client-go`
@@ -46,6 +47,7 @@ func TestServersLinkNothingFromTheLab(t *testing.T) {
 	}
 }
 
+//suite:smoke
 func TestEachProgramKnowsItsVersionAndItsNeighbours(t *testing.T) {
 	for _, c := range []struct {
 		line, want string

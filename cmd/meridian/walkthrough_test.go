@@ -37,6 +37,8 @@ done
 
 // This is the test that runs the three programs as they are released. Other tests start their
 // servers from meridian-lab, which can also inject faults.
+//
+//suite:smoke
 func TestTheSecuredWalkThroughRunsAsWritten(t *testing.T) {
 	guide, err := os.ReadFile("../../docs/operating.md")
 	labtest.Must(t, err)

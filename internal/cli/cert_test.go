@@ -12,6 +12,8 @@ import (
 )
 
 // This follows "A secured cluster" in docs/operating.md.
+//
+//suite:smoke
 func TestFromNothingToASecuredClusterAndANewCertificate(t *testing.T) {
 	t.Parallel()
 	s := shell{T: t, dir: t.TempDir(), env: []string{"MERIDIAN_BOOT_DIR=" + t.TempDir()}}

@@ -12,6 +12,8 @@ import (
 )
 
 // Node 1 leads two ranges, and loses both followers of one. Another node asks it about both.
+//
+//suite:quiet
 func TestQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
 	labtest.Heavy(t) // Its callers never pause, and would starve other tests.
 	const stalled = 0

@@ -125,6 +125,8 @@ func TestABacklogOfQuestionsDoesNotSlowEachOne(t *testing.T) {
 
 // This is TestQuestionsAboutAStalledRangeHoldUpNoOthers with callers that give up. Each of their
 // questions still has a place at the leader, until its quorum check ends.
+//
+//suite:quiet
 func TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
 	labtest.Heavy(t) // Its callers never pause, and would starve other tests.
 	const stalled = 0

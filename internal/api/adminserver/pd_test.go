@@ -34,6 +34,8 @@ func expect(t *testing.T, what string, want any, ask func() (any, error)) {
 }
 
 // PD's own HTTP client is what pd-ctl and TiDB read these paths with.
+//
+//suite:smoke
 func TestPDsClientReadsTheCluster(t *testing.T) {
 	t.Parallel()
 	const ranges = 2100 // More than one page.

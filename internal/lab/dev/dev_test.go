@@ -52,6 +52,7 @@ func (term terminal) interrupt() {
 	labtest.Must(term.t, term.Wait())
 }
 
+//suite:smoke
 func TestDevOutlivesAMemberStopsEverythingAndResumes(t *testing.T) {
 	addr, reservation, err := cluster.ReserveAddr()
 	labtest.Must(t, err)

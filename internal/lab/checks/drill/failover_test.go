@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
+//suite:smoke
 func TestTheStockClientRidesThroughTheLossOfTheLeader(t *testing.T) {
 	for name, strike := range map[string]func(*testing.T, *cluster.Cluster, *cluster.Node){
 		"killed": func(_ *testing.T, _ *cluster.Cluster, n *cluster.Node) { n.Kill() },
@@ -38,6 +39,7 @@ func TestTheStockClientRidesThroughTheLossOfTheLeader(t *testing.T) {
 	}
 }
 
+//suite:quiet
 func TestARollingRestartCostsNoError(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Relays: 1})
 	clients := []*traffic{
@@ -64,6 +66,7 @@ func TestARelayHidesTheLeadersDeathFromTheStockClient(t *testing.T) {
 	traffic.expectUnnoticed()
 }
 
+//suite:smoke
 func TestAGroupThatIsAllKilledComesBackByItself(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true})

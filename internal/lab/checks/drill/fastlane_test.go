@@ -132,6 +132,7 @@ func TestBadFramesCostOnlyTheirOwnSession(t *testing.T) {
 	}
 }
 
+//suite:quiet
 func TestAGreedyGatewayGetsOnlyItsShare(t *testing.T) {
 	labtest.Must(t, checkGreedyGateway(t, labtest.Start(t, cluster.Config{})))
 }
@@ -191,6 +192,7 @@ func (l *rawLane) countAnswers(total *atomic.Int64, each int64) {
 	}
 }
 
+//suite:quiet
 func TestTheGreedyGatewayTestFailsWithoutTheLimit(t *testing.T) {
 	noLimit := mutant.Edit{
 		File: "internal/tso/frontend/share.go", Old: "debt > maxDebt", New: "debt > 1<<62",

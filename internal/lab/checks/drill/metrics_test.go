@@ -19,6 +19,7 @@ func readFile(t *testing.T, path string) string {
 	return string(content)
 }
 
+//suite:smoke
 func TestEveryMetricThatIsWatchedIsServed(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Relays: 1, Stores: 1, TLS: true})

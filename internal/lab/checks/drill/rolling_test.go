@@ -13,6 +13,8 @@ import (
 )
 
 // This follows "Restarting and upgrading" in docs/operating.md.
+//
+//suite:quiet
 func TestHandoversAndARollingRestartCostNoError(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true})

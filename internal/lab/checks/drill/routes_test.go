@@ -22,6 +22,8 @@ import (
 )
 
 // The nodes that reported are gone, so only the members can know the routes.
+//
+//suite:smoke
 func TestRoutesOutliveTheLeaderAndThenTheWholeGroup(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{})
@@ -62,6 +64,7 @@ func TestRoutesOutliveTheLeaderAndThenTheWholeGroup(t *testing.T) {
 	allThere()
 }
 
+//suite:smoke
 func TestRouterRecoversFromASplitADeadNodeAndAFailover(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 3})

@@ -70,6 +70,7 @@ func awaitNoTimestamps(t *testing.T, gateway *client.Client, what string) {
 	t.Errorf("timestamps still flow after the certificate of %s has expired", what)
 }
 
+//suite:quiet
 func TestACallerLosesItsConnectionsWhenItsCertificateExpires(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true, Members: 1, Relays: 1, Stores: 1})
@@ -110,6 +111,7 @@ func TestACallerLosesItsConnectionsWhenItsCertificateExpires(t *testing.T) {
 	newRecord(t).take(renewed)
 }
 
+//suite:quiet
 func TestCallersLeaveAServerWhoseCertificateExpires(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{TLS: true, Members: 1})

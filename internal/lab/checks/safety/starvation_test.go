@@ -38,6 +38,8 @@ const greedyCount = timestamp.MaxCount/2 + 1
 
 // One gateway certificate has one connection to each member, and one request in flight on each of
 // its streams.
+//
+//suite:quiet
 func TestOneGatewayStarvesAllOthers(t *testing.T) {
 	t.Parallel()
 	t.Run("counted", func(t *testing.T) { labtest.Must(t, countGateway(t, labtest.Binary(t))) })
@@ -56,6 +58,8 @@ func TestOneGatewayStarvesAllOthers(t *testing.T) {
 }
 
 // A relay's certificate may poll the leader, which bypasses every frontend's budget.
+//
+//suite:quiet
 func TestOneRelayCannotUseUpTheTimestamps(t *testing.T) {
 	t.Parallel()
 	t.Run("counted", func(t *testing.T) { labtest.Must(t, countRelay(t, labtest.Binary(t))) })
@@ -79,6 +83,7 @@ func TestOneRelayCannotUseUpTheTimestamps(t *testing.T) {
 	})
 }
 
+//suite:quiet
 func TestGreedIsCaughtWithoutSharingByIdentity(t *testing.T) {
 	t.Parallel()
 	// Every stream and every session gets an account of its own.

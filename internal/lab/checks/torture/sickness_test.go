@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
+//suite:quiet
 func TestSicknessesShowNoViolation(t *testing.T) {
 	t.Parallel()
 	labtest.NeedNamespaces(t)

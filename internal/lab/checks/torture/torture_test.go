@@ -40,6 +40,8 @@ func torture(t *testing.T, config Config) Report {
 
 // The faults that change members or hold for long have a test of their own, since one of them could
 // take up all of this test's time.
+//
+//suite:quiet
 func TestShortTortureShowsNoViolation(t *testing.T) {
 	var brief []string
 	for _, f := range slices.Concat(machineFaults, groupFaults, storageFaults) {
@@ -195,6 +197,8 @@ func TestTortureCatchesMutants(t *testing.T) {
 }
 
 // A whole pass through the faults takes over ten minutes, so this draws one of each family.
+//
+//suite:quiet
 func TestMemberChangesClonesAndHostilePeersShowNoViolation(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string]string{

@@ -115,6 +115,7 @@ func TestTransactionsMatchAMap(t *testing.T) {
 	})
 }
 
+//suite:smoke
 func TestOneKeyCalls(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
 	db := labtest.DB(t, c)
