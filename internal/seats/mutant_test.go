@@ -28,7 +28,7 @@ func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
 			Says: "did not wait",
 		}},
 		"a consent outlives its change": {"TestAnAmendedChange", mutant.Mutant{
-			File: table, Old: "delete(t.consents, node)", New: "", Says: "to other seats",
+			File: table, Old: "delete(t.consents, node)", New: "", Says: "never stop",
 		}},
 		"live notaries are excused": {"TestThePresentSeatsAreExcused", mutant.Mutant{
 			File: table, Old: "consent.ByBoth ||", New: "consent.Version != 0 ||",

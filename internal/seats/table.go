@@ -1,10 +1,10 @@
 package seats
 
-import "slices"
+import (
+	"slices"
 
-// generationShift puts the coordinator's generation in the upper bits of a version. A restore can
-// forget versions, and the next generation's must still be higher.
-const generationShift = 32
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
 
 // maxChoices is how many nodes' seats one review chooses. A choice was measured at 0.15 ms.
 const maxChoices = 64
@@ -15,19 +15,14 @@ const MaxChanges = 256
 // Record is what the coordinator's log holds of one node's seats.
 type Record struct {
 	Assignment
+	// Generation is that of the coordinator which last began a change.
+	Generation uint64 `json:"generation,omitempty"`
 	// Agreed says that the node has consented to Next.
 	Agreed bool `json:"agreed,omitempty"`
 }
 
 // first is the record of a node that has none in the log.
 var first = Record{Assignment: Assignment{Version: 1, Seats: Seats{Log}}}
-
-// Restored is the record for seats that a restore or a recovery has found outside the log. They
-// must be what Durable returned.
-func Restored(generation uint64, durable Seats) Record {
-	version := generation << generationShift
-	return Record{Assignment: Assignment{Version: version, Seats: durable, Seated: true}}
-}
 
 // Durable returns seats of which the node is sure to need a majority, until another change is
 // agreed. They are what a restore must find, and what a rebuild judges by.
@@ -173,20 +168,27 @@ func addLoad(loads map[uint64]int, s Seats, load int) {
 // A node makes one change even if its seats stay the same: at first, to show that it obeys them,
 // and in each generation, so that the node and the log agree again whatever the log has forgotten.
 func (r Record) proposing(best Seats, generation uint64) (_ Record, differs bool) {
-	isOfGeneration := r.Version>>generationShift == generation
-	if isOfGeneration && slices.Equal(best, r.target()) {
+	if r.Generation == generation && slices.Equal(best, r.target()) {
 		return r, false
 	}
 	r.Next = best
+	r.Generation = generation
 	r.Version = r.nextVersion(generation)
 	return r, true
 }
 
 func (r Record) completed(generation uint64) Record {
 	version := r.nextVersion(generation)
-	return Record{Assignment: Assignment{Version: version, Seats: r.Next, Seated: true}}
+	r.Assignment = Assignment{Version: version, Seats: r.Next, Seated: true}
+	r.Agreed = false
+	return r
 }
 
+// nextVersion has the generation in its upper half, since a restore can forget versions. A later
+// generation's number is too long for that, so only its time in seconds is taken, which also rises.
 func (r Record) nextVersion(generation uint64) uint64 {
-	return max(r.Version, generation<<generationShift) + 1
+	if generation >= leadership.GenerationsPerSecond {
+		generation /= leadership.GenerationsPerSecond
+	}
+	return max(r.Version, generation<<32) + 1
 }

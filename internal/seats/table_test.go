@@ -3,6 +3,8 @@ package seats
 import (
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 // changing returns a world in which node 1 has been asked to replace its notary 2.
@@ -84,19 +86,17 @@ func TestThePresentSeatsAreExcusedOnlyIfMostAreDead(t *testing.T) {
 }
 
 func TestEachGenerationHasHigherVersionsAndOneChange(t *testing.T) {
+	const in2027 = 1_800_000_000 * leadership.GenerationsPerSecond
 	w := newWorld(t, 1, 7).settle()
 	backup := w.Of(1)
-	w.node(backup.Seats[0]).Health = Dead
-	forgotten := w.settle().Of(1)
-	w.node(backup.Seats[0]).Health = Live
-	w.Table = Table{}
-	w.Put(1, backup)
-	w.generation++
-	w.review(true)
-	if r := w.Of(1); !r.IsChanging() || r.Version <= forgotten.Version {
-		t.Fatalf("after a restore, node 1 has %+v", r)
-	}
-	if Restored(2, forgotten.Seats).Version <= forgotten.Version {
-		t.Error("a node would ignore its restored seats")
+	for _, generation := range []uint64{2, in2027 + 999_999, in2027 + 1_000_000, 2 * in2027} {
+		forgotten := w.settle().Of(1)
+		w.Table = Table{}
+		w.Put(1, backup)
+		w.generation = generation
+		w.review(true)
+		if r := w.Of(1); !r.IsChanging() || r.Version <= forgotten.Version {
+			t.Fatalf("in generation %d, node 1 has %+v", generation, r)
+		}
 	}
 }
