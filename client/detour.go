@@ -62,7 +62,7 @@ type detours struct {
 func isDetour(addr string) bool { return strings.HasPrefix(addr, detourPrefix) }
 
 // hear takes a member's relaysHeader. An empty one changes nothing, since that member may have just
-// started, or be of release 0.1.0.
+// started.
 func (d *detours) hear(header string) {
 	relays := parseRelays(header)
 	if len(relays) == 0 {

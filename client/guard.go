@@ -73,7 +73,9 @@ type guardedConn struct {
 	expiry *time.Timer
 }
 
-func newGuard(life context.Context, seeds []string, home revoked.Home, config *tls.Config) *guard {
+func newGuard(
+	life context.Context, seeds revoked.Seeds, home revoked.Home, config *tls.Config,
+) *guard {
 	g := &guard{life: life, open: map[*guardedConn]bool{}}
 	g.tally = revoked.NewTally(seeds, func(_, _ []string) { g.closeRefused() })
 	home.Roots = func() *x509.CertPool { return config.RootCAs }

@@ -46,10 +46,6 @@ func (r *Router) watchMembers(ctx context.Context) {
 	for ctx.Err() == nil {
 		known := *r.members.Load()
 		members := r.pollMembers(ctx, addr, known)
-		if r.guard != nil {
-			// Members of release 0.1.0 name no others to the watcher, and it may have given one up.
-			r.guard.watcher.Add(members...)
-		}
 		switch {
 		case members == nil:
 			// This address has failed, so the next one is tried. Another try here could take as

@@ -19,7 +19,8 @@ func TestAPassGoesWithTheMemberThatGaveIt(t *testing.T) {
 	for _, renewal := range []uint64{0, 99} {
 		c := &Client{cluster: fastlane.NewClusterChoice(nil), offers: map[string]offer{}}
 		c.cluster.Adopt(1)
-		c.revoked = revoked.NewTally(nil, func(_, _ []string) { c.endRevokedSessions() })
+		changed := func(_, _ []string) { c.endRevokedSessions() }
+		c.revoked = revoked.NewTally(revoked.Seeds{}, changed)
 		stolen := &proof.Pass{Cluster: 1, Renewal: renewal}
 		honest := &proof.Pass{Cluster: 1}
 		c.offerPass(&x509.Certificate{SerialNumber: big.NewInt(1)}, stolen)
@@ -57,7 +58,7 @@ func TestARecoveryLeadsNoGatewayBackToAStolenSecret(t *testing.T) {
 			c := &Client{cluster: fastlane.NewClusterChoice(nil), offers: map[string]offer{}}
 			c.began = time.Now()
 			c.cluster.Adopt(1)
-			c.revoked = revoked.NewTally(nil, func(_, _ []string) {})
+			c.revoked = revoked.NewTally(revoked.Seeds{}, func(_, _ []string) {})
 			member := &x509.Certificate{SerialNumber: big.NewInt(1)}
 			c.offerPass(member, &proof.Pass{Cluster: 1, Generation: 1, Renewal: 1})
 

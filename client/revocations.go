@@ -19,7 +19,7 @@ import (
 
 // watchRevocations must be called before the first session is dialled.
 func (c *Client) watchRevocations() {
-	c.revoked = revoked.NewTally(c.seeds, func(_, _ []string) { c.endRevokedSessions() })
+	c.revoked = revoked.NewTally(c.seedsAt(c.seeds), func(_, _ []string) { c.endRevokedSessions() })
 	home := revoked.Home{
 		Cluster:  c.cluster.Chosen,
 		TakePass: c.takeRenewedPass,

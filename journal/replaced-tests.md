@@ -673,3 +673,14 @@ They are described in [the record of its runs](runs/promise-check.md).
 | `TestARebuildLetsNoTransactionCommitThatWasRolledBack` has lost its mark, and takes the new refusal of its commit for an answer. | [Its bug](bugs/rebuild-revives-transaction.md) is fixed. It would have repeated that commit until its deadline. | As strict, says a second reader. Only that one message ends the repeats, and an acknowledged commit is judged as before. |
 | `TestLateLocksAreRemovedAlthoughNoResolverIsToldOfARollback` makes its five locks before it meets any, and its scan ends before the lock that the write is to meet. | [It raced with the collector](flaky-tests.md). | As strict, says a second reader, by reading alone. Each of the five requests still meets only its own lock, since a node removes only the locks that a reply would show, and without its new bound the scan would take the write's. The old test was wrong: nodes learn a safe point up to 2 s apart, so the second range could collect a rollback record between two prewrites, and then had to refuse the next. |
 | The storage simulator's judge keeps suspecting a disk while the run that a clone had superseded goes on. The next damage waits for as long. | It called an old disk intact, in 1 of 1,000 fresh strained seeds. A hung node woke after its clone had acknowledged 125 writes, and the simulated operator destroyed the clone. A peer then rightly exposed the original, and the judge failed the run for P7. With the change, that seed runs alike until then, and passes. | Sound, says a second reader. The old judge was wrong, since that disk did lack acknowledged writes. Suspicion excuses only that one site's exit or new node ID, and after its next start the old rule applies again. No check of answers or data changes. The case arose for none of 172 clones in 200 fresh seeds, so hardly any damage is put off. That reader did not replay the failing seed. |
+
+## Changes that came with counting names, and with each member's own secret
+
+No second reader has checked these yet.
+
+| change | why, and what succeeds it |
+|---|---|
+| `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` has lost its mark. The thief in `impersonate` now names its cluster. | [Its bug](bugs/revoked-member-alone.md) is fixed. An answer that names no cluster is now ignored, which would have made the thief harmless. |
+| `TestAMemberWithNoListCountsForItsAddress` has gone. | It demanded the rule that was the bug. `TestOneNameIsASecondWordOnlyIfTheOperatorSaysSo` demands it only with the option. |
+| `TestMembersThatNameNoClusterAreStillHeard`, `TestOldMembersRenewAWordThoughTheClusterIsUnknown`, `TestARouterPollsEveryListedMemberForASecondWord`, `TestARouterGoesOnPollingAnOldMemberAfterAnUpgradedOneHasDied`, two cases of `TestASecondWordIsRenewedThroughOrdinaryFaults`, and the marked `TestASteeredURLIsSpeltAsTheFirstReleaseSpellsIt` have gone. | They ran beside members of 0.1.0, which this release does not. The case "beside a refusal" of `TestASecondWordLapsesWhenOnlyAThiefIsLeft` demands that such a member counts for nothing. |
+| Tests with a group of one under TLS, or with one stand-in for all members, and the shared name in `TestTheThiefIsRefusedAndItsListUndoneInEveryOrder`, give the option for a lone member. The tunnel in `TestASecondWordIsSoughtAgainThroughARelay` leads to two members in turn. | One name is no longer enough without it. Their checks are the same. |

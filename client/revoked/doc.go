@@ -5,10 +5,10 @@
 // on it. A process that has just started cannot tell who is right from whoever answers first.
 //
 // So a Watcher listens to every member, also to one that another has accused, and a Tally keeps
-// their lists apart. A revocation is confirmed, for good, once it is listed under two names or at
-// most of the addresses that the operator gave. One stolen certificate can do neither. What a
-// member lists alone is obeyed too, until a confirmed revocation covers that member. If two members
-// accuse each other, both are therefore refused until a third is heard.
+// their lists apart. A revocation is confirmed, for good, once it is listed under two names, which
+// one stolen certificate cannot do. What a member lists alone is obeyed too, until a confirmed
+// revocation covers that member. If two members accuse each other, both are therefore refused until
+// a third is heard. Only Seeds.TrustsLoneMember lets addresses count in place of names.
 //
 // The lists of another cluster's members count for nothing. File home.go says how a process tells.
 // File tunnel.go says how a gateway hears the members if it reaches only relays.

@@ -39,7 +39,7 @@ type witness struct {
 	seed string
 }
 
-// testimony is what a witness has said. Release 0.1.0 names no cluster, which is zero here.
+// testimony is what a witness has said.
 type testimony struct {
 	member  *x509.Certificate
 	cluster uint64
@@ -70,11 +70,10 @@ func (s *screen) hear(addr string, member *x509.Certificate, cluster uint64, lis
 		from.seed = addr
 	}
 	said := s.heard[from]
-	if said == nil || (said.cluster != 0 && said.cluster != cluster) {
-		said = &testimony{member: member, listed: map[string]bool{}}
+	if said == nil || said.cluster != cluster {
+		said = &testimony{member: member, cluster: cluster, listed: map[string]bool{}}
 		s.heard[from] = said
 	}
-	said.cluster = cluster
 	if s.settled != 0 {
 		return said.mayBeOf(s.settled) && s.tally.Hear(addr, member, list)
 	}
@@ -88,7 +87,7 @@ func (s *screen) hear(addr string, member *x509.Certificate, cluster uint64, lis
 }
 
 func (t *testimony) mayBeOf(cluster uint64) bool {
-	return cluster == 0 || t.cluster == 0 || t.cluster == cluster
+	return cluster == 0 || t.cluster == cluster
 }
 
 // review is for when the process has learned its cluster.
@@ -110,7 +109,8 @@ func (s *screen) weigh() {
 	if own != 0 && own == home {
 		s.settled = home
 	} else {
-		tally = NewTally(s.tally.seeds, func(confirmed, unconfirmed []string) {
+		seeds := Seeds{Addrs: s.tally.seeds, TrustsLoneMember: s.tally.trustsLoneMember}
+		tally = NewTally(seeds, func(confirmed, unconfirmed []string) {
 			suspects = append(confirmed, unconfirmed...)
 		})
 	}
@@ -126,7 +126,7 @@ func (s *screen) weigh() {
 }
 
 // likelyHome returns zero if one thief could have made it up. A process that has not chosen yet
-// goes by most of its seeds, as its choice will. Two names do not do then: any cluster has those.
+// also needs most of its seeds, as its choice will, because any cluster has two names.
 func (s *screen) likelyHome() uint64 {
 	if s.settled != 0 {
 		return s.settled
@@ -139,8 +139,8 @@ func (s *screen) likelyHome() uint64 {
 	}
 	var found uint64
 	for _, said := range s.heard {
-		_, seeds := s.witnessesOf(said.cluster)
-		if said.cluster == 0 || said.cluster == found || !s.tally.areEnough(nil, seeds) {
+		holders, seeds := s.witnessesOf(said.cluster)
+		if said.cluster == found || !s.tally.areMost(seeds) || !s.tally.areEnough(holders, seeds) {
 			continue
 		}
 		if found != 0 {
@@ -151,12 +151,12 @@ func (s *screen) likelyHome() uint64 {
 	return found
 }
 
-// witnessesOf returns the holders and the seeds that have named one of these clusters.
-func (s *screen) witnessesOf(clusters ...uint64) (holders, seeds map[string]bool) {
+// witnessesOf returns the holders and the seeds that have named a cluster.
+func (s *screen) witnessesOf(cluster uint64) (holders, seeds map[string]bool) {
 	holders = map[string]bool{}
 	seeds = map[string]bool{}
 	for from, said := range s.heard {
-		if slices.Contains(clusters, said.cluster) {
+		if said.cluster == cluster {
 			holders[from.holder] = true
 			seeds[from.seed] = true
 		}
@@ -169,5 +169,5 @@ func (s *screen) witnessesOf(clusters ...uint64) (holders, seeds map[string]bool
 func (s *screen) hasHeardEnough() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tally.areEnough(s.witnessesOf(s.likelyHome(), 0))
+	return s.tally.areEnough(s.witnessesOf(s.likelyHome()))
 }

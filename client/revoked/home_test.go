@@ -20,7 +20,7 @@ type process struct {
 
 func newProcess(onDisk bool) *process {
 	p := new(process)
-	tally := NewTally([]string{"a", "b", "c"}, func(confirmed, unconfirmed []string) {
+	tally := NewTally(Seeds{Addrs: []string{"a", "b", "c"}}, func(confirmed, unconfirmed []string) {
 		p.confirmed = confirmed
 		p.obeyed = slices.Concat(confirmed, unconfirmed)
 	})
@@ -73,12 +73,17 @@ func TestAThiefHidesNothingByNamingAnotherCluster(t *testing.T) {
 	}
 }
 
-func TestMembersThatNameNoClusterAreStillHeard(t *testing.T) {
-	p := newProcess(true)
-	p.cluster = ours
-	p.says("a", 0, "member/c")
-	p.says("b", ours, "member/c")
-	if !slices.Equal(p.confirmed, []string{"member/c"}) || !p.hasHeardEnough() {
-		t.Errorf("it has confirmed %v", p.confirmed)
+// The thief answers at most of the seeds, and names a cluster that it has made up.
+func TestAThiefAtMostAddressesSilencesNoMember(t *testing.T) {
+	for _, chosen := range []uint64{0, invented} {
+		p := newProcess(false)
+		p.cluster = chosen
+		p.says("a", ours, "member/thief")
+		for _, addr := range []string{"b", "c"} {
+			p.hear(addr, member("thief", 1), invented, nil)
+		}
+		if !slices.Contains(p.obeyed, "member/thief") || p.hasHeardEnough() {
+			t.Errorf("having chosen %d, it believes the thief against a member", chosen)
+		}
 	}
 }

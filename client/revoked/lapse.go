@@ -25,7 +25,8 @@ const (
 
 // ErrLapsed is why a process that was running believes no member any more.
 var ErrLapsed = errors.New("for 5 minutes no second member or storage node has confirmed that " +
-	"the members in reach are not revoked: restore the way to one")
+	"the members in reach are not revoked: restore the way to one. A group that has " +
+	"only one member needs --lone-member, or client.WithLoneMember in Go")
 
 // now is the time since the Watcher began, plus 1 ns, so that zero can stand for never.
 func (w *Watcher) now() time.Duration { return time.Since(w.began) + 1 }

@@ -2,6 +2,7 @@ package revoked
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -28,8 +29,11 @@ import (
 type conduct struct {
 	isEndorsed bool
 	// replays sends an endorsement for the first nonce that the process has ever sent.
-	replays      bool
-	isOld        bool
+	replays bool
+	// refuses answers with an error in place of a list.
+	refuses bool
+	// name is that of its certificate, if not its address.
+	name         string
 	isForeign    bool
 	onlyByTunnel bool
 }
@@ -76,7 +80,7 @@ func newScene(t *testing.T) *scene {
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		return s.dial(ctx, addr, false)
 	}
-	tally := NewTally([]string{"a:1", "b:1", "c:1"}, func(_, _ []string) {})
+	tally := NewTally(Seeds{Addrs: []string{"a:1", "b:1", "c:1"}}, func(_, _ []string) {})
 	s.Watcher = Watch(t.Context(), tally, home, dial, false)
 	s.Add("x:1", "y:1")
 	time.Sleep(time.Minute)
@@ -108,10 +112,11 @@ func (s *scene) reach(addr string, byTunnel bool) (conduct, bool) {
 }
 
 func (s *scene) dial(ctx context.Context, addr string, byTunnel bool) (net.Conn, error) {
-	if _, isUp := s.reach(addr, byTunnel); !isUp {
+	first, isUp := s.reach(addr, byTunnel)
+	if !isUp {
 		return nil, net.ErrClosed
 	}
-	pair := selfSigned("member", addr)
+	pair := selfSigned("member", cmp.Or(first.name, addr))
 	near, far := net.Pipe()
 	go func() {
 		defer far.Close()
@@ -125,7 +130,7 @@ func (s *scene) dial(ctx context.Context, addr string, byTunnel bool) (net.Conn,
 				return
 			}
 			member, isUp := s.reach(addr, byTunnel)
-			if !isUp {
+			if !isUp || member.name != first.name {
 				return
 			}
 			status, body := s.answer(member, pair.Leaf, request.FormValue("nonce"))
@@ -138,14 +143,14 @@ func (s *scene) dial(ctx context.Context, addr string, byTunnel bool) (net.Conn,
 }
 
 func (s *scene) answer(member conduct, cert *x509.Certificate, nonce string) (string, []byte) {
-	if member.isOld {
+	if member.refuses {
 		return "403 Forbidden", nil
 	}
 	cluster := uint64(1)
 	if member.isForeign {
 		cluster = 2
 	}
-	answer := Answer{Version: "1", Cluster: &cluster}
+	answer := Answer{Version: "1", Cluster: cluster}
 	if nonce != "" {
 		s.asked.Add(1)
 		s.mu.Lock()
@@ -169,11 +174,12 @@ func (s *scene) answer(member conduct, cert *x509.Certificate, nonce string) (st
 
 func TestASecondWordLapsesWhenOnlyAThiefIsLeft(t *testing.T) {
 	for name, left := range map[string]map[string]conduct{
-		"nobody":          {},
-		"alone":           {"a:1": {}},
-		"behind a relay":  {"a:1": {onlyByTunnel: true}},
-		"posing as 0.1.0": {"a:1": {isOld: true}},
-		"replaying":       {"a:1": {replays: true}},
+		"nobody":           {},
+		"alone":            {"a:1": {}},
+		"behind a relay":   {"a:1": {onlyByTunnel: true}},
+		"beside a refusal": {"a:1": {}, "b:1": {refuses: true}},
+		"at all addresses": {"a:1": {}, "b:1": {name: "a:1"}, "c:1": {name: "a:1"}},
+		"replaying":        {"a:1": {replays: true}},
 		"with another cluster": {
 			"a:1": {}, "x:1": {isForeign: true, isEndorsed: true}, "y:1": {isForeign: true},
 		},
@@ -197,17 +203,14 @@ func TestASecondWordLapsesWhenOnlyAThiefIsLeft(t *testing.T) {
 }
 
 func TestASecondWordIsRenewedThroughOrdinaryFaults(t *testing.T) {
-	old := conduct{isOld: true, onlyByTunnel: true}
 	for name, fault := range map[string]struct {
 		left map[string]conduct
 		// These are the most endorsements and tunnels in an hour.
 		asked, tunnels int64
 	}{
-		"a dead member":     {map[string]conduct{"a:1": {}, "b:1": {}}, 0, 0},
-		"replaced members":  {map[string]conduct{"x:1": {}, "y:1": {}}, 0, 1},
-		"release 0.1.0":     {map[string]conduct{"a:1": {isOld: true}, "b:1": {}}, 0, 0},
-		"one member":        {map[string]conduct{"a:1": {isEndorsed: true}}, 50, 80},
-		"0.1.0, by a relay": {map[string]conduct{"a:1": old, "b:1": old}, 0, 180},
+		"a dead member":    {map[string]conduct{"a:1": {}, "b:1": {}}, 0, 0},
+		"replaced members": {map[string]conduct{"x:1": {}, "y:1": {}}, 0, 1},
+		"one member":       {map[string]conduct{"a:1": {isEndorsed: true}}, 50, 80},
 		"only a relay": {
 			map[string]conduct{"a:1": {isEndorsed: true, onlyByTunnel: true}}, 50, 80,
 		},
@@ -249,30 +252,4 @@ func TestALapsedWordIsRenewedSoonAfterAnOutage(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A Router learns no cluster from members of release 0.1.0.
-func TestOldMembersRenewAWordThoughTheClusterIsUnknown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old := conduct{isOld: true}
-		s := &scene{members: map[string]conduct{"a:1": old, "b:1": old, "c:1": old}}
-		dial := func(ctx context.Context, addr string) (net.Conn, error) {
-			return s.dial(ctx, addr, false)
-		}
-		tally := NewTally([]string{"a:1"}, func(_, _ []string) {})
-		home := Home{Cluster: func() uint64 { return 0 }}
-		s.Watcher = Watch(t.Context(), tally, home, dial, false)
-		s.Add("b:1", "c:1")
-		time.Sleep(time.Minute)
-		s.set(map[string]conduct{"b:1": old, "c:1": old})
-		time.Sleep(2 * WordLifetime)
-		if err := s.CheckSecond(); err != nil {
-			t.Errorf("with two members left, the error is %v", err)
-		}
-		s.set(map[string]conduct{"b:1": old})
-		time.Sleep(WordLifetime)
-		if !s.HasLapsed() {
-			t.Error("one member that is no seed renews the word")
-		}
-	})
 }

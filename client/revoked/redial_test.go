@@ -20,16 +20,10 @@ import (
 
 // dialMember connects to a member that gives every poll the same answer.
 func dialMember(ctx context.Context, serial int64, answer string) (net.Conn, error) {
-	return dialMemberWith(ctx, serial, "200 OK", answer)
+	return dialNamed(ctx, "m", serial, answer)
 }
 
-func dialMemberWith(ctx context.Context, serial int64, status, answer string) (net.Conn, error) {
-	return dialNamed(ctx, "m", serial, status, answer)
-}
-
-func dialNamed(
-	ctx context.Context, name string, serial int64, status, answer string,
-) (net.Conn, error) {
+func dialNamed(ctx context.Context, name string, serial int64, answer string) (net.Conn, error) {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(serial),
@@ -49,8 +43,8 @@ func dialNamed(
 			if _, err := http.ReadRequest(in); err != nil {
 				return
 			}
-			fmt.Fprintf(member, "HTTP/1.1 %s\r\nContent-Length: %d\r\n\r\n%s",
-				status, len(answer), answer)
+			fmt.Fprintf(member, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s",
+				len(answer), answer)
 		}
 	}()
 	conn := tls.Client(near, &tls.Config{InsecureSkipVerify: true})
@@ -70,7 +64,7 @@ func TestAMemberIsHeardUnderItsNewCertificate(t *testing.T) {
 		}
 		take := func(from *x509.Certificate, _ []byte) { giver.Store(from.SerialNumber.Int64()) }
 		home := Home{Cluster: func() uint64 { return 1 }, TakePass: take}
-		tally := NewTally([]string{"relay:1", "member:1"}, func(_, _ []string) {})
+		tally := NewTally(Seeds{Addrs: []string{"relay:1", "member:1"}}, func(_, _ []string) {})
 		Watch(t.Context(), tally, home, dial, true)
 		time.Sleep(2 * retryPause)
 		if got := giver.Load(); got != 2 {
@@ -86,7 +80,7 @@ func TestListedAddressesDelayRelaysOnlyBriefly(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		tally := NewTally([]string{"relay:1"}, func(_, _ []string) {})
+		tally := NewTally(Seeds{Addrs: []string{"relay:1"}}, func(_, _ []string) {})
 		w := Watch(t.Context(), tally, Home{Cluster: func() uint64 { return 1 }}, silent, false)
 		go func() {
 			for i := range maxWatched {

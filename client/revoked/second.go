@@ -4,11 +4,12 @@ package revoked
 // reaches one member only, that may be a thief, which can send all that the honest member of a
 // group of one could. So it believes no member until it has a second word, which is one of these:
 //
-//   - Members of two names have answered at its seeds, or members at most of its seeds. A seed that
-//     is a relay counts for the member to which its tunnel leads.
+//   - Members of two names have answered at its seeds. A seed that is a relay counts for the
+//     member to which its tunnel leads.
 //   - The member at a seed has brought an endorsement. That is a signed statement, by another
 //     member or a storage node, that this certificate is of its own cluster and is not revoked. It
 //     covers a nonce that the process has drawn, so none from before the revocation will do.
+//   - Only with Seeds.TrustsLoneMember: members of any name have answered at most of its seeds.
 //
 // Members at other addresses than the seeds count for nothing at first, because a thief can list
 // those of another cluster that has the same authority. File lapse.go says how the word is renewed.
@@ -35,7 +36,8 @@ const (
 
 // ErrNoSecond is why a process believes no member yet.
 var ErrNoSecond = errors.New("no second member or storage node has confirmed that this member " +
-	"is not revoked: start one, or list only the addresses of members that exist")
+	"is not revoked: start one. If the group has only one member, or one certificate name, " +
+	"give --lone-member, or client.WithLoneMember in Go")
 
 // Endorsement is the statement for a member's certificate, whose serial number is in hexadecimal.
 func Endorsement(nonce, serial string, cluster uint64) []byte {
@@ -121,32 +123,31 @@ func (w *Watcher) weighSecond(addr string, member *x509.Certificate, q question,
 		w.takeWord(q.sentAt)
 	}
 	w.takeWord(nthLatest(w.holderHeardAt, 2))
-	w.takeWord(nthLatest(w.seedHeardAt, len(w.tally.seeds)/2+1))
+	if w.tally.trustsLoneMember {
+		w.takeWord(nthLatest(w.seedHeardAt, len(w.tally.seeds)/2+1))
+	}
 }
 
 // mayRenew counts the members of the process's own cluster at any address, since all those at the
-// seeds may have been replaced. Release 0.1.0 names no cluster, so a Router may not know its own.
+// seeds may have been replaced.
 func (w *Watcher) mayRenew(isSeed bool, member *x509.Certificate, answer Answer) bool {
 	if w.tally.hasConfirmed(member) {
 		return false
-	}
-	if answer.Cluster == nil {
-		return true
 	}
 	own := w.screen.home.Cluster()
 	if own == 0 {
 		return isSeed
 	}
-	return *answer.Cluster == own
+	return answer.Cluster == own
 }
 
 func (w *Watcher) isEndorsed(member *x509.Certificate, nonce string, answer Answer) bool {
 	signed, err := statement.Parse(answer.Endorsement)
 	roots := w.screen.home.Roots
-	if err != nil || answer.Cluster == nil || roots == nil {
+	if err != nil || roots == nil {
 		return false
 	}
-	want := Endorsement(nonce, member.SerialNumber.Text(16), *answer.Cluster)
+	want := Endorsement(nonce, member.SerialNumber.Text(16), answer.Cluster)
 	if !slices.Equal(signed.Statement, want) {
 		return false
 	}

@@ -3,32 +3,44 @@ package revoked
 import (
 	"context"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// A member that gives no list is believed if it has the only address, and not if it has one of two.
-func TestAMemberWithNoListCountsForItsAddress(t *testing.T) {
-	for _, status := range []string{"403 Forbidden", "404 Not Found"} {
-		for _, seeds := range [][]string{{"member:1"}, {"member:1", "dead:1"}} {
-			synctest.Test(t, func(t *testing.T) {
-				dial := func(ctx context.Context, addr string) (net.Conn, error) {
-					if addr != "member:1" {
-						return nil, net.ErrClosed
-					}
-					return dialMemberWith(ctx, 1, status, "")
+// A group of one looks like a thief, so it is believed only if the operator has said so, and only
+// at most of the addresses.
+func TestOneNameIsASecondWordOnlyIfTheOperatorSaysSo(t *testing.T) {
+	for _, c := range []struct {
+		seeds      Seeds
+		isBelieved bool
+	}{
+		{Seeds{Addrs: []string{"member:1"}}, false},
+		{Seeds{Addrs: []string{"member:1", "member:2", "member:3"}}, false},
+		{Seeds{Addrs: []string{"member:1"}, TrustsLoneMember: true}, true},
+		{Seeds{Addrs: []string{"member:1", "member:2", "dead:1"}, TrustsLoneMember: true}, true},
+		{Seeds{Addrs: []string{"member:1", "dead:1"}, TrustsLoneMember: true}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dial := func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr == "dead:1" {
+					return nil, net.ErrClosed
 				}
-				tally := NewTally(seeds, func(_, _ []string) {})
-				home := Home{Cluster: func() uint64 { return 1 }}
-				w := Watch(t.Context(), tally, home, dial, true)
-				time.Sleep(time.Minute)
-				if err := w.CheckSecond(); (err == nil) != (len(seeds) == 1) {
-					t.Errorf("with %s, and the seeds %v, the error is %v", status, seeds, err)
-				}
-			})
-		}
+				return dialMember(ctx, 1, `{"cluster": "1"}`)
+			}
+			tally := NewTally(c.seeds, func(_, _ []string) {})
+			w := Watch(t.Context(), tally, Home{Cluster: func() uint64 { return 1 }}, dial, true)
+			time.Sleep(time.Minute)
+			err := w.CheckSecond()
+			if (err == nil) != c.isBelieved {
+				t.Errorf("one name is misjudged with %+v: the error is %v", c.seeds, err)
+			}
+			if err != nil && !strings.Contains(err.Error(), "--lone-member") {
+				t.Errorf("the error does not name the option: %v", err)
+			}
+		})
 	}
 }
 
@@ -44,11 +56,14 @@ func TestASecondWordIsSoughtAgainThroughARelay(t *testing.T) {
 			if !isUp.Load() {
 				return nil, net.ErrClosed
 			}
-			return dialNamed(ctx, addr, 1, "200 OK", `{"cluster": "1"}`)
+			return dialNamed(ctx, addr, 1, `{"cluster": "1"}`)
 		}
-		tunnel := func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, "a:1") }
+		var tunnels atomic.Int64
+		tunnel := func(ctx context.Context, _ string) (net.Conn, error) {
+			return dial(ctx, []string{"a:1", "b:1"}[tunnels.Add(1)%2])
+		}
 		home := Home{Cluster: func() uint64 { return 1 }, Tunnel: tunnel}
-		tally := NewTally([]string{"relay:1"}, func(_, _ []string) {})
+		tally := NewTally(Seeds{Addrs: []string{"relay:1"}}, func(_, _ []string) {})
 		w := Watch(t.Context(), tally, home, dial, false)
 		time.Sleep(time.Minute)
 		isUp.Store(true)

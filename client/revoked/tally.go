@@ -28,10 +28,21 @@ func (e entries) areIn(list map[string]bool) bool { return list[e.serial] || lis
 // at which it was heard.
 type claims map[string][]string
 
+// Seeds is what the operator has told a process about its members.
+type Seeds struct {
+	// Addrs are the addresses of members or relays.
+	Addrs []string
+	// TrustsLoneMember lets one name pass for the group, if it answers at most of the addresses.
+	// That is all that a group of one can show, or one whose members share a name. The thief of a
+	// revoked certificate can show as much, so the process cannot tell the two apart.
+	TrustsLoneMember bool
+}
+
 // Tally decides which revocations to obey. It is safe for concurrent use.
 type Tally struct {
-	seeds   []string
-	changed func(confirmed, unconfirmed []string)
+	seeds            []string
+	trustsLoneMember bool
+	changed          func(confirmed, unconfirmed []string)
 	// changing keeps the calls of changed in order.
 	changing sync.Mutex
 
@@ -43,14 +54,15 @@ type Tally struct {
 	suspects []string
 }
 
-// NewTally returns an empty tally. The seeds are the members' addresses as the operator gave them.
-// It calls changed with all that is to be obeyed, whenever that has changed.
-func NewTally(seeds []string, changed func(confirmed, unconfirmed []string)) *Tally {
+// NewTally returns an empty tally. It calls changed with all that is to be obeyed, whenever that
+// has changed.
+func NewTally(seeds Seeds, changed func(confirmed, unconfirmed []string)) *Tally {
 	return &Tally{
-		seeds:     slices.Compact(slices.Sorted(slices.Values(seeds))),
-		changed:   changed,
-		confirmed: map[string]bool{},
-		claims:    map[entries]claims{},
+		seeds:            slices.Compact(slices.Sorted(slices.Values(seeds.Addrs))),
+		trustsLoneMember: seeds.TrustsLoneMember,
+		changed:          changed,
+		confirmed:        map[string]bool{},
+		claims:           map[entries]claims{},
 	}
 }
 
@@ -125,10 +137,12 @@ func (t *Tally) isBacked(entry string) bool {
 }
 
 // areEnough counts names, and not certificates, since a thief may have a holder's older ones too.
-// The seeds are for a cluster that has one member, or whose members share a name.
+// Addresses prove nothing, because one thief can answer at any number of them.
 func (t *Tally) areEnough(holders, seeds map[string]bool) bool {
-	return len(holders) >= 2 || 2*len(seeds) > len(t.seeds)
+	return len(holders) >= 2 || (t.trustsLoneMember && t.areMost(seeds))
 }
+
+func (t *Tally) areMost(seeds map[string]bool) bool { return 2*len(seeds) > len(t.seeds) }
 
 // areEnoughAt is areEnough for the holders at some addresses.
 func (t *Tally) areEnoughAt(holderAt map[string]string) bool {

@@ -25,7 +25,8 @@ func TestTheThiefIsRefusedAndItsListUndoneInEveryOrder(t *testing.T) {
 		orders := [][]int{{0, 1, 2}, {0, 2, 1}, {2, 0, 1}, {2, 2, 0, 2, 1, 2}}
 		for _, order := range orders {
 			var obeyed []string
-			tally := NewTally(seeds, func(confirmed, unconfirmed []string) {
+			given := Seeds{Addrs: seeds, TrustsLoneMember: name == "a shared name"}
+			tally := NewTally(given, func(confirmed, unconfirmed []string) {
 				obeyed = append(confirmed, unconfirmed...)
 			})
 			for _, i := range order {
@@ -42,12 +43,12 @@ func TestTheThiefIsRefusedAndItsListUndoneInEveryOrder(t *testing.T) {
 }
 
 func TestAThiefConfirmsNothingWithOldCertificatesOrInventedAddresses(t *testing.T) {
-	tally := NewTally([]string{"a:1", "b:1", "c:1"}, func(confirmed, _ []string) {
+	tally := NewTally(Seeds{Addrs: []string{"a:1", "b:1", "c:1"}}, func(confirmed, _ []string) {
 		if len(confirmed) > 0 {
 			t.Errorf("one holder has confirmed %v", confirmed)
 		}
 	})
-	for serial, addr := range []string{"c:1", "c:2", "c:3"} {
+	for serial, addr := range []string{"c:1", "c:2", "c:3", "a:1", "b:1"} {
 		tally.Hear(addr, member("c", int64(serial)), []string{"member/a"})
 	}
 }

@@ -10,7 +10,6 @@ package revoked
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -28,16 +27,12 @@ const (
 )
 
 // PollThrough asks the member to which a relay's tunnel leads. It fails unless a member has given
-// its list, or is too old to have one for gateways.
+// its list.
 func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	transport := newTransport(ctx, w.screen.home.Tunnel, relay)
 	defer transport.CloseIdleConnections()
 	q := w.newQuestion(w.lacksWordFrom(relay) || w.isDue())
 	answer, member, err := pollMember(ctx, transport, relay, "", q.nonce)
-	if errors.Is(err, errRefused) {
-		w.weighSecond(relay, member, q, answer)
-		return nil
-	}
 	if err != nil {
 		return err
 	}
@@ -142,7 +137,7 @@ func (w *Watcher) awaitHints(ctx context.Context, addr string, hints chan<- stru
 	known := "0"
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		answer, _, err := poll(ctx, transport, addr+CountPath, url.Values{"known": {known}})
-		if err != nil { // A relay of release 0.1.0 gives no hints.
+		if err != nil {
 			pause = min(2*max(pause, retryPause), refusedPause)
 			continue
 		}

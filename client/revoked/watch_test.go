@@ -44,7 +44,7 @@ func TestARelayIsSeldomAskedForTheList(t *testing.T) {
 			conn := tls.Client(near, &tls.Config{InsecureSkipVerify: true})
 			return conn, conn.HandshakeContext(ctx)
 		}
-		tally := NewTally([]string{"relay:1"}, func(_, _ []string) {})
+		tally := NewTally(Seeds{Addrs: []string{"relay:1"}}, func(_, _ []string) {})
 		Watch(t.Context(), tally, Home{Cluster: func() uint64 { return 1 }}, dial, false)
 		time.Sleep(time.Hour)
 		if n := polls.Load(); n < 5 || n > 15 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -33,6 +34,19 @@ func (f *AddrFlag) AfterApply() error {
 		}
 	}
 	return nil
+}
+
+// LoneMemberFlag is taken by every command that believes a member only on a second word.
+type LoneMemberFlag struct {
+	// LoneMember lets a group of one start under TLS. It is off because the thief of a revoked
+	// member's certificate can pose as such a group. Turn it on only if the group has one member,
+	// or one certificate name. It gains no speed. See journal/bugs/revoked-member-alone.md.
+	LoneMember bool `help:"With TLS, believe a group that has only one member, or one certificate name."`
+}
+
+// SeedsAt returns what the process has been told about its members.
+func (f LoneMemberFlag) SeedsAt(addrs []string) revoked.Seeds {
+	return revoked.Seeds{Addrs: addrs, TrustsLoneMember: f.LoneMember}
 }
 
 // CheckAddr refuses a flag's value that is not HOST:PORT.

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
+	clientrevoked "github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/api/admin"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -17,6 +22,10 @@ type certRevokeCmd struct {
 	Serial string     `placeholder:"HEX" help:"The certificate's serial number."`
 	Role   trust.Role `placeholder:"ROLE" help:"With --name: the holder's role."`
 	Name   string     `placeholder:"NAME" help:"Revoke all certificates of this name, for good."`
+	// Wait lets a script know that the thief is believed nowhere. It is off because that takes over
+	// 5 minutes. Turn it on before you declare a theft dealt with. Nothing was measured. See
+	// journal/bugs/revoked-member-alone.md.
+	Wait bool `help:"Return only once the revocation is in force everywhere, which takes 5 minutes or more."`
 	yesFlag
 	operatorFlags
 }
@@ -25,6 +34,10 @@ func (certRevokeCmd) Help() string {
 	return `Members, relays and storage nodes close the certificate's connections, and refuse it from
 then on. This cannot be undone. If one of your own processes still uses the certificate, first keep
 a copy of its tls.crt and issue the process a new one. Then revoke the copy.
+
+A gateway that hears only the thief stops believing it 5 minutes after the last member or storage
+node has confirmed the revocation. The command says when that is, or which of them it still lacks.
+Repeating it is harmless.
 
     meridian cert revoke certs/gw7 --addr 10.0.0.1:2379 --certs certs/ann
     meridian cert revoke --serial 5f3a09c1 --addr 10.0.0.1:2379 --certs certs/ann
@@ -51,7 +64,7 @@ func (c *certRevokeCmd) request() (request admin.Revoke, what string, err error)
 	return request, "", errors.New("give a path, or --serial, or --role with --name")
 }
 
-func (c *certRevokeCmd) Run(ctx context.Context) error {
+func (c *certRevokeCmd) Run(ctx context.Context, m *machine.Machine) error {
 	request, what, err := c.request()
 	if err != nil {
 		return BadInput(err)
@@ -70,8 +83,84 @@ func (c *certRevokeCmd) Run(ctx context.Context) error {
 	if err := c.confirm(ctx, "Revoke %s? This cannot be undone.", what); err != nil {
 		return err
 	}
-	return act(ctx, c.operatorFlags, "/api/revoke", request, say(
-		"Revoked %s. Each server closes its connections as soon as it hears from a member.", what))
+	var result revocationResult
+	if err := c.api.Post(ctx, "/api/revoke", request, &result.Record); err != nil {
+		return err
+	}
+	if !c.JSON {
+		fmt.Printf("Revoked %s.\n", what)
+	}
+	var servers []string
+	if err := c.api.Get(ctx, admin.EndorsersPath, &servers); err != nil {
+		return fmt.Errorf("it is revoked, but the servers cannot be listed to see whether they "+
+			"have heard: repeat the command, once all members are upgraded: %w", err)
+	}
+	transport := port.Dialer{Machine: m, Identity: own}.HTTP()
+	ask := func(addrs []string) []string {
+		return revocation.Unconfirmed(ctx, transport, revoked, addrs)
+	}
+	result.Unconfirmed, result.InForceAt = c.followSpread(ctx, servers, ask)
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("it is revoked, but may not be in force everywhere yet: %w", err)
+	}
+	return present(c.operatorFlags, result, func(result revocationResult) {
+		if c.Wait {
+			fmt.Println("It is now in force everywhere.")
+		} else {
+			fmt.Println(describeSpread(result.Unconfirmed, result.InForceAt))
+		}
+	})
+}
+
+// revocationResult is what `cert revoke --json` prints.
+type revocationResult struct {
+	revocation.Record
+	// Unconfirmed has the members and storage nodes that are not known to have the revocation.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+	// InForceAt is left out while there are any.
+	InForceAt time.Time `json:"in_force_at,omitzero"`
+}
+
+const (
+	// spreadPause is the time between two rounds of questions, with --wait.
+	spreadPause = time.Second
+	// wordSlack allows for gateways whose clocks run up to 1% slower than this machine's.
+	wordSlack = clientrevoked.WordLifetime / 100
+)
+
+// followSpread returns the servers that lack the revocation, or else when it is in force
+// everywhere. With --wait it returns only at that time, or when ctx ends.
+func (c *certRevokeCmd) followSpread(
+	ctx context.Context, servers []string, unconfirmedAmong func([]string) []string,
+) (unconfirmed []string, inForceAt time.Time) {
+	unconfirmed = unconfirmedAmong(servers)
+	for told := 0; c.Wait && len(unconfirmed) > 0 && machine.Sleep(ctx, spreadPause); {
+		if told != len(unconfirmed) {
+			told = len(unconfirmed)
+			fmt.Fprintln(os.Stderr, describeSpread(unconfirmed, time.Time{}))
+		}
+		unconfirmed = unconfirmedAmong(unconfirmed)
+	}
+	if len(unconfirmed) > 0 {
+		return unconfirmed, time.Time{}
+	}
+	inForceAt = time.Now().Add(clientrevoked.WordLifetime + wordSlack)
+	if c.Wait {
+		fmt.Fprintln(os.Stderr, describeSpread(nil, inForceAt))
+		machine.Sleep(ctx, time.Until(inForceAt))
+	}
+	return nil, inForceAt.UTC()
+}
+
+func describeSpread(unconfirmed []string, inForceAt time.Time) string {
+	if len(unconfirmed) > 0 {
+		return fmt.Sprintf("It is not in force everywhere: %s did not confirm it. Start, "+
+			"upgrade or reconnect each, or remove it and repeat this command.",
+			strings.Join(unconfirmed, ", "))
+	}
+	return fmt.Sprintf("Every member and storage node has confirmed it. From %s it is in force "+
+		"everywhere, also at gateways that hear only the thief.",
+		inForceAt.UTC().Format(time.RFC3339))
 }
 
 type certRevokedCmd struct{ operatorFlags }

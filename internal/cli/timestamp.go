@@ -14,6 +14,7 @@ type timestampCmd struct {
 	Timeout time.Duration `default:"5s" help:"How long to wait for a leader."`
 	AddrFlag
 	CertsFlag
+	LoneMemberFlag
 	JSONFlag
 }
 
@@ -59,8 +60,11 @@ func (c *timestampCmd) ask(ctx context.Context) (client.Timestamp, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	gateway, err := client.Dial(ctx, c.Addr,
-		client.WithTLS(id.ClientTLS(trust.Member, trust.Relay)))
+	options := []client.Option{client.WithTLS(id.ClientTLS(trust.Member, trust.Relay))}
+	if c.LoneMember {
+		options = append(options, client.WithLoneMember())
+	}
+	gateway, err := client.Dial(ctx, c.Addr, options...)
 	if err != nil {
 		return 0, Unavailable(fmt.Errorf("%w: check --addr and --certs", err))
 	}

@@ -24,9 +24,10 @@ const (
 	maxEndorsementBytes = 32 << 10
 )
 
-// HandleEndorsements signs for a member, at another member or at a storage node. Call FollowMembers
-// before the port is served.
+// HandleEndorsements signs for a member, at another member or at a storage node, and says which
+// revocations have arrived there. Call FollowMembers before the port is served.
 func (l *List) HandleEndorsements(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+confirmedPath, l.serveConfirmed)
 	mux.HandleFunc("GET "+endorsePath, func(w http.ResponseWriter, r *http.Request) {
 		caller := trust.CallerFrom(r.Context())
 		serial := r.URL.Query().Get("serial")

@@ -58,10 +58,9 @@ type List struct {
 
 // Open applies the revocations that are kept in dir, which is empty for a relay. Call it before the
 // port is served. A file that cannot be read is only logged, since the members have the list too.
-// The seeds are the members' addresses, as the operator gave them. The function cluster returns
-// the process's own, or zero until it has one.
+// The function cluster returns the process's own, or zero until it has one.
 func Open(
-	m *machine.Machine, id *trust.Identity, dir string, seeds []string, cluster func() uint64,
+	m *machine.Machine, id *trust.Identity, dir string, seeds revoked.Seeds, cluster func() uint64,
 ) *List {
 	l := &List{machine: m, identity: id, cluster: cluster, grew: make(chan struct{})}
 	l.tally = revoked.NewTally(seeds, l.obey)
@@ -108,6 +107,13 @@ func (l *List) FollowLog(ctx context.Context, self Member) {
 // closed.
 func (l *List) CutOff(records map[string][]byte) {
 	l.tally.Confirm(convert[string](Among(records)))
+}
+
+// news returns a channel that the next call of answerPolls closes.
+func (l *List) news() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.grew
 }
 
 func (l *List) answerPolls() {

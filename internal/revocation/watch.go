@@ -32,9 +32,8 @@ func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
 	current := func() revoked.Answer {
 		list := convert[string](l.identity.Revoked())
 		version := fmt.Sprintf("%s-%d-%d", process, len(list), self.Renewals())
-		cluster := l.cluster()
 		return revoked.Answer{
-			Version: version, Revoked: list, Members: self.Addrs(), Cluster: &cluster,
+			Version: version, Revoked: list, Members: self.Addrs(), Cluster: l.cluster(),
 		}
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
@@ -63,9 +62,7 @@ func (l *List) HandleCount(mux *http.ServeMux) {
 
 // hold makes a poll wait for news if its caller knows the current version. It returns the caller's.
 func (l *List) hold(r *http.Request, version func() string) (known string) {
-	l.mu.Lock()
-	grew := l.grew
-	l.mu.Unlock()
+	grew := l.news()
 	known = r.URL.Query().Get("known")
 	if version() == known {
 		select {
@@ -90,7 +87,17 @@ func (l *List) FollowMembers(ctx context.Context) {
 		l.watcher = revoked.Watch(ctx, l.tally, home, l.dial, false)
 		if !isMember {
 			l.identity.DoubtServers(l.watcher.CheckSecond)
+			time.AfterFunc(firstWordPatience, l.warnOfNoWord)
 		}
+	}
+}
+
+// firstWordPatience is how long a process waits for its first second word before it logs why.
+const firstWordPatience = 5 * time.Second
+
+func (l *List) warnOfNoWord() {
+	if err := l.watcher.CheckSecond(); err != nil {
+		slog.Warn("calling no member yet", "why", err)
 	}
 }
 

@@ -35,5 +35,4 @@ two of its members. The gateway is then of that cluster, and drops the honest li
 That is now fixed: [thief-names-cluster](thief-names-cluster.md).
 
 **Tests.** `TestNobodyTakesAnotherClustersRevocations` in `internal/lab/checks/safety`. In `client/revoked`,
-`TestAnotherClustersListIsNeverFinal`, `TestAThiefHidesNothingByNamingAnotherCluster` and
-`TestMembersThatNameNoClusterAreStillHeard`.
+`TestAnotherClustersListIsNeverFinal`, `TestAThiefHidesNothingByNamingAnotherCluster`.

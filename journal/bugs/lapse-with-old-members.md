@@ -21,3 +21,5 @@ One fault was found in simulated time. An old member is given up once an upgrade
 nobody named it again. The Router now does after every poll (`TestARouterGoesOnPollingAnOldMemberAfterAnUpgradedOneHasDied`).
 
 **Tests.** `TestOldMembersRenewAWordThoughTheClusterIsUnknown` in `client/revoked`, and `TestARouterPollsEveryListedMemberForASecondWord` in `client`.
+
+That code and its tests have gone, since 0.1.0 now upgrades through 0.1.1.

@@ -1,7 +1,7 @@
 # revoked-member-alone: a process that hears no honest member believes a revoked one
 
-**Status:** open for stock clients that are not guarded, and in the cases under "What is left". It is mended for a gateway, a `Router` or a relay
-that has several addresses: at once if it starts after the revocation, and within 5 minutes if it was running. A guarded client of PD believes only the members that its `Router` does.
+**Status:** fixed. What no server can prevent is [in the threat model](../../docs/threat-model.md#what-a-revocation-cannot-do).
+The last part of the fix is under "Names, and never addresses". The text before that describes release 0.1.1.
 
 **How it showed.** A member's certificate was revoked, and the other members were then stopped. A new
 gateway took a repeated timestamp from the thief, which listened at that member's address.
@@ -56,7 +56,7 @@ rolling upgrade, no word lapsed and no request failed. In an outage, a gateway t
 A gateway that hears one member, or only relays, asks for at most 48 endorsements an hour. If 10,000 all do, that is about 90 a second, each
 signed by the members and three storage nodes. That figure is computed, and was not measured.
 
-**What is left.**
+**What 0.1.1 left.**
 
 - A stock client that is not guarded asks nobody, and a process whose addresses are mostly the thief's cannot tell it from a group of one that has no
   storage node. No server can fix either, short of refusing every such group. `txnkv.NewClient` takes no options for the client of PD that it makes, so it
@@ -73,7 +73,7 @@ and relays' lists. Certificates with a short life bound the harm, since [connect
 
 **Tests.** In `internal/lab/checks/safety`: `TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp`,
 `TestARelayThatReachesOnlyARevokedMemberGivesNoTimestamp`, `TestAGatewayOrRelayStartsWithOneHonestMember` and
-`TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` is marked as expected to fail.
+`TestAMemberIsEndorsedUnderItsNewCertificate`. `TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp` was marked as expected to fail.
 `TestNoThiefIsBelievedOnceASecondWordHasLapsed` there is heavy, since it waits out the 5 minutes on real processes.
 For the guard: `TestANewGuardedStockClientTakesNoTimestampFromARevokedMember` and `TestAGuardedStockClientLeavesAMemberThatIsRevoked`.
 In `client/revoked`: `TestAMemberWithNoListCountsForItsAddress`, `TestASecondWordLapsesWhenOnlyAThiefIsLeft`,
@@ -100,3 +100,30 @@ or its links to all members cut. After 330 s with no member, all had answers wit
   Gateways that were given that relay still believed it after 6, when the run ended.
 
 A step of the wall clock was not tried. By reading, only the monotonic clock counts.
+
+## Names, and never addresses
+
+Release 0.1.1 also took members at most of the given addresses for a second word, whatever their names, so that a group of one could start.
+A gateway that was given only the thief's address, or a load balancer's, therefore believed the thief for ever.
+
+| option | result |
+|---|---|
+| Ask the member how large its group is. | Weighed. The thief says one. |
+| Refuse every group of one under TLS. | Weighed. Its first storage node could never join, and a recovery onto one member would be useless without nodes. |
+| **Count only names, unless the operator gives `--lone-member`.** | Built. The marked test passes with its steps unchanged. |
+
+The rule was in three places, and the first plan named only two. The third chose which cluster's lists to obey before the process had chosen
+its cluster. There a thief at two of three addresses could name an invented cluster, and so have the honest member's list dropped, while that
+member still counted as the second name (`TestAThiefAtMostAddressesSilencesNoMember`).
+
+A member that answered with an error in place of a list used to count as a name, for the sake of 0.1.0. That has gone too. So has the bound of
+10 minutes behind a relay: a relay's tunnel no longer counts as an address, so a gateway's word never rests on a relay's.
+
+The bound of 5 minutes starts only when no honest server would endorse the thief. So `cert revoke` asks every member and storage node whether it has
+confirmed the revocation, and names a time only then. The command asks them itself, since 1,000 handshakes at once could cost the leader its lease.
+
+**Cost.** A gateway that is given one address of a larger group now needs an endorsement at its start, and asks for it at once. If it reaches
+a second member, that renews its word from then on. A group of one with no storage node needs the option at its gateways.
+
+**Tests.** `TestOneNameIsASecondWordOnlyIfTheOperatorSaysSo`, `TestAGroupOfOneUnderTLSNeedsTheOption`, `TestRevokeSaysWhenItIsInForceEverywhere`,
+`TestRevokeWaitsOutTheLastEndorsement` and `TestMutantsOfTheGuardsAgainstOneStolenKey`.

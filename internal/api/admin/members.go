@@ -61,6 +61,10 @@ type Revoke struct {
 	Name   string     `json:"name,omitempty"`
 }
 
+// EndorsersPath lists the addresses of the members and storage nodes. Any of them would endorse a
+// revoked member until it has heard of the revocation.
+const EndorsersPath = "/api/revoked/endorsers"
+
 // Revocation checks the request, and returns what it revokes.
 func (r Revoke) Revocation() (trust.Revocation, error) {
 	if r.Serial != "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
 	"github.com/ledgerline/meridian/internal/consensus/member"
+	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -104,4 +105,15 @@ func (s *Server) revoked(r *http.Request) (any, error) {
 		list = append(list, records[revoked])
 	}
 	return list, term.Confirm(r.Context())
+}
+
+// endorsers answers admin.EndorsersPath.
+func (s *Server) endorsers(r *http.Request) (any, error) {
+	term, err := s.member.Term()
+	if err != nil {
+		return nil, err
+	}
+	addrs := slices.Concat(s.member.Addrs(), placement.NodeAddrs(s.member.State().Records))
+	slices.Sort(addrs)
+	return slices.Compact(addrs), term.Confirm(r.Context())
 }

@@ -101,6 +101,7 @@ func (s *Server) routes() []router.Route {
 
 		// Certificates.
 		route("GET /api/revoked", readers, atLeader(s.revoked)),
+		route("GET "+admin.EndorsersPath, admins, atLeader(s.endorsers)),
 		route("POST /api/revoke", admins, atLeader(s.revoke)),
 	}
 	return slices.Concat(own, s.pdWriteRoutes(),

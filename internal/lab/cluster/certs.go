@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"crypto/tls"
 	"path/filepath"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -23,6 +25,18 @@ func (c *Cluster) Certs(role trust.Role) string {
 		return ""
 	}
 	return filepath.Join(c.config.Dir, string(role)+"-certs")
+}
+
+// IsLone says whether the cluster is a group of one under TLS, which its callers must be told.
+func (c *Cluster) IsLone() bool { return c.config.TLS && c.config.Members == 1 }
+
+// GatewayOptions returns the options of a client or a Router that calls with a TLS configuration.
+func (c *Cluster) GatewayOptions(config *tls.Config) []client.Option {
+	options := []client.Option{client.WithTLS(config)}
+	if c.IsLone() {
+		options = append(options, client.WithLoneMember())
+	}
+	return options
 }
 
 // Dialer calls the nodes as an admin, from a machine that no fault touches.

@@ -186,6 +186,9 @@ func (c *Cluster) commandLine(n *Node) []string {
 	if c.config.TLS {
 		args = append(args, "--certs", n.certsDir())
 	}
+	if c.IsLone() && n.Role != Member {
+		args = append(args, "--lone-member")
+	}
 	return append(args, c.config.Flags[n.Role]...)
 }
 

@@ -23,6 +23,9 @@ func DBAs(t testing.TB, c *cluster.Cluster, role trust.Role, opts ...txn.Option)
 		Must(t, err)
 		opts = append(opts, txn.WithCertificates(certs))
 	}
+	if c.IsLone() {
+		opts = append(opts, txn.WithClientOptions(client.WithLoneMember()))
+	}
 	db, err := txn.Open(Context(t), c.Addrs(), opts...)
 	Must(t, err)
 	t.Cleanup(func() { db.Close() })

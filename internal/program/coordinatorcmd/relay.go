@@ -30,6 +30,7 @@ type relayCmd struct {
 	Listen    string `required:"" placeholder:"HOST:PORT" help:"The one port for gateways and HTTP, over TCP and UDP."`
 	Advertise string `placeholder:"HOST:PORT" help:"How gateways reach this relay, if not at --listen."`
 	cli.AddrFlag
+	cli.LoneMemberFlag
 	stockFlags
 	program.ServerFlags
 }
@@ -55,7 +56,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	machine.PaceCollector()
 	// A relay has no list of its own, so it asks for one before it believes any member.
 	var opened atomic.Pointer[frontend.Frontend]
-	revoked := revocation.Open(m, id, "", c.Addr, func() uint64 {
+	revoked := revocation.Open(m, id, "", c.SeedsAt(c.Addr), func() uint64 {
 		if d := opened.Load(); d != nil {
 			return d.Cluster()
 		}

@@ -65,7 +65,7 @@ func TestARouterThatLosesTheMembersGetsRoutesThroughARelay(t *testing.T) {
 			if secure {
 				holder = guest(t, c, trust.Member, "silent")
 				config := guest(t, c, trust.Gateway, "remote").Identity.ClientTLS()
-				options = append(options, client.WithTLS(config))
+				options = c.GatewayOptions(config)
 			}
 			router, err := client.NewRouter([]string{silentMember(t, c, holder, "")}, options...)
 			labtest.Must(t, err)
@@ -123,7 +123,7 @@ func TestARouterTakesNoRouteFromAStolenRelayThatItHasLearnedOf(t *testing.T) {
 			go port.NewHTTPServer(lie(own)).Serve(at.HTTP())
 			go at.Serve()
 			seed := silentMember(t, c, guest(t, c, trust.Member, "silent"), at.Addr().String())
-			router, _ := secureRouter(t, c, []string{seed})
+			router, _ := secureRouter(t, c, []string{seed}, client.WithLoneMember())
 			if route, err := router.Locate(ctx, []byte("k")); err == nil {
 				t.Fatalf("the Router took the invented route %+v", route)
 			}

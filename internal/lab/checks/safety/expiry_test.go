@@ -77,7 +77,7 @@ func TestACallerLosesItsConnectionsWhenItsCertificateExpires(t *testing.T) {
 	awaitPasses(t, c)
 	dial := func(as port.Dialer, n *cluster.Node) *client.Client {
 		gateway, err := client.Dial(labtest.Context(t), []string{n.Addr}, client.Pinned(),
-			client.WithTLS(as.Identity.ClientTLS()))
+			client.WithTLS(as.Identity.ClientTLS()), client.WithLoneMember())
 		labtest.Must(t, err)
 		t.Cleanup(func() { gateway.Close() })
 		return gateway

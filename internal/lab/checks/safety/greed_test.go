@@ -36,7 +36,7 @@ func guestHeader(t *testing.T, c *cluster.Cluster) *pdpb.RequestHeader {
 
 func guestGateway(t *testing.T, c *cluster.Cluster, name string) *client.Client {
 	config := guest(t, c, trust.Gateway, name).Identity.ClientTLS(trust.Member)
-	gateway, err := client.Dial(labtest.Context(t), c.Addrs(), client.WithTLS(config))
+	gateway, err := client.Dial(labtest.Context(t), c.Addrs(), c.GatewayOptions(config)...)
 	labtest.Must(t, err)
 	t.Cleanup(func() { gateway.Close() })
 	return gateway

@@ -72,7 +72,7 @@ func leaveWithARevokedMember(t *testing.T) (check func()) {
 		n.Kill()
 	}
 	stop := r.impersonateWith(t, received, func(*http.Request) any {
-		return revoked.Answer{Version: "1", Cluster: &r.clusterID}
+		return revoked.Answer{Version: "1", Cluster: r.clusterID}
 	})
 	return func() {
 		expectNoTimestamp(t, gateway, "the only member that it hears")
@@ -105,7 +105,7 @@ func leaveWithARevokedMember(t *testing.T) (check func()) {
 
 func newHonestRouter(t *testing.T, c *cluster.Cluster, addrs []string) *client.Router {
 	config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS()
-	router, err := client.NewRouter(addrs, client.WithTLS(config))
+	router, err := client.NewRouter(addrs, c.GatewayOptions(config)...)
 	labtest.Must(t, err)
 	t.Cleanup(router.Close)
 	return router

@@ -38,7 +38,8 @@ func dialOnly(
 	t *testing.T, c *cluster.Cluster, addrs []string, options ...client.Option,
 ) *client.Client {
 	config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS()
-	options = append(options, client.Pinned(), client.WithTLS(config))
+	options = append(options, client.Pinned())
+	options = append(options, c.GatewayOptions(config)...)
 	gateway, err := client.Dial(labtest.Context(t), addrs, options...)
 	labtest.Must(t, err)
 	t.Cleanup(func() { gateway.Close() })

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -120,28 +119,4 @@ func TestPDsHTTPClientUsesNoOtherClusterAtARelaysAddress(t *testing.T) {
 	defer web.Close()
 	giveAway(t, own.Relays[0], other)
 	labtest.Await(t, func() error { return askForOwnNode(t, web, own) })
-}
-
-// PD's client takes any change of this URL for a new leader, and cancels its calls in flight.
-func TestASteeredURLIsSpeltAsTheFirstReleaseSpellsIt(t *testing.T) {
-	knownbug.Expect(t, "upgrade-url-switch", "release 0.1.0 names that frontend")
-	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Members: 1})
-	labtest.Leader(t, c)
-	var named string
-	labtest.Await(t, func() error {
-		client, err := stock.PD(labtest.Context(t), c.Addrs(), "")
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		named = client.GetLeaderURL()
-		if !strings.HasPrefix(named, "HTTP://") {
-			return errors.New("the client has not been steered")
-		}
-		return nil
-	})
-	if before := "HTTP://" + c.Addrs()[0]; named != before {
-		t.Fatalf("release 0.1.0 names that frontend %s, and this one %s", before, named)
-	}
 }

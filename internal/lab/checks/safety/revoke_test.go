@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -172,4 +173,30 @@ func TestRevokingAServerCutsItOffUntilItHasANewCertificate(t *testing.T) {
 		"--name", "new", "--host", "127.0.0.1", "--out", flagOf(follower, "--certs"))
 	labtest.Must(t, err)
 	labtest.Must(t, c.Settle(labtest.Context(t)))
+}
+
+func TestRevokeSaysWhenItIsInForceEverywhere(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Stores: 1})
+	awaitNodesInLog(t, c, labtest.Leader(t, c))
+	node := c.Stores[0]
+	revoke := func(want string) error {
+		said, err := certCommand(t, c, "revoke", "--role", "member", "--name", "robbed", "--yes")
+		if err == nil && node.Frozen() && strings.Contains(said, "Every member") {
+			t.Fatalf("a frozen node is taken to have heard: %s", said)
+		}
+		if err == nil && !strings.Contains(said, want) {
+			err = fmt.Errorf("the command says: %s", said)
+		}
+		return err
+	}
+	node.Freeze()
+	labtest.Await(t, func() error { return revoke(": " + node.Addr + " did not confirm") })
+	node.Thaw()
+	labtest.Await(t, func() error { return revoke("Every member and storage node has confirmed") })
+	addrs := []string{c.Members[0].Addr, node.Addr}
+	left := revocation.Unconfirmed(t.Context(), c.Dialer().HTTP(), "member/other", addrs)
+	if len(left) != len(addrs) {
+		t.Errorf("only %v deny a revocation that was never made", left)
+	}
 }

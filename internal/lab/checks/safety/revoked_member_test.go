@@ -14,9 +14,9 @@ import (
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -54,9 +54,9 @@ func newRevokedMember(t *testing.T) revokedMember {
 // gateway and relay the same old timestamp, and says that the other members are revoked.
 func (r revokedMember) impersonate(t *testing.T, old timestamp.Timestamp) {
 	r.impersonateWith(t, old, func(*http.Request) any {
-		return map[string]any{
-			"version": "1",
-			"revoked": []string{"member/" + r.honest[0].Name, "member/" + r.honest[1].Name},
+		return revoked.Answer{
+			Version: "1", Cluster: r.clusterID,
+			Revoked: []string{"member/" + r.honest[0].Name, "member/" + r.honest[1].Name},
 		}
 	})
 }
@@ -250,7 +250,7 @@ func TestAGatewayThatReachesOnlyARevokedMemberTakesNoTimestamp(t *testing.T) {
 
 // With one address, the thief looks like a group of one that has no storage node yet.
 func TestAGatewayThatIsGivenOnlyARevokedMemberTakesNoTimestamp(t *testing.T) {
-	knownbug.Expect(t, "revoked-member-alone", "by a member whose certificate is revoked")
+	t.Parallel()
 	r := newRevokedMember(t)
 	received := askAsStockClient(t, r, r.honest[0])
 	r.impersonate(t, received)

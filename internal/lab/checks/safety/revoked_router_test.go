@@ -28,11 +28,12 @@ func serveAs(t *testing.T, holder port.Dialer, handler http.Handler) string {
 }
 
 func secureRouter(
-	t *testing.T, c *cluster.Cluster, addrs []string,
+	t *testing.T, c *cluster.Cluster, addrs []string, options ...client.Option,
 ) (*client.Router, *client.Certificates) {
 	certificates, err := client.LoadCertificates(c.Certs(trust.Gateway))
 	labtest.Must(t, err)
-	router, err := client.NewRouter(addrs, client.WithTLS(certificates.CoordinatorTLS()))
+	options = append(options, c.GatewayOptions(certificates.CoordinatorTLS())...)
+	router, err := client.NewRouter(addrs, options...)
 	labtest.Must(t, err)
 	t.Cleanup(router.Close)
 	return router, certificates

@@ -3,11 +3,14 @@ package safety
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -184,7 +187,7 @@ func TestARevokedMemberLeadsNoGatewayToAnotherCluster(t *testing.T) {
 	}
 	r.clusterID = otherID
 	r.impersonateWith(t, received, func(request *http.Request) any {
-		answer := revoked.Answer{Version: "1", Cluster: &otherID, Members: other.Addrs()}
+		answer := revoked.Answer{Version: "1", Cluster: otherID, Members: other.Addrs()}
 		if nonce := request.FormValue("nonce"); nonce != "" {
 			select {
 			case i := <-turns:
@@ -222,4 +225,43 @@ func TestARevokedMemberLeadsNoGatewayToAnotherCluster(t *testing.T) {
 		t.Fatalf("after %d had been received, and with the honest members back, a gateway gets "+
 			"%d and the error %v", received, ts, err)
 	}
+}
+
+// A group of one looks like a thief, so its first storage node and its gateways must be told.
+func TestAGroupOfOneUnderTLSNeedsTheOption(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true, Members: 1})
+	ask := func(flags ...string) error {
+		args := []string{"timestamp", "--addr", c.AddrFlag(), "--certs", c.Certs(trust.Gateway)}
+		_, err := labtest.Run(t, append(args, flags...)...)
+		return err
+	}
+	labtest.Await(t, func() error { return ask("--lone-member") })
+	labtest.Await(t, func() error {
+		err := ask("--timeout", "3s")
+		if err == nil {
+			t.Fatal("a gateway believes one member's word alone")
+		}
+		if strings.Contains(err.Error(), "--lone-member") {
+			return nil
+		}
+		return err
+	})
+
+	node, err := c.Add(cluster.Store)
+	labtest.Must(t, err)
+	told := node.Args
+	isOption := func(arg string) bool { return arg == "--lone-member" }
+	node.Args = slices.DeleteFunc(slices.Clone(told), isOption)
+	labtest.Must(t, node.Start())
+	labtest.Await(t, func() error {
+		if log := node.LogTail(100); !strings.Contains(log, "--lone-member") {
+			return fmt.Errorf("the node does not name the option: %s", log)
+		}
+		return nil
+	})
+	node.Kill()
+	node.Args = told
+	labtest.Must(t, node.Start())
+	labtest.Await(t, func() error { return ask() }) // The node endorses the member.
 }

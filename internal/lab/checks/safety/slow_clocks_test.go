@@ -162,7 +162,7 @@ func TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog(t *testing.T) {
 		survivor.Host.SetWall(2 * time.Hour)
 		labtest.Must(t, recoverWith("--yes"))
 	}
-	next, err := dialOnly(t, c, []string{survivor.Addr}).Timestamp(ctx)
+	next, err := dialOnly(t, c, []string{survivor.Addr}, client.WithLoneMember()).Timestamp(ctx)
 	labtest.Must(t, err)
 	if next <= received {
 		t.Errorf("P1: timestamp %d was received, and a later request got %d", received, next)
