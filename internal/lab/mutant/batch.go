@@ -168,7 +168,8 @@ func (b *batch) run(t testing.TB, pattern string, edits []Edit) ([]byte, error) 
 	labtest.Must(t, err)
 	cmd := exec.CommandContext(t.Context(), b.binary(),
 		"-test.run="+pattern, "-test.failfast", "-test.timeout=10m")
-	cmd.Dir = filepath.Join(root, b.pkg)
+	// The client is a module of its own, so its packages are named by their import paths.
+	cmd.Dir = filepath.Join(root, strings.TrimPrefix(b.pkg, "github.com/ledgerline/meridian/"))
 	cmd.Env = append(os.Environ(),
 		switchVariable+"="+nameOf(edits),
 		overlayVariable+"="+b.overlay,
