@@ -684,3 +684,9 @@ No second reader has checked these yet.
 | `TestAMemberWithNoListCountsForItsAddress` has gone. | It demanded the rule that was the bug. `TestOneNameIsASecondWordOnlyIfTheOperatorSaysSo` demands it only with the option. |
 | `TestMembersThatNameNoClusterAreStillHeard`, `TestOldMembersRenewAWordThoughTheClusterIsUnknown`, `TestARouterPollsEveryListedMemberForASecondWord`, `TestARouterGoesOnPollingAnOldMemberAfterAnUpgradedOneHasDied`, two cases of `TestASecondWordIsRenewedThroughOrdinaryFaults`, and the marked `TestASteeredURLIsSpeltAsTheFirstReleaseSpellsIt` have gone. | They ran beside members of 0.1.0, which this release does not. The case "beside a refusal" of `TestASecondWordLapsesWhenOnlyAThiefIsLeft` demands that such a member counts for nothing. |
 | Tests with a group of one under TLS, or with one stand-in for all members, and the shared name in `TestTheThiefIsRefusedAndItsListUndoneInEveryOrder`, give the option for a lone member. The tunnel in `TestASecondWordIsSoughtAgainThroughARelay` leads to two members in turn. | One name is no longer enough without it. Their checks are the same. |
+## Members that are put back with their memory
+
+`TestAMemberThatIsPutBackWithItsMemoryLosesNoCommit` was marked as a known bug, and demanded what [no server can do](bugs/memory-rolled-back.md).
+Its successors in `internal/lab/sim/groupsim` are `TestAMemberThatIsPutBackWithItsMemoryRepeatsNoTimestampIDOrFence`, which also puts the
+clocks back, and `TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack`. `TestAProcessWhoseVMIsPutBackExitsAndStartsAsAfterAReboot` has the case in which
+no commit is lost. This change has had no second reader.

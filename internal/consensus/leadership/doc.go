@@ -75,6 +75,9 @@
 //     be old. A new cluster and a restored one start in the same way (founding.go).
 //   - If members are gone for good, an operator starts a new generation (generation.go).
 //
+// A machine that is put back with its memory keeps its marker. timekeeping.go keeps timestamps in
+// order even then.
+//
 // All of this assumes that at any moment only a minority of the members has an old or copied disk.
 // docs/promises.md gives the exact assumptions, and the cases that no protocol can detect.
 //

@@ -12,7 +12,9 @@ import (
 //
 //   - Its term is at least the time in Unix milliseconds, which runs faster than elections do.
 //   - Its leaders give no ID below the floor for that time (LastID).
-//   - Its first leader starts above any ceiling that this time can have called for (openTerm).
+//   - Its first leader starts above any ceiling that this time can have called for (takeFloors).
+//
+// The same floors cover a member that is put back with its memory (timekeeping.go).
 //
 // None of this bears on the argument in regroup.go, which holds whatever the clocks say.
 
@@ -24,6 +26,9 @@ const (
 	// 2026. That is faster than a group can hand IDs out.
 	IDsPerMilli   = 1000
 	idEpochMillis = 1_767_225_600_000
+	// A log is old if its last ceiling was raised over oldLogMillis ago. Even an idle leader raises
+	// one every second.
+	oldLogMillis = 2000
 )
 
 // IDFloorAt is the floor for IDs at a time in Unix milliseconds.
@@ -32,6 +37,35 @@ func IDFloorAt(millis int64) uint64 { return IDsPerMilli * uint64(max(millis-idE
 // LastID is the ID above which a new leader begins. The term of a regrouping that took no floor
 // from the time is too small to matter here.
 func (s State) LastID() uint64 { return max(s.IDs, IDFloorAt(int64(s.RegroupTerm))) }
+
+// takeFloors sets the floors of a term that is about to open. Every leader but a cluster's first
+// takes one for IDs, which costs nothing. The one for timestamps may have to wait for the storage
+// nodes, so it takes a sign that the log could lack ceilings: this process has restarted, the log
+// is old, or the term is itself a floor that the log has yet to catch up with.
+func (n *Node) takeFloors(restarted bool) {
+	if n.state.Ceiling == 0 {
+		return
+	}
+	millis := n.clock.Millis(n.Now)
+	n.leading.idFloor = IDFloorAt(millis)
+	if restarted || n.logIsOld() || n.termIsFloor() {
+		n.floor = oracle.CeilingAbove(0, millis)
+		n.leading.idFloor = IDFloorAt(millis + FloorMarginMillis)
+	}
+}
+
+func (n *Node) logIsOld() bool { return n.clock.Millis(n.Now)-n.state.ClockMillis > oldLogMillis }
+
+func (n *Node) termIsFloor() bool { return int64(n.hardState.Term) > n.state.ClockMillis }
+
+// enterFloorTerm makes this member a follower, in a term that is a floor from its time. Raft has no
+// call for that, so it is given a reply from that term.
+func (n *Node) enterFloorTerm() {
+	self := uint64(n.hardState.Voter)
+	term := max(n.hardState.Term+1, uint64(n.clock.Millis(n.Now)+FloorMarginMillis))
+	n.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &term})
+	n.drainRaft()
+}
 
 // termFloor is the least term for a regrouping on this log. It believes the participants' wall
 // clocks as far as a new leader would. A cluster that has never served keeps small terms and IDs.

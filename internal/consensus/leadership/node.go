@@ -48,6 +48,9 @@ type Ready struct {
 	Applied []uint64
 	// Refused are commands that were accepted in that term, and will not be proposed after all.
 	Refused []Refusal
+	// SteppedMillis, if set, is for the log. This member led with a clock that was so far behind
+	// the others' that it has ended its term.
+	SteppedMillis int64
 	// Err says why this member must stop for good.
 	Err error
 }
@@ -95,6 +98,9 @@ type Node struct {
 	leading *leaderState
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
+	// supportEnd is when this member's poll replies stop counting for another member's grants, if
+	// it has kept the time (timekeeping.go).
+	supportEnd time.Duration
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
 	// regrouped says that this process has agreed to a regrouping, and applied no ceiling since.
@@ -205,6 +211,7 @@ func (n *Node) Tick(t Time) {
 		if n.leading != nil {
 			n.raft.Tick() // Followers are never ticked: election.go keeps their timers.
 			n.leaderTick()
+			n.judgeClocks()
 		}
 		n.pingPeers()
 		n.tendTransfers()

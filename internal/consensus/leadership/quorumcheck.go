@@ -63,7 +63,7 @@ func (v *Voters) NeedsOnly(leader, follower ID) bool {
 // knows. The leader's reply also grants the timestamps that were asked for.
 type PollReply struct {
 	// From is the member's voter ID. It is zero if the reply must not be counted, as while the
-	// member is rejoining.
+	// member is rejoining, or has not checked a leader's clock lately.
 	From    ID
 	Cluster uint64
 	Fence   Fence
@@ -85,7 +85,13 @@ type ServingState struct {
 	oracle   *oracle.Oracle
 	clock    oracle.Clock
 	leaseEnd time.Duration
+	idFloor  uint64
+	// supportEnd, unless it is zero, is when the reply stops counting (timekeeping.go).
+	supportEnd time.Duration
 }
+
+// IDFloor is an ID above which a leader must begin, besides State.LastID.
+func (s *ServingState) IDFloor() uint64 { return s.idFloor }
 
 // Fence is the highest generation and term that the member knows.
 func (s *ServingState) Fence() Fence { return s.reply.Fence }
@@ -106,6 +112,9 @@ func (s *ServingState) HoldsLease(now time.Duration) bool {
 // earlier could predate an election that the poll must reveal.
 func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 	v := s.reply
+	if s.supportEnd != 0 && now >= s.supportEnd {
+		v.From = 0
+	}
 	v.Granted = s.HoldsLease(now) && count <= timestamp.MaxCount
 	if v.Granted && count > 0 {
 		v.Last, v.Granted = s.oracle.Take(count, s.clock.Millis(now))
@@ -124,7 +133,11 @@ func (n *Node) currentServingState() *ServingState {
 			Fence:   Fence{n.state.Generation, n.hardState.Term},
 		}
 	}
+	if n.clock.Running() && !n.serving() {
+		s.supportEnd = max(n.supportEnd, 1)
+	}
 	if n.serving() && n.ready.Err == nil {
+		s.idFloor = n.leading.idFloor
 		s.oracle = n.leading.oracle
 		s.clock = n.clock
 		s.leaseEnd = n.leaseEnd()

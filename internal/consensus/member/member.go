@@ -215,6 +215,11 @@ func (m *Member) run(ctx context.Context) {
 		for _, refusal := range ready.Refused {
 			m.finishCommand(refusal.CommandID, refusal.Err)
 		}
+		if ready.SteppedMillis != 0 {
+			slog.Warn("this member was suspended or put back with its memory, so it takes the "+
+				"others' time. If it was put back, check the rules and settings changed since",
+				"behind", time.Duration(ready.SteppedMillis)*time.Millisecond)
+		}
 		if ready.Write != nil {
 			m.writes <- ready.Write
 		}
@@ -270,7 +275,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	}
 	ended := old.term != nil && v.term == nil
 	if v.term == nil && serving.Leads() {
-		v.term = newTerm(m, serving.Fence(), v.state.LastID())
+		v.term = newTerm(m, serving.Fence(), max(v.state.LastID(), serving.IDFloor()))
 	}
 	changed := v.term != old.term || v.status.Leader != old.status.Leader ||
 		v.status.DiskState != old.status.DiskState ||

@@ -141,6 +141,7 @@ func (s *Stream) Send(body []byte) error {
 }
 
 func (s *Stream) write(frames []byte) error {
+	s.mesh.Dialer.Machine.ExitIfPutBack()
 	_ = s.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
 	_, err := s.conn.Write(frames)
 	return err

@@ -14,6 +14,8 @@ func harmOf(safeguard string) string {
 
 var harms = map[string][]string{
 	`P\d: `: {
+		"forgotten-terms", "overrule-by-old-answers", "steer-in-a-dispute", "support-a-slow-leader",
+		"open-in-a-dispute", "support-for-ever",
 		"lacking-vote-leaves-no-list",
 		"confirm-by-the-old-list", "empty-need-not-promise", "few-voters-regroup",
 		"floor-by-a-paused-clock", "id-floor-adds-up", "keep-old-evidence",
@@ -24,7 +26,7 @@ var harms = map[string][]string{
 		"vote-despite-outgrown-peers",
 	},
 	"no answer within": {
-		"removal-shown-early",
+		"dispute-with-an-old-leader", "removal-shown-early", "time-not-taken",
 		"alive-by-an-old-list", "commit-does-not-count", "demote-on-one-word",
 		"elect-by-the-best-log", "elect-with-a-shorter-log", "regroup-only-with-an-idle-disk",
 		"removal-confirmed-early", "removed-never-asks", "rival-proposers-wait",
@@ -41,7 +43,7 @@ var harms = map[string][]string{
 	},
 	"from the true time": {
 		"believe-a-jump", "only-voter-does-not-listen", "successor-believes-a-jump",
-		"successor-forgets-a-pause",
+		"believe-one-fast-clock", "successor-forgets-a-pause",
 	},
 	"not all vote in generation": {
 		"evidence-before-disk", "rival-founding-founded",
@@ -58,6 +60,11 @@ var harms = map[string][]string{
 	"still without its vote": {
 		"abandoned-is-a-crash", "wait-for-a-pause",
 	},
+	"no answer within|needless election": {
+		"nobody-is-overruled",
+	},
+	"they go on at":         {"no-floor-for-ids"},
+	"has kept its voter ID": {"own-future-overlooked"},
 	"say what is wrong": {
 		"lists-always-compared", "lists-never-compared",
 	},

@@ -134,6 +134,9 @@ func (m *Member) act() {
 			if w.loses != nil && w.loses(m, to, message) {
 				return
 			}
+			if w.rewrites != nil {
+				w.rewrites(m, to, &message)
+			}
 			to.node.Step(to.time(), message)
 			to.act()
 		})

@@ -29,11 +29,11 @@ func play(t *testing.T, size int, scenario func(s scene)) {
 	}
 }
 
-// excuse forgets the promises that an open bug has broken so far, so that a test can show that the
-// harm ends. That bug's own test shows the harm. The scenario goes on for long enough to be judged.
-func (s scene) excuse(openBug string) {
+// excuse forgets the promises that a fault beyond their assumptions has broken so far, so that a
+// test can show that the harm ends. The scenario goes on for long enough to be judged.
+func (s scene) excuse(fault string) {
 	s.t.Helper()
-	s.t.Logf("%s has broken these promises: %v", openBug, s.Violations())
+	s.t.Logf("%s has broken these promises: %v", fault, s.Violations())
 	s.checker.violations = nil
 	s.Run(3 * time.Second)
 }

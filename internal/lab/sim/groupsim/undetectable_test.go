@@ -11,25 +11,6 @@ import (
 // Each of these faults looks like a harmless event to every process that can be reached, so no fix
 // is known to be possible. The tests show the harm, and each journal entry has the argument.
 
-// The machine of b is put back with its memory, and so with its rollback marker. It had helped a to
-// commit IDs, while c was cut off. To b and c this is a pause of b, and the death of a.
-func TestAMemberThatIsPutBackWithItsMemoryLosesNoCommit(t *testing.T) {
-	knownbug.Expect(t, "memory-rolled-back", "leads with IDs up to")
-	play(t, 3, func(s scene) {
-		a, b, c := s.three()
-		s.Isolate(c)
-		disk := b.SaveDisk()
-		marker := b.marker
-		s.reserve()
-		a.Kill()
-		b.PutBackDisk(disk)
-		b.marker = marker
-		b.Start()
-		s.Heal()
-		s.Run(5 * time.Second)
-	})
-}
-
 // The disk of a group of one is copied to a second machine, and both run. The copy sees a reboot.
 func TestTwoCopiesOfAnOnlyVoterDoNotBothLead(t *testing.T) {
 	knownbug.Expect(t, "only-voter-copied", "leads with IDs up to")

@@ -66,6 +66,8 @@ type World struct {
 	watch func(*Member, leadership.Ready)
 	// loses, if set, decides on arrival which of the members' messages are lost.
 	loses func(from, to *Member, message leadership.Message) bool
+	// rewrites, if set, may change a message on arrival, as into one of an earlier release.
+	rewrites func(from, to *Member, message *leadership.Message)
 }
 
 // machines are all that may run a member.

@@ -1,0 +1,179 @@
+package leadership
+
+import (
+	"slices"
+	"time"
+)
+
+// A machine that is put back with its memory, as from a snapshot of a running VM, has its rollback
+// marker put back too, so its disk passes for verified. Suppose that a and b go on serving while c
+// is cut off, that a then dies, and that b is put back. Now b and c are a majority that knows
+// nothing of the later ceilings. What was committed meanwhile is lost, and nothing can help that:
+// b might as well have been suspended. But c has kept the group's time, and every timestamp and ID
+// that a and b handed out was bounded by that time. Three rules make use of this:
+//
+//  1. A follower's poll replies count only while it has lately heard a leader whose clock is not
+//     behind the time that it has kept itself (hearLeadersClock). So c confirms none of b's grants,
+//     from the moment that b wakes. This needs no change to a poll or its reply.
+//  2. A leader that has no majority without the members that are ahead of it takes their time, and
+//     ends its term (judgeClocks). If it does have such a majority, then one of those members has
+//     not been put back, so those that are ahead are wrong, and it overrules them.
+//  3. A new leader whose log is older than the time starts above floors (takeFloors in floor.go).
+//
+// A member's kept time leaves out every jump of its monotonic clock, and is never ahead of its wall
+// clock. So a wrong member can move the group's time only if it is needed for a majority, and only
+// by as much as both of its clocks have gained by running fast while it was cut off.
+//
+// These rules only add refusals and floors, so the argument in doc.go still uses no clock.
+// journal/members-time-floor.md has the designs that were weighed.
+
+const (
+	// maxClockLagMillis is how far a leader's clock may be behind a member's kept time. Ordinary
+	// causes, such as the delay of a message, stay far below it.
+	maxClockLagMillis = 1000
+	// supportFor is how long a follower's poll replies count after it has last checked a leader's
+	// clock. It outlasts an ordinary failover, and the leader's lease.
+	supportFor = time.Second
+)
+
+// clockDispute is what a leader knows of a peer whose kept time is ahead of the leader's clock. It
+// is zero for any other peer.
+type clockDispute struct {
+	aheadMillis int64
+	// The message that raised the dispute was heard at since. It left at sent, by the peer's clock.
+	since, sent time.Duration
+}
+
+// keptMillis is a time that both of this member's clocks have reached. It is zero if no leader has
+// told this process the group's time, since a wall clock alone is never believed.
+func (n *Node) keptMillis() int64 {
+	if !n.clock.Running() {
+		return 0
+	}
+	return min(n.clock.Millis(n.Now), n.WallMillis)
+}
+
+// tellTime fills in the parts of a message to a peer that belong to this file.
+func (n *Node) tellTime(p *peer, m *Message) {
+	if n.leading == nil || !n.leading.proposed {
+		m.KeptMillis = n.keptMillis()
+		return
+	}
+	m.LeaderMillis = n.clock.Millis(n.Now)
+	if n.overrules(p) {
+		m.Overruled = p.dispute.sent
+	}
+}
+
+// hearLeadersClock lets a follower support a leader and follow its clock, unless that is behind. A
+// leader of release 0.1.1 sends no LeaderMillis and would settle no dispute, so it is believed.
+func (n *Node) hearLeadersClock(m Message) {
+	fromLeader := (m.LeaderMillis != 0 || m.ClockMillis != 0) && m.Term >= n.hardState.Term
+	// A message that has waited in a buffer, while this process was paused, tells the wrong time.
+	recent := n.Now-m.Echo < supportFor
+	if !fromLeader || !recent || n.leading != nil {
+		return
+	}
+	// Without the round trip, this is the same figure as the leader works out for us.
+	roundTrip := max(n.Now-m.Echo-m.EchoAge, 0)
+	lagMillis := n.keptMillis() - m.LeaderMillis - roundTrip.Milliseconds()
+	overruled := m.Overruled != 0 && n.Now-m.Overruled < 2*supportFor
+	if m.LeaderMillis != 0 && lagMillis > maxClockLagMillis && !overruled {
+		n.supportEnd = n.Now
+		return
+	}
+	n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
+	if m.ClockMillis != 0 {
+		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
+	}
+}
+
+// hearKeptTime lets a leader note whether a peer is ahead of it. A dispute is raised anew after
+// supportFor on the peer's clock, because a leader that was put back may remember an old one, and
+// the answers that had settled it.
+func (n *Node) hearKeptTime(p *peer, h Header) {
+	aheadMillis := h.KeptMillis - n.clock.Millis(n.Now)
+	switch {
+	case n.leading == nil || !n.clock.Running() || aheadMillis <= maxClockLagMillis:
+		p.dispute = clockDispute{}
+	case p.dispute.aheadMillis == 0 || (h.Sent-p.dispute.sent).Abs() > supportFor:
+		p.dispute = clockDispute{aheadMillis: aheadMillis, since: n.Now, sent: h.Sent}
+	default:
+		p.dispute.aheadMillis = aheadMillis
+	}
+}
+
+// neededStep is the least step forward by which the leader's clock would satisfy a majority, among
+// the voters that have answered it since a moment. It returns false if those are no majority.
+func (n *Node) neededStep(since time.Duration) (millis int64, known bool) {
+	steps := []int64{0}
+	for _, p := range n.otherVoters() {
+		if p.confirmedTerm == n.leading.term && p.confirmed >= since {
+			steps = append(steps, p.dispute.aheadMillis)
+		}
+	}
+	if len(steps) < n.majority() {
+		return 0, false
+	}
+	slices.Sort(steps)
+	return steps[n.majority()-1], true
+}
+
+// overrules says whether a peer is ahead, and a majority has agreed with the leader since then.
+func (n *Node) overrules(p *peer) bool {
+	if p.dispute.aheadMillis == 0 {
+		return false
+	}
+	step, known := n.neededStep(p.dispute.since)
+	return known && step == 0
+}
+
+// isDisputed says whether a peer is ahead of the leader, and has not been overruled.
+func (n *Node) isDisputed(p *peer) bool {
+	return p.dispute.aheadMillis != 0 && n.up(p) && !n.overrules(p)
+}
+
+func (n *Node) clockIsDisputed() bool { return slices.ContainsFunc(n.otherVoters(), n.isDisputed) }
+
+// judgeClocks takes the time of the members that are ahead, once it is clear that this leader has
+// no majority without them. The others have upWithin to answer, since this leader's memory of them
+// may be as old as its clock.
+//
+// It goes on in a term that is a floor too, as after a regrouping. Storage nodes may have seen
+// terms that this member has forgotten, and nothing that its own term holds in memory can be kept.
+func (n *Node) judgeClocks() {
+	if n.leading == nil {
+		return
+	}
+	for _, p := range n.otherVoters() {
+		if !n.isDisputed(p) || n.Now-p.dispute.since < upWithin {
+			continue
+		}
+		step, known := n.neededStep(p.dispute.since)
+		if !known {
+			continue
+		}
+		n.clock.Follow(n.Now, n.clock.Millis(n.Now)+step, max(n.clock.SkippedMillis()-step, 0))
+		n.ready.SteppedMillis = step
+		n.enterFloorTerm()
+		return
+	}
+}
+
+// mayHaveForgottenTerms is for the member that kept the time, if it is the one that is elected. It
+// says that the log is old, and that a voter is behind. That voter may have been put back, and have
+// forgotten terms that storage nodes have seen.
+func (n *Node) mayHaveForgottenTerms() bool {
+	isBehind := func(p *peer) bool {
+		lagMillis := n.clock.Millis(p.heardAt) - p.last.KeptMillis
+		return n.up(p) && p.last.KeptMillis != 0 && lagMillis > maxClockLagMillis
+	}
+	return n.logIsOld() && !n.termIsFloor() && slices.ContainsFunc(n.otherVoters(), isBehind)
+}
+
+// wasPutBack says whether a peer answers a message that this process has yet to send. A monotonic
+// clock never goes back, so the process has been put back with its memory, and a peer has heard its
+// forgotten future. That is proof, and not a suspicion, so the member rejoins with a stale disk.
+func (n *Node) wasPutBack(m Message) bool {
+	return m.ToIncarnation == n.incarnation && m.Echo > n.Now
+}
