@@ -33,7 +33,8 @@ var (
 	// layers go from the inside out. A package may import its own layer and those before it.
 	layers = [][]string{
 		cores,
-		{"internal/version", "internal/machine", "internal/trust", "internal/port",
+		{"internal/logqueue",
+			"internal/version", "internal/machine", "internal/trust", "internal/port",
 			"internal/protolimit", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",

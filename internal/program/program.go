@@ -21,6 +21,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/logqueue"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/version"
 )
@@ -47,10 +48,14 @@ func (p Program) Main(args []string) {
 	// The first signal restores the default handling, so a second one ends the process at once.
 	context.AfterFunc(ctx, stop)
 	err := p.Run(ctx, machine.Real(), args)
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %s\n", p.Name, strings.ReplaceAll(err.Error(), "\n", "; "))
-		os.Exit(cli.ExitCode(err))
+	isRead := logqueue.Stderr.FlushBeforeExit()
+	if err == nil {
+		return
 	}
+	if isRead { // Otherwise this write would keep a failed server from being restarted.
+		fmt.Fprintf(os.Stderr, "%s: %s\n", p.Name, strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+	os.Exit(cli.ExitCode(err))
 }
 
 // Run parses args, and runs the command that they name on the machine m.

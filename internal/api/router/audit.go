@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"net/http"
@@ -11,11 +12,14 @@ import (
 	"unicode/utf8"
 
 	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/logqueue"
 )
 
 const (
 	maxRequestBytes = 1 << 20
 	maxAuditedBytes = 2 << 10
+	// auditWait is how long an action waits for its line to be written.
+	auditWait = 5 * time.Second
 )
 
 // audited runs the handler. It logs an action before running it, so that a crash cannot hide one.
@@ -27,13 +31,33 @@ func (do Answer) audited(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	audit(r, "admin action",
-		"request", string(bytes.TrimSpace(body[:min(len(body), maxAuditedBytes)])))
-	value, err := do(r)
+	var value any
+	err = auditDurably(r, string(bytes.TrimSpace(body[:min(len(body), maxAuditedBytes)])))
+	if err == nil {
+		value, err = do(r)
+	}
 	if err != nil {
 		audit(r, "admin action failed", "why", err)
 	}
 	return value, err
+}
+
+// auditDurably returns once an action's line has been written. It first waits for the queue to
+// empty, since a full one would drop that line.
+func auditDurably(r *http.Request, request string) error {
+	ctx, cancel := context.WithTimeout(r.Context(), auditWait)
+	defer cancel()
+	err := logqueue.Stderr.Flush(ctx)
+	if err == nil {
+		audit(r, "admin action", "request", request)
+		err = logqueue.Stderr.Flush(ctx)
+	}
+	if err != nil {
+		return httpjson.Errorf(http.StatusConflict, "this member's log is not being read, so the "+
+			"action cannot be audited, and was not done: restart whatever collects its standard "+
+			"error, or stop the member")
+	}
+	return nil
 }
 
 func IsAction(r *http.Request) bool {
