@@ -28,6 +28,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/routesyncer"
@@ -37,9 +38,9 @@ import (
 
 const clusterID = 7
 
-// group is three members with real ports, range maps and disks. In place of consensus it has a log
-// that the test controls: the test says who leads, and who has not yet noticed that it no longer
-// does.
+// group is three members with ports, range maps and disks. In place of consensus it has a log that
+// the test controls: the test says who leads, and who has not yet noticed that it no longer does.
+// Its time and its network are simulated if the test begins with seeded.Replayed.
 type group struct {
 	t       *testing.T
 	ctx     context.Context
@@ -119,7 +120,7 @@ type stallFreeClock struct {
 const longestClockStep = 50 * time.Millisecond
 
 func startStallFreeClock(ctx context.Context) *stallFreeClock {
-	c := &stallFreeClock{readAt: time.Now(), elapsed: machine.Real().Now()}
+	c := &stallFreeClock{readAt: time.Now(), elapsed: seeded.Client().Now()}
 	go func() {
 		for machine.Sleep(ctx, longestClockStep/5) {
 			c.now()
@@ -146,7 +147,9 @@ func (c *stallFreeClock) sleep(length time.Duration) {
 }
 
 func newEmptyGroup(t *testing.T) *group {
-	t.Parallel()
+	if !seeded.Simulated() {
+		t.Parallel()
+	}
 	g := &group{t: t, ctx: labtest.Context(t), records: map[string][]byte{}}
 	g.clock = startStallFreeClock(t.Context())
 	for range 3 {
@@ -177,7 +180,7 @@ func (g *group) OracleTime() (clockMillis, ceilingMillis int64) {
 }
 
 func (m *member) start() {
-	host := machine.Real()
+	host, p := seeded.Host(m.t, m.addr)
 	host.Now = func() time.Duration { return m.clock.now() + time.Duration(m.skipped.Load()) }
 	host.BootDir = m.bootDir
 	host.FS = errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -190,8 +193,6 @@ func (m *member) start() {
 	host.Hears = func(addr string) bool { return !m.deaf.Load() }
 	host.Dial = m.dialOrProbe(m.dialUnlessDeaf(host.Dial))
 	dialer := port.Dialer{Machine: host}
-	p, err := port.Listen(m.addr, nil)
-	labtest.Must(m.t, err)
 	m.service = placement.New(m, dialer, "/")
 	forwarder := pdapi.NewForwarder(dialer, pdapi.Group{
 		Members: func() []string { return slices.Collect(maps.Keys(m.Group().Votes)) },
@@ -214,8 +215,9 @@ func (m *member) start() {
 	tasks.Go(func() { web.Serve(webListener) })
 	tasks.Go(func() { p.Serve() })
 	tasks.Go(func() { m.service.Run(ctx) })
-	m.conn, err = port.Dialer{Machine: machine.Real()}.GRPC(m.addr)
+	conn, err := port.Dialer{Machine: seeded.Client()}.GRPC(m.addr)
 	labtest.Must(m.t, err)
+	m.conn = conn
 	m.pd = pdpb.NewPDClient(m.conn)
 	m.stop = sync.OnceFunc(func() {
 		m.resign()

@@ -157,18 +157,26 @@ func (p *Process) Dial(ctx context.Context, addr string) (net.Conn, error) {
 const (
 	prefixBytes = 4
 	grpcPrefix  = "PRI "
+	httpPrefix  = "GET "
 )
+
+// otherHTTPPrefixes go to the same listener as httpPrefix.
+var otherHTTPPrefixes = []string{"POST", "PUT ", "DELE", "HEAD"}
 
 // route hands a connection to the listener that its first four bytes choose, as port.Port does.
 func (p *Process) route(c *conn) {
 	prefix := make([]byte, prefixBytes)
 	_, err := io.ReadFull(c, prefix)
-	l := p.listeners[string(prefix)]
+	key := string(prefix)
+	if slices.Contains(otherHTTPPrefixes, key) {
+		key = httpPrefix
+	}
+	l := p.listeners[key]
 	if err != nil || l == nil {
 		c.hangUp()
 		return
 	}
-	if string(prefix) == grpcPrefix {
+	if key == grpcPrefix || key == httpPrefix {
 		c.inbox = slices.Insert(c.inbox, 0, segment{data: prefix})
 	}
 	select {
@@ -181,8 +189,8 @@ func (p *Process) route(c *conn) {
 // GRPC is the listener for gRPC.
 func (p *Process) GRPC() net.Listener { return p.Magic(grpcPrefix) }
 
-// HTTP is a listener to which nothing connects.
-func (p *Process) HTTP() net.Listener { return p.Magic("") }
+// HTTP is the listener for HTTP/1.
+func (p *Process) HTTP() net.Listener { return p.Magic(httpPrefix) }
 
 // Magic is the listener for connections that open with these four bytes.
 func (p *Process) Magic(prefix string) net.Listener {
