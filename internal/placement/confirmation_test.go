@@ -5,12 +5,16 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Node 1 reports a new term, and no other node can be asked.
 func TestOnlyAnotherReplicasOwnConfirmationOfJustThatRouteCounts(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	elected := three()[0]
 	elected.Term += 5

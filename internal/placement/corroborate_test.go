@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -137,6 +138,9 @@ func (f *fleet) rejects(r rangemap.Range) {
 }
 
 func TestASplitNeedsASecondReplicaAndLeavesNoGapToALiar(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	left := f.report(report(200, "g", "k", 4, 1))
 	f.holdsBack(left)
@@ -151,6 +155,9 @@ func TestASplitNeedsASecondReplicaAndLeavesNoGapToALiar(t *testing.T) {
 
 // Node 2 is the only replica left to back a report, and names itself only once on its stream.
 func TestANodeIsStillAskedAfterLateMessagesFromStreamsThatItAbandoned(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	f.answers(2, pdext.Holds)
 	for range 10 {
@@ -164,6 +171,9 @@ func TestANodeIsStillAskedAfterLateMessagesFromStreamsThatItAbandoned(t *testing
 }
 
 func TestANodeWithTooManyStreamsIsToldThatItsOldestHasEnded(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	labtest.Must(t, f.sessions[2].Answer(2, nil))
 	for range 4 {
@@ -176,6 +186,9 @@ func TestANodeWithTooManyStreamsIsToldThatItsOldestHasEnded(t *testing.T) {
 }
 
 func TestACertificateCannotCorroborateItself(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	f.answers(7, pdext.Holds)
 	if f.sessions[4].Answer(2, nil) == nil {
@@ -189,6 +202,9 @@ func TestACertificateCannotCorroborateItself(t *testing.T) {
 }
 
 func TestARangeThatMovedUnseenGetsInOnceItsOldReplicasLetGo(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	f.answers(1, pdext.Unaffected)
 	moved := f.report(report(200, "g", "p", 3, 10), 4, 5, 6)
@@ -198,6 +214,9 @@ func TestARangeThatMovedUnseenGetsInOnceItsOldReplicasLetGo(t *testing.T) {
 }
 
 func TestARangeThatMovedUnseenGetsInWhenItsOldReplicasAreSilent(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	f.answers(5, pdext.Holds)
 	moved := f.report(report(200, "g", "p", 3, 10), 4, 5, 6)
@@ -207,6 +226,9 @@ func TestARangeThatMovedUnseenGetsInWhenItsOldReplicasAreSilent(t *testing.T) {
 }
 
 func TestARangeThatStillReportsKeepsItsRouteAgainstTwoStrangers(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	f.answers(5, pdext.Holds)
 	lie := f.report(report(900, "g", "p", 1<<40, 1), 4, 5, 6)
@@ -220,6 +242,9 @@ func TestARangeThatStillReportsKeepsItsRouteAgainstTwoStrangers(t *testing.T) {
 
 // A purge of everything leaves the range map as a restore does.
 func TestALiarThatReportsFirstToAnEmptyMapKeepsNobodyOut(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	labtest.Must(t, f.leader.Purge(f.ctx, nil, nil))
 	for id := range f.sessions {
@@ -239,6 +264,9 @@ func TestALiarThatReportsFirstToAnEmptyMapKeepsNobodyOut(t *testing.T) {
 }
 
 func TestANodeWithTooManyClaimsIsAskedToReportAgain(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, true)
 	long := strings.Repeat("x", rangemap.MaxKeyBytes-1)
 	for i := range uint64(200) {
@@ -259,6 +287,9 @@ func TestANodeWithTooManyClaimsIsAskedToReportAgain(t *testing.T) {
 }
 
 func TestNodesThatSpeakOnlyPDsProtocol(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	f := newFleet(t, false)
 	// A split, a merge and a change of replicas and leader get in at once.
 	f.takes(f.report(report(200, "g", "k", 4, 1)))
@@ -283,6 +314,9 @@ func TestNodesThatSpeakOnlyPDsProtocol(t *testing.T) {
 }
 
 func TestAJumpOfTheSteadyClockEndsNoServiceSafePoint(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	leader := g.members[0].leader()
 	_, err := leader.SetServiceSafePoint(g.ctx, "backup", 100, 1800)

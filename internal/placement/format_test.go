@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -37,6 +38,9 @@ func (m *member) heartbeatReading(from incarnation.Incarnation, maxLevel int) (i
 }
 
 func TestFinalizingWaitsForEveryNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t) // Nodes 1 to 6 have no incarnations, like TiKV, and hold nothing up.
 	g.unfinalized.Store(true)
 	a := g.members[0]
@@ -78,6 +82,9 @@ func TestFinalizingWaitsForEveryNode(t *testing.T) {
 }
 
 func TestAnOlderNodeIsTurnedAway(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	a := newGroup(t).members[0]
 	const remedy = "run the newer version"
 	if refusal := a.startOlderProcess(11); !strings.Contains(refusal.GetMessage(), remedy) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -46,6 +47,9 @@ func (g *group) drainSixth(t *testing.T) {
 
 // client-go would never use that node again, even if a restore let it return.
 func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	m := g.members[0]
 	g.drainSixth(t)
@@ -60,6 +64,9 @@ func TestGetStoreCallsARemovedNodeDestroyedAndNoTombstone(t *testing.T) {
 
 // Without a tombstone, client-go keeps its idle routes to the node for ten minutes.
 func TestGetStoreCallsARetiredNodeATombstone(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	m := g.members[0]
 	shutDown := func(retires bool) pdpb.ErrorType {
@@ -86,6 +93,9 @@ func TestGetStoreCallsARetiredNodeATombstone(t *testing.T) {
 
 // Only a restore lets a node register that has retired. Stock clients would never use it.
 func TestARetiredNodeThatRegistersIsDrained(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	m := g.members[0]
 	retired := store(6)
@@ -98,6 +108,9 @@ func TestARetiredNodeThatRegistersIsDrained(t *testing.T) {
 
 // It refuses every copy, so as a serving node it would only draw moves that fail.
 func TestTheDrainOfARetiredNodeCannotBeCancelled(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	retired := store(6)
 	pdext.AddRetired(retired)
@@ -114,6 +127,9 @@ func TestTheDrainOfARetiredNodeCannotBeCancelled(t *testing.T) {
 
 // client-go would fail every route that names that node.
 func TestGetStoreGivesAnAddressToANodeThatARestoreForgot(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	g.recoveries.Add(1)
 	m := g.members[1]

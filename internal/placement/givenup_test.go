@@ -15,10 +15,14 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // The bounds are on the members' own clock, so they hold however slowly the test runs.
 func TestUnheardForCountsFromTheLastHeartbeatOrTheStartOfTheTerm(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	m := g.members[0]
 	for m.leader().UnheardFor(1, 2) < 2*time.Second {
@@ -49,6 +53,9 @@ func TestUnheardForCountsFromTheLastHeartbeatOrTheStartOfTheTerm(t *testing.T) {
 }
 
 func TestAForgottenNodeIsNotTakenBackAfterARebuild(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	labtest.Must(t, g.members[0].leader().GiveUpUnknown(g.ctx, 9))
 	m := g.members[1]
@@ -92,6 +99,9 @@ func (m *member) giveUp() (mayReturn bool) {
 }
 
 func TestANodeIsGivenUpForGoodOnlyIfTheRoutesShowThatNoRangeNeedsIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, c := range map[string]struct {
 		// prepare returns the member that leads afterwards.
 		prepare   func(g *group) *member
@@ -135,6 +145,9 @@ func TestANodeIsGivenUpForGoodOnlyIfTheRoutesShowThatNoRangeNeedsIt(t *testing.T
 }
 
 func TestANewNodeWhoseIDIsOlderThanARebuildIsToldToTakeAnother(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	m := g.members[0]
 	labtest.Must(t, m.leader().GiveUpUnknown(g.ctx, 9))
@@ -150,6 +163,9 @@ func TestANewNodeWhoseIDIsOlderThanARebuildIsToldToTakeAnother(t *testing.T) {
 
 // No term is as long as the wait, and the last begins after the leases have ended.
 func TestTheWaitOfARebuildIsCarriedAcrossTerms(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	first := g.members[0].leader()
 	g.skipped.Add(int64(time.Minute))
@@ -184,6 +200,9 @@ func TestTheWaitOfARebuildIsCarriedAcrossTerms(t *testing.T) {
 // The uptime is not logged while nothing depends on it. A leader that went on from the logged one
 // could carry no wait until it had caught up with the give-up.
 func TestAGiveUpLogsTheUptimeThatItIsTimedBy(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	first := g.members[0].leader()
 	g.skipped.Add(int64(time.Minute))
@@ -209,6 +228,9 @@ func TestAGiveUpLogsTheUptimeThatItIsTimedBy(t *testing.T) {
 // own clock leapt by 10 s. So its lease covers timestamps for a minute, and the wait can end after
 // 55 s. The next leader, whose ceiling is later, must not begin that minute again.
 func TestARebuildWaitsUntilTheLeasesHaveEndedByTheOraclesTimeToo(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	setClock := func(clock, lead time.Duration) {
 		g.oracleTime.Store(&[2]time.Duration{time.Hour + clock, time.Hour + clock + lead})

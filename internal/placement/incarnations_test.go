@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 type dialFunc = func(ctx context.Context, addr string) (net.Conn, error)
@@ -82,6 +83,9 @@ func (m *member) beatWith(node uint64, stamp incarnation.Stamp) (pdext.Holding, 
 }
 
 func TestIncarnationIsRefusedWhileTheIncumbentAnswersOrSendsHeartbeats(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	held, _ := a.startProcess(store(1))
@@ -104,6 +108,9 @@ func TestIncarnationIsRefusedWhileTheIncumbentAnswersOrSendsHeartbeats(t *testin
 }
 
 func TestCleanShutdownOutlastsAFailoverAndIsUsedOnce(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -121,6 +128,9 @@ func TestCleanShutdownOutlastsAFailoverAndIsUsedOnce(t *testing.T) {
 }
 
 func TestStampsOutlastAFailover(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -141,6 +151,9 @@ func TestStampsOutlastAFailover(t *testing.T) {
 }
 
 func TestClaimingAnAddressDisplacesNobody(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.startProcess(store(3))
@@ -155,6 +168,9 @@ func TestClaimingAnAddressDisplacesNobody(t *testing.T) {
 
 // After a recovery, an empty node takes the address of node 3, which may know of a rebuild.
 func TestAStandInDoesNotAccountForItsPredecessor(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	g.members[0].startProcess(store(3))
 	g.members[0].stop()
@@ -173,6 +189,9 @@ func TestAStandInDoesNotAccountForItsPredecessor(t *testing.T) {
 }
 
 func TestOldCopyThatMovedANodeDoesNotGetItCountedAsLost(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	held, _ := a.startProcess(store(3))
@@ -191,6 +210,9 @@ func TestOldCopyThatMovedANodeDoesNotGetItCountedAsLost(t *testing.T) {
 // The disk that was left behind has meanwhile been started, found old, and replaced by an empty
 // one.
 func TestNodeThatMovedAwayCanGoBackToItsAddress(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.startProcess(store(3))

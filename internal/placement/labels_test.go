@@ -6,10 +6,15 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // TiKV has no part in the checks that meridian-store makes of its own flags.
 func TestARegistrationWithDoubtfulLabelsIsRefused(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	a := newGroup(t).members[0]
 	for cause, labels := range map[string][]*metapb.StoreLabel{
 		"two values":     {{Key: "rack", Value: "r1"}, {Key: "rack", Value: "r2"}},

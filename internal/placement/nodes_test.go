@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -35,6 +36,9 @@ func (m *member) beat(h *pdpb.RequestHeader, node, capacity uint64) *pdpb.Error 
 }
 
 func TestBootstrapHappensOnce(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newEmptyGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -54,6 +58,9 @@ func TestBootstrapHappensOnce(t *testing.T) {
 
 // The other node's disk is intact, so to remove it would throw good replicas away.
 func TestNodesThatSwapAddressesAreToldAWayThatWorks(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	a := newGroup(t).members[0]
 	move := func(id uint64, to string) string {
 		return a.put(&metapb.Store{Id: id, Address: to}).GetMessage()
@@ -70,6 +77,9 @@ func TestNodesThatSwapAddressesAreToldAWayThatWorks(t *testing.T) {
 }
 
 func TestBadNodesAreRefusedWithAReason(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	for reason, refusal := range map[string]*pdpb.Error{
@@ -92,6 +102,9 @@ func TestBadNodesAreRefusedWithAReason(t *testing.T) {
 }
 
 func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -112,6 +125,9 @@ func TestNodeWithANewDiskReplacesItsOldSelfForGood(t *testing.T) {
 }
 
 func TestReplacedNodeReturnsOnItsDiskUnlessItWasGivenUp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -142,6 +158,9 @@ func TestReplacedNodeReturnsOnItsDiskUnlessItWasGivenUp(t *testing.T) {
 }
 
 func TestSilenceOutlastsAFailover(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -163,6 +182,9 @@ func TestSilenceOutlastsAFailover(t *testing.T) {
 }
 
 func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	session := a.leader().OpenSession(trust.Caller{})
@@ -182,6 +204,9 @@ func TestNodeReportsAgainIfItNamedAPeerTooEarlyAndCouldNotBeTold(t *testing.T) {
 }
 
 func TestSafePointOnlyRisesAndRespectsServiceSafePoints(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -215,6 +240,9 @@ func TestSafePointOnlyRisesAndRespectsServiceSafePoints(t *testing.T) {
 }
 
 func TestEtcdKeysAreServedByEveryMember(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	key := []byte("/tidb/store/gcworker/saved_safe_point")
 	_, err := etcdpb.NewKVClient(g.members[1].conn).Put(g.ctx, &etcdpb.PutRequest{
@@ -234,6 +262,9 @@ func TestEtcdKeysAreServedByEveryMember(t *testing.T) {
 }
 
 func TestANodeWhoseDescriptionIsNotUTF8IsRefused(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	a := newGroup(t).members[0]
 	for _, node := range []*metapb.Store{
 		{Id: 9, Address: "node\xf1:1"},

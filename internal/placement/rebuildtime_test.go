@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 func (m *member) rebuildTimeToldTo(node uint64) uint64 {
@@ -20,6 +21,9 @@ func (m *member) rebuildTimeToldTo(node uint64) uint64 {
 }
 
 func TestANewNodeIsToldTheTimeOfTheLastRebuild(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]

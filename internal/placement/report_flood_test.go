@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
 )
 
@@ -16,6 +17,9 @@ import (
 // sets that delay on the members' clock, so that the machine's speed does not matter. All the nodes
 // are honest, and each report that is rejected would join the queue again.
 func TestEveryRangeHasARouteSoonAfterARestore(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	const (
 		nodes       = 6
 		ranges      = nodes * 2000 // Each node leads as many as at the design size.

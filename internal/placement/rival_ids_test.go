@@ -6,12 +6,16 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // A storage node has an ID of a later generation, which lives beyond a partition and hands out the
 // IDs that follow. The node need not know that generation's fence, since a peer can have passed the
 // ID on. So these requests carry none.
 func TestALeaderKeepsClearOfAnotherGenerationsIDs(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	const rival = 32_000_000_000_000
 	const rivalsSupply = 1_000_000_000
 	for name, show := range map[string]func(*group){

@@ -20,6 +20,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -51,6 +52,9 @@ func want[T any](t *testing.T, what string, got, expected T) {
 }
 
 func TestEveryKindOfLookup(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.tell(three()...)
@@ -115,6 +119,9 @@ func TestEveryKindOfLookup(t *testing.T) {
 }
 
 func TestSplitTakesNewIDsAndIsRoutedAtOnce(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.tell(three()...)
@@ -146,6 +153,9 @@ func TestSplitTakesNewIDsAndIsRoutedAtOnce(t *testing.T) {
 }
 
 func TestBadReportsAreRejectedWithAReasonAndChangeNothing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	stream := a.tell(three()...)
@@ -196,6 +206,9 @@ func (m *member) leadThenFallBehind() {
 // client-go issue 1398. The new leader was cut off when the split was given out, so it must ask the
 // others first.
 func TestEpochNeverGoesBackInAnswersAfterFailoverToAStaleMember(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	c := g.members[2]
@@ -224,6 +237,9 @@ func TestEpochNeverGoesBackInAnswersAfterFailoverToAStaleMember(t *testing.T) {
 
 // Only a and b have the split. Then b loses its disk, and a dies before b has its routes again.
 func TestMemberThatLostItsRoutesDoesNotPassAStaleOneOffAsCurrent(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	for name, lose := range map[string]func(old *vfs.MemFS) *vfs.MemFS{
 		"empty": func(*vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
 		"old":   func(old *vfs.MemFS) *vfs.MemFS { return old },
@@ -271,6 +287,9 @@ func TestMemberThatLostItsRoutesDoesNotPassAStaleOneOffAsCurrent(t *testing.T) {
 // The other half of that promise: what no follower has could be lost with the leader, so it is not
 // given out.
 func TestRouteIsHeldBackUntilAMajorityHasIt(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.tell(three()...)
@@ -316,6 +335,9 @@ func many(n int, version uint64) (reports []*pdpb.RegionHeartbeatRequest) {
 
 // PD issue 10666. No history is kept that a follower could fall off the end of.
 func TestFollowerThatFellFarBehindCatchesUp(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -354,6 +376,9 @@ func (m *member) knownRoutes() (routes []string) {
 }
 
 func TestRoutesSurviveAPowerCutOfTheWholeGroup(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.tell(many(3000, 2)...)
@@ -371,6 +396,9 @@ func TestRoutesSurviveAPowerCutOfTheWholeGroup(t *testing.T) {
 // A reboot also loses the rollback markers. Routes do not depend on those, because each route file
 // says for itself how new it is.
 func TestRoutesSurviveARebootOfTheWholeGroup(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	a.tell(many(3000, 2)...)
@@ -389,6 +417,9 @@ func TestRoutesSurviveARebootOfTheWholeGroup(t *testing.T) {
 // TiKV issue 15184 and PD issue 5586. A flood is held back by the transport: none of it is refused,
 // so none comes again.
 func TestFloodIsAbsorbedWithoutRetries(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	reports := many(20_000, 2)
@@ -406,6 +437,9 @@ func TestFloodIsAbsorbedWithoutRetries(t *testing.T) {
 }
 
 func TestDeposedLeaderAnswersNothing(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	h := header()
@@ -498,6 +532,9 @@ func (g *group) loseASplit(leader *member) {
 }
 
 func TestRoutesDoNotGoBackAfterFullDisksAndARestart(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -519,6 +556,9 @@ func TestRoutesDoNotGoBackAfterFullDisksAndARestart(t *testing.T) {
 // Member b moves to another machine and saves a split there. It then moves back to its old disk and
 // its old rollback marker. Only a has the split then, and a is dead.
 func TestRoutesDoNotGoBackWhenAMemberMovesAndMovesBack(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -546,6 +586,9 @@ func TestRoutesDoNotGoBackWhenAMemberMovesAndMovesBack(t *testing.T) {
 // Member c misses two splits, of which only the second's left half reports. No live route of a's
 // overlaps the range that c still has for "x".
 func TestRoutesDoNotGoBackWhereTheLeaderHadAGap(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	c := g.members[2]
@@ -574,6 +617,9 @@ func (m *member) refusesOrGives(version uint64) {
 
 // The members have all lost a split. The range's deposed leader has yet to learn of it.
 func TestUncheckedReportDoesNotCountWhereRoutesWereLost(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]
@@ -601,6 +647,9 @@ func TestUncheckedReportDoesNotCountWhereRoutesWereLost(t *testing.T) {
 
 // Earlier versions split ranges at keys of any length. Those ranges need routes to be repaired.
 func TestRangesWithLongBoundsKeepTheirRoutesThroughAFailover(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	a := g.members[0]
 	b := g.members[1]

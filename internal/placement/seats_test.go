@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/seats"
 )
 
@@ -61,6 +62,9 @@ func (s seatedNodes) await(m *member, wanted ...uint64) pdext.Seating {
 }
 
 func TestSeatsAreLoggedAndADeadNotaryIsReplaced(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t) // Nodes 5 and 6 have no incarnations, like TiKV.
 	a := g.members[0]
 	b := g.members[1]
@@ -88,6 +92,9 @@ func TestSeatsAreLoggedAndADeadNotaryIsReplaced(t *testing.T) {
 }
 
 func TestNoSeatsAreGivenOrLoggedUntilAnUpgradeIsFinalized(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
 	g := newGroup(t)
 	g.unfinalized.Store(true)
 	a := g.members[0]
