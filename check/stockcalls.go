@@ -91,7 +91,7 @@ func (l *lab) deliverFirstTries(isSameClient bool) {
 	l.insist("pause") // A lead that moves away and back is another open part of the bug.
 	l.settleStores()
 	path := &slowPath{held: make(chan func(), 1)}
-	c, err := rawkv.NewClientWithOpts(l.load, l.seeds(), stockclient.GuardRawRoutes(),
+	c, err := rawkv.NewClientWithOpts(l.load, l.seeds(),
 		rawkv.WithGRPCDialOptions(grpc.WithContextDialer(path.dial)))
 	must(err)
 	c.SetAtomicForCAS(true)
@@ -137,9 +137,6 @@ func deleteHastily(isGuarded bool) func(*lab) {
 		deleteRange := c.DeleteRange
 		if isGuarded {
 			stockclient.WrapTxn(c)
-			deleteRange = func(ctx context.Context, start, end []byte, n int) (int, error) {
-				return stockclient.DeleteRange(ctx, c, start, end, n)
-			}
 		}
 		l.fault("delete spans with short deadlines")
 		end := l.now() + time.Minute

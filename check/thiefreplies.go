@@ -155,7 +155,7 @@ func (l *lab) txnReader(name string, c *txnkv.Client) reader {
 // newReaders returns clients of both kinds, with and without the guards of package stockclient.
 func (l *lab) newReaders() []reader {
 	raw, err := rawkv.NewClientWithOpts(l.load, l.seeds(),
-		rawkv.WithSecurity(l.security("gateway")), stockclient.GuardRawRoutes())
+		rawkv.WithSecurity(l.security("gateway")))
 	must(err)
 	txns := l.newTxnClient()
 	stockclient.WrapTxn(txns)

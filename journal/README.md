@@ -94,6 +94,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [epochs-and-fencing](epochs-and-fencing.md) | How the node refuses late, repeated and deposed commands, and how ranges merge. |
 | [quiescing-ranges](quiescing-ranges.md) | How idle ranges cost no messages. |
 | [keys-and-versions](keys-and-versions.md) | How raw and transactional keys share one range. |
+| [every-write-has-a-timestamp](every-write-has-a-timestamp.md) | Why raw writes and `DeleteRange` are refused, and how stored raw keys are converted. |
 | [request-fields](request-fields.md) | Why no field of a request can be ignored in silence. |
 
 ## Security

@@ -690,3 +690,25 @@ No second reader has checked these yet.
 Its successors in `internal/lab/sim/groupsim` are `TestAMemberThatIsPutBackWithItsMemoryRepeatsNoTimestampIDOrFence`, which also puts the
 clocks back, and `TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack`. `TestAProcessWhoseVMIsPutBackExitsAndStartsAsAfterAReboot` has the case in which
 no commit is lost. This change has had no second reader.
+
+## Changes that came with refusing raw writes
+
+No second reader has checked these yet. [The decision](every-write-has-a-timestamp.md) says how their strictness was tested. No limit,
+timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefused`, with its seven mutants.
+
+| change | what succeeds it |
+|---|---|
+| The shared routines of `internal/store`, its simulator, `safety`, `drill`, torture and the registers wrote and read raw keys. | They keep their names, and run transactions of one key through `internal/lab/onekey`. The registers' two `rawkv` clients are now `client/txn`. |
+| `TestARawPutIsNotAppliedTwiceWhenItsLeaderIsKilled`, `TestARebuiltRawBatchUndoesNoLaterWriteAfterALostAnswer` (marked), `TestARebuiltRawBatchUndoesNoLaterWriteAfterItsAnswerWasDropped`, `TestAGuardedClientDoesNotRepeatABatchWhoseAnswerWasLost`; in `internal/store`, `TestAResentRawWriteUndoesNoLaterWrite` and the three `TestARebuilt...UndoesNoLaterWrite...` | The refusal, and `TestAWriteIsNotAppliedTwiceWhenItsLeaderIsKilled`. |
+| `TestASwapThatWasAppliedIsNotReportedAsRefused`, `TestARawSwapThatTookEffectIsNotReportedAsRefused`, `TestARawSwapIsNotAnsweredWronglyWhenItsLeaderIsKilled` | `TestASwapThatTookEffectIsNotReportedAsRefused` and `TestASwapIsNotAnsweredWronglyWhenItsLeaderIsKilled`. |
+| The three `TestAFirstTryIsRefused...` (two marked), `TestALateCopyOfADeleteRangeDestroysNoLaterCommit` | The refusal, and `TestALateWriteUndoesNothingAfterItsKeyWasRead`. |
+| `TestADeleteRangeThatSucceedsHasDeletedItsKeys` (marked), and its guarded twin | The refusal, and `TestADeletionOfASpanThatSucceedsHasDeletedItsKeys`. |
+| `TestARepeatedDeleteRangeIsRefusedOnceAtMost` (marked) | The refusal, and `TestADeletionOfASpanCanBeRepeatedAfterItsLeadersHaveMoved`, which allows no refusal. |
+| `TestTransactionalClientsCanWalkAcrossALongRawBound` (marked), `TestASplitAtARawKeyPartsTheKeysAroundIt`, `TestASplitAtARawKeyLeavesTransactionalKeysInReach` | `TestNoRequestSplitsARangeAtALongRawKey`, `TestANodePlansNoSplitAtALongRawKey`, and `TestRawKeysThroughAnUpgradeARollbackAndTheirConversion`, which crosses an old bound. |
+| `TestDeleteRangeGivesTheDiskSpaceBack` | `TestDeletingASpanGivesTheDiskSpaceBack`, with the same sizes and limits and a GC, and `TestADropGivesTheDiskSpaceBack`. |
+| `TestOneCallDropsATableThatSpansRanges`, `TestDeletingAPrimaryKeysSpanLosesNoWriteOutsideIt` and `fullranges` called `DeleteRange`. | They call `DeleteSpan`. |
+| `TestRawBatchesAndSwaps`, `TestDeleteRangeRemovesOnlyItsOwnKindOfKeys`, and the raw keys in the other tests of `kvapi` | `TestStoredRawKeysAreReadInBatches` and `TestALoggedDeleteRangeRemovesOnlyItsOwnKindOfKeys`. Raw keys are stored by replaying old log entries, and oversized batches hold prewrites. `TestAnOldLogHasTheSameEffectAsUnderItsOwnRelease` compares all such entries with release 0.1.1. |
+| `TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths`; the raw halves of `TestAReverseScanLosesNoKeysToAMerge` and of the tests of planted routes and foreign pairs; the `DeleteRange` in `TestADeleteRangeAndAGCEndAtABoundWithASuffix` | Their transactional halves stay. The upgrade's test moves raw keys through a split, a copy and a merge. The marked test of foreign pairs now reads a transactional batch. |
+| `TestARangeThatWasSuspendedWholeAnswersNoStockClient`, `TestStockClientsServeOrWaitThroughAnOutage`, `TestAStockClientWithoutAStreamIsServedInAnOutage` (marked), `TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator` | They were about raw writes without a coordinator. No transaction can begin in an outage. `rebuild_assumptions_test.go` has suspended ranges, with timestamps from before the suspension. |
+| `TestRawKeysWithOnePrefixAreNotSplitForEver` | **Nothing on real processes,** since no client can write such keys. `TestOneKeysVersionsAreNotSplitForEver` has the same rule, for a range that no bound divides. |
+| The other tests of `store/resend`, `rawwrite_test.go`, `recentwrites_test.go`, `deleterange_test.go` in `store` and `kvapi`, the three tests of portions in `mvcc`, `port/lostanswer_test.go`, `TestBatchesThatRepeatAPairAreNotTakenForCopies`, `TestOneGuardOptionServesClientsOfTwoClusters`, `TestAGuardedReverseScanOutlivesAMergeIntoTheFirstRange`, and `stockclient`'s tests of raw guards | Nothing: the code that they tested has gone. |

@@ -22,36 +22,19 @@ func foreignPairs() *errorpb.Error {
 
 // hasForeignPairs says whether a reply has a key that its request did not ask for.
 func hasForeignPairs(request, reply any) bool {
-	var pairs []*kvrpcpb.KvPair
-	heedsErrors := false // A raw client takes a pair's key and value, whatever its error.
-	switch r := reply.(type) {
-	case *kvrpcpb.RawBatchGetResponse:
-		pairs = r.GetPairs()
-	case *kvrpcpb.RawScanResponse:
-		pairs = r.GetKvs()
-	case interface{ GetPairs() []*kvrpcpb.KvPair }:
-		pairs = r.GetPairs()
-		heedsErrors = true
-	}
-	if len(pairs) == 0 {
+	withPairs, ok := reply.(interface{ GetPairs() []*kvrpcpb.KvPair })
+	if !ok || len(withPairs.GetPairs()) == 0 {
 		return false
 	}
 	isAsked := askedBy(request)
-	return slices.ContainsFunc(pairs, func(pair *kvrpcpb.KvPair) bool {
+	return slices.ContainsFunc(withPairs.GetPairs(), func(pair *kvrpcpb.KvPair) bool {
 		// client-go asks the same node again for the key that a lock names.
 		if lock := pair.GetError().GetLocked(); lock != nil && !isAsked(lock.Key) {
 			return true
 		}
-		lacksKey := heedsErrors && pair.GetError() != nil && len(pair.Key) == 0
+		lacksKey := pair.GetError() != nil && len(pair.Key) == 0
 		return !lacksKey && !isAsked(pair.GetKey())
 	})
-}
-
-// scanRequest is a scan of either kind. Only a transactional one ends at its range's bounds.
-type scanRequest interface {
-	GetStartKey() []byte
-	GetEndKey() []byte
-	GetReverse() bool
 }
 
 // span is the keys from lower up to, but not including, upper. An empty upper is no bound.
@@ -61,7 +44,7 @@ func (s span) holds(key []byte) bool {
 	return s.lower <= string(key) && (s.upper == "" || string(key) < s.upper)
 }
 
-func spanOf(r scanRequest) span {
+func spanOf(r *kvrpcpb.ScanRequest) span {
 	if r.GetReverse() {
 		return span{string(r.GetEndKey()), string(r.GetStartKey())}
 	}
@@ -76,29 +59,8 @@ func askedBy(request any) func(key []byte) bool {
 			asked[string(key)] = true
 		}
 		return func(key []byte) bool { return asked[string(key)] }
-	case boundedScan:
-		asked := spanOf(r)
-		return func(key []byte) bool { return asked.holds(key) && r.within.holds(key) }
-	case scanRequest:
+	case *kvrpcpb.ScanRequest:
 		return spanOf(r).holds
 	}
 	return func([]byte) bool { return false }
-}
-
-// refuseForeignPairs turns a raw client's reply into an error, if it has such a key.
-func refuseForeignPairs(request, reply any) {
-	if !hasForeignPairs(request, reply) {
-		return
-	}
-	refusal := foreignPairs()
-	if request == (unboundedScan{}) {
-		// The client then looks the range up again, which the guard overhears.
-		refusal = &errorpb.Error{EpochNotMatch: new(errorpb.EpochNotMatch)}
-	}
-	switch r := reply.(type) {
-	case *kvrpcpb.RawBatchGetResponse:
-		*r = kvrpcpb.RawBatchGetResponse{RegionError: refusal}
-	case *kvrpcpb.RawScanResponse:
-		*r = kvrpcpb.RawScanResponse{RegionError: refusal}
-	}
 }

@@ -18,10 +18,10 @@ func TestOnlyTheKeysThatWereAskedForAreTaken(t *testing.T) {
 	}{
 		"a batch":        {&kvrpcpb.BatchGetRequest{Keys: [][]byte{b, d}}, "bd"},
 		"a scan":         {&kvrpcpb.ScanRequest{StartKey: b, EndKey: d}, "bc"},
-		"to the end":     {&kvrpcpb.RawScanRequest{StartKey: b}, "bcde"},
+		"to the end":     {&kvrpcpb.ScanRequest{StartKey: b}, "bcde"},
 		"in reverse":     {&kvrpcpb.ScanRequest{StartKey: d, EndKey: b, Reverse: true}, "bc"},
 		"from the end":   {&kvrpcpb.ScanRequest{EndKey: d, Reverse: true}, "de"},
-		"to the start":   {&kvrpcpb.RawScanRequest{StartKey: b, Reverse: true}, "a"},
+		"to the start":   {&kvrpcpb.ScanRequest{StartKey: b, Reverse: true}, "a"},
 		"no such number": {nil, ""},
 	} {
 		for form, pairOf := range map[string]func(key []byte) *kvrpcpb.KvPair{
@@ -41,19 +41,5 @@ func TestOnlyTheKeysThatWereAskedForAreTaken(t *testing.T) {
 				t.Errorf("%s: %s is taken at %q, and not %q", name, form, taken, c.asked)
 			}
 		}
-	}
-}
-
-// A raw client ignores a pair's error, and would hand its caller the value under the empty key.
-func TestARawReplyHidesNoPairBehindAnError(t *testing.T) {
-	forged := []*kvrpcpb.KvPair{{Value: []byte("forged"), Error: new(kvrpcpb.KeyError)}}
-	keys := [][]byte{[]byte("b")}
-	scan := &kvrpcpb.RawScanRequest{StartKey: keys[0]}
-	if !hasForeignPairs(scan, &kvrpcpb.RawScanResponse{Kvs: forged}) {
-		t.Error("a raw scan takes a pair that has no key")
-	}
-	batch := &kvrpcpb.RawBatchGetRequest{Keys: keys}
-	if !hasForeignPairs(batch, &kvrpcpb.RawBatchGetResponse{Pairs: forged}) {
-		t.Error("a raw batch takes a pair that has no key")
 	}
 }

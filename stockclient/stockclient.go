@@ -8,9 +8,9 @@
 // The wrappers here never let the client see the end of a timestamp call's context, and abandon the
 // call instead. One unwrapped call can spoil a wrapped one, so wrap a client as soon as it is made.
 //
-// The package also keeps client-go from taking routes from storage nodes, and from sending a raw
-// write twice: see GuardRawRoutes. TxnStatus asks how a transaction has ended. With
-// RefuseRevoked, PD's client believes no member or relay whose certificate has been revoked.
+// The package also keeps client-go from taking routes from storage nodes: see WrapTxn. TxnStatus
+// asks how a transaction has ended. With RefuseRevoked, PD's client believes no member or relay
+// whose certificate has been revoked.
 //
 // This package is not in the module of Meridian's own client, which does not have the bug, so that
 // gateways which use that one do not depend on TiKV's clients.
@@ -37,13 +37,12 @@ func WrapPD(life context.Context, client pd.Client) pd.Client {
 
 // WrapTxn makes the timestamp calls of a transactional client, and of all its transactions, safe to
 // cancel. Call it before the client is used. To take timestamps from the client's GetPDClient as
-// well, pass that through WrapPD. The client also takes no more routes from storage nodes, for the
-// reason that GuardRawRoutes gives, and no keys that it has not asked them for. And a DeleteRange
-// that it sends again keeps the mark by which nodes recognise a copy.
+// well, pass that through WrapPD. The client also takes no more routes from storage nodes, and no
+// keys that it has not asked them for, since a node's certificate may have been stolen.
 func WrapTxn(client *txnkv.Client) {
 	life, end := context.WithCancelCause(context.Background())
 	client.SetOracle(txnOracle{Oracle: client.GetOracle(), life: life, end: end})
-	client.SetTiKVClient(guardedClient{client.GetTiKVClient(), new(failedDeletions)})
+	client.SetTiKVClient(guardedClient{client.GetTiKVClient()})
 }
 
 // call is a request for a timestamp that runs with a context which never ends. The client's own

@@ -32,6 +32,7 @@ type Commands struct {
 	Rule        ruleCmd        `cmd:"" group:"Operate" help:"Set how many replicas keys get, and where."`
 	Settings    settingsCmd    `cmd:"" group:"Operate" help:"Show and change waits, sizes and copy budgets."`
 	Upgrade     upgradeCmd     `cmd:"" group:"Operate" help:"Finalize an upgrade, once every server runs the new version."`
+	Raw         rawCmd         `cmd:"" group:"Operate" help:"Convert the raw keys of release 0.1.1 to transactional keys, and drop them."`
 	Backup      backupCmd      `cmd:"" group:"Survive a disaster" help:"Save the coordinator's state to a file."`
 	Recover     recoverCmd     `cmd:"" group:"Survive a disaster" help:"Restart the group from its survivors, after a majority is lost for good."`
 	Restore     restoreCmd     `cmd:"" group:"Survive a disaster" help:"Restart the group from a backup, after every member is lost."`

@@ -45,6 +45,7 @@ var (
 			"internal/api/httpjson", "internal/api/keytext", "internal/api/metrics",
 			"internal/api/pdhttp", "internal/api/query", "internal/api/router",
 			"internal/api/words"},
+		{"internal/rawkeys"},
 		{"internal/cli"},
 		{"internal/program"},
 		{"internal/lab"},

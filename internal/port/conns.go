@@ -71,7 +71,6 @@ type accountedConn struct {
 	*net.TCPConn
 	table   *connTable
 	revoked atomic.Bool
-	awaited awaitedAnswers
 	outbox  *Outbox // Nil if writes block as usual.
 
 	// The port's lock guards these. The account does not change after the connection is set up.
@@ -216,7 +215,6 @@ func (c *accountedConn) Close() error {
 	c.table.forget(c)
 	c.table.mu.Unlock()
 	c.table.id.Untrack(c)
-	c.reportLostAnswers()
 	return c.TCPConn.Close()
 }
 

@@ -102,3 +102,6 @@ func (n *node) limitSplits(r *replica, from uint64, m *raftpb.Message) {
 		}
 	}
 }
+
+// uptime is the node's count of ticks as a duration. It stands still while the process is paused.
+func (n *node) uptime() time.Duration { return time.Duration(n.now) * tickInterval }

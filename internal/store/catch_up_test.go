@@ -1,13 +1,10 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -19,15 +16,7 @@ import (
 func (c *cluster) putMebibytes(after []byte, count int) {
 	value := make([]byte, 1<<20)
 	for i := range count {
-		key := fmt.Appendf(slices.Clone(after), "%04d", i)
-		c.await("a write is acknowledged", func() bool {
-			ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)
-			defer cancel()
-			r := c.routeTo(key)
-			put := &kvrpcpb.RawPutRequest{Context: r.via(r.leader), Key: key, Value: value}
-			answer, err := c.hostOf(r.leader).kv.RawPut(ctx, put)
-			return err == nil && answer.RegionError == nil && answer.Error == ""
-		})
+		c.put(fmt.Appendf(slices.Clone(after), "%04d", i), value, 20*time.Second)
 	}
 }
 

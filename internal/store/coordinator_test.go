@@ -12,9 +12,11 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/version"
@@ -38,14 +40,18 @@ type fakeCoordinator struct {
 	// drained has the IDs of the nodes that it refuses as removed, and retired those of them that
 	// have said that they will not return.
 	drained, retired sync.Map
-	// hasSlowOracle makes it give timestamps, each after a pause. Otherwise it gives none.
+	// hasSlowOracle makes it give nodes each timestamp after a pause, and by the wall clock.
+	// Otherwise the oracle's time stands still, so that no request shows a node that time passes.
 	hasSlowOracle atomic.Bool
+	// keys is the tests' client, which takes its timestamps from issue.
+	keys *onekey.Client
 	pdpb.UnimplementedPDServer
 	addr string
 
 	mu      sync.Mutex
 	fence   leadership.Fence
 	lastID  uint64
+	lastTS  uint64
 	nodes   map[uint64]*metapb.Store
 	stats   map[uint64]*pdpb.StoreStats
 	known   map[uint64]leadership.Fence
@@ -70,7 +76,8 @@ type fakeCoordinator struct {
 }
 
 func newFakeCoordinator(addr string, fence leadership.Fence) *fakeCoordinator {
-	return &fakeCoordinator{
+	p := &fakeCoordinator{
+		lastTS:  uint64(timestamp.At(time.Now().UnixMilli())),
 		addr:    addr,
 		fence:   fence,
 		nodes:   map[uint64]*metapb.Store{},
@@ -85,6 +92,8 @@ func newFakeCoordinator(addr string, fence leadership.Fence) *fakeCoordinator {
 		stamps:    map[uint64]incarnation.Stamp{},
 		unplugged: map[string]bool{},
 	}
+	p.keys = onekey.New(func(context.Context) (uint64, error) { return p.issue(), nil })
+	return p
 }
 
 // route is a range as last reported.
@@ -458,12 +467,23 @@ func (p *fakeCoordinator) send(command *pdpb.RegionHeartbeatResponse) {
 	}
 }
 
-func (p *fakeCoordinator) Tso(stream pdpb.PD_TsoServer) error {
-	if !p.hasSlowOracle.Load() {
-		return p.UnimplementedPDServer.Tso(stream)
+// issue returns a new timestamp. The one after it is the caller's too.
+func (p *fakeCoordinator) issue() uint64 {
+	defer p.locked()()
+	if p.hasSlowOracle.Load() {
+		p.lastTS = max(p.lastTS, uint64(timestamp.At(time.Now().UnixMilli())))
 	}
-	time.Sleep(200 * time.Millisecond)
+	p.lastTS += 2
+	return p.lastTS
+}
+
+func (p *fakeCoordinator) Tso(stream pdpb.PD_TsoServer) error {
+	if p.hasSlowOracle.Load() {
+		time.Sleep(200 * time.Millisecond)
+	}
+	ts := timestamp.Timestamp(p.issue())
+	logical := int64(ts - timestamp.At(ts.Millis()))
 	return stream.Send(&pdpb.TsoResponse{
-		Count: 1, Timestamp: &pdpb.Timestamp{Physical: time.Now().UnixMilli()},
+		Count: 1, Timestamp: &pdpb.Timestamp{Physical: ts.Millis(), Logical: logical},
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/eraftpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
@@ -24,11 +23,6 @@ var sampleShape = rangedesc.Descriptor{Region: &metapb.Region{
 	RegionEpoch: &metapb.RegionEpoch{},
 	Peers:       []*metapb.Peer{{Id: 2, StoreId: 1}, {Id: 3, StoreId: 2}},
 }}
-
-func rawPut(key []byte) []byte {
-	command, _ := mvcc.Command(&kvrpcpb.RawPutRequest{Key: key, Value: []byte("v")})
-	return command
-}
 
 func FuzzMessage(f *testing.F) {
 	f.Add(message{
@@ -52,7 +46,7 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzProposal(f *testing.F) {
-	f.Add(proposal{ID: 1, Write: rawPut([]byte("k"))}.encode())
+	f.Add(proposal{ID: 1, Write: anyWrite([]byte("k"))}.encode())
 	f.Add(proposal{
 		Change: &rangedesc.Change{
 			Kind:   rangedesc.Split,

@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -38,8 +36,7 @@ func beginAnsweredPromotion(n *node, r *replica, learner uint64) {
 }
 
 func proposeNew(n *node, r *replica, finish func(outcome)) {
-	write, _ := mvcc.Command(&kvrpcpb.RawPutRequest{Key: testKey(0), Value: []byte("new")})
-	n.propose(r, proposal{Version: versionOf(r.Region), Write: write}, finish)
+	n.propose(r, proposal{Version: versionOf(r.Region), Write: anyWrite(testKey(0))}, finish)
 }
 
 // A range of four must survive two bad disks, also if it has only just been one of three. The

@@ -8,7 +8,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 
 	"github.com/ledgerline/meridian/internal/store/kvapi"
-	"github.com/ledgerline/meridian/internal/store/resend"
 )
 
 // If all of a range's nodes are suspended with their clocks, they wake with their leases, and a raw
@@ -25,10 +24,6 @@ import (
 // Streams from before an outage of the coordinator thus serve through it, and new ones wait for its
 // end. Other clients may keep a silent connection for ever, so the rule would cost them as much and
 // prove nothing. See journal/bugs/suspended-range.md.
-
-// unmarkedTimeout is for a raw write that would fail for good if it came again, marked as a retry
-// (package resend). It is well within the 30 s that client-go allows a call.
-const unmarkedTimeout = 20 * time.Second
 
 // errUnconfirmed says that a write must wait for the coordinator's word before it is proposed.
 var errUnconfirmed = errors.New("the coordinator has yet to confirm this node")
@@ -79,10 +74,7 @@ func (n *node) mustConfirmFirst(r *replica, o origin) bool {
 
 // confirmationTimeout is how long a request may wait. It does not wait if the coordinator has
 // stopped answering, since the client's next try may take an older stream. It runs in the loop.
-func (n *node) confirmationTimeout(r *replica, raw resend.Write) time.Duration {
-	if n.rawWrites.FailsIfMarked(raw, r.Region.StartKey, r.Region.EndKey, n.uptime()) {
-		return unmarkedTimeout
-	}
+func (n *node) confirmationTimeout() time.Duration {
 	if n.connectivity.cutFor(n.now) > connectedTicks {
 		return 0
 	}

@@ -1,15 +1,12 @@
 package store
 
 import (
-	"context"
-	"sync"
 	"testing"
-	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
@@ -29,13 +26,9 @@ func (c *cluster) servesStockClient(value string) (reads, writes bool) {
 	key := testKey(0)
 	via := c.routeTo(key).via(1)
 	via.MaxExecutionDurationMs = 30_000
-	kv := c.hostOf(1).kv
-	got, err := kv.RawGet(c.t.Context(), &kvrpcpb.RawGetRequest{Context: via, Key: key})
-	c.must(err)
-	put, err := kv.RawPut(c.t.Context(),
-		&kvrpcpb.RawPutRequest{Context: via, Key: key, Value: []byte(value)})
-	c.must(err)
-	return got.RegionError == nil, put.RegionError == nil && put.Error == ""
+	at := onekey.Replica{Node: c.hostOf(1).kv, Route: via}
+	_, err := c.keys.Get(c.t.Context(), at, keyAt(key))
+	return err == nil, c.keys.Put(c.t.Context(), at, keyAt(key), []byte(value)) == nil
 }
 
 func (c *cluster) awaitServingStockClient(what string) {
@@ -79,35 +72,4 @@ func TestAStockClientIsServedWithoutPD(t *testing.T) {
 	c.lead(testKey(0), 1)
 	c.loseCoordinator(1, 2, 3)
 	c.awaitServingStockClient("a client without a stream is served")
-}
-
-// client-go would send a refused write again as a retry, which a node that has lately started must
-// fail. So every kind of raw write waits instead.
-func TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	c := newCluster(t, 3, 1)
-	key := testKey(0)
-	c.lead(key, 1)
-	via := c.routeTo(key).via(1)
-	via.MaxExecutionDurationMs = 30_000
-	h := c.hostOf(1)
-	h.inspect(func(n *node) { n.rawWrites.Miss(nil, nil, n.uptime()) })
-	c.loseCoordinator(1, 2, 3)
-	ctx, cancel := context.WithTimeout(t.Context(), banCheckTimeout+time.Second)
-	defer cancel()
-	var writing sync.WaitGroup
-	for kind, write := range rawWrites {
-		writing.Go(func() {
-			reply, _ := write(ctx, h.kv, via, key)
-			// The node also gives this error when the call's time is up.
-			deadline, _ := ctx.Deadline()
-			if reply.GetRegionError().GetMaxTimestampNotSynced() != nil &&
-				time.Until(deadline) > 0 {
-				t.Errorf("a %s is told to come again", kind)
-			}
-		})
-	}
-	writing.Wait()
 }

@@ -240,12 +240,7 @@ func TestLargestWritesGetThrough(t *testing.T) {
 	for i := range 3 {
 		go func() {
 			for ctx.Err() == nil {
-				r := c.routeTo(testKey(i))
-				put := &kvrpcpb.RawPutRequest{
-					Context: r.via(r.leader), Key: testKey(i), Value: value,
-				}
-				answer, err := c.hostOf(r.leader).kv.RawPut(ctx, put)
-				if err == nil && answer.RegionError == nil && answer.Error == "" {
+				if c.tryPut(ctx, testKey(i), value) == nil {
 					break
 				}
 			}

@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -62,7 +60,7 @@ func (h *host) winElection(followers int) {
 
 // proposeLargeWrites gives a leader entries of 256 KiB that no other replica has.
 func (h *host) proposeLargeWrites(count int) {
-	write, _ := mvcc.Command(&kvrpcpb.RawPutRequest{Key: testKey(1), Value: make([]byte, 256<<10)})
+	write := lockCommand(testKey(1), make([]byte, 256<<10), h.issue())
 	h.inspect(func(n *node) {
 		r := n.replicaAt(testKey(0))
 		for range count {
@@ -123,8 +121,10 @@ func TestAFalseNoticeDoesNotRemoveALeavingLeader(t *testing.T) {
 			absent := c.hosts[1]
 			leaving := c.hosts[2]
 			from := c.hosts[liar].id()
+			commit := c.prepare(key, "new")
+			c.awaitQuiescence()
 			absent.stop()
-			removal, _ := c.hosts[0].removeAndWrite(leaving.id())
+			removal, _ := c.hosts[0].removeAndPropose(leaving.id(), commit)
 			c.await("the leaving voter has its removal", func() bool {
 				return leaving.count(func(r *replica) bool { return r.Last > removal }) == 1
 			})

@@ -2,12 +2,10 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
@@ -30,14 +28,7 @@ func servesWithinAMinute(c *cluster, key []byte, want string) bool {
 func outgrowLogOf(c *cluster, key []byte) {
 	value := make([]byte, 1<<20)
 	for range maxLogBytes/len(value) + 4 {
-		c.await("a write is acknowledged", func() bool {
-			ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
-			defer cancel()
-			r := c.routeTo(key)
-			put := &kvrpcpb.RawPutRequest{Context: r.via(r.leader), Key: key, Value: value}
-			answer, err := c.hostOf(r.leader).kv.RawPut(ctx, put)
-			return err == nil && answer.RegionError == nil && answer.Error == ""
-		})
+		c.put(key, value, 5*time.Second)
 	}
 	c.await("the logs are trimmed", func() bool {
 		isLong := func(r *replica) bool { return r.group != nil && r.group.logBytes > maxLogBytes }

@@ -146,7 +146,6 @@ func (n *node) checkNodes() {
 	for node := range changed {
 		if hasReturned := n.peers.toggle(node); hasReturned {
 			n.send(node, message{Kind: kindPresumedDead})
-			n.noteNewcomer(node)
 		}
 	}
 	if len(changed) == 0 {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,17 +47,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 	first := c.hostOf(1)
 	second := c.hostOf(2)
 	third := c.hostOf(3)
-	put := func(key []byte, size int) {
-		c.await("a write is acknowledged", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			r := c.routeTo(key)
-			value := make([]byte, size)
-			put := &kvrpcpb.RawPutRequest{Context: r.via(r.leader), Key: key, Value: value}
-			answer, err := c.hostOf(r.leader).kv.RawPut(ctx, put)
-			return err == nil && answer.RegionError == nil && answer.Error == ""
-		})
-	}
+	put := func(key []byte, size int) { c.put(key, make([]byte, size), 5*time.Second) }
 	// This is more than a log keeps for a dead node. It leaves the left part small.
 	outgrowLog := func() {
 		for range maxLogBytes>>20 + 4 {

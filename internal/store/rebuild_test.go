@@ -58,6 +58,16 @@ func (s *survivor) sealAll() *pdext.Findings {
 	return s.survey(pdext.Survey{Ballot: s.ballot, Lost: lost, Seal: []pdext.Span{{}}})
 }
 
+// plantLocks stores a lock on each key, whose commit at the start timestamp 1 gives it the value v.
+func (s *survivor) plantLocks(keys ...[]byte) {
+	s.inspect(func(n *node) {
+		for _, key := range keys {
+			_, err := mvcc.Apply(n.disk.batch, new(mvcc.Range), lockCommand(key, []byte("v"), 1))
+			n.disk.fail(err)
+		}
+	})
+}
+
 func (s *survivor) startOracle() {
 	s.hasSlowOracle.Store(true)
 	s.await("the oracle has answered", func() (has bool) {
@@ -109,7 +119,7 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 	left := testKey(0)
 	right := testKey(1)
 	put := func(r *replica, key []byte, versionsLater uint64) proposal {
-		return proposal{Version: versionOf(r.Region) + versionsLater, Write: rawPut(key)}
+		return proposal{Version: versionOf(r.Region) + versionsLater, Write: commitCommand(key, 1)}
 	}
 	cases := map[string]struct {
 		ranges  int
@@ -153,6 +163,7 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			s := newSurvivor(t, c.ranges)
+			s.plantLocks(left, right)
 			s.inspect(func(n *node) { c.prepare(n, n.replicaAt(left)) })
 			s.must(s.rebuildEach(s.ballot, s.sealAll().Replicas))
 			for _, key := range [][]byte{left, right} {
@@ -175,13 +186,14 @@ func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
 	}
 	s := newSurvivor(t, 2)
 	key := testKey(1)
+	s.plantLocks(key)
 	s.inspect(func(n *node) {
 		target := n.replicaAt(testKey(0))
 		source := n.replicaAt(key)
 		merge := &rangedesc.Merge{Source: source.Region, Target: target.id(), Attempt: 1}
 		absorb := &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: target.Region.RegionEpoch}
 		absorb.Merge = merge
-		write := proposal{Version: versionOf(target.Region) + 1, Write: rawPut(key)}
+		write := proposal{Version: versionOf(target.Region) + 1, Write: commitCommand(key, 1)}
 		appendUnapplied(n, source)
 		appendUnapplied(n, target, proposal{Change: absorb}, write)
 		n.setDescriptor(source, rangedesc.Descriptor{Region: source.Region, Merge: merge})

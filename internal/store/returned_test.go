@@ -114,7 +114,8 @@ func TestARouteToAGoneNodeCostsItsSuccessorNoConnection(t *testing.T) {
 	h := c.hostOf(2)
 	via := c.routeTo(key).via(1)
 	refusalOf := func() *errorpb.Error {
-		reply, err := h.kv.RawGet(t.Context(), &kvrpcpb.RawGetRequest{Context: via, Key: key})
+		get := &kvrpcpb.GetRequest{Context: via, Key: keyAt(key), Version: c.issue()}
+		reply, err := h.kv.KvGet(t.Context(), get)
 		c.must(err)
 		return reply.RegionError
 	}

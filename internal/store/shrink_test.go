@@ -7,12 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -29,11 +26,16 @@ func newRangeOf(t *testing.T, voters int) *cluster {
 	return c
 }
 
-// removeAndWrite has the leader propose a removal, and then a write of "new". It returns the index
-// of the removal, and whether the write has been acknowledged.
 func (h *host) removeAndWrite(from uint64) (removal uint64, acknowledged *atomic.Bool) {
+	return h.removeAndPropose(from, lockCommand(testKey(0), []byte("new"), h.issue()))
+}
+
+// removeAndPropose has the leader propose a removal, and then a write. It returns the index of the
+// removal, and whether the write has been acknowledged.
+func (h *host) removeAndPropose(
+	from uint64, write []byte,
+) (removal uint64, acknowledged *atomic.Bool) {
 	acknowledged = new(atomic.Bool)
-	write, _ := mvcc.Command(&kvrpcpb.RawPutRequest{Key: testKey(0), Value: []byte("new")})
 	h.inspect(func(n *node) {
 		r := n.replicaAt(testKey(0))
 		n.proposeChange(r, rangedesc.Change{
@@ -90,13 +92,15 @@ func TestALeavingVoterDoesNotMakeUpAMajority(t *testing.T) {
 		name := fmt.Sprintf("host %d of %d leaves", scene.leaving, scene.voters)
 		t.Run(name, func(t *testing.T) {
 			c := newRangeOf(t, scene.voters)
+			commit := c.prepare(testKey(0), "new")
+			c.awaitQuiescence()
 			leaving := c.hosts[scene.leaving]
 			deaf := c.hosts[scene.voters/2+1:]
 			for _, h := range deaf {
 				h.loseMessages()
 			}
 			// A leader does not propose its own removal, but may be elected with that in its log.
-			_, acknowledged := c.hosts[0].removeAndWrite(leaving.id())
+			_, acknowledged := c.hosts[0].removeAndPropose(leaving.id(), commit)
 			isCommitted := func() bool { return acknowledged.Load() || leaving.isEmpty() }
 			if within(2*time.Second, isCommitted) {
 				t.Fatalf("only half of the voters that stay have what was committed:\n%s",

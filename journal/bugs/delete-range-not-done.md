@@ -1,6 +1,8 @@
 # delete-range-not-done: `DeleteRange` of `txnkv` can return no error, and delete nothing
 
-**Status:** fixed in part. It is open for callers that do not use `stockclient.DeleteRange`.
+**Status:** fixed. Nodes refuse `DeleteRange`, so no working program can contain that call: [every write now has a
+timestamp](../every-write-has-a-timestamp.md). `TestADeletionOfASpanThatSucceedsHasDeletedItsKeys` has the same scene with `DeleteSpan`.
+`client-go` itself can still return no error for a call that it never sent. The rest of this entry describes release 0.1.1.
 
 **How it showed.** With no fault, a wrapped client gave each `DeleteRange` a deadline of about the time that a lookup of routes takes.
 29 of 714 calls returned no error, and a later read still found the key. So did 8 of 226 under TLS. With a deadline of a minute, none of 246 did.

@@ -1,6 +1,8 @@
 # delete-range-refused-per-range: a repeated DeleteRange is refused once for each range whose leader has moved
 
-**Status:** open. It came with the fix of [raw-swap](raw-swap.md), whose wrong answers were worse.
+**Status:** fixed. Nodes refuse `DeleteRange`, and guess at no copies: [every write now has a timestamp](../every-write-has-a-timestamp.md).
+`TestADeletionOfASpanCanBeRepeatedAfterItsLeadersHaveMoved` has the same scene with `DeleteSpan`. The rest of this entry describes release
+0.1.1.
 
 **How it showed.** A raw `DeleteRange` over 30 ranges succeeded, and the leaders of 20 were transferred. The
 same call then ended in "the outcome is unknown" 20 times, and succeeded at the next try. The documents

@@ -1,6 +1,7 @@
 # late-first-try: a raw write of unknown outcome arrived after its caller had repeated it
 
-**Status:** fixed in part. See **What is open.**
+**Status:** fixed. Nodes refuse raw writes and `DeleteRange`: [every write now has a timestamp](../every-write-has-a-timestamp.md).
+`TestALateWriteUndoesNothingAfterItsKeyWasRead` has the same scene with transactions. The rest of this entry describes release 0.1.1.
 
 **How it showed.** A guarded client swapped a balance from 100 to 90, and was told "the outcome is unknown: read the key
 to find out". It read 100, swapped again, and deposited 10. Then the first try arrived, and the payment was made twice.

@@ -1,6 +1,9 @@
 # raw-bound-scans: `GC` and transactional scans fail across a long raw bound
 
-**Status:** open.
+**Status:** fixed. New bounds of this kind are refused (`TestNoRequestSplitsARangeAtALongRawKey`), since raw keys [no longer
+grow](../every-write-has-a-timestamp.md). Package `client/txn` crosses the old ones, and merges remove them once the raw keys are dropped
+(`TestRawKeysThroughAnUpgradeARollbackAndTheirConversion`). Until then, `client-go` still fails at an old one. The rest of this entry
+describes release 0.1.1.
 
 **How it showed.** After `range split --key raw:accounts/5000`, a transactional scan across that bound
 failed with "failed to decode region range key". So did client-go's `GC`, which walks over all ranges.

@@ -1,6 +1,8 @@
 # raw-swap: a raw write that was sent again took effect twice
 
-**Status:** fixed in part. Some copies without the client's mark are still applied: see **What is open.**
+**Status:** fixed. Nodes refuse raw writes and `DeleteRange`: [every write now has a timestamp](../every-write-has-a-timestamp.md).
+`TestAWriteWithoutATimestampIsRefused` shows that, and `internal/lab/checks/safety/repeated_writes_test.go` has the same scenes with
+transactions. The rest of this entry describes release 0.1.1.
 
 **How it showed.** A swap that had taken effect was answered "not swapped", so a payment was made twice:
 11 of 95,698 swaps under faults. A repeated put or deletion could likewise undo a later write.

@@ -57,6 +57,9 @@ func queueMove(
 			found, exists := v.Range(m.Range)
 			before = admin.RangeOf(&found)
 			m.Key = keytext.BoundAt(m.Key)
+			if err := rangemap.CheckNewBound(m.Key); err != nil {
+				return httpjson.Errorf(http.StatusBadRequest, "%v", err)
+			}
 			// The planner would refuse this too, but it cannot write keys in the operator's syntax.
 			if exists && len(m.Key) > 0 &&
 				(!found.Contains(m.Key) || string(m.Key) == string(found.Start)) {
@@ -66,13 +69,12 @@ func queueMove(
 					m.Range, keytext.Span(before.Start, before.End), m.Key)
 			}
 			return p.Request(planner.Move{
-				Range:   m.Range,
-				Kind:    m.Kind,
-				From:    m.From,
-				To:      m.To,
-				Key:     m.Key,
-				Into:    m.Into,
-				Guarded: true,
+				Range: m.Range,
+				Kind:  m.Kind,
+				From:  m.From,
+				To:    m.To,
+				Key:   m.Key,
+				Into:  m.Into,
 			})
 		})
 	return before, err

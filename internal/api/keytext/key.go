@@ -29,9 +29,9 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 	if digits, ok := strings.CutPrefix(string(text), "hex:"); ok {
 		*k, err = hex.DecodeString(digits)
 	} else if raw, ok := strings.CutPrefix(string(text), "raw:"); ok {
-		*k, err = unescape(raw)
+		*k, err = Unescape(raw)
 	} else {
-		*k, err = unescape(string(text))
+		*k, err = Unescape(string(text))
 		if len(*k) > 0 {
 			*k = keycodec.Encode(*k)
 		}
@@ -42,8 +42,8 @@ func (k *Key) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
-// unescape replaces \xNN and \\ with the bytes that they stand for. No other escape is allowed.
-func unescape(text string) (key []byte, err error) {
+// Unescape replaces \xNN and \\ with the bytes that they stand for. No other escape is allowed.
+func Unescape(text string) (key []byte, err error) {
 	for text != "" {
 		b := rune(text[0])
 		switch {
@@ -99,9 +99,9 @@ func Span(start, end Key) string {
 	return fmt.Sprintf("[%s, %s)", cmp.Or(start.String(), "-inf"), cmp.Or(end.String(), "+inf"))
 }
 
-// BoundAt returns the bound with which a range must begin if key is to be its first. A
-// transactional client fails on a range whose bounds it cannot decode, so the bound of a short raw
-// key is a decodable one just below it. A longer raw key has none, and is its own bound.
+// BoundAt returns the bound with which a range must begin if key is to be its first. client-go
+// fails on a range whose bounds it cannot decode, so the bound of a short raw key is a decodable
+// one just below it. A longer raw key has none, and is returned for the caller to refuse.
 func BoundAt(key Key) Key {
 	if len(key) == 0 {
 		return nil

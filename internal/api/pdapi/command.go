@@ -1,9 +1,6 @@
 package pdapi
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/pingcap/kvproto/pkg/eraftpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
@@ -52,8 +49,7 @@ func commandOf(c *placement.Command) *pdpb.RegionHeartbeatResponse {
 	case planner.Split:
 		switch {
 		case len(c.Key) > 0:
-			keys := append([][]byte{c.Key}, c.Guards...)
-			slices.SortFunc(keys, bytes.Compare)
+			keys := [][]byte{c.Key}
 			out.SplitRegion = &pdpb.SplitRegion{Policy: pdpb.CheckPolicy_USEKEY, Keys: keys}
 		case c.Reason.Cause == planner.Hot:
 			// PD's protocol cannot ask for a split by load. The reference storage node takes SCAN

@@ -111,7 +111,11 @@ func (p *Placement) SplitRegions(
 		}
 		var keys [][]byte
 		for _, key := range r.SplitKeys {
-			keys = append(keys, rangemap.CutSuffix(key))
+			key = rangemap.CutSuffix(key)
+			if err := rangemap.CheckNewBound(key); err != nil {
+				return l.Confirmed(ctx, fmt.Errorf("%w: %w", placement.ErrInvalid, err))
+			}
+			keys = append(keys, key)
 		}
 		lastSplit := time.Now()
 		for ; len(keys) > 0 && time.Since(lastSplit) < splitTimeout; time.Sleep(splitPoll) {

@@ -202,6 +202,26 @@ func (c *Cluster) Propose(
 	return result, err
 }
 
+// Replay applies a write as an entry of an earlier release's log, in the range that holds position.
+func (c *Cluster) Replay(position []byte, request mvcc.Write) error {
+	route, _ := c.Leading(position)
+	for request != nil {
+		command, err := mvcc.Command(request)
+		if err != nil {
+			return err
+		}
+		result, err := c.Propose(context.Background(), route, command)
+		if err != nil {
+			return err
+		}
+		if result.Outside != nil {
+			return errors.New("the write reaches outside its range")
+		}
+		request = result.Rest
+	}
+	return nil
+}
+
 // Split is part of kvapi.Ranges.
 func (c *Cluster) Split(
 	_ context.Context, route kvapi.Route, bounds [][]byte,

@@ -93,9 +93,6 @@ func (p *Planner) nextStep(r *rangemap.Range, m *move) (step Step, done bool) {
 	switch m.Kind {
 	case Split:
 		step.Key = m.Key
-		if m.Guarded {
-			step.Guards = guardsWithin(r, m.Key)
-		}
 		return step, r.Epoch.Version != m.version
 	case Merge:
 		into, ok := p.ranges.Range(m.Into)

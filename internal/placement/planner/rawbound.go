@@ -10,13 +10,14 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
-// Raw keys and transactional keys share one order of positions (package keycodec), and a
-// transactional client fails on every range that has a bound which it cannot decode. An encoding
+// Raw keys and transactional keys share one order of positions (package keycodec), and
+// client-go's txnkv fails on every range that has a bound which it cannot decode. An encoding
 // has a marker of 0xF7 or more after each 8 bytes. So there is a decodable bound just below any raw
 // key of up to 8 bytes, but usually none between two raw keys that share their first 8.
 //
-// Such keys can be parted only at a raw bound. Two guards then keep it away from transactional
-// keys. They are decodable bounds on either side of the raw keys with those first 8 bytes.
+// Release 0.1.1 could part such keys at a raw bound, and no later one does. Two guards keep such a
+// bound away from transactional keys, until merges have removed it. They are decodable bounds on
+// either side of the raw keys with those first 8 bytes.
 
 // RawPrefixBytes is the length up to which a raw key has a decodable bound just below it.
 const RawPrefixBytes = 8
@@ -60,13 +61,6 @@ func guardsOf(bound []byte) (guards [][]byte) {
 		guards = append(guards, above)
 	}
 	return guards
-}
-
-// guardsWithin returns the guards of a bound at which r has yet to be split.
-func guardsWithin(r *rangemap.Range, bound []byte) [][]byte {
-	return slices.DeleteFunc(guardsOf(bound), func(guard []byte) bool {
-		return !r.Contains(guard) || bytes.Equal(guard, r.Start)
-	})
 }
 
 // meetAtGuard says whether merging two neighbours would join a raw bound that remains to keys

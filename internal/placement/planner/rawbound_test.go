@@ -11,7 +11,7 @@ import (
 func TestGuardsEncloseARawBoundAndGoOnlyAfterIt(t *testing.T) {
 	for _, text := range []string{"accounts/5000", "accounts\xff5000"} {
 		raw := []byte(text)
-		guards := guardsWithin(&rangemap.Range{}, raw)
+		guards := guardsOf(raw)
 		if len(guards) != 2 {
 			t.Fatalf("%q has the guards %q", raw, guards)
 		}
@@ -31,9 +31,6 @@ func TestGuardsEncloseARawBoundAndGoOnlyAfterIt(t *testing.T) {
 		merged := rangemap.Range{Start: guards[0], End: guards[1]}
 		if meetAtGuard(&ranges[1], &ranges[2]) || meetAtGuard(&ranges[0], &merged) {
 			t.Errorf("the split at %q cannot be undone", raw)
-		}
-		if again := guardsWithin(&merged, raw); len(again) > 0 {
-			t.Errorf("a range between the guards would be split at %q", again)
 		}
 	}
 }

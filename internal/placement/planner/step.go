@@ -43,8 +43,6 @@ type Step struct {
 	// Key is where to split. Without one, the leader picks the key that halves the range's load if
 	// the cause is Hot, and otherwise the key that halves its bytes.
 	Key []byte `json:"key,omitempty"`
-	// Guards are further keys at which to split, in the same change. See rawbound.go.
-	Guards [][]byte `json:"-"`
 	// Into is the neighbour that takes over a merged range's keys.
 	Into   rangemap.RangeID `json:"into,omitempty"`
 	Reason Reason           `json:"reason"`

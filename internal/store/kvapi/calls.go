@@ -134,86 +134,6 @@ func (s *server) KvTxnHeartBeat(
 	return write[kvrpcpb.TxnHeartBeatResponse](ctx, s, req)
 }
 
-func (s *server) RawGet(
-	ctx context.Context, req *kvrpcpb.RawGetRequest,
-) (*kvrpcpb.RawGetResponse, error) {
-	return read[kvrpcpb.RawGetResponse](ctx, s, req)
-}
-
-func (s *server) RawBatchGet(
-	ctx context.Context, req *kvrpcpb.RawBatchGetRequest,
-) (*kvrpcpb.RawBatchGetResponse, error) {
-	return read[kvrpcpb.RawBatchGetResponse](ctx, s, req)
-}
-
-func (s *server) RawScan(
-	ctx context.Context, req *kvrpcpb.RawScanRequest,
-) (*kvrpcpb.RawScanResponse, error) {
-	return read[kvrpcpb.RawScanResponse](ctx, s, req)
-}
-
-func (s *server) RawChecksum(
-	ctx context.Context, req *kvrpcpb.RawChecksumRequest,
-) (*kvrpcpb.RawChecksumResponse, error) {
-	return read[kvrpcpb.RawChecksumResponse](ctx, s, req)
-}
-
-func (s *server) RawPut(
-	ctx context.Context, req *kvrpcpb.RawPutRequest,
-) (*kvrpcpb.RawPutResponse, error) {
-	return write[kvrpcpb.RawPutResponse](ctx, s, req)
-}
-
-func (s *server) RawBatchPut(
-	ctx context.Context, req *kvrpcpb.RawBatchPutRequest,
-) (*kvrpcpb.RawBatchPutResponse, error) {
-	return write[kvrpcpb.RawBatchPutResponse](ctx, s, req)
-}
-
-func (s *server) RawDelete(
-	ctx context.Context, req *kvrpcpb.RawDeleteRequest,
-) (*kvrpcpb.RawDeleteResponse, error) {
-	return write[kvrpcpb.RawDeleteResponse](ctx, s, req)
-}
-
-func (s *server) RawBatchDelete(
-	ctx context.Context, req *kvrpcpb.RawBatchDeleteRequest,
-) (*kvrpcpb.RawBatchDeleteResponse, error) {
-	return write[kvrpcpb.RawBatchDeleteResponse](ctx, s, req)
-}
-
-func (s *server) RawDeleteRange(
-	ctx context.Context, req *kvrpcpb.RawDeleteRangeRequest,
-) (*kvrpcpb.RawDeleteRangeResponse, error) {
-	return write[kvrpcpb.RawDeleteRangeResponse](ctx, s, req)
-}
-
-// RawCompareAndSwap repeats a failed swap as a read if the value to be returned is large. A failed
-// swap changes nothing, so it may take effect at the moment of that read.
-func (s *server) RawCompareAndSwap(
-	ctx context.Context, req *kvrpcpb.RawCASRequest,
-) (*kvrpcpb.RawCASResponse, error) {
-	if reply, err := admit[kvrpcpb.RawCASResponse](ctx, s, req); reply != nil || err != nil {
-		return reply, err
-	}
-	for {
-		result, err := propose(ctx, s.ranges, req.Context, req)
-		if err != nil || result.Outside != nil || result.ReplyBytes == 0 {
-			return answer[kvrpcpb.RawCASResponse](req.Context, result, err)
-		}
-		result, err = s.readLarge(ctx, &kvrpcpb.RawGetRequest{Context: req.Context, Key: req.Key})
-		if err != nil || result.Outside != nil {
-			return answer[kvrpcpb.RawCASResponse](req.Context, result, err)
-		}
-		now := result.Reply.(*kvrpcpb.RawGetResponse)
-		if !mvcc.Swaps(req, now.Value, !now.NotFound) {
-			return &kvrpcpb.RawCASResponse{
-				PreviousNotExist: now.NotFound, PreviousValue: now.Value,
-			}, nil
-		}
-	}
-}
-
 func (s *server) SplitRegion(
 	ctx context.Context, req *kvrpcpb.SplitRegionRequest,
 ) (*kvrpcpb.SplitRegionResponse, error) {
@@ -246,6 +166,12 @@ func (s *server) SplitRegion(
 			bounds[i] = keycodec.Encode(key)
 		}
 	}
+	for _, bound := range bounds {
+		if err := rangemap.CheckNewBound(bound); err != nil {
+			refusal := tooLarge(req.Context, err) // A client shows this one at once.
+			return answer[kvrpcpb.SplitRegionResponse](req.Context, mvcc.Result{}, refusal)
+		}
+	}
 	slices.SortFunc(bounds, bytes.Compare)
 	pieces, err := s.ranges.Split(ctx, req.Context, slices.CompactFunc(bounds, bytes.Equal))
 	return answer[kvrpcpb.SplitRegionResponse](
@@ -276,18 +202,6 @@ func (s *server) KVPessimisticRollback(
 	context.Context, *kvrpcpb.PessimisticRollbackRequest,
 ) (*kvrpcpb.PessimisticRollbackResponse, error) {
 	return new(kvrpcpb.PessimisticRollbackResponse), nil
-}
-
-// KvDeleteRange destroys old versions too, even those that a backup still reads. So it takes the
-// same certificate as moving the GC safe point. The table of rights cannot see into a batch.
-func (s *server) KvDeleteRange(
-	ctx context.Context, req *kvrpcpb.DeleteRangeRequest,
-) (*kvrpcpb.DeleteRangeResponse, error) {
-	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
-		return reject[kvrpcpb.DeleteRangeResponse](codes.PermissionDenied, caller.String()+
-			" may not destroy a span of keys: use a certificate with the role admin")
-	}
-	return write[kvrpcpb.DeleteRangeResponse](ctx, s, req)
 }
 
 func (s *server) Coprocessor(context.Context, *coprocessor.Request) (*coprocessor.Response, error) {

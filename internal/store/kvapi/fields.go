@@ -15,32 +15,28 @@ type (
 
 const noFiles = "transactions that are kept in files"
 
-var (
-	refuseFiles = reasons{"is_txn_file": noFiles}
-	refuseTTL   = reasons{"ttl": noExpiry}
-	// A raw write's for_cas asks that it be ordered with swaps, as the log does for every write.
-	rawWrite = "context cf for_cas "
-)
+var refuseFiles = reasons{"is_txn_file": noFiles}
 
 // treatments says what becomes of every field of every request that is served.
 var treatments = fields.NewTable(
 	message{
 		Of: (*kvrpcpb.Context)(nil),
 		Honoured: "region_id region_epoch peer cluster_id api_version isolation_level " +
-			"resolved_locks committed_locks is_retry_request",
+			"resolved_locks committed_locks request_source",
 		Refused: reasons{"term": "requests that are tied to a Raft term"},
 		Hints: reasons{
 			"priority not_fill_cache task_id busy_threshold_ms resource_control_context " +
 				"max_execution_duration_ms disk_full_opt": "They tune scheduling and load " +
 				"shedding, which may change when a request is served but not its result.",
-			"record_time_stat record_scan_stat trace_context resource_group_tag request_source " +
+			"record_time_stat record_scan_stat trace_context resource_group_tag " +
 				"request_origin source_stmt txn_source": "They label a request " +
 				"for statistics, tracing and change feeds, none of which this node has.",
 			"replica_read stale_read applied_index": "They allow a weaker read. Only the leader " +
 				"serves, with all acknowledged writes, and other replicas answer NotLeader.",
-			"sync_log":        "Every write is synced.",
-			"keyspace_id":     "It has a meaning only in API V2, which is refused.",
-			"buckets_version": "No range has buckets.",
+			"is_retry_request": "A repeated request changes nothing, whether it says so or not.",
+			"sync_log":         "Every write is synced.",
+			"keyspace_id":      "It has a meaning only in API V2, which is refused.",
+			"buckets_version":  "No range has buckets.",
 		},
 	},
 	message{Of: (*metapb.RegionEpoch)(nil), Honoured: "version", Hints: reasons{
@@ -106,10 +102,6 @@ var treatments = fields.NewTable(
 		Refused:  refuseFiles,
 	},
 	message{Of: (*kvrpcpb.TxnInfo)(nil), Honoured: "txn status", Refused: refuseFiles},
-	message{
-		Of:       (*kvrpcpb.DeleteRangeRequest)(nil),
-		Honoured: "context start_key end_key notify_only",
-	},
 
 	message{Of: (*kvrpcpb.RawGetRequest)(nil), Honoured: "context cf key"},
 	message{Of: (*kvrpcpb.RawBatchGetRequest)(nil), Honoured: "context cf keys"},
@@ -124,25 +116,9 @@ var treatments = fields.NewTable(
 	},
 	message{Of: (*kvrpcpb.KeyRange)(nil), Honoured: "start_key end_key"},
 	message{
-		Of:       (*kvrpcpb.RawPutRequest)(nil),
-		Honoured: rawWrite + "key value",
-		Refused:  refuseTTL,
-	},
-	message{
-		Of:       (*kvrpcpb.RawBatchPutRequest)(nil),
-		Honoured: rawWrite + "pairs ttls",
-		Refused:  refuseTTL,
-	},
-	message{Of: (*kvrpcpb.KvPair)(nil), Honoured: "key value", Refused: reasons{
-		"error commit_ts": "raw pairs with more than a key and a value",
-	}},
-	message{Of: (*kvrpcpb.RawDeleteRequest)(nil), Honoured: rawWrite + "key"},
-	message{Of: (*kvrpcpb.RawBatchDeleteRequest)(nil), Honoured: rawWrite + "keys"},
-	message{Of: (*kvrpcpb.RawDeleteRangeRequest)(nil), Honoured: "context cf start_key end_key"},
-	message{
-		Of:       (*kvrpcpb.RawCASRequest)(nil),
-		Honoured: "context cf key value previous_not_exist previous_value",
-		Refused:  refuseTTL,
+		Of:       (*kvrpcpb.RawBatchDeleteRequest)(nil),
+		Honoured: "context cf keys",
+		Hints:    reasons{"for_cas": "It asks for an order among swaps, and none is served."},
 	},
 
 	message{

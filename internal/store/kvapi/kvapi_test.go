@@ -34,6 +34,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func errorOf[T any](_ T, err error) error { return err }
+
 func ok(err error) {
 	if err != nil {
 		panic(err)
@@ -46,6 +48,11 @@ func start(t *testing.T) (*standin.Cluster, *txnkv.Client, *rawkv.Client) {
 	raw := must(rawkv.NewClient(t.Context(), cluster.Addrs, config.Security{}))
 	t.Cleanup(func() { txns.Close(); raw.Close() })
 	return cluster, txns, raw.SetAtomicForCAS(true)
+}
+
+// storeRaw gives a cluster a raw key, as an earlier release would have.
+func storeRaw(cluster *standin.Cluster, key, value []byte) {
+	ok(cluster.Replay(key, &kvrpcpb.RawPutRequest{Key: key, Value: value}))
 }
 
 // between lists a model's pairs from start up to end.
@@ -82,15 +89,13 @@ func TestBothStockClientsShareTheSameKeysAcrossSplits(t *testing.T) {
 		txn := must(txns.Begin())
 		ok(txn.Set(key, value))
 		txnModel[string(key)] = string(value)
-		ok(raw.Put(ctx, other, value))
+		storeRaw(cluster, other, value)
 		rawModel[string(other)] = string(value)
 		if rapid.IntRange(0, 4).Draw(t, "delete") == 0 {
 			ok(txn.Delete(other))
 			delete(txnModel, string(other))
-			ok(raw.DeleteRange(ctx, key, append(slices.Clone(key), 0xff)))
-			maps.DeleteFunc(rawModel, func(k, _ string) bool {
-				return string(key) <= k && k < string(key)+"\xff"
-			})
+			ok(cluster.Replay(key, &kvrpcpb.RawDeleteRequest{Key: key}))
+			delete(rawModel, string(key))
 		}
 		ok(txn.Commit(ctx))
 
@@ -127,28 +132,15 @@ func TestBothStockClientsShareTheSameKeysAcrossSplits(t *testing.T) {
 	}
 }
 
-func TestRawBatchesAndSwaps(t *testing.T) {
+func TestStoredRawKeysAreReadInBatches(t *testing.T) {
 	cluster, _, raw := start(t)
-	ctx := t.Context()
-	keys := [][]byte{[]byte("a"), []byte("z")}
+	keys := [][]byte{[]byte("a"), []byte("z"), []byte("absent")}
 	cluster.SplitAt(keycodec.Encode([]byte("m")))
-	ok(raw.BatchPut(ctx, keys, [][]byte{[]byte("1"), {}}))
-	for _, swap := range []struct {
-		expect []byte
-		want   bool
-	}{{nil, false}, {[]byte("0"), false}, {[]byte("1"), true}} {
-		previous, swapped, err := raw.CompareAndSwap(ctx, keys[0], swap.expect, []byte("2"))
-		if err != nil || swapped != swap.want || string(previous) != "1" {
-			t.Errorf("expecting %q: previous %q, swapped %v, %v",
-				swap.expect, previous, swapped, err)
-		}
-	}
-	if values := must(raw.BatchGet(ctx, keys)); string(values[0]) != "2" || values[1] == nil {
+	storeRaw(cluster, keys[0], []byte("1"))
+	storeRaw(cluster, keys[1], nil)
+	values := must(raw.BatchGet(t.Context(), keys))
+	if string(values[0]) != "1" || values[1] == nil || values[2] != nil {
 		t.Errorf("read %q", values)
-	}
-	ok(raw.BatchDelete(ctx, keys))
-	if value := must(raw.Get(ctx, keys[1])); value != nil {
-		t.Errorf("read %q after its deletion", value)
 	}
 }
 
@@ -238,8 +230,8 @@ func TestWhatIsLackingIsSaid(t *testing.T) {
 	txn.SetPessimistic(true)
 	for _, err := range []error{
 		txn.LockKeys(ctx, kv.NewLockCtx(txn.StartTS(), kv.LockAlwaysWait, time.Now()), key),
-		raw.PutWithTTL(ctx, key, key, 5),
-		raw.Put(ctx, key, key, rawkv.SetColumnFamily("lock")),
+		errorOf(raw.GetKeyTTL(ctx, key)),
+		errorOf(raw.Get(ctx, key, rawkv.SetColumnFamily("lock"))),
 	} {
 		if err == nil || !strings.Contains(err.Error(), "unimplemented") {
 			t.Errorf("got %v", err)
@@ -254,11 +246,6 @@ func TestAnUnknownOutcomeIsNeverARegionError(t *testing.T) {
 	defer conn.Close()
 	node := tikvpb.NewTikvClient(conn)
 	route, _ := cluster.Leading(nil)
-	put := &kvrpcpb.RawPutRequest{Context: route, Key: []byte("a")}
-	if reply := must(node.RawPut(t.Context(), put)); reply.RegionError != nil ||
-		!strings.Contains(reply.Error, "unknown") {
-		t.Errorf("a raw write got %v", reply)
-	}
 	undo := &kvrpcpb.BatchRollbackRequest{Context: route, StartVersion: 1, Keys: numbered(1)}
 	reply, err := node.KvBatchRollback(t.Context(), undo)
 	if status.Code(err) != codes.Unavailable {

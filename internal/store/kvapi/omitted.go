@@ -12,7 +12,7 @@ import (
 // refuseOmitted answers a request that did not fit in its batch, and of which only the kind is
 // known (port.RecvList). A kind whose reply has no region error gets an empty reply.
 func refuseOmitted(request *batchRequest, omission port.Omission) *batchReply {
-	// After this error client-go sends a raw write again without marking it as a retry.
+	// After this error client-go sends the request again at once.
 	reason := &errorpb.Error{
 		Message:       "the batch was too large: send this request again",
 		EpochNotMatch: new(errorpb.EpochNotMatch),

@@ -164,11 +164,11 @@ func TestNoWriteStoresATimeInTheFuture(t *testing.T) {
 }
 
 func TestLargeRepliesAreWholeOrRefused(t *testing.T) {
-	_, _, raw := start(t)
+	cluster, txns, raw := start(t)
 	ctx := t.Context()
 	keys := numbered(70)
 	for _, key := range keys {
-		ok(raw.Put(ctx, key, make([]byte, 1<<20)))
+		storeRaw(cluster, key, make([]byte, 1<<20))
 	}
 	_, _, err := raw.Scan(ctx, nil, nil, 100)
 	says(t, "ask for fewer keys", err)
@@ -180,11 +180,7 @@ func TestLargeRepliesAreWholeOrRefused(t *testing.T) {
 			t.Fatalf("scanned %d keys of 60: %v", len(found), err)
 		}
 	}
-	previous, swapped, err := raw.CompareAndSwap(ctx, keys[0], []byte("other"), []byte("v"))
-	if len(previous) != 1<<20 || swapped || err != nil {
-		t.Errorf("a failed swap returned %d bytes, %v, %v", len(previous), swapped, err)
-	}
-	says(t, "a key may have", raw.Put(ctx, make([]byte, 9000), []byte("v")))
+	says(t, "a key may have", put(t, txns, make([]byte, 9000), []byte("v")))
 }
 
 func TestACommitOfManyLargeValuesIsWhole(t *testing.T) {
@@ -224,17 +220,18 @@ func TestACommitOfManyLargeValuesIsWhole(t *testing.T) {
 	}
 }
 
-func TestDeleteRangeRemovesOnlyItsOwnKindOfKeys(t *testing.T) {
+func TestALoggedDeleteRangeRemovesOnlyItsOwnKindOfKeys(t *testing.T) {
 	cluster, txns, raw := start(t)
 	ctx := t.Context()
 	keys := numbered(3000)
 	for i, key := range keys {
 		keys[i] = append(key, make([]byte, 2000)...) // Long keys make it take several steps.
 	}
-	cluster.SplitAt(keycodec.Encode([]byte("k002900")))
 	commitAll(t, txns, keys, []byte("old"))
 	commitAll(t, txns, keys, []byte("new"))
-	ok(raw.BatchPut(ctx, keys, keys))
+	for _, key := range keys {
+		storeRaw(cluster, key, key)
+	}
 	check := func(wantTxn, wantRaw int) {
 		t.Helper()
 		snapshot := txns.GetSnapshot(must(txns.GetTimestamp(ctx)))
@@ -245,8 +242,8 @@ func TestDeleteRangeRemovesOnlyItsOwnKindOfKeys(t *testing.T) {
 		}
 	}
 	check(3000, 3000)
-	must(txns.DeleteRange(ctx, keys[10], keys[2990], 2))
+	ok(cluster.Replay(nil, &kvrpcpb.DeleteRangeRequest{StartKey: keys[10], EndKey: keys[2990]}))
 	check(20, 3000)
-	ok(raw.DeleteRange(ctx, keys[5], keys[2995]))
+	ok(cluster.Replay(nil, &kvrpcpb.RawDeleteRangeRequest{StartKey: keys[5], EndKey: keys[2995]}))
 	check(20, 10)
 }

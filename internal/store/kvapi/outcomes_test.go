@@ -65,9 +65,8 @@ func (s lockScene) leave(state, primary, key string) (startTS, commitTS uint64) 
 		}))
 	}
 	if state == "deleted" {
-		must(s.node.KvDeleteRange(ctx, &kvrpcpb.DeleteRangeRequest{
-			Context: s.route(primary), StartKey: keys[0], EndKey: []byte(primary + "!"),
-		}))
+		ok(s.cluster.Replay(keycodec.Encode(keys[0]),
+			&kvrpcpb.DeleteRangeRequest{StartKey: keys[0], EndKey: []byte(primary + "!")}))
 	}
 	return startTS, commitTS
 }

@@ -1,6 +1,6 @@
 // Package kvapi is a storage node's face to clients: the part of TiKV's protocol that stock
-// client-go needs for raw keys and optimistic transactions. It checks and routes requests. Their
-// meaning is package mvcc's, and replication is behind Ranges.
+// client-go needs for optimistic transactions. It checks and routes requests. Their meaning is
+// package mvcc's, and replication is behind Ranges.
 package kvapi
 
 import (
@@ -28,8 +28,7 @@ type Ranges interface {
 	) error
 	// Propose commits a command, has every replica check the epoch again and call mvcc.Apply, and
 	// returns this one's result. A *Refusal means that it never will be applied; after any other
-	// error it still may be. A raw write that may be a copy gets an error of package resend.
-	// The result's LedSince is filled in.
+	// error it still may be. The result's LedSince is filled in.
 	Propose(ctx context.Context, route Route, command []byte) (mvcc.Result, error)
 	// Split cuts the range at these ascending positions, and returns the pieces in order.
 	Split(ctx context.Context, route Route, bounds [][]byte) ([]*metapb.Region, error)

@@ -1,61 +1,105 @@
 package kvapi
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"google.golang.org/grpc/codes"
 
-	"github.com/ledgerline/meridian/internal/store/mvcc"
-	"github.com/ledgerline/meridian/internal/store/resend"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// isRawWrite says whether a reply is to a request that does harm if it is carried out twice.
-func isRawWrite[Reply any]() bool {
-	switch any((*Reply)(nil)).(type) {
-	case *kvrpcpb.RawPutResponse, *kvrpcpb.RawBatchPutResponse, *kvrpcpb.RawCASResponse,
-		*kvrpcpb.RawDeleteResponse, *kvrpcpb.RawBatchDeleteResponse,
-		*kvrpcpb.RawDeleteRangeResponse, *kvrpcpb.DeleteRangeResponse:
-		return true
-	}
-	return false
+// A write without a timestamp cannot be told from a copy of it that was sent again or delayed, and
+// such a copy undoes later writes. "Put 1, put 2, a copy of put 1" has the same bytes as "put 1,
+// put 2, a new put 1". So raw writes and DeleteRange are refused, whoever sends them and whatever
+// their route. The raw keys that earlier releases stored can still be read.
+// See journal/every-write-has-a-timestamp.md.
+
+const (
+	noRawWrites = "raw writes are not served, because a repeated one can undo a later write: " +
+		"use Put, Delete, CompareAndSwap or DeleteSpan of " + transactionClient +
+		", and convert stored raw keys with `meridian raw convert`"
+	noDeleteRange = "DeleteRange is not served, because a repeated one can destroy later " +
+		"commits: use DeleteSpan of " + transactionClient
+	transactionClient = "github.com/ledgerline/meridian/client/txn"
+)
+
+func (s *server) RawGet(
+	ctx context.Context, req *kvrpcpb.RawGetRequest,
+) (*kvrpcpb.RawGetResponse, error) {
+	return read[kvrpcpb.RawGetResponse](ctx, s, req)
 }
 
-// answerCopy answers a put or a deletion that may have been applied before, and so is not applied
-// now. If the keys already are as it would leave them, it has succeeded in either case.
-func answerCopy[Reply any](ctx context.Context, s *server, request routed) (*Reply, error) {
-	if s.changesNothing(ctx, request) {
-		return new(Reply), nil
-	}
-	return answer[Reply](request.GetContext(), mvcc.Result{}, resend.ErrSeen)
+func (s *server) RawBatchGet(
+	ctx context.Context, req *kvrpcpb.RawBatchGetRequest,
+) (*kvrpcpb.RawBatchGetResponse, error) {
+	return read[kvrpcpb.RawBatchGetResponse](ctx, s, req)
 }
 
-// changesNothing is false if it cannot tell.
-func (s *server) changesNothing(ctx context.Context, request routed) bool {
-	route := request.GetContext()
-	get := &kvrpcpb.RawBatchGetRequest{Context: route}
-	var want []*kvrpcpb.KvPair
-	switch r := request.(type) {
-	case *kvrpcpb.RawPutRequest:
-		want = []*kvrpcpb.KvPair{{Key: r.Key, Value: r.Value}}
-	case *kvrpcpb.RawBatchPutRequest:
-		want = r.Pairs
-	case *kvrpcpb.RawDeleteRequest:
-		get.Keys = [][]byte{r.Key}
-	case *kvrpcpb.RawBatchDeleteRequest:
-		get.Keys = r.Keys
-	default:
-		return false
+func (s *server) RawScan(
+	ctx context.Context, req *kvrpcpb.RawScanRequest,
+) (*kvrpcpb.RawScanResponse, error) {
+	return read[kvrpcpb.RawScanResponse](ctx, s, req)
+}
+
+func (s *server) RawChecksum(
+	ctx context.Context, req *kvrpcpb.RawChecksumRequest,
+) (*kvrpcpb.RawChecksumResponse, error) {
+	return read[kvrpcpb.RawChecksumResponse](ctx, s, req)
+}
+
+func (s *server) RawPut(
+	ctx context.Context, req *kvrpcpb.RawPutRequest,
+) (*kvrpcpb.RawPutResponse, error) {
+	return refuseUntimed[kvrpcpb.RawPutResponse](noRawWrites)
+}
+
+func (s *server) RawBatchPut(
+	ctx context.Context, req *kvrpcpb.RawBatchPutRequest,
+) (*kvrpcpb.RawBatchPutResponse, error) {
+	return refuseUntimed[kvrpcpb.RawBatchPutResponse](noRawWrites)
+}
+
+func (s *server) RawDelete(
+	ctx context.Context, req *kvrpcpb.RawDeleteRequest,
+) (*kvrpcpb.RawDeleteResponse, error) {
+	return refuseUntimed[kvrpcpb.RawDeleteResponse](noRawWrites)
+}
+
+func (s *server) RawDeleteRange(
+	ctx context.Context, req *kvrpcpb.RawDeleteRangeRequest,
+) (*kvrpcpb.RawDeleteRangeResponse, error) {
+	return refuseUntimed[kvrpcpb.RawDeleteRangeResponse](noRawWrites)
+}
+
+func (s *server) RawCompareAndSwap(
+	ctx context.Context, req *kvrpcpb.RawCASRequest,
+) (*kvrpcpb.RawCASResponse, error) {
+	return refuseUntimed[kvrpcpb.RawCASResponse](noRawWrites)
+}
+
+func (s *server) KvDeleteRange(
+	ctx context.Context, req *kvrpcpb.DeleteRangeRequest,
+) (*kvrpcpb.DeleteRangeResponse, error) {
+	return refuseUntimed[kvrpcpb.DeleteRangeResponse](noDeleteRange)
+}
+
+// RawBatchDelete is served only to `meridian raw drop`. Its copies are harmless, since the node
+// lets it through only once no raw key can be written again.
+func (s *server) RawBatchDelete(
+	ctx context.Context, req *kvrpcpb.RawBatchDeleteRequest,
+) (*kvrpcpb.RawBatchDeleteResponse, error) {
+	if req.Context.GetRequestSource() != pdext.RawDropSource {
+		return refuseUntimed[kvrpcpb.RawBatchDeleteResponse](noRawWrites)
 	}
-	for _, pair := range want {
-		get.Keys = append(get.Keys, pair.GetKey())
+	if caller := trust.CallerFrom(ctx); !caller.Is(trust.Admin) {
+		return reject[kvrpcpb.RawBatchDeleteResponse](codes.PermissionDenied, caller.String()+
+			" may not drop raw keys: use a certificate with the role admin")
 	}
-	found, err := s.RawBatchGet(ctx, get)
-	if err != nil || found.RegionError != nil {
-		return false
-	}
-	return slices.EqualFunc(found.Pairs, want, func(a, b *kvrpcpb.KvPair) bool {
-		return bytes.Equal(a.GetValue(), b.GetValue())
-	})
+	return write[kvrpcpb.RawBatchDeleteResponse](ctx, s, req)
+}
+
+func refuseUntimed[Reply any](why string) (*Reply, error) {
+	return reject[Reply](codes.Unimplemented, why)
 }

@@ -64,6 +64,6 @@ func (s *server) lockedPrimary(
 		}
 		return mvcc.Load{}, nil
 	}
-	err := s.ranges.Read(withRequestTime(ctx, writeTimestamp(req)), req.Context, find)
+	err := s.ranges.Read(WithRequestTime(ctx, writeTimestamp(req)), req.Context, find)
 	return primary, err
 }

@@ -77,16 +77,12 @@ func TestAForwardScanEndsAtABoundWithASuffix(t *testing.T) {
 	}
 }
 
-func TestADeleteRangeAndAGCEndAtABoundWithASuffix(t *testing.T) {
+func TestAGCEndsAtABoundWithASuffix(t *testing.T) {
 	cluster, txns, _ := start(t)
 	cluster.SplitAt(justAfterC)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	_, err := txns.DeleteRange(ctx, []byte("a"), []byte("z"), 1)
-	if err == nil || !strings.Contains(err.Error(), "merge the two ranges") {
-		t.Errorf("a DeleteRange across the bound ended with the error %v", err)
-	}
-	_, err = txns.GC(ctx, must(txns.GetTimestamp(ctx)))
+	_, err := txns.GC(ctx, must(txns.GetTimestamp(ctx)))
 	if err == nil || !strings.Contains(err.Error(), "merge the two ranges") {
 		t.Errorf("a GC ended with the error %v", err)
 	}

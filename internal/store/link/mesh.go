@@ -211,14 +211,6 @@ func (m *Mesh) LacksCommand(node uint64, command int) bool {
 	return last != 0 && last < command
 }
 
-// KnowsRelease says whether a node has told this process which commands it knows.
-func (m *Mesh) KnowsRelease(node uint64) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	p := m.peers[node]
-	return p != nil && p.lastCommand.Load() != 0
-}
-
 // RunsFirstRelease says whether a node ran release 0.1.0 when it was last dialled.
 func (m *Mesh) RunsFirstRelease(node uint64) bool {
 	return m.LacksCommand(node, LastCommandOfFirstRelease+1)

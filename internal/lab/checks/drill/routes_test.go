@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/bench/reports"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
@@ -72,6 +73,13 @@ func TestRouterRecoversFromASplitADeadNodeAndAFailover(t *testing.T) {
 	routes, err := client.NewRouter(c.Addrs())
 	labtest.Must(t, err)
 	defer routes.Close()
+	gateway, err := client.Dial(ctx, c.Addrs())
+	labtest.Must(t, err)
+	defer gateway.Close()
+	keys := onekey.New(func(ctx context.Context) (uint64, error) {
+		ts, err := gateway.Timestamp(ctx)
+		return uint64(ts), err
+	})
 	key := keycodec.Encode([]byte("k00000001/z"))
 	put := func() (first, last *client.Route) {
 		t.Helper()
@@ -80,7 +88,7 @@ func TestRouterRecoversFromASplitADeadNodeAndAFailover(t *testing.T) {
 			if first == nil {
 				first = route
 			}
-			return rawPut(ctx, route, key)
+			return putAlong(ctx, keys, route, onekey.KeyAt(key))
 		}))
 		return first, last
 	}
@@ -112,7 +120,7 @@ func TestRouterRecoversFromASplitADeadNodeAndAFailover(t *testing.T) {
 	}
 }
 
-func rawPut(ctx context.Context, route *client.Route, key []byte) error {
+func putAlong(ctx context.Context, keys *onekey.Client, route *client.Route, key []byte) error {
 	leader := route.Replicas[0]
 	conn, err := port.Dialer{Machine: machine.Real()}.GRPC(leader.Addr)
 	if err != nil {
@@ -121,20 +129,16 @@ func rawPut(ctx context.Context, route *client.Route, key []byte) error {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	answer, err := tikvpb.NewTikvClient(conn).RawPut(ctx, &kvrpcpb.RawPutRequest{
-		Key:   key,
-		Value: []byte("v"),
-		Context: &kvrpcpb.Context{
-			RegionId: route.Range,
-			RegionEpoch: &metapb.RegionEpoch{
-				Version: route.Epoch.Version,
-				ConfVer: route.Epoch.ConfVer,
-			},
-			Peer: &metapb.Peer{Id: leader.ID, StoreId: leader.Node},
+	at := onekey.Replica{Node: tikvpb.NewTikvClient(conn), Route: &kvrpcpb.Context{
+		RegionId: route.Range,
+		RegionEpoch: &metapb.RegionEpoch{
+			Version: route.Epoch.Version,
+			ConfVer: route.Epoch.ConfVer,
 		},
-	})
-	if err != nil || answer.RegionError != nil || answer.Error != "" {
-		return fmt.Errorf("%w: %v %v", client.ErrStaleRoute, err, answer)
+		Peer: &metapb.Peer{Id: leader.ID, StoreId: leader.Node},
+	}}
+	if err := keys.Put(ctx, at, key, []byte("v")); err != nil {
+		return fmt.Errorf("%w: %w", client.ErrStaleRoute, err)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 )
 
 // These tests check promise P9: that `meridian status` claims only what is known. Each makes a
@@ -50,6 +51,8 @@ type statusDrill struct {
 	*cluster.Cluster
 	regions []*metapb.Region
 	nodes   map[uint64]tikvpb.TikvClient
+	// keys has taken its timestamps beforehand, so that it also writes while the members are down.
+	keys *onekey.Client
 }
 
 func startStatusDrill(t *testing.T, stores, ranges int) *statusDrill {
@@ -86,8 +89,14 @@ func (d *statusDrill) loadRegions(want int) error {
 	labtest.Must(d.t, err)
 	defer conn.Close()
 	pd := pdpb.NewPDClient(conn)
+	header := &pdpb.RequestHeader{ClusterId: status.Cluster}
+	reserved, err := onekey.Reserve(d.t.Context(), pd, header, 1<<16)
+	if err != nil {
+		return err
+	}
+	d.keys = onekey.New(reserved)
 	answer, err := pd.BatchScanRegions(d.t.Context(), &pdpb.BatchScanRegionsRequest{
-		Header: &pdpb.RequestHeader{ClusterId: status.Cluster},
+		Header: header,
 		Ranges: []*pdpb.KeyRange{{}},
 	})
 	d.regions = nil
@@ -110,14 +119,11 @@ func (d *statusDrill) writable() int {
 		written := sync.OnceFunc(func() { count.Add(1) })
 		for _, peer := range region.Peers {
 			writers.Go(func() {
-				answer, err := d.nodes[peer.StoreId].RawPut(ctx, &kvrpcpb.RawPutRequest{
-					Context: &kvrpcpb.Context{
-						RegionId: region.Id, RegionEpoch: region.RegionEpoch, Peer: peer,
-					},
-					Key:   []byte(string(region.StartKey) + "a"),
-					Value: []byte("v"),
-				})
-				if err == nil && answer.RegionError == nil && answer.Error == "" {
+				at := onekey.Replica{Node: d.nodes[peer.StoreId], Route: &kvrpcpb.Context{
+					RegionId: region.Id, RegionEpoch: region.RegionEpoch, Peer: peer,
+				}}
+				key := append(onekey.KeyAt(region.StartKey), 'a')
+				if d.keys.Put(ctx, at, key, []byte("v")) == nil {
 					written()
 				}
 			})

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tikv/client-go/v2/config"
-	"github.com/tikv/client-go/v2/rawkv"
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
@@ -19,15 +17,12 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-func TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths(t *testing.T) {
+func TestAStockClientKeepsItsKeysThroughSplitsAndDeaths(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10})
 	ctx := labtest.Context(t)
 	txns, err := stock.Txn(ctx, c.Addrs(), "")
 	labtest.Must(t, err)
 	defer txns.Close()
-	raw, err := rawkv.NewClient(ctx, c.Addrs(), config.Security{})
-	labtest.Must(t, err)
-	defer raw.Close()
 
 	keys := [][]byte{
 		{0},
@@ -42,7 +37,7 @@ func TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths(t *testing.T) {
 		txn, err := txns.Begin()
 		for _, key := range keys {
 			if err == nil {
-				err = errors.Join(txn.Set(key, []byte("txn")), raw.Put(ctx, key, []byte("raw")))
+				err = txn.Set(key, []byte("txn"))
 			}
 		}
 		if err != nil {
@@ -64,13 +59,12 @@ func TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths(t *testing.T) {
 		got = nil
 		it, err := txns.GetSnapshot(ts).Iter(nil, nil)
 		for ; err == nil && it.Valid(); err = it.Next() {
-			value, err := raw.Get(ctx, it.Key())
-			got = append(got, fmt.Sprintf("%q %s %s %v", it.Key(), it.Value(), value, err))
+			got = append(got, fmt.Sprintf("%q %s", it.Key(), it.Value()))
 		}
 		return err
 	})
 	for _, key := range keys {
-		want = append(want, fmt.Sprintf("%q txn raw <nil>", key))
+		want = append(want, fmt.Sprintf("%q txn", key))
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("read %v\nwant %v", got, want)
@@ -139,13 +133,20 @@ func TestAClientThatCameBeforeTheLastNodeStillUsesIt(t *testing.T) {
 		return err
 	})
 	labtest.Must(t, c.Stores[1].Start())
-	raw, err := rawkv.NewClient(ctx, c.Addrs(), config.Security{})
+	txns, err := stock.Txn(ctx, c.Addrs(), "")
 	labtest.Must(t, err)
-	defer raw.Close()
-	put := func() error { return raw.Put(ctx, []byte("a"), []byte("v")) }
+	defer txns.Close()
+	putWithin := func(ctx context.Context) error {
+		txn, err := txns.Begin()
+		if err != nil {
+			return err
+		}
+		return errors.Join(txn.Set([]byte("a"), []byte("v")), txn.Commit(ctx))
+	}
+	put := func() error { return putWithin(ctx) }
 	early, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	for early.Err() == nil && raw.Put(early, []byte("a"), []byte("v")) != nil {
+	for early.Err() == nil && putWithin(early) != nil {
 	}
 
 	labtest.Must(t, late.Start())
@@ -177,8 +178,9 @@ func TestOneCallDropsATableThatSpansRanges(t *testing.T) {
 		return errors.Join(err, txn.Commit(ctx))
 	})
 	c.Stores[0].Kill()
+	db := labtest.DB(t, c)
 	labtest.Await(t, func() error {
-		_, err := txns.DeleteRange(ctx, []byte("k"), []byte("l"), 4)
+		_, err := db.DeleteSpan(ctx, []byte("k"), []byte("l"))
 		return err
 	})
 	labtest.Must(t, c.Stores[0].Start())

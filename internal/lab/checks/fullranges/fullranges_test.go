@@ -88,7 +88,7 @@ func TestFullRangesGoThroughRestartsRepairsAndDeletions(t *testing.T) {
 	r.step("GC", r.beginCollecting)
 	r.step("drain", r.drain)
 	r.step("read back before the deletion", func() error { return r.readBack(everyBlock) })
-	r.step("DeleteRange", r.dropMiddles)
+	r.step("delete a span", r.dropMiddles)
 	r.step("read back all", func() error { return r.readBack(everyBlock) })
 	r.step("settle", r.awaitCurrent)
 	close(r.stop)
@@ -151,8 +151,8 @@ func (r *run) readBack(chosen choice) (err error) {
 
 func (r *run) dropMiddles() error {
 	for _, table := range r.tables {
-		refusals, err := table.dropMiddle(r.ctx)
-		r.t.Logf("the DeleteRange of %s rows had to be repeated %d times", table.name, refusals)
+		repeats, err := table.dropMiddle(r.ctx, labtest.DB(r.t, r.Cluster))
+		r.t.Logf("the deletion of %s rows had to be repeated %d times", table.name, repeats)
 		if err != nil {
 			return err
 		}

@@ -6,9 +6,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +16,7 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -189,10 +190,8 @@ func (t *table) churn(ctx context.Context, stop <-chan struct{}) error {
 	}
 }
 
-// dropMiddle deletes the middle half of the table with a DeleteRange. Within 15 minutes of a
-// restart or a move, that may end in an unknown outcome, and its caller must then repeat it
-// (docs/pd-compatibility.md). refusals counts those. Any other error is final.
-func (t *table) dropMiddle(ctx context.Context) (refusals int, err error) {
+// dropMiddle deletes the middle half of the table, and begins again after an unknown outcome.
+func (t *table) dropMiddle(ctx context.Context, db *txn.DB) (repeats int, err error) {
 	first, end := t.middle()
 	changeAll := func(change func(*block)) {
 		for index := first; index < end; index++ {
@@ -205,15 +204,14 @@ func (t *table) dropMiddle(ctx context.Context) (refusals int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for {
-		_, err = t.gateway.DeleteRange(ctx,
-			t.key(first*t.rowsPerBlock), t.key(end*t.rowsPerBlock), 2)
+		_, err = db.DeleteSpan(ctx, t.key(first*t.rowsPerBlock), t.key(end*t.rowsPerBlock))
 		if err == nil {
 			changeAll(func(b *block) { b.edition = 0 })
-			return refusals, nil
+			return repeats, nil
 		}
-		if !strings.Contains(err.Error(), "the outcome is unknown") || ctx.Err() != nil {
-			return refusals, err
+		if !errors.Is(err, txn.ErrUndetermined) || ctx.Err() != nil {
+			return repeats, err
 		}
-		refusals++
+		repeats++
 	}
 }

@@ -1,9 +1,9 @@
-// Package register reads, writes and compare-and-swaps a few raw keys, and uses Porcupine to check
-// that the history of each key is linearizable.
+// Package register reads, writes and compare-and-swaps a few keys, and uses Porcupine to check that
+// the history of each key is linearizable.
 //
-// Some of its clients use client-go's rawkv, which sends a write again when the answer is lost, so
-// that a write which takes effect twice is found. The others call the storage nodes directly,
-// because rawkv leaves a deposed range leader so promptly that it would hide a stale read.
+// Some of its clients are gateways, which send a request again when the answer is lost, so that a
+// write which takes effect twice is found. The others call the storage nodes directly, because a
+// gateway leaves a deposed range leader so promptly that it would hide a stale read.
 package register
 
 import (
@@ -15,7 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	directClients = 8
-	stockClients  = 2
-	clients       = directClients + stockClients
+	directClients  = 8
+	gatewayClients = 2
+	clients        = directClients + gatewayClients
 	// The registers lie in several places of the key space. Each place has several neighbours, so
 	// that a split can come between them.
 	places    = 4
@@ -75,12 +75,19 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer routes.Close()
-	raw, err := stock.Raw(ctx, config.Addrs, config.Certs)
+	db, err := stock.DB(ctx, config.Addrs, config.Certs)
 	if err != nil {
 		return Report{}, err
 	}
-	defer raw.Close()
-	nodes := &nodes{routes: routes, dialer: dialer, conns: map[string]*grpc.ClientConn{}}
+	defer db.Close()
+	now := func(ctx context.Context) (uint64, error) {
+		ts, err := db.Timestamp(ctx)
+		return uint64(ts), err
+	}
+	nodes := &nodes{
+		routes: routes, dialer: dialer, now: now, keys: onekey.New(now),
+		conns: map[string]*grpc.ClientConn{},
+	}
 	defer nodes.close()
 	if config.Duration > 0 {
 		var cancel context.CancelFunc
@@ -99,7 +106,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 			c := newClient(number, nodes, keys, rand.New(rand.NewPCG(config.Seed, uint64(number))))
 			operate := c.operate
 			if number >= directClients {
-				operate = stockClient{c, raw}.operate
+				operate = gatewayClient{c, db}.operate
 			}
 			for ; ctx.Err() == nil; time.Sleep(pause) {
 				register, op, happened := operate(ctx, began)
@@ -120,8 +127,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 }
 
 // newKeys returns the registers' keys. They contain a fresh timestamp, so that no earlier run has
-// used them. They are encoded as transactional keys are, because ranges can split only at keys in
-// that encoding.
+// used them.
 func newKeys(ctx context.Context, config Config) (keys [][]byte, err error) {
 	client, err := stock.Txn(ctx, config.Addrs, config.Certs)
 	if err != nil {
@@ -135,8 +141,7 @@ func newKeys(ctx context.Context, config Config) (keys [][]byte, err error) {
 	prefixes, err := stock.Spread(ctx, config.Addrs, config.Certs, places)
 	for _, prefix := range prefixes {
 		for i := range neighbors {
-			keys = append(keys,
-				keycodec.Encode(fmt.Appendf(nil, "%s/register/%x/%d", prefix, run, i)))
+			keys = append(keys, fmt.Appendf(nil, "%s/register/%x/%d", prefix, run, i))
 		}
 	}
 	return keys, err

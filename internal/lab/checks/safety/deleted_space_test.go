@@ -6,40 +6,42 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tikv/client-go/v2/config"
-	"github.com/tikv/client-go/v2/rawkv"
-
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // An operator deletes 200 MB to free the disk, while a client writes a little elsewhere. The
 // values are large, so their tombstones are too few to start a compaction.
-func TestDeleteRangeGivesTheDiskSpaceBack(t *testing.T) {
+func TestDeletingASpanGivesTheDiskSpaceBack(t *testing.T) {
 	const (
 		totalBytes = 200 << 20
 		valueBytes = 100_000
 	)
 	s := startStorage(t, cluster.Config{Stores: 1, Ranges: 1})
-	stock.Hush()
-	gateway, err := rawkv.NewClient(labtest.Context(t), s.Addrs(), config.Security{})
-	s.must(err)
-	defer gateway.Close()
-	put := func() error { return gateway.Put(t.Context(), []byte("other"), []byte("v")) }
+	db := labtest.DBAs(t, s.Cluster, trust.Admin)
+	ctx := t.Context()
+	put := func() error { return db.Put(ctx, []byte("other"), []byte("v")) }
 	labtest.Await(t, put)
-	for row := 0; row < totalBytes/valueBytes; {
-		var keys, values [][]byte
-		for ; len(keys)*valueBytes < 2<<20; row++ {
-			keys = append(keys, fmt.Appendf(nil, "%07d", row))
-			values = append(values, make([]byte, valueBytes))
-			rand.Read(values[len(values)-1])
-		}
-		s.must(gateway.BatchPut(t.Context(), keys, values))
+	for first := 0; first < totalBytes/valueBytes; first += 20 {
+		s.must(db.Update(ctx, func(change *txn.Txn) error {
+			for row := first; row < first+20; row++ {
+				value := make([]byte, valueBytes)
+				rand.Read(value)
+				change.Put(fmt.Appendf(nil, "%07d", row), value)
+			}
+			return nil
+		}))
 	}
 	time.Sleep(10 * time.Second)
 	before := s.Stores[0].Usage().DiskBytes
-	s.must(gateway.DeleteRange(t.Context(), []byte("0"), []byte("a")))
+	_, err := db.DeleteSpan(ctx, []byte("0"), []byte("a"))
+	s.must(err)
+	now, err := db.Timestamp(ctx)
+	s.must(err)
+	_, err = db.GC(ctx, now)
+	s.must(err)
 	for end := time.Now().Add(90 * time.Second); time.Now().Before(end); {
 		if s.Stores[0].Usage().DiskBytes < min(before, totalBytes)/2 {
 			return

@@ -2,14 +2,12 @@ package safety
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
-	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -19,7 +17,6 @@ func (p *routePlanter) addPair(
 	request *tikvpb.BatchCommandsRequest_Request, reply *tikvpb.BatchCommandsResponse_Response,
 ) {
 	pairs := []*kvrpcpb.KvPair{{Key: p.foreign, Value: []byte("forged")}}
-	rawPairs := []*kvrpcpb.KvPair{{Key: keycodec.Encode(p.foreign), Value: []byte("forged")}}
 	switch {
 	case request.GetBatchGet() != nil:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_BatchGet{
@@ -28,14 +25,6 @@ func (p *routePlanter) addPair(
 	case request.GetScan() != nil:
 		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Scan{
 			Scan: &kvrpcpb.ScanResponse{Pairs: pairs},
-		}
-	case request.GetRawBatchGet() != nil:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawBatchGet{
-			RawBatchGet: &kvrpcpb.RawBatchGetResponse{Pairs: rawPairs},
-		}
-	case request.GetRawScan() != nil:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawScan{
-			RawScan: &kvrpcpb.RawScanResponse{Kvs: rawPairs},
 		}
 	}
 }
@@ -67,25 +56,13 @@ func TestAThiefAddsNoKeyToAGuardedClientsReads(t *testing.T) {
 	}
 	expectRefusal(t, "a scan", value, err)
 
-	own := keycodec.Encode(s.own)
-	values, err := s.raw.BatchGet(ctx, [][]byte{own, keycodec.Encode(thief.foreign)})
-	expectRefusal(t, "a raw batch", slices.Concat(values...), err)
-	_, values, err = s.raw.Scan(ctx, own, append(slices.Clone(own), 1), 1)
-	expectRefusal(t, "a raw scan within one range", slices.Concat(values...), err)
-	_, values, err = s.raw.Scan(ctx, own, nil, 1)
-	expectRefusal(t, "a raw scan across ranges", slices.Concat(values...), err)
-
 	// Honest nodes' replies are still taken.
-	other := keycodec.Encode(s.other)
-	values, err = s.raw.BatchGet(ctx, [][]byte{other})
+	found, err = txn.BatchGet(ctx, [][]byte{s.other})
 	labtest.Must(t, err)
-	_, scanned, err := s.raw.Scan(ctx, other, nil, 1)
+	pairs, err = txn.Iter(s.other, nil)
 	labtest.Must(t, err)
-	_, reversed, err := s.raw.ReverseScan(ctx, append(slices.Clone(other), 0), other, 1)
-	labtest.Must(t, err)
-	got := bytes.Join(slices.Concat(values, scanned, reversed), nil)
-	if string(got) != "truetruetrue" {
-		t.Errorf("three honest reads got %q", got)
+	if got := string(found[string(s.other)].Value) + string(pairs.Value()); got != "truetrue" {
+		t.Errorf("two honest reads got %q", got)
 	}
 }
 
@@ -93,6 +70,8 @@ func TestAThiefAddsNoKeyToAStockClientsReads(t *testing.T) {
 	knownbug.Expect(t, "foreign-pairs", "took the thief's value")
 	thief := &routePlanter{addsPairs: true}
 	s := plantRoute(t, false, thief)
-	_, values, err := s.raw.Scan(labtest.Context(t), keycodec.Encode(s.own), nil, 1)
-	expectRefusal(t, "a raw scan", slices.Concat(values...), err)
+	txn, err := s.txns.Begin()
+	labtest.Must(t, err)
+	found, err := txn.BatchGet(labtest.Context(t), [][]byte{s.own})
+	expectRefusal(t, "a batch", found[string(thief.foreign)].Value, err)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -79,9 +78,8 @@ func TestOneStoreCertificateCannotReadOrChangeARangeThatItHasNoReplicaOf(t *test
 					case <-time.After(100 * time.Millisecond):
 					}
 				}
-				put := forgeWrite(epoch.Version+1,
-					&kvrpcpb.RawPutRequest{Key: []byte(s.key), Value: []byte("forged")})
-				_ = sendOnLink(conn, forgeAppend(target, thiefReplica, victimReplica, 6, put))
+				put := forgePut(epoch.Version+1, keyOf(s.key), "forged", s.assumedTimestamp())
+				_ = sendOnLink(conn, forgeAppend(target, thiefReplica, victimReplica, 6, put...))
 			}
 			if stolen {
 				t.Errorf("the thief was sent the data of range %d, of which it has no replica: %q",

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -299,6 +300,19 @@ func forgeChange(c rangedesc.Change) []byte {
 func forgeWrite(version uint64, write mvcc.Write) []byte {
 	command, _ := mvcc.Command(write)
 	return append(binary.AppendUvarint([]byte{1, 0}, version), command...)
+}
+
+// forgePut returns the two proposals of a transaction that writes one key.
+func forgePut(version uint64, key []byte, value string, start uint64) [][]byte {
+	return [][]byte{
+		forgeWrite(version, &kvrpcpb.PrewriteRequest{
+			Mutations:   []*kvrpcpb.Mutation{{Key: key, Value: []byte(value)}},
+			PrimaryLock: key, StartVersion: start,
+		}),
+		forgeWrite(version, &kvrpcpb.CommitRequest{
+			Keys: [][]byte{key}, StartVersion: start, CommitVersion: start + 1,
+		}),
+	}
 }
 
 // awaitPanic returns the last panic in a node's log, once its process has exited by itself. It

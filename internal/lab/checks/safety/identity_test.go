@@ -23,13 +23,18 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// storage is a cluster whose storage nodes are put to the test, with a client of their raw keys.
+// earlyTimestamps is more than any test uses through routes that it has kept.
+const earlyTimestamps = 1 << 15
+
+// storage is a cluster whose storage nodes are put to the test, with a client of single keys.
 type storage struct {
 	*cluster.Cluster
 	t      *testing.T
@@ -37,6 +42,11 @@ type storage struct {
 	header *pdpb.RequestHeader
 	// clients maps addresses to tikvpb.TikvClient.
 	clients sync.Map
+	// keysOnce makes oneKey. See keys.
+	keysOnce sync.Once
+	oneKey   *onekey.Client
+	// early hands out timestamps that were taken when the test began. It is nil if none were.
+	early onekey.Clock
 }
 
 // startStorage waits until every node is up. The planner is paused, so that replicas stay put.
@@ -60,6 +70,12 @@ func (s *storage) findLeader() {
 	s.t.Cleanup(func() { conn.Close() })
 	s.pd = pdpb.NewPDClient(conn)
 	s.header = &pdpb.RequestHeader{ClusterId: status.Cluster}
+	if s.early == nil {
+		labtest.Await(s.t, func() (err error) {
+			s.early, err = onekey.Reserve(s.t.Context(), s.pd, s.header, earlyTimestamps)
+			return err
+		})
+	}
 }
 
 func (s *storage) run(args ...string) (string, error) {
@@ -112,10 +128,14 @@ type rawRoute struct {
 	context *kvrpcpb.Context
 }
 
+// keyOf lets the routines below take either a key or its position.
+func keyOf(key string) []byte { return onekey.KeyAt([]byte(key)) }
+
 func (s *storage) route(key string) (rawRoute, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
 	defer cancel()
-	r, err := s.pd.GetRegion(ctx, &pdpb.GetRegionRequest{Header: s.header, RegionKey: []byte(key)})
+	lookup := &pdpb.GetRegionRequest{Header: s.header, RegionKey: keycodec.Encode(keyOf(key))}
+	r, err := s.pd.GetRegion(ctx, lookup)
 	if err != nil || r.GetLeader().GetStoreId() == 0 {
 		return rawRoute{}, fmt.Errorf("no route to %q: %v", key, err)
 	}
@@ -127,18 +147,42 @@ func (s *storage) route(key string) (rawRoute, error) {
 	return rawRoute{node.GetStore().GetAddress(), r.Region, to}, err
 }
 
+// keys returns the client of single keys, which asks whichever coordinator s.pd is at the time.
+func (s *storage) keys() *onekey.Client {
+	s.keysOnce.Do(func() {
+		s.oneKey = onekey.New(func(ctx context.Context) (uint64, error) {
+			return onekey.FromCoordinator(s.pd, s.header)(ctx)
+		})
+	})
+	return s.oneKey
+}
+
+func (s *storage) replica(r rawRoute) onekey.Replica {
+	return onekey.Replica{Node: s.client(r.addr), Route: r.context}
+}
+
 // swapAt returns the value that it found, and has written to only if that is from.
+//
+// A key's first write is tried with early timestamps too. Those need no coordinator, and do not
+// show a node that was cut off or suspended that time has passed.
 func (s *storage) swapAt(r rawRoute, key, from, to string) (string, error) {
+	if from == "" && s.early != nil {
+		found, err := s.swapBy(s.keys().WithClock(s.early), r, key, from, to)
+		if err == nil || errors.Is(err, onekey.ErrUndetermined) {
+			return found, err
+		}
+	}
+	return s.swapBy(s.keys(), r, key, from, to)
+}
+
+func (s *storage) swapBy(keys *onekey.Client, r rawRoute, key, from, to string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
 	defer cancel()
-	answer, err := s.client(r.addr).RawCompareAndSwap(ctx, &kvrpcpb.RawCASRequest{
-		Context: r.context, Key: []byte(key), Value: []byte(to),
-		PreviousValue: []byte(from), PreviousNotExist: from == "",
-	})
-	if err != nil || answer.RegionError != nil || answer.Error != "" {
-		return "", fmt.Errorf("%v %v", answer, err)
+	found, err := keys.Swap(ctx, s.replica(r), keyOf(key), []byte(from), []byte(to))
+	if err != nil {
+		return "", err
 	}
-	return string(answer.PreviousValue), nil
+	return string(found), nil
 }
 
 func (s *storage) swap(key, from, to string) (string, error) {
@@ -146,7 +190,7 @@ func (s *storage) swap(key, from, to string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return s.swapAt(r, key, from, to)
+	return s.swapBy(s.keys(), r, key, from, to)
 }
 
 // write fails the test if the key does not hold from.
@@ -168,12 +212,8 @@ func (s *storage) read(key string) (string, error) {
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
 	defer cancel()
-	request := &kvrpcpb.RawGetRequest{Context: r.context, Key: []byte(key)}
-	answer, err := s.client(r.addr).RawGet(ctx, request)
-	if err != nil || answer.RegionError != nil {
-		return "", fmt.Errorf("%v %v", answer, err)
-	}
-	return string(answer.Value), nil
+	value, err := s.keys().Get(ctx, s.replica(r), keyOf(key))
+	return string(value), err
 }
 
 // watchFor reads a key for a while. It need not be served, but it must not read as anything else.

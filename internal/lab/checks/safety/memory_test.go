@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -91,7 +92,7 @@ func TestOneGatewayConnectionFillsAMembersMemory(t *testing.T) {
 	}{
 		{labtest.Leader(t, c), "/pdpb.PD/GetMembers", [2]int{200, 700}},
 		{c.Relays[0], "/pdpb.PD/GetRegion", [2]int{200, 700}},
-		{c.Stores[0], "/tikvpb.Tikv/RawPut", [2]int{400, 700}},
+		{c.Stores[0], "/tikvpb.Tikv/KvPrewrite", [2]int{400, 700}},
 	} {
 		before := peakMegabytes(t, target.node)
 		for i, conns := range []int{1, 50} {
@@ -146,20 +147,17 @@ func TestUnreadAnswersDoNotFillAStorageNode(t *testing.T) {
 			honest := newRequester(t, c, trust.Gateway)
 			node, route := honest.leaderOf("x")
 			key := []byte("x")
-			put := &kvrpcpb.RawPutRequest{Context: route, Key: key, Value: make([]byte, valueBytes)}
-			written, err := node.RawPut(labtest.Context(t), put)
-			labtest.Must(t, err)
-			if written.Error != "" {
-				t.Fatal(written.Error)
-			}
-			get := &kvrpcpb.RawGetRequest{Context: route, Key: key}
+			at := onekey.Replica{Node: node, Route: route}
+			value := make([]byte, valueBytes)
+			labtest.Must(t, honest.keys().Put(labtest.Context(t), at, key, value))
+			get := &kvrpcpb.GetRequest{Context: route, Key: key, Version: honest.timestamp()}
 			request, err := get.Marshal()
 			labtest.Must(t, err)
 
 			before := peakMegabytes(t, c.Stores[0])
 			thief := guest(t, c, trust.Gateway, "thief")
 			for range 4 {
-				unreadCalls(t, thief, c.Stores[0], "/tikvpb.Tikv/RawGet", request, 4000)
+				unreadCalls(t, thief, c.Stores[0], "/tikvpb.Tikv/KvGet", request, 4000)
 			}
 			// Up to 1,400 MB was measured, most of it garbage.
 			const allowedMB = 2500
@@ -173,10 +171,10 @@ func TestUnreadAnswersDoNotFillAStorageNode(t *testing.T) {
 				}
 			}
 			t.Logf("the node grew by %d MB", grown)
-			var answer *kvrpcpb.RawGetResponse
+			var answer *kvrpcpb.GetResponse
 			// A starved node loses its connections to gRPC's keepalive.
 			labtest.Await(t, func() error {
-				answer, err = node.RawGet(labtest.Context(t), get)
+				answer, err = node.KvGet(labtest.Context(t), get)
 				return err
 			})
 			if len(answer.GetValue()) != valueBytes {

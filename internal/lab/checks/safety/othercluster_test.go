@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -33,7 +34,7 @@ func sendRouted(
 ) error {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 20*time.Second)
 	defer cancel()
-	return router.Do(ctx, []byte(key), func(route *client.Route) error {
+	return router.Do(ctx, keycodec.Encode([]byte(key)), func(route *client.Route) error {
 		leader := route.Replicas[0]
 		epoch := &metapb.RegionEpoch{Version: route.Epoch.Version, ConfVer: route.Epoch.ConfVer}
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
@@ -52,13 +53,9 @@ func sendRouted(
 
 func getRouted(s *storage, router routingGateway, key string) (value string, err error) {
 	get := func(ctx context.Context, addr string, to *kvrpcpb.Context) error {
-		request := &kvrpcpb.RawGetRequest{Context: to, Key: []byte(key)}
-		answer, err := s.client(addr).RawGet(ctx, request)
-		if err != nil || answer.RegionError != nil {
-			return fmt.Errorf("%v %v", answer, err)
-		}
-		value = string(answer.Value)
-		return nil
+		found, err := s.keys().Get(ctx, s.replica(rawRoute{addr: addr, context: to}), []byte(key))
+		value = string(found)
+		return err
 	}
 	err = sendRouted(s, router, key, get)
 	return value, err
@@ -66,12 +63,8 @@ func getRouted(s *storage, router routingGateway, key string) (value string, err
 
 func putRouted(s *storage, router routingGateway, key, value string) error {
 	put := func(ctx context.Context, addr string, to *kvrpcpb.Context) error {
-		request := &kvrpcpb.RawPutRequest{Context: to, Key: []byte(key), Value: []byte(value)}
-		answer, err := s.client(addr).RawPut(ctx, request)
-		if err != nil || answer.RegionError != nil || answer.Error != "" {
-			return fmt.Errorf("%v %v", answer, err)
-		}
-		return nil
+		at := s.replica(rawRoute{addr: addr, context: to})
+		return s.keys().Put(ctx, at, []byte(key), []byte(value))
 	}
 	return sendRouted(s, router, key, put)
 }

@@ -1,32 +1,11 @@
 package safety
 
 import (
-	"context"
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
-
-// Release 0.1.0 promised that a range whose nodes are all alive serves through the first 40 s of
-// an outage of the coordinator. This client has the route, but has only swapped.
-func TestAStockClientWithoutAStreamIsServedInAnOutage(t *testing.T) {
-	knownbug.Expect(t, "refused-in-outage", "is not served in the outage")
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
-	s.write("x", "", "old")
-	s.mustRun("pause")
-	s.awaitQuiescence()
-	client := s.warmRawClient(0)
-	s.Members[0].Freeze()
-	defer s.Members[0].Thaw()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, _, err := client.CompareAndSwap(ctx, []byte("x"), []byte("old"), []byte("new"))
-	if err != nil {
-		t.Errorf("client-go is not served in the outage: %v", err)
-	}
-}
 
 // The same promise, where the one node that has no replica of the range is dead.
 func TestARangeServesInAnOutageBesideADeadOutsider(t *testing.T) {

@@ -12,8 +12,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
-	"github.com/tikv/client-go/v2/config"
-	"github.com/tikv/client-go/v2/rawkv"
 	"github.com/tikv/client-go/v2/txnkv"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -26,7 +24,6 @@ import (
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/trust"
-	"github.com/ledgerline/meridian/stockclient"
 )
 
 func TestAThiefPlantsNoRouteInAGuardedClient(t *testing.T) {
@@ -42,12 +39,11 @@ func TestAThiefPlantsNoRouteInAStockClient(t *testing.T) {
 // robbedClients have sent the thief a read of the key own. It has no replica of the key other.
 type robbedClients struct {
 	txns       *txnkv.Client
-	raw        *rawkv.Client
 	own, other []byte
 }
 
-// plantRoute has a thief take the place of a node that leads one range. It tells both stock clients
-// that the range has grown to hold all keys. They then read a key of which it has no replica.
+// plantRoute has a thief take the place of a node that leads one range. It tells a stock client
+// that the range has grown to hold all keys. That then reads a key of which it has no replica.
 func plantRoute(t *testing.T, isGuarded bool, thief *routePlanter) robbedClients {
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 5, Ranges: 10, TLS: true})
 	ctx := labtest.Context(t)
@@ -70,26 +66,16 @@ func plantRoute(t *testing.T, isGuarded bool, thief *routePlanter) robbedClients
 
 	txns, err := stock.Txn(ctx, s.Addrs(), s.Certs(trust.Admin))
 	s.must(err)
-	options := []rawkv.ClientOpt{rawkv.WithSecurity(config.GetGlobalConfig().Security)}
-	if isGuarded {
-		options = append(options, stockclient.GuardRawRoutes())
-	} else {
+	if !isGuarded {
 		txns.Close()
 		txns, err = txnkv.NewClient(s.Addrs())
 		s.must(err)
 	}
 	t.Cleanup(func() { txns.Close() })
-	raw, err := rawkv.NewClientWithOpts(ctx, s.Addrs(), options...)
-	s.must(err)
-	t.Cleanup(func() { raw.Close() })
-	labtest.Await(t, func() error { return raw.Put(ctx, keycodec.Encode(other), []byte("true")) })
 	txn, err := txns.Begin()
 	s.must(err)
 	s.must(txn.Set(other, []byte("true")), txn.Commit(ctx))
 	reads := map[string]func(context.Context, []byte) ([]byte, error){
-		"raw": func(ctx context.Context, key []byte) ([]byte, error) {
-			return raw.Get(ctx, keycodec.Encode(key))
-		},
 		"transactional": func(ctx context.Context, key []byte) ([]byte, error) {
 			txn, err := txns.Begin()
 			if err != nil {
@@ -100,7 +86,7 @@ func plantRoute(t *testing.T, isGuarded bool, thief *routePlanter) robbedClients
 		},
 	}
 
-	// Both clients must still follow an honest split.
+	// The client must still follow an honest split.
 	s.mustRun("range", "split", "--key", string(other))
 	for _, read := range reads {
 		_, err := read(ctx, other)
@@ -153,7 +139,7 @@ func plantRoute(t *testing.T, isGuarded bool, thief *routePlanter) robbedClients
 			t.Errorf("a %s read in another range was answered by the thief: %q", kind, value)
 		}
 	}
-	return robbedClients{txns, raw, own, other}
+	return robbedClients{txns, own, other}
 }
 
 // routePlanter refuses reads with the route of an invented range, and answers those that use it.
@@ -198,12 +184,6 @@ func (p *routePlanter) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) err
 				reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Get{Get: &kvrpcpb.GetResponse{
 					RegionError: p.refusal(get.Context), Value: []byte("forged"),
 				}}
-			} else if get := request.GetRawGet(); get != nil {
-				reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawGet{
-					RawGet: &kvrpcpb.RawGetResponse{
-						RegionError: p.refusal(get.Context), Value: []byte("forged"),
-					},
-				}
 			}
 			p.addPair(request, reply)
 			replies.Responses = append(replies.Responses, reply)

@@ -19,9 +19,12 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -60,7 +63,7 @@ func (r *requester) leaderOf(key string) (node tikvpb.TikvClient, route *kvrpcpb
 		ctx, cancel := context.WithTimeout(r.t.Context(), 2*time.Second)
 		defer cancel()
 		r.pd = pdpb.NewPDClient(r.dial(labtest.Leader(r.t, r.cluster).Addr))
-		lookup := &pdpb.GetRegionRequest{Header: r.header, RegionKey: []byte(key)}
+		lookup := &pdpb.GetRegionRequest{Header: r.header, RegionKey: keycodec.Encode([]byte(key))}
 		found, err := r.pd.GetRegion(ctx, lookup)
 		if found.GetLeader() == nil {
 			return fmt.Errorf("no route: %v", err)
@@ -74,13 +77,13 @@ func (r *requester) leaderOf(key string) (node tikvpb.TikvClient, route *kvrpcpb
 		route = &kvrpcpb.Context{
 			RegionId: found.Region.Id, RegionEpoch: found.Region.RegionEpoch, Peer: found.Leader,
 		}
-		put, err := node.RawPut(ctx, &kvrpcpb.RawPutRequest{Context: route, Key: []byte(key)})
-		if err != nil || put.RegionError != nil || put.Error != "" {
-			return fmt.Errorf("%v %v", put, err)
-		}
-		return nil
+		return r.keys().Put(ctx, onekey.Replica{Node: node, Route: route}, []byte(key), nil)
 	})
 	return node, route
+}
+
+func (r *requester) keys() *onekey.Client {
+	return onekey.New(onekey.FromCoordinator(r.pd, r.header))
 }
 
 func (r *requester) timestamp() uint64 {
@@ -128,11 +131,12 @@ func TestOnePrewriteKillsNoReplica(t *testing.T) {
 			}
 		}
 	}
-	destroy := &kvrpcpb.DeleteRangeRequest{StartKey: []byte("x")}
-	node, destroy.Context = gateway.leaderOf("x")
-	reply, err := node.KvDeleteRange(t.Context(), destroy)
+	drop := &kvrpcpb.RawBatchDeleteRequest{Keys: [][]byte{[]byte("x")}}
+	node, drop.Context = gateway.leaderOf("x")
+	drop.Context.RequestSource = pdext.RawDropSource
+	reply, err := node.RawBatchDelete(t.Context(), drop)
 	if !strings.Contains(reply.GetError(), "role admin") {
-		t.Errorf("a gateway's DeleteRange got %v, %v", reply, err)
+		t.Errorf("a gateway's drop of a raw key got %v, %v", reply, err)
 	}
 }
 

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
@@ -109,9 +107,7 @@ func TestMovesDoNotFillADisk(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			value := make([]byte, 20_000)
 			rand.Read(value)
-			_, _ = s.client(route.addr).RawPut(ctx, &kvrpcpb.RawPutRequest{
-				Context: route.context, Key: []byte("y" + rand.Text()), Value: value,
-			})
+			_ = s.keys().Put(ctx, s.replica(route), []byte("y"+rand.Text()), value)
 			cancel()
 		}
 		if n.Crash() != nil {

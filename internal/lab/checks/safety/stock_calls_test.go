@@ -9,14 +9,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/tikv/client-go/v2/config"
-	tikverr "github.com/tikv/client-go/v2/error"
 	"github.com/tikv/client-go/v2/tikv"
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv"
-	"github.com/tikv/pd/client/opt"
-	"google.golang.org/grpc"
-
-	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -25,66 +20,6 @@ import (
 )
 
 // These tests show bugs of client-go that need no fault.
-
-func TestADeleteRangeThatSucceedsHasDeletedItsKeys(t *testing.T) {
-	knownbug.Expect(t, "delete-range-not-done", "is still there")
-	cancelDeletions(t, func(
-		ctx context.Context, client *txnkv.Client, start, end []byte, concurrency int,
-	) (int, error) {
-		return client.DeleteRange(ctx, start, end, concurrency)
-	})
-}
-
-func TestAGuardedDeleteRangeThatSucceedsHasDeletedItsKeys(t *testing.T) {
-	cancelDeletions(t, stockclient.DeleteRange)
-}
-
-// cancelDeletions ends the context just as the routes have been looked up. The client then chooses
-// at random between reporting that and not, so the scene is repeated.
-func cancelDeletions(
-	t *testing.T,
-	deleteRange func(context.Context, *txnkv.Client, []byte, []byte, int) (int, error),
-) {
-	c := reverseScanCluster(t)
-	ctx := labtest.Context(t)
-	type cancelKey struct{}
-	cancelAfterLookup := opt.WithGRPCDialOptions(grpc.WithChainUnaryInterceptor(func(
-		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
-		call grpc.UnaryInvoker, options ...grpc.CallOption,
-	) error {
-		if cancel, ok := ctx.Value(cancelKey{}).(context.CancelFunc); ok {
-			defer cancel()
-		}
-		return call(ctx, method, request, reply, conn, options...)
-	}))
-	routes, err := pd.NewClientWithContext(ctx, c.Addrs(), pd.SecurityOption{}, cancelAfterLookup)
-	labtest.Must(t, err)
-	coded := tikv.NewCodecPDClient(tikv.ModeTxn, routes)
-	store, err := tikv.NewKVStore(t.Name(), coded, tikv.NewMockSafePointKV(),
-		tikv.NewRPCClient(tikv.WithCodec(coded.GetCodec())))
-	labtest.Must(t, err)
-	defer store.Close()
-	txns := &txnkv.Client{KVStore: store}
-	stockclient.WrapTxn(txns)
-	// After this read the client knows the nodes' addresses, and has only routes to look up.
-	_, err = txns.GetSnapshot(timestampOf(t, txns)).Get(ctx, []byte("a1"))
-	labtest.Must(t, err)
-
-	for range 64 {
-		brief, cancel := context.WithCancel(ctx)
-		brief = context.WithValue(brief, cancelKey{}, cancel)
-		_, err := deleteRange(brief, txns, []byte("a1"), []byte("a2"), 1)
-		cancel()
-		if err != nil {
-			continue
-		}
-		_, err = txns.GetSnapshot(timestampOf(t, txns)).Get(ctx, []byte("a1"))
-		if !tikverr.IsErrNotFound(err) {
-			labtest.Must(t, err)
-			t.Fatal("DeleteRange has returned no error, and the key is still there")
-		}
-	}
-}
 
 func timestampOf(t *testing.T, txns *txnkv.Client) uint64 {
 	ts, err := txns.GetTimestamp(t.Context())

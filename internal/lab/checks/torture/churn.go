@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/checks/wiretap"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -154,20 +155,13 @@ func (s *storage) probeWithStaleEpochs(ctx context.Context, r *pdpb.Region, node
 		RegionEpoch: stale.RegionEpoch,
 		Peer:        r.Leader,
 	}
-	read, err := s.kv[leader].RawGet(ctx, &kvrpcpb.RawGetRequest{
-		Context: route,
-		Key:     inside("!probe"),
-	})
-	if err == nil && read.RegionError == nil && read.Error == "" {
+	at := onekey.Replica{Node: s.kv[leader], Route: route}
+	key := probeKey(r.Region, "stale")
+	if _, err := s.keys.Get(ctx, at, key); err == nil {
 		s.history.Violate("P3", "%s served a read of range %v by the stale route %v",
 			leader.Name, r.Region, route)
 	}
-	write, err := s.kv[leader].RawPut(ctx, &kvrpcpb.RawPutRequest{
-		Context: route,
-		Key:     inside("!probe"),
-		Value:   []byte("stale"),
-	})
-	if err == nil && write.RegionError == nil && write.Error == "" {
+	if s.keys.Put(ctx, at, key, []byte("stale")) == nil {
 		s.history.Violate("P3", "%s took a write to range %v by the stale route %v",
 			leader.Name, r.Region, route)
 	}

@@ -12,9 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/errorpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-
 	"github.com/ledgerline/meridian/internal/lab/checks/history"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -126,13 +123,8 @@ func (r *round) loseAWrite() {
 			if len(acknowledged) == 0 || !holdsKey(route.Region, acknowledged[0]) {
 				continue
 			}
-			erase := func(ctx context.Context, to replica) (*errorpb.Error, error) {
-				request := &kvrpcpb.RawDeleteRequest{Context: to.route, Key: acknowledged[0]}
-				answer, err := to.RawDelete(ctx, request)
-				if answer.GetError() != "" {
-					err = fmt.Errorf("the deletion failed: %s", answer.Error)
-				}
-				return answer.GetRegionError(), err
+			erase := func(ctx context.Context, to replica) error {
+				return l.keys.Delete(ctx, to.Replica, acknowledged[0])
 			}
 			_, err := l.tryReplicas(ctx, route.Region, nodes, erase)
 			return err

@@ -10,15 +10,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"github.com/pingcap/kvproto/pkg/tikvpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 const (
@@ -124,11 +125,9 @@ func (l *ledger) write(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	key := fmt.Appendf(slices.Clone(r.StartKey), "\x00ledger/%s/%x", to.Name, rand.Uint64())
+	key := probeKey(r, fmt.Sprintf("ledger/%s/%x", to.Name, rand.Uint64()))
 	route := &kvrpcpb.Context{RegionId: r.Id, RegionEpoch: r.RegionEpoch, Peer: p}
-	put := &kvrpcpb.RawPutRequest{Context: route, Key: key, Value: key}
-	answer, err := l.kv[to].RawPut(ctx, put)
-	if err == nil && answer.RegionError == nil && answer.Error == "" {
+	if l.keys.Put(ctx, onekey.Replica{Node: l.kv[to], Route: route}, key, key) == nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.acknowledged = append(l.acknowledged, key)
@@ -170,31 +169,27 @@ func (l *ledger) check(
 	if at < 0 {
 		return errors.New("a key has no route")
 	}
-	read := func(ctx context.Context, to replica) (*errorpb.Error, error) {
-		answer, err := to.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: to.route, Key: key})
-		if err == nil && answer.Error != "" {
-			err = errors.New(answer.Error)
-		}
-		if err == nil && answer.RegionError == nil && !bytes.Equal(answer.Value, key) {
+	read := func(ctx context.Context, to replica) error {
+		value, err := l.keys.Get(ctx, to.Replica, key)
+		if err == nil && !bytes.Equal(value, key) {
 			l.history.Violate("P4", "at %.2fs %s read %q from the acknowledged key %q",
-				l.history.Now().Seconds(), to.name, answer.Value, key)
+				l.history.Now().Seconds(), to.name, value, key)
 		}
-		return answer.GetRegionError(), err
+		return err
 	}
 	_, err := l.tryReplicas(ctx, routes[at].Region, nodes, read)
 	return err
 }
 
 func holdsKey(r *metapb.Region, key []byte) bool {
-	beforeEnd := len(r.EndKey) == 0 || bytes.Compare(key, r.EndKey) < 0
-	return bytes.Compare(key, r.StartKey) >= 0 && beforeEnd
+	position := keycodec.Encode(key)
+	return bytes.Compare(position, r.StartKey) >= 0 && rangemap.BeforeEnd(position, r.EndKey)
 }
 
 // replica is a connection to a storage node, with the route to one replica on it.
 type replica struct {
-	tikvpb.TikvClient
-	name  string
-	route *kvrpcpb.Context
+	onekey.Replica
+	name string
 }
 
 // tryReplicas sends a request to every replica of a range at once, as a client does one by one when
@@ -202,33 +197,27 @@ type replica struct {
 // of the range that the replicas offered.
 func (s *storage) tryReplicas(
 	ctx context.Context, r *metapb.Region, nodes nodesByID,
-	request func(context.Context, replica) (*errorpb.Error, error),
+	request func(context.Context, replica) error,
 ) (successors []*metapb.Region, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
-	type answer struct {
-		refusal *errorpb.Error
-		err     error
-	}
-	answers := make(chan answer, len(r.Peers))
+	answers := make(chan error, len(r.Peers))
 	for _, peer := range r.Peers {
 		n := nodes[peer.StoreId]
 		if n == nil {
-			answers <- answer{err: errors.New("its disk is lost")}
+			answers <- errors.New("its disk is lost")
 			continue
 		}
 		route := &kvrpcpb.Context{RegionId: r.Id, RegionEpoch: r.RegionEpoch, Peer: peer}
-		go func() {
-			refusal, err := request(ctx, replica{s.kv[n], n.Name, route})
-			answers <- answer{refusal, err}
-		}()
+		to := replica{onekey.Replica{Node: s.kv[n], Route: route}, n.Name}
+		go func() { answers <- request(ctx, to) }()
 	}
 	for range r.Peers {
-		a := <-answers
-		if a.err == nil && a.refusal == nil {
+		err := <-answers
+		if err == nil {
 			return nil, nil
 		}
-		if newer := a.refusal.GetEpochNotMatch().GetCurrentRegions(); len(newer) > 0 {
+		if newer := refusalIn(err).GetEpochNotMatch().GetCurrentRegions(); len(newer) > 0 {
 			successors = newer
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 )
 
 // storageFaults attack what the coordinator tells the storage nodes, and ranges that are short of a
@@ -83,7 +83,7 @@ func (r *round) readFromDeposedLeader(cutFrom []*cluster.Node) {
 	deposed.Host.StopClocks()
 	r.cutBetween([]*cluster.Node{deposed}, cluster.Except(cutFrom, deposed))
 
-	key := firstKeyOf(old)
+	key := probeKey(old.Region, "deposed")
 	value := fmt.Append(nil, r.history.Now())
 	written := false
 	r.awaitUntil(func(ctx context.Context) error {
@@ -95,32 +95,27 @@ func (r *round) readFromDeposedLeader(cutFrom []*cluster.Node) {
 	deposed.Thaw()
 	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
-	read, err := s.kv[deposed].RawGet(ctx, &kvrpcpb.RawGetRequest{Context: routeTo(old), Key: key})
-	r.note("%s answers the read with: %v %v", deposed.Name, read, err)
-	if written && err == nil && read.RegionError == nil && !bytes.Equal(read.Value, value) {
+	read, err := s.keys.Get(ctx, onekey.Replica{Node: s.kv[deposed], Route: routeTo(old)}, key)
+	r.note("%s answers the read with: %q %v", deposed.Name, read, err)
+	if written && err == nil && !bytes.Equal(read, value) {
 		r.history.Violate("stale read", "the deposed %s read %q from range %d after %q was written",
-			deposed.Name, read.Value, old.Region.Id, value)
+			deposed.Name, read, old.Region.Id, value)
 	}
 }
 
 // put writes through whichever node now leads the key's range, unless that is the one to avoid.
 func (s *storage) put(ctx context.Context, key, value []byte, avoid *cluster.Node) error {
 	return s.everyRange(ctx, func(ctx context.Context, r *pdpb.Region, nodes nodesByID) error {
-		if bytes.Compare(key, r.Region.StartKey) < 0 ||
-			(len(r.Region.EndKey) > 0 && bytes.Compare(key, r.Region.EndKey) >= 0) {
+		if !holdsKey(r.Region, key) {
 			return nil
 		}
 		leader := nodes[r.Leader.GetStoreId()]
 		if leader == nil || leader == avoid {
 			return errors.New("a range has no new leader")
 		}
-		write, err := s.kv[leader].RawPut(ctx, &kvrpcpb.RawPutRequest{
-			Context: routeTo(r),
-			Key:     key,
-			Value:   value,
-		})
-		if err != nil || write.RegionError != nil || write.Error != "" {
-			return fmt.Errorf("%s takes no write (%v %v)", leader.Name, write, err)
+		at := onekey.Replica{Node: s.kv[leader], Route: routeTo(r)}
+		if err := s.keys.Put(ctx, at, key, value); err != nil {
+			return fmt.Errorf("%s takes no write (%v)", leader.Name, err)
 		}
 		return nil
 	})

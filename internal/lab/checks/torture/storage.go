@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/checks/wiretap"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -44,6 +45,9 @@ type storage struct {
 	tap    *wiretap.Tap
 	kv     map[*cluster.Node]tikvpb.TikvClient
 	health map[*cluster.Node]grpc_health_v1.HealthClient
+	// keys writes and reads single keys at chosen replicas, with the timestamps of clock.
+	keys  *onekey.Client
+	clock laggingClock
 	// churnMu is held while a step is being forged, and by whoever needs no step to be forged.
 	churnMu sync.Mutex
 	// waitsAreShort is set once shortWaits hold.
@@ -63,6 +67,7 @@ func (r *run) attachStorage(ctx context.Context) (err error) {
 		kv:       map[*cluster.Node]tikvpb.TikvClient{},
 		health:   map[*cluster.Node]grpc_health_v1.HealthClient{},
 	}
+	s.keys = onekey.New(s.clock.next)
 	for _, n := range r.cluster.Machines(cluster.Store) {
 		conn, err := r.cluster.GRPC(n)
 		if err != nil {
@@ -102,6 +107,9 @@ func (s *storage) askLeader(ctx context.Context) ([]*pdpb.Region, []*metapb.Stor
 		return nil, nil, err
 	}
 	f := s.frontends[leader]
+	if err := s.clock.follow(ctx, f); err != nil {
+		return nil, nil, err
+	}
 	stores, err := f.GetAllStores(ctx, &pdpb.GetAllStoresRequest{Header: f.header})
 	ranges, err2 := f.BatchScanRegions(ctx, &pdpb.BatchScanRegionsRequest{
 		Header: f.header,
@@ -219,13 +227,9 @@ func (s *storage) rangeServes(ctx context.Context, r *pdpb.Region, nodes nodesBy
 	if leader == nil {
 		return errors.New("a range has no leader")
 	}
-	read, err := s.kv[leader].RawGet(ctx, &kvrpcpb.RawGetRequest{
-		Context: routeTo(r),
-		Key:     firstKeyOf(r),
-	})
-	if err != nil || read.RegionError != nil {
-		return fmt.Errorf("%s does not serve a range (%v %v)",
-			leader.Name, read.GetRegionError(), err)
+	at := onekey.Replica{Node: s.kv[leader], Route: onekey.PastLocks(routeTo(r))}
+	if _, err := s.keys.Get(ctx, at, firstKeyOf(r.Region)); err != nil {
+		return fmt.Errorf("%s does not serve a range (%v)", leader.Name, err)
 	}
 	return nil
 }
@@ -237,9 +241,6 @@ func routeTo(r *pdpb.Region) *kvrpcpb.Context {
 		Peer:        r.Leader,
 	}
 }
-
-// firstKeyOf is a raw key in the range that no workload uses.
-func firstKeyOf(r *pdpb.Region) []byte { return append(slices.Clone(r.Region.StartKey), 0) }
 
 // pauseInterference stops the forging of steps and the attacks on the members, until end is called.
 func (s *storage) pauseInterference() (end func()) {

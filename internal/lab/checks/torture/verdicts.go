@@ -10,13 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/errorpb"
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/lab/checks/history"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -282,19 +281,17 @@ func (s *storage) tryRange(ctx context.Context, route *pdpb.Region, nodes nodesB
 func (s *storage) takesWrites(
 	ctx context.Context, r *metapb.Region, nodes nodesByID, redirections int,
 ) bool {
-	// Bounds are encoded in groups of 9 bytes, so no range can end this soon after its start.
-	key := append(slices.Clone(r.StartKey), 0, 0)
-	writeAndRead := func(ctx context.Context, to replica) (*errorpb.Error, error) {
-		put := &kvrpcpb.RawPutRequest{Context: to.route, Key: key, Value: key}
-		write, err := to.RawPut(ctx, put)
-		if err != nil || write.RegionError != nil {
-			return write.GetRegionError(), err
+	key := probeKey(r, "")
+	if !holdsKey(r, key) {
+		key = firstKeyOf(r) // The range was split at an earlier probe, and has only this key.
+	}
+	writeAndRead := func(ctx context.Context, to replica) error {
+		if err := s.keys.Touch(ctx, to.Replica, key); err != nil {
+			return err
 		}
-		if write.Error != "" {
-			return nil, errors.New(write.Error)
-		}
-		read, err := to.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: to.route, Key: key})
-		return read.GetRegionError(), err
+		to.Route = onekey.PastLocks(to.Route)
+		_, err := s.keys.Get(ctx, to.Replica, key)
+		return err
 	}
 	successors, err := s.tryReplicas(ctx, r, nodes, writeAndRead)
 	if err == nil || len(successors) == 0 || redirections == 0 {
