@@ -2,66 +2,77 @@ package main
 
 import (
 	"bytes"
-	"context"
-	"crypto/tls"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/x509"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
-	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"time"
 
-	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/revoked"
 )
 
 // The scenario in this file looks into a backup, and offers `restore` what it must refuse.
 
-// takePass gets a gateway's key for proofs from a member.
-func (l *lab) takePass() (pass []byte) {
-	ctx, cancel := context.WithCancel(l.load)
-	defer cancel()
-	dialer := &tls.Dialer{Config: l.tlsConfig("gateway")}
-	caller := &fastlane.Caller{
-		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", addr)
-		},
-		MaxBackoff:   second / 4,
-		CheckCluster: func(uint64) error { return nil },
-		Changed:      func(*fastlane.Link, error) {},
-		Receive:      func(*fastlane.Link, fastlane.Frame) {},
+// memberKey is the key for proofs that a member has given to a gateway.
+type memberKey struct {
+	proof.Key
+	gateway *proof.Recipient
+}
+
+// takeKey gets a gateway's key from the first member.
+func (l *lab) takeKey() (key memberKey) {
+	gateway, err := proof.NewRecipient()
+	must(err)
+	key.gateway = gateway
+	caller := http.Client{
+		Transport: &http.Transport{TLSClientConfig: l.tlsConfig("gateway")}, Timeout: 5 * second,
 	}
-	l.await("getting a pass", func() string {
-		link := caller.Link(ctx, l.members[0].addr())
-		defer link.Close()
-		time.Sleep(second / 2)
-		if session := link.Session(); session != nil && proof.ParsePass(session.Pass) != nil {
-			pass = session.Pass
-			return ""
+	defer caller.CloseIdleConnections()
+	l.await("getting a key", func() string {
+		target := fmt.Sprintf("https://%s/revocations?recipient=%x",
+			l.members[0].addr(), gateway.Public())
+		response, err := caller.Get(target)
+		if err != nil {
+			return err.Error()
 		}
-		return "the member gives none"
+		defer response.Body.Close()
+		var answer revoked.Answer
+		if json.NewDecoder(response.Body).Decode(&answer) != nil || len(answer.Keys) == 0 {
+			return "the member gives none"
+		}
+		key.Key, err = gateway.Open(answer.Keys[0].Sealed)
+		must(err)
+		return ""
 	})
-	return pass
+	return key
 }
 
 var base64Word = regexp.MustCompile(`[A-Za-z0-9+/]{40,}=*`)
 
 // canForge reports whether any bytes of the text, also under layers of base64, are the secret from
-// which that pass was made.
-func canForge(pass, text []byte) bool {
-	parsed := proof.ParsePass(pass)
+// which that key was made.
+func canForge(key memberKey, text []byte) bool {
+	claim := key.gateway.Claim([proof.NonceSize]byte{}, 1)
+	grant := make([]byte, 6*8) // It grants the timestamp 0, and has one voter.
 	for at := 0; at+proof.SecretSize <= len(text); at++ {
-		issuer := proof.NewIssuer(text[at:][:proof.SecretSize], parsed.Cluster, parsed.Generation)
-		if bytes.Equal(issuer.Issue([8]byte(pass[16:])), pass) {
+		issuer := proof.NewIssuer([proof.SecretSize]byte(text[at:]), key.Cluster, key.Generation)
+		statement, tag := proof.SplitTags(issuer.AppendTags(grant, proof.Polled, claim[:]))
+		forged := proof.AppendStatement(nil, proof.Polled, statement, tag)
+		if proof.Verify([]proof.Key{key.Key}, &claim, 0, forged) == nil {
 			return true
 		}
 	}
 	return slices.ContainsFunc(base64Word.FindAll(text, -1), func(word []byte) bool {
 		decoded, _ := base64.StdEncoding.DecodeString(string(word))
-		return canForge(pass, decoded)
+		return canForge(key, decoded)
 	})
 }
 
@@ -71,16 +82,21 @@ func readFile(path string) []byte {
 	return content
 }
 
-// requireSecret is a control: the search must find the secret in a member's log, which it returns.
-func (l *lab) requireSecret(pass []byte) (log []byte) {
-	l.await("finding the secret on a member's disk", func() string {
-		log = readFile(filepath.Join(l.members[0].disk, "member.log"))
-		if !canForge(pass, log) {
+// requireSecret is a control: the search must find the secret that is derived from the member's
+// certificate. It returns the member's log.
+func (l *lab) requireSecret(key memberKey) (log []byte) {
+	pair := l.tlsConfig(l.members[0].name).Certificates[0]
+	private, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	must(err)
+	secret, err := hkdf.Key(sha256.New, private, pair.Certificate[0], "Meridian proofs", 32)
+	must(err)
+	l.await("finding the secret in a member's certificate", func() string {
+		if !canForge(key, base64.StdEncoding.AppendEncode(nil, secret)) {
 			return "it is not there"
 		}
 		return ""
 	})
-	return log
+	return readFile(filepath.Join(l.members[0].disk, "member.log"))
 }
 
 // contentOf names every file in a directory, with its checksum. An absent directory has none.
@@ -107,9 +123,10 @@ func restoreWrongly(l *lab) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
 	sound := readFile(backup)
-	pass := l.takePass()
-	oldLog := l.requireSecret(pass)
-	l.compare(kindTheft, l.now(), "whether a backup holds the secret", canForge(pass, sound), false)
+	key := l.takeKey()
+	oldLog := l.requireSecret(key)
+	l.compare(kindTheft, l.now(), "whether a backup holds the secret", canForge(key, sound), false)
+	l.compare(kindTheft, l.now(), "whether a log holds the secret", canForge(key, oldLog), false)
 
 	m := l.members[0]
 	each(l.members, (*machine).powerOff)
@@ -150,8 +167,8 @@ func restoreWrongly(l *lab) {
 
 	l.restoreFrom(backup + " " + ours)
 	l.settle()
-	pass = l.takePass()
-	l.requireSecret(pass)
+	key = l.takeKey()
+	l.requireSecret(key)
 	l.compare(kindTheft, l.now(), "whether the old secret is good after a restore",
-		canForge(pass, oldLog), false)
+		canForge(key, oldLog), false)
 }

@@ -51,6 +51,7 @@ func answerOnePollWith(ctx context.Context, answer string) (net.Conn, error) {
 func TestAProofThatWasHeldBackOverALapseIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &Client{cluster: fastlane.NewClusterChoice(nil), offers: map[string]offer{}}
+		c.links.verifier = newVerifier()
 		c.began = time.Now()
 		c.cluster.Adopt(1)
 		c.loneMember = true
@@ -64,7 +65,7 @@ func TestAProofThatWasHeldBackOverALapseIsRefused(t *testing.T) {
 		home := revoked.Home{Cluster: c.cluster.Chosen}
 		c.watcher = revoked.Watch(t.Context(), c.revoked, home, dial, true)
 		member := &x509.Certificate{SerialNumber: big.NewInt(1)}
-		stolen := proof.NewIssuer(make([]byte, proof.SecretSize), 1, 1)
+		stolen := proof.NewSharedIssuer(make([]byte, proof.SecretSize), 1, 1)
 		c.offerPass(member, proof.ParsePass(stolen.Issue([8]byte{1})))
 		time.Sleep(revoked.WordLifetime)
 		if !c.hasLapsed(c.now()) {
@@ -74,7 +75,8 @@ func TestAProofThatWasHeldBackOverALapseIsRefused(t *testing.T) {
 		heldBack := forgery(c, 1, stolen)
 		current := stolen
 		current.Renewals = current.Renewals.Next()
-		c.takeRenewedPass(member, current.IssueRenewed(current.Renewals, [7]byte{1}))
+		renewed := current.IssueRenewed(current.Renewals, [7]byte{1})
+		c.offerPass(member, proof.ParseRenewedPass(renewed))
 		if heldBack() == nil {
 			t.Error("it takes a proof under the stolen secret")
 		}

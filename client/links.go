@@ -35,6 +35,7 @@ type links struct {
 	// lastFailure is why a session last failed to open, for Dial to report.
 	lastFailure error
 	verifier    verifier
+	keys        *keyring
 	// now is the time of the call to Gateway.Tick that is in progress.
 	now time.Duration
 
@@ -82,7 +83,7 @@ func (l *links) Ask(to *gateway.Frontend, b batch.Batch) {
 	}
 	body := session.AppendAsk(l.packet.Body(), b.Count)
 	if session.MustProve {
-		body = append(body, l.verifier.claimFor(b, l.now)[:]...)
+		body = append(body, l.verifier.claimFor(b, l.now, l.keys)[:]...)
 	}
 	f := fastlane.Frame{Kind: fastlane.Ask, Serial: b.Serial, Body: body}
 	datagram, connection := session.Route(l.now, b.Retries > 0)
@@ -154,7 +155,8 @@ func (l *links) parseRoster(from *fastlane.Link, body []byte) []gateway.Listing 
 func (c *Client) start() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.links = links{life: c.life, caller: &c.caller, socket: c.socket}
+	c.links = links{life: c.life, caller: &c.caller, socket: c.socket, keys: &c.keys}
+	c.links.verifier = newVerifier()
 	c.links.conns = map[string]watchedConn{}
 	c.gateway = gateway.New[request](gateway.Config{
 		Network:    &c.links,
@@ -183,7 +185,11 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 		c.noteFailure(link.Addr, err)
 		c.gateway.Down(now, f)
 	} else {
+		c.chooseKeys() // The cluster may have been chosen just now.
 		c.offerPassOf(c.links.conns[link.Addr].Conn, link.Session().Pass)
+		if link.Session().MustProve {
+			c.gatherKeys(link.Addr)
+		}
 		c.gateway.Up(f)
 		c.markConnected()
 	}

@@ -21,12 +21,13 @@ import (
 func (c *Client) watchRevocations() {
 	c.revoked = revoked.NewTally(c.seedsAt(c.seeds), func(_, _ []string) { c.endRevokedSessions() })
 	home := revoked.Home{
-		Cluster:  c.cluster.Chosen,
-		TakePass: c.takeRenewedPass,
-		Roots:    func() *x509.CertPool { return c.tls.RootCAs },
-		Lapsed:   c.reportLapse,
-		Tunnel:   tunnelForList(c.tls),
-		Relays:   c.relaysInUse,
+		Cluster:   c.cluster.Chosen,
+		Recipient: c.keys.recipient.Public(),
+		TakeKeys:  c.takeKeys,
+		Roots:     func() *x509.CertPool { return c.tls.RootCAs },
+		Lapsed:    c.reportLapse,
+		Tunnel:    tunnelForList(c.tls),
+		Relays:    c.relaysInUse,
 	}
 	c.mu.Lock() // The watcher's first answer may come before Watch has returned.
 	defer c.mu.Unlock()
@@ -119,7 +120,7 @@ func (c *Client) checkRevocation(conn *tls.Conn) error {
 }
 
 // admit decides whether a session may open on a connection, and if so keeps watch over it. A relay
-// waits for the members too, since only they can say that the pass is from a stolen secret.
+// waits for the members too, since only they can say that a key is a thief's.
 func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
 	if state := conn.ConnectionState(); !fastlane.MustProve(&state) {
 		c.watcher.Add(addr)
@@ -127,7 +128,7 @@ func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
 			return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
 		}
 	} else if err := c.watcher.AwaitFirstPolls(ctx); err != nil {
-		return fmt.Errorf("no member has said whether the pass is current: %w", err)
+		return fmt.Errorf("no member has said whether the keys are good: %w", err)
 	}
 	if err := c.watcher.AwaitSecond(ctx); err != nil {
 		return err
@@ -170,7 +171,7 @@ func (l *links) unwatch(addr string) {
 func (c *Client) endRevokedSessions() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.choosePass()
+	c.chooseKeys()
 	for _, f := range c.links.frontends {
 		conn, isWatched := c.links.conns[f.Addr]
 		if session := sessionOf(f); session != nil && isWatched {

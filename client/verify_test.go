@@ -9,7 +9,7 @@ import (
 
 // An honest relay is refused once after each recovery, so those refusals must not add up.
 func TestARecoveryForgivesOnlyTheRelaysThatToldOfIt(t *testing.T) {
-	var v verifier
+	v := newVerifier()
 	v.takePass(&proof.Pass{Generation: 1})
 	v.bans["honest"] = ban{length: time.Minute, outdated: v.pass}
 	v.bans["forger"] = ban{length: time.Minute}

@@ -105,6 +105,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [revocation](revocation.md) | Why a certificate's revocation can never be undone. |
 | [sharing-by-identity](sharing-by-identity.md) | Why one certificate cannot take all the timestamps, connections or memory. |
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
+| [own-secrets](own-secrets.md) | Why each member has its own secret for proofs, and how a gateway gets the keys. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |
 | [request-limits](request-limits.md) | What one request may cost a storage node. |
 | [lanes](lanes.md) | Why one peer or gateway cannot fill a storage node's memory, or take its loop. |

@@ -39,7 +39,7 @@ believes two certificates. [The threat model](../docs/threat-model.md#what-is-no
 certificate, and lists this case.
 
 **The secret for proofs outlasts a member's revocation.** Reproduced on real processes as a repeated timestamp. The
-thief needs a relay's certificate too. It is partly fixed: [stolen-secret](bugs/stolen-secret.md).
+thief needs a relay's certificate too. It is fixed: [stolen-secret](bugs/stolen-secret.md).
 
 **A restore forgets later revocations.** Reproduced on real processes, for members but not for storage nodes.
 `recover` from a stale member had the same hole. Both are fixed: [restore-revocations](bugs/restore-revocations.md).

@@ -1,5 +1,7 @@
 # A gateway checks what a relay tells it
 
+The one secret in the log has been replaced by [a secret for each member](own-secrets.md).
+
 **Summary.** One stolen relay certificate could give gateways repeated or invented timestamps, and
 one from the future stopped a gateway until it restarted. Now each member adds to its reply a tag (a
 MAC) for each gateway's batch, under a key that the relay does not have, and the gateway repeats the

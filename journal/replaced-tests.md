@@ -712,3 +712,10 @@ timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefu
 | `TestARangeThatWasSuspendedWholeAnswersNoStockClient`, `TestStockClientsServeOrWaitThroughAnOutage`, `TestAStockClientWithoutAStreamIsServedInAnOutage` (marked), `TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator` | They were about raw writes without a coordinator. No transaction can begin in an outage. `rebuild_assumptions_test.go` has suspended ranges, with timestamps from before the suspension. |
 | `TestRawKeysWithOnePrefixAreNotSplitForEver` | **Nothing on real processes,** since no client can write such keys. `TestOneKeysVersionsAreNotSplitForEver` has the same rule, for a range that no bound divides. |
 | The other tests of `store/resend`, `rawwrite_test.go`, `recentwrites_test.go`, `deleterange_test.go` in `store` and `kvapi`, the three tests of portions in `mvcc`, `port/lostanswer_test.go`, `TestBatchesThatRepeatAPairAreNotTakenForCopies`, `TestOneGuardOptionServesClientsOfTwoClusters`, `TestAGuardedReverseScanOutlivesAMergeIntoTheFirstRange`, and `stockclient`'s tests of raw guards | Nothing: the code that they tested has gone. |
+| `TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` has lost its mark, and also demands a log without a secret. | [Its bug](bugs/stolen-secret.md) is fixed. Its steps are the same. |
+| The other tests in `stolen_secret_test.go`, `TestTwoConnectionsFromOnePortGetDifferentPasses` and `TestABackupLacksTheSecretOfThePasses` run at format level 1. | Only that level has a shared secret. At level 2 they are succeeded by `TestAMembersSecretGoesWithItsCertificate` and `TestFinalizingRetiresTheSharedSecret`. |
+| The scene of a stolen secret in `TestNoThiefIsBelievedOnceASecondWordHasLapsed` steals a real member's key, and first demands that the forgery works. | The log has nothing to steal any more. |
+| The thief in `TestALyingRelayIsLeftAndReported` tunnels honestly. | Its victim is pinned to one member, and would otherwise lack the keys with which to call a lie a lie. The lies and the checks are the same. |
+| In `TestAGatewayRepeatsTheQuorumCheck`, tags of another cluster or generation are refused as under an unknown key, and not as forged. The published vectors are of the new scheme. | A gateway cannot check such a tag. Five cases are new, and `TestAProofOfTheFormerReleaseIsTaken` keeps the old vector. |
+| The marked `TestARelayedAnswerIsTakenAfterARollback` has gone. | It rolled a member back to 0.1.0. |
+| The check's scenario `bad-backups` finds the secret in a member's certificate as its control, and not in the log. | It now also demands that the log lacks it. |

@@ -9,6 +9,10 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/pbkdf2"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
@@ -46,11 +50,13 @@ const (
 )
 
 var (
-	vectorSecret = counting(0x40, proof.SecretSize)
-	vectorIssuer = proof.NewIssuer(vectorSecret, vectorCluster, vectorGeneration)
-	vectorPass   = vectorIssuer.Issue([8]byte(counting(0x10, 8)))
-	vectorNonce  = [proof.NonceSize]byte(counting(0x20, proof.NonceSize))
-	vectorClaim  = proof.ParsePass(vectorPass).Claim(vectorNonce, vectorCount)
+	vectorPrivate      = counting(0x60, 32)
+	vectorRecipient, _ = proof.ParseRecipient(vectorPrivate)
+	vectorNonce        = [proof.NonceSize]byte(counting(0x20, proof.NonceSize))
+	vectorClaim        = vectorRecipient.Claim(vectorNonce, vectorCount)
+	// vectorPass is from a group that has yet to finalize its upgrade from release 0.1.1.
+	vectorShared = proof.NewSharedIssuer(counting(0x40, 32), vectorCluster, vectorGeneration)
+	vectorPass   = vectorShared.Issue([8]byte(counting(0x10, 8)))
 )
 
 // hexBytes appears in JSON in hexadecimal.
@@ -64,6 +70,7 @@ type vectors struct {
 	Frames        []frameVector     `json:"frames"`
 	ExporterLabel string            `json:"exporter_label"`
 	Sealed        []sealedVector    `json:"sealed_datagrams"`
+	Recipient     recipientVector   `json:"recipient"`
 	Tag           tagVector         `json:"tag"`
 	Proofs        []proofVector     `json:"proofs"`
 	Timestamps    []timestampVector `json:"timestamps"`
@@ -114,6 +121,19 @@ type sealedVector struct {
 	Sealed    hexBytes `json:"sealed"`
 }
 
+type recipientVector struct {
+	Private hexBytes `json:"private"`
+	Public  hexBytes `json:"public"`
+	ID      hexBytes `json:"id"`
+	// Keys are those of members 1 to 4.
+	Keys []keyOfMember `json:"keys"`
+}
+
+type keyOfMember struct {
+	Sealed hexBytes `json:"sealed"`
+	Opened hexBytes `json:"opened"`
+}
+
 type tagVector struct {
 	Key     hexBytes `json:"key"`
 	Message hexBytes `json:"message"`
@@ -122,7 +142,6 @@ type tagVector struct {
 
 type proofVector struct {
 	Name    string   `json:"name"`
-	Pass    hexBytes `json:"pass"`
 	Claim   hexBytes `json:"claim"`
 	Last    uint64   `json:"last,string"`
 	Proof   hexBytes `json:"proof"`
@@ -147,6 +166,7 @@ func TestThePublishedVectorsAreWhatTheCodeProduces(t *testing.T) {
 		Frames:        frameVectors(t),
 		ExporterLabel: keyLabel,
 		Sealed:        sealedVectors(t),
+		Recipient:     recipientExample(t),
 		Tag:           tagExample(t),
 		Proofs:        proofVectors(t),
 	}
@@ -305,6 +325,54 @@ func sealedVectors(t *testing.T) (all []sealedVector) {
 	return all
 }
 
+func issuerOf(member uint64) proof.Issuer {
+	secret := [proof.SecretSize]byte(counting(byte(member), proof.SecretSize))
+	return proof.NewIssuer(secret, vectorCluster, vectorGeneration)
+}
+
+// cipherFor follows the document's recipe for a sealed key, without package proof.
+func cipherFor(t *testing.T, sender []byte) cipher.AEAD {
+	private, err := ecdh.X25519().NewPrivateKey(vectorPrivate)
+	must(t, err)
+	public, err := ecdh.X25519().NewPublicKey(sender)
+	must(t, err)
+	shared, err := private.ECDH(public)
+	must(t, err)
+	salt := slices.Concat(sender, private.PublicKey().Bytes())
+	key, err := hkdf.Key(sha256.New, shared, salt, "Meridian proof key", 16)
+	must(t, err)
+	block, err := aes.NewCipher(key)
+	must(t, err)
+	gcm, err := cipher.NewGCM(block)
+	must(t, err)
+	return gcm
+}
+
+// recipientExample opens what members seal. That is random, so it is sealed again for the file.
+func recipientExample(t *testing.T) recipientVector {
+	v := recipientVector{Private: vectorPrivate, Public: vectorRecipient.Public()}
+	sum, err := pbkdf2.Key(sha256.New, string(v.Public), []byte("Meridian gateway ID"), 256, 32)
+	must(t, err)
+	v.ID = sum[:10]
+	if !bytes.HasPrefix(vectorClaim[:], v.ID) {
+		t.Fatalf("the recipe gives the ID %x, and a gateway claims %x", v.ID, vectorClaim)
+	}
+	nonce := make([]byte, 12)
+	for member := range uint64(4) {
+		issuer := issuerOf(member + 1)
+		sealed, err := issuer.Seal(v.Public)
+		must(t, err)
+		opened, err := cipherFor(t, sealed[:32]).Open(nil, nonce, sealed[32:], nil)
+		must(t, err)
+		once, err := ecdh.X25519().NewPrivateKey(counting(0xA0+byte(member), 32))
+		must(t, err)
+		sender := once.PublicKey().Bytes()
+		sealed = cipherFor(t, sender).Seal(sender, nonce, opened, nil)
+		v.Keys = append(v.Keys, keyOfMember{sealed, opened})
+	}
+	return v
+}
+
 // statement returns one part of a proof for vectorClaim. Voters make it the leader's grant.
 func statement(by proof.Issuer, basis proof.Basis, member, term uint64, voters ...uint64) []byte {
 	fields := []uint64{member, by.Cluster, by.Generation, term}
@@ -315,17 +383,17 @@ func statement(by proof.Issuer, basis proof.Basis, member, term uint64, voters .
 	for _, field := range fields {
 		body = le.AppendUint64(body, field)
 	}
-	other := proof.ParsePass(vectorPass).Claim([proof.NonceSize]byte{}, vectorOffset)
+	other := vectorRecipient.Claim([proof.NonceSize]byte{}, vectorOffset)
 	claims := slices.Concat(other[:], vectorClaim[:])
 	body, tags := proof.SplitTags(by.AppendTags(body, basis, claims))
 	return proof.AppendStatement(nil, basis, body, tags[proof.TagSize:])
 }
 
 // The grant is from member 1, which leads term 8 of a group of three.
-func grantStatement() []byte { return statement(vectorIssuer, proof.Polled, 1, 8, 1, 2, 3) }
+func grantStatement() []byte { return statement(issuerOf(1), proof.Polled, 1, 8, 1, 2, 3) }
 
 func withFollower(member, term uint64) []byte {
-	return append(grantStatement(), statement(vectorIssuer, proof.Polled, member, term)...)
+	return append(grantStatement(), statement(issuerOf(member), proof.Polled, member, term)...)
 }
 
 func goodProof() []byte { return withFollower(2, 8) }
@@ -334,12 +402,14 @@ func goodProof() []byte { return withFollower(2, 8) }
 func tagExample(t *testing.T) tagVector {
 	grant := grantStatement()
 	tagAt := len(grant) - proof.TagSize
-	key := vectorPass[24:]
+	opened := recipientExample(t).Keys[0].Opened
+	key := opened[24:]
 	offset := le.AppendUint64(nil, vectorOffset)
 	message := slices.Concat(vectorClaim[:], offset, grant[:1], grant[2:tagAt])
 	mac := siphash.New(key)
 	mac.Write(message)
-	if tag := le.AppendUint64(nil, mac.Sum64()); !bytes.Equal(tag, grant[tagAt:]) {
+	tag := slices.Concat(le.AppendUint64(nil, mac.Sum64())[:6], opened[22:24])
+	if !bytes.Equal(tag, grant[tagAt:]) {
 		t.Fatalf("the recipe gives the tag %x, and a member %x", tag, grant[tagAt:])
 	}
 	return tagVector{key, message, grant[tagAt:]}
@@ -347,37 +417,43 @@ func tagExample(t *testing.T) tagVector {
 
 func proofVectors(t *testing.T) (all []proofVector) {
 	verdicts := map[error]string{
-		nil:               "accept",
-		proof.ErrNoProof:  "refuse: malformed",
-		proof.ErrForged:   "refuse: wrong tag",
-		proof.ErrNoQuorum: "refuse: no majority",
-		proof.ErrOldPass:  "refuse: get a new pass",
+		nil:                 "accept",
+		proof.ErrNoProof:    "refuse: malformed",
+		proof.ErrForged:     "refuse: wrong tag",
+		proof.ErrNoQuorum:   "refuse: no majority",
+		proof.ErrUnknownKey: "refuse: get a key",
 	}
-	pass := proof.ParsePass(vectorPass)
+	var keys []proof.Key
+	for _, given := range recipientExample(t).Keys {
+		key, err := vectorRecipient.Open(given.Sealed)
+		must(t, err)
+		keys = append(keys, key)
+	}
 	add := func(name string, claim proof.Claim, last uint64, evidence []byte, want error) {
-		if err := pass.Verify(&claim, last, evidence); err != want {
+		if err := proof.Verify(keys, &claim, last, evidence); err != want {
 			t.Errorf("%s: got %v, and want %v", name, err, want)
 		}
-		all = append(all, proofVector{name, vectorPass, claim[:], last, evidence, verdicts[want]})
+		all = append(all, proofVector{name, claim[:], last, evidence, verdicts[want]})
 	}
 	addProof := func(name string, evidence []byte, want error) {
 		add(name, vectorClaim, vectorLast, evidence, want)
 	}
-	recovered := proof.NewIssuer(vectorSecret, vectorCluster, vectorGeneration+1)
+	recovered := proof.NewIssuer([32]byte(counting(1, 32)), vectorCluster, vectorGeneration+1)
 	addProof("two of three voters", goodProof(), nil)
 	addProof("a voter in an earlier term", withFollower(3, 7), nil)
-	addProof("a detour", statement(vectorIssuer, proof.Confirmed, 1, 8, 1, 2, 3), nil)
+	addProof("a detour", statement(issuerOf(1), proof.Confirmed, 1, 8, 1, 2, 3), nil)
 	addProof("the leader alone", grantStatement(), proof.ErrNoQuorum)
 	addProof("the leader twice", withFollower(1, 8), proof.ErrNoQuorum)
 	addProof("a voter in a later term", withFollower(2, 9), proof.ErrNoQuorum)
 	addProof("a member that is no voter", withFollower(4, 8), proof.ErrNoQuorum)
 	addProof("no proof", nil, proof.ErrNoProof)
 	addProof("a proof that is cut short", goodProof()[:len(goodProof())-1], proof.ErrNoProof)
-	addProof("a later generation", statement(recovered, proof.Polled, 1, 8, 1), proof.ErrOldPass)
+	addProof("a later generation", statement(recovered, proof.Polled, 1, 8, 1), proof.ErrUnknownKey)
+	addProof("a member whose key is lacking", withFollower(5, 8), proof.ErrUnknownKey)
 	add("another timestamp", vectorClaim, vectorLast+1, goodProof(), proof.ErrForged)
-	add("another nonce", pass.Claim([proof.NonceSize]byte{1}, vectorCount), vectorLast,
+	add("another nonce", vectorRecipient.Claim([proof.NonceSize]byte{1}, vectorCount), vectorLast,
 		goodProof(), proof.ErrForged)
-	add("another count", pass.Claim(vectorNonce, vectorCount+1), vectorLast,
+	add("another count", vectorRecipient.Claim(vectorNonce, vectorCount+1), vectorLast,
 		goodProof(), proof.ErrForged)
 	return all
 }

@@ -14,20 +14,21 @@
 //
 // # The rule
 //
-// The members share a secret, which is in their Raft log. A member gives each gateway a Pass over
-// TLS: a random ID, and a MAC key that every member can derive from the secret and the ID. So
-// members remember nothing about gateways, and a pass says nothing about another pass's key.
+// Each member has a secret of its own, which is in no log and no backup. A gateway draws a key pair
+// when it starts (Recipient), and its ID is a hash of the public half. Each member derives a MAC
+// Key from its secret and that ID, and sends it encrypted to the public half. So members remember
+// nothing about gateways, and nobody but that gateway can learn its keys, not even another member.
 //
 // Each batch that a gateway sends to a relay carries a Claim: the ID, a fresh random nonce, and the
 // number of timestamps. The relay attaches the claims that it has gathered to its next poll. Each
 // member answers with its usual reply, here called a statement, and adds a tag (a MAC) for each
 // claim. The tag covers the claim, the statement, and the claim's offset in the grant, which is the
-// sum of the counts of the claims before it.
+// sum of the counts of the claims before it. It also has a mark, which says whose key to use.
 //
-// The relay sends each gateway the statements, with that gateway's tags. The gateway checks the
-// tags, and then repeats the quorum check: a majority of the grant's voters must have reported no
-// later term. A relay that cannot reach a majority itself may have one member make the quorum check
-// for it (a detour). That member's tag then says so, and is enough.
+// The relay sends each gateway the statements, with that gateway's tags. The gateway checks each
+// tag under its author's key, and then repeats the quorum check: a majority of the grant's voters
+// must have reported no later term. A relay that cannot reach a majority itself may have one member
+// make the quorum check for it (a detour). That member's tag then says so, and is enough.
 //
 // # Why it is safe
 //
@@ -37,9 +38,12 @@
 // rule out a deposed leader. A relay may replay, reorder or drop what it likes: a claim that it
 // sends twice gets two good answers, of which the gateway uses one.
 //
-// A key depends on the cluster's ID and on its generation, which every disaster recovery raises. So
-// a group that was replaced by a recovery cannot serve a gateway that has a pass from its
-// successor. File renew.go says what becomes of the secret when a holder that knew it is revoked.
+// One key is enough to forge a proof, as one member's word is enough for a direct answer. So a
+// gateway drops a key when the certificate behind it is revoked, and the thief has no other. A key
+// also depends on the cluster's ID and on its generation, which every disaster recovery raises. A
+// gateway uses only the latest generation's, so a group that a recovery has replaced cannot serve
+// it.
 //
-// journal/relay-proofs.md has the other designs, and the cost.
+// File shared.go has the older scheme, which a group uses until its upgrade is finalized.
+// journal/relay-proofs.md and journal/own-secrets.md have the other designs, and the cost.
 package proof

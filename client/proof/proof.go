@@ -9,19 +9,21 @@ import (
 	"github.com/dchest/siphash"
 )
 
-// These are sizes in bytes. A wrong tag ends the session, so a forger gets few guesses, and 64 bits
-// are enough. A relay could fetch answers in advance for billions of guessed nonces, so those have
-// 96 bits.
+// These are sizes in bytes. A claim's 20 bytes of ID and nonce are all that relays of release 0.1.1
+// carry, and each half must withstand a search: see idRounds, and journal/own-secrets.md.
 const (
 	SecretSize = 32
-	PassSize   = 3*8 + keySize
 	ClaimSize  = idSize + NonceSize + 4
-	NonceSize  = 12
+	NonceSize  = 10
 	TagSize    = 8
 
-	idSize  = 8
+	idSize  = 10
 	keySize = 16
 )
+
+// markBits are the bits of a tag that name its author's secret, and the other 48 are the MAC. A
+// wrong MAC ends the session, so a forger gets few guesses.
+const markBits = 0xFFFF << 48
 
 // MaxClaims is the most claims in one poll, which is as many as fit into a datagram.
 const MaxClaims = 49
@@ -50,7 +52,7 @@ const (
 
 var le = binary.LittleEndian
 
-// Claim is what a gateway asks for in one batch: the ID of its pass, a nonce and a count.
+// Claim is what a gateway asks for in one batch: its ID, a nonce and a count.
 type Claim [ClaimSize]byte
 
 // Count returns the number of timestamps that are claimed.
@@ -70,10 +72,28 @@ func AddsUp(claims []byte, count uint32) bool {
 	return count > 0 && sum == uint64(count)
 }
 
-// key is for SipHash-2-4, a MAC for short messages that needs no key schedule.
-type key struct{ low, high uint64 }
+// macKey is for SipHash-2-4, a MAC for short messages that needs no key schedule.
+type macKey struct {
+	low, high uint64
+	// A tag has the bits of mark wherever mask is set. Both are zero under the shared secret.
+	mark, mask uint64
+}
 
-func keyFrom(b []byte) key { return key{le.Uint64(b), le.Uint64(b[8:])} }
+func macKeyFrom(b []byte) macKey { return macKey{low: le.Uint64(b), high: le.Uint64(b[8:])} }
+
+// derive returns the key for an ID, which has the same mark.
+func (k macKey) derive(id []byte) macKey {
+	k.low, k.high = siphash.Hash128(k.low, k.high, id)
+	return k
+}
+
+// masterOf hashes a secret with the cluster and the generation.
+func masterOf(secret []byte, cluster, generation uint64) [sha256.Size]byte {
+	var room [SecretSize + 16]byte
+	b := append(room[:0], secret...)
+	b = le.AppendUint64(b, cluster)
+	return sha256.Sum256(le.AppendUint64(b, generation))
+}
 
 // tagged is what a tag covers: a claim, its offset, and then a basis and a statement. The last two
 // are the same for all the claims of a poll.
@@ -87,62 +107,42 @@ func (t *tagged) setStatement(basis Basis, statement []byte) {
 	t.size = ClaimSize + 8 + 1 + copy(t.bytes[ClaimSize+8+1:], statement)
 }
 
-func (t *tagged) tag(k key, claim *Claim, offset uint64) uint64 {
+func (t *tagged) tag(k macKey, claim *Claim, offset uint64) uint64 {
 	copy(t.bytes[:], claim[:])
 	le.PutUint64(t.bytes[ClaimSize:], offset)
-	return siphash.Hash(k.low, k.high, t.bytes[:t.size])
+	return siphash.Hash(k.low, k.high, t.bytes[:t.size])&^k.mask | k.mark
 }
 
-// Issuer is a member's side of the protocol: it makes passes and tags. The zero value has no
-// secret.
+// Issuer is a member's side of the protocol: it makes keys and tags.
 type Issuer struct {
 	Cluster, Generation uint64
-	// master is derived from the secret, the cluster and the generation. Each pass's key is derived
-	// from it.
-	master key
-	// Renewals has the secrets that were drawn after the first.
-	Renewals Renewals
+	master              macKey
 }
 
-// NewIssuer returns the zero Issuer unless secret has SecretSize bytes.
-func NewIssuer(secret []byte, cluster, generation uint64) Issuer {
-	if len(secret) != SecretSize {
-		return Issuer{}
-	}
-	var room [SecretSize + 16]byte
-	b := append(room[:0], secret...)
-	b = le.AppendUint64(b, cluster)
-	b = le.AppendUint64(b, generation)
-	sum := sha256.Sum256(b)
-	return Issuer{Cluster: cluster, Generation: generation, master: keyFrom(sum[:])}
-}
-
-func (i *Issuer) keyOf(id []byte) key {
-	low, high := siphash.Hash128(i.master.low, i.master.high, id)
-	return key{low, high}
-}
-
-// Issue encodes a Pass. The member must draw the ID at random: a caller that could choose it would
-// get another gateway's key.
-func (i *Issuer) Issue(id [idSize]byte) []byte {
-	k := i.keyOf(id[:])
-	b := le.AppendUint64(nil, i.Cluster)
-	b = le.AppendUint64(b, i.Generation)
-	b = append(b, id[:]...)
-	b = le.AppendUint64(b, k.low)
-	return le.AppendUint64(b, k.high)
+// NewIssuer takes the member's own secret.
+func NewIssuer(secret [SecretSize]byte, cluster, generation uint64) Issuer {
+	sum := masterOf(secret[:], cluster, generation)
+	master := macKeyFrom(sum[:])
+	master.mask = markBits
+	master.mark = le.Uint64(sum[keySize:]) & markBits
+	return Issuer{Cluster: cluster, Generation: generation, master: master}
 }
 
 // AppendTags turns a statement into the reply to a poll with these claims, which must add up to the
 // count that was granted. It adds a tag for each claim, and then their number in one byte.
 func (i *Issuer) AppendTags(statement []byte, basis Basis, claims []byte) []byte {
+	keyFor := func(claim *Claim) macKey { return i.master.derive(claim[:idSize]) }
+	return appendTags(statement, basis, claims, keyFor)
+}
+
+func appendTags(statement []byte, basis Basis, claims []byte, keyFor func(*Claim) macKey) []byte {
 	var message tagged
 	message.setStatement(basis, statement)
 	reply := statement
 	var offset uint64
 	for at := 0; at < len(claims); at += ClaimSize {
 		claim := (*Claim)(claims[at:])
-		reply = le.AppendUint64(reply, message.tag(i.keyFor(claim), claim, offset))
+		reply = le.AppendUint64(reply, message.tag(keyFor(claim), claim, offset))
 		offset += uint64(claim.Count())
 	}
 	return append(reply, byte(len(claims)/ClaimSize))
@@ -167,50 +167,14 @@ func AppendStatement(proof []byte, basis Basis, statement, tag []byte) []byte {
 	return append(proof, tag...)
 }
 
-// Pass is a gateway's side of the protocol: it makes claims, and verifies proofs. It is a secret.
-type Pass struct {
-	Cluster, Generation uint64
-	// Renewal is the number of the pass's secret, which is zero for the first.
-	Renewal uint64
-
-	id  [idSize]byte
-	key key
-	// Only a renewed pass has these. firstKey is what a member uses that lacks the pass's secret.
-	restOfID []byte
-	firstKey key
-}
-
-// ParsePass returns nil for anything but a result of Issue.
-func ParsePass(b []byte) *Pass {
-	if len(b) != PassSize {
-		return nil
-	}
-	return &Pass{
-		Cluster:    le.Uint64(b),
-		Generation: le.Uint64(b[8:]),
-		id:         [idSize]byte(b[16:]),
-		key:        keyFrom(b[16+idSize:]),
-	}
-}
-
-// Claim makes the claim for a batch. Nobody else may have been able to predict the nonce before the
-// batch's requests arrived.
-func (p *Pass) Claim(nonce [NonceSize]byte, count uint32) (c Claim) {
-	copy(c[:], p.id[:])
-	copy(c[idSize:], nonce[:])
-	copy(c[idSize:], p.restOfID)
-	le.PutUint32(c[idSize+NonceSize:], count)
-	return c
-}
-
 // These are the reasons for which Verify refuses an answer.
 var (
 	ErrNoProof  = errors.New("it has no proof that a leader granted it")
 	ErrForged   = errors.New("the members did not give these timestamps to this batch")
 	ErrNoQuorum = errors.New("no majority of the members has confirmed its leader")
-	// ErrOldPass is what an honest relay causes after a recovery. The gateway cannot check the tags
-	// of a later generation, so a dishonest relay can cause it too.
-	ErrOldPass = errors.New("it is from a later generation of the cluster than the gateway's pass")
+	// ErrUnknownKey is what an honest relay causes while the gateway lacks a member's key, as after
+	// a recovery. The gateway cannot check such a tag, so a dishonest relay can cause it too.
+	ErrUnknownKey = errors.New("it rests on a key that no member in good standing has given")
 )
 
 // statement is a parsed part of a proof.
@@ -235,42 +199,54 @@ func cutStatement(proof []byte) (s statement, rest []byte, ok bool) {
 }
 
 // Verify returns nil if the proof shows that the timestamps which end at last were granted for this
-// claim, by a leader that a majority still followed.
-func (p *Pass) Verify(claim *Claim, last uint64, proof []byte) error {
+// claim, by a leader that a majority still followed. The keys must all be of one generation.
+func Verify(keys []Key, claim *Claim, last uint64, proof []byte) error {
 	grant, _, ok := cutStatement(proof)
 	if !ok || len(grant.body) <= votersAt {
 		return ErrNoProof
 	}
-	if grant.number(generationAt) > p.Generation {
-		return ErrOldPass
-	}
 	offset := grant.number(lastAt) - last
 	// Bit n says that voter n has reported no later term. Generations need no comparison, because a
-	// statement from another generation than the pass's has a tag under another key.
+	// statement from another generation has a tag under another key.
 	var supporters uint32
-	var message tagged
-	for len(proof) > 0 {
+	shortfall := ErrNoQuorum
+	for isGrant := true; len(proof) > 0; isGrant = false {
 		var s statement
 		s, proof, ok = cutStatement(proof)
 		if !ok {
 			return ErrNoProof
 		}
-		message.setStatement(s.basis, s.body)
-		if message.tag(p.key, claim, offset) != le.Uint64(s.tag) {
-			if p.Renewal > 0 && message.tag(p.firstKey, claim, offset) == le.Uint64(s.tag) {
-				return ErrOldSecret
-			}
-			return ErrForged
-		}
-		if s.number(termAt) <= grant.number(termAt) {
+		switch err := s.check(keys, claim, offset); {
+		case err == ErrUnknownKey && !isGrant:
+			shortfall = err // The other voters may be enough.
+		case err != nil:
+			return err
+		case s.number(termAt) <= grant.number(termAt):
 			supporters |= grant.bitOfVoter(s.number(0))
 		}
 	}
 	voters := (len(grant.body) - votersAt) / 8
 	if grant.basis != Confirmed && bits.OnesCount32(supporters) <= voters/2 {
-		return ErrNoQuorum
+		return shortfall
 	}
 	return nil
+}
+
+// check tries every key that has the tag's mark, since two members' marks may be equal.
+func (s statement) check(keys []Key, claim *Claim, offset uint64) error {
+	var message tagged
+	message.setStatement(s.basis, s.body)
+	tag := le.Uint64(s.tag)
+	err := ErrUnknownKey
+	for i := range keys {
+		if k := keys[i].mac; tag&k.mask == k.mark {
+			if message.tag(k, claim, offset) == tag {
+				return nil
+			}
+			err = ErrForged
+		}
+	}
+	return err
 }
 
 // bitOfVoter returns a bit for the member's place among the grant's voters, or zero if it has none.

@@ -7,68 +7,114 @@ import (
 )
 
 var (
-	secret = bytes.Repeat([]byte{7}, SecretSize)
-	group  = NewIssuer(secret, 1, 5)
-	pass   = ParsePass(group.Issue([idSize]byte{1}))
-	claim  = pass.Claim([NonceSize]byte{2}, 10)
+	gateway, _ = NewRecipient()
+	claim      = gateway.Claim([NonceSize]byte{2}, 10)
+	// The gateway has the keys of members 1 to 4, and not that of member 5.
+	keys = []Key{keyOf(member(1)), keyOf(member(2)), keyOf(member(3)), keyOf(member(4))}
 )
+
+func member(n byte) Issuer { return NewIssuer([SecretSize]byte{n}, 1, 5) }
+
+func keyOf(issuer Issuer) Key {
+	sealed, _ := issuer.Seal(gateway.Public())
+	key, _ := gateway.Open(sealed)
+	return key
+}
+
+func numbers(all ...uint64) (encoded []byte) {
+	for _, n := range all {
+		encoded = le.AppendUint64(encoded, n)
+	}
+	return encoded
+}
 
 // says returns a member's statement, with its tag for the claim above. That claim is the second in
 // its poll, after one for 3 timestamps. A grant is its last timestamp, followed by the voters.
 func says(by Issuer, basis Basis, member, term uint64, grant ...uint64) []byte {
-	var body []byte
-	for _, n := range append([]uint64{member, by.Cluster, by.Generation, term}, grant...) {
-		body = le.AppendUint64(body, n)
-	}
-	first := pass.Claim([NonceSize]byte{}, 3)
+	body := append(numbers(member, by.Cluster, by.Generation, term), numbers(grant...)...)
+	first := gateway.Claim([NonceSize]byte{}, 3)
 	body, tags := SplitTags(by.AppendTags(body, basis, slices.Concat(first[:], claim[:])))
 	return AppendStatement(nil, basis, body, tags[TagSize:])
 }
 
 func TestAGatewayRepeatsTheQuorumCheck(t *testing.T) {
-	ofThree := says(group, Polled, 1, 8, 1000, 1, 2, 3)
-	ofFour := says(group, Polled, 1, 8, 1000, 1, 2, 3, 4)
-	second := says(group, Polled, 2, 8)
-	foreign := NewIssuer(secret, 2, 5)
-	earlier := NewIssuer(secret, 1, 4)
-	later := NewIssuer(secret, 1, 6)
+	ofThree := says(member(1), Polled, 1, 8, 1000, 1, 2, 5)
+	ofFour := says(member(1), Polled, 1, 8, 1000, 1, 2, 3, 4)
+	ofUnknown := says(member(5), Polled, 5, 8, 1000, 2)
+	second := says(member(2), Polled, 2, 8)
+	unknown := says(member(5), Polled, 5, 8)
+	foreign := NewIssuer([SecretSize]byte{2}, 2, 5)
+	earlier := NewIssuer([SecretSize]byte{1}, 1, 4)
+	later := NewIssuer([SecretSize]byte{1}, 1, 6)
+	impostor := member(5)
+	impostor.master.mark = member(2).master.mark
 	for name, test := range map[string]struct {
 		proof [][]byte
 		want  error
 	}{
 		"two of three":      {[][]byte{ofThree, second}, nil},
-		"a lagging voter":   {[][]byte{ofThree, says(group, Polled, 3, 7)}, nil},
-		"the only voter":    {[][]byte{says(group, Polled, 1, 8, 1000, 1)}, nil},
-		"a detour":          {[][]byte{says(group, Confirmed, 1, 8, 1000, 1, 2, 3)}, nil},
-		"a deposed leader":  {[][]byte{ofThree, says(group, Polled, 2, 9)}, ErrNoQuorum},
-		"a learner":         {[][]byte{ofThree, says(group, Polled, 4, 8)}, ErrNoQuorum},
+		"a lagging voter":   {[][]byte{ofThree, says(member(2), Polled, 2, 7)}, nil},
+		"the only voter":    {[][]byte{says(member(1), Polled, 1, 8, 1000, 1)}, nil},
+		"a detour":          {[][]byte{says(member(2), Confirmed, 1, 8, 1000, 1, 2, 3)}, nil},
+		"a spare unknown":   {[][]byte{ofThree, unknown, second}, nil},
+		"a deposed leader":  {[][]byte{ofThree, says(member(2), Polled, 2, 9)}, ErrNoQuorum},
+		"a learner":         {[][]byte{ofThree, says(member(4), Polled, 4, 8)}, ErrNoQuorum},
 		"one voter twice":   {[][]byte{ofFour, second, second}, ErrNoQuorum},
 		"no grant":          {[][]byte{second, ofThree}, ErrNoProof},
-		"another cluster":   {[][]byte{ofThree, says(foreign, Polled, 2, 8)}, ErrForged},
-		"a replaced group":  {[][]byte{says(earlier, Polled, 1, 8, 1000, 1)}, ErrForged},
-		"a recovered group": {[][]byte{says(later, Polled, 1, 8, 1000, 1)}, ErrOldPass},
+		"another's mark":    {[][]byte{ofThree, says(impostor, Polled, 2, 8)}, ErrForged},
+		"an unknown voter":  {[][]byte{ofThree, unknown}, ErrUnknownKey},
+		"an unknown leader": {[][]byte{ofUnknown, second}, ErrUnknownKey},
+		"an unknown detour": {[][]byte{says(member(5), Confirmed, 1, 8, 1000, 1)}, ErrUnknownKey},
+		"another cluster":   {[][]byte{ofThree, says(foreign, Polled, 2, 8)}, ErrUnknownKey},
+		"a replaced group":  {[][]byte{says(earlier, Polled, 1, 8, 1000, 1)}, ErrUnknownKey},
+		"a recovered group": {[][]byte{says(later, Polled, 1, 8, 1000, 1)}, ErrUnknownKey},
 	} {
-		if err := pass.Verify(&claim, 997, slices.Concat(test.proof...)); err != test.want {
+		if err := Verify(keys, &claim, 997, slices.Concat(test.proof...)); err != test.want {
 			t.Errorf("%s: got %v, and want %v", name, err, test.want)
 		}
 	}
 }
 
+// Anyone may ask a member for keys, with any public key that it has seen.
+func TestNobodyGetsAnotherGatewaysKey(t *testing.T) {
+	thief, _ := NewRecipient()
+	issuer := member(1)
+	sealed, _ := issuer.Seal(gateway.Public())
+	if _, err := thief.Open(sealed); err == nil {
+		t.Error("a thief opens a key that was sealed for another")
+	}
+	sealed, _ = issuer.Seal(thief.Public())
+	if own, err := thief.Open(sealed); err != nil || own == keyOf(issuer) {
+		t.Errorf("a thief's own key is that of another gateway, or the error is %v", err)
+	}
+	for _, bad := range [][]byte{nil, {1}, make([]byte, publicSize)} {
+		_, sealErr := issuer.Seal(bad)
+		if _, openErr := thief.Open(bad); sealErr == nil || openErr == nil {
+			t.Errorf("%x gives the errors %v and %v", bad, sealErr, openErr)
+		}
+	}
+}
+
+func goodProof() []byte {
+	grant := says(member(1), Polled, 1, 8, 1000, 1, 2, 3)
+	return append(grant, says(member(2), Polled, 2, 8)...)
+}
+
 func TestEveryBitOfAnAnswerIsChecked(t *testing.T) {
-	good := slices.Concat(says(group, Polled, 1, 8, 1000, 1, 2, 3), says(group, Polled, 2, 8))
+	good := goodProof()
 	for bit := range 8 * len(good) {
 		changed := slices.Clone(good)
 		changed[bit/8] ^= 1 << (bit % 8)
-		if pass.Verify(&claim, 997, changed) == nil ||
-			pass.Verify(&claim, 997, good[:bit/8]) == nil {
+		if Verify(keys, &claim, 997, changed) == nil ||
+			Verify(keys, &claim, 997, good[:bit/8]) == nil {
 			t.Fatalf("bit %d of the proof can be changed or left out", bit)
 		}
 	}
 	for bit := range 8 * ClaimSize {
 		changed := claim
 		changed[bit/8] ^= 1 << (bit % 8)
-		if pass.Verify(&changed, 997, good) == nil ||
-			pass.Verify(&claim, 997^1<<(bit%64), good) == nil {
+		if Verify(keys, &changed, 997, good) == nil ||
+			Verify(keys, &claim, 997^1<<(bit%64), good) == nil {
 			t.Fatalf("bit %d of the claim or of the timestamp can be changed", bit)
 		}
 	}
@@ -76,7 +122,7 @@ func TestEveryBitOfAnAnswerIsChecked(t *testing.T) {
 
 // Claims for more than was granted would reach into the timestamps of an earlier poll.
 func TestClaimsMustAddUpToTheGrant(t *testing.T) {
-	wrapping := pass.Claim([NonceSize]byte{}, 1<<32-1)
+	wrapping := gateway.Claim([NonceSize]byte{}, 1<<32-1)
 	two := slices.Concat(claim[:], claim[:])
 	if !AddsUp(two, 20) || AddsUp(two, 10) || AddsUp(two[1:], 20) || AddsUp(nil, 0) ||
 		AddsUp(slices.Concat(claim[:], wrapping[:]), 9) {
@@ -87,14 +133,22 @@ func TestClaimsMustAddUpToTheGrant(t *testing.T) {
 func BenchmarkTagging(b *testing.B) {
 	claims := bytes.Repeat(claim[:], MaxClaims)
 	grant := make([]byte, votersAt+3*8, 1024)
+	leader := member(1)
 	for b.Loop() {
-		group.AppendTags(grant, Polled, claims)
+		leader.AppendTags(grant, Polled, claims)
 	}
 }
 
 func BenchmarkVerifying(b *testing.B) {
-	good := slices.Concat(says(group, Polled, 1, 8, 1000, 1, 2, 3), says(group, Polled, 2, 8))
+	good := goodProof()
 	for b.Loop() {
-		_ = pass.Verify(&claim, 997, good)
+		_ = Verify(keys, &claim, 997, good)
+	}
+}
+
+func BenchmarkSealing(b *testing.B) {
+	issuer := member(1)
+	for b.Loop() {
+		_, _ = issuer.Seal(gateway.Public())
 	}
 }

@@ -21,8 +21,10 @@ type Home struct {
 	Cluster func() uint64
 	// OnDisk is set if the process keeps its cluster's data, and so can never be of another one.
 	OnDisk bool
-	// TakePass, if set, gets each Answer.Pass, whatever its member's cluster and standing.
-	TakePass func(from *x509.Certificate, pass []byte)
+	// Recipient, if set, is the public key for which the members seal their keys. TakeKeys then
+	// gets each answer, whatever its member's cluster and standing.
+	Recipient []byte
+	TakeKeys  func(from *x509.Certificate, answer Answer)
 	// Roots returns the authorities under which an endorsement must be signed. See second.go.
 	Roots func() *x509.CertPool
 	// Lapsed, if set, is called when the second word has become too old. See lapse.go.
@@ -62,7 +64,7 @@ type screen struct {
 func (s *screen) hear(addr string, member *x509.Certificate, cluster uint64, list []string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tally.hasConfirmed(member) {
+	if s.tally.HasConfirmed(member) {
 		return false
 	}
 	from := witness{entries: entriesOf(member)}
@@ -115,7 +117,7 @@ func (s *screen) weigh() {
 		})
 	}
 	for from, said := range s.heard {
-		if said.mayBeOf(home) && !s.tally.hasConfirmed(said.member) {
+		if said.mayBeOf(home) && !s.tally.HasConfirmed(said.member) {
 			tally.Hear(from.seed, said.member, slices.Collect(maps.Keys(said.listed)))
 		}
 		if s.settled != 0 {

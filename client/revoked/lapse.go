@@ -2,8 +2,8 @@ package revoked
 
 // A process that runs may lose every honest member just before a revocation, and keep only the
 // thief. So a second word lapses, WordLifetime after the poll that brought it was sent. The process
-// then believes no member and no proof until it has another. Every answer to a poll also brings the
-// current pass, so this bounds the life of a stolen secret too.
+// then believes no member and no proof until it has another. Whatever renews the word also brings
+// a list, so this bounds the life of a revoked member's key for proofs too.
 //
 // While two members answer its long polls, they renew the word at no cost. Otherwise the process
 // asks for an endorsement, directly or through tunnels, when at least half of the time is left.

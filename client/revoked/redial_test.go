@@ -62,8 +62,8 @@ func TestAMemberIsHeardUnderItsNewCertificate(t *testing.T) {
 			}
 			return dialMember(ctx, serial.Add(1), answer)
 		}
-		take := func(from *x509.Certificate, _ []byte) { giver.Store(from.SerialNumber.Int64()) }
-		home := Home{Cluster: func() uint64 { return 1 }, TakePass: take}
+		take := func(from *x509.Certificate, _ Answer) { giver.Store(from.SerialNumber.Int64()) }
+		home := Home{Cluster: func() uint64 { return 1 }, TakeKeys: take}
 		tally := NewTally(Seeds{Addrs: []string{"relay:1", "member:1"}}, func(_, _ []string) {})
 		Watch(t.Context(), tally, home, dial, true)
 		time.Sleep(2 * retryPause)

@@ -131,7 +131,7 @@ func (w *Watcher) weighSecond(addr string, member *x509.Certificate, q question,
 // mayRenew counts the members of the process's own cluster at any address, since all those at the
 // seeds may have been replaced.
 func (w *Watcher) mayRenew(isSeed bool, member *x509.Certificate, answer Answer) bool {
-	if w.tally.hasConfirmed(member) {
+	if w.tally.HasConfirmed(member) {
 		return false
 	}
 	own := w.screen.home.Cluster()
@@ -177,7 +177,7 @@ func (w *Watcher) Knows(ctx context.Context, serial string) bool {
 		go func() {
 			transport := newTransport(ctx, w.dial, addr)
 			defer transport.CloseIdleConnections()
-			if answer, member, err := pollMember(ctx, transport, addr, "", ""); err == nil {
+			if answer, member, err := w.pollMember(ctx, transport, addr, "", ""); err == nil {
 				w.hear(addr, member, answer)
 			}
 			polled <- struct{}{}

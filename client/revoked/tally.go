@@ -67,14 +67,21 @@ func NewTally(seeds Seeds, changed func(confirmed, unconfirmed []string)) *Tally
 }
 
 // Refuses says whether a certificate is taken to be revoked.
-func (t *Tally) Refuses(cert *x509.Certificate) bool {
-	named := entriesOf(cert)
+func (t *Tally) Refuses(cert *x509.Certificate) bool { return t.refuses(entriesOf(cert)) }
+
+// RefusesEither is Refuses for a certificate that is known by the two entries that would revoke it.
+func (t *Tally) RefusesEither(covering [2]string) bool {
+	return t.refuses(entries{serial: covering[0], holder: covering[1]})
+}
+
+func (t *Tally) refuses(named entries) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return named.areIn(t.confirmed) || named.areIn(t.unconfirmed)
 }
 
-func (t *Tally) hasConfirmed(cert *x509.Certificate) bool {
+// HasConfirmed says whether a certificate is revoked for good.
+func (t *Tally) HasConfirmed(cert *x509.Certificate) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return entriesOf(cert).areIn(t.confirmed)

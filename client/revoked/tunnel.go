@@ -22,7 +22,7 @@ const (
 	// CountPath is where a relay answers polls. The Version is the length of its list, in decimal.
 	CountPath = Path + "/count"
 	// After a hint, the pause between polls through a tunnel grows fourfold from retryPause up to
-	// maxTunnelPause. The later polls are for a second name, and for a secret that is renewed late.
+	// maxTunnelPause. The later polls are for a second name, and for a key that changes late.
 	maxTunnelPause = 4 * time.Minute
 )
 
@@ -32,7 +32,7 @@ func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	transport := newTransport(ctx, w.screen.home.Tunnel, relay)
 	defer transport.CloseIdleConnections()
 	q := w.newQuestion(w.lacksWordFrom(relay) || w.isDue())
-	answer, member, err := pollMember(ctx, transport, relay, "", q.nonce)
+	answer, member, err := w.pollMember(ctx, transport, relay, "", q.nonce)
 	if err != nil {
 		return err
 	}
@@ -64,14 +64,14 @@ func (w *Watcher) meetRelay(addr string) {
 		w.relays[addr] = true
 	}
 	w.mu.Unlock()
-	if isNew && w.needsTunnels() {
+	if isNew && w.NeedsTunnels() {
 		_ = w.PollThrough(w.life, addr) // followRelay tries again.
 	}
 }
 
-// needsTunnels says whether all the members that answer directly could be one thief, or the
+// NeedsTunnels says whether all the members that answer directly could be one thief, or the
 // second word is due or still lacking, for which not all of them may count.
-func (w *Watcher) needsTunnels() bool {
+func (w *Watcher) NeedsTunnels() bool {
 	lacksSecond := w.awaitsFirstWord() || w.isDue()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -83,7 +83,7 @@ func (w *Watcher) followRelays() {
 	following := map[string]context.CancelFunc{}
 	for sleep(w.life, retryPause) {
 		var relays []string
-		if w.needsTunnels() {
+		if w.NeedsTunnels() {
 			w.mu.Lock()
 			relays = slices.Collect(maps.Keys(w.relays))
 			w.mu.Unlock()

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -52,7 +52,7 @@ type List struct {
 	obeyed atomic.Int64
 
 	mu sync.Mutex
-	// grew is closed, and replaced, when a revocation is added or the secret is renewed.
+	// grew is closed, and replaced, when a revocation is added or the keys change.
 	grew chan struct{}
 }
 
@@ -86,18 +86,19 @@ func Open(
 type Member interface {
 	Addrs() []string
 	Records(prefix string) map[string][]byte
-	Renewals() uint64
-	RenewedPass(holder [proof.HolderSize]byte) []byte
+	State() leadership.State
+	Secrets() []*trust.Secret
+	sharingMember
 }
 
 // FollowLog applies the revocations in a member's own log, until ctx ends. It also has the waiting
-// polls answered when the secret for proofs has been renewed.
+// polls answered when the member's keys for proofs have changed.
 func (l *List) FollowLog(ctx context.Context, self Member) {
-	var announced uint64
+	var announced string
 	for l.identity != nil && machine.Sleep(ctx, readLogEvery) {
 		l.CutOff(self.Records(RecordPrefix))
-		if renewals := self.Renewals(); renewals != announced {
-			announced = renewals
+		if version := keysVersion(self); version != announced {
+			announced = version
 			l.answerPolls()
 		}
 	}

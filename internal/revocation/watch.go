@@ -2,8 +2,6 @@ package revocation
 
 import (
 	"context"
-	cryptorand "crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -15,9 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
-	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -27,26 +23,38 @@ import (
 func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
 	l.HandleEndorsements(mux)
 	endorsers := l.newEndorsers(self.Addrs, nodes)
-	salt := cryptorand.Text()
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
 		list := convert[string](l.identity.Revoked())
-		version := fmt.Sprintf("%s-%d-%d", process, len(list), self.Renewals())
+		version := fmt.Sprintf("%s-%d-%s", process, len(list), keysVersion(self))
 		return revoked.Answer{
 			Version: version, Revoked: list, Members: self.Addrs(), Cluster: l.cluster(),
 		}
 	}
 	mux.HandleFunc("GET "+revoked.Path, func(w http.ResponseWriter, r *http.Request) {
-		endorsement := endorsers.fetch(r.Context(), r.URL.Query().Get("nonce"))
+		query := r.URL.Query()
+		if query.Has("recipient") && mayMisleadGateway(self) {
+			http.Error(w, "this member is still catching up", http.StatusServiceUnavailable)
+			return
+		}
+		endorsement := endorsers.fetch(r.Context(), query.Get("nonce"))
 		known := l.hold(r, func() string { return current().Version })
+		// The version is read first. If the rest is newer, the next poll is answered at once.
 		answer := current()
 		answer.Endorsement = endorsement
+		answer.UsesOwnSecret = !self.UsesSharedSecret()
+		answer.Pass = passFor(self, r)
+		var err error
 		if answer.Version == known {
 			answer.Revoked = nil
+		} else if query.Has("recipient") {
+			answer.Keys, err = sealKeys(self, query.Get("recipient"))
 		}
-		// A pass's ID goes with the connection, so trying for another gateway's takes handshakes.
-		holder := sha256.Sum256(fmt.Appendln(nil, salt, port.ConnNumber(r)))
-		answer.Pass = self.RenewedPass([proof.HolderSize]byte(holder[:]))
+		if err != nil {
+			http.Error(w, "the recipient must be an X25519 public key, in hexadecimal: "+
+				err.Error(), http.StatusBadRequest)
+			return
+		}
 		_ = json.NewEncoder(w).Encode(answer)
 	})
 }

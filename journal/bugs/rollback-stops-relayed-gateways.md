@@ -1,6 +1,6 @@
 # rollback-stops-relayed-gateways: after a revocation, a member of 0.1.0 stops gateways that reach only relays
 
-**Status:** open. It is a cost of the fix of [stolen-secret](stolen-secret.md), whose wrong timestamps were worse.
+**Status:** closed, since no member of 0.1.0 runs beside this release. It was a cost of the fix of [stolen-secret](stolen-secret.md), whose wrong timestamps were worse.
 
 **How it showed.** Under TLS, with all processes new, an admin's certificate was revoked, and one member was then rolled back to 0.1.0.
 A gateway that reached only a relay had got 324 timestamps in 8 s, and now got none, while `status` said HEALTHY. Without the revocation
@@ -14,5 +14,4 @@ pass refuses its tags.
 **Why it is not fixed.** The thief has the first secret too, so such a tag looks just like a forgery. Safety wins. Let those gateways
 reach the members, or roll all members back and then restart the gateways.
 
-**Tests.** `TestARelayedAnswerIsTakenAfterARollback` in `internal/lab/checks/upgrade` is marked as expected to fail. It shows the
-refusal in one process.
+**Tests.** A marked test showed the refusal in one process. It has gone with the direct upgrade from 0.1.0.

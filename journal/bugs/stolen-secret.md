@@ -1,6 +1,8 @@
 # stolen-secret: the secret for proofs outlasts a member's revocation
 
-**Status:** open for gateways of release 0.1.0, and for up to 5 minutes for those that reach no honest member or relay. See "What is left".
+**Status:** fixed from format level 2, by [a secret for each member](../own-secrets.md). The delay that no server can prevent is
+[in the threat model](../../docs/threat-model.md#what-a-revocation-cannot-do). The rest of this entry describes release 0.1.1, whose scheme
+runs until the upgrade is finalized.
 
 **How it showed.** On real processes. A member's certificate was used to read the log, and was then revoked.
 With the secret from that log and a relay's certificate, the thief forged a proof, and a new gateway took a
@@ -45,7 +47,7 @@ connection to each relay, and after a revocation opens four tunnels at each in a
 many gateways. A relay of 0.1.0 gives no hint, and its tunnel carries only 64 KiB, so a gateway cannot start through
 it once the list has over about 1,400 entries.
 
-**What is left.**
+**What 0.1.1 left.**
 
 - A gateway that reaches no honest member or relay keeps its pass for up to 5 minutes. No fix can reach it sooner: it sees just what it
   would if an honest relay's tunnels failed, and no message can come. A shorter bound costs more polls, and stops gateways in shorter faults.
@@ -68,7 +70,7 @@ in `internal/lab/checks/safety`, `TestAPassGoesWithTheMemberThatGaveIt` and
 `TestARenewedPassTakesOnlyTagsOfItsOwnSecret` in `client/proof`.
 For tunnels, `TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret`, `TestARunningGatewayHearsOfARevocationThroughARelay` and
 `TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret` in `internal/lab/checks/safety`.
-`TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` there asks at once, and is marked as expected to fail.
+`TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` there asks at once. It was marked as expected to fail, and now passes.
 `TestNoThiefIsBelievedOnceASecondWordHasLapsed` takes the same steps, and asks after 5 minutes.
 
 **Second reader.** On real processes, gateways and relays of both releases ran through revocations, a member's new certificate, a

@@ -73,7 +73,8 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 // rolesWithoutSecret cannot read the log. A bare serial number may be of any role.
 var rolesWithoutSecret = []trust.Role{trust.Gateway, trust.Relay, trust.Store}
 
-// renewSecret replaces the secret for proofs, once the revoked cannot read the new one from here.
+// renewSecret replaces the shared secret for proofs, once the revoked cannot read the new one from
+// here. At format level 2 there is no such secret.
 func (s *Server) renewSecret(ctx context.Context, term *member.Term) error {
 	s.CutOff(s.member.State().Records)
 	s.renewing.Lock()

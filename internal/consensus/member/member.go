@@ -81,6 +81,7 @@ type Member struct {
 	servingState atomic.Pointer[leadership.ServingState]
 	published    atomic.Pointer[published]
 	links        links
+	secrets      atomic.Pointer[[]*trust.Secret]
 
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -141,13 +142,14 @@ func Start(config Config) (_ *Member, err error) {
 		next:   make(chan struct{}),
 	})
 	m.frontend, err = frontend.Open(frontend.Config{
-		Machine:  config.Machine,
-		Identity: config.Identity,
-		Listen:   config.Listen,
-		Addr:     m.Status().Addr,
-		Member:   m,
-		Hold:     holdTimeout,
-		Issuer:   m.issuer,
+		Machine:      config.Machine,
+		Identity:     config.Identity,
+		Listen:       config.Listen,
+		Addr:         m.Status().Addr,
+		Member:       m,
+		Hold:         holdTimeout,
+		Issuer:       m.issuer,
+		SharedIssuer: m.sharedIssuer,
 	})
 	if err != nil {
 		return nil, err
@@ -159,7 +161,9 @@ func Start(config Config) (_ *Member, err error) {
 	go m.run(ctx)
 	go m.store(ctx)
 	if config.Identity != nil {
-		go m.keepSecret(ctx)
+		m.secrets.Store(&[]*trust.Secret{config.Identity.Secret()})
+		go m.followCertificate(ctx)
+		go m.keepSharedSecret(ctx)
 	}
 	return m, nil
 }

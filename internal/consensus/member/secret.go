@@ -1,81 +1,57 @@
 package member
 
+// A member tags its replies to relays under a secret of its own (package proof), which changes with
+// its certificate. Gateways drop an answer whose key they lack. So after a renewal the member gives
+// out both keys for a while, and only then makes its tags under the new one.
+
 import (
 	"context"
-	"crypto/rand"
-	"maps"
+	"time"
 
 	"github.com/ledgerline/meridian/client/proof"
-	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// secretKey is the record from which the members derive gateways' keys (package proof). It never
-// changes within a generation.
-const secretKey = "proof/secret"
-
-// These records are proof.Renewals. Members make tags under the secrets in the first, and give
-// passes under the newest in the second.
 const (
-	renewalsKey = "proof/renewals"
-	issuingKey  = "proof/issuing"
+	// newSecretNotice is ample for every gateway's long poll to be answered.
+	newSecretNotice  = 5 * time.Second
+	checkSecretEvery = 100 * time.Millisecond
 )
 
-// WithoutSecret is the part of a state that may leave the members. A group that is restored from it
-// draws a new secret.
-func WithoutSecret(state leadership.State) leadership.State {
-	state.Records = maps.Clone(state.Records)
-	delete(state.Records, secretKey)
-	delete(state.Records, renewalsKey)
-	delete(state.Records, issuingKey)
-	return state
+// Secrets returns the secret under which the member makes its tags, and then any that it is about
+// to use. It is empty without TLS.
+func (m *Member) Secrets() []*trust.Secret {
+	if secrets := m.secrets.Load(); secrets != nil {
+		return *secrets
+	}
+	return nil
 }
 
 func (m *Member) issuer() proof.Issuer {
-	state := &m.published.Load().state
-	issuer := proof.NewIssuer(state.Records[secretKey], state.Cluster, state.Generation)
-	issuer.Renewals = state.Records[renewalsKey]
-	return issuer
-}
-
-// Renewals returns the number of the secret under which RenewedPass makes passes.
-func (m *Member) Renewals() uint64 { return proof.Renewals(m.State().Records[issuingKey]).Count() }
-
-// RenewedPass returns nil until the secret has been renewed.
-func (m *Member) RenewedPass(holder [proof.HolderSize]byte) []byte {
-	issuing := m.State().Records[issuingKey]
-	issuer := m.issuer()
-	return issuer.IssueRenewed(issuing, holder)
-}
-
-// RenewSecret draws a secret for later passes. It takes two commits, so that the followers can make
-// its tags before any gateway asks for them. Calls must not overlap.
-func (t *Term) RenewSecret(ctx context.Context) error {
-	next := proof.Renewals(t.member.State().Records[renewalsKey]).Next()
-	if err := t.Commit(ctx, map[string][]byte{renewalsKey: next}); err != nil {
-		return err
+	secrets := m.Secrets()
+	if len(secrets) == 0 {
+		return proof.Issuer{}
 	}
-	return t.Commit(ctx, map[string][]byte{issuingKey: next})
+	state := &m.published.Load().state
+	return proof.NewIssuer(secrets[0].Bytes, state.Cluster, state.Generation)
 }
 
-// keepSecret draws the secret whenever this member comes to lead a group that has none. It proposes
-// at most one in each term, and a Term begins only once all earlier entries have been applied, so
-// no secret is ever replaced.
-func (m *Member) keepSecret(ctx context.Context) {
-	for {
-		term, err := m.AwaitTerm(ctx)
-		if err != nil {
-			return
-		}
-		if m.State().Records[secretKey] == nil {
-			secret := make([]byte, proof.SecretSize)
-			rand.Read(secret)
-			// This fails only if the term ends, and the next leader then looks again.
-			_ = term.Commit(ctx, map[string][]byte{secretKey: secret})
-		}
-		select {
-		case <-term.Done():
-		case <-ctx.Done():
-			return
+// followCertificate changes the secret after each renewal, until ctx ends. It gives no notice if
+// the former certificate is revoked, since gateways then refuse its tags.
+func (m *Member) followCertificate(ctx context.Context) {
+	id := m.config.Identity
+	var noticeEnd time.Duration
+	for machine.Sleep(ctx, checkSecretEvery) {
+		secrets := m.Secrets()
+		latest := id.Secret()
+		now := m.config.Machine.Now()
+		switch {
+		case latest != secrets[len(secrets)-1]:
+			m.secrets.Store(&[]*trust.Secret{secrets[0], latest})
+			noticeEnd = now + newSecretNotice
+		case len(secrets) > 1 && (now >= noticeEnd || id.Refuses(secrets[0].Certificate)):
+			m.secrets.Store(&[]*trust.Secret{latest})
 		}
 	}
 }

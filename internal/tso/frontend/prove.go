@@ -199,24 +199,33 @@ func (fe *Frontend) appendReply(
 	if len(claims) == 0 {
 		return appendPollReply(b, v)
 	}
-	issuer := fe.issuer()
-	if v.From == 0 || issuer.Cluster != v.Cluster || issuer.Generation != v.Fence.Generation {
-		return appendPollReply(b, new(leadership.PollReply))
+	shared, isShared := fe.sharedIssuer()
+	switch {
+	case v.From == 0 || fe.config.Issuer == nil: // There is nothing to tag, or nothing to tag with.
+	case isShared:
+		if shared.Cluster == v.Cluster && shared.Generation == v.Fence.Generation {
+			return shared.AppendTags(appendPollReply(b, v), basis, claims)
+		}
+	default:
+		own := fe.config.Issuer()
+		if own.Cluster == v.Cluster && own.Generation == v.Fence.Generation {
+			return own.AppendTags(appendPollReply(b, v), basis, claims)
+		}
 	}
-	return issuer.AppendTags(appendPollReply(b, v), basis, claims)
+	return appendPollReply(b, new(leadership.PollReply))
 }
 
-func (fe *Frontend) issuer() proof.Issuer {
-	if fe.config.Issuer == nil {
-		return proof.Issuer{}
+func (fe *Frontend) sharedIssuer() (issuer proof.SharedIssuer, isInUse bool) {
+	if fe.config.SharedIssuer == nil {
+		return issuer, false
 	}
-	return fe.config.Issuer()
+	return fe.config.SharedIssuer()
 }
 
-// newPass returns the keys with which a gateway checks tags. It returns nil in a relay, and in a
-// member that has no secret.
+// newPass returns the key with which a gateway checks tags under the shared secret. It returns nil
+// in a relay, and in a member that does not use such a secret.
 func (fe *Frontend) newPass() []byte {
-	issuer := fe.issuer()
+	issuer, _ := fe.sharedIssuer()
 	if issuer.Cluster == 0 {
 		return nil
 	}

@@ -34,16 +34,18 @@ func expectNoTimestamp(t *testing.T, gateway *client.Client, from string) {
 	}
 }
 
-// These are the steps of TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret.
+// The gateway has a member's key, and its last honest relay is lost before that is revoked.
 func leaveWithAStolenSecret(t *testing.T) (check func()) {
 	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
 	awaitPasses(t, c)
 	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
 	labtest.Must(t, err)
-	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
-	gateway := dialOnly(t, c, []string{thief.Addr, c.Relays[0].Addr})
+	robbed := aFollower(t, c)
+	thief := startThief(t, c, stealKey(t, c, robbed, received))
+	gateway := awaitFooled(t, c, received, thief.Addr, c.Relays[0].Addr)
 	c.Relays[0].Kill()
-	revokeEverywhere(t, c, trust.Member, "robbed")
+	robbed.Kill()
+	revokeEverywhere(t, c, trust.Member, robbed.Name)
 	return func() {
 		expectNoTimestamp(t, gateway, "a relay that forges proofs")
 		labtest.Must(t, c.Relays[0].Start())

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/lab/checks/history"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
@@ -24,11 +25,23 @@ import (
 )
 
 func startThief(t *testing.T, c *cluster.Cluster, lie hostile.Lie) *hostile.Relay {
+	return startThiefWith(t, c, lie, false)
+}
+
+// startTunnellingThief lets a gateway that uses only this relay have every member's key.
+func startTunnellingThief(t *testing.T, c *cluster.Cluster, lie hostile.Lie) *hostile.Relay {
+	return startThiefWith(t, c, lie, true)
+}
+
+func startThiefWith(
+	t *testing.T, c *cluster.Cluster, lie hostile.Lie, tunnels bool,
+) *hostile.Relay {
 	thief := guest(t, c, trust.Relay, "thief")
 	at, err := c.Listen(thief.Identity)
 	labtest.Must(t, err)
 	target := hostile.Target{
 		Cluster: guestHeader(t, c).ClusterId, Leader: labtest.Leader(t, c).Addr, Members: c.Addrs(),
+		TunnelsHonestly: tunnels,
 	}
 	return hostile.StartRelay(t.Context(), at, thief, target, lie)
 }
@@ -46,10 +59,19 @@ func dialOnly(
 	return gateway
 }
 
-// awaitPasses waits until the group has its secret, so that a member gives each new client a pass.
+// askForList returns a member's answer to a poll, such as a gateway of release 0.1.1 sends.
+func askForList(t *testing.T, c *cluster.Cluster, n *cluster.Node) (answer revoked.Answer) {
+	labtest.Await(t, func() error { return c.Get(t.Context(), n, revoked.Path, &answer) })
+	return answer
+}
+
+// awaitPasses waits until each member can give a new client its own key, or else a pass.
 func awaitPasses(t *testing.T, c *cluster.Cluster) {
 	for _, n := range c.Members {
 		labtest.Await(t, func() error {
+			if askForList(t, c, n).UsesOwnSecret {
+				return nil
+			}
 			conn, err := c.Dialer().Dial(t.Context(), n.Addr)
 			if err != nil {
 				return err
@@ -95,7 +117,8 @@ func TestALyingRelayIsLeftAndReported(t *testing.T) {
 	awaitPasses(t, c)
 
 	// As a control, a gateway is left with nothing but a thief that tells the truth.
-	control := dialOnly(t, c, []string{startThief(t, c, hostile.Truth).Addr, c.Relays[0].Addr})
+	truthful := startTunnellingThief(t, c, hostile.Truth)
+	control := dialOnly(t, c, []string{truthful.Addr, c.Relays[0].Addr})
 	c.Relays[0].Kill()
 	newRecord(t).take(control)
 	if control.Stats().Refusals > 0 {
@@ -105,7 +128,7 @@ func TestALyingRelayIsLeftAndReported(t *testing.T) {
 	direct := dialOnly(t, c, c.Addrs())
 	for name, lie := range hostile.Lies {
 		t.Run(name, func(t *testing.T) {
-			thief := startThief(t, c, lie)
+			thief := startTunnellingThief(t, c, lie)
 			var first atomic.Pointer[client.Observation]
 			victim := dialOnly(t, c, []string{thief.Addr, c.Members[0].Addr},
 				client.WithObserver(func(o client.Observation) {
@@ -204,8 +227,7 @@ func TestGatewaysThatReachOnlyARelayGetProvenTimestamps(t *testing.T) {
 
 func TestABackupLacksTheSecretOfThePasses(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 0)
 	file := filepath.Join(t.TempDir(), "backup")
 	_, err := labtest.Run(t, "backup", file,
 		"--addr", c.AddrFlag(), "--certs", c.Certs(trust.Admin))

@@ -11,15 +11,13 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/client/revoked"
-	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Gateways may share a name, and behind a translating router also a host and its ports.
 func TestTwoConnectionsFromOnePortGetDifferentPasses(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{TLS: true})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 0)
 	revokeEverywhere(t, c, trust.Member, "robbed")
 	addr := labtest.Leader(t, c).Addr
 	config := guest(t, c, trust.Gateway, "shared").Identity.ClientTLS()

@@ -21,17 +21,24 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
+// startUnfinalized starts a group that still has a shared secret, which the tests in this file are
+// about. Those of the members' own secrets are in own_secret_test.go.
+func startUnfinalized(t *testing.T, relays int) *cluster.Cluster {
+	config := cluster.Config{TLS: true, Relays: relays, Binary: labtest.BinaryAtFirstLevel(t)}
+	c := labtest.Start(t, config)
+	awaitPasses(t, c)
+	return c
+}
+
 // A member's certificate is stolen, used to read the log, and revoked. Later the same thief steals
 // a relay's, which alone could not give our client a wrong timestamp.
 func TestARevokedMembersSecretProvesNothing(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{TLS: true})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 0)
 	robber := guest(t, c, trust.Member, "robbed")
 	caller := http.Client{Transport: robber.HTTP()}
 	answer, err := caller.Get("http://" + c.Members[0].Addr + pdext.RecoveryInfoPath)
@@ -40,7 +47,7 @@ func TestARevokedMembersSecretProvesNothing(t *testing.T) {
 	var info leadership.RecoveryInfo
 	labtest.Must(t, json.NewDecoder(answer.Body).Decode(&info))
 	state := info.Log.Last()
-	issuer := proof.NewIssuer(state.Records["proof/secret"], state.Cluster, state.Generation)
+	issuer := proof.NewSharedIssuer(state.Records["proof/secret"], state.Cluster, state.Generation)
 	revokeEverywhere(t, c, trust.Member, "robbed")
 	awaitRefusal(t, c.Dialer(), robber, c.Members...)
 
@@ -86,24 +93,31 @@ func stealSecrets(
 	var info leadership.RecoveryInfo
 	labtest.Must(t, json.NewDecoder(answer.Body).Decode(&info))
 	state := info.Log.Last()
-	issuer := proof.NewIssuer(state.Records["proof/secret"], state.Cluster, state.Generation)
+	issuer := proof.NewSharedIssuer(state.Records["proof/secret"], state.Cluster, state.Generation)
 	issuer.Renewals = state.Records["proof/renewals"]
+	return forge(issuer.AppendTags, state.Cluster, state.Generation, at)
+}
+
+// forge returns a lie in which the leader, and only voter, of a group grants the timestamp at.
+func forge(
+	appendTags func([]byte, proof.Basis, []byte) []byte, cluster, generation uint64,
+	at client.Timestamp,
+) hostile.Lie {
 	return func(_ *hostile.Relay, claim proof.Claim) *fastlane.Reply {
 		var grant []byte
-		for _, n := range []uint64{1, state.Cluster, state.Generation, 1, uint64(at), 1} {
+		for _, n := range []uint64{1, cluster, generation, 1, uint64(at), 1} {
 			grant = binary.LittleEndian.AppendUint64(grant, n)
 		}
-		grant, tag := proof.SplitTags(issuer.AppendTags(grant, proof.Polled, claim[:]))
+		grant, tag := proof.SplitTags(appendTags(grant, proof.Polled, claim[:]))
 		forged := proof.AppendStatement(nil, proof.Polled, grant, tag)
 		return &fastlane.Reply{Last: uint64(at), Proof: forged}
 	}
 }
 
 // The secret has been renewed once before an admin's certificate is stolen. Gateways run through
-// both revocations. One hears of neither, like a gateway of release 0.1.0.
+// both revocations. One hears of neither.
 func TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 1)
 	ctx := labtest.Context(t)
 	relay := c.Relays[0].Addr
 	var servedByRelay atomic.Bool
@@ -149,8 +163,7 @@ func TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays(t *testing.T) {
 
 // A gateway that reaches no member must get its renewed pass through the honest relay's tunnel.
 func TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 1)
 	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
 	labtest.Must(t, err)
 	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
@@ -185,8 +198,7 @@ func refusesForgeries(t *testing.T, gateway *client.Client, received client.Time
 // The gateway has its pass before the revocation, and the honest relay must pass the news on.
 func TestARunningGatewayHearsOfARevocationThroughARelay(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 1)
 	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
 	labtest.Must(t, err)
 	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
@@ -201,8 +213,7 @@ func TestARunningGatewayHearsOfARevocationThroughARelay(t *testing.T) {
 // pass, but it leaves the gateway's own polls unanswered.
 func TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true})
-	awaitPasses(t, c)
+	c := startUnfinalized(t, 0)
 	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
 	labtest.Must(t, err)
 	forger := startThief(t, c, stealSecrets(t, c, trust.Admin, "robbed", received))
@@ -234,18 +245,4 @@ func TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret(t *testing.T) {
 	at.HTTP() // Nothing accepts from it.
 	go at.Serve()
 	refusesForgeries(t, dialOnly(t, c, []string{at.Addr().String()}), received)
-}
-
-// The gateway's last honest relay is lost before the revocation, so no news can reach it.
-func TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret(t *testing.T) {
-	knownbug.Expect(t, "stolen-secret", "a proof that was forged")
-	c := labtest.Start(t, cluster.Config{TLS: true, Relays: 1})
-	awaitPasses(t, c)
-	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
-	labtest.Must(t, err)
-	thief := startThief(t, c, stealSecrets(t, c, trust.Member, "robbed", received))
-	gateway := dialOnly(t, c, []string{thief.Addr, c.Relays[0].Addr})
-	c.Relays[0].Kill()
-	revokeEverywhere(t, c, trust.Member, "robbed")
-	refusesForgeries(t, gateway, received)
 }

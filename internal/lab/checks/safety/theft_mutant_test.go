@@ -8,7 +8,12 @@ import (
 
 // These are the safeguards that keep one stolen key from passing for a group.
 func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
-	const revoked = "github.com/ledgerline/meridian/client/revoked"
+	const (
+		client  = "github.com/ledgerline/meridian/client"
+		revoked = client + "/revoked"
+		proof   = client + "/proof"
+		keyring = "client/keyring.go"
+	)
 	for _, m := range []struct{ name, pkg, test, file, old, new, says string }{
 		{"addresses are a second word", revoked, "TestOneNameIsASecondWord",
 			"client/revoked/second.go", "if w.tally.trustsLoneMember {", "if true {",
@@ -23,6 +28,32 @@ func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
 		{"revoke waits for no word to lapse", "./internal/cli", "TestRevokeWaitsOut",
 			"internal/cli/revoke.go", "Add(clientrevoked.WordLifetime + wordSlack)", "Add(0)",
 			"returns too early"},
+		{"an accused member's key counts", client, "TestAKeyCountsOnly", keyring,
+			"!tally.Refuses(g.cert) && ", "", "accused, and its key still counts"},
+		{"an expired member's key counts", client, "TestAKeyCountsOnly", keyring,
+			" && now < g.expiresAt", "", "expired, and its key still counts"},
+		{"a key outlasts its source", client, "TestAKeyCountsOnly", keyring,
+			" && !tally.RefusesEither(key.voidedBy)", "", "source is revoked, and its key"},
+		{"any cluster's key counts", client, "TestOnlyKeysOf", keyring,
+			"g.cluster != cluster || ", "", "another cluster's key counts"},
+		{"any generation's key counts", client, "TestOnlyKeysOf", keyring,
+			"key.Generation < generation", "false", "a replaced group's key counts"},
+		{"the shared secret can come back", client, "TestNoThiefLeads", keyring,
+			"	var generation uint64\n", "var generation uint64; k.hasLeftSharedSecret = false\n",
+			"gone back to the shared secret"},
+		{"a held answer outlasts the shared secret", client, "TestNoThiefLeads",
+			"client/sharedpass.go", "if c.keys.hasLeftSharedSecret {", "if false {",
+			"gone back to the shared secret"},
+		{"an unknown key can grant", proof, "TestAGatewayRepeats", "client/proof/proof.go",
+			" && !isGrant:", " && (!isGrant || true):", "an unknown (leader|detour): got <nil>"},
+		{"all gateways have one key", proof, "TestNobodyGetsAnother", "client/proof/recipient.go",
+			"mac := i.master.derive(id)", "mac := i.master.derive(id[:0])", "of another gateway"},
+		{"the secret is public", "./internal/trust", "TestASecretGoesWith",
+			"internal/trust/secret.go", "private, cert.Leaf.Raw,", "private[:0], cert.Leaf.Raw,",
+			"without the private key"},
+		{"an old disk speaks of the shared secret", "./internal/revocation", "TestAMemberThatMay",
+			"internal/revocation/watch.go", " && mayMisleadGateway(self)", " && false",
+			"gets the status 200"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			edit := mutant.Edit{File: m.file, Old: m.old, New: m.new}

@@ -68,6 +68,8 @@ type Target struct {
 	Members, Relays []string
 	Stores          []*metapb.Store
 	Ranges          []*pdpb.Region
+	// TunnelsHonestly makes a Relay lead its tunnels to the members, and not to itself.
+	TunnelsHonestly bool
 	// OwnIP is where the cluster's nodes can call the attacker.
 	OwnIP string
 	// Lure runs honest gateways that prefer the frontend at addr. It returns when ctx ends.

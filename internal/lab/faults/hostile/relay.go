@@ -14,6 +14,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
@@ -128,9 +129,12 @@ type Relay struct {
 	lie     Lie
 	links   []*fastlane.Link
 	heard   chan fastlane.Frame
-	// pass is a genuine one, which a member gives to the holder of any certificate. The relay
-	// offers it to each gateway as if it were that gateway's own.
+	// pass is a genuine one, if the members still share a secret. The relay offers it to each
+	// gateway as if it were that gateway's own.
 	pass []byte
+	// Its tunnels lead to each of tunnelEnds in turn.
+	tunnelEnds []string
+	tunnels    atomic.Uint64
 
 	// mu is held for the whole of an answer.
 	mu       sync.Mutex
@@ -144,6 +148,10 @@ func StartRelay(
 ) *Relay {
 	r := &Relay{Addr: at.Addr().String(), ctx: ctx, dialer: dialer, lie: lie}
 	r.cluster = target.Cluster
+	r.tunnelEnds = []string{r.Addr}
+	if target.TunnelsHonestly {
+		r.tunnelEnds = target.Members
+	}
 	r.heard = make(chan fastlane.Frame, 64)
 	r.previous = withCount(r.previous, 1)
 	caller := &fastlane.Caller{
@@ -255,18 +263,19 @@ func (r *Relay) serve(conn net.Conn) {
 	}
 }
 
-// tunnel answers a gateway that asks for a tunnel to a member. It connects the gateway to the relay
-// itself, which then poses as that member and gives its own pass.
+// tunnel answers a gateway that asks for a tunnel to a member. Unless it tunnels honestly, it
+// connects the gateway to the relay itself, which then poses as that member.
 func (r *Relay) tunnel(caller net.Conn) {
 	defer caller.Close()
-	self, err := r.dialer.Machine.Dial(r.ctx, r.Addr)
+	addr := r.tunnelEnds[r.tunnels.Add(1)%uint64(len(r.tunnelEnds))]
+	end, err := r.dialer.Machine.Dial(r.ctx, addr)
 	if err != nil {
 		return
 	}
-	defer self.Close()
-	if fastlane.AcceptTunnel(caller, r.Addr) == nil {
-		go io.Copy(caller, self)
-		_, _ = io.Copy(self, caller)
+	defer end.Close()
+	if fastlane.AcceptTunnel(caller, addr) == nil {
+		go io.Copy(caller, end)
+		_, _ = io.Copy(end, caller)
 	}
 }
 

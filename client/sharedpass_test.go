@@ -18,6 +18,7 @@ import (
 func TestAPassGoesWithTheMemberThatGaveIt(t *testing.T) {
 	for _, renewal := range []uint64{0, 99} {
 		c := &Client{cluster: fastlane.NewClusterChoice(nil), offers: map[string]offer{}}
+		c.links.verifier = newVerifier()
 		c.cluster.Adopt(1)
 		changed := func(_, _ []string) { c.endRevokedSessions() }
 		c.revoked = revoked.NewTally(revoked.Seeds{}, changed)
@@ -38,8 +39,8 @@ func TestAPassGoesWithTheMemberThatGaveIt(t *testing.T) {
 }
 
 // forgery makes a claim now, and returns a function that answers it with a proof of the issuer's.
-func forgery(c *Client, serial uint64, issuer proof.Issuer) func() error {
-	claim := *c.links.verifier.claimFor(batch.Batch{Serial: serial, Count: 1}, c.now())
+func forgery(c *Client, serial uint64, issuer proof.SharedIssuer) func() error {
+	claim := *c.links.verifier.claimFor(batch.Batch{Serial: serial, Count: 1}, c.now(), &c.keys)
 	var grant []byte // That of the leader, and only voter, of a group.
 	for _, n := range []uint64{1, issuer.Cluster, issuer.Generation, 1, 7, 1} {
 		grant = binary.LittleEndian.AppendUint64(grant, n)
@@ -56,13 +57,14 @@ func TestARecoveryLeadsNoGatewayBackToAStolenSecret(t *testing.T) {
 	for _, isRestore := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &Client{cluster: fastlane.NewClusterChoice(nil), offers: map[string]offer{}}
+			c.links.verifier = newVerifier()
 			c.began = time.Now()
 			c.cluster.Adopt(1)
 			c.revoked = revoked.NewTally(revoked.Seeds{}, func(_, _ []string) {})
 			member := &x509.Certificate{SerialNumber: big.NewInt(1)}
 			c.offerPass(member, &proof.Pass{Cluster: 1, Generation: 1, Renewal: 1})
 
-			first := proof.NewIssuer(make([]byte, proof.SecretSize), 1, 2)
+			first := proof.NewSharedIssuer(make([]byte, proof.SecretSize), 1, 2)
 			c.offerPass(member, proof.ParsePass(first.Issue([8]byte{1})))
 			early := forgery(c, 1, first)
 			if early() == nil {
@@ -73,7 +75,8 @@ func TestARecoveryLeadsNoGatewayBackToAStolenSecret(t *testing.T) {
 				time.Sleep(2 * revoked.LongPollTime) // No renewed pass comes.
 			} else {
 				current.Renewals = current.Renewals.Next()
-				c.takeRenewedPass(member, current.IssueRenewed(current.Renewals, [7]byte{1}))
+				renewed := current.IssueRenewed(current.Renewals, [7]byte{1})
+				c.offerPass(member, proof.ParseRenewedPass(renewed))
 			}
 			if early() == nil {
 				t.Error("it takes a proof under the first secret that was held back")

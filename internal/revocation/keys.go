@@ -1,0 +1,42 @@
+package revocation
+
+// A gateway gets each member's key for proofs in that member's answer to its poll, so the news that
+// voids a key travels the same way as the keys. Package proof says what they are for.
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// keysVersion changes whenever a gateway needs other keys from this member.
+func keysVersion(self Member) string {
+	version := fmt.Sprint(self.State().Generation, "-", sharedVersion(self))
+	for _, secret := range self.Secrets() {
+		version += "-" + trust.SerialOf(secret.Certificate)
+	}
+	return version
+}
+
+// sealKeys takes a gateway's public key in hexadecimal.
+func sealKeys(self Member, recipient string) (keys []revoked.SealedKey, err error) {
+	public, err := hex.DecodeString(recipient)
+	if err != nil {
+		return nil, err
+	}
+	state := self.State()
+	for _, secret := range self.Secrets() {
+		issuer := proof.NewIssuer(secret.Bytes, state.Cluster, state.Generation)
+		sealed, err := issuer.Seal(public)
+		if err != nil {
+			return nil, err
+		}
+		covering := trust.RevocationsOf(secret.Certificate)
+		voidedBy := [2]string{string(covering[0]), string(covering[1])}
+		keys = append(keys, revoked.SealedKey{Sealed: sealed, VoidedBy: voidedBy})
+	}
+	return keys, nil
+}
