@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/onekey"
+	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/version"
@@ -68,6 +69,7 @@ type fakeCoordinator struct {
 	// It grants an incarnation to whoever asks, even while the holder is alive.
 	grants map[uint64]incarnation.Record
 	stamps map[uint64]incarnation.Stamp
+	marks  map[uint64]notary.Mark
 	// forgetful keeps no stamps and no clean shutdowns, which leaves old disks to rollback markers
 	// and peers.
 	forgetful bool
@@ -90,6 +92,7 @@ func newFakeCoordinator(addr string, fence leadership.Fence) *fakeCoordinator {
 
 		grants:    map[uint64]incarnation.Record{},
 		stamps:    map[uint64]incarnation.Stamp{},
+		marks:     map[uint64]notary.Mark{},
 		unplugged: map[string]bool{},
 	}
 	p.keys = onekey.New(func(context.Context) (uint64, error) { return p.issue(), nil })
@@ -277,6 +280,12 @@ func (p *fakeCoordinator) unplug(addr string, unplugged bool) {
 func (p *fakeCoordinator) GetStore(
 	_ context.Context, r *pdpb.GetStoreRequest,
 ) (*pdpb.GetStoreResponse, error) {
+	if probe, isProbe := pdext.NotaryProbeOf(r); isProbe {
+		if _, cut := p.unanswered.Load(r.Header.SenderId); cut {
+			return nil, context.DeadlineExceeded
+		}
+		return p.notarize(r.StoreId, probe), nil
+	}
 	if _, cut := p.unanswered.Load(r.StoreId); cut {
 		return nil, context.DeadlineExceeded
 	}
@@ -287,6 +296,20 @@ func (p *fakeCoordinator) GetStore(
 	answer := &pdpb.GetStoreResponse{Header: p.header(), Store: p.nodes[r.StoreId]}
 	answer.XXX_unrecognized = p.holding(r.StoreId)
 	return answer, nil
+}
+
+// notarize fills the seat of the coordinator's log.
+func (p *fakeCoordinator) notarize(node uint64, probe notary.Probe) *pdpb.GetStoreResponse {
+	defer p.locked()()
+	if p.nodes[node] == nil || isGone(p.nodes[node]) {
+		return &pdpb.GetStoreResponse{Header: p.refusal(pdpb.ErrorType_UNKNOWN)}
+	}
+	held, ok := probe.Accept(p.marks[node])
+	p.marks[node] = held
+	answer := &pdpb.GetStoreResponse{Header: p.header()}
+	pdext.SetNotaryAnswer(answer,
+		notary.Answer{Number: probe.Number, IsAccepted: ok, Held: held, Epoch: p.fence.Generation})
+	return answer
 }
 
 func (p *fakeCoordinator) StoreHeartbeat(

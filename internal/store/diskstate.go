@@ -133,7 +133,7 @@ func (d *diskState) awaitedForVoter(s rangedesc.Descriptor, self uint64) (unhear
 // wait for attestations has no time limit, because the node that stays away may be the only one
 // that remembers a write.
 func (n *node) mustAbstain(r *replica) bool {
-	return r.halted || r.sealed || n.diskState.recovering[r] ||
+	return r.halted || r.sealed || n.notaries.mustAbstain() || n.diskState.recovering[r] ||
 		len(n.diskState.awaited(r.Descriptor, n.id)) > 0
 }
 
@@ -230,6 +230,9 @@ func (n *node) useAdvanceAttestations(inherits bool) {
 // awaitedNodes returns, in order, the nodes for which some replica is waiting.
 func (n *node) awaitedNodes() []uint64 {
 	awaited := map[uint64]bool{}
+	for _, node := range n.notaries.awaited() {
+		awaited[node] = true
+	}
 	for node := range n.diskState.requestedUntil {
 		if !n.diskState.isAccountedFor(node) {
 			awaited[node] = true
@@ -270,7 +273,11 @@ func (n *node) tickDiskState() {
 	if n.now%warnTicks != 0 {
 		return
 	}
-	if awaited := n.awaitedNodes(); len(awaited) > 0 {
+	if n.notaries.mustAbstain() {
+		slog.Warn("too few of this node's notaries answer, so it takes no part in its ranges: "+
+			"start them and the coordinator, or if they are lost for good, name them all in one "+
+			"`meridian node remove`", "node", n.id, "unheard", n.notaries.awaited())
+	} else if awaited := n.awaitedNodes(); len(awaited) > 0 {
 		slog.Warn("this start could not prove that the disk is current, so the ranges that it "+
 			"shares with the listed nodes wait for those to verify the disk: start them, "+
 			"or if they "+

@@ -15,7 +15,7 @@ import (
 // before the write. If node 2 voted from that disk, it and node 3 would elect a leader that lacks
 // the write.
 func loseAWrite(t *testing.T) (c *cluster, key []byte) {
-	c = newCluster(t, 3, 1)
+	c = newFirstLevelCluster(t, 3, 1)
 	key = testKey(0)
 	c.forget()
 	c.write(key, "", "old")
@@ -92,7 +92,7 @@ func TestNodeThatMovedAndMovedBackWaitsForThePeerThatExposesIt(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.forget()
 	c.write(key, "", "old")
@@ -133,7 +133,7 @@ func TestCopyDoesNotGiveARolledBackNodeItsOldVote(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 4, 1)
+	c := newFirstLevelCluster(t, 4, 1)
 	key := testKey(0)
 	c.forget()
 	c.write(key, "", "old")
@@ -200,7 +200,7 @@ func TestCopyOfAYoungVoterWaitsForEveryNode(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	c.hostOf(3).inspect(func(n *node) {
 		n.diskState.idFloor = 100
 		n.diskState.attestedBy = map[uint64]bool{1: true, 2: true}
@@ -218,7 +218,7 @@ func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.forget()
 	c.write(key, "", "a")
@@ -260,7 +260,7 @@ func TestAnAttestationOutlastsAKill(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
 	c.hosts[0].stop()
@@ -286,7 +286,7 @@ func TestEmptyDiskDoesNotLayItselfOutAgain(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
 	wiped := c.hosts[0]
@@ -312,7 +312,7 @@ func TestWholeClusterComesBackFromAPowerCut(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 30)
+	c := newFirstLevelCluster(t, 3, 30)
 	key := testKey(7)
 	c.write(key, "", "a")
 	for _, h := range c.hosts {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
+
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/seats"
@@ -16,8 +18,8 @@ const fakeNotaryDeadAfter = 10 * time.Second
 // fakeSeating is the fake coordinator's part in choosing notaries. It runs the table that ships, at
 // each heartbeat. The fake coordinator's mutex guards it.
 type fakeSeating struct {
-	// isOn must be set before the nodes start. Otherwise they get no seats.
-	isOn    bool
+	// onlyLog gives every node the log for its one notary.
+	onlyLog bool
 	table   seats.Table
 	heardAt map[uint64]time.Time
 	// lastHeardAt is the time of the last heartbeat of any node.
@@ -25,7 +27,7 @@ type fakeSeating struct {
 }
 
 func (p *fakeCoordinator) hasSeats() bool {
-	return p.seating.isOn && p.fence != (leadership.Fence{}) && p.formatLevel >= 2
+	return p.fence != (leadership.Fence{}) && p.formatLevel >= 2
 }
 
 func (p *fakeCoordinator) reviewSeats(from uint64, consent seats.Consent) {
@@ -37,12 +39,15 @@ func (p *fakeCoordinator) reviewSeats(from uint64, consent seats.Consent) {
 	}
 	s.lastHeardAt = now
 	s.heardAt[from] = now
-	if !p.hasSeats() {
+	if !p.hasSeats() || s.onlyLog {
 		return
 	}
 	s.table.NoteConsent(from, consent)
 	review := seats.Review{Generation: p.fence.Generation, IsSettled: true}
 	for _, id := range slices.Sorted(maps.Keys(p.nodes)) {
+		if p.nodes[id].State == metapb.StoreState_Tombstone {
+			continue
+		}
 		if s.heardAt[id].IsZero() {
 			s.heardAt[id] = now
 		}
@@ -91,4 +96,16 @@ func (p *fakeCoordinator) appendSeating(unknown []byte, node uint64) []byte {
 		}
 	}
 	return pdext.AppendSeating(unknown, s)
+}
+
+// isSeated says that a node obeys its last assignment, and that no change is to follow.
+func (p *fakeCoordinator) isSeated(n *node) bool {
+	defer p.locked()()
+	if !p.hasSeats() || p.seating.onlyLog {
+		return true
+	}
+	a := p.seating.table.Of(n.id)
+	hasHeardAll := len(p.seating.heardAt) >= len(p.nodes) && len(p.stats) >= len(p.nodes)
+	isAdopted := n.notaries.assignment().Version == a.Version
+	return hasHeardAll && a.Seated && !a.IsChanging() && isAdopted
 }

@@ -77,7 +77,7 @@ func TestAnOldDiskAsksALearnerThatMayBeTheFifthVoter(t *testing.T) {
 	}
 	for _, listed := range []string{"three voters", "four voters", "the learner too"} {
 		t.Run("the old disk lists "+listed, func(t *testing.T) {
-			c := newCluster(t, 5, 1)
+			c := newFirstLevelCluster(t, 5, 1)
 			key := testKey(0)
 			c.forget()
 			leader := c.hosts[0]
@@ -162,7 +162,7 @@ func TestAFifthVoterTakesNoWriteBeforeItKnowsOfItsVote(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 5, 1)
+	c := newFirstLevelCluster(t, 5, 1)
 	key := testKey(0)
 	fifth := c.hosts[4]
 	c.grow(key, c.hosts[3].id())
@@ -204,7 +204,7 @@ func TestALearnersUncommittedPromotionWithholdsNoVote(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 5, 1)
+	c := newFirstLevelCluster(t, 5, 1)
 	key := testKey(0)
 	c.forget()
 	c.grow(key, c.hosts[3].id())

@@ -13,7 +13,7 @@ import (
 
 // newRangeWithALearner starts a range that is led by the first host, and learnt by the fourth.
 func newRangeWithALearner(t *testing.T) *cluster {
-	c := newCluster(t, 4, 1)
+	c := newClusterForPartitions(t, 4, 1)
 	c.lead(testKey(0), 1)
 	c.write(testKey(0), "", "old")
 	learner := c.hosts[3].id()

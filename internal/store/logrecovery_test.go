@@ -17,7 +17,7 @@ func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 5, 1)
+	c := newFirstLevelCluster(t, 5, 1)
 	key := testKey(0)
 	c.forget()
 	leader := c.hosts[0]
@@ -88,7 +88,7 @@ func TestALowerAnswerOutlastsAKill(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 4, 1)
+	c := newFirstLevelCluster(t, 4, 1)
 	key := testKey(0)
 	rebooted := c.hosts[3]
 	c.grow(key, rebooted.id())
@@ -129,7 +129,7 @@ func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	c.write(testKey(0), "", "a")
 	c.awaitQuiescence()
 	c.hostOf(3).inspect(func(n *node) {
@@ -153,7 +153,7 @@ func TestAnOldDiskAsksTheVotersThatItsListLacks(t *testing.T) {
 	}
 	for _, change := range []string{"a voter is replaced", "three voters become five"} {
 		t.Run(change, func(t *testing.T) {
-			c := newCluster(t, 6, 1)
+			c := newFirstLevelCluster(t, 6, 1)
 			key := testKey(0)
 			c.forget()
 			leader := c.hosts[0]
@@ -233,7 +233,7 @@ func TestAnOldDiskGivesNoSecondVoteInALaterVotersTerm(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 5, 1)
+	c := newFirstLevelCluster(t, 5, 1)
 	key := testKey(0)
 	c.forget()
 	rolledBack := c.hosts[1]

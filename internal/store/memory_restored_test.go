@@ -80,7 +80,7 @@ func TestALaterGrantFailsTheStampCheckWhicheverNodeAsks(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	nodes := map[uint64]*node{}
 	for _, h := range c.hosts {
 		h.inspect(func(n *node) { nodes[n.id] = n })
@@ -101,7 +101,7 @@ func TestAPeerCannotStopANodeWithAStampThatProvesNothing(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	newCluster(t, 1, 0).hosts[0].inspect(func(n *node) {
+	newFirstLevelCluster(t, 1, 0).hosts[0].inspect(func(n *node) {
 		current := n.history.Current
 		later := incarnation.Incarnation{Generation: current.Generation + 1, Run: current.Run + 2}
 		for name, stamp := range map[string]incarnation.Stamp{
@@ -217,7 +217,7 @@ func TestAPeerThatWasAwayShowsARestoredNodeTheCoordinatorsStamp(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	restored := c.hostOf(2)
 	away := c.hostOf(3)
 	c.lead(testKey(0), 1)
@@ -234,7 +234,7 @@ func TestALeaderThatWasAwayDoesNotServeOnTheWordOfAnUncheckedNode(t *testing.T) 
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.lead(key, 3)
 	c.write(key, "", "a")
@@ -257,7 +257,7 @@ func TestARestoredLeaderServesNothingBeforeItsNextHeartbeat(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 1, 0)
+	c := newFirstLevelCluster(t, 1, 0)
 	key := testKey(0)
 	c.write(key, "", "old")
 	route := c.routeTo(key)
@@ -272,7 +272,7 @@ func TestARestoredNodeIsExposedAlthoughItHasWrittenPastTheStamp(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	restored := c.hostOf(3)
 	c.awaitCutOff(3)
 	restored.forgetHeartbeats(10)
@@ -288,7 +288,7 @@ func TestAWholeRangeElectsALeaderWithoutTheCoordinator(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.write(key, "", "a")
 	route := c.routeTo(key)
@@ -311,7 +311,7 @@ func TestAVoterWithALongerLogCampaignsSoonWithoutTheCoordinator(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	c.write(testKey(0), "", "a")
 	c.awaitQuiescence()
 	c.awaitCutOff(2)
@@ -341,7 +341,7 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 3)
+	c := newFirstLevelCluster(t, 3, 3)
 	cases := []struct {
 		name   string
 		waited tick
@@ -389,7 +389,7 @@ func TestANodeThatIsCutOffIsElectedBesideADeadOne(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	c.lead(key, 1)
 	c.hostOf(3).stop()
@@ -410,11 +410,11 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 			Says: stays,
 		},
 		"TestALeaderThatWasAway": {
-			File: "receive.go", Old: "case n.doubts(r, from.StoreId):", New: "case false:",
+			File: "receive.go", Old: "case n.doubts(r, from.StoreId, m):", New: "case false:",
 			Says: "it served on the word of a node that is in doubt",
 		},
 		"TestAVoteExposes": {
-			File: "receive.go", Old: " && !n.holdsVote(r, from, inner)", New: "",
+			File: "receive.go", Old: " && !n.holdsVote(r, from, m, inner)", New: "",
 			Says: "a replica that lacks the write was elected",
 		},
 		"TestANodeThatIsPutBackToBefore": {

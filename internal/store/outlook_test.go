@@ -24,7 +24,7 @@ func (h *host) forgetAttestation(dead uint64) {
 // newMoveBesideDead returns a range that node 1 leads. Node 3 is dead, and the target, a fourth
 // node, has a learner.
 func newMoveBesideDead(t *testing.T) (c *cluster, key []byte, target uint64) {
-	c = newCluster(t, 4, 1)
+	c = newFirstLevelCluster(t, 4, 1)
 	key = testKey(0)
 	target = c.hosts[3].id()
 	c.lead(key, 1)
@@ -100,7 +100,7 @@ func TestTwoDeadVotersOfFiveAreReplacedByNodesThatOnceLostPower(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 7, 1)
+	c := newFirstLevelCluster(t, 7, 1)
 	key := testKey(0)
 	c.lead(key, 1)
 	dead := []uint64{c.hosts[3].id(), c.hosts[4].id()}

@@ -70,7 +70,7 @@ func TestARunningNodeLearnsThatALostPeerWasTakenBack(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	h := c.hosts[1]
 	h.stop()
 	c.listAsLost(1, true)
@@ -92,7 +92,7 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	c.hosts[1].inspect(func(n *node) {
 		n.banned[1] = true
 		n.learnNodes(n.coordinator.nodes())
@@ -109,7 +109,7 @@ func TestARouteToAGoneNodeCostsItsSuccessorNoConnection(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	key := testKey(0)
 	h := c.hostOf(2)
 	via := c.routeTo(key).via(1)

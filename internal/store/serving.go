@@ -125,10 +125,12 @@ func (n *node) noteFollowing(from uint64, m message) {
 	if isDated {
 		n.peers.echoedAt[from] = max(n.peers.echoedAt[from], echoed)
 	}
+	// A leader whose notaries do not answer sends nothing, which quiesced followers would not miss.
+	isMute := n.notaries.isStalled()
 	var notLed []byte
 	for id, term := range rangesAndTerms(m.Body) {
 		r := n.replicas[id]
-		if r == nil || r.leaderNode() != n.id || r.Term != term || r.PeerOn(from) == nil {
+		if isMute || r == nil || r.leaderNode() != n.id || r.Term != term || r.PeerOn(from) == nil {
 			if len(notLed) < maxNotLedBytes {
 				notLed = appendNumbers(notLed, &id, &term)
 			}

@@ -114,6 +114,9 @@ func TestSimulatorCatchesMutants(t *testing.T) {
 				"-sim.damages=" + m.damages,
 				fmt.Sprintf("-sim.clients-only=%t", m.verdict == lostWrite),
 			}
+			if m.damages != "none" {
+				flags = append(flags, "-sim.level=1")
+			}
 			if m.damages == "two-old" {
 				flags = append(flags, "-sim.voters=5")
 			} else {

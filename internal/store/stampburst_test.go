@@ -16,7 +16,7 @@ func TestANodeFetchesOnlyAFewStampsAtOnce(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	const peer = 99
 	var underWay, tooMany atomic.Int32
 	c.beforeGetStore.Store(uint64(peer), func() {
@@ -43,7 +43,7 @@ func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	const greedy = 99
 	const questions = 200
 	var fetched atomic.Int32
@@ -74,7 +74,7 @@ func TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	c := newFirstLevelCluster(t, 3, 1)
 	id := c.hosts[0].id()
 	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {
 		isCutOff := n.stampChecks.isCutOff.Load

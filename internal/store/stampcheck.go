@@ -194,6 +194,17 @@ func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byt
 // coordinatorKeepsStamps is false under PD. Unlike underPD, it may be called outside the loop.
 func (n *node) coordinatorKeepsStamps() bool { return n.history.Current.Generation != 0 }
 
+// needsStamps says that a message comes from a node without notaries, or to one.
+func (n *node) needsStamps(m message) bool { return !m.IsCountersigned || !n.notaries.isActive() }
+
+// storeStampsFor has a leader with notaries sync the stamp of a follower without them, before it
+// relies on that follower's word. A leader without notaries syncs at every commit.
+func (n *node) storeStampsFor(r *replica, m message) {
+	if r.leads() && !m.IsCountersigned && n.notaries.isActive() {
+		n.wantsSync = true
+	}
+}
+
 // checkResumed runs outside the loop, and holds up a peer's messages while it does.
 func (n *node) checkResumed(ctx context.Context, peer uint64) {
 	if !n.coordinatorKeepsStamps() {
@@ -203,13 +214,19 @@ func (n *node) checkResumed(ctx context.Context, peer uint64) {
 	defer cancel()
 	doubt := n.stampChecks.serial.Add(1)
 	n.stampChecks.doubts.Store(peer, doubt)
+	if n.notaries.isActive() {
+		return // The doubt matters only if the peer has no notaries, and is then settled by doubts.
+	}
 	if n.checkStamps(ctx, peer) == nil {
 		n.stampChecks.doubts.CompareAndDelete(peer, doubt)
 	}
 }
 
 // doubts says whether a replica must ignore a peer until the two nodes have passed a check.
-func (n *node) doubts(r *replica, peer uint64) bool {
+func (n *node) doubts(r *replica, peer uint64, m message) bool {
+	if !n.needsStamps(m) {
+		return false
+	}
 	if r.All(n.alive) {
 		return false
 	}
@@ -224,7 +241,7 @@ func (n *node) doubts(r *replica, peer uint64) bool {
 func (n *node) tickStampChecks() {
 	isCutOff := n.connectivity.cutFor(n.now) > connectedTicks
 	n.stampChecks.isCutOff.Store(isCutOff)
-	if isCutOff || n.now%ticksPerSecond != 0 {
+	if isCutOff || n.now%ticksPerSecond != 0 || n.notaries.isActive() {
 		return
 	}
 	for peer := range n.peers.shared {
@@ -272,7 +289,10 @@ func (n *node) beginStampCheck(peer uint64) {
 // holdsVote takes a Raft message for r, and says whether it is a vote that countVotes has taken
 // over. A leader that hands its range over vouches for the log of its successor, so that election
 // waits for no check.
-func (n *node) holdsVote(r *replica, from *metapb.Peer, m *raftpb.Message) bool {
+func (n *node) holdsVote(r *replica, from *metapb.Peer, outer message, m *raftpb.Message) bool {
+	if !n.needsStamps(outer) {
+		return false
+	}
 	if m.GetType() == raftpb.MsgTimeoutNow {
 		r.handedOverIn = m.GetTerm()
 	}

@@ -53,8 +53,9 @@ func (h *host) markerPath(id uint64) string {
 	return filepath.Join(h.bootDir, markerName(identity{Cluster: testCluster, Node: id}))
 }
 
+// hadUnverifiedStart is for a node that has run before.
 func (h *host) hadUnverifiedStart() (had bool) {
-	h.inspect(func(n *node) { had = n.diskState.idFloor != 0 })
+	h.inspect(func(n *node) { had = n.notaries.rounds.Epoch() == n.history.Current.Run })
 	return had
 }
 

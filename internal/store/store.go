@@ -199,6 +199,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
 	n.backgroundCtx = ctx
 	n.connect(st.isNew, stop)
+	n.takeSeating(st.seating)
 	if err := n.load(st.isNew); err != nil {
 		return err
 	}

@@ -109,6 +109,11 @@ func (p *Placement) GetStore(
 ) (out *pdpb.GetStoreResponse, err error) {
 	out = new(pdpb.GetStoreResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		if probe, isProbe := pdext.NotaryProbeOf(r); isProbe {
+			answer, err := l.Notarize(ctx, rangemap.NodeID(r.StoreId), probe)
+			pdext.SetNotaryAnswer(out, answer)
+			return err
+		}
 		node, err := l.Node(ctx, rangemap.NodeID(r.StoreId))
 		if errors.Is(err, placement.ErrNotFound) {
 			// PD would say "invalid store ID, not found", at which client-go gives the store up for

@@ -22,6 +22,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/seats"
 )
@@ -87,7 +88,13 @@ func extendedMessages() []any {
 	clearance := new(pdpb.GetGCSafePointResponse)
 	SetLockReport(lockReport, LockReport{})
 	SetClearance(clearance, Clearance{})
+	probe := new(pdpb.GetStoreRequest)
+	notarized := new(pdpb.GetStoreResponse)
+	SetNotaryProbe(probe, notary.Probe{})
+	SetNotaryAnswer(notarized, notary.Answer{})
 	return []any{
+		probe,
+		notarized,
 		lockReport,
 		clearance,
 		request,

@@ -1,0 +1,328 @@
+package notary
+
+import (
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// Ticket is a condition that the notaries' answers fulfil sooner or later. Once the disk is
+// verified, its zero value has passed.
+type Ticket struct {
+	// mark is the serial that must be countersigned, and probe the number from which a majority
+	// must have accepted one.
+	mark, probe uint64
+}
+
+// Rounds is a node's side. In each turn that makes a promise, the caller uses Promise, stores what
+// Stage returns in the same write, and calls Synced. It then sends a Probe to all the notaries.
+type Rounds struct {
+	secret   incarnation.Secret
+	standing Standing
+	// isUnsaved says that standing has changed since Stage last handed it out.
+	isUnsaved bool
+	notaries  seats.Seats
+	chain     Chain
+	// synced is the serial of the last mark on this node's disk. No later one may be shown, or a
+	// crash would make the disk look old.
+	synced uint64
+	// The probes of this process have numbers above first, up to last.
+	first, last uint64
+	// accepted is the highest number at or above which a majority has accepted a probe.
+	accepted uint64
+	// doubtedFrom is the number of the last probe when a notary last showed a new epoch.
+	doubtedFrom uint64
+	// forged is the last mark that the log was found to hold, and that this disk has not signed.
+	forged Mark
+	heard  map[uint64]progress
+	gone   map[uint64]bool
+}
+
+// progress is how far one notary has answered this process.
+type progress struct {
+	// accepted is the number of a probe, and synced is the serial of a mark.
+	accepted, synced uint64
+	epoch            uint64
+}
+
+// NewRounds takes what is on the node's disk. first is random, so that an answer which was meant
+// for an earlier process does not count.
+func NewRounds(secret incarnation.Secret, standing Standing, chain Chain, first uint64) *Rounds {
+	if standing.Epochs == nil {
+		standing.Epochs = map[uint64]uint64{}
+	}
+	return &Rounds{
+		secret: secret, standing: standing, notaries: standing.Notaries(), chain: chain,
+		synced: chain.lastSerial(), first: first, last: first,
+		heard: map[uint64]progress{}, gone: map[uint64]bool{},
+	}
+}
+
+// Assignment is the latest that the node has adopted.
+func (r *Rounds) Assignment() seats.Assignment { return r.standing.Assignment }
+
+// Notaries returns all who must be sent a probe.
+func (r *Rounds) Notaries() seats.Seats { return r.notaries }
+
+// Epoch is for this node's own answers as a notary.
+func (r *Rounds) Epoch() uint64 { return r.standing.Epoch }
+
+// IsVerified says whether the node may take part in its ranges.
+func (r *Rounds) IsVerified() bool { return !r.standing.IsUnverified }
+
+// Doubt notes a start that could not prove the disk current. epoch has never been used before.
+func (r *Rounds) Doubt(epoch uint64) {
+	r.standing.IsUnverified = true
+	r.standing.Epoch = epoch
+	r.isUnsaved = true
+}
+
+// Adopt takes the coordinator's assignment, if that is later than the node's. That is a promise.
+func (r *Rounds) Adopt(a seats.Assignment) {
+	s := &r.standing
+	old := s.Assignment
+	if a.IsZero() || (!old.IsZero() && a.Version <= old.Version) {
+		return
+	}
+	followsOld := slices.Equal(a.Seats, old.Seats) || slices.Equal(a.Seats, old.Next)
+	if !followsOld && len(s.Former) == 0 {
+		s.Former = old.Seats
+	}
+	s.Assignment = a
+	s.ChangedAt = r.chain.lastSerial() + 1
+	r.Promise(a.Version)
+	r.reseat()
+	r.count()
+}
+
+// reseat forgets those who are no longer notaries.
+func (r *Rounds) reseat() {
+	r.isUnsaved = true
+	r.notaries = r.standing.Notaries()
+	maps.DeleteFunc(r.heard, func(id uint64, _ progress) bool { return !r.notaries.Has(id) })
+	maps.DeleteFunc(r.standing.Epochs, func(id, _ uint64) bool { return !r.notaries.Has(id) })
+}
+
+// NoteGone takes which of the notaries are lost or removed.
+func (r *Rounds) NoteGone(isGone func(notary uint64) bool) {
+	clear(r.gone)
+	for _, notary := range r.notaries {
+		r.gone[notary] = isGone(notary)
+	}
+	r.count()
+}
+
+// Awaited returns the storage nodes that have yet to do their part for a ticket, and still can.
+func (r *Rounds) Awaited(t Ticket) []uint64 {
+	return slices.DeleteFunc(slices.Clone(r.notaries.Nodes()), func(node uint64) bool {
+		return r.isGone(node) || r.HasPassedAt(node, t)
+	})
+}
+
+func (r *Rounds) isGone(notary uint64) bool { return r.gone[notary] }
+
+// Promise notes a write that is about to be synced, by a hash of its content.
+func (r *Rounds) Promise(content uint64) {
+	const oddMultiplier = 0x9e3779b97f4a7c15 // This is 2^64 divided by the golden ratio.
+	r.chain.Digest = bits.RotateLeft64(r.chain.Digest*oddMultiplier, 31) ^ content
+	r.chain.IsOwed = true
+}
+
+// mayMark keeps a disk that may be old from leaving its marks with notaries that lag.
+func (r *Rounds) mayMark() bool {
+	return r.chain.IsOwed && r.IsVerified() && len(r.chain.Pending) < maxPending
+}
+
+// WantsSync says that Stage has something new to store, even if the turn makes no promise.
+func (r *Rounds) WantsSync() bool { return r.mayMark() || r.isUnsaved }
+
+// Stage returns what to store in the synced write that is about to be made, and whether that has a
+// new mark. The standing is nil unless it has changed. Both are valid until the next call on r.
+func (r *Rounds) Stage() (_ Chain, changed *Standing, isMarked bool) {
+	isMarked = r.mayMark()
+	if isMarked {
+		c := &r.chain
+		c.Pending = append(c.Pending, sign(r.secret, c.lastSerial()+1, c.Digest))
+		c.IsOwed = false
+	}
+	if r.isUnsaved {
+		changed = &r.standing
+		r.isUnsaved = false
+	}
+	return r.chain, changed, isMarked
+}
+
+// Synced notes that what Stage returned is on the disk.
+func (r *Rounds) Synced() { r.synced = r.chain.lastSerial() }
+
+// Probe begins a round.
+func (r *Rounds) Probe(isUrgent bool) Probe {
+	r.last++
+	c := r.chain
+	onDisk := slices.Clone(c.Pending[:r.synced-c.Countersigned])
+	return Probe{r.last, isUrgent, r.forged, Window{c.Countersigned, onDisk}}
+}
+
+// AfterPromises passes once every promise so far is countersigned.
+func (r *Rounds) AfterPromises() Ticket {
+	return Ticket{mark: r.chain.lastSerial() + bit(r.chain.IsOwed)}
+}
+
+// AfterNow passes once a majority has accepted a probe that has yet to be made.
+func (r *Rounds) AfterNow() Ticket { return Ticket{probe: r.last + 1} }
+
+// Passed says whether a ticket has passed. It then stays so.
+func (r *Rounds) Passed(t Ticket) bool {
+	return r.IsVerified() && r.chain.Countersigned >= t.mark && r.accepted >= t.probe
+}
+
+// Latest passes once the last probe, and every mark on the disk, has been answered in full.
+func (r *Rounds) Latest() Ticket { return Ticket{mark: r.synced, probe: r.last} }
+
+// HasPassedAt says whether one notary has done its part for a ticket.
+func (r *Rounds) HasPassedAt(notary uint64, t Ticket) bool {
+	p := r.heard[notary]
+	return p.accepted >= t.probe && (p.synced >= t.mark || r.chain.Countersigned >= t.mark)
+}
+
+// NodesSuffice says whether a ticket would have passed without the coordinator's log.
+func (r *Rounds) NodesSuffice(t Ticket) bool {
+	agrees := func(notary uint64) bool {
+		return notary != seats.Log && r.HasPassedAt(notary, t) && !r.isInDoubt(notary)
+	}
+	return r.IsVerified() && r.standing.isQuorum(agrees, r.isGone)
+}
+
+// Consent is the node's answer to a change of its seats. It is zero until the next seats have
+// synced the mark that covers the change. If there is no room for that mark, the last one will do,
+// since nobody has heard of a later promise.
+func (r *Rounds) Consent() seats.Consent {
+	s := &r.standing
+	needed := s.ChangedAt
+	if len(r.chain.Pending) == maxPending {
+		needed = min(needed, r.chain.lastSerial())
+	}
+	byBoth := r.chain.Countersigned >= s.ChangedAt
+	hasSynced := func(notary uint64) bool { return r.heard[notary].synced >= needed }
+	byNext := s.Assignment.Next.Majority(hasSynced)
+	if !s.Assignment.IsChanging() || !r.IsVerified() || len(s.Former) > 0 || !(byBoth || byNext) {
+		return seats.Consent{}
+	}
+	return seats.Consent{Version: s.Assignment.Version, ByBoth: byBoth}
+}
+
+// Hear takes an answer. It fails with incarnation.ErrOldDisk if that proves that another branch of
+// this node's history has gone on without this one.
+func (r *Rounds) Hear(from uint64, a Answer) error {
+	if a.Number <= r.first || a.Number > r.last || !r.notaries.Has(from) {
+		return nil
+	}
+	if !a.IsAccepted {
+		isOwnMake := a.Held == sign(r.secret, a.Held.Serial, a.Held.Digest)
+		if isOwnMake && !r.chain.continues(a.Held) {
+			return fmt.Errorf("%w: it holds mark %d, which was not made here",
+				incarnation.ErrOldDisk, a.Held.Serial)
+		}
+		if !isOwnMake && from == seats.Log {
+			r.forged = a.Held // A notary that passes probes on to the log has lied to it.
+		}
+		return nil // The probe was overtaken by a later one, or the notary lies.
+	}
+	p := r.heard[from]
+	if a.Number < p.accepted && a.Epoch != p.epoch {
+		return nil // It is a late answer from before the notary's restart.
+	}
+	if a.Epoch != p.epoch && a.Epoch != r.standing.Epochs[from] {
+		r.doubtedFrom = r.last
+	}
+	p.accepted = max(p.accepted, a.Number)
+	p.epoch = a.Epoch
+	if a.Held.Serial <= r.synced && slices.Contains(r.chain.Pending, a.Held) {
+		p.synced = max(p.synced, a.Held.Serial)
+	}
+	r.heard[from] = p
+	r.count()
+	return nil
+}
+
+// Trust takes a ticket from AfterNow, after which the coordinator has said that this process is
+// still the node's latest. No clone had been started, so a notary whose new epoch was known by then
+// cannot have forgotten one.
+func (r *Rounds) Trust(t Ticket) {
+	if r.IsVerified() && t.probe > r.doubtedFrom+1 {
+		r.learnEpochs()
+		r.count()
+	}
+}
+
+// isInDoubt says that a notary may have forgotten a mark since this disk last stored its epoch.
+func (r *Rounds) isInDoubt(notary uint64) bool {
+	known, isKnown := r.standing.Epochs[notary]
+	p, wasHeard := r.heard[notary]
+	return wasHeard && p.epoch != known && (isKnown || !r.IsVerified())
+}
+
+// learnEpochs ends every doubt.
+func (r *Rounds) learnEpochs() {
+	for _, notary := range r.notaries {
+		if p, wasHeard := r.heard[notary]; wasHeard && r.standing.Epochs[notary] != p.epoch {
+			r.standing.Epochs[notary] = p.epoch
+			r.isUnsaved = true
+		}
+	}
+}
+
+// count draws the conclusions from all answers so far.
+func (r *Rounds) count() {
+	s := &r.standing
+	hasDoubts := s.IsUnverified || slices.ContainsFunc(r.notaries, r.isInDoubt)
+	if !hasDoubts || r.isBranchAccepted() {
+		r.isUnsaved = r.isUnsaved || s.IsUnverified
+		s.IsUnverified = false
+		r.learnEpochs()
+	}
+	if s.IsUnverified {
+		return
+	}
+	r.accepted = r.reachedByQuorum(r.accepted, func(p progress) uint64 { return p.accepted })
+	c := &r.chain
+	serial := r.reachedByQuorum(c.Countersigned, func(p progress) uint64 { return p.synced })
+	c.Pending = c.Pending[serial-c.Countersigned:]
+	c.Countersigned = serial
+	if len(s.Former) > 0 && serial >= s.ChangedAt {
+		s.Former = nil
+		r.reseat()
+	}
+}
+
+// reachedByQuorum returns the highest value that a quorum has reached, or known if that is higher.
+func (r *Rounds) reachedByQuorum(known uint64, value func(progress) uint64) uint64 {
+	for _, notary := range r.notaries {
+		candidate := value(r.heard[notary])
+		reaches := func(other uint64) bool {
+			return value(r.heard[other]) >= candidate && !r.isInDoubt(other)
+		}
+		if candidate > known && r.standing.isQuorum(reaches, r.isGone) {
+			known = candidate
+		}
+	}
+	return known
+}
+
+// isBranchAccepted makes the stricter count, which allows for an old notary. A process that has
+// been taking part may have been replaced meanwhile, so its earlier probes do not count.
+func (r *Rounds) isBranchAccepted() bool {
+	s := &r.standing
+	since := r.doubtedFrom
+	if s.IsUnverified {
+		since = r.first
+	}
+	accepts := func(notary uint64) bool { return r.heard[notary].accepted > since }
+	isSound := func(notary uint64) bool { return !r.isInDoubt(notary) }
+	return verifies(s.Assignment.Seats, accepts, isSound, r.isGone) &&
+		verifies(s.Former, accepts, isSound, r.isGone)
+}
