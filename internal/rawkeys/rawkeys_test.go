@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -266,6 +269,32 @@ func TestCommandsConvertManyPagesThroughAFailure(t *testing.T) {
 		t.Fatalf("of %d keys, the drop reports %+v: %v", len(s.keys), report, err)
 	}
 	s.expectCopies(0)
+}
+
+// The values are large, so their tombstones are too few to start a compaction. Only tables are
+// counted: a layout writes its filler in one batch, and Pebble keeps that log file for reuse.
+func TestADropGivesTheDiskSpaceBack(t *testing.T) {
+	const fillerBytes = 100 << 20
+	s := start(t, 1, 1, fillerBytes)
+	awaitTables := func(least, most int64) {
+		labtest.Await(t, func() error {
+			tables, _ := filepath.Glob(filepath.Join(s.Stores[0].DataDir(), "current", "*.sst"))
+			var used int64
+			for _, table := range tables {
+				if info, err := os.Stat(table); err == nil {
+					used += info.Size()
+				}
+			}
+			if used < least || used > most {
+				return fmt.Errorf("the tables hold %d MB", used>>20)
+			}
+			return nil
+		})
+	}
+	awaitTables(fillerBytes, math.MaxInt64)
+	_, err := s.open().Discard(s.ctx, quietly)
+	labtest.Must(t, err)
+	awaitTables(0, fillerBytes/10)
 }
 
 func TestEachSafeguardOfRawKeysIsMissedWhenRemoved(t *testing.T) {
