@@ -711,6 +711,7 @@ timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefu
 | `TestBothStockClientsKeepTheirKeysThroughSplitsAndDeaths`; the raw halves of `TestAReverseScanLosesNoKeysToAMerge` and of the tests of planted routes and foreign pairs; the `DeleteRange` in `TestADeleteRangeAndAGCEndAtABoundWithASuffix` | Their transactional halves stay. The upgrade's test moves raw keys through a split, a copy and a merge. The marked test of foreign pairs now reads a transactional batch. |
 | `TestARangeThatWasSuspendedWholeAnswersNoStockClient`, `TestStockClientsServeOrWaitThroughAnOutage`, `TestAStockClientWithoutAStreamIsServedInAnOutage` (marked), `TestARawWriteThatCouldNotBeRetriedWaitsForTheCoordinator` | They were about raw writes without a coordinator. No transaction can begin in an outage. `rebuild_assumptions_test.go` has suspended ranges, with timestamps from before the suspension. |
 | `TestRawKeysWithOnePrefixAreNotSplitForEver` | **Nothing on real processes,** since no client can write such keys. `TestOneKeysVersionsAreNotSplitForEver` has the same rule, for a range that no bound divides. |
+| `TestRangeElectsALeaderBesideALeftoverAndAnOldTombstone` (marked) | `TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone`. **It demands less:** the range may still wait in that scene, but the nodes must keep the upgrade from being finalized until it would not ([why](bugs/old-tombstone.md)). |
 | The other tests of `store/resend`, `rawwrite_test.go`, `recentwrites_test.go`, `deleterange_test.go` in `store` and `kvapi`, the three tests of portions in `mvcc`, `port/lostanswer_test.go`, `TestBatchesThatRepeatAPairAreNotTakenForCopies`, `TestOneGuardOptionServesClientsOfTwoClusters`, `TestAGuardedReverseScanOutlivesAMergeIntoTheFirstRange`, and `stockclient`'s tests of raw guards | Nothing: the code that they tested has gone. |
 | `TestAGatewayThatIsLeftWithAThiefLeavesAStolenSecret` has lost its mark, and also demands a log without a secret. | [Its bug](bugs/stolen-secret.md) is fixed. Its steps are the same. |
 | The other tests in `stolen_secret_test.go`, `TestTwoConnectionsFromOnePortGetDifferentPasses` and `TestABackupLacksTheSecretOfThePasses` run at format level 1. | Only that level has a shared secret. At level 2 they are succeeded by `TestAMembersSecretGoesWithItsCertificate` and `TestFinalizingRetiresTheSharedSecret`. |

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/version"
@@ -46,9 +48,12 @@ func (l *Leader) checkReadsActiveLevel(id rangemap.NodeID, maxLevel int) error {
 	return nil
 }
 
-// HeartbeatFormatLevel takes the newest level that a node's present incarnation reads. It must
-// follow HeartbeatStamp, which refuses other certificates and superseded processes.
-func (l *Leader) HeartbeatFormatLevel(id rangemap.NodeID, run uint64, maxLevel int) error {
+// HeartbeatFormatLevel takes the newest level that a node's present incarnation reads, and what it
+// has left over. It must follow HeartbeatStamp, which refuses other certificates and superseded
+// processes.
+func (l *Leader) HeartbeatFormatLevel(
+	id rangemap.NodeID, run uint64, maxLevel int, leftovers pdext.Leftovers,
+) error {
 	return l.withMap(func(*rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil || run == 0 {
@@ -56,6 +61,7 @@ func (l *Leader) HeartbeatFormatLevel(id rangemap.NodeID, run uint64, maxLevel i
 		}
 		if run == node.record.Incarnations.Incarnation.Run {
 			node.maxFormatLevel = maxLevel
+			node.leftovers = leftovers
 		}
 		return l.checkReadsActiveLevel(id, maxLevel)
 	})
@@ -83,7 +89,10 @@ func (l *Leader) raiseFormatLevel(ctx context.Context) error {
 			if l.FormatLevel() == version.MaxFormatLevel {
 				return nil // Only the members can tell whether some of them read a newer level.
 			}
-			return l.nodes.checkAllRead(version.MaxFormatLevel)
+			if err := l.nodes.checkAllRead(version.MaxFormatLevel); err != nil {
+				return err
+			}
+			return l.nodes.checkNoLeftovers()
 		})
 		if err != nil {
 			return err
@@ -114,6 +123,29 @@ func (t nodeTable) checkAllRead(level int) error {
 			"storage node, or remove any that is gone for good", errUnannounced, nameNodes(silent))
 	}
 	return nil
+}
+
+// checkNoLeftovers fails while a node may have a replica that release 0.1.0 has removed elsewhere.
+// Only with all its partners up is that sure to go (store/oldtombstone.go).
+func (t nodeTable) checkNoLeftovers() error {
+	var hasOldTombstones bool
+	var failure error
+	for _, id := range slices.Sorted(maps.Keys(t)) {
+		node := t[id]
+		if node.record.gone() {
+			continue
+		}
+		hasOldTombstones = hasOldTombstones || node.leftovers.HasOldTombstones
+		if stray := node.leftovers.Range; stray != 0 && failure == nil {
+			failure = fmt.Errorf("%w that storage node %d has caught up since release 0.1.0: its "+
+				"replica of range %d has no leader, so wait with all nodes up until it has one or "+
+				"is removed, and see `meridian status`", errUnannounced, id, stray)
+		}
+	}
+	if !hasOldTombstones {
+		return nil
+	}
+	return failure
 }
 
 // nameNodes words a list of nodes, such as "storage node 4" or "storage nodes 4, 7".

@@ -99,3 +99,37 @@ func TestAnOlderNodeIsTurnedAway(t *testing.T) {
 		t.Fatalf("an older process got in by a heartbeat: %v", refusal)
 	}
 }
+
+func TestFinalizingNamesAReplicaThatMayBeLeftOverFromTheFirstRelease(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	grant, refusal := a.startProcess(store(7))
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	finalizeAfter := func(said pdext.Leftovers) error {
+		g.unfinalized.Store(true)
+		request := &pdpb.StoreHeartbeatRequest{
+			Header: header(), Stats: &pdpb.StoreStats{StoreId: 7},
+		}
+		pdext.SetStamp(request, incarnation.Stamp{Incarnation: grant.Incarnation})
+		request.XXX_unrecognized = pdext.AppendLeftovers(
+			readingNewest(request.XXX_unrecognized), said)
+		if refusal := a.refusal(a.pd.StoreHeartbeat(a.ctx, request)); refusal != nil {
+			t.Fatal(refusal)
+		}
+		return a.leader().FinalizeUpgrade(g.ctx)
+	}
+	err := finalizeAfter(pdext.Leftovers{HasOldTombstones: true, Range: 42})
+	if err == nil || !strings.Contains(err.Error(), "range 42") || !g.unfinalized.Load() {
+		t.Fatalf("finalizing does not name the leftover: %v", err)
+	}
+	for _, harmless := range []pdext.Leftovers{{HasOldTombstones: true}, {Range: 42}} {
+		if err := finalizeAfter(harmless); err != nil {
+			t.Errorf("after %+v: %v", harmless, err)
+		}
+	}
+}

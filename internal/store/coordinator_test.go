@@ -44,6 +44,8 @@ type fakeCoordinator struct {
 	// hasSlowOracle makes it give nodes each timestamp after a pause, and by the wall clock.
 	// Otherwise the oracle's time stands still, so that no request shows a node that time passes.
 	hasSlowOracle atomic.Bool
+	// leftovers has, by node ID, the pdext.Leftovers of its last heartbeat.
+	leftovers sync.Map
 	// keys is the tests' client, which takes its timestamps from issue.
 	keys *onekey.Client
 	pdpb.UnimplementedPDServer
@@ -326,6 +328,7 @@ func (p *fakeCoordinator) StoreHeartbeat(
 		return &pdpb.StoreHeartbeatResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
 	p.stats[r.Stats.StoreId] = r.Stats
+	p.leftovers.Store(r.Stats.StoreId, pdext.LeftoversIn(r.XXX_unrecognized))
 	p.known[r.Stats.StoreId], _ = pdext.KnownFence(r.Header)
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
 	answer.XXX_unrecognized = p.appendFormatLevel(p.holding(r.Stats.StoreId))

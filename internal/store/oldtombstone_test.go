@@ -5,14 +5,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 // This is TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge under TLS, except that node 1
-// applied the merge while it ran release 0.1.0.
-func TestRangeElectsALeaderBesideALeftoverAndAnOldTombstone(t *testing.T) {
-	knownbug.Expect(t, "old-tombstone", "the leftover keeps the right part out")
-	c := newCluster(t, 4, 2)
+// applied the merge while it ran release 0.1.0. The nodes must keep the upgrade from being
+// finalized for as long as the death of node 2 would stop the range.
+func TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newFirstLevelCluster(t, 4, 2)
 	neighbour := testKey(0)
 	left := testKey(1)
 	right := boundAfter(1, 'z')
@@ -35,18 +40,49 @@ func TestRangeElectsALeaderBesideALeftoverAndAnOldTombstone(t *testing.T) {
 			has = n.disk.getNumbers(key(keyTombstone, merged), &id, &confVer)
 			if has {
 				n.disk.setNumbers(key(keyTombstone, merged), &id, &confVer)
-				n.peersMayLie = true
 			}
 		})
 		return has
 	})
 
+	c.hostOf(1).stop()
+	c.hostOf(1).start()
+	c.hostOf(1).inspect(func(n *node) { n.peersMayLie = true })
+	said := func(node uint64) pdext.Leftovers {
+		found, _ := c.leftovers.Load(node)
+		leftovers, _ := found.(pdext.Leftovers)
+		return leftovers
+	}
+	c.await("node 1 tells of its tombstone", func() bool { return said(1).HasOldTombstones })
+
+	c.hostOf(2).stop()
+	c.leftovers.Delete(uint64(3))
+	c.hostOf(3).start()
+	c.await("node 3 sends a heartbeat", func() bool {
+		_, has := c.leftovers.Load(uint64(3))
+		return has
+	})
+	if within(30*time.Second, func() bool { return said(3).Range == 0 }) {
+		t.Fatalf("node 3 does not name its leftover:\n%s", describeDescriptors(c))
+	}
+
+	c.hostOf(2).start()
+	c.await("node 3 has nothing left over", func() bool { return said(3).Range == 0 })
+	c.hostOf(2).stop()
 	id := c.routeTo(right).Region.Id
 	isRight := func(r *replica) bool { return r.id() == id }
-	c.hostOf(2).stop()
-	c.hostOf(3).start()
 	if !within(30*time.Second, func() bool { return c.hostOf(3).count(isRight) == 1 }) {
 		t.Fatalf("the leftover keeps the right part out:\n%s", describeDescriptors(c))
 	}
 	c.expect(right, "a")
+	if said(2).HasOldTombstones {
+		t.Error("a tombstone of this release is taken for an old one")
+	}
+}
+
+func TestTheNamingOfALeftoverIsMissedWhenRemoved(t *testing.T) {
+	mutant.Mutant{
+		File: "internal/store/oldtombstone.go", Old: "r.ledAt == 0 || ", New: "",
+		Says: "does not name its leftover",
+	}.CaughtBy(t, "./internal/store", "TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone")
 }

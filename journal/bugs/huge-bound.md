@@ -19,5 +19,10 @@ since a copy's manifest has no room for them, and a stolen certificate's routes 
 **What may fix it.** Nodes could move such a bound down to its first 8 KiB, by a split there and a merge of
 the sliver. They would have to order that themselves, as the planner does not know these ranges.
 
+**Weighed on paper for format level 2.** `upgrade finalize` could name such a range. But no release has a command that mends one, so that
+would only keep the cluster from the other fixes of that level. Each replica could cut the bound as it loads it, since no stored key lies
+between the two. But replicas would do so at different moments, and disagree about a command that names such a key, and two huge bounds
+with one beginning would leave a range with no keys at all.
+
 **Tests.** `TestARangeWithAHugeBoundGetsARoute` in `internal/placement/huge_bound_test.go` is marked as
 expected to fail.

@@ -1,6 +1,6 @@
 # old-tombstone: a tombstone of release 0.1.0 can leave a range with two live voters stopped
 
-**Status:** open.
+**Status:** fixed. It can still happen until the upgrade to format level 2 is finalized.
 
 **How it showed.** Under TLS, a node missed a split and a merge, and came back while another node was dead. Its
 one live partner had applied the merge under release 0.1.0. The leftover replica stayed, and kept out the copy
@@ -21,4 +21,14 @@ for a replica that it swept on the word of routes, or used in a rebuild, so it i
 **Way out.** Start the dead node. If it is lost, stop the leftover's node, and name both in `meridian range recover`.
 It takes a node that has been behind since before the upgrade, so upgrade while `meridian status` is healthy.
 
-**Tests.** `TestRangeElectsALeaderBesideALeftoverAndAnOldTombstone` in `internal/store` is marked as expected to fail.
+**Fix.** The tombstone cannot be migrated, since what it lacks was never stored. But with all partners up a leftover goes without it, and
+finalizing already needs every node up. So at level 1 each heartbeat says whether the node has such a tombstone, and names a replica that
+has had no leader since the process began, or for 3 s. While there are both, on any nodes, `meridian upgrade finalize` refuses and names
+the node and the range. A cluster that never ran 0.1.0 is never held up.
+
+**What is left.** A replica that has a leader, but has yet to apply a split of that time, is not named. If the upgrade is finalized in
+that moment, and a partner dies before the piece is swept away, the range waits as before.
+
+**Tests.** `TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone` in `internal/store`, and
+`TestFinalizingNamesAReplicaThatMayBeLeftOverFromTheFirstRelease` in `internal/placement`, each with a mutant. Neither runs release 0.1.0:
+the first rewrites a tombstone in its format.

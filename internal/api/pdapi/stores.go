@@ -219,7 +219,8 @@ func (p *Placement) StoreHeartbeat(
 		out.XXX_unrecognized = pdext.AppendFormatLevel(out.XXX_unrecognized, l.FormatLevel())
 		if err == nil {
 			maxLevel := pdext.FormatLevelIn(r.XXX_unrecognized)
-			err = l.HeartbeatFormatLevel(id, stamp.Incarnation.Run, maxLevel)
+			leftovers := pdext.LeftoversIn(r.XXX_unrecognized)
+			err = l.HeartbeatFormatLevel(id, stamp.Incarnation.Run, maxLevel, leftovers)
 		}
 		if err != nil {
 			return l.Confirmed(ctx, err)

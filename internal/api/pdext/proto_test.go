@@ -73,6 +73,7 @@ func extendedMessages() []any {
 	grant.XXX_unrecognized = AppendFormatLevel(grant.XXX_unrecognized, 1)
 	heartbeat.XXX_unrecognized = AppendFormatLevel(heartbeat.XXX_unrecognized, 1)
 	AddConsent(heartbeat, seats.Consent{Version: 1})
+	heartbeat.XXX_unrecognized = AppendLeftovers(heartbeat.XXX_unrecognized, Leftovers{Range: 1})
 	SetNode(stats, Node{})
 	AddInheritedCopies(stats, []rangemap.Copy{{}})
 	AddAdvancingCopies(stats, []rangemap.CopyProgress{{}})

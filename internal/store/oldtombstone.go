@@ -1,0 +1,38 @@
+package store
+
+// A tombstone of release 0.1.0 does not say why its replica went, so it cannot stand in for a dead
+// partner when a leftover replica is judged (see disowns). While all nodes are up, they remove such
+// a leftover without that. So an upgrade is finalized only once they have, and no later leftover
+// depends on such a tombstone. The next release can delete this file.
+
+import "github.com/ledgerline/meridian/internal/api/pdext"
+
+// noLeftoversLevel is the format level from which no replica is left over from release 0.1.0.
+const noLeftoversLevel = 2
+
+// hasOldTombstones looks for a tombstone without a list of members.
+func (d *disk) hasOldTombstones() (has bool) {
+	d.each(keyTombstone, func(_ uint64, value []byte) error {
+		var id, confVer uint64
+		rest, err := readNumbers(value, &id, &confVer)
+		has = has || (err == nil && len(rest) == 0)
+		return nil
+	})
+	return has
+}
+
+// leftovers names a replica that has had no leader since this process began, or is an orphan.
+func (n *node) leftovers() pdext.Leftovers {
+	if n.formatLevel() >= noLeftoversLevel {
+		return pdext.Leftovers{}
+	}
+	found := pdext.Leftovers{HasOldTombstones: n.hasOldTombstones}
+	now := n.Machine.Now()
+	for _, r := range n.replicas {
+		isUnled := r.ledAt == 0 || n.now-r.ledAt > orphanTicks
+		if isUnled && n.mayBeLeftOver(r, now) {
+			found.Range = max(found.Range, r.id())
+		}
+	}
+	return found
+}
