@@ -45,7 +45,7 @@ var guesses = map[kind]timing{
 	mutants:   {time.Minute, 4 * time.Minute},
 	processes: {time.Minute, time.Minute},
 	knownBug:  {time.Minute, time.Minute},
-	heavy:     {2 * time.Minute, 8 * time.Minute},
+	heavy:     {2 * time.Minute, 2 * time.Minute},
 }
 
 // A test works in bursts, and must not wait long for a core during one. So it is given a multiple
