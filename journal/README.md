@@ -55,6 +55,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [rejoining](rejoining.md) | Why each process of a member has its own Raft ID, so that an old disk cannot vote. |
+| [small-groups](small-groups.md) | When one or two voters may regroup, and why a demoted member cannot stand in for a voter. |
 | [members-time-floor](members-time-floor.md) | How timestamps stay in order when a member is put back with its memory. |
 | [upgrades](upgrades.md) | How releases run side by side, and why data from before 0.1.0 is refused. |
 | [recovery](recovery.md) | How `recover` and `restore` work without a guessed number. Partly replaced. |

@@ -720,3 +720,22 @@ timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefu
 | In `TestAGatewayRepeatsTheQuorumCheck`, tags of another cluster or generation are refused as under an unknown key, and not as forged. The published vectors are of the new scheme. | A gateway cannot check such a tag. Five cases are new, and `TestAProofOfTheFormerReleaseIsTaken` keeps the old vector. |
 | The marked `TestARelayedAnswerIsTakenAfterARollback` has gone. | It rolled a member back to 0.1.0. |
 | The check's scenario `bad-backups` finds the secret in a member's certificate as its control, and not in the log. | It now also demands that the log lacks it. |
+## Small groups
+
+[small-groups](small-groups.md) gives up the unattended reboot of one or two voters. These tests demanded it, or tested what was deleted. The
+changes have had no second reader.
+
+| test | change, or successor |
+|---|---|
+| `groupsim.TestAGroupComesBackByItself`, a reboot of a group of one | `TestOneOrTwoMembersComeBackFromAPowerCutByARecovery` |
+| `groupsim.TestAGroupOfThreeOutlastsRebootsWhileOneMemberIsDown`, both at once | `TestEitherOfTwoVotersMayRebootAndBothMayOnceTheThirdIsBack` |
+| `groupsim.TestTheGroupOutranksAFounderThatHasLedAlone`, and its mutant | `TestAFounderWithItsOldDiskAndItsOldPeersLeadsNoSecondGroup`: the founder never leads. |
+| `groupsim.TestAnOnlyVoterStopsWhenAMemberThatItNeverKnewCalls` | The founder is put back with its marker, since it would otherwise not lead. |
+| `groupsim.TestCrashesBeforeTheMarkerMovesLeaveADiskUnverified` | It has three members instead of one. |
+| `groupsim.TestAGroupComesBackIfOnlyTheSecondMemberKnowsOfACommit`, `TestVoterIDsThatOutliveARegroupingCannotOutrankIt`, `TestARegroupingThatWasAbandonedDoesNotShrinkTheVoters`, `TestARegroupingDoesNotCompleteAPromotionThatOnlyOneVoterHas` | One voter is not rebooted, so that each still reaches the rule that its mutant removes. |
+| The mutants `learners-not-asked`, `peers-not-asked`, `vote-despite-outgrown-peers` and `recovery-leaves-no-list` | Tests of groups that grow to five catch them now. |
+| The mutants `lone-voter-regroups`, `confirm-by-the-old-list` and "giving a name to two machines" | Each also removes the newer safeguard that would make up for it. |
+| The storms | They accept a wait for `meridian recover` from one or two voters with no third, if the status asks for it. Their members read the newest format level. |
+| `drill.TestAGroupOfOneSurvivesAKill` | It kills without a reboot. `safety.TestAnOnlyVoterThatHasRebootedSaysHowToGoOn` has the reboot. |
+| `safety.TestACopyOfAnOnlyVoterStopsIfItReachesTheOriginal`, `TestAnOnlyVoterLeadsUnlessItsOwnCopyHasItsAddress` | `TestACopyOfAnOnlyVoterGivesNothing` |
+| `safety.TestMemberAddNamesOnlyTheMembersThatMustRestart`, `groupsim.TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted` | They run at format level 1. `growToThree` now demands that no restart is asked for. |

@@ -12,6 +12,7 @@
      RENEWALS    A leader replaces the voter ID of a member that has rebooted or moved.
      DEMOTIONS   A leader demotes a voter, whether or not it is silent.
      CHANGES     An operator adds and removes members.
+     GROWING     An operator adds members. Two may be damaged only once five have votes.
      FULL_DISKS  Some of those that accept a regroup cannot store its term.
      LATE_DISKS  A leader's disk stores its entries in a step of its own, or loses them in a crash.
    Those that begin with OLD_ restore a rule of commit a3ea655, and those that begin with NO_ remove
@@ -38,6 +39,9 @@
 
 /* This many members may be damaged at once. A member is damaged from when its disk is emptied, put
    back or moved, until it is admitted again. A zombie that a move leaves may live on after that. */
+#ifdef GROWING
+#define DAMAGED (COUNT(entry[entry[confirmed].change].voters) >= 5 -> 2 : 1)
+#endif
 #ifndef DAMAGED
 #define DAMAGED ((N - 1) / 2)
 #endif
@@ -100,6 +104,7 @@ bit twoOfThreeNeverServe = true;
 /* These are zero between steps. */
 byte i, k, x, y;
 byte best, bestApplied, newTerm, needed, moving, excused, lost;
+bit asksAll;
 
 #define me (_pid - 1)
 #define I p[me]
@@ -405,12 +410,23 @@ inline unlist(member) {
 	}
 }
 
-/* The code waits until an ordinary learner has caught up. Safety must not depend on that. */
+/* A fifth voter lets two disks be old, so first all five must have stored the present list. */
+#ifdef NO_WAIT_FOR_GROWTH
+#define MAY_GROW(j) true
+#else
+#define HAS_LIST(k, j) (!HAS(VOTERS(me) | BIT(j), k) || CONTAINS(p[k % N].last, I.applied))
+#define MAY_GROW(j) \
+	(COUNT(VOTERS(me)) != 4 || \
+	(HAS_LIST(0, j) && HAS_LIST(1, j) && HAS_LIST(2, j) && HAS_LIST(3, j) && HAS_LIST(4, j)))
+#endif
+
+/* The code waits until an ordinary learner has caught up. Only MAY_GROW depends on that. */
 inline promote(j) {
 	d_step {
 		MAY_PROPOSE_CHANGE(j) && HAS(MEMBERS(me) & ~VOTERS(me), j) &&
 		(entry[I.applied].returning == j ||
-		 (entry[I.applied].returning == NOBODY && LISTS(I.applied, j) && p[j].verified)) ->
+		 (entry[I.applied].returning == NOBODY && LISTS(I.applied, j) && p[j].verified &&
+		  MAY_GROW(j))) ->
 		proposeChange(MEMBERS(me), VOTERS(me) | BIT(j));
 		printf("%d proposes entry %d, which promotes %d\n", me, newest, j)
 	}
@@ -433,6 +449,10 @@ inline add(j) {
 	d_step {
 		MAY_CHANGE(j) && !HAS(MEMBERS(me), j) ->
 		proposeChange(MEMBERS(me) | BIT(j), VOTERS(me));
+#ifdef GROWING
+		/* To save an entry, the same one lists the new member's voter ID. */
+		entry[newest].listed = entry[newest].listed | BIT(j);
+#endif
 		printf("%d proposes entry %d, which adds %d\n", me, newest, j)
 	}
 }
@@ -473,11 +493,8 @@ inline loseDisk(who) {
 	p[who].last = 0
 }
 
-/* The member starts on another machine, and its process lives on as a zombie. A zombie that is
-   its own majority is beyond any protocol, and outside the assumption. */
-#define MAY_MOVE(j) \
-	(p[PROCESSES - 1].name == NOBODY && p[j].verified && \
-	entry[entry[p[j].last].change].voters != BIT(j) && (!LEADS(j) || VOTERS(j) != BIT(j)))
+/* The member starts on another machine, and its process lives on as a zombie. */
+#define MAY_MOVE(j) (p[PROCESSES - 1].name == NOBODY && p[j].verified)
 inline move(who) {
 	x = (p[N].name == NOBODY -> N : PROCESSES - 1);
 	printf("%d starts on another machine, and its old process goes on as %d\n", who, x);
@@ -589,6 +606,7 @@ inline findNeeded() {
 #ifndef NO_EARLIER_PARTICIPANTS
 	needed = needed | entry[best].participants;
 #endif
+	WHEN(asksAll) needed = needed | EVERYONE END;
 #ifndef OLD_ASK_ONLY_VOTERS
 	WHEN(2 * (FEWEST_VOTERS / 2 + 1) < COUNT(EVERYONE)) needed = needed | EVERYONE END;
 #endif
@@ -598,9 +616,28 @@ inline findNeeded() {
 /* There is no regroup on a list in which a majority of the voters is a minority of the members. */
 #define HAS_FEW_VOTERS(list) (2 * (COUNT(list.voters) / 2 + 1) < COUNT(list.members))
 #if defined(NO_FEW_VOTERS_RULE) || defined(OLD_ASK_ONLY_VOTERS)
-#define IS_REFUSED false
+#define ARE_FEW_VOTERS false
 #else
-#define IS_REFUSED (HAS_FEW_VOTERS(BEST_LIST) || HAS_FEW_VOTERS(OLDER_LIST))
+#define ARE_FEW_VOTERS (HAS_FEW_VOTERS(BEST_LIST) || HAS_FEW_VOTERS(OLDER_LIST))
+#endif
+
+/* Fewer than three voters regroup only if one that is in both lists was verified until it resigned,
+   or if there are two, and at least one more member takes part. Any member that is not damaged may
+   have been verified. So may one of two whose zombie has come back to its address. */
+#define LASTING_VOTERS (BEST_LIST.voters & OLDER_LIST.voters)
+#define IS_SMALL (COUNT(BEST_LIST.voters | OLDER_LIST.voters) < 3)
+#ifdef NO_PAIRS
+#define HAS_VERIFIED false
+#else
+#define HAS_VERIFIED \
+	((LASTING_VOTERS & ~(damaged | lost)) != 0 || \
+	(FEWEST_VOTERS == 2 && (BEST_LIST.listed & ~ALL) != 0))
+#endif
+#define HAS_THIRD (asksAll && FEWEST_VOTERS == 2 && COUNT(EVERYONE) >= 3)
+#if defined(NO_SMALL_LIST_RULE) || defined(OLD_ASK_ONLY_VOTERS)
+#define IS_REFUSED ARE_FEW_VOTERS
+#else
+#define IS_REFUSED (ARE_FEW_VOTERS || (IS_SMALL && !HAS_VERIFIED && !HAS_THIRD))
 #endif
 
 #if defined(NO_HIGHEST_TERM)
@@ -682,6 +719,10 @@ inline regroup() {
 	:: !IS_REGROUP(entry[best].change) && HAS(committed, entry[best].change) ->
 		bestApplied = entry[best].change
 	fi;
+	if
+	:: IS_SMALL -> asksAll = true
+	:: skip
+	fi;
 	d_step { findNeeded() };
 	WHEN(entry[best].term < TERMS)
 		select (newTerm : entry[best].term + 1 .. TERMS);
@@ -696,16 +737,38 @@ inline regroup() {
 	END
 }
 
+/* A rule that was proposed, and is not in the code: a verified voter of two regroups with the
+   demoted member, if that is verified too. The other voter then no longer has every commit. */
+inline regroupWithDemoted(j) {
+	d_step {
+		newest < ENTRIES && I.term < TERMS && I.verified && p[j].verified && p[j].term <= I.term &&
+		HAS(committed, entry[I.last].change) && COUNT(entry[entry[I.last].change].voters) == 2 &&
+		HAS(entry[entry[I.last].change].voters, me) && LISTS(entry[I.last].change, me) &&
+		!HAS(entry[entry[I.last].change].voters, j) && LISTS(entry[I.last].change, j) &&
+		RANK(p[j].last) <= RANK(I.last) ->
+		best = I.last;
+		bestApplied = entry[best].change;
+		newTerm = I.term + 1;
+		needed = BIT(me) | BIT(j);
+		printf("%d regroups with the demoted member %d\n", me, j);
+		acceptRegroup(me);
+		acceptRegroup(j);
+		recordRegroup();
+		entry[newest].voters = needed
+	}
+}
+
 /* In no state may a regroup be possible that would drop a confirmed entry. This last regroup needs
    no room within the bounds. */
 inline tryEveryRegroup() {
 	newTerm = TERMS + 1;
 	moving = 0;
 	for (best : 0 .. newest) {
-		for (i : 0 .. 1) {
-			bestApplied = (i == 0 -> entry[best].previousChange : entry[best].change);
+		for (i : 0 .. 3) {
+			bestApplied = (i % 2 == 0 -> entry[best].previousChange : entry[best].change);
+			asksAll = i / 2;
 			WHEN(!CONTAINS(best, confirmed) && MAY_HAVE_APPLIED(best, bestApplied) &&
-				(i == 0 || !IS_REGROUP(bestApplied)))
+				(i % 2 == 0 || !IS_REGROUP(bestApplied)) && (!asksAll || IS_SMALL))
 				findNeeded();
 				findLost();
 				WHEN(IS_ASSUMED(lost) && !IS_REFUSED)
@@ -762,7 +825,7 @@ inline finishStep() {
 		tryEveryRegroup();
 		sortMembers();
 		i = 0; k = 0; x = 0; y = 0; best = 0; bestApplied = 0;
-		newTerm = 0; needed = 0; moving = 0; excused = 0; lost = 0
+		newTerm = 0; needed = 0; moving = 0; excused = 0; lost = 0; asksAll = false
 	}
 }
 
@@ -798,6 +861,12 @@ proctype process() {
 #ifdef CHANGES
 		FOR_ANY(add)
 		FOR_ANY(remove)
+#endif
+#ifdef GROWING
+		FOR_ANY(add)
+#endif
+#ifdef WITH_DEMOTED
+		FOR_ANY(regroupWithDemoted)
 #endif
 #ifdef RENEWALS
 		FOR_ANY(renewAfterReboot)

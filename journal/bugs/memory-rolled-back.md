@@ -1,6 +1,6 @@
 # memory-rolled-back: a member that is put back with its memory loses commits, and time goes back
 
-**Status:** fixed, as far as any server can. What is left is an assumption in
+**Status:** fixed. What no server can prevent is an assumption in
 [the promises](../../docs/promises.md#what-cannot-be-detected).
 
 **How it showed.** In the simulator, c was cut off while a and b committed IDs. Then a died, and b was

@@ -4,7 +4,6 @@
 package adminserver
 
 import (
-	"context"
 	"net/http"
 	"sync"
 
@@ -56,9 +55,6 @@ func (s *Server) keptFromRelays() int {
 	}
 	return s.KeptFromRelays()
 }
-
-// CheckNotCopy is [health.Checker.CheckNotCopy].
-func (s *Server) CheckNotCopy(ctx context.Context) error { return s.health.CheckNotCopy(ctx) }
 
 // Handle adds the API to a member's HTTP server.
 func (s *Server) Handle(mux *http.ServeMux) {

@@ -53,8 +53,6 @@ func (ch *Checker) askSurvey(ctx context.Context, leader *Status) (survey linkma
 // Status is what one member says about itself. It needs no majority.
 type Status struct {
 	member.Status
-	// Process is drawn at random at each start. Release 0.1.0 does not tell it.
-	Process string `json:"process,omitempty"`
 	// FormerMembers are the names of removed members, as far back as the log records them.
 	FormerMembers      []string  `json:"former_members,omitempty"`
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
@@ -68,7 +66,6 @@ type Status struct {
 // Status returns this member's own status.
 func (ch *Checker) Status() Status {
 	status := Status{Status: ch.member.Status(), FormerMembers: ch.member.State().FormerMembers()}
-	status.Process = thisProcess
 	if cert := ch.dialer.Identity.Certificate(); cert != nil {
 		status.CertificateExpires = cert.NotAfter
 	}

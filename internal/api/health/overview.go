@@ -86,6 +86,8 @@ type Member struct {
 	SkewMillis int64 `json:"skew_ms"`
 	// PeersOutgrown means that the leader wants it restarted with a longer --peers.
 	PeersOutgrown bool `json:"peers_outgrown,omitempty"`
+	// DelaysVote means that a fifth member gets no vote until this one has caught up.
+	DelaysVote bool `json:"delays_vote,omitempty"`
 	// stopped means that its address refused the connection, so the process is not running.
 	stopped bool
 }
@@ -144,6 +146,7 @@ func (o *Overview) findLeader() (leader *Status) {
 		m := &o.Members[i]
 		m.Learner = heard.Learner
 		m.PeersOutgrown = heard.PeersOutgrown
+		m.DelaysVote = heard.DelaysVote
 		m.CutOff = !heard.Up && m.Status != nil
 		m.SkewMillis = heard.SkewMillis
 	}

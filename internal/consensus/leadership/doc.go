@@ -72,7 +72,8 @@
 //   - If too few voters have kept their IDs to elect a leader, as after a power cut, the members
 //     regroup: all of them give up their IDs, and agree on the best of their logs by a two-phase
 //     commit (regroup.go). That needs every voter and not just a majority, since any one disk may
-//     be old. A new cluster and a restored one start in the same way (founding.go).
+//     be old. A new cluster and a restored one start in the same way (founding.go). One or two
+//     voters need more than that (smalllists.go), and demotion.go says how three become two.
 //   - If members are gone for good, an operator starts a new generation (generation.go).
 //
 // A machine that is put back with its memory keeps its marker. timekeeping.go keeps timestamps in

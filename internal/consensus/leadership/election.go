@@ -31,8 +31,16 @@ const (
 )
 
 func (n *Node) fitness() Fitness {
+	if n.retiring {
+		return Sick
+	}
+	return n.diskFitness()
+}
+
+// diskFitness is the fitness that this member would have if it were not stopping.
+func (n *Node) diskFitness() Fitness {
 	switch {
-	case n.retiring || n.writes.stuckFor(n.Now) > slowWrite:
+	case n.writes.stuckFor(n.Now) > slowWrite:
 		return Sick
 	case n.Now < n.writes.sickUntil && n.writes.lastTook > slowWrite:
 		return Sick

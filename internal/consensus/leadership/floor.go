@@ -83,15 +83,3 @@ func (n *Node) termFloor(best *evidence, participants Members) uint64 {
 	clock.Resume(n.Now, best.last.ClockMillis, walls, majorityOf(len(walls)))
 	return uint64(clock.Millis(n.Now) + FloorMarginMillis)
 }
-
-// outrankFormerRival has the group elect a leader above the term of a member that regrouped on an
-// old disk, and has since given that up (isRival). Storage nodes may have seen that member's fence,
-// which the floor has put far above this group's, and would never obey this group again.
-func (n *Node) outrankFormerRival(h Header) {
-	if n.leading == nil || h.DiskState != Stale || h.Applied.RegroupTerm <= n.hardState.Term {
-		return
-	}
-	self := uint64(n.hardState.Voter)
-	n.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &self, To: &self, Term: &h.Term})
-	n.drainRaft()
-}

@@ -123,9 +123,9 @@ func (n *Node) leaveGeneration(cluster, later uint64) {
 }
 
 // isRival says whether a message shows that this member is the only voter of a group that should
-// not exist. That happens if it has regrouped alone, on a disk from before the group grew. A true
-// only voter commits every change itself, so it has heard of every member, and no other member can
-// lead in its term or a later one.
+// not exist. That happens if it was put back with its memory to before the group grew. A true only
+// voter commits every change itself, so it has heard of every member, and no other member can lead
+// in its term or a later one.
 func (n *Node) isRival(m Message) bool {
 	voters := n.state.Members.Voters()
 	if n.rejoin != nil || len(voters) != 1 || voters[0].Voter != n.hardState.Voter ||

@@ -117,8 +117,10 @@ type Node struct {
 	// the group's clock has made up for a pause, it is that moment. A leader that has made up
 	// for it sets it to zero again (settlePause).
 	wokeAt time.Duration
-	// retiring says that the process is about to stop, and so will not stand for election.
-	retiring bool
+	// retiring says that the process is about to stop, and so will not stand for election. It
+	// was told so at retiredAt.
+	retiring  bool
+	retiredAt time.Duration
 	// listUnknownSince is when the member, though caught up, first did not find its --peers in the
 	// log. It is zero at all other times.
 	listUnknownSince time.Duration

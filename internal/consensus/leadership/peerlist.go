@@ -81,21 +81,29 @@ func (n *Node) peerApplied() (index uint64) {
 
 // outgrownBy lists the members whose --peers is not known to be long enough for so many voters.
 //
-// Suppose that a majority of some earlier list is a minority of those voters. If its disks are put
-// back to that time, it regroups alone, and leads a second group beside the true one. Nothing that
-// the group writes can prevent that, since the writes are what is undone. Only a longer --peers
-// makes such members ask the others (neededWith).
+// Suppose that a majority of some earlier list is a minority of those voters, and that its disks
+// are put back to that time. The list's other members normally know better (smalllists.go). But one
+// that has been removed may never have heard of that, or of the growth, and may still run. They
+// would regroup, and lead a second group beside the true one. Only a longer --peers makes them ask
+// the others (neededWith).
 func (n *Node) outgrownBy(voters int) (outgrown Members) {
 	for _, m := range n.state.Members {
 		isTooShortFor := func(list string) bool {
 			doubled := 2 * majorityOf(strings.Count(list, "="))
-			return doubled < voters && doubled >= n.peerCount(m) && listNames(list, m)
+			isShort := doubled < voters && doubled >= n.peerCount(m) && listNames(list, m)
+			return isShort && (n.mayHaveOlderMembers() || n.state.lacksOneOf(list))
 		}
 		if slices.ContainsFunc(n.state.Lists, isTooShortFor) {
 			outgrown = append(outgrown, m)
 		}
 	}
 	return outgrown
+}
+
+// lacksOneOf says whether a list has three members or more, of which one has been removed.
+func (s State) lacksOneOf(list string) bool {
+	members, _ := ParseMembers(list)
+	return len(members) >= 3 && len(s.Members.union(members)) > len(s.Members)
 }
 
 // listsWithVoters is what to keep of the lists when the present members change.

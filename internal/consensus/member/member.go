@@ -94,7 +94,8 @@ type published struct {
 	state  leadership.State
 	status Status
 	term   *Term
-	// next is closed when the leader, the term, the disk state or the list of members changes.
+	// next is closed when the leader, the term, the disk state or the list of members changes, and
+	// at each step of stopping.
 	next chan struct{}
 }
 
@@ -190,7 +191,7 @@ func (m *Member) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	housekeeping := time.NewTicker(housekeepingEvery)
 	defer housekeeping.Stop()
-	var waiting string
+	var waiting, delaying string
 	for m.err == nil {
 		select {
 		case <-ctx.Done():
@@ -213,6 +214,7 @@ func (m *Member) run(ctx context.Context) {
 				slog.Warn("this member takes no part yet", "why", why)
 			}
 			waiting = m.Status().Waiting
+			delaying = logDelayedVote(delaying, m.Status())
 		}
 		ready := m.node.Ready()
 		m.publish(ready.ServingState, ready.Applied)
@@ -283,6 +285,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	}
 	changed := v.term != old.term || v.status.Leader != old.status.Leader ||
 		v.status.DiskState != old.status.DiskState ||
+		v.status.Stopping != old.status.Stopping || v.status.Lingering != old.status.Lingering ||
 		!slices.Equal(v.state.Members, old.state.Members)
 	if changed {
 		v.next = make(chan struct{})
@@ -304,6 +307,23 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	}
 	logChange(old.status, v.status)
 	logVotes(old.state.Members, v.state.Members)
+}
+
+// logDelayedVote returns the names of the members that a fifth vote waits for, and reports them if
+// they differ from the last ones.
+func logDelayedVote(last string, s Status) string {
+	var names []string
+	for _, m := range s.Members {
+		if m.DelaysVote {
+			names = append(names, m.Name)
+		}
+	}
+	delaying := strings.Join(names, ",")
+	if delaying != last && delaying != "" {
+		slog.Warn("the fifth member gets no vote until these have caught up: start them, "+
+			"or remove any that is lost with `meridian member remove`", "members", delaying)
+	}
+	return delaying
 }
 
 // logVotes reports each member that has lost or gained its vote.
@@ -353,7 +373,8 @@ func logChange(was, is Status) {
 	}
 }
 
-// Retire prepares the member to stop. It waits until another member leads, unless no other could.
+// Retire prepares the member to stop. It waits until another member leads, unless no other could,
+// and until a silent third member has lost its vote, so that this one can reboot.
 func (m *Member) Retire(ctx context.Context) {
 	m.announce("", m.config.Name+" was being stopped")
 	m.do(m.node.Retire)
@@ -366,7 +387,7 @@ func (m *Member) Retire(ctx context.Context) {
 			}
 		}
 		handedOver := s.Leader != "" && s.Leader != s.Name
-		return handedOver || up < 2
+		return s.Stopping && !s.Lingering && (handedOver || up < 2)
 	})
 }
 

@@ -95,7 +95,7 @@ func TestAGroupOfOneSurvivesAKill(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1})
 	traffic := startTraffic(t, stockClient(t, c))
-	labtest.Must(t, c.Members[0].Reboot())
+	c.Members[0].Kill()
 	labtest.Must(t, c.Members[0].Start())
 	traffic.awaitService()
 }

@@ -1,10 +1,9 @@
 package safety
 
 import (
-	"context"
+	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -12,8 +11,8 @@ import (
 
 // copyOfOnlyVoter starts a group of one. It lays out a second machine with a copy of the member's
 // disk and its command line, which listens at another address.
-func copyOfOnlyVoter(t *testing.T, tls bool) (c *cluster.Cluster, original, twin *cluster.Node) {
-	c = labtest.Start(t, cluster.Config{Members: 1, TLS: tls})
+func copyOfOnlyVoter(t *testing.T) (c *cluster.Cluster, original, twin *cluster.Node) {
+	c = labtest.Start(t, cluster.Config{Members: 1})
 	original = c.Members[0]
 	spares, err := c.AddSpares(cluster.Member, 1)
 	labtest.Must(t, err)
@@ -26,45 +25,56 @@ func copyOfOnlyVoter(t *testing.T, tls bool) (c *cluster.Cluster, original, twin
 	return c, original, twin
 }
 
-func TestACopyOfAnOnlyVoterStopsIfItReachesTheOriginal(t *testing.T) {
-	c, original, twin := copyOfOnlyVoter(t, true)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for range 2 { // A supervisor would start it again.
-		labtest.Must(t, twin.Start())
-		err := twin.AwaitCrash(ctx)
-		if err == nil || !strings.Contains(err.Error(), "another process runs as member a") {
-			t.Fatalf("the copy does not stop for the original: %v\n%s", err, twin.LogTail(5))
+// awaitAdviceToRecover waits until `meridian status` says that only a recovery helps a member.
+func awaitAdviceToRecover(t *testing.T, n *cluster.Node) {
+	t.Helper()
+	labtest.Await(t, func() error {
+		printed, err := labtest.Run(t, "status", "--addr", n.Addr)
+		advice := "no other machine runs a member of this cluster"
+		words := strings.Join(strings.Fields(fmt.Sprint(printed, err)), " ")
+		isLogged := strings.Contains(n.LogTail(20), "meridian recover")
+		if !strings.Contains(words, advice) || !isLogged {
+			return fmt.Errorf("status says %s, and the log %s", words, n.LogTail(5))
 		}
-	}
-	labtest.Must(t, original.Crash())
-	labtest.Leader(t, c)
+		return nil
+	})
 }
 
-func TestAnOnlyVoterLeadsUnlessItsOwnCopyHasItsAddress(t *testing.T) {
-	c, original, twin := copyOfOnlyVoter(t, false)
-	// The member calls its address at once, and leads only 300 ms after a reboot.
-	leadsAfterReboot := func(n *cluster.Node) {
-		t.Helper()
-		labtest.Must(t, n.Reboot())
-		labtest.Must(t, n.Start())
-		labtest.Await(t, func() error {
-			labtest.Must(t, n.Crash())
-			return c.Current(t.Context(), n)
-		})
-	}
-	leadsAfterReboot(original) // It reaches itself.
+// The copy may find the original down, so nothing that it could ask would expose it.
+func TestACopyOfAnOnlyVoterGivesNothing(t *testing.T) {
+	t.Parallel()
+	c, original, twin := copyOfOnlyVoter(t)
+	given := idFromLeader(t, c)
 	original.Kill()
-	leadsAfterReboot(twin) // It reaches nobody.
-
-	labtest.Must(t, original.Wipe())
-	labtest.Must(t, original.Start())
+	labtest.Must(t, twin.Start())
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "init", "--addr", original.Addr)
-		if err != nil && c.Current(t.Context(), original) == nil {
-			return nil // The answer was lost.
+		status, err := c.Status(t.Context(), twin)
+		if err == nil && status.Leader == "" && !status.NeedsRecovery {
+			err = fmt.Errorf("the copy says %+v", status)
 		}
 		return err
 	})
-	leadsAfterReboot(twin) // It reaches a member of its name in another cluster.
+	if id := idFrom(t, c, twin); id != 0 {
+		t.Fatalf("the original has given ID %d, and the copy gives ID %d", given, id)
+	}
+	labtest.Must(t, original.Start())
+	if id := idFromLeader(t, c); id <= given {
+		t.Fatalf("ID %d was given, and later ID %d", given, id)
+	}
+}
+
+func TestAnOnlyVoterThatHasRebootedSaysHowToGoOn(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 1})
+	only := c.Members[0]
+	w := watchOrder(t, c, only)
+	given := idFromLeader(t, c)
+	labtest.Must(t, only.Reboot())
+	labtest.Must(t, only.Start())
+	awaitAdviceToRecover(t, only)
+	mustOperate(t, "recover", "--yes", "--addr", only.Addr)
+	w.awaitService(t)
+	if id := idFromLeader(t, c); id <= given {
+		t.Fatalf("ID %d was given, and later ID %d", given, id)
+	}
 }

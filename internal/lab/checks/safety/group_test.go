@@ -164,35 +164,33 @@ func flagOf(n *cluster.Node, flag string) string { return n.Args[slices.Index(n.
 // addTwo adds two members to a group of one, whose --peers still lists only itself. It returns what
 // the second command printed, once the second member has been admitted.
 func addTwo(t *testing.T, c *cluster.Cluster) (printed string) {
-	for range 2 {
+	for i := range 2 {
 		n, err := c.Add(cluster.Member)
 		labtest.Must(t, err)
 		printed = mustOperate(t, "member", "add", n.Name+"="+n.Addr, "--addr", c.Members[0].Addr)
 		labtest.Must(t, n.Start())
 		labtest.Await(t, func() error { return c.Current(t.Context(), n) })
-		awaitVoterCount(t, c, 2, c.Members[:2]...)
+		if i == 0 {
+			awaitVoterCount(t, c, 2, c.Members[:2]...)
+		}
 	}
 	return printed
 }
 
-// growToThree makes three voters of a group of one. The founder's next start is with its first
-// --peers again, which lists only itself.
+// growToThree makes three voters of a group of one. The founder is not restarted, and its --peers
+// lists only itself.
 func growToThree(t *testing.T, c *cluster.Cluster) {
-	founder := c.Members[0]
-	if printed := addTwo(t, c); !strings.Contains(printed, "outgrown the --peers of a.") {
-		t.Fatalf("`member add` does not ask for a restart: %s", printed)
+	if printed := addTwo(t, c); !strings.Contains(printed, "The others keep running.") {
+		t.Fatalf("`member add` asks for a restart: %s", printed)
 	}
-	defer setFlag(founder, "--peers", flagOf(founder, "--peers"))
-	labtest.Must(t, founder.Stop())
-	setFlag(founder, "--peers", flagOf(c.Members[2], "--peers"))
-	labtest.Must(t, founder.Start())
 	awaitVoterCount(t, c, 3, c.Members...)
 }
 
-// The last name sorts before the founder's, and takes its place in the list.
+// Until an upgrade is finalized, a member may run a release that needs a long --peers. The last
+// name sorts before the founder's, and takes its place in the list.
 func TestMemberAddNamesOnlyTheMembersThatMustRestart(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Members: 1})
+	c := labtest.Start(t, cluster.Config{Members: 1, Binary: labtest.BinaryAtFirstLevel(t)})
 	var printed string
 	for _, listed := range []string{"b=127.0.0.1:1", "c=127.0.0.1:2", "0=127.0.0.1:3"} {
 		printed = mustOperate(t, "member", "add", listed, "--addr", c.Members[0].Addr)

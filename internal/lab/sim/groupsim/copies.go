@@ -31,6 +31,7 @@ func (m *Member) Clone() *Member {
 	twin.Kill()
 	w.tracef("copy the disk of %s to %s", m.name, twin.name)
 	twin.peers = m.peers
+	twin.MaxFormatLevel = m.MaxFormatLevel
 	twin.disk = m.SaveDisk()
 	return twin
 }

@@ -35,7 +35,7 @@ func (s scene) mustRefuseToFinalize(why string) {
 }
 
 func TestFinalizingWaitsForEveryMemberEvenALearner(t *testing.T) {
-	play(t, 3, func(s scene) {
+	playAtLevel(t, 3, 1, func(s scene) {
 		s.upgrade(s.Members[:2]...)
 		s.mustRefuseToFinalize("c cannot read format level 2")
 		s.upgrade(s.Members[2])
@@ -72,7 +72,7 @@ func TestFinalizingWaitsForEveryMemberEvenALearner(t *testing.T) {
 
 func TestANewClusterUsesTheNewestLevelThatAllMembersRead(t *testing.T) {
 	for lowest := 1; lowest <= 2; lowest++ {
-		s := scene{New(0, 3), t}
+		s := scene{NewAtLevel(0, 3, 1), t}
 		s.install(s.Members[0], 2)
 		s.install(s.Members[1], 2)
 		s.install(s.Members[2], lowest)
@@ -89,7 +89,7 @@ func TestANewClusterUsesTheNewestLevelThatAllMembersRead(t *testing.T) {
 func TestARollbackThatRacesWithFinalizingIsRefusedOrWins(t *testing.T) {
 	outcomes := map[int]int{}
 	for seed := range uint64(200) {
-		s := scene{New(seed, 3), t}
+		s := scene{NewAtLevel(seed, 3, 1), t}
 		s.mustServe(time.Second)
 		s.upgrade(s.Members...)
 		s.watch = func(m *Member, ready leadership.Ready) {

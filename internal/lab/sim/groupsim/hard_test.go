@@ -27,6 +27,8 @@ type hardStorm struct {
 	rules rules
 	// changes, disasters and copies say which kinds of fault this seed has.
 	changes, disasters, copies bool
+	// moreFaults are drawn too.
+	moreFaults []func(*Member)
 
 	// snapshots are earlier disks by the member's name, from either of its machines.
 	snapshots map[string][]leadership.Log
@@ -81,6 +83,7 @@ func (s *hardStorm) run() {
 	}
 	faults = slices.DeleteFunc(faults, func(func(*Member)) bool { return s.random.IntN(4) == 0 })
 	faults = append(faults, s.crash)
+	faults = append(faults, s.moreFaults...)
 	if s.changes {
 		faults = append(faults, s.shrink, s.shrink, s.shrink, s.grow, s.grow)
 	}

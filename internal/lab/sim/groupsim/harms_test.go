@@ -15,6 +15,8 @@ func harmOf(safeguard string) string {
 var harms = map[string][]string{
 	`P\d: `: {
 		"forgotten-terms", "overrule-by-old-answers", "steer-in-a-dispute", "support-a-slow-leader",
+		"removed-member-overlooked",
+		"copy-regroups-alone", "founder-regroups-alone", "third-not-asked",
 		"open-in-a-dispute", "support-for-ever",
 		"lacking-vote-leaves-no-list",
 		"confirm-by-the-old-list", "empty-need-not-promise", "few-voters-regroup",
@@ -26,6 +28,7 @@ var harms = map[string][]string{
 		"vote-despite-outgrown-peers",
 	},
 	"no answer within": {
+		"no-last-chance", "old-release-unverified", "resigning-unverifies", "stopped-is-demoted",
 		"dispute-with-an-old-leader", "removal-shown-early", "time-not-taken",
 		"alive-by-an-old-list", "commit-does-not-count", "demote-on-one-word",
 		"elect-by-the-best-log", "elect-with-a-shorter-log", "regroup-only-with-an-idle-disk",
@@ -63,8 +66,9 @@ var harms = map[string][]string{
 	"no answer within|needless election": {
 		"nobody-is-overruled",
 	},
-	"they go on at":         {"no-floor-for-ids"},
-	"has kept its voter ID": {"own-future-overlooked"},
+	"has not stored the growth": {"fifth-vote-at-once"},
+	"they go on at":             {"no-floor-for-ids"},
+	"has kept its voter ID":     {"own-future-overlooked"},
 	"say what is wrong": {
 		"lists-always-compared", "lists-never-compared",
 	},
@@ -93,7 +97,6 @@ var harms = map[string][]string{
 	"bytes were sent for an entry":       {"repeat-large-entries"},
 	"still leads a group of its own":     {"rival-leads-on"},
 	"in one message":                     {"states-always-whole"},
-	"has led under the fence":            {"stay-below-a-rival"},
 	"a term that its disk does not have": {"vote-before-disk"},
 	"a stays at entry":                   {"fork-overlooked", "longer-fork-overlooked"},
 	"on the word of a deposed leader":    {"deposed-leader-judges"},

@@ -140,7 +140,6 @@ func TestVoterIDsThatOutliveARegroupingCannotOutrankIt(t *testing.T) {
 		s.loses = nil
 		s.Run(time.Second)
 
-		s.powerCut(b)
 		s.powerCut(a, c)
 		s.Run(3 * time.Second)
 	})
@@ -229,16 +228,20 @@ func TestADiskFromBeforeTheGroupGrewAsksEveryoneInPeers(t *testing.T) {
 	})
 }
 
-// With --peers out of date as well, nothing tells a that it is not alone until the others call.
+// Member a is put back with its memory, so nothing tells it that it is not alone until others call.
 func TestAnOnlyVoterStopsWhenAMemberThatItNeverKnewCalls(t *testing.T) {
 	play(t, 1, func(s scene) {
 		a, old := s.growFromOne()
+		s.handOver(s.followers()[0]) // Otherwise it would share a fence with the true group.
+		s.Run(time.Second)
 		s.Isolate(a)
-		s.rollBack(a, old)
+		a.PutBackDisk(old)
+		a.marker = old.Stamp
+		a.Start()
 		s.Run(3 * time.Second)
 		s.Heal()
 		s.Run(time.Second)
-		s.excuse("short-peers-again")
+		s.excuse("memory-rolled-back")
 		if len(a.node.State().Members) != 3 {
 			t.Fatalf("a still leads a group of its own: %+v", a.Status())
 		}
@@ -357,15 +360,15 @@ func TestARegroupingDoesNotCompleteAPromotionThatOnlyOneVoterHas(t *testing.T) {
 			return to == b && message.Raft != nil
 		}
 		s.RunUntil(time.Second, func() bool { return len(a.disk.Last().Members.Voters()) == 3 })
-		s.powerCut(a, b, c)
+		s.powerCut(a, c)
 		s.loseAdmissionsTo(b)
 		s.awaitCurrent(a)
-		b.Kill()
+		s.Isolate(b)
 		s.reserve()
 		c.Kill()
 		s.loses = nil
 		s.rollBack(a, old)
-		b.Start()
+		s.Heal()
 		s.Run(3 * time.Second)
 	})
 }
@@ -409,7 +412,8 @@ func TestARegroupingThatWasAbandonedDoesNotShrinkTheVoters(t *testing.T) {
 		c.Kill()
 		s.loses = nil
 		a.TakeAddress()
-		s.powerCut(a, b)
+		a.Start()
+		s.powerCut(b)
 		s.mustNotServe()
 	})
 }

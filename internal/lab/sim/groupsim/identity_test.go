@@ -67,7 +67,7 @@ func TestEvidenceNeverExpires(t *testing.T) {
 }
 
 func TestAGroupOfThreeOutlastsRebootsWhileOneMemberIsDown(t *testing.T) {
-	for _, who := range []string{"the leader", "the follower", "both"} {
+	for _, who := range []string{"the leader", "the follower"} {
 		play(t, 3, func(s scene) {
 			down := s.followers()[0]
 			down.Kill()
@@ -75,7 +75,7 @@ func TestAGroupOfThreeOutlastsRebootsWhileOneMemberIsDown(t *testing.T) {
 			for range 3 {
 				leader := s.Leader()
 				for _, m := range s.Members {
-					if m != down && (who == "both" || (m == leader) == (who == "the leader")) {
+					if m != down && (m == leader) == (who == "the leader") {
 						m.Reboot()
 						m.Start()
 					}

@@ -57,7 +57,8 @@ func (w *World) addMember() *Member {
 			name:  string(rune('a' + len(w.Members))),
 			rate:  0.99 + w.random.Float64()/50,
 		},
-		DiskTime: time.Millisecond,
+		DiskTime:       time.Millisecond,
+		MaxFormatLevel: w.firstLevel,
 	}
 	w.Members = append(w.Members, m)
 	return m

@@ -104,6 +104,12 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 					Old:  "Len()] = m.Voter",
 					New:  "Len()] = m.ID()",
 				},
+				// A running clock would make up for all that.
+				{
+					File: leadership + "quorumcheck.go",
+					Old:  "now >= s.supportEnd",
+					New:  "false",
+				},
 			},
 			"TestARemovedMemberCannotAnswerPolls", "P1",
 		},

@@ -98,28 +98,6 @@ func TestMembersThatAreAllPutBackRepeatNothing(t *testing.T) {
 	}
 }
 
-// Storage nodes obey the highest fence that they have seen, which may be that of the false group.
-func TestTheGroupOutranksAFounderThatHasLedAlone(t *testing.T) {
-	play(t, 1, func(s scene) {
-		a, old := s.growFromOne()
-		s.Isolate(a)
-		s.rollBack(a, old)
-		s.Run(3 * time.Second)
-		rival := a.serving.Fence()
-		s.Heal()
-		s.Run(time.Second)
-		s.excuse("short-peers-again")
-		for _, m := range s.Members {
-			if is := m.serving.Fence(); !rival.Before(is) {
-				t.Fatalf("a has led under the fence %v, and %s is at %v", rival, m.name, is)
-			}
-		}
-		if !s.Serves(time.Second) {
-			t.Fatal("the group does not serve")
-		}
-	})
-}
-
 // Member c has been cut off, and has kept the group's time. The other two give timestamps that are
 // 3 s ahead, as after any change of leader, and are then put back. Any of the three may lead next.
 func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
@@ -148,7 +126,7 @@ func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
 // minority are then put back, and reach only a founder that has been cut off since.
 func TestFoundersWhosePeersAreOutgrownLeadNoSecondGroup(t *testing.T) {
 	for _, size := range []int{1, 3} {
-		play(t, size, func(s scene) {
+		playAtEachLevel(t, size, func(s scene) {
 			founders := s.Members[:size]
 			damaged := founders[:size/2+1]
 			if s.Leader() != founders[0] {
@@ -179,7 +157,7 @@ func TestFoundersWhosePeersAreOutgrownLeadNoSecondGroup(t *testing.T) {
 }
 
 func TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted(t *testing.T) {
-	play(t, 3, func(s scene) {
+	playAtLevel(t, 3, 1, func(s scene) {
 		for range 2 {
 			s.AddMember(s.Leader())
 			s.Run(time.Second)
@@ -226,7 +204,7 @@ func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
 
 // Just after a recovery, a group of two has one voter, although it never had a list of one.
 func TestARecoveredMemberWhosePeersAreOutgrownLeadsNoSecondGroup(t *testing.T) {
-	play(t, 2, func(s scene) {
+	playAtEachLevel(t, 2, func(s scene) {
 		a := s.Members[0]
 		b := s.Members[1]
 		s.recoverAlone(a)
@@ -247,7 +225,7 @@ func TestARecoveredMemberWhosePeersAreOutgrownLeadsNoSecondGroup(t *testing.T) {
 func TestAnEvenGroupThatLackedAVoteLeadsNoSecondGroup(t *testing.T) {
 	for name, size := range map[string]int{"two": 2, "four": 4} {
 		t.Run(name, func(t *testing.T) {
-			play(t, size, func(s scene) {
+			playAtEachLevel(t, size, func(s scene) {
 				a := s.Members[0]
 				if s.Leader() != a {
 					s.handOver(a)
@@ -267,7 +245,7 @@ func TestAnEvenGroupThatLackedAVoteLeadsNoSecondGroup(t *testing.T) {
 
 // A group of four has three voters for a moment whenever a member has rebooted.
 func TestAGroupOfFourThatReplacedAVoterIDLeadsNoSecondGroup(t *testing.T) {
-	play(t, 4, func(s scene) {
+	playAtEachLevel(t, 4, func(s scene) {
 		a, b, c := s.three()
 		d := s.Members[3]
 		s.loses = func(from, _ *Member, message leadership.Message) bool {

@@ -51,7 +51,11 @@ func TestAnOldDiskDoesNotElectAStaleMember(t *testing.T) {
 func TestAGroupComesBackByItself(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
 		play(t, size, func(s scene) {
-			for _, stop := range []func(*Member){(*Member).Kill, (*Member).Reboot} {
+			stops := []func(*Member){(*Member).Kill}
+			if size >= 3 {
+				stops = append(stops, (*Member).Reboot)
+			}
+			for _, stop := range stops {
 				for _, m := range s.Members {
 					stop(m)
 				}

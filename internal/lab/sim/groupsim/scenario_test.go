@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 // Time is simulated here, so these tests may say how long things take.
@@ -18,8 +19,18 @@ type scene struct {
 
 // play runs a scenario on several seeds, each from a group that has settled.
 func play(t *testing.T, size int, scenario func(s scene)) {
+	playAtLevel(t, size, version.MaxFormatLevel, scenario)
+}
+
+// playAtEachLevel is for a promise that holds both before and after an upgrade is finalized.
+func playAtEachLevel(t *testing.T, size int, scenario func(s scene)) {
+	playAtLevel(t, size, 1, scenario)
+	play(t, size, scenario)
+}
+
+func playAtLevel(t *testing.T, size, level int, scenario func(s scene)) {
 	for seed := range uint64(5) {
-		s := scene{New(seed, size), t}
+		s := scene{NewAtLevel(seed, size, level), t}
 		s.mustServe(time.Second)
 		s.Run(6 * time.Second)
 		scenario(s)

@@ -246,7 +246,8 @@ func (s *storm) recover() {
 }
 
 // stoppedWithFewVoters says whether the group rightly waits for `meridian recover`: a status says
-// so, and in the best log a majority of the voters really is a minority of the members.
+// so, and in the best log a majority of the voters really is a minority of the members, or there
+// are fewer than three voters, and no third member that has had a vote.
 func (s *storm) stoppedWithFewVoters() bool {
 	var best leadership.Log
 	advised := false
@@ -257,7 +258,9 @@ func (s *storm) stoppedWithFewVoters() bool {
 		advised = advised || strings.Contains(m.Status().Waiting, "the group stopped while it had")
 	}
 	hasFew := func(members leadership.Members) bool {
-		return 2*(len(members.Voters())/2+1) < len(members)
+		voters := len(members.Voters())
+		isSmall := voters == 1 || (voters == 2 && len(members.Intended()) == 2)
+		return 2*(voters/2+1) < len(members) || isSmall
 	}
 	return advised && s.count(func(m *Member) bool {
 		return leadership.CompareLogs(m.disk, best) == 0 &&

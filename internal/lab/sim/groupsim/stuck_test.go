@@ -226,12 +226,12 @@ func TestARecoveryIsRefusedWhileAVerifiedMajorityRuns(t *testing.T) {
 	})
 }
 
-// The only member crashes again and again, each time between a write and the move of its rollback
+// A member crashes again and again, each time between a write and the move of its rollback
 // marker. The first of those writes stores a new voter ID, so no start finds the disk verified.
 func TestCrashesBeforeTheMarkerMovesLeaveADiskUnverified(t *testing.T) {
-	play(t, 1, func(s scene) {
+	play(t, 3, func(s scene) {
 		a := s.Members[0]
-		s.powerCut(a)
+		s.powerCut(s.Members...)
 		for i := range 4 {
 			isDue := func() bool { return a.writing != nil && (i > 0 || a.writing.Voter != 0) }
 			if !s.RunUntil(time.Second, isDue) {
@@ -244,7 +244,7 @@ func TestCrashesBeforeTheMarkerMovesLeaveADiskUnverified(t *testing.T) {
 				t.Fatalf("after %d crashes the disk is %s", i+1, state)
 			}
 		}
-		s.mustServe(time.Second)
+		s.mustAllVoteIn(1)
 	})
 }
 
@@ -307,7 +307,10 @@ func TestAGroupComesBackIfOnlyTheSecondMemberKnowsOfACommit(t *testing.T) {
 		if leadership.CompareLogs(a.disk, b.disk) != 0 || a.disk.Commit >= b.disk.Commit {
 			t.Fatal("the logs differ in more than their commit indexes, or not at all")
 		}
-		s.powerCut(a, b)
+		b.Kill()
+		b.HangDisk(false)
+		s.powerCut(a)
+		b.Start()
 		s.mustServe(2 * time.Second)
 	})
 }

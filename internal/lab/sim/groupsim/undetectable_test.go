@@ -11,28 +11,6 @@ import (
 // Each of these faults looks like a harmless event to every process that can be reached, so no fix
 // is known to be possible. The tests show the harm, and each journal entry has the argument.
 
-// The disk of a group of one is copied to a second machine, and both run. The copy sees a reboot.
-func TestTwoCopiesOfAnOnlyVoterDoNotBothLead(t *testing.T) {
-	knownbug.Expect(t, "only-voter-copied", "leads with IDs up to")
-	play(t, 1, func(s scene) {
-		twin := s.Members[0].Clone()
-		s.reserve()
-		twin.Start()
-		s.Run(5 * time.Second)
-	})
-}
-
-// The founder had been restarted with all three in --peers, and is now given its first list again.
-func TestAFounderWithItsOldDiskAndItsOldPeersLeadsNoSecondGroup(t *testing.T) {
-	knownbug.Expect(t, "short-peers-again", " answered from term ")
-	play(t, 1, func(s scene) {
-		a, old := s.growFromOne()
-		s.Isolate(a)
-		s.rollBack(a, old)
-		s.Run(3 * time.Second)
-	})
-}
-
 // Member c has no contact with the others, which serve on, and the operator reaches only c. To both
 // this is the loss of a and b.
 func TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 // epochMillis is the true time at which every world begins.
@@ -48,6 +49,8 @@ type World struct {
 	now    time.Duration
 	events events
 	posted uint64
+	// firstLevel is the MaxFormatLevel of each new machine.
+	firstLevel int
 	// newestFormatLevel is the highest MaxFormatLevel that any member has been started with.
 	newestFormatLevel int
 	// advised says that the group came to need an operator at the end of a storm.
@@ -107,13 +110,17 @@ func (h *host) monotonic() time.Duration {
 }
 
 // New starts a group with empty disks.
-func New(seed uint64, size int) *World {
+func New(seed uint64, size int) *World { return NewAtLevel(seed, size, version.MaxFormatLevel) }
+
+// NewAtLevel is New with members that read formats only up to a level.
+func NewAtLevel(seed uint64, size, level int) *World {
 	w := &World{
-		random:  rand.New(rand.NewPCG(seed, 0)),
-		Latency: 200 * time.Microsecond,
-		cuts:    map[[2]*host]bool{},
-		wires:   map[[2]*host]*wire{},
-		checker: newChecker(),
+		firstLevel: level,
+		random:     rand.New(rand.NewPCG(seed, 0)),
+		Latency:    200 * time.Microsecond,
+		cuts:       map[[2]*host]bool{},
+		wires:      map[[2]*host]*wire{},
+		checker:    newChecker(),
 	}
 	var peers leadership.Members
 	for range size {
