@@ -179,7 +179,7 @@ func TestHeartbeatsOfALargeLockSurviveACrash(t *testing.T) {
 	}
 	c.Stores[0].Kill()
 	labtest.Must(t, c.Stores[0].Start())
-	node, route = gateway.leaderOf("x")
+	node, route = gateway.leaderOf("y") // A write of x would roll its lock back.
 	scan := &kvrpcpb.ScanLockRequest{Context: route, MaxVersion: math.MaxUint64}
 	found, err := node.KvScanLock(ctx, scan)
 	if len(found.GetLocks()) != 1 || found.Locks[0].LockTtl != count {
