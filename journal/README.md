@@ -130,6 +130,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [group-simulator](group-simulator.md) | How the members' simulator reaches the hard states, and what its mutants show. |
 | [storage-simulator](storage-simulator.md) | How whole storage nodes run repeatably from a seed. |
 | [model-check](model-check.md) | How Spin checks the members' rules, and the seven holes that modelling found. |
+| [quick-tests](quick-tests.md) | How simulated time, shared builds of mutants and one scheduler shortened a run of all tests. |
 | [flaky-tests](flaky-tests.md) | How rare test failures were brought out, and the defects behind them. |
 | [getting-through-ci](getting-through-ci.md) | Each failure that kept this version out of CI, with its cause and its rate before and after. |
 | [regression-tests](regression-tests.md) | Which test guards each case of issues 11 and 12, and whether it reaches that case. |

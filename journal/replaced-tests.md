@@ -739,3 +739,14 @@ changes have had no second reader.
 | `drill.TestAGroupOfOneSurvivesAKill` | It kills without a reboot. `safety.TestAnOnlyVoterThatHasRebootedSaysHowToGoOn` has the reboot. |
 | `safety.TestACopyOfAnOnlyVoterStopsIfItReachesTheOriginal`, `TestAnOnlyVoterLeadsUnlessItsOwnCopyHasItsAddress` | `TestACopyOfAnOnlyVoterGivesNothing` |
 | `safety.TestMemberAddNamesOnlyTheMembersThatMustRestart`, `groupsim.TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted` | They run at format level 1. `growToThree` now demands that no restart is asked for. |
+
+## Changes that made the tests quick
+
+No test was removed, and no assertion, limit or workload was changed. [The entry](quick-tests.md)
+has the reasons. Nobody but their author has reviewed these changes yet.
+
+| change | what it keeps, and what it does not |
+|---|---|
+| 212 scripted tests of `internal/store` and 76 of `internal/placement` run in simulated time, on three seeds. | All passed on 25 seeds, and every mutant still dies with its own message. They meet real threads and sockets only in `make race`. Their limits of time now count waiting, but not computing. |
+| Each top-level test runs in a process of its own. `make faults` replaces `make heavy` and `make known-bugs`. | `TestEveryTestIsRunByExactlyOneTarget` shows that none is left out. The timeout is 20 minutes for each test, and longer on under 16 cores. It was 20 minutes for a heavy test, and 3 hours for a package. |
+| Fifteen tests have the mark `//suite:quiet`, and run last. Simulators run at the lowest priority. | Their limits are the same, but twelve of them **meet less contention** than before. The other three are torture's, which already ran alone. Torture's mutants now run beside other tests. |
