@@ -704,7 +704,7 @@ timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefu
 | The three `TestAFirstTryIsRefused...` (two marked), `TestALateCopyOfADeleteRangeDestroysNoLaterCommit` | The refusal, and `TestALateWriteUndoesNothingAfterItsKeyWasRead`. |
 | `TestADeleteRangeThatSucceedsHasDeletedItsKeys` (marked), and its guarded twin | The refusal, and `TestADeletionOfASpanThatSucceedsHasDeletedItsKeys`. |
 | `TestARepeatedDeleteRangeIsRefusedOnceAtMost` (marked) | The refusal, and `TestADeletionOfASpanCanBeRepeatedAfterItsLeadersHaveMoved`, which allows no refusal. |
-| `TestTransactionalClientsCanWalkAcrossALongRawBound` (marked), `TestASplitAtARawKeyPartsTheKeysAroundIt`, `TestASplitAtARawKeyLeavesTransactionalKeysInReach` | `TestNoRequestSplitsARangeAtALongRawKey`, `TestANodePlansNoSplitAtALongRawKey`, and `TestRawKeysThroughAnUpgradeARollbackAndTheirConversion`, which crosses an old bound. |
+| `TestTransactionalClientsCanWalkAcrossALongRawBound` (marked), `TestASplitAtARawKeyPartsTheKeysAroundIt`, `TestASplitAtARawKeyLeavesTransactionalKeysInReach` | `TestNoRequestSplitsARangeAtALongRawKey`, `TestANodePlansNoSplitAtALongRawKey`, `TestSplitRegionsRefusesABoundThatIsNoEncodedKey` (beside which `TestScatterAndSplitRegionsSendCommands` now splits at an encoded key), and `TestRawKeysThroughAnUpgradeARollbackAndTheirConversion`, which crosses an old bound. |
 | `TestDeleteRangeGivesTheDiskSpaceBack` | `TestDeletingASpanGivesTheDiskSpaceBack`, with the same sizes and limits and a GC, and `TestADropGivesTheDiskSpaceBack`. |
 | `TestOneCallDropsATableThatSpansRanges`, `TestDeletingAPrimaryKeysSpanLosesNoWriteOutsideIt` and `fullranges` called `DeleteRange`. | They call `DeleteSpan`. |
 | `TestRawBatchesAndSwaps`, `TestDeleteRangeRemovesOnlyItsOwnKindOfKeys`, and the raw keys in the other tests of `kvapi` | `TestStoredRawKeysAreReadInBatches` and `TestALoggedDeleteRangeRemovesOnlyItsOwnKindOfKeys`. Raw keys are stored by replaying old log entries, and oversized batches hold prewrites. `TestAnOldLogHasTheSameEffectAsUnderItsOwnRelease` compares all such entries with release 0.1.1. |

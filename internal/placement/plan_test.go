@@ -209,19 +209,20 @@ func TestScatterAndSplitRegionsSendCommands(t *testing.T) {
 	}))
 	stream := a.tell(three()...)
 
+	const bound = "k\x00\x00\x00\x00\x00\x00\x00\xf8"
 	split := make(chan *pdpb.SplitRegionsResponse)
 	go func() {
 		answer, _ := a.pd.SplitRegions(g.ctx, &pdpb.SplitRegionsRequest{
 			Header:    header(),
-			SplitKeys: [][]byte{[]byte("k")},
+			SplitKeys: [][]byte{[]byte(bound)},
 		})
 		split <- answer
 	}()
 	want(t, "split", a.next(stream).SplitRegion, &pdpb.SplitRegion{
 		Policy: pdpb.CheckPolicy_USEKEY,
-		Keys:   [][]byte{[]byte("k")},
+		Keys:   [][]byte{[]byte(bound)},
 	})
-	stream = a.tell(report(200, "g", "k", 4, 1), report(400, "k", "p", 4, 1))
+	stream = a.tell(report(200, "g", bound, 4, 1), report(400, bound, "p", 4, 1))
 	want(t, "new regions", (<-split).GetRegionsId(), []uint64{400})
 
 	scattered, err := a.pd.ScatterRegion(g.ctx, &pdpb.ScatterRegionRequest{
@@ -257,6 +258,18 @@ func TestSplitRegionsCutsASuffixOffAnEncodedKey(t *testing.T) {
 		Header: header(), SplitKeys: [][]byte{[]byte(encoded + "\x00")},
 	})
 	want(t, "the bound", a.next(stream).SplitRegion.GetKeys(), [][]byte{[]byte(encoded)})
+}
+
+func TestSplitRegionsRefusesABoundThatIsNoEncodedKey(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	request := &pdpb.SplitRegionsRequest{Header: header(), SplitKeys: [][]byte{[]byte("k")}}
+	want(t, "the refusal", g.refusal(a.pd.SplitRegions(g.ctx, request)).GetType(),
+		pdpb.ErrorType_INVALID_VALUE)
 }
 
 func TestASplitAtALongKeyIsRefused(t *testing.T) {
