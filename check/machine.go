@@ -105,7 +105,7 @@ func (m *machine) start() {
 	}
 	args = append(args, "--listen", m.addr())
 	args = append(args, m.flags...)
-	if l.trustsRelays && m.role != "store" {
+	if (l.trustsRelays || !l.tls) && m.role != "store" {
 		args = append(args, "--trust-relays")
 	}
 	if l.tls {

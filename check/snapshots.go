@@ -11,8 +11,6 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv"
 	"github.com/tikv/client-go/v2/txnkv/txnsnapshot"
-
-	"github.com/ledgerline/meridian/stockclient"
 )
 
 // The scenario in this file reads twice through one snapshot of the stock client. What that has
@@ -69,7 +67,6 @@ func (l *lab) expectIn(snapshot *txnsnapshot.KVSnapshot, what, key, want string)
 
 func moveSnapshotsBack(l *lab) {
 	c := l.newTxnClient()
-	stockclient.WrapTxn(c)
 	for range 5 {
 		l.retry("moving a snapshot back", func() error {
 			p := l.newPayment(c)
@@ -89,7 +86,6 @@ func moveSnapshotsBack(l *lab) {
 // rereadLatestVersions passes over a payment's lock, and reads again once that has committed.
 func rereadLatestVersions(l *lab) {
 	c := l.newTxnClient()
-	stockclient.WrapTxn(c)
 	for range 5 {
 		l.retry("reading the latest version twice", func() error {
 			p := l.newPayment(c)

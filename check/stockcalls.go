@@ -15,8 +15,6 @@ import (
 	"github.com/tikv/client-go/v2/tikvrpc"
 	"github.com/tikv/client-go/v2/txnkv"
 	"google.golang.org/grpc"
-
-	"github.com/ledgerline/meridian/stockclient"
 )
 
 // The two scenarios in this file make the same calls of client-go. One follows all the advice of
@@ -135,9 +133,6 @@ func deleteHastily(isGuarded bool) func(*lab) {
 	return func(l *lab) {
 		c := l.newTxnClient()
 		deleteRange := c.DeleteRange
-		if isGuarded {
-			stockclient.WrapTxn(c)
-		}
 		l.fault("delete spans with short deadlines")
 		end := l.now() + time.Minute
 		var limit time.Duration
@@ -168,9 +163,6 @@ func getBatchesHastily(isGuarded bool) func(*lab) {
 	return func(l *lab) {
 		defer config.UpdateGlobal(func(c *config.Config) { c.EnableAsyncBatchGet = true })()
 		c := l.newTxnClient()
-		if isGuarded {
-			stockclient.WrapTxn(c)
-		}
 		ts := l.timestamp(c)
 		l.fault("read batches with short deadlines")
 		end := l.now() + 30*second

@@ -22,8 +22,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-
-	"github.com/ledgerline/meridian/stockclient"
 )
 
 // In the scenario of this file, a thief takes the place of a storage node, with its certificate.
@@ -152,13 +150,11 @@ func (l *lab) txnReader(name string, c *txnkv.Client) reader {
 	}}
 }
 
-// newReaders returns clients of both kinds, with and without the guards of package stockclient.
 func (l *lab) newReaders() []reader {
 	raw, err := rawkv.NewClientWithOpts(l.load, l.seeds(),
 		rawkv.WithSecurity(l.security("gateway")))
 	must(err)
 	txns := l.newTxnClient()
-	stockclient.WrapTxn(txns)
 	return []reader{
 		rawReader("a guarded", raw), l.txnReader("a guarded", txns),
 		rawReader("a plain", l.newRawClient()), l.txnReader("a plain", l.newTxnClient()),

@@ -3,6 +3,7 @@ FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 COPY client/go.mod client/go.sum client/
+COPY stockclient/go.mod stockclient/go.sum stockclient/
 RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /out/ ./cmd/meridian ./cmd/meridian-store && mkdir /out/data

@@ -34,6 +34,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 | entry | what it decides |
 |---|---|
+| [transaction-client](transaction-client.md) | Why transactions have a client of our own, and `client-go` is refused by default. |
 | [stock-client](stock-client.md) | Why its timestamp stream bypasses grpc-go. |
 | [stock-steering](stock-steering.md) | How it is sent to followers and relays, and moved without errors. |
 | [stock-shortcut](stock-shortcut.md) | How its request is served without a goroutine of its own. |

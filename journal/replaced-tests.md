@@ -750,3 +750,27 @@ has the reasons. Nobody but their author has reviewed these changes yet.
 | 212 scripted tests of `internal/store` and 76 of `internal/placement` run in simulated time, on three seeds. | All passed on 25 seeds, and every mutant still dies with its own message. They meet real threads and sockets only in `make race`. Their limits of time now count waiting, but not computing. |
 | Each top-level test runs in a process of its own. `make faults` replaces `make heavy` and `make known-bugs`. | `TestEveryTestIsRunByExactlyOneTarget` shows that none is left out. The timeout is 20 minutes for each test, and longer on under 16 cores. It was 20 minutes for a heavy test, and 3 hours for a package. |
 | Fifteen tests have the mark `//suite:quiet`, and run last. Simulators run at the lowest priority. | Their limits are the same, but twelve of them **meet less contention** than before. The other three are torture's, which already ran alone. Torture's mutants now run beside other tests. |
+## Changes that came with the client of transactions
+
+No second reader has checked these yet. [The decision](transaction-client.md) refuses `client-go` by default, so a marked test that demanded
+safety of that client has two successors: one shows the refusal, and one plays the scene through `client/txn`. Without a package, a successor is in
+`internal/lab/checks/txntest`. "Refused" is `TestClientGoIsRefusedByDefault`, and "no node" is `TestUnderTLSAGatewayIsToldOfNoStorageNode`.
+
+| what has gone | the refusal | the same scene |
+|---|---|---|
+| The marked `TestStockTimestampsRiseWhenCallsHaveDeadlines` | refused; a bare `GetTS` cannot be | `TestCallsThatEndEarlySpoilNoLaterOne`, and the unchanged test of `WrapPD` |
+| The marked `TestAThiefPlantsNoRouteInAStockClient`, and `TestAThiefPlantsNoRouteInAGuardedClient` | `safety.TestClientGoNeverReachesAThief`, no node | `safety.TestAThiefPlantsNoRoute` |
+| The marked `TestAThiefAddsNoKeyToAStockClientsReads`, `TestAThiefAddsNoKeyToAGuardedClientsReads`, and `stockclient/pairs_test.go` | the same | `safety.TestAThiefAddsNoKeyToAnyRead`, `TestEveryKindOfReplyIsCheckedForForeignKeys` |
+| The marked `TestAThiefCannotUndoACommitInARangeThatItHasNoReplicaOf`, which confirmed a commit by hand at its primary key | no node | `safety.TestAThiefCannotUndoAConfirmedWriteInARangeThatItHasNoReplicaOf`, whose mutant is the old scene |
+| The marked `TestAFalseLockMakesNoClientDenyACommit`, and `TestAFalseLockDoesNotChangeWhatTxnStatusSays` | no node | `TestAFalseLockMisleadsOnlyItsAuthor`. It lacks the case of a false "committed", which has the same code. |
+| The marked `TestAnExpiredBatchGetHoldsUpNoLaterRead`, and `TestAGuardedClientsExpiredBatchGetHoldsUpNoLaterRead` | refused | `TestCallsThatEndEarlySpoilNoLaterOne` |
+| The marked `TestAReverseScanOutlivesAMergeIntoTheFirstRange` | refused | `TestAReverseScanOutlivesAMerge`, `drill.TestScansAreWholeWhileRangesSplitAndMerge` |
+| The marked `TestEtcdsClientKeepsTheRelaysWhomeverItAsks` and `TestEtcdsClientKeepsRelaysThatAreNotTrusted` | refused | `TestTransactionsOutliveEachRelayThatWasGiven`. Its client is given only relays, but is not kept from the member. |
+
+| change | why |
+|---|---|
+| `TestEtcdsClientUsesNoOtherClusterAtAMembersAddress` has lost its mark. The other cluster no longer admits `client-go` when it takes the address. | That is the default. `TestTransactionsUseNoOtherClusterAtAMembersAddress` is the same scene through `client/txn`. |
+| `TestAStockClientStartsThoughItCannotReachARelay` has lost its mark. | Its bug is fixed. The lab gives `--trust-relays` to all other clusters without TLS, so that their tests steer as before. |
+| Tests of `client-go` itself, of the guards against it, and of etcd's keys, turn `admit_client_go` on. | Nothing else in them has changed. |
+| The bank, and tests that only needed some transactions, use `client/txn`. | The bank now leaves an attempt in doubt only after `ErrUndetermined`, which is stricter. It counts `ErrWentBack` where it counted the stock client's panics. |
+| The register's direct clients take nodes' addresses from `client.Router`. | Under TLS, `GetStore` is refused to their certificate. |

@@ -6,7 +6,6 @@ import (
 	"log"
 	"time"
 
-	"github.com/tikv/client-go/v2/txnkv"
 	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/meridian/stockclient"
@@ -24,17 +23,4 @@ func ExampleWrapPD() {
 	ctx, cancel := context.WithTimeout(life, time.Second)
 	defer cancel()
 	fmt.Println(client.GetTS(ctx))
-}
-
-func ExampleWrapTxn() {
-	client, err := txnkv.NewClient([]string{"127.0.0.1:2379"})
-	if err != nil {
-		log.Fatal(err)
-	}
-	stockclient.WrapTxn(client)
-	defer client.Close()
-
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	fmt.Println(client.GetTimestamp(ctx))
 }

@@ -29,10 +29,8 @@ import (
 const RequestSource = "meridian-txn"
 
 const (
-	// A call is given up after firstTimeout, since its node may be frozen or cut off. The timeout
-	// then doubles, so that a node which is only slow gets few repeats, and finishes one of them.
-	firstTimeout = 2 * time.Second
-	maxTimeout   = 16 * time.Second
+	// callTimeout ends a call that is neither answered nor superseded (successor.go).
+	callTimeout = 15 * time.Second
 
 	// The pauses between tries double between these bounds.
 	minPause = 2 * time.Millisecond
@@ -47,7 +45,12 @@ type target struct {
 	route   *client.Route
 	replica client.Replica
 	node    tikvpb.TikvClient
-	timeout time.Duration
+	db      *DB
+}
+
+func (db *DB) targetAt(route *client.Route, replica client.Replica) (target, error) {
+	conn, err := db.nodes.at(replica.Addr)
+	return target{route, replica, tikvpb.NewTikvClient(conn), db}, err
 }
 
 // header returns the context for a request.
@@ -85,10 +88,15 @@ func call[Request any, Reply interface{ GetRegionError() *errorpb.Error }](
 	method func(tikvpb.TikvClient, context.Context, Request, ...grpc.CallOption) (Reply, error),
 	request Request,
 ) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, to.timeout)
-	defer cancel()
+	ctx, stop := context.WithTimeout(ctx, callTimeout)
+	defer stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(lateCall, func() { to.awaitSuccessor(ctx, cancel) }).Stop()
 	reply, err := method(to.node, ctx, request)
 	switch {
+	case err != nil && ctx.Err() != nil:
+		return reply, lostCall{context.Cause(ctx)}
 	case err != nil:
 		return reply, lostCall{err}
 	case reply.GetRegionError() != nil:
@@ -108,59 +116,67 @@ func (db *DB) atLeader(
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	defer context.AfterFunc(db.life, cancel)()
-	timeout := firstTimeout
+	var s search
 	var pauses backoff
-	var lastFailure error
 	for {
 		route, err := locate(ctx)
 		if err != nil {
-			return errors.Join(err, lastFailure)
+			return errors.Join(err, s.lastFailure)
 		}
 		if route.Cluster != db.oracle.Cluster() {
 			return errors.New("timestamps and routes come from two clusters: check the addresses")
 		}
-		untried := db.leaders.order(route)
-		for len(untried) > 0 {
-			to := target{route: route, replica: untried[0], timeout: timeout}
-			untried = untried[1:]
-			conn, err := db.nodes.at(to.replica.Addr)
+		for s.untried = db.leaders.order(route); len(s.untried) > 0; {
+			to, err := db.targetAt(route, s.untried[0])
 			if err != nil {
 				return err
 			}
-			to.node = tikvpb.NewTikvClient(conn)
 			err = try(ctx, to)
-			var refused refusal
-			var lost lostCall
-			if !errors.As(err, &refused) && !errors.As(err, &lost) {
+			if !isLost(err) && !errors.As(err, new(refusal)) {
 				db.leaders.note(route, to.replica)
 				return err
 			}
-			lastFailure = fmt.Errorf("range %d at %s: %v", route.Range, to.replica.Addr, err)
-			switch {
-			case ctx.Err() != nil:
-				return errors.Join(ctx.Err(), lastFailure)
-			case status.Code(lost.err) == codes.PermissionDenied:
-				return lastFailure
-			case status.Code(lost.err) == codes.DeadlineExceeded:
-				timeout = min(2*timeout, maxTimeout)
-			case lost.err != nil || refused.reason.RegionNotFound != nil:
-				// The node is down, or has lost its replica. Another may lead.
-			case refused.isFinal():
-				return lastFailure
-			case refused.reason.NotLeader != nil:
-				moveToFront(untried, refused.reason.NotLeader.GetLeader().GetStoreId())
-			case refused.reason.MaxTimestampNotSynced != nil:
-				// The node leads, but cannot serve yet. It may hand the range over meanwhile.
-			default:
-				untried = nil // The route is out of date.
+			if mayRetry := s.fail(to, err); !mayRetry || ctx.Err() != nil {
+				return errors.Join(ctx.Err(), s.lastFailure)
 			}
 		}
 		db.leaders.forget(route)
 		db.router.Forget(route)
 		if err := pauses.wait(ctx); err != nil {
-			return errors.Join(err, lastFailure)
+			return errors.Join(err, s.lastFailure)
 		}
 	}
+}
+
+// search is the state of one request's search for its range's leader. In each round, it tries every
+// replica at most once.
+type search struct {
+	untried     []client.Replica
+	lastFailure error
+}
+
+// fail takes the refusal or the lostCall of the first untried replica.
+func (s *search) fail(to target, err error) (mayRetry bool) {
+	s.untried = s.untried[1:]
+	s.lastFailure = fmt.Errorf("range %d at %s: %v", to.route.Range, to.replica.Addr, err)
+	var lost lostCall
+	if errors.As(err, &lost) {
+		moveToFront(s.untried, successorIn(lost.err))
+		return status.Code(lost.err) != codes.PermissionDenied
+	}
+	var refused refusal
+	errors.As(err, &refused)
+	switch reason := refused.reason; {
+	case reason.NotLeader != nil:
+		moveToFront(s.untried, reason.NotLeader.Leader.GetStoreId())
+	case reason.RegionNotFound != nil || reason.StoreNotMatch != nil:
+		// This replica is gone, and another may lead.
+	case reason.MaxTimestampNotSynced != nil:
+		// The node cannot serve yet, and may hand the range over meanwhile.
+	default:
+		s.untried = nil // The route is out of date.
+	}
+	return !refused.isFinal()
 }
 
 func moveToFront(replicas []client.Replica, node uint64) {

@@ -9,9 +9,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // startSix starts six storage nodes in three racks, whose ranges are small enough to be copied at
@@ -73,14 +71,10 @@ func TestLookingAndMovingByHand(t *testing.T) {
 
 	s.shows("range merge --key k00000003", `\[k00000003, k00000004\)`)
 
-	txns, err := stock.Txn(labtest.Context(t), c.Addrs(), c.Certs(trust.Gateway))
-	labtest.Must(t, err)
-	defer txns.Close()
+	db := labtest.DB(t, c)
 	labtest.Await(t, func() error {
 		for range 200 {
-			if txn, err := txns.Begin(); err == nil {
-				txn.Get(t.Context(), []byte("k00000007/hot"))
-			}
+			db.Get(t.Context(), []byte("k00000007/hot"))
 		}
 		hot := asJSON[[]admin.Range](s, "range hot --limit 1")
 		if len(hot) == 0 ||

@@ -173,7 +173,7 @@ func printSettings(settings []admin.Setting) {
 }
 
 type settingsSetCmd struct {
-	Pairs []string `arg:"" name:"name=value" help:"A time, a size, or the word default."`
+	Pairs []string `arg:"" name:"name=value" help:"A time, a size, true or false, or the word default."`
 	operatorFlags
 }
 

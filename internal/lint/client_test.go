@@ -66,6 +66,20 @@ func TestTheClientModuleStandsAlone(t *testing.T) {
 	goInClient(t, "list", "-deps", "-test", "./...")
 }
 
+// Another module ignores our replace lines, and could not find the version v0.0.0 that they serve.
+func TestPublicModulesRequireNoOtherOfOurs(t *testing.T) {
+	for _, dir := range []string{"client", "stockclient"} {
+		goMod, err := os.ReadFile("../../" + dir + "/go.mod")
+		if err != nil {
+			t.Fatal(err)
+		}
+		ours := strings.Count(string(goMod), strings.TrimSuffix(module, "/"))
+		if ours != 1 || strings.Contains(string(goMod), "replace") {
+			t.Errorf("%s/go.mod may name no module of ours but itself, and replace none", dir)
+		}
+	}
+}
+
 func goInClient(t *testing.T, args ...string) []byte {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), "go", args...)

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -244,6 +245,10 @@ func TestEtcdKeysAreServedByEveryMember(t *testing.T) {
 		return
 	}
 	g := newGroup(t)
+	labtest.Must(t, g.members[0].leader().ChangePolicy(g.ctx, func(p *planner.Policy) error {
+		p.Settings.AdmitClientGo = true
+		return nil
+	}))
 	key := []byte("/tidb/store/gcworker/saved_safe_point")
 	_, err := etcdpb.NewKVClient(g.members[1].conn).Put(g.ctx, &etcdpb.PutRequest{
 		Key:   key,

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
@@ -65,6 +64,8 @@ type txnQuestion struct {
 	kind byte
 	kvapi.Txn
 	readTS uint64
+	// isPassedOn says that the question is for a follower, which asks its leader (thirdnode.go).
+	isPassedOn bool
 }
 
 // numbers lists the fields that are sent between the kind and the primary key.
@@ -75,11 +76,11 @@ func (q *txnQuestion) numbers() []*uint64 {
 	return []*uint64{&q.StartTS}
 }
 
-func (n *node) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([]byte, error) {
-	if leader == n.id {
+func (n *node) askDirectly(ctx context.Context, to uint64, q txnQuestion) ([]byte, error) {
+	if to == n.id {
 		return n.lookUpTxn(ctx, q), nil
 	}
-	stored, _ := n.questionsTo.LoadOrStore(leader, new(questionPlaces))
+	stored, _ := n.questionsTo.LoadOrStore(to, new(questionPlaces))
 	places := stored.(*questionPlaces)
 	position := keycodec.Encode([]byte(q.Primary))
 	place, err := places.take(ctx, position, func() *metapb.Region {
@@ -89,7 +90,10 @@ func (n *node) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([
 		return nil, err
 	}
 	question := append(appendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
-	return n.askInPlace(ctx, leader, question, func() { places.release(place) })
+	if q.isPassedOn {
+		question = append([]byte{askYourLeader}, question...)
+	}
+	return n.askInPlace(ctx, to, question, func() { places.release(place) })
 }
 
 // findLeader asks the coordinator which node leads a key's range, and tells the mesh its address.
@@ -109,17 +113,9 @@ func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
 	if leader == n.id {
 		return leader, nil
 	}
-	// The two nodes may share no range, and then this one's list may lack the other's address.
-	listed, err := callPD(ctx, c.pd.GetStore, &pdpb.GetStoreRequest{
-		Header: c.header(), StoreId: leader,
-	})
-	if err != nil {
+	if err := n.learnAddr(ctx, leader); err != nil {
 		return 0, err
 	}
-	if listed.Store == nil || isGone(listed.Store) {
-		return 0, errors.New("the range of the primary key has no leader")
-	}
-	n.mesh.SetAddr(leader, listed.Store.Address)
 	if route.Region != nil {
 		n.namedLeaders.add(route.Region, leader)
 	}
@@ -138,12 +134,19 @@ func (n *node) answerAboutTxn(
 	if kind == askExpire && !asker.expiries.Allow() {
 		return answerNo, nil
 	}
-	q := txnQuestion{kind: kind}
+	q := txnQuestion{kind: kind, isPassedOn: kind == askYourLeader}
+	if q.isPassedOn && len(question) > 0 {
+		q.kind = question[0]
+		question = question[1:]
+	}
 	primary, err := readNumbers(question, q.numbers()...)
 	if err != nil {
 		return nil, err
 	}
 	q.Primary = string(primary)
+	if q.isPassedOn {
+		return n.passOn(ctx, q)
+	}
 	return n.lookUpTxn(ctx, q), nil
 }
 
@@ -154,7 +157,7 @@ func (n *node) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
 	case askOutcome:
 		return encodeOutcome(kvapi.OutcomeHere(ctx, here, q.Txn))
 	case askRaise:
-		isSo = n.raiseHere(ctx, here, q.Txn, q.readTS) == nil
+		isSo = n.kv.RaiseHere(ctx, here, q.Txn, q.readTS) == nil
 	case askExpire:
 		isSo = kvapi.ExpireHere(ctx, here, n.coordinator.issued, q.Txn) == nil
 	case askIsForgotten:

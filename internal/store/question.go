@@ -13,6 +13,7 @@ const (
 	askOutcome                     // See outcomes.go.
 	askRaise                       // See secondaries.go.
 	askExpire                      // See outcomes.go.
+	askYourLeader                  // Another question follows. See thirdnode.go.
 )
 
 // answerQuestion runs outside the loop. After an error, the node hangs up.
@@ -21,7 +22,7 @@ func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte)
 		return nil, errors.New("a question is not as any node sends it")
 	}
 	switch question[0] {
-	case askIsForgotten, askOutcome, askRaise, askExpire:
+	case askIsForgotten, askOutcome, askRaise, askExpire, askYourLeader:
 		return n.answerAboutTxn(ctx, from, question[0], question[1:])
 	case askStampCheck:
 		return n.answerStampCheck(ctx, from, question[1:])

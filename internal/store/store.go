@@ -71,7 +71,7 @@ type server struct {
 	Config
 	coordinator *coordinator
 	ranges      *ranges
-	raiseHere   kvapi.RaiseHere
+	kv          kvapi.Service
 	recovery    recoveryReader
 	// listener is what the process answers when the coordinator or a peer asks who runs at its
 	// address.
@@ -94,7 +94,8 @@ func newServer(config Config) *server {
 
 func (s *server) run(ctx context.Context) error {
 	clients := port.NewGRPCServer(s.Identity)
-	s.raiseHere = kvapi.Register(clients, s.ranges, s.coordinator.issued)
+	s.kv = kvapi.Register(clients, s.ranges, s.coordinator.issued)
+	s.kv.SetAdmission(kvapi.Undecided)
 	clientListener := s.Port.GRPC()
 	linkListener := s.Port.Magic(link.Magic)
 
@@ -183,7 +184,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node})
 	s.coordinator.joined.Store(st.who.Cluster)
 	n := newNode(s.Config, s.coordinator, st.who, d)
-	n.raiseHere = s.raiseHere
+	n.kv = s.kv
 	err = n.incarnate(st)
 	s.marker = n.marker
 	if err != nil {

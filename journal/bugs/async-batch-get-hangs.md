@@ -1,6 +1,10 @@
 # async-batch-get-hangs: an asynchronous `BatchGet` whose context ends can block a connection for good
 
-**Status:** fixed in part. It is open for a client that is not wrapped. It takes `client-go`'s setting `EnableAsyncBatchGet`, which is off by default.
+**Status:** fixed. `client-go` is refused by default, and [package `client/txn`](../transaction-client.md) has none of its code.
+
+**Tests now.** `txntest.TestClientGoIsRefusedByDefault` and `txntest.TestCallsThatEndEarlySpoilNoLaterOne`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed in part. It is open for a client that is not wrapped. It takes `client-go`'s setting `EnableAsyncBatchGet`, which is off by default.
 
 **How it showed.** With no fault, some scans of a wrapped client waited for 60 s each, while `status` called the cluster healthy. After 10 s of
 `BatchGet` calls with deadlines of up to 5 ms, that client had no answer to any of 12 reads, while a new client was served. Without the setting,

@@ -1,6 +1,10 @@
 # false-lock: a stolen `store` certificate undoes a transaction that has no key in its ranges
 
-**Status:** open for `GetTxnStatus` of the misled client, which no node sees. It is mended for stored data and for reads,
+**Status:** fixed. `client-go` is refused by default, and [package `client/txn`](../transaction-client.md) caches no outcome.
+
+**Tests now.** `txntest.TestAFalseLockMisleadsOnlyItsAuthor` and `txntest.TestUnderTLSAGatewayIsToldOfNoStorageNode`.
+
+The rest of this entry describes release 0.1.1, in which the bug was open for `GetTxnStatus` of the misled client, which no node sees. It is mended for stored data and for reads,
 and for a caller that asks with `stockclient.TxnStatus`.
 
 **How it showed.** On real processes, with `client-go`, in which one reply was replaced as a thief that leads a range could.

@@ -1,6 +1,10 @@
 # foreign-pairs: a stolen `store` certificate adds keys of other ranges to a scan or a batch read
 
-**Status:** fixed in part. A client that is guarded by package `stockclient` is safe. For one that is not, no fix is possible.
+**Status:** fixed. Under TLS `client-go` is told of no storage node by default, and [package `client/txn`](../transaction-client.md) refuses such a reply.
+
+**Tests now.** `safety.TestClientGoNeverReachesAThief`, `safety.TestAThiefAddsNoKeyToAnyRead` and `txntest.TestEveryKindOfReplyIsCheckedForForeignKeys`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed in part. A client that is guarded by package `stockclient` is safe. For one that is not, no fix is possible.
 
 **How it showed.** On real processes, under TLS, with both clients guarded against [planted-route](planted-route.md). A thief took the
 place of a node that led one range, and added a pair to its replies. `BatchGet` and a scan, of both kinds, then returned "forged" at a

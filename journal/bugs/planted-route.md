@@ -1,6 +1,10 @@
 # planted-route: a stolen `store` certificate has `client-go` send it the requests for every range
 
-**Status:** fixed in part. A client that is guarded by package `stockclient` takes no false route. For one that is not, no fix is possible.
+**Status:** fixed. Under TLS `client-go` is told of no storage node by default, and [package `client/txn`](../transaction-client.md) takes no route from one.
+
+**Tests now.** `safety.TestClientGoNeverReachesAThief`, `safety.TestAThiefPlantsNoRoute` and `txntest.TestUnderTLSAGatewayIsToldOfNoStorageNode`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed in part. A client that is guarded by package `stockclient` takes no false route. For one that is not, no fix is possible.
 
 **How it showed.** On real processes, under TLS. A thief took the place of a node that led one range, and refused a read with
 `EpochNotMatch`. It listed one invented range, which held all keys and had its only replica on that node. The raw client and the

@@ -1,6 +1,7 @@
 # questions-behind-stall: a range that loses its majority holds up questions about others for seconds
 
-**Status:** fixed for up to four stalled ranges of one leader. It is open for five or more.
+**Status:** fixed for up to four stalled ranges of one leader. It is open for five or more, and only for an admitted `client-go`:
+[our own client](../transaction-client.md) makes no node ask another.
 
 **How it showed.** On storage nodes in one process. A node led two ranges, and lost both followers of one. Another node kept 64 questions
 about transactions of that range under way. Its question about the sound range then took 4.2 s, where it had taken 1 ms. After that,

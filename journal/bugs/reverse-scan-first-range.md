@@ -1,6 +1,10 @@
 # reverse-scan-first-range: a reverse scan of `client-go` fails if its range is just then merged into the first
 
-**Status:** fixed in part. It is open for a transactional client, and for a raw one without `stockclient.GuardRawRoutes`.
+**Status:** fixed. `client-go` is refused by default, and [package `client/txn`](../transaction-client.md) finds the range below a key with one lookup.
+
+**Tests now.** `txntest.TestClientGoIsRefusedByDefault` and `txntest.TestAReverseScanOutlivesAMerge`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed in part. It is open for a transactional client, and for a raw one without `stockclient.GuardRawRoutes`.
 
 **How it showed.** With no fault, one of about 1,000 raw reads beside merges failed after 42 s, with an empty error. It repeats when
 a merge is placed between two of the client's lookups, also without the guards of package `stockclient`. No answer is wrong, and

@@ -1,6 +1,11 @@
 # stock-forgets-relays: a stock client that reaches no member forgets its other relays
 
-**Status:** fixed in part. It is open for etcd's client, and so for `txnkv`. For PD's client it is open under TLS without `--trust-relays`, with `--no-steering`, and for a gateway that reaches
+**Status:** fixed. `client-go` is refused by default, and [package `client/txn`](../transaction-client.md) keeps the addresses that it was given, and has no etcd client.
+PD's client never says what it was given, so its case is [an assumption](../../docs/promises.md#what-cannot-be-detected).
+
+**Tests now.** `txntest.TestClientGoIsRefusedByDefault` and `txntest.TestTransactionsOutliveEachRelayThatWasGiven`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed in part. It is open for etcd's client, and so for `txnkv`. For PD's client it is open under TLS without `--trust-relays`, with `--no-steering`, and for a gateway that reaches
 only a few of over four relays. No answer is wrong.
 
 **How it showed.** A gateway was given two relays, and reached no member. When one relay was killed, its clients got no timestamp

@@ -1,6 +1,12 @@
 # stock-old-timestamp: PD's client can return an old timestamp, or 0
 
-**Status:** fixed in part. A wrapped client is safe. With a client that is not wrapped, an old commit timestamp is
+**Status:** fixed. `client-go` is refused by default, and [package `client/txn`](../transaction-client.md) takes its timestamps from our own client.
+A bare `GetTS` of PD's client is that project's bug, and is [an assumption](../../docs/promises.md#what-cannot-be-detected).
+
+**Tests now.** `txntest.TestClientGoIsRefusedByDefault`, `txntest.TestCallsThatEndEarlySpoilNoLaterOne`, and for PD's client
+`drill.TestWrappedTimestampsRiseWhenCallsHaveDeadlines`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed in part. A wrapped client is safe. With a client that is not wrapped, an old commit timestamp is
 refused if it would change a snapshot. An old start timestamp, and `GetTS` itself, are open.
 
 **How it showed.** Sixteen callers gave `GetTS` deadlines of up to 300 µs. Later calls returned 0, or a

@@ -1,6 +1,11 @@
 # stock-reused-address: etcd's client and PD's HTTP client use another cluster that has taken an address
 
-**Status:** fixed for PD's Go HTTP client. It is open for etcd's client, and for tools that call a given address. It gives wrong answers,
+**Status:** fixed. etcd's `Range` and `Put` are off by default, so a cluster that takes an address has nothing to answer with.
+[Package `client/txn`](../transaction-client.md) names its cluster in every call. A plain HTTP call names none, which is [an assumption](../../docs/promises.md#what-cannot-be-detected).
+
+**Tests now.** `safety.TestEtcdsClientUsesNoOtherClusterAtAMembersAddress` and `TestTransactionsUseNoOtherClusterAtAMembersAddress`.
+
+The rest of this entry describes release 0.1.1, in which the bug was fixed for PD's Go HTTP client. It is open for etcd's client, and for tools that call a given address. It gives wrong answers,
 and loses confirmed writes of etcd keys. By reading, it is also in 0.1.0.
 
 **How it showed.** A member was killed, and a relay of another cluster started at its address, without TLS. `client-go`'s etcd client, which had

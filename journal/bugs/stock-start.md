@@ -1,6 +1,11 @@
 # stock-start: a stock client never starts if it cannot reach a relay that it was never given
 
-**Status:** open.
+**Status:** fixed. A stock client is sent to a relay only with `--trust-relays`, now also without TLS. With that flag the operator vouches that
+clients reach the relays. [Package `client/txn`](../transaction-client.md) is not steered.
+
+**Tests now.** `safety.TestAStockClientStartsThoughItCannotReachARelay`, without its mark.
+
+The rest of this entry describes release 0.1.1, in which the bug was open.
 
 **How it showed.** A gateway reaches all three members, and only its link to the one relay is broken. PD's
 client never gets a timestamp, although P8 promises one to a gateway that reaches any member. No answer is

@@ -1,6 +1,11 @@
 # thief-decides-transaction: a stolen `store` certificate undoes a commit in a range that is not its own
 
-**Status:** open. No server can fix it while a range believes its leader. A fix of a part, in the client, was built and not kept. It could still be finished.
+**Status:** fixed. `client-go` is refused by default, and [package `client/txn`](../transaction-client.md) confirms a commit under TLS only once every key is committed.
+That a transaction with a key at the thief is not atomic is [in the threat model](../../docs/threat-model.md).
+
+**Tests now.** `safety.TestAThiefCannotUndoAConfirmedWriteInARangeThatItHasNoReplicaOf` and `txntest.TestUnderTLSAGatewayIsToldOfNoStorageNode`.
+
+The rest of this entry describes release 0.1.1, in which the bug was open. No server can fix it while a range believes its leader. A fix of a part, in the client, was built and not kept. It could still be finished.
 
 **How it showed.** On real processes. A transaction's primary key was in a range of the thief's, and its other key in a range
 of which the thief had no replica. The primary was committed. The thief then sent the honest replicas of its range an empty

@@ -102,7 +102,7 @@ func removeRule(p *planner.Policy, r admin.Rule) error {
 }
 
 // settingField ties a setting's name to its field in planner.Settings. value is a *time.Duration,
-// or an *int64 that counts bytes.
+// a *bool, or an *int64 that counts bytes.
 type settingField struct {
 	name    string
 	value   any
@@ -128,11 +128,16 @@ func settingFieldsOf(s *planner.Settings) []settingField {
 		{"cluster.bytes_per_s", &s.Cluster.BytesPerS, "copy rate of the whole cluster"},
 		{"cluster.bytes_in_flight", &s.Cluster.BytesInFlight,
 			"total size of all unfinished copies"},
+		{"admit_client_go", &s.AdmitClientGo,
+			"serve TiKV's client-go, which is not safe: see docs/pd-compatibility.md"},
 	}
 }
 
 // String writes the exact value, without rounding, so that what is shown can be set again.
 func (k settingField) String() string {
+	if isOn, ok := k.value.(*bool); ok {
+		return fmt.Sprint(*isOn)
+	}
 	bytes, ok := k.value.(*int64)
 	if !ok {
 		return fmt.Sprint(k.value)
@@ -155,6 +160,12 @@ func (k settingField) set(text string) error {
 				"%s cannot be %q: give a time such as 90s or 5m", k.name, text)
 		}
 		*value = parsed
+	case *bool:
+		if text != "true" && text != "false" {
+			return httpjson.Errorf(http.StatusBadRequest,
+				"%s cannot be %q: give true or false", k.name, text)
+		}
+		*value = text == "true"
 	case *int64:
 		if strings.Contains(text, ",") { // The parser would drop it, and read 1,5GB as 15GB.
 			return httpjson.Errorf(http.StatusBadRequest, "%s cannot be %q: a comma is ambiguous, "+

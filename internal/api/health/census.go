@@ -54,6 +54,8 @@ type Census struct {
 	Banned []Ban `json:"banned,omitempty"`
 	// GCHeld says why old versions have not been collected for a while, or is empty.
 	GCHeld string `json:"gc_held,omitempty"`
+	// RefusedGateway names a caller that seems to use client-go, which is not admitted.
+	RefusedGateway string `json:"refused_gateway,omitempty"`
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
@@ -114,6 +116,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Refused = refusalsOf(records)
 	c.Banned = bansOf(records)
 	c.GCHeld = describeGCHold(leader.GCHold())
+	c.RefusedGateway = leader.RefusedGateway()
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	err = ch.recount(ctx, leader, nodes, began)

@@ -58,8 +58,8 @@ func (o *Overview) noteUntrustedRelays() {
 		return
 	}
 	o.Notes = append(o.Notes, fmt.Sprintf("The members keep %s from the relays, because such "+
-		"a client cannot detect a relay that lies. "+
-		"If the relays' private keys are guarded as well as the members', "+
+		"a client cannot start if it does not reach its relay, or detect one that lies. "+
+		"If all clients reach the relays, and those are guarded as well as the members, "+
 		"give every server --trust-relays.", words.Count(kept, "stock PD client")))
 }
 

@@ -13,7 +13,8 @@ import (
 )
 
 // Etcd is the small part of etcd's API that client-go needs for its GC safe point: Range and Put,
-// with no history. PD embeds etcd, so its clients expect etcd's API on the same port.
+// with no history. PD embeds etcd, so its clients expect etcd's API on the same port. It is
+// served only while client-go is admitted.
 type Etcd struct {
 	etcdpb.UnimplementedKVServer
 	Service *placement.Service
@@ -23,6 +24,9 @@ type Etcd struct {
 func (e *Etcd) Range(ctx context.Context, r *etcdpb.RangeRequest) (*etcdpb.RangeResponse, error) {
 	out := new(etcdpb.RangeResponse)
 	return out, e.atLeader(ctx, func(l *placement.Leader) error {
+		if err := checkEtcdIsOn(ctx, l); err != nil {
+			return err
+		}
 		values, err := l.EtcdKeys(ctx)
 		if err != nil {
 			return err
@@ -41,6 +45,9 @@ func (e *Etcd) Range(ctx context.Context, r *etcdpb.RangeRequest) (*etcdpb.Range
 func (e *Etcd) Put(ctx context.Context, r *etcdpb.PutRequest) (*etcdpb.PutResponse, error) {
 	out := new(etcdpb.PutResponse)
 	return out, e.atLeader(ctx, func(l *placement.Leader) error {
+		if err := checkEtcdIsOn(ctx, l); err != nil {
+			return err
+		}
 		key := string(r.Key)
 		before, err := l.PutEtcdKey(ctx, key, r.Value)
 		if previous, existed := before[key]; existed && r.PrevKv {

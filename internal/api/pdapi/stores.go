@@ -114,6 +114,9 @@ func (p *Placement) GetStore(
 			pdext.SetNotaryAnswer(out, answer)
 			return err
 		}
+		if err := checkMayListNodes(ctx, l); err != nil {
+			return err
+		}
 		node, err := l.Node(ctx, rangemap.NodeID(r.StoreId))
 		if errors.Is(err, placement.ErrNotFound) {
 			// PD would say "invalid store ID, not found", at which client-go gives the store up for
@@ -147,6 +150,9 @@ func (p *Placement) GetAllStores(
 ) (out *pdpb.GetAllStoresResponse, err error) {
 	out = new(pdpb.GetAllStoresResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+		if err := checkMayListNodes(ctx, l); err != nil {
+			return err
+		}
 		nodes, err := l.Nodes(ctx)
 		for _, node := range nodes {
 			if node.State != rangemap.Removed || !r.ExcludeTombstoneStores {
@@ -233,6 +239,13 @@ func (p *Placement) StoreHeartbeat(
 			return err
 		}
 		out.ClusterVersion = p.clusterVersion.of(l)
+		refuse, err := l.NodesRefuseClientGo()
+		if err != nil {
+			return err
+		}
+		if refuse {
+			pdext.RefuseClientGo(out)
+		}
 		lists, digest := pdext.ServingOf(r.Stats)
 		if err := l.HeartbeatServing(id, lists, digest); err != nil {
 			return err

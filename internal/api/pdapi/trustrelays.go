@@ -1,10 +1,10 @@
 package pdapi
 
 // A stock client cannot verify timestamps, so whoever steals a relay's certificate could give it
-// repeated ones. With TLS, we therefore send such a client to a relay only with --trust-relays, by
-// which the operator says that relays' keys are guarded as well as members'. A client that was
-// configured with a relay's address stays there. Without TLS there is nothing to protect, since
-// anyone may act as a member.
+// repeated ones. And one that is sent to a relay which it cannot reach never starts. So we send
+// such a client to a relay only with --trust-relays, by which the operator says that every client
+// reaches the relays, and that their keys are guarded as well as members'. A client that was
+// configured with a relay's address stays there.
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-func (c SteeringConfig) offersRelays() bool { return c.TrustsRelays || c.Dialer.Identity == nil }
+func (c SteeringConfig) offersRelays() bool { return c.TrustsRelays }
 
 // candidates returns the known frontends to which a client may be sent.
 func (s *surveyor) candidates() []fastlane.Frontend {

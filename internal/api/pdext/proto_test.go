@@ -66,6 +66,8 @@ func extendedMessages() []any {
 	SetClaim(claim, Claim{})
 	SetGrant(grant, incarnation.Grant{})
 	AddRebuildTime(grant, 1)
+	refusal := new(pdpb.StoreHeartbeatResponse)
+	RefuseClientGo(refusal)
 	heartbeat := new(pdpb.StoreHeartbeatRequest)
 	stats := new(pdpb.StoreStats)
 	SetStamp(heartbeat, incarnation.Stamp{})
@@ -110,6 +112,7 @@ func extendedMessages() []any {
 		&questions,
 		&differing,
 		&pdpb.PutStoreResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
+		refusal,
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendFormatLevel(slices.Clip(holding), 1)},

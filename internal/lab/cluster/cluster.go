@@ -49,6 +49,11 @@ type Config struct {
 	CPUs   []int             // the cores that the nodes share; by default, all
 	Flags  map[Role][]string // added to the command lines
 
+	// AdmitsClientGo has Start turn the setting admit_client_go on in a new cluster.
+	AdmitsClientGo bool
+	// DistrustsRelays leaves out --trust-relays, which the lab otherwise gives without TLS.
+	DistrustsRelays bool
+
 	// Network, if set, gives every node a host of its own, so that its links can be impaired.
 	Network *network.Network
 }
@@ -183,6 +188,9 @@ func (c *Cluster) commandLine(n *Node) []string {
 			args = append(args, "--layout", layout)
 		}
 	}
+	if n.Role != Store && !c.config.TLS && !c.config.DistrustsRelays {
+		args = append(args, "--trust-relays")
+	}
 	if c.config.TLS {
 		args = append(args, "--certs", n.certsDir())
 	}
@@ -241,6 +249,11 @@ func (c *Cluster) claimAddr(name string) (addr string, err error) {
 // Start revives every node, founds the cluster if its directory is new, and waits for the cluster
 // to Settle.
 func (c *Cluster) Start(ctx context.Context) error {
+	if _, err := os.Stat(c.foundedPath()); err != nil && c.config.AdmitsClientGo {
+		if err := c.foundAdmittingClientGo(ctx); err != nil {
+			return err
+		}
+	}
 	for _, n := range c.Nodes() {
 		if err := n.Revive(); err != nil {
 			return err

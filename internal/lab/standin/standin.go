@@ -49,9 +49,13 @@ type Cluster struct {
 	DB    *pebble.DB
 	// ChecksOutcomes makes the cluster distrust what clients say of locks, as under TLS.
 	ChecksOutcomes atomic.Bool
+	// Questions counts the calls of Outcome and Raise, which a real node may put to another.
+	Questions atomic.Int64
 
-	issued    *kvapi.Issued
-	raiseHere kvapi.RaiseHere
+	// Service says whether client-go is admitted, as it is at first.
+	kvapi.Service
+
+	issued *kvapi.Issued
 
 	mu        sync.Mutex
 	faults    Faults
@@ -98,7 +102,7 @@ func Start(t testing.TB) *Cluster {
 	pdpb.RegisterPDServer(server, c)
 	etcdpb.RegisterKVServer(server, new(emptyEtcd))
 	c.issued = kvapi.NewIssued(machine.Real().Now, c.now)
-	c.raiseHere = kvapi.Register(server, c, c.issued)
+	c.Service = kvapi.Register(server, c, c.issued)
 	web := port.NewHTTPServer(http.HandlerFunc(c.serveRoute))
 	go server.Serve(listener.GRPC())
 	go web.Serve(listener.HTTP())
@@ -273,12 +277,14 @@ func (c *Cluster) PeersMayLie() bool { return c.ChecksOutcomes.Load() }
 
 // Outcome is part of kvapi.Ranges.
 func (c *Cluster) Outcome(ctx context.Context, txn kvapi.Txn) (mvcc.Outcome, error) {
+	c.Questions.Add(1)
 	return kvapi.OutcomeHere(ctx, c, txn), nil
 }
 
 // Raise is part of kvapi.Ranges.
 func (c *Cluster) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error {
-	return c.raiseHere(ctx, c, txn, readTS)
+	c.Questions.Add(1)
+	return c.RaiseHere(ctx, c, txn, readTS)
 }
 
 // Expire is part of kvapi.Ranges.

@@ -15,15 +15,7 @@ const laidOutKeyFormat = "k%08d"
 // Spread returns n ascending prefixes for transactional keys, spaced evenly over the laid-out
 // ranges. certs is a directory, or empty for plaintext.
 func Spread(ctx context.Context, addrs []string, certs string, n int) ([]string, error) {
-	var options []client.Option
-	if certs != "" {
-		loaded, err := client.LoadCertificates(certs)
-		if err != nil {
-			return nil, err
-		}
-		options = append(options, client.WithTLS(loaded.CoordinatorTLS()))
-	}
-	router, err := client.NewRouter(addrs, options...)
+	router, err := Router(addrs, certs)
 	if err != nil {
 		return nil, err
 	}
@@ -41,4 +33,17 @@ func Spread(ctx context.Context, addrs []string, certs string, n int) ([]string,
 		prefixes[i] = fmt.Sprintf(laidOutKeyFormat+"/%04d", i*(highest+1)/n, i)
 	}
 	return prefixes, nil
+}
+
+// Router opens Meridian's own router.
+func Router(addrs []string, certs string) (*client.Router, error) {
+	var options []client.Option
+	if certs != "" {
+		loaded, err := client.LoadCertificates(certs)
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, client.WithTLS(loaded.CoordinatorTLS()))
+	}
+	return client.NewRouter(addrs, options...)
 }

@@ -29,6 +29,11 @@ type Settings struct {
 	// merges nothing. It is at most a quarter of SplitBytes, so that neither
 	// undoes the other.
 	MergeBytes int64 `json:"merge_bytes"`
+
+	// AdmitClientGo lets TiKV's client-go run transactions, for programs that cannot be moved to
+	// package client/txn. It is off because that client can give wrong answers, and the guards
+	// against them let a cut link hold up its commits. See journal/transaction-client.md.
+	AdmitClientGo bool `json:"admit_client_go,omitempty"`
 }
 
 // A Budget bounds the copies that are under way at one moment. Zero means no bound, which is useful

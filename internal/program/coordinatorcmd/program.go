@@ -50,10 +50,11 @@ type stockFlags struct {
 	// client's timestamp stream fails, to rule that code out. See journal/stock-client.md.
 	NoBypass bool `help:"Leave PD's timestamp streams to grpc-go, at twice the processor time."`
 
-	// TrustRelays lets relays hide a leader's failure from stock clients under TLS too. Without
-	// TLS, that cut their stall from 4 to 6 s to 72 to 146 ms, and the gain under TLS was not
-	// measured. It is off because a stock client cannot check a proof, so a stolen relay
-	// certificate could give it repeated timestamps. Turn it on only if the relays are guarded as
-	// well as the members. See journal/relay-proofs.md and journal/stock-steering.md.
-	TrustRelays bool `help:"With TLS, send stock PD clients to relays too. They cannot detect a relay that lies."`
+	// TrustRelays lets relays hide a leader's failure from stock clients. Without TLS, that cut
+	// their stall from 4 to 6 s to 72 to 146 ms, and the gain under TLS was not measured. It is off
+	// because a stock client never starts if it cannot reach its relay, and cannot check a proof,
+	// so that a stolen relay certificate could give it repeated timestamps. Turn it on only if all
+	// clients reach the relays, and those are guarded as well as the members. See
+	// journal/relay-proofs.md and journal/stock-steering.md.
+	TrustRelays bool `help:"Send stock PD clients to relays too. They must reach every relay, and cannot detect one that lies."`
 }

@@ -36,7 +36,7 @@ type relayCmd struct {
 }
 
 func (*relayCmd) Help() string {
-	return `A relay keeps no state. It announces itself, and gateways move to it within seconds: for more capacity, start more. Gateways prefer a relay on their own machine. Members send stock PD clients to the relays, where they do not notice a failover; with TLS, only if they were given --trust-relays.
+	return `A relay keeps no state. It announces itself, and gateways move to it within seconds: for more capacity, start more. Gateways prefer a relay on their own machine. Members send stock PD clients to the relays, where they do not notice a failover, but only if they were given --trust-relays.
 
 Example:
 

@@ -52,12 +52,24 @@ func (s *server) KvScanLock(
 func (s *server) KvPrewrite(
 	ctx context.Context, req *kvrpcpb.PrewriteRequest,
 ) (*kvrpcpb.PrewriteResponse, error) {
+	admission := Admission(s.admission.Load())
+	refusal, err := refuseClientGo[kvrpcpb.PrewriteResponse](admission, req.Context)
+	if refusal != nil || err != nil {
+		return refusal, err
+	}
 	if reply, err := admit[kvrpcpb.PrewriteResponse](ctx, s, req); reply != nil || err != nil {
 		return reply, err
 	}
-	result, err := s.prewrite(ctx, req)
+	prewrite := s.prewrite
+	if admission == Refused || isFromOwnClient(req.Context) {
+		// Its commit timestamp will be new, and so above every read that misses these locks.
+		prewrite = func(ctx context.Context, req *kvrpcpb.PrewriteRequest) (mvcc.Result, error) {
+			return propose(ctx, s.ranges, req.Context, req)
+		}
+	}
+	result, err := prewrite(ctx, req)
 	for err == nil && s.rollBackLateLocks(ctx, req, result) {
-		result, err = s.prewrite(ctx, req) // One that has met a lock has written nothing.
+		result, err = prewrite(ctx, req) // One that has met a lock has written nothing.
 	}
 	reply, err := answer[kvrpcpb.PrewriteResponse](req.Context, result, err)
 	if err == nil {
@@ -95,7 +107,7 @@ func (s *server) clearExpiredPrimary(ctx context.Context, route Route, met []*kv
 func (s *server) KvResolveLock(
 	ctx context.Context, req *kvrpcpb.ResolveLockRequest,
 ) (*kvrpcpb.ResolveLockResponse, error) {
-	if len(req.Keys) > 0 && !s.ranges.PeersMayLie() {
+	if len(req.Keys) > 0 && (isFromOwnClient(req.Context) || !s.ranges.PeersMayLie()) {
 		return write[kvrpcpb.ResolveLockResponse](ctx, s, req)
 	}
 	if reply, err := admit[kvrpcpb.ResolveLockResponse](ctx, s, req); reply != nil || err != nil {

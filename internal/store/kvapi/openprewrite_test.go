@@ -45,6 +45,8 @@ func TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt(t *testing.T) {
 		// The lock was made by an earlier try if repeats is set. tookOver makes the node begin to
 		// lead after the oracle's last answer, which was 0.
 		repeats, tookOver, cutOff bool
+		// pauses stops the noting of reads once the prewrite is in the log.
+		pauses bool
 		// oracle is the oracle's time in ms. The lock must be just above want, or refused.
 		oracle, want int64
 		refused      bool
@@ -63,6 +65,9 @@ func TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt(t *testing.T) {
 		"a reverse scan meanwhile": {oracle: 90, want: 50, during: &kvrpcpb.ScanRequest{
 			StartKey: []byte("z"), EndKey: []byte("a"), Reverse: true, Version: at(50),
 		}},
+		"a read after client-go is refused": {
+			pauses: true, during: get("m", 50), oracle: 90, want: 90,
+		},
 		"a new leader":           {tookOver: true, oracle: 90, want: 90},
 		"a new leader, cut off":  {tookOver: true, cutOff: true, refused: true},
 		"an old leader, cut off": {before: get("m", 50), cutOff: true, want: 50},
@@ -101,7 +106,12 @@ func TestAPrimaryLockIsRaisedAboveTheReadsThatMissedIt(t *testing.T) {
 				log.ledSince = issued.Mark()
 			}
 			s.reads.note(c.before)
-			log.meanwhile = func() { s.reads.note(c.during) }
+			log.meanwhile = func() {
+				if c.pauses {
+					s.SetAdmission(Refused)
+				}
+				s.reads.note(c.during)
+			}
 			if err := prewrite(); (err != nil) != c.refused {
 				t.Fatalf("the prewrite got %v", err)
 			}

@@ -27,7 +27,8 @@ import (
 // Under TLS, a node therefore takes the client's word only as a reason to look. It asks the range
 // of the primary key that its own lock names, and acts on that answer. Without an answer, the
 // client is told to try again. A transaction's own Commit and BatchRollback are not checked, since
-// they do not depend on any lock that its client was shown.
+// they do not depend on any lock that its client was shown. Nor is a ResolveLock of package
+// client/txn, which goes only to the node that showed the lock, and only for that lock.
 
 // outcomePatience bounds the wait for the answers about one page of locks. Those that have come by
 // then are acted on, so a request that is repeated gets further.

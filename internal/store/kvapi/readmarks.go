@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -39,6 +40,8 @@ const doubtPatience = 100 * time.Millisecond
 // readMarks is what a node remembers of the timestamps at which it has read.
 type readMarks struct {
 	issued *Issued
+	// isPaused says that no read is noted, since client-go is refused. It changes under mu.
+	isPaused atomic.Bool
 
 	mu sync.Mutex
 	// highest is the highest of the timestamps that the oracle had evidently reached.
@@ -82,8 +85,27 @@ func spanOf(keys ...[]byte) keySpan {
 	return keySpan{slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)}
 }
 
+func (m *readMarks) pause() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.isPaused.Store(true)
+}
+
+// resume leaves the reads of the pause for the oracle to judge. Each had its timestamp before it
+// found the marks paused, and so before the mark that is taken here.
+func (m *readMarks) resume() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.isPaused.Swap(false) {
+		m.implausibleAt = m.issued.Mark()
+	}
+}
+
 // note must be called before a read takes its snapshot.
 func (m *readMarks) note(request any) {
+	if m.isPaused.Load() {
+		return
+	}
 	switch r := request.(type) {
 	case *kvrpcpb.GetRequest:
 		m.noteRead(r.Version, keySpan{r.Key, r.Key}, hashKeys(r.Key))
@@ -162,6 +184,9 @@ func (m *readMarks) commitAbove(
 ) (uint64, error) {
 	m.mu.Lock()
 	unknownUntil := max(ledSince, m.implausibleAt)
+	if m.isPaused.Load() {
+		unknownUntil = m.issued.asks.Load() // The pause began while the prewrite was under way.
+	}
 	doubted := m.doubted
 	doubtedAt := m.doubtedAt
 	m.mu.Unlock()

@@ -13,6 +13,9 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/standin"
+	"github.com/ledgerline/meridian/internal/lab/stock"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
 )
 
 // spoiledOracle hands out one old timestamp, as PD's client can.
@@ -143,5 +146,40 @@ func TestARefusedCommitTimestampIsBlamedOnThePrimary(t *testing.T) {
 	}))
 	if key := reply.Error.GetCommitTsExpired().GetKey(); string(key) != "b" {
 		t.Errorf("got %v", reply)
+	}
+}
+
+// No read is noted while client-go is refused. Once it is admitted, its transactions must still
+// commit above such a read.
+func TestAdmittingClientGoIsSafeAgainstReadsThatWentUnnoted(t *testing.T) {
+	for name, primary := range map[string]string{"at the primary": "z", "at a secondary": "a"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := standin.Start(t)
+			cluster.SplitAt(keycodec.Encode([]byte("m")))
+			ctx := t.Context()
+			own := must(stock.DB(ctx, cluster.Addrs, ""))
+			defer own.Close()
+			txns := must(txnkv.NewClient(cluster.Addrs))
+			defer txns.Close()
+			spoiled := spoiledOracle{txns.GetOracle(), make(chan uint64, 1)}
+			txns.SetOracle(spoiled)
+			// After this the node has heard from the oracle, and has no other reason to ask again.
+			commitAll(t, txns, [][]byte{[]byte("a"), []byte("z")}, []byte("old"))
+			must(own.Get(ctx, []byte("z")))
+
+			cluster.SetAdmission(kvapi.Refused)
+			txn := must(txns.Begin())
+			ok(txn.Set([]byte(primary), []byte("new")))
+			ok(txn.Set([]byte("z"), []byte("new")))
+			old := must(txns.GetTimestamp(ctx))
+			snapshot := own.Snapshot(must(own.Timestamp(ctx)))
+			says(t, "old", string(must(snapshot.Get(ctx, []byte("z")))))
+			cluster.SetAdmission(kvapi.Admitted)
+			spoiled.old <- old
+			ok(txn.Commit(ctx))
+			if got := must(snapshot.Get(ctx, []byte("z"))); string(got) != "old" {
+				t.Errorf("a snapshot has changed: it now reads %s", got)
+			}
+		})
 	}
 }

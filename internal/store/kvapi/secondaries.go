@@ -29,10 +29,6 @@ const raisePatience = 2 * time.Second
 
 var errPrimaryElsewhere = errors.New("this node does not lead the range of the primary key")
 
-// RaiseHere sees to it that a transaction can commit only above readTS. It fails unless this node
-// leads the range of the primary key.
-type RaiseHere func(ctx context.Context, ranges Ranges, txn Txn, readTS uint64) error
-
 var hashSeed = maphash.MakeSeed()
 
 func hashKeys(keys ...[]byte) []uint16 {
@@ -97,7 +93,13 @@ func (s *server) prewriteSecondaries(
 	return result, nil
 }
 
-// raiseHere is a RaiseHere. Its arguments may come from a node with a stolen certificate.
+// RaiseHere implements Service.
+func (s *server) RaiseHere(ctx context.Context, ranges Ranges, txn Txn, readTS uint64) error {
+	return s.reads.raiseHere(ctx, ranges, txn, readTS)
+}
+
+// raiseHere works whether or not this node admits client-go, since the asker may. Its arguments
+// may come from a node with a stolen certificate.
 func (m *readMarks) raiseHere(ctx context.Context, ranges Ranges, txn Txn, readTS uint64) error {
 	primary := []byte(txn.Primary)
 	route, leads := ranges.Leading(keycodec.Encode(primary))

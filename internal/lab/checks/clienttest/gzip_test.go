@@ -32,7 +32,7 @@ func TestClientGoIsServedWithItsGzipOption(t *testing.T) {
 	t.Cleanup(config.UpdateGlobal(func(c *config.Config) {
 		c.TiKVClient.GrpcCompressionType = "gzip"
 	}))
-	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 2})
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 2, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	txns, err := stock.Txn(ctx, c.Addrs(), "")
 	labtest.Must(t, err)

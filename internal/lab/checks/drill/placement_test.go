@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
-	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
@@ -113,13 +113,11 @@ func (p *placed) checkNothingWasReplaced() {
 // keepAppending writes rising keys until the test ends, at up to 4,000 a second.
 func (p *placed) keepAppending(valueBytes int) {
 	ctx, cancel := context.WithCancel(p.t.Context())
-	txns, err := stock.Txn(ctx, p.Addrs(), "")
-	labtest.Must(p.t, err)
+	db := labtest.DB(p.t, p.Cluster)
 	done := make(chan struct{})
 	p.t.Cleanup(func() {
 		cancel()
 		<-done
-		txns.Close()
 	})
 	value := make([]byte, valueBytes)
 	go func() {
@@ -128,14 +126,14 @@ func (p *placed) keepAppending(valueBytes int) {
 		defer ticker.Stop()
 		for batch := 0; ctx.Err() == nil; batch++ {
 			<-ticker.C
-			txn, err := txns.Begin()
-			for i := 0; i < 200 && err == nil; i++ {
-				_, _ = rand.Read(value) // Equal values would compress to nothing.
-				err = txn.Set(fmt.Appendf(nil, "log/%08d/%03d", batch, i), value)
-			}
-			if err == nil {
-				_ = txn.Commit(ctx) // The tests judge only where the data goes.
-			}
+			// The tests judge only where the data goes.
+			_ = db.Update(ctx, func(in *txn.Txn) error {
+				for i := range 200 {
+					_, _ = rand.Read(value) // Equal values would compress to nothing.
+					in.Put(fmt.Appendf(nil, "log/%08d/%03d", batch, i), value)
+				}
+				return nil
+			})
 		}
 	}()
 }

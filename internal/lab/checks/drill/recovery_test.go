@@ -13,10 +13,10 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -56,31 +56,27 @@ func restore(
 			}, flags...)...))
 }
 
-// swap uses a new stock client to check that a key has one value, and to give it another. It splits
-// the key's range too.
+// swap uses a new client to check that a key has one value, and to give it another. It splits the
+// key's range too.
 func swap(t *testing.T, c *cluster.Cluster, key, was, next string) {
 	t.Helper()
 	ctx := labtest.Context(t)
-	txns, err := stock.Txn(ctx, c.Addrs(), "") // With TLS it would set that for the whole process.
-	labtest.Must(t, err)
-	defer txns.Close()
+	db := labtest.DB(t, c)
+	defer db.Close()
 	labtest.Await(t, func() error {
-		txn, err := txns.Begin()
-		if err != nil {
+		return db.Update(ctx, func(in *txn.Txn) error {
+			got, err := in.Get(ctx, []byte(key))
+			if err == nil && string(got) != was && string(got) != next {
+				t.Fatalf("%s is %q, want %q", key, got, was)
+			}
+			in.Put([]byte(key), []byte(next))
 			return err
-		}
-		found, err := txn.BatchGet(ctx, [][]byte{[]byte(key)})
-		if err != nil {
-			return err
-		}
-		if got := string(found[key].Value); got != was && got != next {
-			t.Fatalf("%s is %q, want %q", key, got, was)
-		}
-		labtest.Must(t, txn.Set([]byte(key), []byte(next)))
-		return txn.Commit(ctx)
+		})
 	})
-	_, err = txns.SplitRegions(ctx, [][]byte{[]byte(key + next)}, false, nil)
-	labtest.Must(t, err)
+	labtest.Await(t, func() error {
+		_, err := labtest.Run(t, "range", "split", "--key", key+next, "--addr", c.AddrFlag())
+		return err
+	})
 }
 
 func allocID(t *testing.T, c *cluster.Cluster) (id uint64) {

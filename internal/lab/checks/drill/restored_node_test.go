@@ -14,7 +14,7 @@ import (
 // group before the node has registered again, it must not give the node up.
 func TestClientGoKeepsANodeThatIsNewerThanTheBackup(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	swap(t, c, "key", "", "old")
 	file := backUp(t, c)

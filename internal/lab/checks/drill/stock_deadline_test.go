@@ -12,7 +12,6 @@ import (
 	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/stockclient"
@@ -40,13 +39,6 @@ func (c *expiresOnceQueued) Err() error {
 		return nil
 	}
 	return context.DeadlineExceeded
-}
-
-// PD's client without the wrapper, with a deadline on some calls. Timestamps must rise (P1).
-func TestStockTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {
-	knownbug.Expect(t, "stock-old-timestamp", "with no error")
-	t.Parallel()
-	checkTimestampsAfterExpiredCalls(t, openPD(t))
 }
 
 func TestWrappedTimestampsRiseWhenCallsHaveDeadlines(t *testing.T) {

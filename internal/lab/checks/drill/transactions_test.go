@@ -11,6 +11,7 @@ import (
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
@@ -18,7 +19,7 @@ import (
 )
 
 func TestAStockClientKeepsItsKeysThroughSplitsAndDeaths(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10})
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	txns, err := stock.Txn(ctx, c.Addrs(), "")
 	labtest.Must(t, err)
@@ -124,10 +125,12 @@ func TestAClientThatCameBeforeTheLastNodeStillUsesIt(t *testing.T) {
 	c := labtest.New(t, cluster.Config{Stores: 3, Ranges: 10})
 	ctx := labtest.Context(t)
 	late := c.Stores[2]
-	for _, n := range append(slices.Clone(c.Members), c.Stores[0]) {
+	for _, n := range c.Members {
 		labtest.Must(t, n.Start())
 	}
 	labtest.Must(t, c.Init(ctx))
+	labtest.Must(t, c.Set(ctx, "admit_client_go", "true"))
+	labtest.Must(t, c.Stores[0].Start())
 	labtest.Await(t, func() error { // The first range's leader is then the one that bootstraps.
 		_, err := labtest.Run(t, "node", "show", "1", "--addr", c.AddrFlag())
 		return err
@@ -162,23 +165,17 @@ func TestAClientThatCameBeforeTheLastNodeStillUsesIt(t *testing.T) {
 func TestOneCallDropsATableThatSpansRanges(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10})
 	ctx := labtest.Context(t)
-	txns, err := stock.Txn(ctx, c.Addrs(), "")
-	labtest.Must(t, err)
-	defer txns.Close()
-	const rows = 2000
-	labtest.Await(t, func() error {
-		txn, err := txns.Begin()
-		if err != nil {
-			return err
-		}
-		err = errors.Join(txn.Set([]byte("j"), []byte("v")), txn.Set([]byte("l"), []byte("v")))
-		for i := range rows {
-			err = errors.Join(err, txn.Set(fmt.Appendf(nil, "k%08d/%d", i%10, i), []byte("row")))
-		}
-		return errors.Join(err, txn.Commit(ctx))
-	})
-	c.Stores[0].Kill()
 	db := labtest.DB(t, c)
+	const rows = 2000
+	labtest.Must(t, db.Update(ctx, func(in *txn.Txn) error {
+		in.Put([]byte("j"), []byte("v"))
+		in.Put([]byte("l"), []byte("v"))
+		for i := range rows {
+			in.Put(fmt.Appendf(nil, "k%08d/%d", i%10, i), []byte("row"))
+		}
+		return nil
+	}))
+	c.Stores[0].Kill()
 	labtest.Await(t, func() error {
 		_, err := db.DeleteSpan(ctx, []byte("k"), []byte("l"))
 		return err
@@ -188,14 +185,14 @@ func TestOneCallDropsATableThatSpansRanges(t *testing.T) {
 
 	var left []string
 	labtest.Await(t, func() error {
-		ts, err := txns.GetTimestamp(ctx)
+		ts, err := db.Timestamp(ctx)
 		if err != nil {
 			return err
 		}
 		left = nil
-		it, err := txns.GetSnapshot(ts).Iter(nil, nil)
-		for ; err == nil && it.Valid(); err = it.Next() {
-			left = append(left, string(it.Key()))
+		pairs, err := db.Snapshot(ts).Scan(ctx, nil, nil, 0)
+		for _, pair := range pairs {
+			left = append(left, string(pair.Key))
 		}
 		return err
 	})

@@ -56,7 +56,9 @@ type run struct {
 
 // Set MERIDIAN_RUN_DIR to an empty directory to keep the nodes' disks and logs.
 func TestFullRangesGoThroughRestartsRepairsAndDeletions(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{Stores: 6, Dir: os.Getenv("MERIDIAN_RUN_DIR")})
+	c := labtest.Start(t, cluster.Config{
+		Stores: 6, Dir: os.Getenv("MERIDIAN_RUN_DIR"), AdmitsClientGo: true,
+	})
 	gateway, err := stock.Txn(labtest.Context(t), c.Addrs(), "")
 	labtest.Must(t, err)
 	defer gateway.Close()

@@ -75,6 +75,11 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer routes.Close()
+	router, err := stock.Router(config.Addrs, config.Certs)
+	if err != nil {
+		return Report{}, err
+	}
+	defer router.Close()
 	db, err := stock.DB(ctx, config.Addrs, config.Certs)
 	if err != nil {
 		return Report{}, err
@@ -85,7 +90,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return uint64(ts), err
 	}
 	nodes := &nodes{
-		routes: routes, dialer: dialer, now: now, keys: onekey.New(now),
+		routes: routes, router: router, dialer: dialer, now: now, keys: onekey.New(now),
 		conns: map[string]*grpc.ClientConn{},
 	}
 	defer nodes.close()
@@ -129,19 +134,19 @@ func Run(ctx context.Context, config Config) (Report, error) {
 // newKeys returns the registers' keys. They contain a fresh timestamp, so that no earlier run has
 // used them.
 func newKeys(ctx context.Context, config Config) (keys [][]byte, err error) {
-	client, err := stock.Txn(ctx, config.Addrs, config.Certs)
+	client, err := stock.DB(ctx, config.Addrs, config.Certs)
 	if err != nil {
 		return nil, err
 	}
 	defer client.Close()
-	run, err := client.GetTimestamp(ctx)
+	run, err := client.Timestamp(ctx)
 	if err != nil {
 		return nil, err
 	}
 	prefixes, err := stock.Spread(ctx, config.Addrs, config.Certs, places)
 	for _, prefix := range prefixes {
 		for i := range neighbors {
-			keys = append(keys, fmt.Appendf(nil, "%s/register/%x/%d", prefix, run, i))
+			keys = append(keys, fmt.Appendf(nil, "%s/register/%x/%d", prefix, uint64(run), i))
 		}
 	}
 	return keys, err

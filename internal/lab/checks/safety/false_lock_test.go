@@ -12,7 +12,6 @@ import (
 	"github.com/tikv/client-go/v2/txnkv"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -23,40 +22,22 @@ import (
 // plays that leader by replacing one reply inside the client.
 func TestAFalseLockUndoesNoCommitInOtherRanges(t *testing.T) {
 	labtest.Heavy(t)
-	showFalseLock(t, func(misledClient) {})
+	showFalseLock(t, func(*txnkv.KVSnapshot) {})
 }
 
 // The misled client also tells the honest node to pass over the lock when it reads the key. If it
 // got the old value, it would go on to overwrite the confirmed write.
 func TestAFalseLockHidesNoCommitInOtherRanges(t *testing.T) {
 	labtest.Heavy(t)
-	showFalseLock(t, func(misled misledClient) {
-		if _, err := misled.snapshot.Get(labtest.Context(t), []byte("d")); err != nil {
+	showFalseLock(t, func(misled *txnkv.KVSnapshot) {
+		if _, err := misled.Get(labtest.Context(t), []byte("d")); err != nil {
 			t.Errorf("the transaction was committed, but the misled reader gets: %v", err)
 		}
 	})
 }
 
-// The misled client has cached the false outcome, and answers GetTxnStatus without asking a node.
-func TestAFalseLockMakesNoClientDenyACommit(t *testing.T) {
-	knownbug.Expect(t, "false-lock", "the misled client denies it")
-	showFalseLock(t, func(misled misledClient) {
-		outcome, err := misled.GetLockResolver().GetTxnStatus(misled.startTS, 0, []byte("a"))
-		if err == nil && !outcome.IsCommitted() {
-			t.Error("the transaction was committed, but the misled client denies it")
-		}
-	})
-}
-
-// misledClient was shown a false lock of the transaction startTS, in a read of snapshot.
-type misledClient struct {
-	*txnkv.Client
-	snapshot *txnkv.KVSnapshot
-	startTS  uint64
-}
-
-func showFalseLock(t *testing.T, afterwards func(misledClient)) {
-	c := labtest.Start(t, cluster.Config{Stores: 3, TLS: true})
+func showFalseLock(t *testing.T, afterwards func(misled *txnkv.KVSnapshot)) {
+	c := labtest.Start(t, cluster.Config{Stores: 3, TLS: true, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	primary := []byte("a")
 	secondary := []byte("c")
@@ -107,7 +88,7 @@ func showFalseLock(t *testing.T, afterwards func(misledClient)) {
 		showOnce(&kvrpcpb.LockInfo{Key: secondary, PrimaryLock: thiefs, LockVersion: start}))
 	_, _ = misled.Get(ctx, thiefs) // That key has no value.
 	time.Sleep(time.Second)        // The client resolves the lock in the background.
-	afterwards(misledClient{client, misled, start})
+	afterwards(misled)
 	reader := connect().GetSnapshot(now())
 	_, err := reader.Get(ctx, primary)
 	labtest.Must(t, err)

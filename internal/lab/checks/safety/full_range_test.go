@@ -33,7 +33,7 @@ func rowKey(row int) []byte { return fmt.Appendf(nil, "row/%08d", row) }
 // startWithRowRange starts three storage nodes that share the ranges [-inf, "row")
 // and ["row", +inf).
 func startWithRowRange(t *testing.T) (*storage, *txnkv.Client) {
-	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1})
+	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, AdmitsClientGo: true})
 	s.mustRun("range", "split", "--key", "row")
 	gateway, err := stock.Txn(labtest.Context(t), s.Addrs(), "")
 	s.must(err)

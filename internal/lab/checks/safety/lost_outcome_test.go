@@ -19,7 +19,9 @@ import (
 // The client must get past the transaction's other lock, and must not commit it.
 func TestAClientOutlivesACommitThatRangeRecoverHasLost(t *testing.T) {
 	labtest.Heavy(t)
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, TLS: true})
+	s := startStorage(t, cluster.Config{
+		Members: 1, Stores: 3, Ranges: 1, TLS: true, AdmitsClientGo: true,
+	})
 	ctx := t.Context() // The recovery alone takes over a minute.
 	s.mustRun("range", "split", "--key", "m")
 	client, err := stock.Txn(labtest.Context(t), s.Addrs(), s.Certs(trust.Admin))

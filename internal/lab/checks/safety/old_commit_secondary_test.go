@@ -93,7 +93,7 @@ func (s *storage) leadOn(key string, n *cluster.Node) {
 // One transaction pays into a key, and is given an old commit timestamp. Another has read that key
 // later, and then writes it. The key is not the first one's primary, and is led by another node.
 func TestAnOldCommitTimestampLosesNoUpdateInAnotherRange(t *testing.T) {
-	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1})
+	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	s.mustRun("range", "split", "--key", "m")
 	for i, c := range []struct {
@@ -155,7 +155,9 @@ func TestAnOldCommitTimestampLosesNoUpdateInAnotherRange(t *testing.T) {
 // The leader of a transaction's second key has no replica of the primary's range, and loses the
 // coordinator. It must still pass a later read on, well before it hands its range to a peer.
 func TestAReadIsPassedOnByANodeThatHasLostTheCoordinator(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 4, Ranges: 1, Faulty: true})
+	s := startStorage(t, cluster.Config{
+		Members: 1, Stores: 4, Ranges: 1, Faulty: true, AdmitsClientGo: true,
+	})
 	ctx := labtest.Context(t)
 	primary := []byte("a")
 	key := []byte("z")

@@ -17,7 +17,7 @@ import (
 // A key is read, and its range then changes hands. A transaction with a commit timestamp from
 // before that read must still be refused, and must succeed with a new one.
 func TestAnOldCommitTimestampIsRefusedWhoeverServedTheRead(t *testing.T) {
-	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 2})
+	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 2, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	pd, err := stock.PD(ctx, s.Addrs(), "")
 	s.must(err)

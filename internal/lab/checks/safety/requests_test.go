@@ -100,7 +100,7 @@ func (r *requester) timestamp() uint64 {
 // Every lock stores the primary key again, so a prewrite of 1.1 MB would write 4.4 GB.
 func TestOnePrewriteKillsNoReplica(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true})
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 10, TLS: true, AdmitsClientGo: true})
 	gateway := newRequester(t, c, trust.Gateway)
 	node, route := gateway.leaderOf("x")
 	// The second primary is of a legal length, and would still make half a gigabyte.
@@ -143,7 +143,7 @@ func TestOnePrewriteKillsNoReplica(t *testing.T) {
 // Each heartbeat rewrites the lock with its value, so these outgrow one turn's batch.
 func TestHeartbeatsOfALargeLockSurviveACrash(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true})
+	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true, AdmitsClientGo: true})
 	gateway := newRequester(t, c, trust.Gateway)
 	node, route := gateway.leaderOf("x")
 	ctx := labtest.Context(t)
@@ -189,7 +189,7 @@ func TestHeartbeatsOfALargeLockSurviveACrash(t *testing.T) {
 
 func TestAnInventedTimestampDoesNotMoveARecovery(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 3, TLS: true})
+	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 3, TLS: true, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	future := uint64(timestamp.At(time.Now().Add(364 * 24 * time.Hour).UnixMilli()))
 	node, route := newRequester(t, c, trust.Gateway).leaderOf("x")
@@ -252,7 +252,7 @@ func putOnce(t *testing.T, c *cluster.Cluster, through *cluster.Node, key, value
 
 func TestAMemberHonoursOrRefusesEveryOption(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, cluster.Config{TLS: true})
+	c := labtest.Start(t, cluster.Config{TLS: true, AdmitsClientGo: true})
 	ctx := labtest.Context(t)
 	admin := newRequester(t, c, trust.Admin)
 	follower := c.Members[0]

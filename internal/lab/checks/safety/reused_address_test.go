@@ -12,8 +12,8 @@ import (
 	"github.com/tikv/client-go/v2/tikv"
 	pdhttp "github.com/tikv/pd/client/http"
 
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 )
@@ -29,12 +29,12 @@ func giveAway(t *testing.T, n *cluster.Node, to *cluster.Cluster) {
 	labtest.Await(t, func() error { return to.Get(labtest.Context(t), relay, "/readyz", nil) })
 }
 
-// The client is given all three members, and a follower's address goes to another cluster.
+// The client is given all three members, and a follower's address goes to another cluster. That
+// one has had a value of its own, but no longer admits client-go.
 func TestEtcdsClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
-	knownbug.Expect(t, "stock-reused-address", "read the other cluster's value")
 	t.Parallel()
-	own := labtest.Start(t, cluster.Config{})
-	other := labtest.Start(t, cluster.Config{Members: 1})
+	own := labtest.Start(t, cluster.Config{AdmitsClientGo: true})
+	other := labtest.Start(t, cluster.Config{Members: 1, AdmitsClientGo: true})
 	stock.Hush()
 	open := func(c *cluster.Cluster, value string) *tikv.EtcdSafePointKV {
 		kv, err := tikv.NewEtcdSafePointKV(c.Addrs(), nil)
@@ -44,6 +44,7 @@ func TestEtcdsClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
 		return kv
 	}
 	open(other, "other")
+	labtest.Must(t, other.Set(t.Context(), "admit_client_go", "default"))
 	kv := open(own, "own")
 	giveAway(t, cluster.Except(own.Members, labtest.Leader(t, own))[0], other)
 	// The client takes its addresses in turn, once it has connected again.
@@ -52,6 +53,33 @@ func TestEtcdsClientUsesNoOtherClusterAtAMembersAddress(t *testing.T) {
 			t.Fatal("the client has read the other cluster's value")
 		}
 		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestTransactionsUseNoOtherClusterAtAMembersAddress(t *testing.T) {
+	t.Parallel()
+	own := labtest.Start(t, cluster.Config{Stores: 1})
+	other := labtest.Start(t, cluster.Config{Members: 1, Stores: 1})
+	ctx := labtest.Context(t)
+	key := []byte("whose")
+	running := labtest.DB(t, own)
+	labtest.Must(t, running.Put(ctx, key, []byte("own")))
+	labtest.Must(t, labtest.DB(t, other).Put(ctx, key, []byte("other")))
+	giveAway(t, own.Members[0], other)
+	for _, db := range []*txn.DB{running, labtest.DB(t, own)} {
+		for range 20 {
+			if value, err := db.Get(ctx, key); string(value) != "own" {
+				t.Fatalf("the client has read %q: %v", value, err)
+			}
+			now, err := db.Timestamp(ctx)
+			labtest.Must(t, err)
+			if safePoint, err := db.GC(ctx, now); safePoint != now {
+				t.Fatalf("the safe point is %d, and not %d: %v", safePoint, now, err)
+			}
+		}
+	}
+	if safePoint, err := labtest.DB(t, other).GC(ctx, 1); safePoint > 1 || err != nil {
+		t.Errorf("the other cluster's safe point has moved to %d: %v", safePoint, err)
 	}
 }
 

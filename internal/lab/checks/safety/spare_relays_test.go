@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -65,23 +64,6 @@ func TestAStockClientOutlivesOneOfItsTwoRelays(t *testing.T) {
 	labtest.Await(t, getTimestamp)
 }
 
-// etcd's client reads the GC safe point. It replaces its addresses with a list from any of them.
-func TestEtcdsClientKeepsTheRelaysWhomeverItAsks(t *testing.T) {
-	knownbug.Expect(t, "stock-forgets-relays", "would forget the relay")
-	t.Parallel()
-	trusting := []string{"--trust-relays"}
-	flags := map[cluster.Role][]string{cluster.Member: trusting, cluster.Relay: trusting}
-	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2, TLS: true, Flags: flags})
-	checkEtcdKeepsEveryRelay(t, c, c.Nodes()...)
-}
-
-func TestEtcdsClientKeepsRelaysThatAreNotTrusted(t *testing.T) {
-	knownbug.Expect(t, "stock-forgets-relays", "would forget the relay")
-	t.Parallel()
-	c := labtest.Start(t, cluster.Config{Members: 1, Relays: 2, TLS: true})
-	checkEtcdKeepsEveryRelay(t, c, c.Members[0])
-}
-
 // It would read and write whichever cluster comes to have that relay's address.
 func TestEtcdsClientIsLedToNoRelayThatItWasNotGiven(t *testing.T) {
 	t.Parallel()
@@ -115,18 +97,6 @@ func awaitRelaysKnown(t *testing.T, c *cluster.Cluster) {
 			}
 			return nil
 		})
-	}
-}
-
-func checkEtcdKeepsEveryRelay(t *testing.T, c *cluster.Cluster, nodes ...*cluster.Node) {
-	awaitRelaysKnown(t, c)
-	for _, asked := range nodes {
-		listed := listedForEtcd(t, c, asked)
-		for _, relay := range c.Relays {
-			if !slices.Contains(listed, relay.Addr) {
-				t.Errorf("a client that asks %s would forget the relay %s", asked.Name, relay.Name)
-			}
-		}
 	}
 }
 

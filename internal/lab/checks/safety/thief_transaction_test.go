@@ -1,10 +1,14 @@
 package safety
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -13,32 +17,71 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-func TestAThiefCannotUndoACommitInARangeThatItHasNoReplicaOf(t *testing.T) {
-	knownbug.Expect(t, "thief-decides-transaction", "was committed in range")
-	readHalfFinishedCommit(t, func(s forgerScene, shared *metapb.Region) {
-		const far = 1 << 20
-		for _, replica := range shared.Peers {
-			if id := replica.StoreId; id != s.id {
-				s.sendEmptyCopyAt(s.nodes[id], id, rangedesc.Descriptor{Region: shared}, far)
+// The commit of the second key is held back, and is lost if the client confirms the payment without
+// it. The thief then erases the range of the primary key, with its record of the commit.
+func TestAThiefCannotUndoAConfirmedWriteInARangeThatItHasNoReplicaOf(t *testing.T) {
+	s := newForgerScene(t)
+	ctx := labtest.Context(t)
+	var shared *metapb.Region
+	for _, route := range s.routes {
+		isEarlier := len(route.StartKey) > 0 && string(route.StartKey) < string(s.foreign.StartKey)
+		if isEarlier && (rangedesc.Descriptor{Region: route}).PeerOn(s.id) != nil {
+			shared = route
+		}
+	}
+	primary := append(firstKeyOf(shared), "payer"...)
+	secondary := append(firstKeyOf(s.foreign), "payee"...)
+	var isConfirmed atomic.Bool
+	db := labtest.DB(t, s.Cluster, txn.WithInterceptor(func(
+		ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+		invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		commit, _ := request.(*kvrpcpb.CommitRequest)
+		if commit != nil && bytes.Equal(commit.Keys[0], secondary) {
+			time.Sleep(time.Second)
+			if isConfirmed.Load() {
+				return errors.New("lost on the way")
 			}
 		}
-	})
+		return invoke(ctx, method, request, reply, conn, options...)
+	}))
+	s.must(db.Update(ctx, func(in *txn.Txn) error {
+		in.Put(primary, []byte("paid"))
+		in.Put(secondary, []byte("paid"))
+		return nil
+	}))
+	isConfirmed.Store(true)
+	const far = 1 << 20
+	for _, replica := range shared.Peers {
+		if id := replica.StoreId; id != s.id {
+			s.sendEmptyCopyAt(s.nodes[id], id, rangedesc.Descriptor{Region: shared}, far)
+		}
+	}
+	if erased, err := db.Get(ctx, primary); erased != nil || err != nil {
+		t.Fatalf("the thief has not erased its own half: %q, %v", erased, err)
+	}
+	if value, err := db.Get(ctx, secondary); string(value) != "paid" {
+		t.Errorf("a write was confirmed in range %d, of which the thief has no replica, "+
+			"but a read gets %q: %v", s.foreign.Id, value, err)
+	}
 }
 
-// This is the control of the test above.
+func TestACommitThatIsConfirmedAtItsPrimaryKeyIsUndone(t *testing.T) {
+	mutant.Caught(t, "./internal/lab/checks/safety", "TestAThiefCannotUndoAConfirmedWrite",
+		"a write was confirmed",
+		mutant.Edit{File: "client/txn/commit.go", Old: "c.db.certs == nil", New: "true"})
+}
+
+// Only the primary key of a transaction is committed, which is in a range of the thief's. Its other
+// key is in a range that is not. A reader then resolves that as client-go does.
 func TestACommitIsFinishedBesideAThiefThatDoesNothing(t *testing.T) {
 	labtest.Heavy(t)
-	readHalfFinishedCommit(t, func(forgerScene, *metapb.Region) {})
-}
-
-// readHalfFinishedCommit commits only the primary key of a transaction, which is in a range of the
-// thief's. Its other key is in a range that is not. A reader then resolves that as a client does.
-func readHalfFinishedCommit(t *testing.T, attack func(s forgerScene, shared *metapb.Region)) {
 	s := newForgerScene(t)
 	var shared *metapb.Region
 	for _, route := range s.routes {
@@ -63,7 +106,6 @@ func readHalfFinishedCommit(t *testing.T, attack func(s forgerScene, shared *met
 		t.Fatal(committed.Error)
 	}
 
-	attack(s, shared)
 	now := s.assumedTimestamp()
 	question := &kvrpcpb.CheckTxnStatusRequest{
 		PrimaryKey: primary, LockTs: start, CurrentTs: now, RollbackIfNotExist: true,

@@ -38,7 +38,9 @@ func TestATransactionThatStartsAtZeroIsNotToldThatAKeyIsMissing(t *testing.T) {
 	t.Parallel()
 	for name, cancels := range map[string]bool{"control": false, "after a cancelled call": true} {
 		t.Run(name, func(t *testing.T) {
-			s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+			s := startStorage(t, cluster.Config{
+				Members: 1, Stores: 3, Ranges: 1, AdmitsClientGo: true,
+			})
 			s.assumedTransact("balance", "100")
 			stock.Hush()
 			client, err := txnkv.NewClient(s.Addrs())

@@ -2,6 +2,7 @@ package txntest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -166,15 +167,8 @@ func TestContendedTransfersKeepTheTotal(t *testing.T) {
 						return errors.Join(add(in, keyIn(teller, "/payer"), -1),
 							add(in, keyIn(2, "/payee"), 1))
 					})
-					now, _ := db.Timestamp(ctx)
-					all, scanErr := db.Snapshot(now).Scan(ctx, nil, nil, 0)
-					total := 0
-					for _, account := range all {
-						balance, _ := strconv.Atoi(string(account.Value))
-						total += balance
-					}
-					if err := errors.Join(err, scanErr); err != nil || total != 0 {
-						t.Errorf("the accounts %q add up to %d: %v", all, total, err)
+					if err := errors.Join(err, audit(ctx, db)); err != nil {
+						t.Error(err)
 						return
 					}
 				}
@@ -186,6 +180,24 @@ func TestContendedTransfersKeepTheTotal(t *testing.T) {
 			t.Errorf("the payee has %s of %d: %v", paid, tellers*transfers, err)
 		}
 	})
+}
+
+// audit checks that all balances add up to zero.
+func audit(ctx context.Context, db *txn.DB) error {
+	in, err := db.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	accounts, err := in.Scan(ctx, nil, nil, 0)
+	total := 0
+	for _, account := range accounts {
+		balance, _ := strconv.Atoi(string(account.Value))
+		total += balance
+	}
+	if total != 0 {
+		return fmt.Errorf("the accounts %q add up to %d", accounts, total)
+	}
+	return err
 }
 
 func TestALargeSpanIsWrittenDeletedAndCollected(t *testing.T) {

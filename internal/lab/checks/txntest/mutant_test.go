@@ -1,0 +1,56 @@
+package txntest
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestMutantsAreCaught(t *testing.T) {
+	const (
+		kvapi   = "internal/store/kvapi/"
+		foreign = "TestEveryKindOfReplyIsCheckedForForeignKeys"
+		refused = "TestClientGoIsRefusedByDefault"
+		noNode  = "TestUnderTLSAGatewayIsToldOfNoStorageNode"
+		oneLink = "TestOneCutLinkStopsNoPaymentAndNoRead"
+	)
+	for name, m := range map[string]struct{ run, file, old, new, says string }{
+		"nodes serve client-go": {refused, kvapi + "admission.go",
+			"admission == Admitted ||", "true ||", "a commit is not refused"},
+		"etcd's API is on": {refused, "internal/api/pdapi/admission.go",
+			"err == nil && refuses", "err == nil && refuses && false", "etcd's Put is not refused"},
+		"gateways are told of nodes": {noNode, "internal/api/pdapi/admission.go",
+			"caller.Role != trust.Gateway && ", "", "has told a gateway"},
+		"relays tell gateways of nodes": {noNode, "internal/api/pdapi/admission.go",
+			" && caller.Role != trust.Relay", "", "has told a gateway"},
+		"client-go is refused before finalizing": {
+			"TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized",
+			"internal/placement/admission.go", "l.FormatLevel() >= refusalLevel && ", "", remedy},
+		"no question goes round a cut link": {oneLink + "/TLS", "internal/store/thirdnode.go",
+			"if leader == n.id || !q.mayBePassedOn() {", "if true {", "the cut has stopped"},
+		"a commit is confirmed at its primary": {"TestAReaderFinishes.*/TLS",
+			"client/txn/commit.go", "c.db.certs == nil", "true", "with keys still locked"},
+		"a lost commit counts as failed": {"TestLateAndRepeated", "client/txn/commit.go",
+			"mayHaveCommitted || isLost(err)", "false", "may still arrive"},
+		"a reader raises no lock above itself": {"TestAReaderDoesNotWait.*/plain",
+			"client/txn/locks.go", "CallerStartTs: uint64(readTS)", "CallerStartTs: 1",
+			`the snapshot has "new"`},
+		"a former replica is believed": {"TestANodeDecidesNothing", "client/txn/locks.go",
+			"db.certs == nil", "true", "a former replica was believed"},
+		"a false lock names any key": {"TestAFalseLock", "client/txn/snapshot.go",
+			"!bytes.Equal(lock.Key, pair.Key)", "false", "of another range was taken"},
+		"a read takes any key": {foreign, "client/txn/snapshot.go",
+			"!isAmong(pair.Key, keys)", "false", "taken by a read"},
+		"a scan takes any key": {foreign, "client/txn/scan.go",
+			" || !holds(to.route, pair.Key)", "", "taken by a scan"},
+		"a prewrite takes any lock": {foreign, "client/txn/commit.go",
+			"!isAmong(lock.Key, keys)", "false", "of another range was taken"},
+		"GC takes any lock": {foreign, "client/txn/gc.go",
+			" || !holds(to.route, lock.Key)", "", "of another range was taken"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mutant.Caught(t, "./internal/lab/checks/txntest", m.run, m.says,
+				mutant.Edit{File: m.file, Old: m.old, New: m.new})
+		})
+	}
+}
