@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
@@ -85,7 +86,9 @@ func readFile(path string) []byte {
 // requireSecret is a control: the search must find the secret that is derived from the member's
 // certificate. It returns the member's log.
 func (l *lab) requireSecret(key memberKey) (log []byte) {
-	pair := l.tlsConfig(l.members[0].name).Certificates[0]
+	dir := l.certs(l.members[0].name)
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, "tls.crt"), filepath.Join(dir, "tls.key"))
+	must(err)
 	private, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	must(err)
 	secret, err := hkdf.Key(sha256.New, private, pair.Certificate[0], "Meridian proofs", 32)
