@@ -48,20 +48,26 @@ var lies = map[string]lie{
 	},
 }
 
+// trustedHolder is the name of a member's certificate that no member uses.
+const trustedHolder = "trusted"
+
 // falseFrontend passes sessions on to the honest relay, and changes the answers unless lie is nil.
 // It takes no datagrams, so its callers fall back on their connections.
 type falseFrontend struct {
 	lab        *lab
 	name, addr string
 	lie        lie
-	earlier    atomic.Pointer[fastlane.Reply]
-	refused    atomic.Int64
+	// isMember says that it has a member's certificate, and passes sessions on to a real member.
+	isMember bool
+	earlier  atomic.Pointer[fastlane.Reply]
+	refused  atomic.Int64
 }
 
 func (l *lab) newFalseFrontend(name, holder string, tell lie) *falseFrontend {
 	config := l.tlsConfig(holder)
 	listener := l.listenAs(holder)
 	f := &falseFrontend{lab: l, name: name, addr: listener.Addr().String(), lie: tell}
+	f.isMember = holder == trustedHolder
 	go func() {
 		for {
 			caller, err := listener.Accept()
@@ -76,7 +82,11 @@ func (l *lab) newFalseFrontend(name, holder string, tell lie) *falseFrontend {
 
 func (f *falseFrontend) serve(caller net.Conn, config *tls.Config) {
 	defer caller.Close()
-	relay, err := tls.Dial("tcp", f.lab.relay.addr(), config)
+	honest := f.lab.relay
+	if f.isMember {
+		honest = f.lab.members[0]
+	}
+	relay, err := tls.Dial("tcp", honest.addr(), config)
 	if err != nil {
 		return
 	}
@@ -136,7 +146,11 @@ func (l *lab) askOnlyAt(f *falseFrontend) op {
 			cancel()
 		}
 	})
-	c, err := client.Dial(ctx, []string{f.addr}, l.options("gateway", client.Pinned(), giveUp)...)
+	options := l.options("gateway", client.Pinned(), giveUp)
+	if f.isMember {
+		options = append(options, client.WithLoneMember()) // Nobody would endorse it.
+	}
+	c, err := client.Dial(ctx, []string{f.addr}, options...)
 	if err != nil {
 		return o
 	}
@@ -227,11 +241,11 @@ func (l *lab) holdUnderAttack(why string) {
 // sends the members frames that make no sense.
 func stealRelay(l *lab) {
 	l.issue("relay", "thief", clientsIP)
-	l.issue("member", "trusted", clientsIP)
+	l.issue("member", trustedHolder, clientsIP)
 	// These controls show that a refusal is for the lie, and that a lie can reach the caller.
 	for _, f := range []*falseFrontend{
 		l.newFalseFrontend("a thief that changes nothing", "thief", nil),
-		l.newFalseFrontend("a member that lies", "trusted", lies["a second ahead"]),
+		l.newFalseFrontend("a member that lies", trustedHolder, lies["a second ahead"]),
 	} {
 		l.await("being served by "+f.name, func() string {
 			if !l.askOnlyAt(f).OK {
