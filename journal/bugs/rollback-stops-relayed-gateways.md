@@ -1,6 +1,6 @@
 # rollback-stops-relayed-gateways: after a revocation, a member of 0.1.0 stops gateways that reach only relays
 
-**Status:** closed, since no member of 0.1.0 runs beside this release. It was a cost of the fix of [stolen-secret](stolen-secret.md), whose wrong timestamps were worse.
+**Status:** fixed. No member of 0.1.0 runs beside this release. It was a cost of the fix of [stolen-secret](stolen-secret.md), whose wrong timestamps were worse.
 
 **How it showed.** Under TLS, with all processes new, an admin's certificate was revoked, and one member was then rolled back to 0.1.0.
 A gateway that reached only a relay had got 324 timestamps in 8 s, and now got none, while `status` said HEALTHY. Without the revocation

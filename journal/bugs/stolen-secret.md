@@ -1,6 +1,6 @@
 # stolen-secret: the secret for proofs outlasts a member's revocation
 
-**Status:** fixed from format level 2, by [a secret for each member](../own-secrets.md). The delay that no server can prevent is
+**Status:** fixed. From format level 2 there is [a secret for each member](../own-secrets.md). The delay that no server can prevent is
 [in the threat model](../../docs/threat-model.md#what-a-revocation-cannot-do). The rest of this entry describes release 0.1.1, whose scheme
 runs until the upgrade is finalized.
 
