@@ -1,0 +1,200 @@
+/* Can two branches of one storage node both be heard? The rules are those of package notary.
+
+   Branch 0 is the original. At any moment its disk is copied, and that copy is branch 1, which
+   may begin to run at any later time. The original may have died, which is an old disk, or may
+   go on, which is a clone. With MEMORY the copy has the process's memory too, and makes no start.
+
+   SEATS is 3 or 5. With CHANGE there are three, of which two are replaced. With OLD_NOTARY the
+   disk of notary 0 is put back once. A probe, its sync and its answer are one step, and the
+   answer may be lost. A probe may be late, and so lack the last mark. */
+
+#ifndef SEATS
+#define SEATS 5
+#endif
+#ifndef MARKS
+#define MARKS 2
+#endif
+#ifdef CHANGE
+#define NOTARIES 5
+#define FIRST 7
+#define NEXT 28
+#define MAJORITY 2
+#else
+#define NOTARIES SEATS
+#define FIRST ((1 << SEATS) - 1)
+#define NEXT FIRST
+#define MAJORITY (SEATS / 2 + 1)
+#endif
+
+#define has(set, n) ((set) >> (n) & 1)
+#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+
+typedef Branch {
+	bit exists, isUnverified;
+	/* These are serials of marks. changedAt is the first that covers the joint assignment. */
+	byte last, countersigned, changedAt;
+	/* 0 is the first seats, 1 is joint, and 2 is the next seats. */
+	byte phase;
+	byte synced[NOTARIES];
+	/* The notaries that have accepted a probe since the start, the doubt or the read began. */
+	byte accepted;
+	/* knowsEpoch: it has the present epoch of notary 0. doubts: it has heard one that is new. */
+	bit knowsEpoch, doubts;
+	bit isReading
+}
+Branch b[2];
+
+/* Each notary holds a serial, and the branch that made it. fenced has those that no longer hear
+   the original's process, since they have met a later incarnation. */
+byte held[NOTARIES], fenced;
+bit heldOf[NOTARIES];
+/* fork is the serial of the last mark that the branches share. */
+byte fork;
+bit isGranted;
+byte oldPhase, oldHeld;
+bit oldHeldOf, oldFenced;
+byte i, n, upTo, set;
+
+#define me b[i]
+#define hasGoneOn(j) (b[1].exists && b[j].countersigned > fork)
+#define oneHistory (!(hasGoneOn(0) && hasGoneOn(1)))
+
+#ifdef NO_DIGEST
+#define isOwn(n) (held[n] <= upTo)
+#else
+#define isOwn(n) (held[n] <= upTo && (heldOf[n] == i || held[n] <= fork))
+#endif
+#ifdef NO_JOINT_PHASE
+#define isQuorum(s) (count((s) & (me.phase == 0 -> FIRST : NEXT)) >= MAJORITY)
+#else
+#define isQuorum(s) ((me.phase == 2 || count((s) & FIRST) >= MAJORITY) && \
+	(me.phase == 0 || count((s) & NEXT) >= MAJORITY))
+#endif
+#if SEATS == 5 && !defined(CHANGE) && !defined(NO_SPARE_NOTARY)
+#define spare (has(me.accepted, 0) && !me.knowsEpoch)
+#else
+#define spare 0
+#endif
+#define verifies (count(me.accepted & (me.phase == 2 -> NEXT : FIRST)) >= MAJORITY + spare)
+#define trusted(s) (me.doubts -> (s) & 30 : (s))
+
+inline probe() {
+	select (n : 0 .. NOTARIES - 1);
+	if
+	:: upTo = me.last
+	:: me.last > me.countersigned + 1 -> upTo = me.last - 1
+	fi;
+	if
+	:: i == 0 && has(fenced, n)
+	:: else ->
+#if !defined(MEMORY) && !defined(NO_FENCE)
+		fenced = fenced | i << n;
+#endif
+		if
+		:: held[n] <= me.countersigned || isOwn(n) ->
+			if
+			:: upTo > me.countersigned -> held[n] = upTo; heldOf[n] = (i && upTo > fork)
+			:: else
+			fi;
+			if
+			:: skip /* The answer is lost. */
+			:: true ->
+#ifndef NO_DOUBT
+				if
+				:: n == 0 && !me.knowsEpoch && !me.isUnverified && !me.doubts ->
+					me.doubts = 1; me.accepted = 0
+				:: else
+				fi;
+#endif
+				me.synced[n] = (upTo > me.synced[n] -> upTo : me.synced[n]);
+				if
+				:: me.isUnverified || me.doubts || me.isReading ->
+					me.accepted = me.accepted | 1 << n
+				:: else
+				fi
+			fi
+		:: else
+		fi
+	fi
+}
+
+inline countersign() {
+	select (upTo : me.countersigned + 1 .. me.last);
+	for (n : 0 .. NOTARIES - 1) { set = set | (me.synced[n] >= upTo) << n };
+	if
+	:: isQuorum(trusted(set)) ->
+		me.countersigned = upTo;
+		for (n : 0 .. NOTARIES - 1) { me.synced[n] = (me.synced[n] > upTo -> me.synced[n] : 0) };
+		assert(oneHistory)
+	:: else
+	fi
+}
+
+inline copyDisk() {
+	fork = b[0].last;
+	b[1].exists = 1; b[1].last = fork; b[1].countersigned = b[0].countersigned;
+	b[1].phase = b[0].phase; b[1].changedAt = b[0].changedAt; b[1].knowsEpoch = b[0].knowsEpoch;
+#ifdef MEMORY
+	for (n : 0 .. NOTARIES - 1) { b[1].synced[n] = b[0].synced[n] };
+	b[1].doubts = b[0].doubts; b[1].accepted = b[0].accepted
+#else
+	b[1].isUnverified = 1
+#endif
+}
+
+#ifdef MEMORY
+#define runs (me.exists)
+#define isHolder 1
+#else
+#define runs (me.exists && (i == 0 || isGranted))
+#define isHolder (i == isGranted)
+#endif
+#define takesPart (runs && !me.isUnverified)
+
+init {
+	b[0].exists = 1; b[0].knowsEpoch = 1;
+end:
+	do
+	:: atomic {
+		if :: i = 0 :: i = 1 fi;
+		if
+		:: runs -> probe()
+		:: takesPart && me.last < MARKS -> me.last++
+		:: takesPart && me.last > me.countersigned -> countersign()
+		:: i == 0 && !b[1].exists -> copyDisk()
+#ifndef MEMORY
+		:: i == 1 && me.exists && !isGranted -> isGranted = 1
+#endif
+		/* A start, or a doubt of a notary's new epoch, ends by the stricter count. A doubt also
+		   ends when the coordinator says that no later incarnation has been granted. */
+		:: runs && (me.isUnverified || me.doubts) && (verifies || (me.doubts && isHolder)) ->
+			me.knowsEpoch = me.knowsEpoch || has(me.accepted, 0);
+			me.isUnverified = 0; me.doubts = 0; me.accepted = 0
+#ifdef READS
+		/* Only a read that arrives after the other branch has gone on can be stale. */
+		:: takesPart && !me.isReading && !me.doubts && hasGoneOn(1 - i) ->
+			me.isReading = 1; me.accepted = 0
+#ifdef NO_ROUND_FOR_READS
+		:: me.isReading -> assert(!me.isReading)
+#else
+		:: me.isReading && isQuorum(trusted(me.accepted)) -> assert(!me.isReading)
+#endif
+#endif
+#ifdef CHANGE
+		:: takesPart && me.phase == 0 && me.last < MARKS ->
+			me.phase = 1; me.last++; me.changedAt = me.last
+		:: me.phase == 1 && me.countersigned >= me.changedAt -> me.phase = 2
+#endif
+#ifdef OLD_NOTARY
+		:: oldPhase == 0 ->
+			oldPhase = 1; oldHeld = held[0]; oldHeldOf = heldOf[0]; oldFenced = has(fenced, 0)
+		:: oldPhase == 1 ->
+			oldPhase = 2; held[0] = oldHeld; heldOf[0] = oldHeldOf; fenced = fenced & 30 | oldFenced;
+			oldHeld = 0; oldHeldOf = 0; oldFenced = 0; b[0].knowsEpoch = 0; b[1].knowsEpoch = 0
+#endif
+		:: else
+		fi;
+		i = 0; n = 0; upTo = 0; set = 0
+	}
+	od
+}
