@@ -43,7 +43,8 @@
 // which changes at every start that could not prove the disk current. The node stores the epochs.
 // After such a start of its own, it needs a majority of notaries whose epochs it knows, or else one
 // more than a majority. Four of five meet any three in two, of which one may then be old. Three
-// seats leave no room for that, so there a majority does.
+// seats leave no room for that, so there a majority does. A log that has been restored counts as
+// one more old notary, however many seats there are.
 //
 // A running process may be the original of a clone, whose marks and fence (package link) an old
 // notary has forgotten. So it does not count a notary with a new epoch until the same stricter

@@ -198,14 +198,15 @@ func TestWhomAnUnverifiedStartNeeds(t *testing.T) {
 		own, rebooted, gone, reached seats.Seats
 		isVerified                   bool
 	}{
-		"two that never rebooted":     {five, nil, nil, seats.Seats{1, 2}, false},
-		"three that never rebooted":   {five, nil, nil, seats.Seats{1, 2, 3}, true},
-		"three, of which one did":     {five, seats.Seats{1}, nil, seats.Seats{1, 2, 3}, false},
-		"four after a power cut":      {five, five, nil, seats.Seats{1, 2, 3, 4}, true},
-		"two of three after that":     {three, three[1:], nil, three[:2], true},
-		"all that are not gone":       {five, five, five[2:], five[:2], true},
-		"not all that are not gone":   {five, five, five[3:], five[:2], false},
-		"one of three, with one gone": {three, nil, three[2:], three[:1], false},
+		"two that never rebooted":      {five, nil, nil, seats.Seats{1, 2}, false},
+		"three that never rebooted":    {five, nil, nil, seats.Seats{1, 2, 3}, true},
+		"three, of which one did":      {five, seats.Seats{1}, nil, seats.Seats{1, 2, 3}, false},
+		"four after a power cut":       {five, five, nil, seats.Seats{1, 2, 3, 4}, true},
+		"two of three after that":      {three, three[1:], nil, three[:2], true},
+		"two of three after a restore": {three, three[:1], nil, three[:2], false},
+		"all that are not gone":        {five, five, five[2:], five[:2], true},
+		"not all that are not gone":    {five, five, five[3:], five[:2], false},
+		"one of three, with one gone":  {three, nil, three[2:], three[:1], false},
 	} {
 		b := newBranch(c.own)
 		for _, id := range c.rebooted {
@@ -245,7 +246,7 @@ func TestAnOldNotaryDoesNotReviveTheOriginalOfAClone(t *testing.T) {
 	ticket := original.promise(2)
 	for range 3 {
 		original.ask(3, 4, 5)
-		original.Trust(heartbeat)
+		original.Trust(heartbeat, 1)
 	}
 	if original.Passed(ticket) {
 		t.Fatal("both branches were countersigned")
@@ -258,7 +259,7 @@ func TestARebootedNotaryCountsAgainAfterAHeartbeat(t *testing.T) {
 	ticket := b.promise(1)
 	b.ask(3, 4, 5)
 	b.ask(3, 4, 5)
-	b.Trust(b.AfterNow())
+	b.Trust(b.AfterNow(), 1)
 	if !b.Passed(ticket) {
 		t.Fatal("the node cannot go on beside two dead notaries")
 	}
@@ -308,6 +309,23 @@ func TestDeadNotariesAreReplacedAlthoughNoMarkHasRoom(t *testing.T) {
 	b.ask(next...)
 	if !b.Passed(ticket) {
 		t.Fatal("it does not go on with the next seats")
+	}
+}
+
+func TestOnlyAVerifiedNodeGoesOnWithoutItsFormerSeats(t *testing.T) {
+	next := seats.Seats{4, 5, 6}
+	for _, isVerified := range []bool{true, false} {
+		b := newBranch(seats.Seats{1, 2, 3})
+		if !isVerified {
+			b = b.rebooted()
+		}
+		b.Adopt(seats.Assignment{Version: 2, Seats: next})
+		ticket := b.promise(1)
+		b.ask(next...)
+		b.GiveUpFormer()
+		if b.Passed(ticket) != isVerified {
+			t.Errorf("verified: %t, and it goes on: %t", isVerified, !isVerified)
+		}
 	}
 }
 
@@ -417,8 +435,12 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			Says: "no mark of its own",
 		},
 		"TestWhomAnUnverified": {
-			File: "standing.go", Old: "min(suspects, 1)", New: "min(suspects, 0)",
+			File: "standing.go", Old: "if len(list) >= min", New: "if false && len(list) >= min",
 			Says: "of which one did: the disk is verified: true",
+		},
+		"TestWhomAnUnverifiedStart": {
+			File: "standing.go", Old: "isSuspect(seats.Log)", New: "false",
+			Says: "after a restore: the disk is verified: true",
 		},
 		"TestAnUnverifiedDiskLeaves": {
 			File: "round.go", Old: "r.chain.IsOwed && r.IsVerified()", New: "r.chain.IsOwed",

@@ -198,21 +198,25 @@ func (r *Rounds) NodesSuffice(t Ticket) bool {
 }
 
 // Consent is the node's answer to a change of its seats. It is zero until the next seats have
-// synced the mark that covers the change. If there is no room for that mark, the last one will do,
-// since nobody has heard of a later promise.
+// synced that change.
 func (r *Rounds) Consent() seats.Consent {
 	s := &r.standing
-	needed := s.ChangedAt
-	if len(r.chain.Pending) == maxPending {
-		needed = min(needed, r.chain.lastSerial())
-	}
 	byBoth := r.chain.Countersigned >= s.ChangedAt
-	hasSynced := func(notary uint64) bool { return r.heard[notary].synced >= needed }
-	byNext := s.Assignment.Next.Majority(hasSynced)
+	byNext := r.hasSyncedChange(s.Assignment.Next)
 	if !s.Assignment.IsChanging() || !r.IsVerified() || len(s.Former) > 0 || !(byBoth || byNext) {
 		return seats.Consent{}
 	}
 	return seats.Consent{Version: s.Assignment.Version, ByBoth: byBoth}
+}
+
+// hasSyncedChange says whether most of a list have the mark that covers the assignment. If there is
+// no room for that mark, the last one will do, since nobody has heard of a later promise.
+func (r *Rounds) hasSyncedChange(list seats.Seats) bool {
+	needed := r.standing.ChangedAt
+	if len(r.chain.Pending) == maxPending {
+		needed = min(needed, r.chain.lastSerial())
+	}
+	return list.Majority(func(notary uint64) bool { return r.heard[notary].synced >= needed })
 }
 
 // Hear takes an answer. It fails with incarnation.ErrOldDisk if that proves that another branch of
@@ -220,6 +224,9 @@ func (r *Rounds) Consent() seats.Consent {
 func (r *Rounds) Hear(from uint64, a Answer) error {
 	if a.Number <= r.first || a.Number > r.last || !r.notaries.Has(from) {
 		return nil
+	}
+	if from == seats.Log && a.Epoch < r.standing.Epochs[seats.Log] {
+		return nil // A group that has been replaced may still run, but no later start would ask it.
 	}
 	if !a.IsAccepted {
 		isOwnMake := a.Held == sign(r.secret, a.Held.Serial, a.Held.Digest)
@@ -249,12 +256,29 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 	return nil
 }
 
-// Trust takes a ticket from AfterNow, after which the coordinator has said that this process is
-// still the node's latest. No clone had been started, so a notary whose new epoch was known by then
-// cannot have forgotten one.
-func (r *Rounds) Trust(t Ticket) {
-	if r.IsVerified() && t.probe > r.doubtedFrom+1 {
-		r.learnEpochs()
+// Trust takes a ticket from AfterNow, after which the coordinator of this generation has said that
+// the process is still the node's latest. No clone had been started, so a notary whose new epoch
+// was known by then cannot have forgotten one. The generation is the epoch of the log, which a
+// healthy node never asks.
+func (r *Rounds) Trust(t Ticket, generation uint64) {
+	if !r.IsVerified() || t.probe <= r.doubtedFrom+1 {
+		return
+	}
+	r.learnEpochs()
+	if r.notaries.Has(seats.Log) && r.standing.Epochs[seats.Log] < generation {
+		delete(r.heard, seats.Log)
+		r.standing.Epochs[seats.Log] = generation
+		r.isUnsaved = true
+	}
+	r.count()
+}
+
+// GiveUpFormer is for when a round has long been overdue. See Standing.Former.
+func (r *Rounds) GiveUpFormer() {
+	s := &r.standing
+	if len(s.Former) > 0 && r.IsVerified() && r.hasSyncedChange(s.Assignment.Seats) {
+		s.Former = nil
+		r.reseat()
 		r.count()
 	}
 }

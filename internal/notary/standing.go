@@ -15,6 +15,7 @@ type Standing struct {
 	Assignment seats.Assignment
 	// Former is set if the coordinator has skipped the joint phase of a change, as it may after a
 	// restore. It is the seats before that, and is needed too until ChangedAt is countersigned.
+	// As in any change, a verified node goes on without them if most of them are silent.
 	Former seats.Seats `json:",omitempty"`
 	// ChangedAt is the serial of the first mark that covers Assignment.
 	ChangedAt uint64
@@ -49,13 +50,17 @@ func (s *Standing) isQuorum(agrees, isGone test) bool {
 
 // verifies says whether the notaries that accept an unverified disk are enough to rule out that a
 // majority has countersigned a later mark. isSound picks those whose epoch the disk knows. They
-// have forgotten nothing since it was written, and of the others one may have.
+// have forgotten nothing since it was written. Of the other nodes one may have, and so may the log,
+// whose epoch changes only when it is restored.
 func verifies(list seats.Seats, accepts, isSound, isGone test) bool {
 	unheard := len(list) - list.Count(accepts)
-	suspects := list.Count(func(notary uint64) bool { return accepts(notary) && !isSound(notary) })
+	isSuspect := func(notary uint64) bool { return accepts(notary) && !isSound(notary) }
 	forgetful := 0
-	if len(list) >= minSeatsForOldNotary {
-		forgetful = min(suspects, 1)
+	if len(list) >= minSeatsForOldNotary && slices.ContainsFunc(list.Nodes(), isSuspect) {
+		forgetful++
+	}
+	if list.Has(seats.Log) && isSuspect(seats.Log) {
+		forgetful++
 	}
 	return unheard+forgetful <= len(list)/2 || allThatAreLeft(list, accepts, isGone)
 }

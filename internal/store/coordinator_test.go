@@ -34,6 +34,8 @@ type fakeCoordinator struct {
 	unanswered sync.Map
 	// beforeGetStore has, by node ID, a func() that runs before GetStore answers about it.
 	beforeGetStore sync.Map
+	// beforeProbe has, by node ID, a func() bool that says whether its probe to the log is lost.
+	beforeProbe sync.Map
 	// beforeHeartbeat has, by node ID, a func() that runs before its heartbeat is answered.
 	beforeHeartbeat sync.Map
 	// afterGrant has, by node ID, a func() bool that says whether the answer to a grant is lost.
@@ -284,6 +286,9 @@ func (p *fakeCoordinator) GetStore(
 ) (*pdpb.GetStoreResponse, error) {
 	if probe, isProbe := pdext.NotaryProbeOf(r); isProbe {
 		if _, cut := p.unanswered.Load(r.Header.SenderId); cut {
+			return nil, context.DeadlineExceeded
+		}
+		if isLost, ok := p.beforeProbe.Load(r.StoreId); ok && isLost.(func() bool)() {
 			return nil, context.DeadlineExceeded
 		}
 		return p.notarize(r.StoreId, probe), nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -205,6 +206,10 @@ func (n *node) takeSeating(seating pdext.Seating) {
 		if addr := seating.Addrs[node]; addr != "" {
 			n.mesh.SetAddr(node, addr)
 		}
+	}
+	isNew := seating.Version > n.notaries.assignment().Version
+	if isNew && seating.Seated && !seating.IsChanging() {
+		slog.Info("the node has new notaries", "node", n.id, "notaries", seating.Seats)
 	}
 	n.notaries.adopt(seating.Assignment, func(node uint64) bool {
 		// The list of nodes may be older than the seating, which however omits former notaries.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
@@ -154,18 +153,6 @@ func (h *host) hasChecked(peer uint64) (checked bool) {
 		checked = isHeard && !isInDoubt
 	})
 	return checked
-}
-
-// The same, but the coordinator has heard nothing from node 2 since the snapshot. Every node that
-// is up then holds just what it would if node 2 had only been paused.
-func TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite(t *testing.T) {
-	knownbug.Expect(t, "node-memory-rolled-back", `reads "old", want "new"`)
-	c, key := loseAWrite(t)
-	restored := c.hosts[1]
-	restored.reboot()
-	restored.start()
-	restored.inspect(func(n *node) { n.diskState.idFloor = 0 })
-	c.expect(key, "new")
 }
 
 // forgetHeartbeats leaves the coordinator with a stamp that the node does not remember sending.

@@ -150,10 +150,10 @@ func (s *notaries) beforeHeartbeat() (seats.Consent, notary.Ticket) {
 }
 
 // afterHeartbeat is for one that was accepted, which shows that no later process had been started.
-func (s *notaries) afterHeartbeat(sent notary.Ticket) {
+func (s *notaries) afterHeartbeat(sent notary.Ticket, generation uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rounds.Trust(sent)
+	s.rounds.Trust(sent, generation)
 	s.release()
 }
 
@@ -352,7 +352,7 @@ func (s *notaries) hear(from uint64, answer notary.Answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if from == seats.Log && answer.Epoch < s.log.generation {
-		return // A group that has been replaced may still run, but no later start would ask it.
+		return // That group was replaced before this process started.
 	}
 	if err := s.rounds.Hear(from, answer); err != nil {
 		s.expose(fmt.Errorf("notary %d has proof that %w", from, err))
@@ -399,6 +399,10 @@ func (s *notaries) tick(now tick) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isFirst := s.watched == notary.Ticket{}
+	if !isFirst && now-s.watchedAt >= muteTicks {
+		s.rounds.GiveUpFormer()
+		s.release()
+	}
 	isOverdue := !s.rounds.Passed(s.watched)
 	s.log.isRelayed = s.log.isRelayed || (isOverdue && now-s.watchedAt >= relayTicks)
 	if isFirst || isOverdue || now%ticksPerSecond == 0 {

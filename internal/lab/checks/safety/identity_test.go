@@ -59,6 +59,9 @@ func startStorage(t *testing.T, config cluster.Config) *storage {
 	for _, n := range s.Stores {
 		s.awaitLog(n, "storage node is up", 1)
 	}
+	if config.Binary == "" { // Another may be of format level 1.
+		s.awaitNotaries()
+	}
 	return s
 }
 
@@ -279,7 +282,9 @@ func (s *storage) startClone(clone, original *cluster.Node) {
 
 // Each process is left one peer to make a majority with.
 func TestHungNodeAndItsCloneAreNotBothMajorities(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
+	s := startStorage(t, cluster.Config{
+		Binary: labtest.BinaryAtFirstLevel(t), Members: 1, Stores: 3, Ranges: 1, Faulty: true,
+	})
 	s.write("x", "", "before")
 	original, route, peers := s.leaderOf("x")
 	clone := s.addMachine()
@@ -671,6 +676,7 @@ func TestOneStorageNodeIsDeadAndAnotherRebootsCleanly(t *testing.T) {
 func TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne(t *testing.T) {
 	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "0")
+	seated := s.logged(s.Stores[1], "has new notaries")
 	s.Members[1].Kill()
 	s.Members[2].Kill()
 	labtest.Await(t, func() error {
@@ -681,7 +687,7 @@ func TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne(t *testing.T) {
 	s.must(s.Members[1].Start(), s.Members[2].Start())
 	s.findLeader()
 	rebooted := s.Stores[1]
-	s.awaitLog(rebooted, "verified this disk in advance", 2)
+	s.awaitLog(rebooted, "has new notaries", seated+1) // Each generation seats them anew.
 	s.Stores[0].Kill()
 	for i := range 2 {
 		s.must(rebooted.Stop(), rebooted.Reboot(), rebooted.Start())
