@@ -62,6 +62,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [recovery](recovery.md) | How `recover` and `restore` work without a guessed number. Partly replaced. |
 | [storage-node-old-disks](storage-node-old-disks.md) | Why a storage node with an old disk becomes a new node. Partly replaced. |
 | [storage-node-incarnations](storage-node-incarnations.md) | How a storage node's clones are fenced out, and an old disk is proved old. |
+| [notaries](notaries.md) | How a storage node is kept to one history without its peers, and what that costs a write. |
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
 | [serving-lease](serving-lease.md) | How a range stops whose replicas are all cut off together, and what that costs in an outage. |

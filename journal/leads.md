@@ -216,4 +216,4 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
 - On overloaded cores, the check's scenario `lost-primaries` once stuck before its rebuild, with extra replicas under a paused planner. That resembles
   [extra-voter-in-pause](bugs/extra-voter-in-pause.md).
 - In [run 13 of the check](runs/promise-check.md), and in five earlier ones, ranges resumed late after a clean reboot beside a dead storage node: last after 4 s, where 2 s
-  are promised. The machine was crowded. A failed first election is likely, and was not shown, so a cause in the servers is not ruled out.
+  are promised. The machine was crowded. The cause was in the servers, and [is mended](notaries.md#the-slow-resumption-after-a-reboot).

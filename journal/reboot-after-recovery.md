@@ -1,5 +1,7 @@
 # A storage node's first reboot after a recovery
 
+From format level 2, [notaries](notaries.md) take the place of the wait for peers.
+
 **Summary.** A storage node that had been running since before a `recover` or `restore` could not
 reboot beside a dead node, however long ago the recovery was. Its peers now verify its disk for its
 next start in advance, as soon as it learns of the new generation, and they fence out every other

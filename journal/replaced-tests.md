@@ -774,3 +774,15 @@ safety of that client has two successors: one shows the refusal, and one plays t
 | Tests of `client-go` itself, of the guards against it, and of etcd's keys, turn `admit_client_go` on. | Nothing else in them has changed. |
 | The bank, and tests that only needed some transactions, use `client/txn`. | The bank now leaves an attempt in doubt only after `ErrUndetermined`, which is stricter. It counts `ErrWentBack` where it counted the stock client's panics. |
 | The register's direct clients take nodes' addresses from `client.Router`. | Under TLS, `GetStore` is refused to their certificate. |
+## Notaries
+
+These changes have had no second reader yet. [The decision](notaries.md) changes whom a storage node waits for.
+
+| change | what succeeds it |
+|---|---|
+| The tests in `diskstate_test.go`, `logrecovery_test.go`, `fifthvoter_test.go`, `outlook_test.go`, `memory_restored_test.go`, `stampburst_test.go` and `returned_test.go`, seven of `incarnation_test.go`, the simulator's mutants of damaged disks, `TestASupersededProcessThatWakesAfterARestoreStops` and `TestHungNodeAndItsCloneAreNotBothMajorities` run at format level 1. | Their steps are the same, and only that level has their guards. Level 2 has `notaries_test.go` in `internal/store` and in `safety`, and the tests of `internal/notary`. |
+| `TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite` (marked) made a node forget its unverified start. | It runs at level 2, puts back the disk and the rollback marker, does so for a leader too, and reads at every replica for 20 s. |
+| `TestTwoOldDisksOfFiveDoNotReviveTheListOfThree` (marked) | Its coordinator is restored in full, and it runs in simulated time. |
+| `TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne` waited until its peers had verified the disk in advance. | It waits until the new generation has seated its notaries. |
+| The tests that use `newClusterForPartitions` give each node the coordinator's log for its one notary. | They part a range's majority from the other nodes. With ordinary notaries that majority would commit nothing, and the tests would show nothing. |
+| A cluster of `internal/store` or `safety` begins once its nodes have their notaries. | Before that a node needs the coordinator for every request. |

@@ -1,5 +1,7 @@
 # A storage node's incarnations
 
+From format level 2, [notaries](notaries.md) take the place of the wait for peers.
+
 **Summary.** A hung storage node and a clone of its volume could each form a majority, and one
 mistaken process or one stolen certificate could evict or erase healthy nodes. Each start of a node
 is now an incarnation, which the coordinator grants and by which peers fence out earlier processes,

@@ -29,11 +29,13 @@
 // previous one is known to have ended at the disk's last write. A clean shutdown records that end
 // with the coordinator. After a crash, the rollback marker has it. See [Grant.Continues].
 //
-// Every other start is unverified. After it, a replica takes no part in its range until the nodes
-// of the other replicas have attested the disk. To attest, a peer first fences all earlier
-// incarnations, on its disk and on its open connections, and then shows the last stamp that it
-// heard from them. It keeps both in a [PeerRecord]. The exact set of peers that must attest is
-// defined in store/diskstate.go.
+// Every other start is unverified. From format level 2 the node's notaries then verify the disk, as
+// package notary describes, and the rest of this comment does not apply.
+//
+// At level 1, a replica then takes no part in its range until the nodes of the other replicas have
+// attested the disk. To attest, a peer first fences all earlier incarnations, on its disk and on
+// its open connections, and then shows the last stamp that it heard from them. It keeps both in a
+// [PeerRecord]. The exact set of peers that must attest is defined in store/diskstate.go.
 //
 // # Attesting in advance
 //

@@ -329,6 +329,19 @@ func TestOnlyAVerifiedNodeGoesOnWithoutItsFormerSeats(t *testing.T) {
 	}
 }
 
+// A restore has brought back seats that were replaced because they were dead.
+func TestANodeConsentsToLeaveDeadSeatsThatARestoreHasBroughtBack(t *testing.T) {
+	own := seats.Seats{seats.Log}
+	b := newBranch(own)
+	b.Adopt(seats.Assignment{Version: 2, Seats: seats.Seats{seats.Log, 1, 2}, Next: own})
+	b.sync()
+	b.ask(own...)
+	b.GiveUpFormer()
+	if b.Consent().Version != 2 {
+		t.Fatal("it waits for ever")
+	}
+}
+
 func TestAnInventedMarkProvesNothingAndIsReplaced(t *testing.T) {
 	b := newBranch(seats.Seats{seats.Log, 1, 2})
 	invented := Probe{Window: Window{1 << 40, []Mark{{Serial: 1<<40 + 1}}}}

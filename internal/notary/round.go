@@ -276,7 +276,8 @@ func (r *Rounds) Trust(t Ticket, generation uint64) {
 // GiveUpFormer is for when a round has long been overdue. See Standing.Former.
 func (r *Rounds) GiveUpFormer() {
 	s := &r.standing
-	if len(s.Former) > 0 && r.IsVerified() && r.hasSyncedChange(s.Assignment.Seats) {
+	othersAnswer := r.hasSyncedChange(s.Assignment.Seats) || r.hasSyncedChange(s.Assignment.Next)
+	if len(s.Former) > 0 && r.IsVerified() && othersAnswer {
 		s.Former = nil
 		r.reseat()
 		r.count()

@@ -10,10 +10,10 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
-// After an unverified start, this disk may lack promises that the node has made, and an earlier
-// process may still be making more. This file decides which peers must rule that out, by attesting
-// the disk, before a replica takes part in its range. The package's documentation has an overview,
-// and package incarnation the rules for stamps.
+// This file is the guard of format level 1, for a disk that has never had notaries. After an
+// unverified start, it may lack promises that the node has made, and an earlier process may still
+// be making more. This file decides which peers must rule that out, by attesting the disk, before a
+// replica takes part in its range. Package incarnation has the rules for stamps.
 
 const (
 	// warnTicks is how often the nodes that have yet to attest the disk are named in the log.

@@ -15,7 +15,7 @@
 //   - session.go and report.go talk to the coordinator. Its commands go through command.go and
 //     step.go, to copy.go, install.go, merge.go, shrink.go and removal.go. pendingsplit.go says
 //     when a replica that is behind may be deleted.
-//   - join.go and incarnate.go start a node, and diskstate.go decides when it may vote.
+//   - join.go and incarnate.go start a node, and notaries.go decides when it may be heard.
 //   - disk.go is the database, and damage.go checks at each start that it has lost no writes.
 //   - survey.go and rebuild.go are the node's part in `meridian range recover`.
 //
@@ -37,65 +37,57 @@
 // data at each reboot, and lose everything in a power cut of the whole cluster. So the evidence
 // must come from outside the disk.
 //
-// # The evidence
+// # Notaries
 //
-// Every start of a process is an incarnation, which the coordinator numbers in its log. The node
-// counts its synced writes. Everything that it sends carries a stamp: its incarnation and that
-// count, signed with a secret that only its disk has. Three parties remember the latest stamp:
+// Each node has up to five notaries, which are other nodes or the coordinator's log. They belong to
+// the node and to no range, so a dead peer hides nothing from them, and an old list of replicas
+// does not mislead them. Package seats chooses them, and package notary has the rules and their
+// proof. This package applies those in four places:
 //
-//   - the rollback marker, a file in the machine's memory that lasts until a reboot;
-//   - each peer, which stores the stamp before it relies on the message that carried it;
-//   - the coordinator, which gets a stamp with each heartbeat.
+//   - node.commit gives every synced batch that holds a promise a mark, in that same batch.
+//   - node.endTurn passes the turn's messages to notaries.go, which holds them until a majority of
+//     the notaries has synced that mark. So does the verdict on a copy (install.go).
+//   - A read waits for a fresh round at its leader (read.go), and each follower makes one before it
+//     answers the quorum check (receive.go).
+//   - node.mustAbstain keeps a node out of all its ranges while its notaries have yet to accept an
+//     unverified disk, or have been silent for 3 s.
 //
-// A stamp that this disk signed but does not contain proves that the disk is old. The node then
-// sets the directory aside, and joins as a new, empty node. Package incarnation has these rules.
+// A notary accepts only one branch of a node's history. So the rest of this package may take it
+// that a replica never forgets what anyone has heard from it, and needs no case for old disks. In
+// the first example, a majority of B's notaries has the mark of the write, and refuses B's old disk
+// whether or not A is up. In the second, only one of the two gets its next mark countersigned.
 //
-// # The rule
+// # Incarnations and stamps
+//
+// Notaries only withhold. Package incarnation has the older rules, by which a process that has been
+// replaced stops, and an old disk is set aside even if its notaries are away. Every start is an
+// incarnation, which the coordinator numbers. Everything that a node sends carries a stamp, which
+// is its signed count of synced writes. Its peers, the coordinator and a rollback marker in the
+// machine's memory remember the last, and one that the disk does not contain proves the disk old.
+// The node then sets the directory aside, and joins as a new, empty node.
 //
 // A start continues the last one if the coordinator has granted no incarnation in between, and the
 // last process is known to have ended at this disk's last write. A clean shutdown records that
-// with the coordinator, and after a crash the rollback marker shows it. Such a start adds no wait.
-// The grant of a process that died before it used it does not count (startmarker.go).
+// with the coordinator, and after a crash the rollback marker shows it. The grant of a process that
+// died before it used it does not count (startmarker.go). Every other start is unverified.
 //
-// Every other start is unverified. After it, a replica abstains: it does not vote, acknowledge
-// entries or answer clients. It does so until the nodes of the range's other replicas have attested
-// the disk (diskState.awaited says exactly which). A peer attests in the handshake of package link,
-// in two steps. It first fences every earlier incarnation of this node, on its own disk and on its
-// open connections. It then shows the last stamp that it had from them, and this node finds that
-// stamp to be within its disk's history. To fence an incarnation is to refuse its messages for
-// good, and has nothing to do with the fence that the coordinator's commands carry.
+// # Format level 1
 //
-// node.mustAbstain enforces the rule. While it is true, the replica is given no Raft message
-// (receive.go) and no client's request (ranges.go).
+// A node has no notaries before its cluster's upgrade is finalized, or under PD. The guards for
+// that are diskstate.go, logrecovery.go, stampcheck.go, link/barrier.go and the outlooks in
+// step.go. After an unverified start, a replica abstains until the nodes of its range's other
+// replicas have attested the disk: each fences the earlier incarnations, and shows the last stamp
+// that it stored before it relied on their messages.
 //
-// # Why the rule is safe
+// Nodes get their notaries at different moments, and notaries know nothing of earlier promises. So
+// three things outlast the switch:
 //
-// A vote or an acknowledgement matters only once some peer has relied on it, and that peer had
-// stored its stamp by then. Take any such promise of an earlier incarnation. If the peer heard it
-// before the fence, the peer's stamp covers it, so either this disk has the promise or it is
-// exposed. If the promise came after the fence, the peer never heard it. So once the peers have
-// attested, the range has seen one unbroken history from this node, which is what Raft assumes.
-// No step uses a clock, and the wait has no timeout: the peer that stays away may be the only one
-// that remembers.
+//   - A start on a disk that has never had notaries waits for its peers too, at any level.
+//   - Such a wait is never forgotten. A later start, which only the notaries verify, inherits it.
+//   - Each message says whether its sender has notaries. One that does not is treated as at level
+//     1: its stamp is synced before a leader relies on it, and it is subject to stamp checks.
 //
-// In the first example, B waits for A, and A's stamp exposes it. In the second, the copy may vote
-// only once both A and C have fenced the original, which is then left with no majority.
-//
-// Four details close the remaining gaps:
-//
-//   - An old disk has old lists of replicas, which may lack the peer that would expose it. So any
-//     later list that a message or a copy brings adds to the peers that must attest.
-//   - A peer whose own disk is lost can never attest, and is not awaited once the operator has
-//     given it up. Yet it may have been the only one that could expose this disk. With three
-//     replicas, an old disk and a lost one are a majority, for which nothing is promised (P4 in
-//     docs/promises.md). With five they are a minority, so such a replica also asks the other
-//     voters where their logs end, and votes for no shorter log (logrecovery.go).
-//   - A restored coordinator may have forgotten grants, so the next start is unverified. A running
-//     node collects attestations for that start in advance (link/barrier.go).
-//   - A node that is put back together with its memory makes no start at all. Its peers show it
-//     the coordinator's stamp before they rely on it (stampcheck.go).
-//
-// spec/storage.pml is a model of these rules, and the simulator in sim_test.go runs this code
-// against lost, old and cloned disks. docs/storage-node.md lists what cannot be detected, and
-// journal/storage-node-incarnations.md has the designs that were rejected.
+// spec/notary.pml and spec/notary-raft.pml model the notaries, and spec/storage.pml level 1.
+// The simulator in sim_test.go runs both levels and the switch against lost, old and cloned
+// disks. docs/storage-node.md lists what cannot be detected, and journal/notaries.md has the costs.
 package store

@@ -13,6 +13,8 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
+// This file is a guard of format level 1, and runs only for a disk that has never had notaries.
+//
 // A range of five must survive two bad disks. Suppose that a follower's disk is rolled back, and
 // that its leader's is lost. Then the only stamp that could expose the follower is gone, and the
 // follower and two others that lag are a majority which lacks a committed entry. The third member

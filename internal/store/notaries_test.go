@@ -413,8 +413,8 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			Says: "word for reads has counted",
 		}},
 		"copies": {"TestACopyIsNotCalledInstalled", mutant.Mutant{
-			File: "install.go", Old: "n.notaries.await(ctx, n.notaries.afterPromises())", New: "nil",
-			Says: "the copy has counted",
+			File: "install.go", Old: "n.notaries.await(ctx, n.notaries.afterPromises())",
+			New: "nil", Says: "the copy has counted",
 		}},
 		"marks": {"TestARollbackOfMemoryThatOnly", mutant.Mutant{
 			File: "notaries.go", Old: "isPromise := d.mustSync && ", New: "isPromise := false && ",

@@ -18,6 +18,8 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
+// This file is a guard of format level 1, and runs only between nodes of which one has no notaries.
+//
 // A node that is put back together with its memory, as from a snapshot of a running VM, does not
 // start again, and so passes none of the checks in incarnate.go. It is exposed only when it is
 // shown a stamp that it does not remember sending. If it is cut off from the coordinator, and its

@@ -1,7 +1,7 @@
 # node-memory-rolled-back: a storage node that is put back with its memory elects a stale leader
 
-**Status:** open in part. It is fixed where the coordinator has a later stamp of the node. Where it has none,
-no fix can reach all of it, and one for a part is left to try.
+**Status:** fixed. That takes format level 2, and its [notaries](../notaries.md). The argument below that no fix can reach the rest assumes that no third party
+is told of each write, and notaries are. The stamp checks described here remain for level 1.
 
 **How it showed.** In a test. Nodes 1 and 2 committed a write while node 3 was down. Node 1 stopped, and
 node 2 went back to before the write, without knowing of any restart. It reached only node 3, which it
@@ -84,4 +84,5 @@ rollback of memory, and a check only delays or drops messages, which it allows.
 starts on its old disk and is made to forget that start, or the coordinator is given a later stamp.
 `TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader` is the first case, and
 `TestEachStampCheckIsMissedWhenRemoved` has a mutant for each safeguard.
-`TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite` is marked as expected to fail.
+`TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite` in `internal/store/notaries_test.go` failed before, and fails without marks.
+`TestAnOldDiskAmongTheSurvivorsOfAPowerCutGivesNoOldValue` puts a machine back on real processes.

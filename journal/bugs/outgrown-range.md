@@ -1,6 +1,6 @@
 # outgrown-range: two bad disks bring back the three voters that a range of five once had
 
-**Status:** open. Two fixes were built, and both fail where they would be needed.
+**Status:** fixed. That takes format level 2, and its [notaries](../notaries.md). Two earlier fixes failed where they would have been needed.
 
 **How it showed.** A range grew from three voters to five while one of the three was down, and took a write. The other two
 were rebooted onto disks from before that, and the new voters were cut off. The three elected a leader, which served the value
@@ -41,4 +41,8 @@ and that range must serve. Only the new voters know better, and nothing names th
 attest its disk after a restore. That was not built: any one dead node would then stop all ranges of the rebooted ones, and the new voters'
 nodes may be newer than the backup too.
 
-**Tests.** `TestTwoOldDisksOfFiveDoNotReviveTheListOfThree` in `internal/store/outgrown_test.go` is marked as expected to fail.
+**Fix.** Both attempts asked a range's list who should check the disk, and an old disk has an old list. Notaries check the node. The growth
+was heard of only after most notaries of each old voter had its mark, so each old disk is exposed, or waits for them.
+
+**Tests.** `TestTwoOldDisksOfFiveDoNotReviveTheListOfThree` in `internal/store/outgrown_test.go` failed before. Its coordinator now also forgets
+the marks in its log.

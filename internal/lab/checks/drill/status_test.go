@@ -67,6 +67,7 @@ func startStatusDrill(t *testing.T, stores, ranges int) *statusDrill {
 	mustRun(t, "settings", "set", "merge_bytes=0", "--addr", c.AddrFlag())
 	d.await("healthy", func(s statusJSON) bool { return s.Verdict == "healthy" })
 	mustRun(t, "pause", "--addr", c.AddrFlag())
+	labtest.AwaitNotaries(t, c)
 	for i, n := range c.Stores {
 		conn, err := c.Dialer().GRPC(n.Addr)
 		labtest.Must(t, err)

@@ -59,9 +59,7 @@ func startStorage(t *testing.T, config cluster.Config) *storage {
 	for _, n := range s.Stores {
 		s.awaitLog(n, "storage node is up", 1)
 	}
-	if config.Binary == "" { // Another may be of format level 1.
-		s.awaitNotaries()
-	}
+	labtest.AwaitNotaries(t, s.Cluster)
 	return s
 }
 

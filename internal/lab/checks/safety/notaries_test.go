@@ -3,33 +3,12 @@ package safety
 import (
 	"fmt"
 	"os"
-	"regexp"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
-
-var seatedLine = regexp.MustCompile(`has new notaries" node=\d+ notaries="?\[([\d ]+)\]`)
-
-// awaitNotaries returns once every storage node has as many notaries as it will get. Until then it
-// needs the coordinator for every request.
-func (s *storage) awaitNotaries() {
-	s.t.Helper()
-	wanted := []int{1, 1, 1, 3, 3, 5}[min(len(s.Stores), 5)]
-	for _, n := range s.Stores {
-		labtest.Await(s.t, func() error {
-			log, err := os.ReadFile(n.LogPath())
-			lines := seatedLine.FindAllStringSubmatch(string(log), -1)
-			if len(lines) == 0 || len(strings.Fields(lines[len(lines)-1][1])) < wanted {
-				return fmt.Errorf("%s has fewer than %d notaries (%v)", n.Name, wanted, err)
-			}
-			return nil
-		})
-	}
-}
 
 // startZones puts each of three racks in a zone of its own.
 func startZones(t *testing.T, stores, ranges int) *storage {
@@ -45,7 +24,7 @@ func startZones(t *testing.T, stores, ranges int) *storage {
 	s := &storage{Cluster: c, t: t}
 	s.findLeader()
 	s.mustRun("pause")
-	s.awaitNotaries()
+	labtest.AwaitNotaries(t, c)
 	return s
 }
 

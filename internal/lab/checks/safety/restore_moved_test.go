@@ -43,8 +43,11 @@ func TestRunningNodesCorrectTheirAddressesAfterARestore(t *testing.T) {
 }
 
 // The backup has the node at its successor's address, and no peer is left to tell the old process.
+// At format level 2 the log's mark would stop it first.
 func TestASupersededProcessThatWakesAfterARestoreStops(t *testing.T) {
-	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	s := startStorage(t, cluster.Config{
+		Binary: labtest.BinaryAtFirstLevel(t), Members: 1, Stores: 3, Ranges: 1,
+	})
 	s.write("x", "", "kept")
 	original := s.Stores[0]
 	s.startClone(s.addMachine(), original)

@@ -1,0 +1,96 @@
+# Notaries
+
+**Summary.** The only witness against a storage node's old disk was a peer, so a start waited for dead peers, and two bugs still lost writes. Each node
+now sends a mark of every promise to a few notaries, and nobody hears of the promise until most of them have synced it. Both bugs are closed, and a power
+cut beside a dead node needs no operator, at the price of about twice the time for a read or a write.
+
+## The problem
+
+Four failures had one cause: the evidence was with a peer that had just died, or in a list that the old disk lacked.
+
+| failure | at 1f55ea1 |
+|---|---|
+| A node is put back with its memory, and the peer that has its last write is dead ([node-memory-rolled-back](bugs/node-memory-rolled-back.md)) | writes are lost |
+| Two disks of five are put back to when the range had three ([outgrown-range](bugs/outgrown-range.md)) | writes are lost |
+| A node loses power beside a dead node or zone | their ranges stop until `node remove` |
+| One node does not return from a power cut | all its ranges stop until `node remove` |
+
+Both bugs had been called unfixable. Those arguments assumed that no third party is told of each write.
+
+## The options
+
+| option | how far it went | outcome |
+|---|---|---|
+| A. Hold acknowledgements at the leader. All voters, or a countersigned majority, commit. Votes and changes are always countersigned, and an unverified leader never resumes its term. | modelled | Safe in the model, and not built. |
+| B. Hold every message at its sender until its turn is countersigned. | modelled, built and measured | **Chosen.** |
+| C. Tell the coordinator of every write. | on paper | It is B with the log for the only notary, which clusters of one or two get. At scale every turn of every node would be a round of consensus. |
+
+A is cheaper for a healthy range, but it lets a disk forget promises that were heard. Every part of the node must then be argued again: splits, merges,
+copies, quiescence, a leader that resumes its term, and a leader whose record of a follower is ahead of that follower's log, at which Raft panics. It has six
+rules, and the model refuted six tempting shortcuts to them. Under B, Raft's assumptions simply hold, and the argument is one paragraph
+(`internal/notary/doc.go`). The code touches four places. A also waits for the slowest voter, or for a timer, where one is far away.
+
+The shortcuts that are refuted are lines of `spec/notary.checks` and `spec/notary-raft.checks`, and mutants in `TestEachUseOfNotariesIsMissedWhenRemoved` and
+`TestEachRuleIsMissedWhenRemoved`. That an unverified leader resumes its term was one of A's. It is safe under B, since the disk then has every entry that was sent.
+
+## What it costs
+
+These are medians of 101 requests, one at a time, at a range of three, in the simulator. Every link takes 1 ms each way and every sync 1 ms, and the
+CPU costs nothing. The far replica's links take 15 ms each way. A write is one prewrite. The stand-in for the coordinator commits at once, so the rows that use
+its log (three nodes, dead or far) would take one round of consensus more for each of their two rounds. Level 1 was measured on the same commit.
+
+| nodes | replicas | write, level 1, ms | write, level 2, ms | read, level 1, ms | read, level 2, ms | syncs for a write, level 1 | syncs for a write, level 2 |
+|---|---|---|---|---|---|---|---|
+| 3 | healthy | 5 | 10 | 2 | 4 | 4.1 | 8.7 |
+| 3 | one dead | 5 | 10 | 2 | 4 | 3.1 | 4.1 |
+| 3 | one 30 ms away | 12 | 17 | 9 | 11 | 4.1 | 9.1 |
+| 6 | healthy | 5 | 10 | 2 | 4 | 4.1 | 16.1 |
+| 6 | one dead | 5 | 10 | 2 | 4 | 3.1 | 10.1 |
+| 6 | one 30 ms away | 12 | 17 | 9 | 11 | 4.2 | 18.3 |
+
+So a write takes three round trips and four syncs in a row, where it took one and three: the leader's sync at the commit has gone. A read takes two round
+trips for one. A far replica costs 7 ms at both levels, which was the ban check's wait for it. The syncs are those of all storage nodes. Under load a notary's
+records join the batch of its turn, so their number should not grow in the same way.
+
+## Wrong guesses, and what they changed
+
+- **The stamps would do.** They are counts. A restored process goes on writing, reaches the count that a notary holds, and passes. A random number in each
+  would not do either, since a snapshot has the generator's state. So a mark has a digest of the batches. Two branches with the same digest have made the same promises.
+- **Every sync is a promise.** A notary's own sync would then need its notaries, and theirs, without end. So a batch gets a mark only if something else demanded the sync.
+  The price is that a notary's records can be put back unseen, which is why a start allows for an old one.
+- **Only a start needs to allow for an old notary.** Writing the model showed that the running original of a clone is in the same position: one notary
+  that forgets the clone gives it a majority again (`no-doubt`). To demand four of five there would stop every node whose notary reboots beside a dead zone. So the
+  doubt also ends with an accepted heartbeat, which shows that no clone was started.
+- **Three seats can allow for nothing.** That was right for nodes, and wrong for the log. A restore makes the log forget, so with one node away during a write,
+  the log and that node verified an old disk. This was found by reading, and `TestARestoredLogDoesNotVerifyAnOldDisk` has it.
+- **A node always reaches the log.** In a cluster of three with one node dead, a leader that was cut off from the coordinator had one notary of three, and could
+  not even hand its range over. A fault test caught that. With three seats, a notary now passes probes on to the log. One that lies can then speak for two seats, and
+  plant a mark there, so a probe may name a mark that the node never signed, to have it replaced.
+- **Seats that a restore has forgotten can always be asked.** A node kept needing its former seats until they had the next mark. Twelve tests of restores on real
+  processes stuck, since those seats were dead and unknown to the coordinator. A verified node now goes on without them after 3 s, and an unverified one does not.
+- **The followers of a silent leader would notice.** They are quiesced, and its links are up. So such a leader denies that it leads.
+
+## What was decided at the edges
+
+- **Under PD** nobody chooses seats, so nodes stay at format level 1 and wait for their peers. When those guards are deleted, such nodes will trust their disks, as TiKV does.
+- **With one or two nodes** the log is the only notary. It is slow, but growth to three is then an ordinary change of seats.
+- **The switch** has three rules, which `internal/store/doc.go` lists. The simulator runs it during its faults. It is not in a Spin model.
+
+## The slow resumption after a reboot
+
+The check of the promises saw ranges resume after 4 s, and blamed a crowded machine. The cause was in the node. If a reboot takes over 3 s, the survivor steps down
+for lack of a majority, and then nobody campaigned before Raft's timeout of 1.5 to 3 s. The check restarts a process at once, so it saw this only when starts were slow.
+Now the successor of a range without a leader campaigns as soon as a majority is alive, a pre-vote from the supposed leader ends its lease, and a former leader
+that is asked to wake campaigns. On nodes in one process at 1f55ea1, with 16 ranges and 8 runs each way, the last range took a write after 2.3 to 2.8 s
+without these changes, and after 0.62 to 0.65 s with them.
+
+## What is still open
+
+- A node that is parted from most of its notaries, while the coordinator hears them all, is silent for as long as that lasts, even if it reaches its ranges' other nodes.
+- A node that loses most of its notaries at once pauses for over 10 s. If it also has an unverified start meanwhile, it waits for them or for an operator.
+- Reads leave no mark. A leader that is put back with its memory, and has made no promise since the snapshot, has forgotten the reads that it served. Only the
+  guards for a bare `client-go` rest on those.
+- A write to a range with one voter is answered before it is countersigned. Nothing is promised if such a range's disk is put back.
+- An acknowledgement need not wait if all voters give one, unless the entry changes the list (`unanimous-acks` holds). That would save one round in a healthy
+  range, and is not built. A leader would have to allow for a follower that has forgotten such an entry.
+- The model has no relayed probes, no restore of the log, and no change of seats without the old ones.
