@@ -88,6 +88,8 @@ without these changes, and after 0.62 to 0.65 s with them.
 
 - A node that is parted from most of its notaries, while the coordinator hears them all, is silent for as long as that lasts, even if it reaches its ranges' other nodes.
 - A node that loses most of its notaries at once pauses for over 10 s. If it also has an unverified start meanwhile, it waits for them or for an operator.
+- If two nodes do not return from a power cut of the whole cluster, every node that has both for notaries waits for an operator. In a cluster of six that is all of
+  them, where at level 1 the ranges without a replica on those two served.
 - Reads leave no mark. A leader that is put back with its memory, and has made no promise since the snapshot, has forgotten the reads that it served. Only the
   guards for a bare `client-go` rest on those.
 - A write to a range with one voter is answered before it is countersigned. Nothing is promised if such a range's disk is put back.

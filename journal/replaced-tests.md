@@ -785,4 +785,5 @@ These changes have had no second reader yet. [The decision](notaries.md) changes
 | `TestTwoOldDisksOfFiveDoNotReviveTheListOfThree` (marked) | Its coordinator is restored in full, and it runs in simulated time. |
 | `TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne` waited until its peers had verified the disk in advance. | It waits until the new generation has seated its notaries. |
 | The tests that use `newClusterForPartitions` give each node the coordinator's log for its one notary. | They part a range's majority from the other nodes. With ordinary notaries that majority would commit nothing, and the tests would show nothing. |
-| A cluster of `internal/store` or `safety` begins once its nodes have their notaries. | Before that a node needs the coordinator for every request. |
+| `TestStatusNamesTheWaitAfterAPowerCutAndTheCommandThatEndsIt` runs at format level 1. | At level 2 its scene has no wait. `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` has one that does. |
+| A cluster of `internal/store`, `safety` or the drills of `status` begins once its nodes have their notaries. | Before that a node needs the coordinator for every request. |

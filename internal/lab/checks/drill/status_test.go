@@ -56,9 +56,13 @@ type statusDrill struct {
 }
 
 func startStatusDrill(t *testing.T, stores, ranges int) *statusDrill {
+	return startStatusDrillOf(t, labtest.Binary(t), stores, ranges)
+}
+
+func startStatusDrillOf(t *testing.T, binary string, stores, ranges int) *statusDrill {
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{
-		Stores: stores, Ranges: ranges, Faulty: true,
+		Binary: binary, Stores: stores, Ranges: ranges, Faulty: true,
 		Flags: map[cluster.Role][]string{
 			cluster.Store: {"--range-bytes=1000000"},
 		},
@@ -282,13 +286,38 @@ func TestStatusOfANewLeaderClaimsNothingOfFrozenNodes(t *testing.T) {
 func TestStatusNamesTheWaitAfterAPowerCutAndTheCommandThatEndsIt(t *testing.T) {
 	t.Parallel()
 	t.Run("of the storage nodes", func(t *testing.T) {
-		d := startStatusDrill(t, 6, 12)
+		d := startStatusDrillOf(t, labtest.BinaryAtFirstLevel(t), 6, 12)
 		d.cutPowerAndLoseNodeOne(d.Stores)
 	})
 	t.Run("of everything", func(t *testing.T) {
-		d := startStatusDrill(t, 6, 12)
+		d := startStatusDrillOf(t, labtest.BinaryAtFirstLevel(t), 6, 12)
 		d.cutPowerAndLoseNodeOne(d.Nodes())
 	})
+}
+
+// Nodes 1 and 4 share a rack, so every range has a majority. But each other node has only three of
+// its five notaries, and all of those have rebooted too.
+func TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor(t *testing.T) {
+	d := startStatusDrill(t, 6, 12)
+	for _, n := range d.Stores {
+		labtest.Must(t, n.Reboot())
+	}
+	for _, n := range cluster.Except(d.Stores, d.Stores[0], d.Stores[3]) {
+		labtest.Must(t, n.Start())
+	}
+	const command = "meridian node remove 1 4"
+	d.await("waiting for nodes 1 and 4", func(s statusJSON) bool {
+		for _, wait := range s.Waits {
+			if fmt.Sprint(wait.For) != "[node 1 node 4]" || wait.Command != command {
+				return false
+			}
+		}
+		return len(s.Waits) > 0
+	})
+	d.checkClaims(0)
+	labtest.Must(t, d.Stores[3].Start())
+	d.awaitWritable(12)
+	d.await("served", func(s statusJSON) bool { return s.Keys == "served" && len(s.Waits) == 0 })
 }
 
 func (d *statusDrill) cutPowerAndLoseNodeOne(machines []*cluster.Node) {
