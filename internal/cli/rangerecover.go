@@ -35,7 +35,8 @@ type rangeRecoverCmd struct {
 	// AcceptTotalLoss brings keys back into service that may have no current replica, so there is
 	// no gain to measure. It is off because they begin empty or out of date, for good. Turn it on
 	// only once none of their disks can return. See journal/range-recover.md.
-	AcceptTotalLoss bool `help:"Go on even if some keys may have no current replica left."`
+	AcceptTotalLoss bool              `help:"Go on even if some keys may have no current replica left."`
+	SwitchedOff     []rangemap.NodeID `placeholder:"NODE" help:"Lost nodes whose machines you have seen to be off or destroyed. The command says when it needs this."`
 	yesFlag
 	operatorFlags
 }
@@ -53,7 +54,10 @@ command is interrupted, run it again.
 
 If some keys may have no up-to-date replica left, the command changes nothing, unless you add
 --accept-total-loss. Those keys then begin empty, or from an outdated replica if there is one.
-If all of a range's machines may be suspended together with their clocks, switch them off first.
+
+A lost node that was only suspended is stopped by its notaries when it wakes. If too many of those
+are lost as well, the command changes nothing until you have switched that machine off, and named
+it with --switched-off.
 
     meridian range recover --dry-run
     meridian range recover 4 7`
@@ -61,6 +65,7 @@ If all of a range's machines may be suspended together with their clocks, switch
 
 func (c rangeRecoverCmd) Run(ctx context.Context) error {
 	request := rebuild.Request{Nodes: c.Nodes, DryRun: true, AcceptTotalLoss: c.AcceptTotalLoss}
+	request.SwitchedOff = c.SwitchedOff
 	var plan admin.RangeRecovery
 	if err := c.api.Post(ctx, rangeRecoverPath, request, &plan); err != nil {
 		return err
@@ -74,6 +79,10 @@ func (c rangeRecoverCmd) Run(ctx context.Context) error {
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) && !c.AcceptTotalLoss {
 		return Refused(errors.New("nothing was changed, since some keys may have no current " +
 			"replica: bring back one of their nodes, or add --accept-total-loss"))
+	}
+	if len(plan.MustBeOff) > 0 {
+		return Refused(errors.New("nothing was changed, since " +
+			rebuild.AskToSwitchOff(plan.MustBeOff, c.SwitchedOff)))
 	}
 	err := c.confirm(ctx, "Give up %s for good, and rebuild %s?",
 		lostNodes(plan), words.Count(len(plan.Spans), "span"))
@@ -232,9 +241,11 @@ func printRecoveryPlan(plan admin.RangeRecovery) {
 	fmt.Println("A lost node that is only cut off or suspended is given up too, with the writes " +
 		"that it alone has.")
 	if slices.ContainsFunc(plan.Spans, isTotalLoss) {
-		fmt.Println("Keys that may have no current replica need --accept-total-loss. Switch\n" +
-			"their machines off first if they may all be suspended with their clocks: they\n" +
-			"could otherwise wake, and serve beside the new ranges for a while.")
+		fmt.Println("Keys that may have no current replica need --accept-total-loss.")
+	}
+	if len(plan.MustBeOff) > 0 {
+		fmt.Printf("You must switch off %s first, and say so with --switched-off.\n",
+			words.List("node", plan.MustBeOff))
 	}
 }
 

@@ -103,6 +103,15 @@ func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Sea
 	return s, err
 }
 
+// DurableSeats returns notaries without a majority of which a node answers no request. They are
+// empty if it is not known to have any. They stay the same once the node has been given up.
+func (l *Leader) DurableSeats(id rangemap.NodeID) seats.Seats {
+	if record := l.seats.of(id); record.Seated || record.Agreed {
+		return record.Durable()
+	}
+	return nil
+}
+
 func (l *Leader) seatsLoop() {
 	for machine.Sleep(l.ctx, seatsReviewInterval) {
 		l.recordsMu.Lock()

@@ -60,6 +60,8 @@ type Home struct {
 type RangeRecovery struct {
 	Lost  []rangemap.NodeID `json:"lost_nodes"`
 	Spans []DeadSpan        `json:"spans"`
+	// MustBeOff are the lost nodes that the request must name as switched off, and does not.
+	MustBeOff []rangemap.NodeID `json:"must_be_off,omitempty"`
 	// Locked are the keys outside the Spans that may lose a write too, because their transaction's
 	// primary key is inside. There may be more among the Unsearched.
 	Locked     []keytext.Key `json:"locked_keys,omitempty"`

@@ -42,7 +42,7 @@ func (s *Server) recoverRanges(r *http.Request, leader *placement.Leader) (any, 
 	answer := admin.RangeRecovery{
 		Lost: append([]rangemap.NodeID{}, outcome.Lost...), Spans: []admin.DeadSpan{},
 		GaveUp: outcome.GaveUp, Wait: outcome.Wait, Rebuilt: outcome.Rebuilt, Done: outcome.Done,
-		TimedBy: outcome.TimedBy, Generation: generation,
+		TimedBy: outcome.TimedBy, Generation: generation, MustBeOff: outcome.MustBeOff,
 		Consent: rebuild.LossDigest(outcome.Parts), NeedsConsent: outcome.NeedsConsent,
 	}
 	for _, part := range outcome.Parts {

@@ -16,6 +16,15 @@ func TestEachRuleOfTheChoiceIsMissedWhenRemoved(t *testing.T) {
 			"a merge.*: the plan is"},
 		{"TestThePlanTakes", "plan.go", "slices.Contains(leader.Followers, r.Node)", "false",
 			"behind a split: the plan is"},
+		{"TestARebuildNeedsTheOperators", "switchedoff.go", "len(missing) > 0", "len(missing) < 0",
+			"rebuilt: true"},
+		{"TestARebuildNeedsTheOperators", "switchedoff.go", "unaware++", "_ = unaware",
+			"rebuilt: true"},
+		{"TestTheNotariesAreJudgedAgain", "attempt.go",
+			"until it was given up.\n\tif err := a.checkSwitchedOff(); err != nil {",
+			"\n\tif false {", "that the node had left"},
+		{"TestANodeWithoutNotaries", "switchedoff.go",
+			"== 0 && hasTotalLoss", "== 0 && hasTotalLoss && false", "true, rebuilt: true"},
 	} {
 		t.Run(m.test, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,90 @@
+package rebuild
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// A lost node that was only suspended, with its clocks, wakes with its lease. Its notaries then
+// keep it from acknowledging a delayed commit (package bancheck), but only those that this rebuild
+// has told to ban it. If the others are a majority, nothing can stop it, and nothing can tell it
+// from a node that is destroyed. So the operator must say that its machine is switched off.
+
+// mustBeOff lists the lost nodes that nothing but the operator's word would stop, and for which
+// that has not been given. A removed node is not among them: it has left all its ranges, or was
+// judged by the rebuild that took them.
+func (a *attempt) mustBeOff() (nodes []rangemap.NodeID) {
+	if len(a.plan.parts) == 0 {
+		return nil
+	}
+	isTotal := func(part Part) bool { return part.TotalLoss }
+	hasTotalLoss := slices.ContainsFunc(a.plan.parts, isTotal)
+	for _, n := range a.lost {
+		if n.State == rangemap.Removed || slices.Contains(a.switchedOff, n.ID) {
+			continue
+		}
+		// A node that has no notaries is stopped by a survivor of its range, if there is one.
+		notaries := a.coordinator.DurableSeats(n.ID)
+		if (len(notaries) == 0 && hasTotalLoss) || a.mayStillAnswer(notaries) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// mayStillAnswer says whether a majority of a lost node's notaries could answer it after the
+// rebuild. The log never does. With five seats there is room to allow for one notary that forgets
+// its ban, because its disk is put back, or because it is a copy whose original is with the lost.
+func (a *attempt) mayStillAnswer(notaries seats.Seats) bool {
+	unaware := notaries.Count(func(notary uint64) bool {
+		id := rangemap.NodeID(notary)
+		bans := slices.ContainsFunc(a.live, func(n placement.Node) bool { return n.ID == id })
+		return notary != seats.Log && !bans && !slices.Contains(a.switchedOff, id)
+	})
+	if len(notaries) == seats.Max {
+		unaware++
+	}
+	return unaware > len(notaries)/2
+}
+
+// checkSwitchedOff refuses to go on while some lost node could serve beside the new ranges.
+func (a *attempt) checkSwitchedOff() error {
+	if missing := a.mustBeOff(); len(missing) > 0 {
+		return fmt.Errorf("%w: %s", placement.ErrRefused, AskToSwitchOff(missing, a.switchedOff))
+	}
+	return nil
+}
+
+// checkOnlyLostAreOff catches a mistyped ID, or the wrong machine switched off.
+func (a *attempt) checkOnlyLostAreOff() error {
+	for _, id := range a.switchedOff {
+		if !slices.Contains(idsOf(a.lost), id) {
+			return fmt.Errorf("%w: --switched-off names node %d, which is not among the lost "+
+				"nodes: see `meridian node list`", placement.ErrRefused, id)
+		}
+	}
+	return nil
+}
+
+// AskToSwitchOff says why some nodes must be switched off besides those that are said to be, and
+// gives the whole flag.
+func AskToSwitchOff(missing, said []rangemap.NodeID) string {
+	all := slices.Concat(missing, said)
+	slices.Sort(all)
+	return fmt.Sprintf("too few nodes are left to stop the lost nodes %s, which may only be "+
+		"suspended: switch their machines off, and then add --switched-off %s",
+		joinIDs(missing), joinIDs(slices.Compact(all)))
+}
+
+func joinIDs(ids []rangemap.NodeID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, fmt.Sprint(id))
+	}
+	return strings.Join(names, ",")
+}
