@@ -96,7 +96,7 @@ func TestWholeRangeServesWithoutTheCoordinator(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	for _, h := range c.hosts {
 		c.await("the node's first heartbeat is accepted", func() (holds bool) {
-			h.inspect(func(n *node) { holds = n.bans.holdsLease() })
+			h.inspect(func(n *node) { holds = n.bans.HoldsLease() })
 			return holds
 		})
 	}

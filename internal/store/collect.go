@@ -140,12 +140,12 @@ func (c *collector) searchRange(
 		return nil
 	}
 	// This is a client's read, except that it does not count towards the node's load or latency.
-	v := c.node.readSnapshot(ctx, route)
+	v := c.node.readSnapshot(kvapi.WithRequestTime(ctx, c.searchedFor), route)
 	if v.err != nil {
 		return nil
 	}
 	defer v.snapshot.Close()
-	if !c.node.passesBanCheck(ctx, v.check, v.region) {
+	if !c.node.bans.Await(ctx, v.check, v.region) {
 		return nil
 	}
 	lock, err := mvcc.FindLock(v.snapshot, v.data, s.from, c.searchedFor)

@@ -92,7 +92,7 @@ func (n *node) tickCutOff() {
 	cutFor := n.connectivity.cutFor(n.now)
 	handsOverAll := cutFor >= cutOffTicks
 	handsOverStalled := cutFor >= stalledTicks &&
-		(len(n.peers.silent) > 0 || n.bans.hasSilentCandidate())
+		(len(n.peers.silent) > 0 || n.hasSilentOutsider())
 	if n.now%ticksPerSecond != 0 || !(handsOverAll || handsOverStalled) {
 		return
 	}

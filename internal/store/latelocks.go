@@ -152,6 +152,7 @@ func (n *node) answerAboutTxn(
 
 func (n *node) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
 	here := &ranges{node: n}
+	ctx = kvapi.WithRequestTime(ctx, q.StartTS) // The serving lease covers no request without one.
 	var isSo bool
 	switch q.kind {
 	case askOutcome:

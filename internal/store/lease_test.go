@@ -37,7 +37,10 @@ func (c *cluster) regainCoordinator() {
 }
 
 func (h *host) endLease() {
-	h.inspect(func(n *node) { n.bans.renewLease(n.Machine.Now() - pdext.ServingLease) })
+	h.inspect(func(n *node) {
+		_, millis := n.bans.LeaseEnd()
+		n.bans.RenewLease(n.Machine.Now()-pdext.ServingLease, millis)
+	})
 }
 
 func (h *host) readiness() error {
@@ -88,103 +91,25 @@ func TestLeaseOfAFollowerIsNotNeededWithTheCoordinatorsWord(t *testing.T) {
 	c.expect(testKey(0), "a")
 }
 
-// The lease is judged when the answer is given, and not only when the request arrives.
-func TestLeaseOfTheLeaderEndsOnTime(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	c := newCluster(t, 3, 1)
-	region := c.routeTo(testKey(0)).Region
-	now := time.Hour
-	b := newBanCheck(100, func() time.Duration { return now }, func(uint64, message) {})
-	b.renewLease(now)
-	b.probe(2)
-	b.noteProbed(2, 101)
-	b.noteProbed(3, 101)
-	now += pdext.ServingLease - 1
-	if _, ok := b.judge(100, 0, region, 1); !ok {
-		t.Error("a leader with a lease was refused")
-	}
-	now++
-	if _, ok := b.judge(100, 0, region, 1); ok {
-		t.Error("a leader passed after its lease had ended")
-	}
-}
-
-// The node's clock stands still, so only a request's timestamp shows that the lease has ended.
-func TestLeaseEndsByTheOraclesTimeToo(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	c := newCluster(t, 3, 1)
-	region := c.routeTo(testKey(0)).Region
-	b := newBanCheck(100, func() time.Duration { return time.Hour }, func(uint64, message) {})
-	b.renewLease(time.Hour)
-	b.renewLeaseByOracle(1000)
-	b.probe(2)
-	b.noteProbed(2, 101)
-	b.noteProbed(3, 101)
-	end := 1000 + pdext.ServingLease.Milliseconds()
-	if _, ok := b.judge(100, end, region, 1); !ok {
-		t.Error("a request from within the lease was refused")
-	}
-	if _, ok := b.judge(100, end+1, region, 1); ok {
-		t.Error("a request from after the lease passed on the word of peers")
-	}
-	b.coordinator.raise(101)
-	if _, ok := b.judge(100, end+1, region, 1); !ok {
-		t.Error("a request from after the lease was refused despite the coordinator's word")
-	}
-}
-
-// The nodes are the whole cluster, and wake cut off from a suspension that stopped their clocks.
-// One node's wall clock is then set right. The next heartbeat gives that node a lease again.
-func TestLeaseEndsByTheWallClockToo(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	for name, stepped := range map[string]uint64{"leader": 1, "follower": 3} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 3, 1)
-			c.lead(testKey(0), 1)
-			c.write(testKey(0), "", "a")
-			awaitLeases := func() {
-				for _, h := range c.hosts {
-					c.await("the node holds a lease", func() (holds bool) {
-						h.inspect(func(n *node) { holds = n.bans.holdsLease() })
-						return holds
-					})
-				}
-			}
-			awaitLeases()
-			c.loseCoordinator(1, 2, 3)
-			c.hostOf(stepped).wallSkew.Store(int64(pdext.LeaseWait))
-			c.mustServeNoRead(testKey(0), "a wall clock had passed the lease's end")
-			c.regainCoordinator()
-			c.write(testKey(0), "a", "b")
-			awaitLeases()
-		})
-	}
-}
-
 // The coordinator looks at a heartbeat, and then holds back its answer.
 func TestLeaseCountsFromWhenTheHeartbeatWasSent(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
 	c := newCluster(t, 3, 1)
-	var bans *banCheck
-	c.hostOf(1).inspect(func(n *node) { bans = n.bans })
+	var running *node
+	c.hostOf(1).inspect(func(n *node) { running = n })
 	const delay = 200 * time.Millisecond
 	var arrivedAt atomic.Int64
 	var answered atomic.Int32
 	hook := func() {
-		if end := bans.leaseEndsAt.Load(); answered.Load() > 0 {
-			if excess := time.Duration(end-arrivedAt.Load()) - pdext.ServingLease; excess > 0 {
+		if end, _ := running.bans.LeaseEnd(); answered.Load() > 0 {
+			excess := end - time.Duration(arrivedAt.Load()) - pdext.ServingLease
+			if excess > 0 {
 				t.Errorf("a late answer made the lease %v longer", excess)
 			}
 		}
-		arrivedAt.Store(int64(bans.now()))
+		arrivedAt.Store(int64(running.Machine.Now()))
 		time.Sleep(delay)
 		answered.Add(1)
 	}
@@ -233,11 +158,7 @@ func TestANodeTimesTheWaitAgainForEachNewLossAndGeneration(t *testing.T) {
 func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ test, file, old, replacement, failure string }{
 		{"TestLeaseOfAFollowerIsNeeded", "store/bancheck.go",
-			"	if b.holdsLease() {", "	if true {", "a follower's lease had ended"},
-		{"TestLeaseOfTheLeader", "store/bancheck.go",
-			" || !b.holdsLease() {", " {", "passed after its lease had ended"},
-		{"TestLoneReplica", "store/bancheck.go",
-			"if len(region.Peers) == 1 || ", "if ", "had not confirmed it"},
+			"	if n.bans.HoldsLease() {", "	if true {", "a follower's lease had ended"},
 		{"TestARebuildWaitsOut", "placement/rebuild/attempt.go",
 			"unheardFor < leaseWait", "false", "did not wait"},
 		{"TestUnheardFor", "placement/nodes.go",
@@ -249,7 +170,7 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 		{"TestUnheardFor", "placement/uptime.go",
 			"l.beganAt = l.loggedUptime", "", "in a new term"},
 		{"TestLeaseCountsFrom", "store/session.go",
-			"renewLease(sentAt)", "renewLease(max(sentAt, n.Machine.Now()))", "a late answer"},
+			"RenewLease(sentAt,", "RenewLease(max(sentAt, n.Machine.Now()),", "a late answer"},
 		{"TestLeaseOfAFollowerIsNeeded", "store/readiness.go",
 			"case lacksLease:", "case false && lacksLease:", "is ready"},
 		{"TestABanShutsOut", "placement/givenup.go",
@@ -260,22 +181,8 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"= accuser // Without", "= 0 // Without", "is let in"},
 		{"TestABanMeets", "placement/nodes.go",
 			"j.mayHoldKeys() && l.fence", "false && l.fence", "is let in"},
-		{"TestLeaseEndsByTheOracle", "store/bancheck.go",
-			" || isAfterLease ||", " || (false && isAfterLease) ||", "on the word of peers"},
-		{"TestLeaseEndsByTheWall", "store/incarnate.go",
-			"n.bans.wall = n.Machine.Wall", "", "a wall clock had passed"},
-		{"TestARequestNeedsMost", "store/outsiders.go",
-			"passed > len(all)/2", "passed > 0", "answer: passes true"},
-		{"TestOneCertificateIsOne", "store/outsiders.go",
-			"c.holder = holder", "_ = holder", "the thief's word was enough"},
-		{"TestAStockClientNeeds", "store/keepalive.go",
-			" && o.stream <= b.confirmedStream.Load()", "", "a newer stream is served"},
-		{"TestAStockClientNeeds", "store/keepalive.go",
-			"o.stream != 0 && ", "", "no stream is served"},
 		{"TestHalfOfTheLiveNodes", "placement/rebuild/attempt.go",
 			"left > outcome.Wait", "false", "did not wait"},
-		{"TestTheCoordinatorSpeaksOnly", "store/witness.go",
-			"covers(w.since)", "covers(0)", "from before the restore"},
 		{"TestAWitnessIsAccountedFor", "placement/givenup.go",
 			"record.BansPending = true", "", "is let in"},
 		{"TestARebuildWaitsUntilTheLeases", "placement/givenup.go",
@@ -303,7 +210,7 @@ func TestTheFirstLeaseCoversThePresentTimestamps(t *testing.T) {
 	h.start()
 	var endsMillis int64
 	c.await("the node holds a lease", func() bool {
-		h.inspect(func(n *node) { endsMillis = n.bans.leaseEndsMillis.Load() })
+		h.inspect(func(n *node) { _, endsMillis = n.bans.LeaseEnd() })
 		return endsMillis != 0
 	})
 	if ends := time.UnixMilli(endsMillis); ends.Year() == 1970 {

@@ -131,8 +131,8 @@ func (n *node) alive(p *metapb.Peer) bool { return !n.peers.silent[p.StoreId] }
 // with it any more, so that the node can be told on its return that it was taken for dead.
 func (n *node) watch() {
 	n.announceFollowing()
-	if !n.underPD() {
-		n.bans.probeCandidates()
+	if n.usesOutsiders() {
+		n.bans.ProbeCandidates()
 	}
 	n.mesh.Watch(func(node uint64) bool {
 		isAskedToAttest := n.diskState.requestedUntil[node] != 0

@@ -86,7 +86,7 @@ func (n *node) checkReady(ctx context.Context) error {
 	var waiting, leaderless, behind, stopped, total int
 	var lacksLease bool
 	err := n.call(ctx, func() {
-		lacksLease = !n.underPD() && !n.bans.holdsLease()
+		lacksLease = !n.underPD() && !n.bans.HoldsLease()
 		total = len(n.replicas)
 		for _, r := range n.replicas {
 			switch {

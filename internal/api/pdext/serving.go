@@ -146,3 +146,8 @@ func MarkShutOut(store *metapb.Store) {
 
 // IsShutOut says whether MarkShutOut was called.
 func IsShutOut(store *metapb.Store) bool { return read(store.XXX_unrecognized, shutOutField) }
+
+// IsGone says whether the coordinator lists a node as lost or removed.
+func IsGone(node *metapb.Store) bool {
+	return node.State == metapb.StoreState_Tombstone || node.PhysicallyDestroyed
+}

@@ -64,7 +64,6 @@ func (s *server) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
 		finished:                 make(chan finished, maxInFlight),
 		stalled:                  time.NewTimer(sendTimeout),
 	}
-	noteStreamOpened(stream.Context())
 	b.stalled.Stop()
 	b.charge(streamOverheadBytes, 0)
 	defer b.release()

@@ -1,4 +1,4 @@
-package store
+package bancheck
 
 import (
 	"testing"
@@ -8,51 +8,64 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
+// list has the coordinator say in which generation it has accounted for node 2.
+func (r *rig) list(generation uint64) {
+	peer := &metapb.Store{Id: 2}
+	pdext.SetAccountedIn(peer, generation)
+	r.NoteListed([]*metapb.Store{{Id: 1}, {Id: 3}, peer})
+}
+
 func TestTheCoordinatorSpeaksOnlyForPeersThatAreAccountedFor(t *testing.T) {
-	region := &metapb.Region{Peers: []*metapb.Peer{{StoreId: 1}, {StoreId: 2}}}
-	b := newBanCheck(100, func() time.Duration { return 0 }, func(uint64, message) {})
+	r := newRig()
+	r.now += pdext.ServingLease // No account passes on from one generation to the next.
 	expect := func(when string, want bool) {
 		t.Helper()
-		arrival := b.serial.Load()
-		b.coordinator.raise(b.serial.Add(1))
-		if _, ok := b.judge(arrival, 0, region, 1); ok != want {
+		check := r.begin(Request{}, regionOf(2))
+		r.call(true)
+		if ok := r.passes(check, regionOf(2)); ok != want {
 			t.Errorf("%s, the request passes: %v", when, ok)
 		}
 	}
-	list := func(generation uint64) {
-		peer := &metapb.Store{Id: 2}
-		pdext.SetAccountedIn(peer, generation)
-		b.noteListed([]*metapb.Store{peer})
-	}
-	b.enterGeneration(1)
+	r.EnterGeneration(1)
 	expect("in the first generation", true)
-	list(1)
-	b.probe(2)
-	earlier := b.serial.Load()
-	b.enterGeneration(2)
-	b.noteProbed(2, earlier)
+	r.list(1)
+	r.EnterGeneration(2)
+	r.answer(2)
 	expect("on evidence from before the restore", false)
-	b.probe(2)
-	b.noteProbed(2, b.serial.Load())
+	r.answer(2)
 	expect("once the peer has answered", true)
-	b.enterGeneration(3)
-	list(0)
+	r.EnterGeneration(3)
+	r.list(0)
 	expect("after another restore", false)
-	list(3)
+	r.list(3)
 	expect("once the coordinator has heard the peer", true)
-	b.enterGeneration(4)
-	b.noteListed([]*metapb.Store{{Id: 2}})
+	r.EnterGeneration(4)
+	r.NoteListed([]*metapb.Store{{Id: 1}, {Id: 2}})
 	expect("under a coordinator that keeps no account", true)
+}
+
+// The restored coordinator has forgotten the rebuild, and has given the node new notaries.
+func TestNotariesSpeakOnlyForPeersThatAreAccountedFor(t *testing.T) {
+	r := newRig()
+	r.EnterGeneration(2)
+	r.list(0)
+	check := r.begin(Request{Millis: sentMillis, Round: passed}, regionOf(3))
+	r.answer(3)
+	if r.passes(check, regionOf(3)) {
+		t.Error("a request passed without a node that may be a rebuild's survivor")
+	}
+	r.list(2)
+	if !r.passes(check, regionOf(3)) {
+		t.Error("a request waits for a node that is accounted for")
+	}
 }
 
 // Node 2 is silent across two recoveries, and neither coordinator has heard it.
 func TestAnAccountPassesOnlyUnderALeaseThatOutlastsTheGeneration(t *testing.T) {
-	const heardMillis = 1_800_000_000_000
 	generationAfter := func(d time.Duration) uint64 {
-		return uint64(heardMillis+d.Milliseconds()) / 1000 * leadership.GenerationsPerSecond
+		return uint64(sentMillis+d.Milliseconds()) / 1000 * leadership.GenerationsPerSecond
 	}
 	for name, c := range map[string]struct {
 		// The time from the last heartbeat to the recovery, by two clocks.
@@ -65,63 +78,44 @@ func TestAnAccountPassesOnlyUnderALeaseThatOutlastsTheGeneration(t *testing.T) {
 		"the wait had begun":         {groups: time.Second, wasAwaited: true, waits: true},
 		"the peer has no record now": {groups: time.Second, isForgotten: true, waits: true},
 	} {
-		var now time.Duration
-		b := newBanCheck(100, func() time.Duration { return now }, func(uint64, message) {})
-		list := func(generation uint64) {
-			peer := &metapb.Store{Id: 2}
-			pdext.SetAccountedIn(peer, generation)
-			b.noteListed([]*metapb.Store{peer})
-		}
+		r := newRig()
 		last := generationAfter(-time.Hour)
-		b.enterGeneration(last)
-		list(last)
+		r.EnterGeneration(last)
+		r.list(last)
 		if c.wasAwaited {
-			list(0)
+			r.list(0)
 		}
-		b.renewLease(0)
-		b.renewLeaseByOracle(heardMillis)
-		now = c.own
-		b.enterGeneration(generationAfter(c.groups))
-		list(0)
+		r.now += c.own
+		r.EnterGeneration(generationAfter(c.groups))
+		r.list(0)
 		if c.isForgotten {
-			b.noteListed(nil)
+			r.NoteListed([]*metapb.Store{{Id: 1}})
 		}
-		if waits := !b.isAccountedFor(2); waits != c.waits {
+		if waits := r.Awaits(2); waits != c.waits {
 			t.Errorf("%s: the node waits for its peer: %v", name, waits)
 		}
 	}
 }
 
-// The coordinator confirms a node, and then hears that node 9 has banned it. Node 9 is accounted
+// The coordinator confirms a node, and then hears that node 2 has banned it. Node 2 is accounted
 // for from then on, while the request still waits.
 func TestAnAccountDoesNotCountForANodeThatIsRefused(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	c := newCluster(t, 3, 1)
 	for state, describe := range map[string]func(self *metapb.Store){
 		"let in":    func(*metapb.Store) {},
 		"shut out":  pdext.MarkShutOut,
 		"given up":  func(self *metapb.Store) { self.PhysicallyDestroyed = true },
 		"forgotten": func(self *metapb.Store) { self.Id = 8 },
 	} {
-		var passes bool
-		c.hosts[0].inspect(func(n *node) {
-			b := n.bans
-			b.enterGeneration(2)
-			arrival := b.serial.Load()
-			b.mu.Lock()
-			b.coordinator.raise(b.serial.Add(1))
-			b.mu.Unlock()
-			self := &metapb.Store{Id: n.id}
-			witness := &metapb.Store{Id: 9}
-			describe(self)
-			pdext.SetAccountedIn(witness, 2)
-			n.learnNodes([]*metapb.Store{self, witness})
-			region := &metapb.Region{Peers: []*metapb.Peer{{StoreId: n.id}, {StoreId: 9}}}
-			_, passes = b.judge(arrival, 0, region, n.id)
-		})
-		if passes != (state == "let in") {
+		r := newRig()
+		r.EnterGeneration(2)
+		check := r.begin(Request{}, regionOf(2))
+		r.call(true)
+		self := &metapb.Store{Id: 1}
+		witness := &metapb.Store{Id: 2}
+		describe(self)
+		pdext.SetAccountedIn(witness, 2)
+		r.NoteListed([]*metapb.Store{self, witness})
+		if passes := r.passes(check, regionOf(2)); passes != (state == "let in") {
 			t.Errorf("the node is %s, and the request passes: %v", state, passes)
 		}
 	}
