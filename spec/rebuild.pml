@@ -6,7 +6,10 @@
 
    Whatever only takes options from the old group is left out: nodes that die or restart, and the
    bans and seals of an attempt that is interrupted. So an attempt is one step, and a lease ends as
-   late as it can, which is when that attempt has waited for it. */
+   late as it can, which is when that attempt has waited for it.
+
+   The request is a write whose timestamp lies within the old lease, unless TIMESTAMPS gives it a
+   later one, or none. The leader has no notaries, as at format level 1, unless NOTARIES is set. */
 
 #define N 4
 #include "sets.pml"
@@ -59,6 +62,9 @@ bit hasArrived;
 
 byte tookPart; /* The live nodes of the attempt that has sent its order. */
 bit rebuilt;
+#ifdef NOTARIES
+byte orderedIn; /* The generation of that attempt. */
+#endif
 
 bit oneGroupServes = true;
 
@@ -221,6 +227,15 @@ inline listNodes() {
 #endif
 #ifdef NO_BAN_CHECK
 #define PASSES_BAN_CHECK HOLDS_LEASE
+#elif defined(NOTARIES)
+/* bancheck.pml shows that the leader's notaries do not answer after a rebuild. But once it has heard
+   of a later generation, that may have given it any others. */
+#define HAS_ROUND (known > orderedIn)
+#ifdef NO_WITNESSES_BESIDE_NOTARIES
+#define PASSES_BAN_CHECK (HAS_ROUND && (confirmed -> ARE_ACCOUNTED_FOR : (HOLDS_LEASE && probed)))
+#else
+#define PASSES_BAN_CHECK (HAS_ROUND && ARE_ACCOUNTED_FOR && (confirmed || (HOLDS_LEASE && probed)))
+#endif
 #else
 #define PASSES_BAN_CHECK (confirmed -> ARE_ACCOUNTED_FOR : (HOLDS_LEASE && probed == NEEDED))
 #endif
@@ -287,6 +302,9 @@ inline rebuild() {
 #endif
 #ifndef NO_SEALS
 		sealed = LIVE;
+#endif
+#ifdef NOTARIES
+		orderedIn = generation;
 #endif
 		tookPart = LIVE
 	}
