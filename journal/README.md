@@ -65,6 +65,8 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [notaries](notaries.md) | How a storage node is kept to one history without its peers, and what that costs a write. |
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
+| [notary-seats](notary-seats.md) | Who a storage node's notaries are, why the log takes a seat in three zones, and how seats change. |
+| [ban-check](ban-check.md) | Why the lease covers only requests with timestamps, why notaries replaced the outsiders, and when a rebuild asks the operator. |
 | [serving-lease](serving-lease.md) | How a range stops whose replicas are all cut off together, and what that costs in an outage. |
 
 ## Routes and the range map

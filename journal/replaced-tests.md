@@ -787,3 +787,18 @@ These changes have had no second reader yet. [The decision](notaries.md) changes
 | The tests that use `newClusterForPartitions` give each node the coordinator's log for its one notary. | They part a range's majority from the other nodes. With ordinary notaries that majority would commit nothing, and the tests would show nothing. |
 | `TestStatusNamesTheWaitAfterAPowerCutAndTheCommandThatEndsIt` runs at format level 1. | At level 2 its scene has no wait. `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` has one that does. |
 | A cluster of `internal/store`, `safety` or the drills of `status` begins once its nodes have their notaries. | Before that a node needs the coordinator for every request. |
+
+## Changes that came with the new ban check
+
+No second reader has checked these yet. [ban-check](ban-check.md) has the design.
+
+| change | why, and what succeeds it |
+|---|---|
+| The marked `TestAClusterThatWasSuspendedWholeDoesNotServeBesideItsReplacement` has gone. | No server can pass it. `TestASuspendedRangeThatNothingCouldStopIsNotRebuilt` demands that the command refuses in that scene, and that the nodes can then return. `TestARangeThatWasSuspendedWholeServesNoNewTransaction` runs the scene with a false `--switched-off`, and now also tries a read that has no timestamp. |
+| Tests that accept a total loss also give `--switched-off`, even for nodes that still run. So does `TestFiveReplicasAreRebuiltFromTheLaterOfTwoSurvivors`, once it has been refused without. | The command would refuse otherwise. Their checks are the same. |
+| `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` has three other nodes, and not one. `TestTwoGroupsAfterARebuildBesideASuspendedRange` and `TestTwoOutsidersThatWereSuspendedTooDoNotLetARangeServe` run at format level 1. | **This is weaker for a false `--switched-off`.** One outsider stopped three suspended nodes, and one notary of three does not. The command now refuses in that scene, which the case "three of four" of the first successor above demands. |
+| `TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord`, `TestAStockClientIsServedWithoutPD` and `TestLeaseEndsByTheWallClockToo` have gone with their rules, and so have their mutants. | `TestTheLeaseCoversOnlyARequestWithATimestampWithinIt` and `TestRangeWithADeadNodeServesWithoutPD` succeed them. |
+| `TestLeaseEndsByTheOraclesTimeToo` has gone. `TestLeaseOfTheLeaderEndsOnTime`, and the tests of outsiders and witnesses that need no cluster, have moved to `internal/store/bancheck` with their mutants. `TestARequestNeedsMostOutsiders` is now `TestAWriteNeedsMostOutsiders`. | The first is part of `TestTheLeaseCoversOnlyARequestWithATimestampWithinIt`. A read no longer needs an outsider, which `TestWithoutNotariesARequestNeedsEveryNodeOfItsRange` demands. |
+| `TestCutOffLeaderHandsOverARangeWithADeadNodeEarly`, `TestRemovedNodesDoNotSlowARangeWithADeadNode` and `TestARangeStopsWhileItHasNeitherOutsidersNorTheCoordinator` run at format level 1. The tests of a given-up pair, of a follower's lease and of an outage run at both levels. | With notaries those ranges do not need the coordinator. `TestACutOffLeaderOfThreeNodesServesBesideADeadOne` and `TestASilentReplicaCostsNoCallToTheCoordinator` demand that. |
+| Real-process tests that cut nodes off from the coordinator first wait until those have their notaries. | For its first seconds a node has only the coordinator's log, so it would stop for a reason that they do not test. |
+| `TestSixNodesServeDirectRawClientsThroughAnOutage` is now `TestSixNodesServeThroughAnOutage`. | Only its name has changed. |

@@ -1,5 +1,7 @@
 # Stopping a range whose replicas are all cut off
 
+The lease remains, but [ban-check](ban-check.md) has since changed what it covers, and who else is asked.
+
 **Summary.** `range recover` lost acknowledged writes if all of a range's nodes were in fact alive
 and cut off together, because the [ban check](range-recover.md) asks only those nodes. A node's word
 now counts only for 40 s after the coordinator last accepted its heartbeat, and every rebuild waits

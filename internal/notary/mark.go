@@ -84,4 +84,7 @@ type Answer struct {
 	Held Mark
 	// Epoch changes whenever the notary may have forgotten a mark.
 	Epoch uint64
+	// MayMissBans says that the notary cannot vouch that the node has not been given up. It has
+	// been long out of touch with the coordinator, or its own disk may be old.
+	MayMissBans bool
 }

@@ -36,6 +36,8 @@ type Rounds struct {
 	accepted uint64
 	// doubtedFrom is the number of the last probe when a notary last showed a new epoch.
 	doubtedFrom uint64
+	// vouched is the same, but leaves out the answers of notaries that may miss a ban.
+	vouched uint64
 	// forged is the last mark that the log was found to hold, and that this disk has not signed.
 	forged Mark
 	heard  map[uint64]progress
@@ -44,9 +46,9 @@ type Rounds struct {
 
 // progress is how far one notary has answered this process.
 type progress struct {
-	// accepted is the number of a probe, and synced is the serial of a mark.
-	accepted, synced uint64
-	epoch            uint64
+	// accepted and vouched are numbers of probes, and synced is the serial of a mark.
+	accepted, vouched, synced uint64
+	epoch                     uint64
 }
 
 // NewRounds takes what is on the node's disk. first is random, so that an answer which was meant
@@ -180,6 +182,9 @@ func (r *Rounds) Passed(t Ticket) bool {
 	return r.IsVerified() && r.chain.Countersigned >= t.mark && r.accepted >= t.probe
 }
 
+// Vouched is Passed for a ticket from AfterNow, without the notaries that may miss a ban.
+func (r *Rounds) Vouched(t Ticket) bool { return r.Passed(t) && r.vouched >= t.probe }
+
 // Latest passes once the last probe, and every mark on the disk, has been answered in full.
 func (r *Rounds) Latest() Ticket { return Ticket{mark: r.synced, probe: r.last} }
 
@@ -248,6 +253,9 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 	}
 	p.accepted = max(p.accepted, a.Number)
 	p.epoch = a.Epoch
+	if !a.MayMissBans {
+		p.vouched = max(p.vouched, a.Number)
+	}
 	if a.Held.Serial <= r.synced && slices.Contains(r.chain.Pending, a.Held) {
 		p.synced = max(p.synced, a.Held.Serial)
 	}
@@ -314,6 +322,7 @@ func (r *Rounds) count() {
 		return
 	}
 	r.accepted = r.reachedByQuorum(r.accepted, func(p progress) uint64 { return p.accepted })
+	r.vouched = r.reachedByQuorum(r.vouched, func(p progress) uint64 { return p.vouched })
 	c := &r.chain
 	serial := r.reachedByQuorum(c.Countersigned, func(p progress) uint64 { return p.synced })
 	c.Pending = c.Pending[serial-c.Countersigned:]

@@ -43,6 +43,18 @@ func (s Seats) Count(passes func(notary uint64) bool) (passed int) {
 // Majority says whether most notaries pass a test. It is false if there are no seats.
 func (s Seats) Majority(passes func(notary uint64) bool) bool { return s.Count(passes) > len(s)/2 }
 
+// CouldAnswerBanned says whether a node that is given up could still get the word of a majority.
+// isUnaware picks the notaries that may run without having banned it. The log never answers such a
+// node. With five seats there is room to allow for one more notary that forgets its ban, because
+// its disk is put back, or because it is a copy whose original is among the lost.
+func (s Seats) CouldAnswerBanned(isUnaware func(notary uint64) bool) bool {
+	unaware := Seats(s.Nodes()).Count(isUnaware)
+	if len(s) == Max {
+		unaware++
+	}
+	return unaware > len(s)/2
+}
+
 // Assignment is what a node must know of its seats. It is zero where there are none: at format
 // level 1, and under PD.
 type Assignment struct {

@@ -1,14 +1,17 @@
 package store
 
 import (
+	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/metapb"
-
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/notary"
 )
 
 // rebuildBesideLivePair has node 1 rebuild the only range, while nodes 2 and 3 still run as a
@@ -16,8 +19,7 @@ import (
 // if they had been suspended together with their clocks for as long as any operator might wait.
 //
 // prepare runs just before the two are given up.
-func rebuildBesideLivePair(t *testing.T, prepare func(*cluster)) (*cluster, route) {
-	c := newCluster(t, 3, 1)
+func (c *cluster) rebuildBesideLivePair(prepare func(*cluster)) route {
 	key := testKey(0)
 	c.lead(key, 2)
 	c.write(key, "", "old")
@@ -31,7 +33,13 @@ func rebuildBesideLivePair(t *testing.T, prepare func(*cluster)) (*cluster, rout
 	c.must(s.rebuildEach(s.ballot, s.sealAll().Replicas))
 	c.await("the new range reports", func() bool { return c.routeTo(key).leader == 1 })
 	c.write(key, "old", "new")
-	return c, old
+	return old
+}
+
+// atBothLevels runs a test on three nodes that have notaries, and on three that have none.
+func atBothLevels(t *testing.T, test func(c *cluster)) {
+	t.Run("with notaries", func(t *testing.T) { test(newCluster(t, 3, 1)) })
+	t.Run("without", func(t *testing.T) { test(newFirstLevelCluster(t, 3, 1)) })
 }
 
 // The coordinator confirms node 2 while node 1 is away, and then falls silent. That word, and the
@@ -67,16 +75,14 @@ func TestGivenUpPairWithoutTheCoordinatorServesNoRead(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c, old := rebuildBesideLivePair(t, losesCoordinator)
-	c.mustNotRead(old)
+	atBothLevels(t, func(c *cluster) { c.mustNotRead(c.rebuildBesideLivePair(losesCoordinator)) })
 }
 
 func TestGivenUpPairWithoutTheCoordinatorAcknowledgesNoWrite(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c, old := rebuildBesideLivePair(t, losesCoordinator)
-	c.mustNotWrite(old)
+	atBothLevels(t, func(c *cluster) { c.mustNotWrite(c.rebuildBesideLivePair(losesCoordinator)) })
 }
 
 // No link is cut here, so only the survivor's ban keeps it from answering the pair.
@@ -84,28 +90,147 @@ func TestGivenUpPairThatReachesEveryoneAnswersNothing(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c, old := rebuildBesideLivePair(t, keepsCoordinator)
-	c.mustNotRead(old)
-	c.mustNotWrite(old)
+	atBothLevels(t, func(c *cluster) {
+		old := c.rebuildBesideLivePair(keepsCoordinator)
+		c.mustNotRead(old)
+		c.mustNotWrite(old)
+	})
 }
 
 func TestWholeRangeServesWithoutTheCoordinator(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	atBothLevels(t, func(c *cluster) {
+		c.beginOutage()
+		c.write(testKey(0), "", "a")
+		c.expect(testKey(0), "a")
+	})
+}
+
+// beginOutage has the coordinator answer nobody, once every node that runs has a lease.
+func (c *cluster) beginOutage() {
 	for _, h := range c.hosts {
 		c.await("the node's first heartbeat is accepted", func() (holds bool) {
 			h.inspect(func(n *node) { holds = n.bans.HoldsLease() })
 			return holds
 		})
 	}
-	for node := range uint64(3) {
-		c.cutOff.Store(node+1, true)
-		c.unanswered.Store(node+1, true)
+	for _, h := range c.hosts {
+		c.cutOff.Store(h.id(), true)
+		c.unanswered.Store(h.id(), true)
 	}
+}
+
+// The leader dies too, so the range must also elect another.
+func TestFourNodesOrMoreServeInAnOutageBesideAnyDeadNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	for _, nodes := range []int{4, 5, 7} {
+		for name, dead := range map[string]int{"leader": 0, "follower": 2, "bystander": 3} {
+			t.Run(fmt.Sprint(nodes, name), func(t *testing.T) {
+				c := newCluster(t, nodes, 1)
+				c.lead(testKey(0), c.hosts[0].id())
+				c.beginOutage()
+				r := c.routeTo(testKey(0))
+				c.hosts[dead].stop()
+				deadline := time.Now().Add(10 * time.Second)
+				for try := 0; ; try++ {
+					r.leader = r.Region.Peers[try%3].StoreId
+					_, writeErr := c.swap(r, testKey(0), "", "a")
+					value, err := c.readAt(r, r.leader, testKey(0))
+					if writeErr == nil && err == nil && value == "a" {
+						return
+					}
+					if time.Now().After(deadline) {
+						t.Fatalf("the range is not served in the outage: %v, %v", writeErr, err)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		}
+	}
+}
+
+// The follower hangs, so nobody knows yet that it is dead.
+func TestASilentReplicaCostsNoCallToTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 6, 1)
+	c.lead(testKey(0), 1)
+	c.write(testKey(0), "", "a")
+	c.hostOf(3).side.Store(1)
+	var calls atomic.Int32
+	c.beforeGetStore.Store(uint64(1), func() { calls.Add(1) })
+	c.write(testKey(0), "a", "b")
+	c.expect(testKey(0), "b")
+	if seeded.Simulated() && calls.Load() > 0 { // In real time any probe may be late.
+		t.Errorf("two requests made %d calls", calls.Load())
+	}
+}
+
+// The leader's third seat is the coordinator's log, which it asks through its follower.
+func TestACutOffLeaderOfThreeNodesServesBesideADeadOne(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	c.hostOf(3).stop()
+	c.loseCoordinator(1)
 	c.write(testKey(0), "", "a")
 	c.expect(testKey(0), "a")
+	if c.routeTo(testKey(0)).leader != 1 {
+		t.Error("the range was not served until it had moved")
+	}
+}
+
+// To the nodes, the outage is just like waking from a suspension.
+func TestAReadOfTheLatestVersionNeedsTheCoordinator(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	atBothLevels(t, func(c *cluster) {
+		key := testKey(0)
+		c.lead(key, 1)
+		c.write(key, "", "a")
+		readsLatest := func() bool {
+			at := c.replicaOn(c.routeTo(key), 1)
+			_, err := onekey.GetAt(c.t.Context(), at, keyAt(key), math.MaxUint64)
+			return err == nil
+		}
+		c.await("the latest version is read", readsLatest)
+		c.beginOutage()
+		if readsLatest() {
+			c.t.Error("the lease covered a request that has no timestamp")
+		}
+		c.expect(key, "a")
+	})
+}
+
+func TestANotaryVouchesOnlyWithALeaseAndAVerifiedDisk(t *testing.T) {
+	for _, c := range []struct{ holdsLease, isVerified bool }{
+		{true, true}, {true, false}, {false, true},
+	} {
+		var answer notary.Answer
+		s := notaries{
+			rounds:     notary.NewRounds(nil, notary.Standing{}, notary.Chain{}, 1),
+			holdsLease: func() bool { return c.holdsLease },
+			send: func(_ uint64, data []byte) {
+				m, _ := decodeMessage(data)
+				answer, _ = notary.ReadAnswer(m.Body)
+			},
+		}
+		if !c.isVerified {
+			s.rounds.Doubt(7)
+		}
+		s.answer(2, notary.Answer{Number: 5})
+		if answer.Number != 5 || answer.MayMissBans == (c.holdsLease && c.isVerified) {
+			t.Errorf("%+v: the notary answers %+v", c, answer)
+		}
+	}
 }
 
 func TestRangeWithADeadNodeServesWithoutPD(t *testing.T) {
@@ -120,57 +245,4 @@ func TestRangeWithADeadNodeServesWithoutPD(t *testing.T) {
 	c.unanswered.Store(uint64(2), true)
 	c.write(testKey(0), "", "a")
 	c.expect(testKey(0), "a")
-}
-
-// The leader can pass the ban check in neither way, but its remaining follower can.
-func TestCutOffLeaderHandsOverARangeWithADeadNodeEarly(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	c := newCluster(t, 3, 1)
-	c.lead(testKey(0), 1)
-	c.hostOf(3).stop()
-	c.cutOff.Store(uint64(1), true)
-	c.unanswered.Store(uint64(1), true)
-	c.await("node 2 leads", func() bool { return c.routeTo(testKey(0)).leader == 2 })
-	c.hostOf(1).inspect(func(n *node) {
-		if n.connectivity.warned {
-			t.Error("the range moved only when the node gave up all that it leads")
-		}
-	})
-	c.write(testKey(0), "", "a")
-}
-
-// The coordinator lists a removed node for ever, and one stolen certificate can register thousands.
-// If those lengthened the pause between calls, each read here would take a second.
-func TestRemovedNodesDoNotSlowARangeWithADeadNode(t *testing.T) {
-	if seeded.Replayed(t) {
-		return
-	}
-	const (
-		removed = 19_997
-		reads   = 30
-	)
-	c := newCluster(t, 3, 1)
-	c.lead(testKey(0), 1)
-	c.write(testKey(0), "", "a")
-	unlock := c.locked()
-	for i := range uint64(removed) {
-		id := 1<<32 + i
-		c.nodes[id] = &metapb.Store{Id: id, State: metapb.StoreState_Tombstone}
-	}
-	unlock()
-	var leader *leaderConn
-	c.hostOf(1).inspect(func(n *node) { leader = n.coordinator.leader() })
-	_, err := leader.listNodes(t.Context())
-	c.must(err)
-	c.hostOf(3).stop()
-
-	began := time.Now()
-	for range reads {
-		c.expect(testKey(0), "a")
-	}
-	if took := time.Since(began); took > reads*time.Second/2 {
-		t.Errorf("%d reads took %v", reads, took)
-	}
 }

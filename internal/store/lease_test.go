@@ -61,21 +61,22 @@ func TestLeaseOfAFollowerIsNeededToServe(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
-	c.lead(testKey(0), 1)
-	c.write(testKey(0), "", "a")
-	c.loseCoordinator(1, 2, 3)
-	c.hostOf(3).endLease()
-	c.mustServeNoRead(testKey(0), "a follower's lease had ended")
-	c.await("node 3 is unready for want of a lease", func() bool {
-		err := c.hostOf(3).readiness()
-		if err == nil {
-			t.Fatal("a node without a lease is ready")
-		}
-		return strings.Contains(err.Error(), "mend its way")
+	atBothLevels(t, func(c *cluster) {
+		c.lead(testKey(0), 1)
+		c.write(testKey(0), "", "a")
+		c.loseCoordinator(1, 2, 3)
+		c.hostOf(3).endLease()
+		c.mustServeNoRead(testKey(0), "a follower's lease had ended")
+		c.await("node 3 is unready for want of a lease", func() bool {
+			err := c.hostOf(3).readiness()
+			if err == nil {
+				c.t.Fatal("a node without a lease is ready")
+			}
+			return strings.Contains(err.Error(), "mend its way")
+		})
+		c.regainCoordinator()
+		c.write(testKey(0), "a", "b")
 	})
-	c.regainCoordinator()
-	c.write(testKey(0), "a", "b")
 }
 
 // The leader itself still reaches the coordinator.
@@ -159,6 +160,15 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ test, file, old, replacement, failure string }{
 		{"TestLeaseOfAFollowerIsNeeded", "store/bancheck.go",
 			"	if n.bans.HoldsLease() {", "	if true {", "a follower's lease had ended"},
+		{"TestLeaseOfAFollowerIsNeeded", "store/notaries.go",
+			"if s.rounds.Vouched(ticket) {", "if s.rounds.Passed(ticket) {", "lease had ended"},
+		{"TestANotaryVouchesOnly", "store/notaries.go",
+			"!s.holdsLease() || ", "", "holdsLease:false"},
+		{"TestANotaryVouchesOnly", "store/notaries.go",
+			"() || !s.rounds.IsVerified()", "()", "isVerified:false"},
+		{"TestFourNodesOrMoreServe", "store/bancheck.go",
+			" Round: n.notaries.roundAfterNow(),", "", "not served in the outage"},
+		{"TestNoLostNodeAnswers", "store/survey.go", "n.mesh.Ban(node)", "", "of the old group"},
 		{"TestARebuildWaitsOut", "placement/rebuild/attempt.go",
 			"unheardFor < leaseWait", "false", "did not wait"},
 		{"TestUnheardFor", "placement/nodes.go",

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/internal/store/bancheck"
 )
 
 // This file carries the probes and answers of package notary, and holds a node's messages back
@@ -42,7 +43,9 @@ type notaries struct {
 	// send and expose are set before any probe is sent. expose ends the incarnation.
 	send   func(to uint64, data []byte)
 	expose func(evidence error)
-	now    func() time.Duration
+	// holdsLease is set with them, and says whether the node holds a serving lease.
+	holdsLease func() bool
+	now        func() time.Duration
 	// wake asks the loop for a turn. While readsWait is set, every accepted probe does so.
 	wake      chan struct{}
 	readsWait atomic.Bool
@@ -222,6 +225,31 @@ func (s *notaries) ask() notary.Ticket {
 	return s.rounds.AfterNow()
 }
 
+// roundAfterNow is for the loop, when a request arrives. It asks for no round, since every read and
+// every write causes one.
+func (s *notaries) roundAfterNow() bancheck.Round {
+	if !s.isActive() {
+		return nil
+	}
+	s.mu.Lock()
+	ticket := s.rounds.AfterNow()
+	s.mu.Unlock()
+	return func() (bancheck.Verdict, <-chan struct{}) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.rounds.Vouched(ticket) {
+			return bancheck.Vouched, nil
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		if s.rounds.Passed(ticket) {
+			return bancheck.Answered, s.changed
+		}
+		return bancheck.Unanswered, s.changed
+	}
+}
+
 // afterPromises returns a ticket that passes once all committed turns are countersigned.
 func (s *notaries) afterPromises() notary.Ticket {
 	s.mu.Lock()
@@ -336,6 +364,7 @@ func (s *notaries) takeProbe(from uint64, body []byte) error {
 // answer needs s.mu to be held.
 func (s *notaries) answer(to uint64, a notary.Answer) {
 	a.Epoch = s.rounds.Epoch()
+	a.MayMissBans = !s.holdsLease() || !s.rounds.IsVerified()
 	s.send(to, message{Kind: kindNotarized, Body: a.Append(nil)}.encode())
 }
 

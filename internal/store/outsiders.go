@@ -5,7 +5,7 @@ import "context"
 // This file serves the ban check of a node that has no notaries (bancheck/outsiders.go). The next
 // release can delete it.
 
-func (n *node) usesOutsiders() bool { return !n.underPD() && !n.hasNotaries() }
+func (n *node) usesOutsiders() bool { return !n.underPD() && !n.notaries.isActive() }
 
 // lacksPeersWord says that only the coordinator's word lets r serve a write.
 func (n *node) lacksPeersWord(r *replica) bool {

@@ -2,6 +2,9 @@ package store
 
 import (
 	"testing"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
@@ -11,7 +14,7 @@ func TestARangeStopsWhileItHasNeitherOutsidersNorTheCoordinator(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 4, 1)
+	c := newFirstLevelCluster(t, 4, 1)
 	c.lead(testKey(0), 1)
 	outsider := c.hosts[3]
 	r := c.routeTo(testKey(0))
@@ -30,4 +33,57 @@ func TestARangeStopsWhileItHasNeitherOutsidersNorTheCoordinator(t *testing.T) {
 	}
 	outsider.side.Store(0)
 	c.expect(testKey(0), "a")
+}
+
+// The leader can pass the ban check in neither way, but its remaining follower can.
+func TestCutOffLeaderHandsOverARangeWithADeadNodeEarly(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newFirstLevelCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	c.hostOf(3).stop()
+	c.cutOff.Store(uint64(1), true)
+	c.unanswered.Store(uint64(1), true)
+	c.await("node 2 leads", func() bool { return c.routeTo(testKey(0)).leader == 2 })
+	c.hostOf(1).inspect(func(n *node) {
+		if n.connectivity.warned {
+			t.Error("the range moved only when the node gave up all that it leads")
+		}
+	})
+	c.write(testKey(0), "", "a")
+}
+
+// The coordinator lists a removed node for ever, and one stolen certificate can register thousands.
+// If those lengthened the pause between calls, each read here would take a second.
+func TestRemovedNodesDoNotSlowARangeWithADeadNode(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	const (
+		removed = 19_997
+		reads   = 30
+	)
+	c := newFirstLevelCluster(t, 3, 1)
+	c.lead(testKey(0), 1)
+	c.write(testKey(0), "", "a")
+	unlock := c.locked()
+	for i := range uint64(removed) {
+		id := 1<<32 + i
+		c.nodes[id] = &metapb.Store{Id: id, State: metapb.StoreState_Tombstone}
+	}
+	unlock()
+	var leader *leaderConn
+	c.hostOf(1).inspect(func(n *node) { leader = n.coordinator.leader() })
+	_, err := leader.listNodes(t.Context())
+	c.must(err)
+	c.hostOf(3).stop()
+
+	began := time.Now()
+	for range reads {
+		c.expect(testKey(0), "a")
+	}
+	if took := time.Since(began); took > reads*time.Second/2 {
+		t.Errorf("%d reads took %v", reads, took)
+	}
 }

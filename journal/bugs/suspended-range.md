@@ -1,18 +1,7 @@
 # suspended-range: a range that was suspended whole wakes with its lease
 
-**Status:** fixed in part. It is open only where the range's outsiders (see the third fix) do not stop it:
-
-- The range was on all of the cluster's nodes, and they were replaced by new ones. A node that joined
-  under a second before the suspension counts as new (5 s for one of release 0.1.0).
-- Most of its outsiders were suspended with their clocks and given up too, or lie. With three replicas
-  that takes one in a cluster of four, two of five or six, three of seven or eight, and otherwise four.
-
-Even there it ends once the wall clock of one of the range's nodes is set right. Until then it is open only for requests that carry no time from after the rebuild (raw requests, reads
-of the latest version, and the steps of older transactions), and in one of these cases:
-
-- The client is not `client-go`, which a node knows by the time limit in each request.
-- Its keepalive has been raised above the default of 13 s in all, or a proxy answers its pings.
-- The client was suspended too, or the nodes lost their time in several stops of under 13 s each.
+**Status:** fixed. The fifth fix, at the end, replaced the second and the fourth, and keeps the third only until an upgrade is finalized.
+What is left is an assumption of P4: a machine that the operator names with `--switched-off` is off.
 
 **How it showed.** All three nodes of a range were suspended with their clocks, as a hypervisor does, and
 the range was rebuilt elsewhere. They woke where gateways could reach them and the coordinator could not.
@@ -65,11 +54,11 @@ half a second, and requests take the coordinator's word meanwhile. The check's `
 pass. But in an outage one node's step stops its ranges, even if it only follows them, and that breaks a promise of release 0.1.0. It was not among
 the known issues, and is now a case of [refused-in-outage](refused-in-outage.md), with a marked test. The fix stays, since lost writes are worse.
 
-**Why the rest is open.** A whole cluster that wakes cut off, with both clocks behind, sees just what it sees one second into an outage
+**Why the rest stayed open in 0.1.1.** A whole cluster that wakes cut off, with both clocks behind, sees just what it sees one second into an outage
 of the coordinator, and P8 says that it serves then (`TestWholeRangeServesWithoutTheCoordinator`). Five of six nodes
 that wake see just what they see in an outage with one node dead, where the check's `long-outage` requires service.
 
-**What may fix it.** Only giving up that part of P8, by asking the coordinator for every such request. That is
+**What was thought to fix it.** Only giving up that part of P8, by asking the coordinator for every such request. That is
 one line in `judge`, and was tried. Those fault tests then fail, and no test as strict can replace them. Raw
 clients would also stall at every failover, and wait up to 16 ms a request at full size, by calculation.
 Until that is decided, switch the lost machines off before a rebuild.
@@ -123,7 +112,7 @@ a `BatchPut` or `DeleteRange` on a new stream ended as unknown, at a node that h
 after 2 s, and could not be retried. These now wait for 20 s like the other raw writes. No way round the rule was
 found by reading, beyond those that are listed above.
 
-**Tests.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
+**Tests, in 0.1.1.** `TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, and
 `TestLeaseEndsByTheOraclesTimeToo` in `internal/store`, which has a mutant.
 `TestARangeThatWasSuspendedWholeAnswersNoStockClient` and `TestStockClientsServeOrWaitThroughAnOutage` in
 `internal/lab/checks/safety` use `rawkv`, and `TestAStockClientNeedsAnOlderStreamOrTheCoordinatorsWord` in
@@ -141,3 +130,11 @@ removed, added and drained. The leader never moved. Writes failed only as the co
 Those of its first seconds ended as unknown. With four nodes and without the fix, none failed. In one process, a leader that was cut off
 from the coordinator handed over after 6 s if it lacked outsiders, and after 15 s if not. No other way round the rule was found by reading, but
 a leader of 0.1.0 does not apply it. With twelve nodes on four cores of a busy machine, one range served about a third fewer reads.
+
+**Fifth fix.** Raw writes are gone, so the lease can cover only requests whose timestamp lies within it. A delayed write with an older timestamp is stopped by
+the node's notaries. If too few of those are left, `range recover` refuses until the operator names the machine as switched off. [ban-check](../ban-check.md)
+has the design, and why no server could do without that word.
+
+**Tests.** `TestASuspendedRangeThatNothingCouldStopIsNotRebuilt`, `TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne` and
+`TestARangeThatWasSuspendedWholeServesNoNewTransaction` in `internal/lab/checks/safety`, the tests and mutants of `internal/store/bancheck`, and `spec/bancheck.pml`.
+Nobody but its author has yet tried to break this fix.

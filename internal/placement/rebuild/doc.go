@@ -16,7 +16,7 @@
 //  1. Give the lost nodes up in the coordinator's log, so that it never confirms them again. That
 //     includes any node which a restore or a recovery has made it forget.
 //  2. Have every other node ban them on its disk, so that it never answers them again. If they run
-//     at all, their ranges now fail the ban check (store/bancheck.go), and take no new request.
+//     at all, their ranges now fail the ban check (store/bancheck), and take no new request.
 //     Each also stores who took part, which tells a later generation of the nodes that had no
 //     name. Then wait until their serving leases have ended.
 //  3. Find the dead spans: keys that no leader serves, and whose route or some replica has no
@@ -34,9 +34,10 @@
 // # Why no key has two groups
 //
 // An old group has only sealed replicas, which take no request, and lost ones. A lost leader
-// answers a request only if, after that request arrived, it has heard from all the nodes of its
-// range, or been confirmed by the coordinator. The survivor refuses the first, and the coordinator
-// the second. No clock is involved, so this also stops nodes that were suspended with their clocks.
+// answers a request only if, after that request arrived, it has heard from most of its notaries.
+// Those that are left have banned it, and an attempt refuses to go on if the others could be a
+// majority (switchedoff.go). No clock is involved, so this also stops nodes that were suspended
+// with their clocks.
 //
 // None of that depends on the spans being judged rightly. If a range that could have recovered is
 // taken for dead, its surviving majority is sealed too, and the best of their logs has every
@@ -46,20 +47,9 @@
 // ID allocator, and a node that has answered a survey refuses orders under lower ballots. So each
 // attempt sees every range that an earlier one has made, or will ever make.
 //
-// A group may have no survivor, even if it seems to: it may have shed that replica unreported, or
-// the survivor may run on a copy of a disk whose original is cut off with the rest. No ban reaches
-// such a group, so the serving lease stops it instead. Only the coordinator renews a lease, and a
-// node without one answers no probe. This assumes that the steady clock of one of the group's lost
-// nodes runs. Every rebuild waits, since the coordinator cannot tell which groups are like this.
-// The wait is timed by the leader and by half of the live nodes, so no one fast clock ends it.
-//
-// # Why no transaction commits by half afterwards
-//
-// Only a write that a lost node has acknowledged can be missing, and the lost nodes had ceased to
-// serve by the time of the rebuild. So only a transaction that began before that time can have lost
-// a lock. Before any new range can be read, every node has stored the time, and rolls such a
-// transaction back when it tries to commit its primary key (store/kvapi/rebuildtime.go). A commit
-// that was proposed earlier is behind its lock, where every reader waits for it.
+// The operator may be wrong that a machine is switched off, so every rebuild also waits until the
+// lost nodes' serving leases have ended. Package bancheck says what that still stops. The wait is
+// timed by the leader and by half of the live nodes, so no one fast clock ends it.
 //
 // journal/range-recover.md has the options that were rejected.
 package rebuild

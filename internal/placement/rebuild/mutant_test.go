@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"path"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
@@ -18,7 +19,7 @@ func TestEachRuleOfTheChoiceIsMissedWhenRemoved(t *testing.T) {
 			"behind a split: the plan is"},
 		{"TestARebuildNeedsTheOperators", "switchedoff.go", "len(missing) > 0", "len(missing) < 0",
 			"rebuilt: true"},
-		{"TestARebuildNeedsTheOperators", "switchedoff.go", "unaware++", "_ = unaware",
+		{"TestARebuildNeedsTheOperators", "../../seats/seats.go", "unaware++", "_ = unaware",
 			"rebuilt: true"},
 		{"TestTheNotariesAreJudgedAgain", "attempt.go",
 			"until it was given up.\n\tif err := a.checkSwitchedOff(); err != nil {",
@@ -29,7 +30,7 @@ func TestEachRuleOfTheChoiceIsMissedWhenRemoved(t *testing.T) {
 		t.Run(m.test, func(t *testing.T) {
 			t.Parallel()
 			const dir = "internal/placement/rebuild"
-			edit := mutant.Edit{File: dir + "/" + m.file, Old: m.old, New: m.replacement}
+			edit := mutant.Edit{File: path.Join(dir, m.file), Old: m.old, New: m.replacement}
 			mutant.Caught(t, "./"+dir, m.test, m.says, edit)
 		})
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/seats"
 )
 
 // A lost node that was only suspended, with its clocks, wakes with its lease. Its notaries then
@@ -30,26 +29,18 @@ func (a *attempt) mustBeOff() (nodes []rangemap.NodeID) {
 		}
 		// A node that has no notaries is stopped by a survivor of its range, if there is one.
 		notaries := a.coordinator.DurableSeats(n.ID)
-		if (len(notaries) == 0 && hasTotalLoss) || a.mayStillAnswer(notaries) {
+		if (len(notaries) == 0 && hasTotalLoss) || notaries.CouldAnswerBanned(a.isUnaware) {
 			nodes = append(nodes, n.ID)
 		}
 	}
 	return nodes
 }
 
-// mayStillAnswer says whether a majority of a lost node's notaries could answer it after the
-// rebuild. The log never does. With five seats there is room to allow for one notary that forgets
-// its ban, because its disk is put back, or because it is a copy whose original is with the lost.
-func (a *attempt) mayStillAnswer(notaries seats.Seats) bool {
-	unaware := notaries.Count(func(notary uint64) bool {
-		id := rangemap.NodeID(notary)
-		bans := slices.ContainsFunc(a.live, func(n placement.Node) bool { return n.ID == id })
-		return notary != seats.Log && !bans && !slices.Contains(a.switchedOff, id)
-	})
-	if len(notaries) == seats.Max {
-		unaware++
-	}
-	return unaware > len(notaries)/2
+// isUnaware says that a node may run, and will not be told of the bans.
+func (a *attempt) isUnaware(node uint64) bool {
+	id := rangemap.NodeID(node)
+	isLive := slices.ContainsFunc(a.live, func(n placement.Node) bool { return n.ID == id })
+	return !isLive && !slices.Contains(a.switchedOff, id)
 }
 
 // checkSwitchedOff refuses to go on while some lost node could serve beside the new ranges.

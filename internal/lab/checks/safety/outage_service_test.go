@@ -3,13 +3,11 @@ package safety
 import (
 	"testing"
 	"time"
-
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
-// The same promise, where the one node that has no replica of the range is dead.
+// Storage nodes serve through the first 40 s of an outage of the coordinator. Here the one node
+// that has no replica of the range is dead.
 func TestARangeServesInAnOutageBesideADeadOutsider(t *testing.T) {
-	knownbug.Expect(t, "refused-in-outage", "is not served in the outage")
 	s := startWithOutsiders(t, 1)
 	_, cached, _ := s.leaderOf("x")
 	s.mustWriteAlong(cached, "before the outage")
@@ -25,7 +23,6 @@ func TestARangeServesInAnOutageBesideADeadOutsider(t *testing.T) {
 
 // The same promise, where the wall clock of one of the range's nodes steps forward in the outage.
 func TestARangeServesInAnOutageAfterAWallClockHasStepped(t *testing.T) {
-	knownbug.Expect(t, "refused-in-outage", "is not served in the outage")
 	s := startWithOutsiders(t, 0)
 	_, cached, _ := s.leaderOf("x")
 	s.mustWriteAlong(cached, "before the outage")

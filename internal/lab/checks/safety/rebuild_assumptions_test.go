@@ -95,12 +95,13 @@ func TestOneFastClockDoesNotEndARebuildsWaitEarly(t *testing.T) {
 }
 
 // A hypervisor suspends all three of a range's machines with their clocks. They wake after the
-// rebuild, where they reach each other and the gateways. In the control their clocks run.
+// rebuild, where they reach each other and the gateways. In the control their clocks run. The
+// operator says that they are switched off, so it is the three other nodes that must stop them.
 func TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne(t *testing.T) {
 	t.Parallel()
 	for name, stopsClocks := range map[string]bool{"control": false, "clocks stopped": true} {
 		t.Run(name, func(t *testing.T) {
-			s := startWithASpare(t)
+			s := startWithOutsiders(t, 3)
 			routes, committed := s.wakeAfterARebuild(s.cutOffWhole, stopsClocks)
 			s.mustLoseNoLateWrite(routes, 10*time.Second)
 			s.mustReadNoOldBalance(routes, committed)
@@ -108,15 +109,36 @@ func TestARangeThatWasSuspendedWholeDoesNotServeBesideTheRebuiltOne(t *testing.T
 	}
 }
 
-// The same, but the three are the whole cluster, and are replaced by a node that they never knew.
-func TestAClusterThatWasSuspendedWholeDoesNotServeBesideItsReplacement(t *testing.T) {
-	knownbug.Expect(t, "suspended-range", "after the rebuild had finished, the old range")
-	s := startWithoutASpare(t)
-	routes, _ := s.wakeAfterARebuild(s.cutOffAndReplace, true)
-	s.mustLoseNoLateWrite(routes, 10*time.Second)
+// The same, but too few nodes are left to stop the three, since the one that replaces them joined
+// later, or is the only other. The command must refuse, and leave them able to return.
+func TestASuspendedRangeThatNothingCouldStopIsNotRebuilt(t *testing.T) {
+	t.Parallel()
+	for name, spares := range map[string]int{"the whole cluster": 0, "three of four": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithOutsiders(t, spares)
+			cutOff := s.cutOffWhole
+			if spares == 0 {
+				cutOff = s.cutOffAndReplace
+			}
+			lost, _ := cutOff()
+			for _, n := range lost {
+				n.Freeze()
+				n.Host.StopClocks()
+			}
+			s.mustRefuse("--switched-off 1,2,3",
+				"range", "recover", "--yes", "--accept-total-loss", "1", "2", "3")
+			s.Heal()
+			for _, n := range lost {
+				n.Host.StartClocks()
+				n.Thaw()
+			}
+			s.write("x", "old", "back")
+		})
+	}
 }
 
-// The same again, but the old range is sent only requests that carry timestamps.
+// The whole cluster is suspended and replaced, and the operator is wrong that it is switched off.
+// It is sent only requests that carry a timestamp from after the rebuild, or none.
 func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
 	before := uint64(timestamp.At(time.Now().UnixMilli()))
 	s := startWithoutASpare(t)
@@ -125,6 +147,9 @@ func TestARangeThatWasSuspendedWholeServesNoNewTransaction(t *testing.T) {
 		s.mustReadNoOldBalance(routes, committed)
 		start := s.assumedTimestamp()
 		for _, r := range routes {
+			if got, err := s.assumedGetAt(r, "balance", math.MaxUint64); err == nil {
+				t.Fatalf("the old range read the latest balance as %s", got)
+			}
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 			reply, err := s.client(r.addr).KvPrewrite(ctx, &kvrpcpb.PrewriteRequest{
 				Context: r.context, StartVersion: start, PrimaryLock: []byte("k"), LockTtl: 3000,
@@ -338,7 +363,7 @@ func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
 				s.findLeader()
 			}
 			restore()
-			s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+			s.mustRecoverAll()
 			s.write("x", "", "rebuilt")
 			if restoresAgain {
 				restore()
@@ -375,7 +400,7 @@ func TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut(t *testing.T) {
 			s.restore(backup)
 			s.must(s.Members[0].Start())
 			s.findLeader()
-			s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+			s.mustRecoverAll()
 			s.write("z", "", "rebuilt")
 			if !answersCommand {
 				kill(survivors)

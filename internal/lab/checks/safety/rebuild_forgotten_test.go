@@ -111,7 +111,7 @@ func TestASurvivorBansASuspendedLeaderThatARestoreForgot(t *testing.T) {
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.mustRefuse("has not registered", s.recoverArgs(s.Stores[:2], "--yes")...)
-	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+	s.mustRecoverAll()
 	s.mustHold("x", "new")
 	s.write("z", "", "rebuilt")
 	for _, n := range suspended {
@@ -134,7 +134,7 @@ func TestARangeWhoseLostPairWasForgottenIsRebuilt(t *testing.T) {
 	s.restore(backup)
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.mustRun("range", "recover", "--yes", "--accept-total-loss", ids[0], ids[1])
+	s.mustRecoverAll(ids[0], ids[1])
 	s.mustHold("x", "old")
 }
 
@@ -165,7 +165,7 @@ func TestFoundersThatStartAfterARebuildDoNotBringTheOldRange(t *testing.T) {
 		s.awaitLog(n, "storage node is up", 1)
 	}
 	time.Sleep(5 * time.Second) // Until the first reports, a placeholder routes every key.
-	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+	s.mustRecoverAll()
 	s.write(key, "", "rebuilt")
 	for _, n := range late {
 		s.must(n.Start())
@@ -249,7 +249,7 @@ func TestNodesThatARestoreForgotDoNotComeBackWithTheOldRange(t *testing.T) {
 	s.restore(backup)
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+	s.mustRecoverAll()
 	s.write("z", "", "rebuilt")
 	for _, n := range newer {
 		s.must(n.Start())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,13 +25,30 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// recoverArgs is the command for nodes of a layout, whose IDs follow their order.
+// recoverArgs is the command for nodes of a layout, whose IDs follow their order. With a total loss
+// it says that they are switched off, even where a test has only cut them off or suspended them.
 func (s *storage) recoverArgs(lost []*cluster.Node, flags ...string) []string {
 	args := append([]string{"range", "recover"}, flags...)
+	var ids []string
 	for _, n := range lost {
-		args = append(args, strconv.Itoa(slices.Index(s.Stores, n)+1))
+		ids = append(ids, strconv.Itoa(slices.Index(s.Stores, n)+1))
 	}
-	return args
+	if len(ids) > 0 && slices.Contains(flags, "--accept-total-loss") {
+		args = append(args, "--switched-off", strings.Join(ids, ","))
+	}
+	return append(args, ids...)
+}
+
+// mustRecoverAll accepts a total loss, and says that any nodes that the command asks about are off.
+func (s *storage) mustRecoverAll(named ...string) {
+	s.t.Helper()
+	args := append([]string{"range", "recover", "--yes", "--accept-total-loss"}, named...)
+	labtest.Await(s.t, func() error {
+		_, err := s.run(args...)
+		asked := regexp.MustCompile(`--switched-off [\d,]+`).FindString(fmt.Sprint(err))
+		args = append(args, strings.Fields(asked)...)
+		return err
+	})
 }
 
 // dryRun waits until the lost nodes have been silent for long enough.
@@ -300,7 +318,8 @@ func TestFiveReplicasAreRebuiltFromTheLaterOfTwoSurvivors(t *testing.T) {
 	if plan := s.dryRun(lost); !plan.Spans[len(plan.Spans)-1].Behind {
 		t.Errorf("the survivor that missed the last split is not called behind: %+v", plan)
 	}
-	s.mustRun(s.recoverArgs(lost, "--yes")...)
+	s.mustRefuse("--switched-off 3,4,5", s.recoverArgs(lost, "--yes")...)
+	s.mustRun(s.recoverArgs(lost, "--yes", "--switched-off=3,4,5")...)
 	for _, key := range keys {
 		s.mustHold(key, "2")
 	}

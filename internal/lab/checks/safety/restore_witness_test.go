@@ -111,7 +111,7 @@ func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T
 	s.restore(older)
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.mustRun("range", "recover", "--yes", "--accept-total-loss")
+	s.mustRecoverAll()
 	s.write("z", "", "rebuilt")
 	s.restore(newer)
 	s.must(unnamed[0].Start(), unnamed[1].Start(), unnamed[2].Start(), s.Members[0].Start())
