@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/ledgerline/meridian/client/txn"
 )
@@ -78,6 +79,10 @@ func (c *Cluster) begin(ctx context.Context, how Conversion, tell Progress) (*re
 		tell("looking for obstacles", keys)
 		return err
 	})
+	if _, isRefused := errors.AsType[Refusal](err); isRefused && r != nil {
+		return nil, fmt.Errorf("%w; to go on with the conversion that has the prefix %q, leave "+
+			"out --start-over", err, r.Prefix)
+	}
 	if err != nil {
 		return nil, err
 	}

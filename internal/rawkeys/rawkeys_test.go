@@ -199,6 +199,9 @@ func TestAConversionOverwritesNothing(t *testing.T) {
 	expectRefusal(t, "not all been converted", report, err)
 
 	labtest.Must(t, s.db.Delete(s.ctx, last))
+	afresh := rawkeys.Conversion{Prefix: []byte(prefix), StartOver: true}
+	report, err = c.Convert(s.ctx, afresh, quietly)
+	expectRefusal(t, "leave out --start-over", report, err)
 	_, err = c.Convert(s.ctx, withPrefix, quietly)
 	labtest.Must(t, err)
 	s.expectCopies(0)
