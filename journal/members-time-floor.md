@@ -35,6 +35,8 @@ The others get 300 ms to answer, so a group that needs the step resumes about ha
 - The leader's own memory of who has answered it is as old as the snapshot, and its lease seems to hold. Only answers to messages that left after the dispute began may count.
 - If the hypervisor sets the wall clock, ordinary steering ends the dispute within a tick, and the old term goes on with its old IDs. Steering now waits.
 - A restored follower that won the election opened a term that its forgotten future had used, and left it only 300 ms later: 9 kinds of 27 failed. A term now opens only once no dispute is open.
+- The time alone seemed to bound every timestamp. After a recovery they are 10 s ahead of it, and a rollback then still went back. The floor now also lies above
+  the log's ceiling, by a tenth of the time that has passed since.
 - A floor for timestamps at every election would be simpler, and costs at most 250 ms of lead. But in the roll's reserve it would pass the horizon at every handover, and stop the group.
 
 ## What it costs

@@ -23,5 +23,5 @@ clocks put back too, timestamps went back by seconds in 40 seeds of 40, whether 
 snapshot, and a died without committing anything. b and c hold the same bytes and get the same messages
 in both histories. They must serve in the second, so they serve in the first.
 
-**Tests.** `internal/lab/sim/groupsim/timekeeping_test.go`, with twelve mutants, and
+**Tests.** `internal/lab/sim/groupsim/timekeeping_test.go`, with thirteen mutants, and
 `TestAProcessWhoseVMIsPutBackExitsAndStartsAsAfterAReboot` in `internal/lab/checks/safety`.

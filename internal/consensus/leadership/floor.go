@@ -3,6 +3,7 @@ package leadership
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
@@ -29,6 +30,9 @@ const (
 	// A log is old if its last ceiling was raised over oldLogMillis ago. Even an idle leader raises
 	// one every second.
 	oldLogMillis = 2000
+	// A ceiling that is far ahead of the clock, as after a recovery, creeps on by under 1 ms in
+	// every creepDivisor ms. That is room for 26 million timestamps a second, or ten failovers.
+	creepDivisor = 10
 )
 
 // IDFloorAt is the floor for IDs at a time in Unix milliseconds.
@@ -49,7 +53,8 @@ func (n *Node) takeFloors(restarted bool) {
 	millis := n.clock.Millis(n.Now)
 	n.leading.idFloor = IDFloorAt(millis)
 	if restarted || n.logIsOld() || n.termIsFloor() {
-		n.floor = oracle.CeilingAbove(0, millis)
+		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
+		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
 		n.leading.idFloor = IDFloorAt(millis + FloorMarginMillis)
 	}
 }

@@ -14,6 +14,7 @@ func harmOf(safeguard string) string {
 
 var harms = map[string][]string{
 	`P\d: `: {
+		"ceiling-does-not-creep",
 		"forgotten-terms", "overrule-by-old-answers", "steer-in-a-dispute", "support-a-slow-leader",
 		"removed-member-overlooked",
 		"copy-regroups-alone", "founder-regroups-alone", "third-not-asked",

@@ -96,7 +96,24 @@ func TestAMemberThatIsPutBackWithItsMemoryRepeatsNoTimestampIDOrFence(t *testing
 	}
 }
 
-// The snapshot is too young for any clock to show it, and b is started again from it.
+// Timestamps are 10 s ahead after a recovery, so the time alone is no floor for them.
+func TestARollbackJustAfterARecoveryRepeatsNoTimestamp(t *testing.T) {
+	for _, led := range []bool{false, true} {
+		play(t, 3, func(s scene) {
+			a, b, c := s.three()
+			s.recoverAlone(a)
+			b.Start()
+			c.Start()
+			s.mustAllVoteIn(a.Status().Generation)
+			s.Run(100 * time.Millisecond)
+			s.putBackWithMemory(rollback{age: 3 * time.Second, led: led})
+			s.mustServe(2 * time.Second)
+			s.Run(time.Second)
+		})
+	}
+}
+
+// No clock could show a snapshot that is this young, so the floor for IDs must need no sign.
 func TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack(t *testing.T) {
 	play(t, 3, func(s scene) {
 		a, b, c := s.three()
