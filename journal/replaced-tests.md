@@ -802,3 +802,13 @@ No second reader has checked these yet. [ban-check](ban-check.md) has the design
 | `TestCutOffLeaderHandsOverARangeWithADeadNodeEarly`, `TestRemovedNodesDoNotSlowARangeWithADeadNode` and `TestARangeStopsWhileItHasNeitherOutsidersNorTheCoordinator` run at format level 1. The tests of a given-up pair, of a follower's lease and of an outage run at both levels. | With notaries those ranges do not need the coordinator. `TestACutOffLeaderOfThreeNodesServesBesideADeadOne` and `TestASilentReplicaCostsNoCallToTheCoordinator` demand that. |
 | Real-process tests that cut nodes off from the coordinator first wait until those have their notaries. | For its first seconds a node has only the coordinator's log, so it would stop for a reason that they do not test. |
 | `TestSixNodesServeDirectRawClientsThroughAnOutage` is now `TestSixNodesServeThroughAnOutage`. | Only its name has changed. |
+## Changes that came with the roll
+
+No second reader has checked these yet. No limit, timeout or seed was changed.
+
+| change | why, and what succeeds it |
+|---|---|
+| Tests, torture and the group simulator run `recover` and `restore` again with the `--switched-off` that a refusal asks for. | `--yes` used to accept the same risk. The refusals are tested by `TestRecoverRefusesWhileAnOldMajorityCouldGoOn` and `TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild`. |
+| The tests that begin with `labtest.AtFirstLevel` run at format level 1, with their steps unchanged. | They test witnesses, bans on a node's word and floors from nodes' writes, which now run only without a roll. At level 2 they are succeeded by `roll_test.go` in `safety`, `groupsim` and `recovery`. |
+| The marked `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` and `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` have storage nodes that keep a roll. | Without any, the first is refused, and the second is an assumption of P1. The first now runs for a minute longer, and the second also with clocks an hour behind. |
+| The marked `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` starts the nodes before the restore, and names the lost one. | The command now refuses to run without the keepers. The test no longer allows `node remove`. |

@@ -31,12 +31,13 @@ func (restoreCmd) Help() string {
 	return `Use it only if every member has lost its disk. If any member survives, use
 'meridian recover' instead.
 
-Stop all members, and leave the storage nodes running: the command asks them for the highest
-timestamp and ID that they have seen, so that none is repeated. Run it on one member's machine. It
+Switch all the old members off, and name them. Leave the storage nodes running: they know how far
+timestamps and IDs can have got, so that none is repeated. Run it on one member's machine. It
 writes that member's data directory. Then start that member, and the others with empty directories.
 Do not run 'meridian init'.
 
-    meridian restore /backups/meridian-2027-01-04 --name a --data /var/lib/meridian`
+    meridian restore /backups/meridian-2027-01-04 --name a --data /var/lib/meridian \
+        --switched-off a,b,c`
 }
 
 func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
@@ -56,11 +57,12 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if id != nil {
 		id.Revoke(revocation.Among(backup.Records)...)
 	}
+	dialer := port.Dialer{Machine: m, Identity: id}
+	var answers recovery.Survey
 	survey := func() (recovery.Plan, error) {
 		members := slices.Concat(backup.Members, peers).Addrs()
 		nodes := append(placement.NodeAddrs(backup.Records), c.Stores...)
-		dialer := port.Dialer{Machine: m, Identity: id}
-		answers := recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
+		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
 		if err == nil && !c.AcceptSlowClocks {
 			err = answers.CheckClocks(plan)
@@ -76,6 +78,15 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 		if err == nil {
 			plan, err = survey() // The operator may have taken long to answer, so ask again.
 		}
+	}
+	if err == nil && !c.DryRun && plan.HasRoll {
+		generation := plan.Generation
+		promising, cancel := context.WithTimeout(ctx, recovery.PromiseTimeout)
+		defer cancel()
+		plan, err = answers.AwaitPromises(promising, dialer, plan,
+			func(again recovery.Survey) (recovery.Plan, error) {
+				return again.PromisedRestoration(backup, peers, m.Wall().UnixMilli(), generation)
+			})
 	}
 	if err == nil && !c.DryRun && plan.Wait > 0 {
 		machine.Sleep(ctx, plan.Wait)

@@ -27,6 +27,7 @@ var (
 		"internal/placement/routesync", "internal/incarnation", "client/gateway",
 		"internal/consensus/quorum", "internal/consensus/linkmap",
 		"client/timestamp", "client/keycodec", "internal/notary",
+		"internal/roll",
 		"internal/seats",
 	}
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/roll"
 )
 
 // This file has what a rebuild of ranges needs in order to know that no lost node still serves.
@@ -38,6 +39,11 @@ type lastGiveUp struct {
 // that they can never come back under their IDs. It is the first step of rebuilding those ranges.
 // A node that a restore has forgotten gets a record for this.
 func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error {
+	// SinceID ends a block of IDs, and the rebuild's ballot must not pass for an earlier one.
+	ledger, _ := roll.LedgerIn(l.member.Records(roll.LedgerKey))
+	if err := l.term.RaiseIDs(ctx, ledger.Latest.SinceID); err != nil {
+		return l.asNotLeader(ctx, err)
+	}
 	unusedID, err := l.AllocIDs(ctx, 1)
 	if err != nil {
 		return err
@@ -137,6 +143,9 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 func (l *Leader) findAccusers(
 	revoked revocations, joiners ...rangemap.NodeID,
 ) map[rangemap.NodeID]rangemap.NodeID {
+	if l.fromRoll != nil {
+		return nil
+	}
 	accusers := map[rangemap.NodeID]rangemap.NodeID{}
 	hasSpoken := map[string]bool{}
 	suspects := slices.AppendSeq(joiners, maps.Keys(l.nodes))
@@ -238,14 +247,20 @@ func (l *Leader) leasesEndMillis(ids []rangemap.NodeID) int64 {
 // GiveUpUnknown gives up every node that may hold keys, has an ID below the given one, and has no
 // record. Such a node joined after the backup or the log from which this generation began, and has
 // been away since. It may hold keys that are about to be rebuilt without it.
+//
+// It returns once the roll has this, and every node that was given up before.
 func (l *Leader) GiveUpUnknown(ctx context.Context, below rangemap.NodeID) error {
-	return l.change(ctx, func() error {
+	err := l.change(ctx, func() error {
 		earlier, err := l.unknownBelow()
 		if err != nil {
 			return err
 		}
 		return l.commit(map[string]any{unknownBelowKey: max(earlier, below)})
 	})
+	if err != nil {
+		return err
+	}
+	return l.AwaitRoll(ctx)
 }
 
 func (l *Leader) unknownBelow() (below rangemap.NodeID, err error) {

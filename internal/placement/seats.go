@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"context"
 	"log/slog"
 	"strconv"
 	"sync"
@@ -92,7 +93,7 @@ func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Sea
 		s.Addrs = map[uint64]string{}
 		for _, notary := range s.Nodes() {
 			known := l.nodes[rangemap.NodeID(notary)]
-			if known != nil && known.record.gone() {
+			if known != nil && (known.record.gone() || l.isSwitchedOff(known.record)) {
 				s.Gone = append(s.Gone, notary)
 			} else if known != nil {
 				s.Addrs[notary] = known.record.Addr
@@ -113,10 +114,17 @@ func (l *Leader) DurableSeats(id rangemap.NodeID) seats.Seats {
 }
 
 func (l *Leader) seatsLoop() {
+	isSettled := false
 	for machine.Sleep(l.ctx, seatsReviewInterval) {
+		if !isSettled {
+			ctx, cancel := context.WithTimeout(l.ctx, seatsReviewInterval)
+			isSettled = l.AwaitRoll(ctx) == nil
+			cancel()
+		}
 		l.recordsMu.Lock()
-		err := l.reviewSeats()
+		hasChanged, err := l.reviewSeats(isSettled)
 		l.recordsMu.Unlock()
+		isSettled = isSettled && !hasChanged
 		if err != nil {
 			slog.Debug("cannot change the seats of notaries", "error", err)
 		}
@@ -125,8 +133,8 @@ func (l *Leader) seatsLoop() {
 
 // reviewSeats takes every node's seats one step further. The caller holds recordsMu, so no node is
 // given up or granted an incarnation meanwhile.
-func (l *Leader) reviewSeats() error {
-	review := seats.Review{Generation: l.fence.Generation, IsSettled: true}
+func (l *Leader) reviewSeats(isSettled bool) (hasChanged bool, _ error) {
+	review := seats.Review{Generation: l.fence.Generation, IsSettled: isSettled}
 	err := l.withMap(func(m *rangemap.Map) error {
 		for _, n := range m.Nodes() {
 			if l.hasSeats(l.nodes[n.ID]) {
@@ -136,21 +144,21 @@ func (l *Leader) reviewSeats() error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	changed := l.seats.review(review)
 	if len(changed) == 0 {
-		return nil
+		return false, nil
 	}
 	values := map[string]any{}
 	for node, record := range changed {
 		values[seatsKey(node)] = record
 	}
 	if err := l.commit(values); err != nil {
-		return err
+		return true, err
 	}
 	l.seats.put(changed)
-	return nil
+	return true, nil
 }
 
 func (l *Leader) asNotary(n *rangemap.Node) seats.Node {

@@ -27,6 +27,14 @@ func (r nodeRecord) accountedIn(generation uint64) uint64 {
 	return 0
 }
 
+// accountedIn spares every node the wait if the generation began from a roll.
+func (l *Leader) accountedIn(r nodeRecord) uint64 {
+	if l.fromRoll != nil {
+		return l.fence.Generation
+	}
+	return r.accountedIn(l.fence.Generation)
+}
+
 // settledRecords clears BansPending of each node whose bans have all taken effect in the log. One
 // that has banned a node which is still let in stays unaccounted for, also under later leaders.
 //

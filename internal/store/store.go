@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/rollkeeper"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -73,6 +74,7 @@ type server struct {
 	ranges      *ranges
 	kv          kvapi.Service
 	recovery    recoveryReader
+	keeper      *rollkeeper.Keeper
 	// listener is what the process answers when the coordinator or a peer asks who runs at its
 	// address.
 	listener atomic.Pointer[pdext.ProbeReply]
@@ -89,7 +91,9 @@ type server struct {
 func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
 
 func newServer(config Config) *server {
-	return &server{Config: config, coordinator: newCoordinator(config), ranges: new(ranges)}
+	s := &server{Config: config, coordinator: newCoordinator(config), ranges: new(ranges)}
+	s.keeper = rollkeeper.New(config.Identity, config.Machine.Now, whoseDatabase)
+	return s
 }
 
 func (s *server) run(ctx context.Context) error {
@@ -107,6 +111,7 @@ func (s *server) run(ctx context.Context) error {
 	webListener := s.Port.HTTP()
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET "+pdext.RecoveryInfoPath, s.serveMemory)
+	s.keeper.Handle(mux)
 	mux.Handle("PUT "+pdext.SurveyPath, forMembers(s, (*node).survey))
 	mux.Handle("PUT "+pdext.LocksPath, forMembers(s, (*node).searchLocks))
 	mux.Handle("PUT "+pdext.RebuildPath, forMembers(s, (*node).rebuild))
@@ -174,6 +179,8 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, d.close()) }()
 	s.recovery.use(d.db)
 	defer s.recovery.use(nil)
+	s.keeper.Use(d.db)
+	defer s.keeper.Use(nil)
 	s.startMarker = nil
 	s.marker = nil
 	defer s.closeMarkers()

@@ -1,6 +1,7 @@
 # disk-lost-across-restore: after a slow restore, the ranges of a lost disk wait for an operator
 
-**Status:** open. It is the cost of [unmounted-witness](unmounted-witness.md), and no safe fix is known.
+**Status:** fixed. A generation that begins from [the roll](../roll.md) knows of every rebuild, so no range waits for a witness. If the lost disk
+could have held the only word of one, the command itself asks for that node in `--switched-off`. The rest of this entry is from before that.
 
 **How it showed.** `meridian-lab torture --duration 15m --members 5 --no-tls --seed 2603836568` failed for
 liveness after 307 s. Storage node 4 was given an old disk, and set it aside. Within a second all members lost
@@ -19,5 +20,5 @@ had been cut off, their ranges rebuilt on node 4, and its machine then started o
 then serves old data. A disk that is proved old shows no more than an empty one: the proof is that a later disk
 has existed, and not that it is gone. Only an operator knows that.
 
-**Tests.** `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` in `internal/lab/checks/safety` is marked as
-expected to fail. `TestAnEmptyNodeInPlaceOfAWitnessDoesNotEndTheWait` is its twin, in which serving would be wrong.
+**Tests.** `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` in `internal/lab/checks/safety`. Its twin, in which serving would be wrong, is
+`TestARestoreWaitsForTheOnlyKeeperThatKnowsOfARebuild`.

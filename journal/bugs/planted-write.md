@@ -1,7 +1,7 @@
 # planted-write: a thief's timestamp makes `recover` and `restore` refuse on an honest node's word
 
-**Status:** open for a write that is planted during the outage, or on a node that restarts in it. It gives an
-error, and no wrong answer.
+**Status:** fixed. The horizon in [the roll](../roll.md) is above every true timestamp, and only a member can sign it. So a recovery that hears
+over half of the keepers takes no timestamp from any storage node. The rest of this entry is from before that.
 
 **How it showed.** On real processes. A stolen `store` certificate led a range, and committed a lock that
 was a day ahead. `restore` then refused, though the thief was named in `--ignore-store`. It named the
@@ -29,10 +29,8 @@ from the coordinator could fall behind for good. Storing the bound would cover a
 **Cost.** Each write that raises a range's watermarks reads the steady clock once more. A node reads the oracle
 up to once a second while it is sent implausible timestamps. The nodes' answer has a new JSON key, `issued`.
 
-**Tests.** `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite` in `internal/lab/checks/safety` passes,
-and the same with the suffix `InTheOutage` is marked as expected to fail. See also
-`TestAStoredTimestampIsDeniedOnlyByALaterReading` in `internal/store/kvapi`, and
-`TestAWriteIsLeftOutOnlyIfTheOracleDeniedItAndAThiefIsNamed` in `internal/consensus/recovery`.
+**Tests.** `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWriteInTheOutage` in `internal/lab/checks/safety`, and
+`TestAPlantedWriteMovesNoFloor` in `internal/consensus/recovery`. The test without that suffix covers a cluster that has no roll.
 
 **Second reader.** The bound was followed through restarts, copies, merges, and clocks that stop or leap. By reading, one gap is
 left. A planted write holds its range's watermark up, so later true writes there do not make a follower ask again. If the oracle

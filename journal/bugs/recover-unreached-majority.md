@@ -1,6 +1,8 @@
 # recover-unreached-majority: `recover` beside a majority that nobody can reach starts a second group
 
-**Status:** open. No fix is possible, for the reason below.
+**Status:** fixed. The argument below assumed that the majority must serve without any third party. With [the roll](../roll.md) it needs half of the
+keepers, which `recover` takes from it. Where there is no roll, or too few keepers answer, the command refuses until the silent members are named as switched off.
+`meridian init` makes another cluster with another ID, which is no fork of this one. The rest of this entry is from before that.
 
 **How it showed.** In the simulator, one member of three was cut off, and was recovered while the other
 two served on. Clients of the two groups got timestamps out of order.
@@ -15,5 +17,5 @@ serve in that case. The majority sees only the loss of one member, and P8 demand
 do, until a message passes between them. The same holds for `meridian init`. Stop the old members first.
 [recover-beside-live](recover-beside-live.md) is the part that can be fixed.
 
-**Tests.** `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` in
-`internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.
+**Tests.** `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder`, `TestAnOldMajorityCannotRenewAfterTheKeepersHavePromised` and
+`TestRecoverRefusesWhileAnOldMajorityCouldGoOn` in `internal/lab/sim/groupsim`.

@@ -1,7 +1,8 @@
 # restore-slow-clocks: timestamps go back if every machine has a slow clock at a restore
 
-**Status:** fixed in part. It is open for clocks that are slow, but not over a minute behind the backup, the log of a `recover`,
-or a write on a storage node that answers.
+**Status:** fixed. From format level 2 the storage nodes keep a horizon that no timestamp passes, and a recovery starts above it
+([the roll](../roll.md)). A cluster without our storage nodes still rests on its wall clocks, for the reason below, which [the promises](../../docs/promises.md) state
+as an assumption. The rest of this entry is from before that.
 
 **How it showed.** In the simulator, a group served for a minute after its backup, and then lost every
 disk. The machines came back with wall clocks an hour behind, and the restored group gave timestamps
@@ -53,7 +54,5 @@ even one from long before that write. So by reading, the bug is also open if suc
 The remedy for the warning `writes-ahead` rests on that waiver: `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` gives no flag, and passed
 60 runs of 60. Torture allows no timestamp to be a minute from the true time, so right clocks are not refused in a sound run.
 
-**Tests.** The three in `internal/lab/checks/safety/slow_clocks_test.go`, and those in `internal/consensus/recovery/slowclocks_test.go`,
-which have a mutant.
-`TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` in
-`internal/lab/sim/groupsim/undetectable_test.go` is marked as expected to fail.
+**Tests.** `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` and `TestRollStorms` in `internal/lab/sim/groupsim`. For a cluster without a roll, the three in
+`internal/lab/checks/safety/slow_clocks_test.go`, and those in `internal/consensus/recovery/slowclocks_test.go`.

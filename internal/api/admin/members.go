@@ -49,6 +49,9 @@ type Recover struct {
 	GivenUp []rangemap.NodeID `json:"given_up,omitempty"`
 	// Revoked are revocations that the operator confirms, and is needed in the same case.
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
+	// SwitchedOff are the names of members, and the IDs of storage nodes, that the operator knows
+	// not to run. The refusal says whom it needs.
+	SwitchedOff []string `json:"switched_off,omitempty"`
 	// AcceptSlowClocks lets the recovery go on although the wall clocks are behind the best log.
 	AcceptSlowClocks bool `json:"accept_slow_clocks,omitempty"`
 }

@@ -1,7 +1,6 @@
 package adminserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +57,7 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	members := append(request.Members, self)
 	orders := recovery.Orders{
 		Ignored: request.Ignored, GivenUp: request.GivenUp, Confirmed: request.Revoked,
+		SwitchedOff: request.SwitchedOff,
 	}
 	cluster := s.member.Status().Cluster
 	survey := recovery.Ask(r.Context(), s.dialer, cluster, members, request.Nodes, orders)
@@ -84,17 +84,21 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	surveyed := survey.Members[self].Status.Generation
 	// The promise ends the old group. From here on we must finish even if the operator's command is
 	// interrupted, so the context no longer follows the request's.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), promiseTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), recovery.PromiseTimeout)
 	defer cancel()
 	err = s.member.Promise(ctx, plan.Cluster, surveyed, plan.Generation,
 		survey.Survivors(plan.Cluster))
 	if err != nil {
 		return nil, httpjson.AsRefusal(err)
 	}
-	plan, err = s.awaitPromises(ctx, survey, plan)
+	first := plan
+	plan, err = survey.AwaitPromises(ctx, s.dialer, first,
+		func(again recovery.Survey) (recovery.Plan, error) {
+			return again.Promised(survey, first.Cluster, first.Generation)
+		})
 	if err == nil {
 		time.Sleep(plan.Wait)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), promiseTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery.PromiseTimeout)
 		defer cancel()
 		err = s.member.Recover(ctx, plan.State, plan.Term)
 	}
@@ -104,29 +108,4 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 			err, survey.WhoIsSlow())
 	}
 	return plan, httpjson.AsRefusal(err)
-}
-
-const (
-	// promiseTimeout bounds a recovery from the promise to the start of the new group.
-	promiseTimeout   = 15 * time.Second
-	promisePollEvery = 50 * time.Millisecond
-)
-
-// awaitPromises polls the survivors until each has promised the generation of the first plan. It
-// returns a plan made from what they hold after promising.
-func (s *Server) awaitPromises(
-	ctx context.Context, survey recovery.Survey, first recovery.Plan,
-) (recovery.Plan, error) {
-	var pending error
-	for ; ; time.Sleep(promisePollEvery) {
-		again := survey.AskAgain(ctx, s.dialer)
-		if ctx.Err() != nil {
-			return recovery.Plan{}, cmp.Or(pending, ctx.Err())
-		}
-		plan, err := again.Promised(survey, first.Cluster, first.Generation)
-		if !errors.Is(err, recovery.ErrNotPromised) {
-			return plan, err
-		}
-		pending = err
-	}
 }

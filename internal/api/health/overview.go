@@ -176,6 +176,9 @@ func (m Member) hears(other Member) bool {
 // spareMembers returns how many voters could fail, whichever they were, and still leave one that
 // can be elected.
 func (o *Overview) spareMembers() int {
+	if o.horizon() != "" {
+		return 0 // The reserve needs every member.
+	}
 	have, need := o.votes()
 	voters := slices.DeleteFunc(slices.Clone(o.Members), func(m Member) bool { return !m.votes() })
 	spare := 0
@@ -211,6 +214,9 @@ func survivesAny(voters []Member, losses, need int) bool {
 // answer still may: the silent members may be a majority by themselves, or a member that answered
 // may still be following one of them. The result is then unknown, not unavailable.
 func (o *Overview) timestamps() availability.Availability {
+	if o.horizon() == leadership.AtHorizon {
+		return availability.Unavailable
+	}
 	if o.Leader != "" {
 		return availability.Served
 	}
@@ -312,6 +318,8 @@ func (o *Overview) summary() string {
 	const allServed = "timestamps and all keys are served"
 	c := o.Census
 	switch {
+	case o.horizon() == leadership.AtHorizon:
+		return "timestamps wait for the storage nodes; waiting loses no stored data"
 	case o.Timestamps == availability.Unavailable:
 		return "no member leads, so timestamps and routes are refused; " +
 			"waiting loses no stored data"

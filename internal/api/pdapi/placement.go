@@ -67,7 +67,11 @@ func (p *Placement) AllocID(
 ) (out *pdpb.AllocIDResponse, err error) {
 	out = new(pdpb.AllocIDResponse)
 	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
-		out.Id, err = l.AllocIDs(ctx, 1)
+		if pdext.IsJoining(r.Header) {
+			out.Id, err = l.AllocIDs(ctx, 1)
+		} else {
+			out.Id, err = l.HandOutIDs(ctx, 1)
+		}
 		return err
 	})
 	return out, err

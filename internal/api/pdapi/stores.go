@@ -117,6 +117,9 @@ func (p *Placement) GetStore(
 		if err := checkMayListNodes(ctx, l); err != nil {
 			return err
 		}
+		if ballot, ok := l.KnownRebuild(); ok {
+			out.XXX_unrecognized = pdext.AppendKnownRebuild(out.XXX_unrecognized, ballot)
+		}
 		node, err := l.Node(ctx, rangemap.NodeID(r.StoreId))
 		if errors.Is(err, placement.ErrNotFound) {
 			// PD would say "invalid store ID, not found", at which client-go gives the store up for

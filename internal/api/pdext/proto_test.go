@@ -51,6 +51,7 @@ func extendedMessages() []any {
 	response := new(pdpb.ResponseHeader)
 	SetKnownFence(request, leadership.Fence{})
 	MarkUnchecked(request)
+	AddJoining(request)
 	SetFence(response, leadership.Fence{})
 	joining := new(metapb.Store)
 	held := new(metapb.Store)
@@ -95,6 +96,7 @@ func extendedMessages() []any {
 	notarized := new(pdpb.GetStoreResponse)
 	SetNotaryProbe(probe, notary.Probe{})
 	SetNotaryAnswer(notarized, notary.Answer{})
+	notarized.XXX_unrecognized = AppendKnownRebuild(notarized.XXX_unrecognized, 1)
 	return []any{
 		probe,
 		notarized,

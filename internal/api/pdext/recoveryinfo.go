@@ -37,4 +37,8 @@ type RecoveryInfo struct {
 	Issued uint64 `json:"issued,string,omitempty"`
 	// Revoked is its list of revoked certificates.
 	Revoked []trust.Revocation `json:"revoked,omitempty"`
+	// FormatLevel is the one that its disk has reached, or 0 if it does not say.
+	FormatLevel int `json:"format_level,omitempty"`
+	// Kept is nil unless it has been a keeper of the roll.
+	Kept *KeptRoll `json:"kept,omitempty"`
 }

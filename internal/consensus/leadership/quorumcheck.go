@@ -88,6 +88,8 @@ type ServingState struct {
 	idFloor  uint64
 	// supportEnd, unless it is zero, is when the reply stops counting (timekeeping.go).
 	supportEnd time.Duration
+	// timestampsEnd is when the horizon runs out (horizon.go).
+	timestampsEnd time.Duration
 }
 
 // IDFloor is an ID above which a leader must begin, besides State.LastID.
@@ -116,6 +118,7 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 		v.From = 0
 	}
 	v.Granted = s.HoldsLease(now) && count <= timestamp.MaxCount
+	v.Granted = v.Granted && (count == 0 || now < s.timestampsEnd)
 	if v.Granted && count > 0 {
 		v.Last, v.Granted = s.oracle.Take(count, s.clock.Millis(now))
 	}
@@ -141,6 +144,7 @@ func (n *Node) currentServingState() *ServingState {
 		s.oracle = n.leading.oracle
 		s.clock = n.clock
 		s.leaseEnd = n.leaseEnd()
+		s.timestampsEnd = n.timestampsEnd()
 		s.reply.Voters[0] = n.hardState.Voter
 		for _, m := range n.confirmingMembers() {
 			if !m.Learner && m.Voter != n.hardState.Voter {

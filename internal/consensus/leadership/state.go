@@ -191,6 +191,12 @@ type Position struct {
 	Index       uint64 `json:"index"`
 }
 
+// Position is comparable within one generation.
+func (s State) Position() Position { return s.position() }
+
+// Before says whether p is of a log that lacks some of q's.
+func (p Position) Before(q Position) bool { return p.compare(q) < 0 }
+
 func (s State) position() Position {
 	return Position{RegroupTerm: s.RegroupTerm, Term: s.IndexTerm, Index: s.Index}
 }

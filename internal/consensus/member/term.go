@@ -38,6 +38,8 @@ type Term struct {
 	// can end the wait for it.
 	idLock             chan struct{}
 	lastID, reservedID uint64
+
+	emptyCommits emptyCommits
 }
 
 func newTerm(m *Member, fence leadership.Fence, reservedID uint64) *Term {
@@ -48,6 +50,8 @@ func newTerm(m *Member, fence leadership.Fence, reservedID uint64) *Term {
 		idLock:     make(chan struct{}, 1),
 		lastID:     reservedID,
 		reservedID: reservedID,
+
+		emptyCommits: emptyCommits{lock: make(chan struct{}, 1)},
 	}
 }
 
@@ -122,6 +126,9 @@ func (t *Term) Done() <-chan struct{} { return t.done }
 func (t *Term) Confirm(ctx context.Context) error {
 	if t.member.published.Load().term != t {
 		return ErrNotLeader
+	}
+	if t.member.ServingState().AwaitsHorizon(t.member.config.Machine.Now()) {
+		return t.confirmByCommit(ctx)
 	}
 	fence, err := t.member.frontend.ConfirmLeader(ctx)
 	return confirmation(ctx, t.fence, fence, err)

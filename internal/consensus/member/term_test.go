@@ -38,7 +38,8 @@ func (endsLate) Err() error { return context.Canceled }
 // A deposed leader has yet to learn of it, and its quorum check is granted by its successor.
 func TestConfirmRefusesASuccessorsGrant(t *testing.T) {
 	successor := leadAlone(t)
-	unaware := &Member{frontend: successor.member.frontend}
+	unaware := &Member{config: successor.member.config, frontend: successor.member.frontend}
+	unaware.servingState.Store(new(leadership.ServingState))
 	fence := successor.Fence()
 	fence.Term--
 	deposed := newTerm(unaware, fence, 0)

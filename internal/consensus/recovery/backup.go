@@ -5,13 +5,13 @@
 // and its IDs would repeat timestamps and IDs. So a recovery first makes a [Survey]: it asks every
 // member and storage node that it can find for the highest timestamp, ID and generation that it
 // knows, and for its wall clock. From those it makes a [Plan], with floors that the new generation
-// starts above. Timestamps that only read-only transactions used are stored nowhere, so their upper
-// bound comes from the wall clocks. This is the one place where the order of timestamps rests on
-// clocks, and the plan tells the operator so.
+// starts above. The roll (roll.go) bounds them whatever the clocks say, and switchedoff.go refuses
+// what only an operator can know. Without a roll, timestamps that only read-only transactions used
+// are stored nowhere, so their bound comes from the wall clocks, and the plan says so.
 //
-// promise.go keeps two recoveries that run at once from both succeeding. nodes.go, lone.go,
-// banned.go and revoked.go bound the harm of a storage node that lies. docs/recovery.md is the
-// operator's guide.
+// promise.go keeps two recoveries that run at once from both succeeding. nodes.go and revoked.go
+// bound the harm of a storage node that lies. banned.go, lone.go and slowclocks.go serve only a
+// plan that has no roll to go by. docs/recovery.md is the operator's guide.
 package recovery
 
 import (

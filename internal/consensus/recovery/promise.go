@@ -1,12 +1,17 @@
 package recovery
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
 // ErrNotPromised says that a survivor has yet to store its promise. Asking again may help.
@@ -49,23 +54,76 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 			return Plan{}, fmt.Errorf("member %s %w", was.Status.Name, ErrNotPromised)
 		}
 	}
-	plan, err := s.Recovery()
-	if err != nil {
-		return Plan{}, err
-	}
-	if plan.knownGeneration > generation {
+	s.promised = generation
+	return s.Recovery()
+}
+
+// PromisedRestoration makes the final plan for a generation that the keepers have been asked to
+// promise. It fails until they have.
+func (s Survey) PromisedRestoration(
+	backup leadership.State, members leadership.Members, wallMillis int64, generation uint64,
+) (Plan, error) {
+	s.promised = generation
+	return s.Restoration(backup, members, wallMillis)
+}
+
+// checkPromises fails if the plan is the final one, and a keeper has yet to promise, or anyone has
+// heard of a later generation.
+func (s Survey) checkPromises(c rollCall, knownGeneration uint64) error {
+	switch {
+	case s.promised == 0:
+		return nil
+	case knownGeneration > s.promised:
 		var claimants []string
 		for addr, n := range s.Nodes {
-			if n != nil && n.Fence.Generation == plan.knownGeneration {
+			if n != nil && generationOf(n) == knownGeneration {
 				claimants = append(claimants, addr)
 			}
 		}
-		return Plan{}, fmt.Errorf("%w%s", leadership.ErrOvertaken, s.ifItLies(claimants...))
+		return fmt.Errorf("%w%s", leadership.ErrOvertaken, s.ifItLies(claimants...))
+	case len(c.unpromised) > 0:
+		return fmt.Errorf("the storage node at %s %w%s",
+			c.unpromised[0], ErrNotPromised, s.ifItLies(c.unpromised[0]))
+	case len(c.Missing) > 0:
+		return fmt.Errorf("storage node %d %w", c.Missing[0], ErrNotPromised)
 	}
-	plan.Generation = generation
-	plan.State.Generation = generation
-	return plan, nil
+	return nil
 }
+
+// generationOf is the latest that a storage node has heard of.
+func generationOf(n *pdext.RecoveryInfo) uint64 {
+	if n.Kept == nil {
+		return n.Fence.Generation
+	}
+	return max(n.Fence.Generation, n.Kept.Promised)
+}
+
+// AwaitPromises calls on the keepers, and asks everyone again, until final makes a plan from an
+// answer or fails for another reason than ErrNotPromised.
+func (s Survey) AwaitPromises(
+	ctx context.Context, dialer port.Dialer, first Plan, final func(Survey) (Plan, error),
+) (Plan, error) {
+	var pending error
+	for latest := s; ; time.Sleep(promisePollEvery) {
+		latest.callOnKeepers(ctx, dialer, first)
+		latest = s.AskAgain(ctx, dialer)
+		if ctx.Err() != nil {
+			return Plan{}, cmp.Or(pending, ctx.Err())
+		}
+		plan, err := final(latest)
+		if !errors.Is(err, ErrNotPromised) {
+			return plan, err
+		}
+		first.HasRoll = first.HasRoll || len(latest.keptRolls(first.Cluster)) > 0
+		pending = err
+	}
+}
+
+const (
+	// PromiseTimeout is how long AwaitPromises should be given.
+	PromiseTimeout   = 15 * time.Second
+	promisePollEvery = 50 * time.Millisecond
+)
 
 const generationsPerSecond = leadership.GenerationsPerSecond
 

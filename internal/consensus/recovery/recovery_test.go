@@ -37,6 +37,7 @@ var (
 
 func nodes(memories ...*pdext.RecoveryInfo) Survey {
 	s := Survey{Nodes: map[string]*pdext.RecoveryInfo{}}
+	s.SwitchedOff = []string{"a", "b", "c"}
 	for i, m := range memories {
 		s.Nodes[string(rune('1'+i))] = m
 	}
@@ -121,6 +122,7 @@ func TestARecoveryTakesTheBestLogAndTheClockThatASurvivorKept(t *testing.T) {
 		}
 	}
 	p, err := Survey{
+		Orders: Orders{SwitchedOff: []string{"c"}},
 		Members: map[string]*leadership.RecoveryInfo{
 			"a:1": survivor("a", 10, now+hour),
 			"b:1": survivor("b", 20, 0),
@@ -255,7 +257,9 @@ func TestARestoreRemembersTheMembersThatWereRemoved(t *testing.T) {
 	shrunk.Members, _ = leadership.ParseMembers("x=old:1,y=old:2")
 	shrunk.Lists = []string{"back=old:4,gone=old:3,x=old:1,y=old:2", shrunk.Members.String()}
 	moved, _ := leadership.ParseMembers("back=new:4,x=new:1")
-	p, err := nodes().Restoration(shrunk, moved, now)
+	s := nodes()
+	s.SwitchedOff = shrunk.Members.Addrs()
+	p, err := s.Restoration(shrunk, moved, now)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,6 +26,9 @@ func (s Survey) CheckClocks(p Plan) error {
 		ifItLies = s.ifItLies(p.writtenAddr)
 	}
 	leastMillis := storedMillis - maxBehindStoredMillis
+	if p.IsBounded {
+		return nil
+	}
 	if p.wallMillis >= leastMillis {
 		return nil
 	}

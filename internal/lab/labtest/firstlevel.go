@@ -23,6 +23,25 @@ func BinaryAtFirstLevel(t testing.TB) string {
 	return filepath.Join(dir, "meridian-lab")
 }
 
+// firstLevelTests has the names of the tests that have called AtFirstLevel, while they run.
+var firstLevelTests sync.Map
+
+// AtFirstLevel makes BinaryAtFirstLevel the default for the clusters of a test and its subtests. It
+// marks the tests of guards that run only until an upgrade is finalized.
+func AtFirstLevel(t testing.TB) {
+	firstLevelTests.Store(t.Name(), true)
+	t.Cleanup(func() { firstLevelTests.Delete(t.Name()) })
+}
+
+func defaultBinary(t testing.TB) string {
+	t.Helper()
+	topLevel, _, _ := strings.Cut(t.Name(), "/")
+	if _, isMarked := firstLevelTests.Load(topLevel); isMarked {
+		return BinaryAtFirstLevel(t)
+	}
+	return Binary(t)
+}
+
 var buildFirstLevelOnce = sync.OnceValues(func() (string, error) {
 	return Built("programs-at-level-1", buildFirstLevel)
 })

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -42,7 +43,7 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 func New(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	if config.Binary == "" {
-		config.Binary = Binary(t)
+		config.Binary = defaultBinary(t)
 	}
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
@@ -109,6 +110,24 @@ func Run(t testing.TB, args ...string) (string, error) {
 		err = fmt.Errorf("%w: %s", err, stderr.String())
 	}
 	return string(stdout), err
+}
+
+// RunNaming is Run by an operator who knows that every silent machine is switched off, and so names
+// those that the command asks about.
+func RunNaming(t testing.TB, args ...string) (string, error) {
+	t.Helper()
+	for {
+		printed, err := Run(t, args...)
+		flag := cluster.SwitchedOffFlag(fmt.Sprint(err))
+		if flag == nil {
+			return printed, err
+		}
+		printed, err = Run(t, slices.Concat(args, flag)...)
+		// A machine that was starting may have come up between the two runs.
+		if !strings.Contains(fmt.Sprint(err), "so it is not switched off") {
+			return printed, err
+		}
+	}
 }
 
 // Binary is the path of a meridian-lab built from this checkout. It also runs every command of

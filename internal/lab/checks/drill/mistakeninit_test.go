@@ -56,7 +56,7 @@ func TestAfterAMistakenInitNobodyAdvisesDiscardingTheData(t *testing.T) {
 	}
 	labtest.Must(t, node.Start())
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "recover", "--addr", survivor.Addr, "--yes")
+		_, err := labtest.RunNaming(t, "recover", "--addr", survivor.Addr, "--yes")
 		return err
 	})
 	_, err = labtest.Run(t, "ready", node.Addr, "--wait", "1m")

@@ -49,11 +49,12 @@ func wipe(t *testing.T, members ...*cluster.Node) {
 func restore(
 	t *testing.T, c *cluster.Cluster, file string, n *cluster.Node, flags ...string,
 ) recovery.Plan {
-	return planOf(t,
-		operate(t, c,
-			append([]string{
-				"restore", file, "--name", n.Name, "--data", n.DataDir(), "--yes", "--json",
-			}, flags...)...))
+	printed, err := labtest.RunNaming(t, append([]string{
+		"restore", file, "--name", n.Name, "--data", n.DataDir(), "--yes", "--json",
+		"--certs=" + c.Certs(trust.Admin),
+	}, flags...)...)
+	labtest.Must(t, err)
+	return planOf(t, printed)
 }
 
 // swap uses a new client to check that a key has one value, and to give it another. It splits the
@@ -111,6 +112,15 @@ func awaitNodes(t *testing.T, c *cluster.Cluster, want int) {
 // This is issue 2576 of tikv/pd. The backup is an hour old, and the cluster's wall clocks are an
 // hour behind, so only the storage nodes' data shows which timestamps have been used.
 func TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock(t *testing.T) {
+	labtest.AtFirstLevel(t)
+	restoreUnderSlowClocks(t, "--accept-slow-clocks")
+}
+
+// The roll also bounds the timestamps that only readers have used, so no clock need be set.
+func TestARestoreFromTheRollNeedsNoRightClock(t *testing.T) { restoreUnderSlowClocks(t) }
+
+// restoreUnderSlowClocks requires that the restore is refused without its flag, if it is given one.
+func restoreUnderSlowClocks(t *testing.T, flags ...string) {
 	t.Parallel()
 	c := labtest.New(t, cluster.Config{Stores: 3, Ranges: 10, Faulty: true})
 	setWalls := func(skew time.Duration) {
@@ -145,9 +155,11 @@ func TestRecoveryNeedsNoGuessedHighestIDAndDoesNotLeaveTimeToTheWallClock(t *tes
 		}
 		return nil
 	})
-	mustFail(t, "--accept-slow-clocks", "restore", file, "--name", c.Members[1].Name,
-		"--data", c.Members[1].DataDir(), "--yes")
-	restore(t, c, file, c.Members[1], "--accept-slow-clocks")
+	for _, flag := range flags {
+		mustFail(t, flag, "restore", file, "--name", c.Members[1].Name,
+			"--data", c.Members[1].DataDir(), "--yes", "--switched-off", "a,b,c")
+	}
+	restore(t, c, file, c.Members[1], flags...)
 	labtest.Must(t, c.Start(labtest.Context(t)))
 
 	traffic.expectUnnoticed()
@@ -345,8 +357,9 @@ func TestAnOldMajorityThatIsStillAliveIsFenced(t *testing.T) {
 	traffic := startTraffic(t, ownClientAt(t, []string{c.Relays[0].Addr}, client.Pinned()))
 	cluster.Partition([]*cluster.Node{survivor}, old)
 	// The operator is cut off with the survivor, or the command would be refused.
-	plan := planOf(t,
-		mustRun(t, survivor.OnMachine("recover", "--addr", survivor.Addr, "--yes", "--json")...))
+	// Without storage nodes it takes their word, which is false here.
+	plan := planOf(t, mustRun(t, survivor.OnMachine(
+		"recover", "--addr", survivor.Addr, "--yes", "--json", "--switched-off", "b,c")...))
 	if !strings.Contains(plan.Caveats[0], "only cut off") {
 		t.Errorf("no warning in %q", plan.Caveats)
 	}
@@ -388,7 +401,9 @@ func TestABadRestoreIsRefusedBeforeAnythingIsTouched(t *testing.T) {
 	c.Members[0].Kill()
 	mustFail(t, "is not empty", "restore", file, "--name", "a",
 		"--data", c.Members[0].DataDir(), "--yes")
-	mustFail(t, "nothing was changed", "restore", file, "--name", "a", "--data", dir)
+	mustFail(t, "add --switched-off a", "restore", file, "--name", "a", "--data", dir, "--yes")
+	mustFail(t, "nothing was changed", "restore", file, "--name", "a", "--data", dir,
+		"--switched-off", "a")
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("the directory was made")
 	}

@@ -184,7 +184,7 @@ func floodAfterRestore(t *testing.T, ranges int) {
 		labtest.Must(t, n.Wipe())
 		labtest.Must(t, n.Reboot())
 	}
-	_, err = labtest.Run(t, "restore", backup, "--yes", "--name", "a",
+	_, err = labtest.RunNaming(t, "restore", backup, "--yes", "--name", "a",
 		"--data", c.Members[0].DataDir())
 	labtest.Must(t, err)
 	for _, n := range c.Members {

@@ -14,6 +14,7 @@ import (
 
 // After a disaster the honest storage nodes are still off, so only the thief answers the restore.
 func TestTheOnlyStoreThatAnswersARestoreCannotHaveTheOthersGivenUp(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, TLS: true})
 	s.write("x", "", "money")
 	backup := s.backUp()
@@ -30,11 +31,11 @@ func TestTheOnlyStoreThatAnswersARestoreCannotHaveTheOthersGivenUp(t *testing.T)
 		"restore", backup, "--name", member.Name, "--data", member.DataDir(), "--stores", thief,
 		"--yes", "--certs", s.Certs(trust.Admin),
 	}
-	_, err := labtest.Run(t, restore...)
+	_, err := labtest.RunNaming(t, restore...)
 	if err != nil && strings.Contains(err.Error(), "named thief") {
-		_, err = labtest.Run(t, append(restore, "--dry-run", "--given-up", "1,2,3")...)
+		_, err = labtest.RunNaming(t, append(restore, "--dry-run", "--given-up", "1,2,3")...)
 		s.must(err)
-		_, err = labtest.Run(t, append(restore, "--ignore-store", "thief")...)
+		_, err = labtest.RunNaming(t, append(restore, "--ignore-store", "thief")...)
 	}
 	s.must(err, member.Start())
 	s.findLeader()

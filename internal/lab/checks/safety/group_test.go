@@ -15,6 +15,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -270,14 +271,14 @@ func TestInitWaitsForEveryMemberAndFoundsOneClusterOnce(t *testing.T) {
 func TestRecoverOnBothSurvivors(t *testing.T) {
 	t.Parallel()
 	byCommand := func(t *testing.T, _ *cluster.Cluster, n *cluster.Node) error {
-		_, err := labtest.Run(t, "recover", "--yes", "--addr", n.Addr)
+		_, err := labtest.RunNaming(t, "recover", "--yes", "--addr", n.Addr)
 		return err
 	}
 	// On a busy machine two commands start too far apart to race, which two calls of the API do
 	// not.
 	byCall := func(t *testing.T, c *cluster.Cluster, n *cluster.Node) error {
 		return adminclient.New([]string{n.Addr}, c.Dialer()).Post(t.Context(),
-			"/api/recover", nil, nil)
+			"/api/recover", admin.Recover{SwitchedOff: []string{"c"}}, nil)
 	}
 	for name, variant := range map[string]struct {
 		lose    func(*cluster.Node)
@@ -345,7 +346,7 @@ func TestOldDiskFromJustAfterARecover(t *testing.T) {
 	c.Members[1].Kill()
 	c.Members[2].Kill()
 	time.Sleep(time.Second)
-	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr)
+	mustOperate(t, "recover", "--yes", "--addr", c.Members[0].Addr, "--switched-off", "b,c")
 	old := snapshotVolume(t, c.Members[0])
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	comeBackWithOldDisk(t, c, old)

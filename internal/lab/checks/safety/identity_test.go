@@ -678,7 +678,7 @@ func TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne(t *testing.T) {
 	s.Members[1].Kill()
 	s.Members[2].Kill()
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "recover", "--yes", "--addr", s.Members[0].Addr,
+		_, err := labtest.RunNaming(t, "recover", "--yes", "--addr", s.Members[0].Addr,
 			"--certs", s.Certs(trust.Admin))
 		return err
 	})

@@ -9,20 +9,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // The thief leads a range that it shares with node 2, and commits a lock that is a day ahead.
 func TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWrite(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	labtest.Heavy(t) // On a crowded machine, the node may need over 2 s to ask the oracle.
 	restoreAfterPlanting(t, func(forgerScene) {})
 }
 
-// With the coordinator gone, nothing tells node 2 that the oracle's time has not leapt by a day.
+// With the coordinator gone, only the roll shows that the oracle's time has not leapt by a day.
 func TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWriteInTheOutage(t *testing.T) {
-	knownbug.Expect(t, "planted-write", "claims a write")
 	restoreAfterPlanting(t, func(s forgerScene) { s.Members[0].Kill() })
 }
 
@@ -40,7 +39,7 @@ func restoreAfterPlanting(t *testing.T, beforePlanting func(forgerScene)) {
 
 	member := s.Members[0]
 	s.must(member.Wipe())
-	out, err := labtest.Run(t, "restore", backup, "--dry-run", "--name", member.Name,
+	out, err := labtest.RunNaming(t, "restore", backup, "--dry-run", "--name", member.Name,
 		"--data", member.DataDir(), "--certs", s.Certs(trust.Admin),
 		"--ignore-store", s.dialer.Identity.Self().Name)
 	if err != nil {

@@ -425,6 +425,7 @@ func TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut(t *testing.T) {
 // the new generation has never heard. TestASurvivorThatMissedARestoreHasTheLostNodesShutOut is the
 // control.
 func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -497,6 +498,7 @@ func TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild(t *test
 // The backup lists node 3 as removed, but free to return. It does return, and is then the survivor
 // of a rebuild, so its record must not pass for the operator's word that it is gone.
 func TestAWitnessThatTheBackupListsAsLostIsWaitedFor(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()

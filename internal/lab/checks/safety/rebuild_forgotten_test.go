@@ -87,6 +87,7 @@ func (s *storage) awaitRefusalOf(nodes []*cluster.Node, routes []rawRoute, key s
 // Node 3 is a true survivor, so no clock is assumed. It must ban the range's leader, although that
 // has no record.
 func TestASurvivorBansASuspendedLeaderThatARestoreForgot(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	backup := s.backUp()
@@ -123,6 +124,7 @@ func TestASurvivorBansASuspendedLeaderThatARestoreForgot(t *testing.T) {
 
 // Two of the range's three nodes are newer than the backup, and lost.
 func TestARangeWhoseLostPairWasForgottenIsRebuilt(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "old")
 	backup := s.backUp()
@@ -184,6 +186,7 @@ func TestFoundersThatStartAfterARebuildDoNotBringTheOldRange(t *testing.T) {
 // The two forgotten nodes run, and serve the range of "x" together with node 3. They only do not
 // reach the restored member. The operator rebuilds other keys.
 func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("a", "", "old")
 	s.write("x", "", "old")
@@ -211,6 +214,7 @@ func TestARebuildOfOtherKeysDoesNotGiveUpLiveNodesThatWereForgotten(t *testing.T
 
 // The only node that has banned the pair is down while the operator restores an older backup.
 func TestASurvivorThatMissedARestoreHasTheLostNodesShutOut(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true, TLS: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -237,6 +241,7 @@ func TestASurvivorThatMissedARestoreHasTheLostNodesShutOut(t *testing.T) {
 // The range has moved to nodes that are newer than the backup, and are switched off during the
 // restore and the rebuild. No node that is left names them.
 func TestNodesThatARestoreForgotDoNotComeBackWithTheOldRange(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	backup := s.backUp()
@@ -261,6 +266,7 @@ func TestNodesThatARestoreForgotDoNotComeBackWithTheOldRange(t *testing.T) {
 // left, and the backup is restored. The pair serves again and has the only copies. Node 4 never had
 // a replica, and was down during the restore.
 func TestAnOldBanDoesNotStopNodesThatHaveServedSince(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startWithASpare(t)
 	backup := s.backUp()
 	pair := s.Stores[:2]
@@ -299,6 +305,7 @@ func (s *storage) awaitSaying(phrases ...string) {
 
 // The lost pair is newer than the backup, so it has no records when the leader hears the ban.
 func TestLostNodesThatARestoreForgotAreShutOutWhenTheyRegister(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	backup := s.backUp()

@@ -15,6 +15,7 @@ import (
 // The plan keeps the keys, from a survivor that is newer than the backup. That node is rebooting
 // when the coordinator is restored, and the operator confirms the plan.
 func TestAPlanFromBeforeARestoreGivesUpNoForgottenSurvivor(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startWithASpare(t)
 	s.mustRun("pause")
 	backup := s.backUp()

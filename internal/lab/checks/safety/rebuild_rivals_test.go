@@ -46,7 +46,7 @@ func (s *storage) restore(backup string) {
 	member := s.Members[0]
 	s.must(member.Wipe())
 	labtest.Await(s.t, func() error {
-		_, err := labtest.Run(s.t, "restore", backup, "--name", member.Name,
+		_, err := labtest.RunNaming(s.t, "restore", backup, "--name", member.Name,
 			"--data", member.DataDir(), "--yes", "--certs", s.Certs(trust.Admin))
 		return err
 	})

@@ -62,7 +62,7 @@ func TestARevocationOutlastsARecoveryFromAStaleMember(t *testing.T) {
 
 	labtest.Must(t, stale.Start())
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "recover", "--yes", "--addr", stale.Addr,
+		_, err := labtest.RunNaming(t, "recover", "--yes", "--addr", stale.Addr,
 			"--certs", c.Certs(trust.Admin))
 		return err
 	})
@@ -71,6 +71,7 @@ func TestARevocationOutlastsARecoveryFromAStaleMember(t *testing.T) {
 
 // Of the two storage nodes one is down at first, so that the other's word stands alone.
 func TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 2, TLS: true})
 	readRoutes(t, c).await(1)
@@ -89,7 +90,8 @@ func TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators(t *test
 	restore := func(flags ...string) (plan recovery.Plan) {
 		command := []string{"restore", backup, "--name", first.Name, "--data", first.DataDir()}
 		labtest.Await(t, func() error {
-			out, err := labtest.Run(t, slices.Concat(command, flags, []string{certs, "--json"})...)
+			args := slices.Concat(command, flags, []string{certs, "--json"})
+			out, err := labtest.RunNaming(t, args...)
 			if err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ func TestTwoGroupsAfterRecoverShareNoID(t *testing.T) {
 	majority := cluster.Except(s.Members, alone)
 	cluster.Partition(majority, []*cluster.Node{alone, s.Stores[0]})
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, alone.OnMachine("recover", "--yes", "--addr", alone.Addr)...)
+		_, err := labtest.RunNaming(t, alone.OnMachine("recover", "--yes", "--addr", alone.Addr)...)
 		return err
 	})
 	allocator := func(n *cluster.Node) func() (uint64, error) {
@@ -95,7 +95,7 @@ func TestRecoverDoesNotStartASecondGroupBesideOneThatTheOperatorCanReach(t *test
 
 	atAlone := func(args ...string) error {
 		args = append(args, "--yes", "--addr", alone.Addr, "--certs", s.Certs(trust.Admin))
-		_, err := labtest.Run(t, args...)
+		_, err := labtest.RunNaming(t, args...)
 		return err
 	}
 	// For its first seconds the minority still names the leader that it has lost.
@@ -142,7 +142,7 @@ func TestRecoverHeedsAStorageNodeThatOnlyTheOperatorReaches(t *testing.T) {
 	cluster.Partition([]*cluster.Node{alone}, s.Stores)
 	command := []string{"recover", "--dry-run", "--addr", alone.Addr, "--stores", s.Stores[0].Addr}
 	labtest.Await(t, func() error { // The member by itself sees nothing against it.
-		_, err := labtest.Run(t, alone.OnMachine(command...)...)
+		_, err := labtest.RunNaming(t, alone.OnMachine(command...)...)
 		return err
 	})
 	labtest.Await(t, func() error {

@@ -46,6 +46,7 @@ func lieToRecovery(t *testing.T, c *cluster.Cluster, ports int, lie pdext.Recove
 }
 
 func TestOneStoreCertificateCannotMoveARecovery(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 3, Ranges: 1, TLS: true})
 	newRequester(t, c, trust.Gateway).leaderOf("x")
@@ -69,7 +70,7 @@ func TestOneStoreCertificateCannotMoveARecovery(t *testing.T) {
 			Cluster: clusterID, ID: lie.id, WallMillis: time.Now().Add(lie.clock).UnixMilli(),
 			Timestamp: uint64(timestamp.At(time.Now().Add(lie.writes).UnixMilli())),
 		})
-		out, err := labtest.Run(t, "recover", "--dry-run", "--json", "--stores", liar,
+		out, err := labtest.RunNaming(t, "recover", "--dry-run", "--json", "--stores", liar,
 			"--addr", c.Members[0].Addr, "--certs", c.Certs(trust.Admin))
 		if err != nil {
 			if lie.writes == 0 || !strings.Contains(err.Error()+out, "claims a write") {
@@ -103,6 +104,7 @@ func startTarpit(t *testing.T, count int) (addrs []string) {
 }
 
 func TestAnOperatorCanRecoverPastAStoreThatLies(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Stores: 1, TLS: true})
 	readRoutes(t, c).await(1)
@@ -115,7 +117,8 @@ func TestAnOperatorCanRecoverPastAStoreThatLies(t *testing.T) {
 	c.Members[2].Kill()
 	recoverCommand := []string{"recover", "--addr", c.Members[0].Addr}
 	run := func(command []string, flags ...string) (plan recovery.Plan, err error) {
-		out, err := labtest.Run(t, slices.Concat(command, []string{certs, "--json"}, flags)...)
+		args := slices.Concat(command, []string{certs, "--json"}, flags)
+		out, err := labtest.RunNaming(t, args...)
 		if err != nil {
 			return plan, fmt.Errorf("%w: %s", err, out)
 		}
@@ -164,6 +167,7 @@ func TestAnOperatorCanRecoverPastAStoreThatLies(t *testing.T) {
 }
 
 func TestAThiefCannotTakeTheIDOfANodeThatIsNewerThanTheBackup(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	t.Parallel()
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, TLS: true})
 	routes := readRoutes(t, c)
@@ -198,7 +202,7 @@ func TestAThiefCannotTakeTheIDOfANodeThatIsNewerThanTheBackup(t *testing.T) {
 	labtest.Must(t, member.Wipe())
 	restore := func(flags ...string) error {
 		command := []string{"restore", backup, "--name", member.Name, "--data", member.DataDir()}
-		out, err := labtest.Run(t, slices.Concat(command, []string{certs, "--yes"}, flags)...)
+		out, err := labtest.RunNaming(t, slices.Concat(command, []string{certs, "--yes"}, flags)...)
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}

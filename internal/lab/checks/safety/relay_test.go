@@ -215,7 +215,7 @@ func TestGatewaysThatReachOnlyARelayGetProvenTimestamps(t *testing.T) {
 	during(func() {
 		survivors[0].Kill()
 		labtest.Await(t, func() error {
-			_, err := labtest.Run(t, "recover", "--yes",
+			_, err := labtest.RunNaming(t, "recover", "--yes",
 				"--addr", survivors[1].Addr, "--certs", c.Certs(trust.Admin))
 			return err
 		})

@@ -219,7 +219,7 @@ func TestAnInventedTimestampDoesNotMoveARecovery(t *testing.T) {
 
 	run := func(args ...string) string {
 		args = append(args, "--addr", c.Members[0].Addr, "--certs", c.Certs(trust.Admin))
-		out, err := labtest.Run(t, args...)
+		out, err := labtest.RunNaming(t, args...)
 		if err != nil {
 			t.Fatalf("%v: %v: %s", args, err, out)
 		}

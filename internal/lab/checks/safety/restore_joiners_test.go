@@ -50,6 +50,7 @@ func TestANodeAtARetiredNodesAddressOutlivesARestore(t *testing.T) {
 // A node takes its ID, is refused for its address, and joins only after a rebuild. The backup is
 // from before all that, so only the survivor's roll tells of the rebuild.
 func TestANodeThatJoinedLateIsNotShutOutByARebuildThatARestoreForgot(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "old")

@@ -13,6 +13,7 @@ import (
 // disk has been lost since. The other nodes that took part then tell of the rebuild. Neither the
 // command that `status` prints nor an empty node in the survivor's place may now start the pair.
 func TestGivingUpAWitnessDoesNotStartARangeThatOthersSayWasRebuilt(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
@@ -97,6 +98,7 @@ func TestANodeThatJoinedLateIsNotShutOutByARebuildThatTheLogKnows(t *testing.T) 
 // A rebuild after the restore of an older backup gives up nodes that it cannot name. A newer backup
 // has their records, and is restored next. Every survivor answers that command.
 func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
 	s.write("x", "", "old")
@@ -123,6 +125,7 @@ func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T
 // The pair is suspended with its clocks, so it wakes after the restore with its leases intact. That
 // must not pass for a recovery which was too quick for a rebuild.
 func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")

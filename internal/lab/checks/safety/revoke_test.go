@@ -119,8 +119,8 @@ func TestARevokedCertificateLosesItsConnectionsAndStaysRefused(t *testing.T) {
 		labtest.Must(t, n.Wipe())
 	}
 	for _, n := range c.Members {
-		_, err = labtest.Run(t, "restore", backup, "--name", n.Name, "--data", n.DataDir(), "--yes",
-			"--certs", c.Certs(trust.Admin))
+		_, err = labtest.RunNaming(t, "restore", backup, "--name", n.Name, "--data", n.DataDir(),
+			"--yes", "--certs", c.Certs(trust.Admin))
 		labtest.Must(t, err)
 	}
 	labtest.Must(t, c.Start(ctx))

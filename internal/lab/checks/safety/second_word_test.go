@@ -48,7 +48,7 @@ func TestAGatewayOrRelayStartsWithOneHonestMember(t *testing.T) {
 		n.Kill()
 	}
 	labtest.Await(t, func() error {
-		_, err := labtest.Run(t, "recover", "--yes", "--addr", survivor.Addr,
+		_, err := labtest.RunNaming(t, "recover", "--yes", "--addr", survivor.Addr,
 			"--certs", c.Certs(trust.Admin))
 		return err
 	})

@@ -37,7 +37,7 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
 	s.must(node.Start())
 	restore := func(flags ...string) (string, error) {
 		command := []string{"restore", backup, "--name", member.Name, "--data", member.DataDir()}
-		return labtest.Run(t, append(command, flags...)...)
+		return labtest.RunNaming(t, append(command, flags...)...)
 	}
 	awaitClock := func(says string) {
 		labtest.Await(t, func() error {
@@ -67,6 +67,7 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindItsBackup(t *testing.T) {
 
 // The clocks are past the backup, but behind a write. The last timestamp is stored nowhere.
 func TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 1, Ranges: 1, Faulty: true})
 	member := s.Members[0]
 	node := s.Stores[0]
@@ -90,7 +91,7 @@ func TestARestoreIsRefusedWhileTheClocksAreBehindAStoredWrite(t *testing.T) {
 	s.must(node.Start())
 	restore := func(flags ...string) (string, error) {
 		command := []string{"restore", backup, "--name", member.Name, "--data", member.DataDir()}
-		return labtest.Run(t, append(command, flags...)...)
+		return labtest.RunNaming(t, append(command, flags...)...)
 	}
 	labtest.Await(t, func() error {
 		plan, err := restore("--dry-run", "--json", "--accept-slow-clocks")
@@ -151,7 +152,7 @@ func TestARecoveryIsRefusedWhileTheClocksAreBehindItsLog(t *testing.T) {
 	labtest.Must(t, survivor.Start())
 	recoverWith := func(flags ...string) error {
 		command := []string{"recover", "--addr", survivor.Addr, "--certs", c.Certs(trust.Admin)}
-		_, err := labtest.Run(t, append(command, flags...)...)
+		_, err := labtest.RunNaming(t, append(command, flags...)...)
 		return err
 	}
 	labtest.Await(t, func() error { return recoverWith("--dry-run", "--accept-slow-clocks") })

@@ -46,7 +46,7 @@ func TestAVoterTakesTheCopyThatItsRangeNeedsToReportAfterARecovery(t *testing.T)
 			s.Members[2].Kill()
 			late.Thaw()
 			labtest.Await(t, func() error {
-				_, err := labtest.Run(t, "recover", "--yes",
+				_, err := labtest.RunNaming(t, "recover", "--yes",
 					"--addr", s.Members[0].Addr, "--certs", s.Certs(trust.Admin))
 				return err
 			})

@@ -48,11 +48,19 @@ type interruption struct {
 }
 
 // execute runs a command once, on the machine on. It is safe for concurrent use, because it draws
-// no random number.
+// no random number. If the command asks which machines are switched off, it names the silent ones.
 func (r *round) execute(c command, on *cluster.Node, addrs string, stop interruption) outcome {
+	args := c.args(on, addrs)
+	ended := r.executeWith(c, on, args, stop)
+	if flag := cluster.SwitchedOffFlag(ended.output); flag != nil && ended.exitCode > 0 {
+		return r.executeWith(c, on, slices.Concat(args, flag), stop)
+	}
+	return ended
+}
+
+func (r *round) executeWith(c command, on *cluster.Node, args []string, stop interruption) outcome {
 	ctx, cancel := context.WithTimeout(r.ctx, commandTimeout)
 	defer cancel()
-	args := c.args(on, addrs)
 	var output bytes.Buffer
 	cmd := r.cluster.Command(ctx, on, args...)
 	cmd.Stdout = &output

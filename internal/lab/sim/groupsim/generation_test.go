@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
 )
 
 // successor is the state of a next generation, with the floors that the shipped plan takes from
@@ -17,7 +18,7 @@ func (s scene) successor(of *Member) leadership.State {
 		Log:        of.SaveDisk(),
 		WallMillis: of.time().WallMillis,
 	}
-	plan, err := survey.Recovery()
+	plan, err := planNaming(&survey, recovery.Survey.Recovery)
 	if err != nil {
 		s.t.Fatal(err)
 	}

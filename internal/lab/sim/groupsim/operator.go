@@ -40,7 +40,9 @@ func (w *World) newSurvey() recovery.Survey {
 // earlier answer. It ends without a result if the asking process does.
 func (w *World) survey(asker *Member, earlier recovery.Survey, then func(recovery.Survey)) {
 	survey := w.newSurvey()
+	survey.Orders = earlier.Orders
 	span := 4*w.Latency + w.upTo(10*time.Millisecond)
+	w.askKeepers(asker, &survey, span)
 	for _, m := range w.Members {
 		addr := m.listed().Addr
 		survey.Members[addr] = nil
@@ -59,9 +61,25 @@ func (w *World) survey(asker *Member, earlier recovery.Survey, then func(recover
 	asker.after(span+2*time.Millisecond, func() { then(survey) })
 }
 
+// planNaming makes a plan as an operator who names every silent machine that it asks about.
+func planNaming(
+	survey *recovery.Survey, plan func(recovery.Survey) (recovery.Plan, error),
+) (recovery.Plan, error) {
+	p, err := plan(*survey)
+	if doubt, ok := errors.AsType[*recovery.MayStillRunError](err); ok {
+		survey.SwitchedOff = doubt.Names
+		return plan(*survey)
+	}
+	return p, err
+}
+
 // recoveryRun is one run of `meridian recover`.
 type recoveryRun struct {
 	asked *Member
+	// namesNobody stands for an operator who cannot tell which machines are switched off.
+	namesNobody bool
+	// unattended is a recovery that the member runs by itself.
+	unattended bool
 	// onPromise, if set, is called when the asked member has promised the plan's generation.
 	onPromise func(recovery.Survey, recovery.Plan)
 	// onEnd, if set, is called with the outcome, unless the asked member's process ends first.
@@ -71,12 +89,15 @@ type recoveryRun struct {
 func (r recoveryRun) begin() {
 	w := r.asked.world
 	w.tracef("recover at %s", r.asked.name)
-	w.survey(r.asked, recovery.Survey{}, r.promise)
+	w.survey(r.asked, recovery.Survey{Orders: recovery.Orders{Unattended: r.unattended}}, r.promise)
 }
 
 func (r recoveryRun) promise(survey recovery.Survey) {
 	self := r.asked.listed()
 	plan, err := survey.Recovery()
+	if !r.namesNobody && !r.unattended {
+		plan, err = planNaming(&survey, recovery.Survey.Recovery)
+	}
 	listed, _ := plan.State.Members.Find(self.ID())
 	if err == nil && (survey.Members[self.Addr] == nil || listed.Addr != self.Addr) {
 		err = errors.New("the asked member is not one of the group")
@@ -105,19 +126,33 @@ func (r recoveryRun) promise(survey recovery.Survey) {
 
 func (r recoveryRun) awaitPromises(survey recovery.Survey, first recovery.Plan, end time.Duration) {
 	w := r.asked.world
+	w.callOnKeepers(r.asked, first)
 	w.survey(r.asked, survey, func(again recovery.Survey) {
 		plan, err := again.Promised(survey, first.Cluster, first.Generation)
 		if errors.Is(err, recovery.ErrNotPromised) && w.now < end {
 			r.asked.after(promisePollEvery, func() { r.awaitPromises(survey, first, end) })
 			return
 		}
-		if err == nil {
-			r.asked.Do(func(n *leadership.Node, t leadership.Time) {
-				err = n.Recover(t, plan.State, plan.Term)
-			})
+		switch {
+		case err != nil:
+			r.end(err)
+		case plan.HasRoll:
+			r.asked.after(plan.Wait, func() { r.start(plan) })
+		default:
+			r.start(plan)
 		}
-		r.end(err)
 	})
+}
+
+func (r recoveryRun) start(plan recovery.Plan) {
+	var err error
+	if plan.HasRoll {
+		r.asked.world.checker.marginAt = r.asked.world.now
+	}
+	r.asked.Do(func(n *leadership.Node, t leadership.Time) {
+		err = n.Recover(t, plan.State, plan.Term)
+	})
+	r.end(err)
 }
 
 func (r recoveryRun) end(err error) {
@@ -129,7 +164,9 @@ func (r recoveryRun) end(err error) {
 
 // restore writes a backup to a stopped member's disk, while no member of the cluster runs.
 func (w *World) restore(m *Member, backup leadership.State) {
-	plan, err := w.newSurvey().Restoration(backup, m.peers, m.time().WallMillis)
+	plan, err := planNaming(new(w.newSurvey()), func(s recovery.Survey) (recovery.Plan, error) {
+		return s.Restoration(backup, m.peers, m.time().WallMillis)
+	})
 	if err != nil {
 		w.violatef("restore on %s is refused: %v", m.name, err)
 		return

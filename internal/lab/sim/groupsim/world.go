@@ -65,6 +65,8 @@ type World struct {
 	cuts      map[[2]*host]bool
 	wires     map[[2]*host]*wire
 	checker   checker
+	// keepers is empty unless AddKeepers has been called.
+	keepers []*keeper
 	// watch, if set, sees everything that a process asks its shell to do.
 	watch func(*Member, leadership.Ready)
 	// loses, if set, decides on arrival which of the members' messages are lost.

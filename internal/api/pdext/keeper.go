@@ -1,0 +1,96 @@
+package pdext
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// These are the calls to a keeper of the roll (package roll). Each is an HTTP PUT of JSON to a
+// storage node, which answers with its roll.Holding once its disk has that.
+const (
+	OfferPath   = "/api/roll"
+	PromisePath = "/api/roll/promise"
+)
+
+// MaxOfferBytes is several times a roll of as many nodes as a cluster may have.
+const MaxOfferBytes = 256 << 20
+
+const (
+	joiningField      protowire.Number = 7801
+	knownRebuildField protowire.Number = 7802
+)
+
+// Addressee is the node that a call is meant for. Another may have its address by now.
+type Addressee struct {
+	Cluster uint64 `json:"cluster,string"`
+	Node    uint64 `json:"node"`
+}
+
+// SignedRoll is a roll as it travels, and as a keeper stores it.
+type SignedRoll struct {
+	// Signed is the roll's Statement, signed by a member.
+	Signed  []byte            `json:"signed,omitempty"`
+	Records map[string][]byte `json:"records,omitempty"`
+}
+
+// OpenRoll reads a roll that a member has signed.
+func OpenRoll(identity *trust.Identity, signed []byte) (roll.Roll, error) {
+	statement, signer, err := identity.Verify(signed)
+	if err == nil && !signer.Is(trust.Member) {
+		err = fmt.Errorf("%s has signed a roll, which only a member may do", signer)
+	}
+	if err != nil {
+		return roll.Roll{}, err
+	}
+	return roll.Parse(statement)
+}
+
+// Offer asks a keeper to store a roll, if it has one. It may leave out records that the keeper has.
+// Only a member may make it.
+type Offer struct {
+	Addressee
+	SignedRoll
+}
+
+// Promise asks a keeper to store no more rolls of earlier generations. An admin may ask that too.
+type Promise struct {
+	Addressee
+	Generation uint64 `json:"generation"`
+}
+
+// KeptRoll is what a keeper tells a recovery.
+type KeptRoll struct {
+	SignedRoll
+	Promised uint64 `json:"promised,omitempty"`
+	// Age is a time for which it has had the roll at least.
+	Age time.Duration `json:"age_ns"`
+}
+
+// AddJoining marks a request for an ID as that of a node that starts. It is answered even if the
+// roll cannot be renewed, since that may take this very node.
+func AddJoining(h *pdpb.RequestHeader) {
+	h.XXX_unrecognized = append(h.XXX_unrecognized, field(joiningField)...)
+}
+
+// IsJoining says whether AddJoining was applied.
+func IsJoining(h *pdpb.RequestHeader) bool {
+	return h != nil && read(h.XXX_unrecognized, joiningField)
+}
+
+// AppendKnownRebuild says, in the answer to GetStore, that the generation began from a roll, and
+// knows of no rebuild with a higher ballot than this.
+func AppendKnownRebuild(unknown []byte, ballot uint64) []byte {
+	return append(unknown, field(knownRebuildField, ballot)...)
+}
+
+// KnownRebuildIn returns false unless AppendKnownRebuild was applied.
+func KnownRebuildIn(unknown []byte) (ballot uint64, ok bool) {
+	ok = read(unknown, knownRebuildField, &ballot)
+	return ballot, ok
+}

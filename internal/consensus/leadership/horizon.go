@@ -1,0 +1,170 @@
+package leadership
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+// Storage nodes keep a horizon for timestamps, so that a recovery can start above it without a log
+// and without a clock (package roll). This file keeps the leader below that horizon.
+//
+// The ceiling stops following the clock ReserveMillis short of it. A group that hears all its
+// members knows that none of them has begun a recovery, and counts on through that reserve. Any
+// other group stops there, since a recovery may be waiting out just that time. A floor may put the
+// ceiling beyond the horizon, and timestamps then wait for a later one. Quorum checks and commits
+// never wait, since the horizon could not be renewed without them.
+
+const (
+	// HorizonKey is the key of the Horizon in the log. Without that record there is no limit.
+	HorizonKey = "roll/horizon"
+	// ReserveMillis holds 2.6 billion timestamps, which last 29 minutes at 1.5 million a second.
+	ReserveMillis = 10_000
+	// AllHeardLease is how long the reserve may be used after every member was last heard.
+	AllHeardLease = time.Second
+
+	// leastForReserve is the smallest group that may use the reserve. A smaller one recovers after
+	// every reboot, and a copy of its disks could be doing so.
+	leastForReserve = 3
+	// renewalWait holds timestamps back if the clock has leapt past the ceiling, as after a pause.
+	// The horizon is usually renewed within it, and locks with an old time would expire at once.
+	renewalWait = time.Second
+)
+
+// Horizon is the limit that half of the roll's keepers have stored.
+type Horizon struct {
+	// Millis is a Unix time that no timestamp may reach, and ID is the last that may be handed out.
+	Millis int64  `json:"ms"`
+	ID     uint64 `json:"id"`
+	// Members are the names of all that could run a recovery from a roll that a keeper holds.
+	Members []string `json:"members,omitempty"`
+}
+
+// HorizonIn returns false if a log's records set no limit.
+func HorizonIn(records map[string][]byte) (h Horizon, found bool) {
+	encoded := records[HorizonKey]
+	if encoded != nil {
+		_ = json.Unmarshal(encoded, &h) // One that cannot be read allows nothing.
+	}
+	return h, encoded != nil
+}
+
+// horizonWatch is a leader's decoded copy of the horizon.
+type horizonWatch struct {
+	Horizon
+	encoded []byte
+	// lateSince is since when timestamps could have been granted below a ceiling that the clock
+	// has passed, or 0.
+	lateSince time.Duration
+}
+
+// horizon returns nil if there is no limit. Only a leader may call it.
+func (n *Node) horizon() *horizonWatch {
+	w := &n.leading.horizon
+	encoded := n.state.Records[HorizonKey]
+	if encoded == nil {
+		return nil
+	}
+	if !bytes.Equal(encoded, w.encoded) {
+		w.Horizon, _ = HorizonIn(n.state.Records)
+		w.encoded = encoded
+	}
+	return w
+}
+
+// ceilingClock is the reading of the clock that ceilings follow. It stands still before they would
+// enter the reserve.
+func (n *Node) ceilingClock(clockMillis int64) int64 {
+	if h := n.horizon(); h != nil {
+		windowMillis := oracle.CeilingAbove(0, 0).Millis()
+		return min(clockMillis, h.Millis-ReserveMillis-windowMillis)
+	}
+	return clockMillis
+}
+
+// usableCeiling is the limit of the oracle.
+func (n *Node) usableCeiling() timestamp.Timestamp {
+	if h := n.horizon(); h != nil {
+		return min(n.state.Ceiling, timestamp.At(h.Millis))
+	}
+	return n.state.Ceiling
+}
+
+// timestampsEnd is the moment of steady time from which the leader grants no timestamps.
+func (n *Node) timestampsEnd() time.Duration {
+	h := n.horizon()
+	if h == nil {
+		return math.MaxInt64
+	}
+	// Time that the clock has left out may really have passed.
+	endMillis := h.Millis - ReserveMillis - n.clock.Millis(0) - n.clock.SkippedMillis()
+	end := time.Duration(endMillis) * time.Millisecond
+	if end < n.Now+AllHeardLease {
+		end = max(end, n.allHeardUntil(h.Members))
+	}
+	if n.state.Ceiling.Millis() > h.Millis {
+		end = 0
+	}
+	lateMillis := n.clock.Millis(n.Now) - n.state.Ceiling.Millis()
+	if lateMillis <= 0 || end <= n.Now {
+		h.lateSince = 0
+		return end
+	}
+	if h.lateSince == 0 {
+		h.lateSince = n.Now
+	}
+	if lateMillis > 2*renewalWait.Milliseconds() && n.Now-h.lateSince < renewalWait {
+		return 0
+	}
+	return end
+}
+
+// HorizonState says what a horizon that has run out means for timestamps.
+type HorizonState string
+
+// Timestamps go on InReserve, although their physical part stands still, and stop AtHorizon.
+const (
+	InReserve HorizonState = "in-reserve"
+	AtHorizon HorizonState = "reached"
+)
+
+func (n *Node) horizonState() HorizonState {
+	h := n.horizon()
+	switch {
+	case h == nil:
+		return ""
+	case n.Now >= n.timestampsEnd():
+		return AtHorizon
+	case n.clock.Millis(n.Now) >= h.Millis-ReserveMillis:
+		return InReserve
+	}
+	return ""
+}
+
+// AwaitsHorizon says that the member leads, but grants no timestamp until the horizon is renewed.
+func (s *ServingState) AwaitsHorizon(now time.Duration) bool {
+	return s.oracle != nil && now >= s.timestampsEnd
+}
+
+// allHeardUntil counts from when this member sent the messages that the others have answered.
+func (n *Node) allHeardUntil(names []string) time.Duration {
+	if len(names) < leastForReserve {
+		return 0
+	}
+	heardAfter := n.Now
+	for _, name := range names {
+		if name == n.self.Name {
+			continue
+		}
+		p := n.peer(IDOf(name))
+		if p == nil || p.wallAfter == 0 {
+			return 0
+		}
+		heardAfter = min(heardAfter, p.wallAfter)
+	}
+	return heardAfter + AllHeardLease
+}

@@ -1,0 +1,293 @@
+package recovery
+
+// This file is a recovery's part in the roll, whose rules are in package roll: it finds the newest
+// one, judges whether enough keepers have answered, and has them promise.
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/meridian/client/statement"
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rollpush"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/revocation"
+	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/version"
+)
+
+// keptRoll is a roll that a storage node has shown, and that a member has really signed.
+type keptRoll struct {
+	roll.Roll
+	records map[string][]byte
+}
+
+// keptRolls returns the true rolls of a cluster, by the address of the node that has each.
+func (s Survey) keptRolls(cluster uint64) map[string]keptRoll {
+	rolls := map[string]keptRoll{}
+	for addr, n := range s.Nodes {
+		if n == nil || n.Cluster != cluster || n.Kept == nil || n.Kept.Signed == nil {
+			continue
+		}
+		r, err := pdext.OpenRoll(s.identity, n.Kept.Signed)
+		if err == nil && r.Cluster == cluster && !s.revoked.covers(signerOf(n.Kept.Signed)) &&
+			r.Digest == roll.DigestOf(n.Kept.Records) {
+			rolls[addr] = keptRoll{r, n.Kept.Records}
+		}
+	}
+	return rolls
+}
+
+// signerOf returns nil without TLS.
+func signerOf(signed []byte) *x509.Certificate {
+	parsed, err := statement.Parse(signed)
+	if err != nil || len(parsed.Chain) == 0 {
+		return nil
+	}
+	cert, _ := x509.ParseCertificate(parsed.Chain[0])
+	return cert
+}
+
+func newestOf(rolls map[string]keptRoll) (newest keptRoll) {
+	for _, r := range rolls {
+		if newest.Version.Before(r.Version) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// followRolls asks the members and nodes that only the newest roll names, until no answer brings a
+// newer one. Then it shuts out whoever any roll revokes. Only members can sign rolls, so a storage
+// node cannot prolong this.
+func (s *Survey) followRolls(ctx context.Context, dialer port.Dialer) {
+	var followed roll.Version
+	for {
+		rolls := s.keptRolls(s.cluster)
+		newest := newestOf(rolls)
+		if !followed.Before(newest.Version) {
+			var revoked []trust.Revocation
+			for _, r := range rolls {
+				revoked = append(revoked, revocation.Among(r.records)...)
+			}
+			s.learnRevocations(s.cluster, revoked)
+			return
+		}
+		followed = newest.Version
+		unasked := slices.DeleteFunc(newest.Members.Addrs(), func(addr string) bool {
+			_, asked := s.Members[addr]
+			return asked
+		})
+		members, certs := askMembers(ctx, dialer, unasked, s.Members)
+		maps.Copy(s.Members, members)
+		maps.Copy(s.memberCerts, certs)
+		s.askNodes(ctx, dialer, placement.NodeAddrs(newest.records), 0)
+	}
+}
+
+// rollCall is what the keepers' answers amount to.
+type rollCall struct {
+	// newest is zero if the cluster keeps no roll.
+	newest roll.Roll
+	roll.Verdict
+	// switchedOff are the silent keepers that the operator has named, or has had ignored.
+	switchedOff []uint64
+	// named are all the nodes that the operator has named, keepers or not.
+	named []uint64
+	// unpromised are the addresses of keepers that have answered, but have yet to promise.
+	unpromised []string
+	// runsOutIn is how much longer the old group may hand out timestamps.
+	runsOutIn time.Duration
+}
+
+func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
+
+// callRoll brings the state up to date by the newest roll, and judges the keepers' answers.
+func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err error) {
+	rolls := s.keptRolls(state.Cluster)
+	ledger, _ := roll.LedgerIn(state.Records)
+	c.newest = ledger.Latest
+	kept := newestOf(rolls)
+	if c.hasRoll() && c.newest.Version.Before(kept.Version) {
+		c.newest = kept.Roll
+	}
+	if kept.Version != (roll.Version{}) && isBeyond(kept.Roll, *state) {
+		c.newest = kept.Roll
+		for _, entry := range slices.Sorted(slices.Values(revocation.Among(kept.records))) {
+			if state.Records[revocation.RecordPrefix+string(entry)] == nil {
+				p.Revoked = append(p.Revoked, entry)
+			}
+		}
+		state.FormatLevel = max(state.FormatLevel, roll.FormatLevel)
+		state.Records, err = placement.WithRolled(state.Records, kept.records)
+		if err != nil {
+			return c, err
+		}
+	}
+	var answered []uint64
+	counted := c.newest.Counted()
+	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
+		n := s.Nodes[addr]
+		if n == nil || n.Cluster != state.Cluster || !slices.Contains(counted, n.Node) {
+			continue
+		}
+		var kept pdext.KeptRoll
+		if n.Kept != nil {
+			kept = *n.Kept
+		}
+		r, isTrue := rolls[addr]
+		_, holder := placement.RolledNode(state.Records, n.Node)
+		isImpostor := holder != "" && s.Holders[addr] != "" && s.Holders[addr] != holder
+		if isImpostor || (kept.Signed != nil && !isTrue) {
+			continue
+		}
+		answered = append(answered, n.Node)
+		if kept.Promised < s.promised {
+			c.unpromised = append(c.unpromised, addr)
+		}
+		if !isTrue {
+			r.Roll = c.newest // It has stored none, so it cannot say that any time has passed.
+			kept.Age = 0
+		}
+		c.runsOutIn = max(c.runsOutIn, r.RunsOutIn(kept.Age))
+	}
+	if len(answered) == 0 {
+		c.runsOutIn = c.newest.RunsOutIn(0)
+	}
+	for _, id := range counted {
+		addr, holder := placement.RolledNode(state.Records, id)
+		isIgnored := slices.Contains(s.Ignored, addr) || slices.Contains(s.Ignored, holder)
+		if !slices.Contains(answered, id) && (isIgnored || s.namesNode(id)) {
+			c.switchedOff = append(c.switchedOff, id)
+		}
+	}
+	c.named = s.namedNodes()
+	c.Verdict = c.newest.Judge(answered, c.switchedOff)
+	return c, nil
+}
+
+// isBeyond says whether a roll was published after the last entry of a log.
+func isBeyond(r roll.Roll, state leadership.State) bool {
+	if r.Version.Fence.Generation != state.Generation {
+		return r.Version.Fence.Generation > state.Generation
+	}
+	return !r.Position.Before(state.Position())
+}
+
+// weigh adds the horizon to the evidence. If that is conclusive, it takes the timestamps out of the
+// nodes' answers: none that is true can be higher, and a thief may have planted others.
+func (c rollCall) weigh(e *evidence, nodes map[string]*pdext.RecoveryInfo) {
+	e.generation = max(e.generation, c.newest.Version.Fence.Generation)
+	e.id = max(e.id, c.newest.HorizonID)
+	if !c.IsConclusive {
+		return
+	}
+	for addr, n := range nodes {
+		if n != nil {
+			withoutWrites := *n
+			withoutWrites.Timestamp = 0
+			nodes[addr] = &withoutWrites
+		}
+	}
+}
+
+// leastClockMillis is the time from which a floor is above the horizon.
+func (c rollCall) leastClockMillis() int64 { return c.newest.HorizonMillis + 1 - marginMillis }
+
+// wait is how long the new generation must wait for the horizon. If the old group has surely
+// stopped, that only keeps the new one's clock from beginning ahead of the wall clocks.
+func (c rollCall) wait(oldGroupMayRun bool, wallMillis int64) time.Duration {
+	if !c.hasRoll() {
+		return 0
+	}
+	lead := time.Duration(max(c.leastClockMillis()-wallMillis, 0)) * time.Millisecond
+	wait := min(lead, c.newest.RunsOutIn(0)) // Any more is the fault of slow wall clocks.
+	if oldGroupMayRun {
+		return max(wait, c.runsOutIn)
+	}
+	return wait
+}
+
+// knowsEveryRebuild says whether the roll can take the place of witnesses. It cannot if a node that
+// has answered took part in a rebuild which it lacks, as after a mistaken --switched-off.
+func (s Survey) knowsEveryRebuild(c rollCall, state leadership.State) bool {
+	for _, n := range s.Nodes {
+		isOurs := n != nil && n.Cluster == state.Cluster
+		if isOurs && !placement.KnowsRebuild(state.Records, c.newest, n.Roll.Ballot()) {
+			return false
+		}
+	}
+	return c.hasRoll() && !c.newest.AwaitsWitnesses
+}
+
+// keepRoll has the new generation go on from the roll, and tells it what is known of rebuilds.
+func (s Survey) keepRoll(p *Plan, c rollCall) error {
+	if s.knowsEveryRebuild(c, p.State) {
+		p.State.Records = placement.WithoutWitnesses(p.State.Records, p.Generation, c.newest,
+			c.named)
+	} else {
+		if err := s.keepBans(p); err != nil {
+			return err
+		}
+		s.keepRolls(p)
+		c.newest.SinceID = p.ID // Earlier rebuilds are now left to the witnesses.
+	}
+	if c.hasRoll() {
+		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
+	}
+	if len(c.switchedOff) > 0 {
+		p.caveat("The storage nodes %s are taken to be switched off. If only they know of a later "+
+			"`meridian range recover`, what was written to its keys since is lost, and they are "+
+			"refused if they return.", list(texts(c.switchedOff)))
+	}
+	// A node never goes back to an earlier level, so the members must catch up with it.
+	for _, n := range s.Nodes {
+		if n != nil && n.Cluster == p.Cluster && n.FormatLevel > p.State.ActiveFormatLevel() {
+			p.State.FormatLevel = min(n.FormatLevel, version.MaxFormatLevel)
+		}
+	}
+	return nil
+}
+
+func texts(ids []uint64) (all []string) {
+	for _, id := range ids {
+		all = append(all, fmt.Sprint(id))
+	}
+	return all
+}
+
+// callOnKeepers asks the storage nodes that have answered to promise a plan's generation, if the
+// cluster keeps a roll. Any of them may be a keeper by now. A later survey shows who has promised.
+func (s Survey) callOnKeepers(ctx context.Context, dialer port.Dialer, p Plan) {
+	if !p.HasRoll {
+		return
+	}
+	dialer.Expect = []trust.Role{trust.Store}
+	transport := dialer.HTTP()
+	transport.DisableKeepAlives = true
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentAsks)
+	for addr, n := range s.Nodes {
+		if n == nil || n.Cluster != p.Cluster {
+			continue
+		}
+		promise := pdext.Promise{Generation: p.Generation}
+		promise.Addressee = pdext.Addressee{Cluster: p.Cluster, Node: n.Node}
+		calls.Go(func() error {
+			_, err := rollpush.Put(ctx, transport, addr+pdext.PromisePath, "", promise)
+			return err
+		})
+	}
+	_ = calls.Wait() // The survey that follows shows who has failed.
+}

@@ -1,0 +1,157 @@
+package recovery
+
+// A machine that is cut off looks just like one that is lost. Where the difference matters and the
+// roll does not settle it, only the operator knows. This file refuses until they have said so.
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// MayStillRunError ends a recovery that needs the operator's word.
+type MayStillRunError struct {
+	// Names are all that Orders.SwitchedOff must have.
+	Names  []string
+	doubts []string
+}
+
+func (e *MayStillRunError) Error() string {
+	return fmt.Sprintf("%s: start what can be started, make sure that the rest is switched off, "+
+		"and add --switched-off %s", strings.Join(e.doubts, ", and "), strings.Join(e.Names, ","))
+}
+
+// namesNode says whether the operator has named a storage node.
+func (o Orders) namesNode(id uint64) bool {
+	return slices.Contains(o.SwitchedOff, strconv.FormatUint(id, 10))
+}
+
+func (o Orders) namedNodes() (ids []uint64) {
+	for _, name := range o.SwitchedOff {
+		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// namesMember says whether the operator has named a member. A name that is a number is taken for a
+// storage node's ID, so such a member goes by its address.
+func (o Orders) namesMember(m leadership.Member) bool {
+	return slices.Contains(o.SwitchedOff, nameOf(m)) || slices.Contains(o.SwitchedOff, m.Addr)
+}
+
+func nameOf(m leadership.Member) string {
+	if _, err := strconv.ParseUint(m.Name, 10, 64); err == nil {
+		return m.Addr
+	}
+	return m.Name
+}
+
+// oldMembers lists those that may be of the old group. A backup's list may be long out of date, so
+// a later roll replaces it. A log's members could still be running on that log.
+func (s Survey) oldMembers(listed leadership.Members, c rollCall) leadership.Members {
+	if s.isRestore && c.hasRoll() {
+		return c.newest.Members
+	}
+	all := slices.Clone(listed)
+	for _, m := range c.newest.Members {
+		if _, found := all.Find(m.ID()); !found {
+			all = append(all, m)
+		}
+	}
+	return all
+}
+
+// survivor returns nil unless a member has answered a recovery as itself.
+func (s Survey) survivor(m leadership.Member, cluster uint64) *leadership.RecoveryInfo {
+	info := s.Members[m.Addr]
+	if s.isRestore || !survives(info, cluster) || info.Status.Name != m.Name {
+		return nil
+	}
+	return info
+}
+
+// checkSwitchedOff fails while a member or a keeper that has not answered could make the plan
+// wrong. Otherwise it says whether the old group may be running, until its horizon runs out.
+func (s Survey) checkSwitchedOff(
+	state leadership.State, listed leadership.Members, c rollCall,
+) (oldGroupMayRun bool, _ error) {
+	members := s.oldMembers(listed, c)
+	if err := s.checkNames(state, slices.Concat(members, listed)); err != nil {
+		return false, err
+	}
+	var unnamed []string
+	lacksMember := false
+	for _, m := range members {
+		info := s.survivor(m, state.Cluster)
+		if info == nil && !s.namesMember(m) {
+			unnamed = append(unnamed, nameOf(m))
+		}
+		_, isOnRoll := c.newest.Members.Find(m.ID())
+		lacksMember = lacksMember || (isOnRoll && info != nil && !info.Log.Empty())
+	}
+	// An old group that lacks both the keepers and one member stops by itself.
+	stopsByItself := c.IsConclusive && lacksMember
+	var doubts, names []string
+	if len(unnamed) > 0 && !stopsByItself {
+		doubts = append(doubts, fmt.Sprintf("the old members (%s) may be serving where this "+
+			"machine cannot see it", list(unnamed)))
+		names = unnamed
+	}
+	if len(c.Missing) > 0 {
+		doubts = append(doubts, fmt.Sprintf("the storage nodes that have not shown the roll (%s) "+
+			"may know of later timestamps, or of a `meridian range recover`",
+			list(describeNodes(state, c.Missing))))
+		names = append(names, texts(c.Missing)...)
+	}
+	if len(doubts) > 0 {
+		return false, &MayStillRunError{slices.Concat(s.SwitchedOff, names), doubts}
+	}
+	// In a group of one or two, the survivors may be copies of members that still run.
+	mayBeCopies := !s.isRestore && len(members) < 3
+	return len(unnamed) > 0 || mayBeCopies, nil
+}
+
+func describeNodes(state leadership.State, ids []uint64) (nodes []string) {
+	for _, id := range ids {
+		addr, _ := placement.RolledNode(state.Records, id)
+		nodes = append(nodes, fmt.Sprintf("%d at %s", id, addr))
+	}
+	return nodes
+}
+
+// checkNames fails if the operator has named something that does not exist, or that has answered.
+// They have then mistaken one machine for another.
+func (s Survey) checkNames(state leadership.State, members leadership.Members) error {
+	if s.promised != 0 {
+		return nil // The first survey has been checked, and the old group has been ended since.
+	}
+	for _, name := range s.SwitchedOff {
+		i := slices.IndexFunc(members, Orders{SwitchedOff: []string{name}}.namesMember)
+		isMember := i >= 0
+		id, err := strconv.ParseUint(name, 10, 64)
+		isNode := err == nil && s.namesNode(id) &&
+			placement.HasNode(state.Records, rangemap.NodeID(id))
+		switch {
+		case !isMember && !isNode:
+			return fmt.Errorf("--switched-off %.80q is neither the name of an old member nor the "+
+				"ID of a storage node: run the command without it to see whom to name", name)
+		case isMember && s.survivor(members[i], state.Cluster) != nil:
+			return fmt.Errorf("member %s answers at %s, so it is not switched off: check which "+
+				"machines you have stopped", name, members[i].Addr)
+		}
+		for addr, n := range s.Nodes {
+			if isNode && n != nil && n.Cluster == state.Cluster && n.Node == id {
+				return fmt.Errorf("storage node %d answers at %s, so it is not switched off: "+
+					"check which machines you have stopped%s", id, addr, s.ifItLies(addr))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package recovery
+
+// Members alone cannot tell a survivor that has rebooted from one that was put back to an old disk,
+// so they wait for the member that is missing. The roll can tell. This file says when a recovery
+// therefore needs no operator: when it loses nothing, and takes nobody's word.
+//
+// Whatever was confirmed to a client is either on every member, or in the log below a settled
+// roll's position (placement.Leader.AwaitDurable). A majority of the members has an undamaged one
+// among them, which has the first. The best log has the second if it reaches the newest roll.
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+// checkLosesNothing fails unless the state, which is that of the best log, is complete.
+func (s Survey) checkLosesNothing(state leadership.State, c rollCall) error {
+	if !c.IsConclusive {
+		return errors.New("too few storage nodes have shown the roll")
+	}
+	rollGeneration := c.newest.Version.Fence.Generation
+	isBehind := state.Generation == rollGeneration && state.Position().Before(c.newest.Position)
+	if isBehind || state.Generation < rollGeneration {
+		return errors.New("the roll shows that the survivors lack the latest entries of the log")
+	}
+	for _, members := range []leadership.Members{state.Members, c.newest.Members} {
+		survivors := 0
+		for _, m := range members {
+			if s.survivor(m, state.Cluster) != nil {
+				survivors++
+			}
+		}
+		if survivors <= len(members)/2 {
+			return fmt.Errorf("only %d of the members %s answer", survivors, members)
+		}
+	}
+	return nil
+}

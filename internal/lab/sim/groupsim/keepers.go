@@ -1,0 +1,196 @@
+package groupsim
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// This file stands in for packages rollkeeper and rollpush. The decisions are those of the shipped
+// package roll.
+
+const (
+	pushEvery   = 100 * time.Millisecond
+	pushTimeout = 3 * time.Second
+)
+
+// keeper is a storage node, of which only its part in the roll is simulated.
+type keeper struct {
+	id   uint64
+	disk keptDisk
+	// It has had that disk's roll since storedAt, as far as its process can tell.
+	storedAt time.Duration
+	isDown   bool
+	// cutFrom has the members that neither reach it nor hear it.
+	cutFrom    map[*Member]bool
+	wallOffset time.Duration
+}
+
+type keptDisk struct {
+	roll.Holding
+	pdext.SignedRoll
+}
+
+func (k *keeper) addr() string { return fmt.Sprintf("node%d:1", k.id) }
+
+func (k *keeper) isReachedBy(m *Member) bool { return !k.isDown && !k.cutFrom[m] }
+
+// AddKeepers registers storage nodes in three zones. The group must have a leader.
+func (w *World) AddKeepers(count int) {
+	records := map[string][]byte{}
+	for i := range uint64(count) {
+		k := &keeper{id: i + 1, cutFrom: map[*Member]bool{}}
+		w.keepers = append(w.keepers, k)
+		records[fmt.Sprint("placement/node/", k.id)] = fmt.Appendf(nil,
+			`{"id":%d,"addr":%q,"labels":{"zone":"z%d"},"state":"serving","corroborates":true}`,
+			k.id, k.addr(), i%3)
+	}
+	w.Leader().Do(func(n *leadership.Node, t leadership.Time) {
+		_ = n.Propose(t, n.Status().Term, 0, 0, records) // If this fails, no roll is ever kept.
+	})
+	for _, m := range w.Members {
+		w.after(0, (&pusher{member: m}).tick)
+	}
+}
+
+// pusher renews the roll whenever its member leads.
+type pusher struct {
+	member    *Member
+	fence     leadership.Fence
+	publisher *roll.Publisher
+	reader    placement.RollReader
+	// pending is the commit that has yet to be applied, or nil.
+	pending map[string][]byte
+}
+
+func (p *pusher) tick() {
+	p.step()
+	p.member.world.after(pushEvery, p.tick)
+}
+
+func (p *pusher) step() {
+	m := p.member
+	if m.node == nil || m.frozen || !m.serving.Leads() {
+		return
+	}
+	if p.fence != m.serving.Fence() {
+		p.fence = m.serving.Fence()
+		p.publisher = roll.NewPublisher(p.fence)
+		p.pending = nil
+	}
+	state := m.node.State()
+	if p.pending != nil && !bytes.Equal(state.Records[roll.LedgerKey], p.pending[roll.LedgerKey]) {
+		return
+	}
+	contents, err := p.reader.Read(state)
+	if err != nil {
+		m.world.violatef("%s cannot read the roll's records: %v", m.name, err)
+	}
+	var calls []roll.Call
+	p.pending, calls = p.publisher.Step(m.monotonic(), state, contents)
+	if p.pending != nil {
+		p.propose(p.publisher)
+	}
+	for _, call := range calls {
+		p.call(p.publisher, call)
+	}
+}
+
+// propose tries again while the leader is busy, for as long as the term lasts.
+func (p *pusher) propose(of *roll.Publisher) {
+	if p.publisher != of {
+		return
+	}
+	m := p.member
+	m.Do(func(n *leadership.Node, t leadership.Time) {
+		if n.Propose(t, p.fence.Term, 0, 0, p.pending) == leadership.ErrBusy {
+			m.after(5*time.Millisecond, func() { p.propose(of) })
+		}
+	})
+}
+
+func (p *pusher) call(from *roll.Publisher, call roll.Call) {
+	m := p.member
+	w := m.world
+	k := w.keepers[call.Node.ID-1]
+	answer := func(after time.Duration, holding *roll.Holding) {
+		m.after(after, func() {
+			from.Answered(m.monotonic(), k.id, holding)
+			p.step()
+		})
+	}
+	life := m.life
+	delay := w.Latency + w.upTo(w.Latency)
+	if w.random.Float64() < w.Loss {
+		delay = w.upTo(2 * pushTimeout) // It may arrive long after the leader has given up.
+	}
+	isReached := k.isReachedBy(m)
+	if !isReached || delay >= pushTimeout {
+		answer(pushTimeout, nil)
+	}
+	w.after(delay, func() {
+		if isReached && !k.isDown {
+			k.store(w.now, call)
+		}
+		if isReached && delay < pushTimeout && m.life == life {
+			answer(w.Latency, new(k.disk.Holding))
+		}
+	})
+}
+
+func (k *keeper) store(now time.Duration, call roll.Call) {
+	r := call.Offer
+	if r == nil || !k.disk.Accepts(*r) || (k.disk.Digest != r.Digest && call.Records == nil) {
+		return
+	}
+	if k.disk.Digest != r.Digest {
+		k.disk.Records = call.Records
+	}
+	k.disk.Version = r.Version
+	k.disk.Digest = r.Digest
+	var withoutTLS *trust.Identity
+	k.disk.Signed, _ = withoutTLS.Sign(r.Statement()) // That only wraps it.
+	k.storedAt = now
+}
+
+// askKeepers puts the keepers in place of a survey's other nodes. Each answers within the span.
+func (w *World) askKeepers(asker *Member, survey *recovery.Survey, span time.Duration) {
+	if len(w.keepers) > 0 {
+		clear(survey.Nodes)
+	}
+	for _, k := range w.keepers {
+		survey.Nodes[k.addr()] = nil
+		w.after(w.upTo(span), func() {
+			if k.isReachedBy(asker) {
+				survey.Nodes[k.addr()] = k.tell(w)
+			}
+		})
+	}
+}
+
+// tell never says that the node reaches a leader, so that no safety rests on that.
+func (k *keeper) tell(w *World) *pdext.RecoveryInfo {
+	return &pdext.RecoveryInfo{
+		Cluster:    w.checker.cluster,
+		Node:       k.id,
+		WallMillis: epochMillis + (w.now + k.wallOffset).Milliseconds(),
+		Kept: &pdext.KeptRoll{
+			SignedRoll: k.disk.SignedRoll, Promised: k.disk.Promised, Age: w.now - k.storedAt,
+		},
+	}
+}
+
+func (w *World) callOnKeepers(asker *Member, plan recovery.Plan) {
+	for _, k := range w.keepers {
+		if plan.HasRoll && k.isReachedBy(asker) {
+			k.disk.Promised = max(k.disk.Promised, plan.Generation)
+		}
+	}
+}

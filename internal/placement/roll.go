@@ -1,0 +1,236 @@
+package placement
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/revocation"
+	"github.com/ledgerline/meridian/internal/roll"
+)
+
+// This file says which of placement's records the roll carries (package roll), and puts them back
+// into the state from which a recovery begins.
+
+// fromRollKey holds a fromRoll.
+const fromRollKey = recordPrefix + "from-roll"
+
+// fromRoll says that a generation began from a roll, and so knows who was given up before it. None
+// of its ranges waits for a witness, and no node is shut out on another's word.
+type fromRoll struct {
+	Generation uint64 `json:"generation"`
+	// SinceID is that roll's.
+	SinceID uint64 `json:"since_id"`
+	// SwitchedOff are the nodes that the operator named.
+	SwitchedOff []uint64 `json:"switched_off,omitempty"`
+}
+
+// Settler has the roll brought up to date. Package rollpush has the one that ships.
+type Settler interface {
+	// Await returns once a settled roll has all that was committed before the call. It fails if the
+	// term of that fence ends first.
+	Await(context.Context, leadership.Fence) error
+	// HorizonID is the last ID that may be handed out.
+	HorizonID() uint64
+}
+
+// AwaitRoll returns once no recovery can forget what has been committed so far, of the records that
+// the roll carries. It waits for as long as over half of the keepers are away.
+func (l *Leader) AwaitRoll(ctx context.Context) error {
+	if l.settler == nil {
+		return nil
+	}
+	return l.asNotLeader(ctx, l.settler.Await(ctx, l.fence))
+}
+
+// MustBeOffForRoll returns the lost nodes that an operator has yet to name as switched off. It is
+// empty unless they are so many of the roll's keepers that a later recovery could hear only them,
+// and so forget that they were given up.
+func (l *Leader) MustBeOffForRoll(lost, switchedOff []rangemap.NodeID) (unnamed []rangemap.NodeID) {
+	ledger, _ := roll.LedgerIn(l.member.Records(roll.LedgerKey))
+	keepers := ledger.Latest.Counted()
+	var mayRun []uint64
+	for _, id := range lost {
+		if !slices.Contains(switchedOff, id) && slices.Contains(keepers, uint64(id)) {
+			mayRun = append(mayRun, uint64(id))
+			unnamed = append(unnamed, id)
+		}
+	}
+	if ledger.Latest.CanLose(mayRun) {
+		return nil
+	}
+	return unnamed
+}
+
+// beganFromRoll reads fromRollKey for this generation.
+func beganFromRoll(records map[string][]byte, generation uint64) (began fromRoll, ok bool) {
+	err := decodeRecord(records, fromRollKey, &began)
+	return began, err == nil && began.Generation == generation
+}
+
+// isSwitchedOff says that the operator named a node when the generation began, and that it has not
+// been heard since. No other node need wait for it as a notary. The caller holds the map lock.
+func (l *Leader) isSwitchedOff(r nodeRecord) bool {
+	return l.fromRoll != nil && r.HeardIn != l.fence.Generation &&
+		slices.Contains(l.fromRoll.SwitchedOff, uint64(r.ID))
+}
+
+// KnownRebuild is a ballot above which this log knows of no rebuild. It returns false unless the
+// generation began from a roll.
+func (l *Leader) KnownRebuild() (ballot uint64, ok bool) {
+	if l.fromRoll == nil {
+		return 0, false
+	}
+	return knownRebuild(l.member.Records(unknownBelowKey), l.fromRoll.SinceID), true
+}
+
+func knownRebuild(records map[string][]byte, sinceID uint64) uint64 {
+	var ballot uint64
+	_ = decodeRecord(records, unknownBelowKey, &ballot) // If it is unreadable, none is known.
+	return max(ballot, sinceID)
+}
+
+// rolledNode is the part of a nodeRecord that the roll carries, under the same keys.
+type rolledNode struct {
+	rangemap.NodeRecord
+	Holder       string `json:"holder,omitempty"`
+	Corroborates bool   `json:"corroborates,omitempty"`
+	Retired      bool   `json:"retired,omitempty"`
+}
+
+func isRolledWhole(key string) bool {
+	return key == unknownBelowKey || key == firstRangeKey ||
+		strings.HasPrefix(key, seatsPrefix) || strings.HasPrefix(key, revocation.RecordPrefix)
+}
+
+// RollReader reads the roll's contents from one state after another. It decodes only the records
+// that have changed. The zero value is ready for use.
+type RollReader struct {
+	nodes map[string]*readNode
+	last  roll.Contents
+}
+
+type readNode struct {
+	encoded, rolled []byte
+	record          nodeRecord
+}
+
+func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
+	if n := r.nodes[key]; n != nil && bytes.Equal(n.encoded, encoded) {
+		return n, nil
+	}
+	n := &readNode{encoded: encoded}
+	if err := decodeRecord(map[string][]byte{key: encoded}, key, &n.record); err != nil {
+		return nil, err
+	}
+	record := n.record
+	rolled := rolledNode{record.NodeRecord, record.Holder, record.Corroborates, record.Retired}
+	rolled.Maintenance = false         // Its deadline is on a clock that only the log has.
+	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
+	if r.nodes == nil {
+		r.nodes = map[string]*readNode{}
+	}
+	r.nodes[key] = n
+	return n, nil
+}
+
+// Read fails if a record cannot be decoded.
+func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
+	c := roll.Contents{Records: map[string][]byte{}}
+	var silences map[rangemap.NodeID]int64
+	if err := decodeRecord(state.Records, silencesKey, &silences); err != nil {
+		return c, err
+	}
+	_, isFromRoll := beganFromRoll(state.Records, state.Generation)
+	for key, encoded := range state.Records {
+		if isRolledWhole(key) {
+			c.Records[key] = encoded
+		}
+		if !strings.HasPrefix(key, nodePrefix) {
+			continue
+		}
+		n, err := r.node(key, encoded)
+		if err != nil {
+			return c, err
+		}
+		c.Records[key] = n.rolled
+		record := n.record
+		isUnheard := state.Generation > 1 && record.HeardIn != state.Generation
+		c.Nodes = append(c.Nodes, roll.Node{
+			ID: uint64(record.ID), Addr: record.Addr, Holder: record.Holder,
+			Zone:      strings.ToLower(record.Labels["zone"]),
+			Rack:      strings.ToLower(record.Labels["rack"]),
+			IsGone:    record.goneForGood(),
+			IsLeaving: record.Lost || record.Maintenance || record.State == rangemap.Draining,
+			IsSilent:  silences[record.ID] != 0 || isUnheard,
+			IsForeign: !record.Corroborates,
+		})
+		isShutOut := record.BannedBy != 0 && !record.goneForGood()
+		if !isFromRoll && (isShutOut || record.accountedIn(state.Generation) == 0) {
+			c.AwaitsWitnesses = true
+		}
+	}
+	slices.SortFunc(c.Nodes, func(a, b roll.Node) int { return cmp.Compare(a.ID, b.ID) })
+	c.Digest = r.last.Digest
+	if c.Digest == "" || !maps.EqualFunc(c.Records, r.last.Records, bytes.Equal) {
+		c.Digest = roll.DigestOf(c.Records)
+	}
+	r.last = c
+	return c, nil
+}
+
+// WithRolled returns a copy of a log's records that has been brought up to date by those of a later
+// roll.
+func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
+	changed := map[string][]byte{}
+	maps.Copy(changed, records)
+	for key, encoded := range rolled {
+		if !strings.HasPrefix(key, nodePrefix) {
+			changed[key] = encoded
+			continue
+		}
+		var record nodeRecord
+		var later rolledNode
+		err := errors.Join(decodeRecord(records, key, &record), decodeRecord(rolled, key, &later))
+		if err != nil {
+			return nil, err
+		}
+		later.Maintenance = record.Maintenance
+		record.noteMove(later.Addr)
+		record.NodeRecord = later.NodeRecord
+		record.Holder = later.Holder
+		record.Corroborates = later.Corroborates
+		record.Retired = later.Retired
+		changed[key], _ = json.Marshal(record) // A record always encodes.
+	}
+	return changed, nil
+}
+
+// KnowsRebuild says whether a roll's records know of a rebuild, or that is older than the roll.
+func KnowsRebuild(records map[string][]byte, r roll.Roll, ballot uint64) bool {
+	return ballot <= knownRebuild(records, r.SinceID)
+}
+
+// WithoutWitnesses returns a copy of the records for a generation that begins from a roll.
+func WithoutWitnesses(
+	records map[string][]byte, generation uint64, r roll.Roll, switchedOff []uint64,
+) map[string][]byte {
+	changed := maps.Clone(records)
+	began := fromRoll{Generation: generation, SinceID: r.SinceID, SwitchedOff: switchedOff}
+	changed[fromRollKey], _ = json.Marshal(began) // It is a plain struct.
+	return changed
+}
+
+// RolledNode returns the address and the holder that some records give a node.
+func RolledNode(records map[string][]byte, id uint64) (addr, holder string) {
+	var node rolledNode
+	_ = decodeRecord(records, nodeKey(rangemap.NodeID(id)), &node) // It then has neither.
+	return node.Addr, node.Holder
+}

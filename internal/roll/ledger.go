@@ -1,0 +1,81 @@
+package roll
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+// LedgerKey is the key of the Ledger in the log. A cluster that has no roll has no such record.
+const LedgerKey = "roll/ledger"
+
+// Ledger is the log's account of the roll.
+type Ledger struct {
+	// Latest is the last roll that was published. Only that one can become settled.
+	Latest    Roll `json:"latest"`
+	IsSettled bool `json:"is_settled,omitempty"`
+	// IsInherited says that the generation has yet to settle a roll. The recovery could not tell
+	// whether the one that it found was settled, so both of that one's lists stay until then.
+	IsInherited bool `json:"is_inherited,omitempty"`
+}
+
+// LedgerIn returns the zero Ledger and false if the log has none.
+func LedgerIn(records map[string][]byte) (l Ledger, found bool) {
+	return l, json.Unmarshal(records[LedgerKey], &l) == nil
+}
+
+// Inherit returns a copy of the records with which a new generation goes on from the newest roll.
+// Its horizon is its floor, so it hands nothing out until it has settled a roll of its own.
+func Inherit(state leadership.State, newest Roll, switchedOff []uint64) map[string][]byte {
+	named := without(newest.Counted(), without(newest.Counted(), switchedOff))
+	newest.Excused = slices.Concat(newest.Excused, named)
+	records := map[string][]byte{}
+	maps.Copy(records, state.Records)
+	records[LedgerKey] = encode(Ledger{Latest: newest, IsInherited: true})
+	horizon := leadership.Horizon{Millis: state.Ceiling.Millis(), ID: state.IDs}
+	records[leadership.HorizonKey] = encode(horizon)
+	return records
+}
+
+// settledKeepers are those of the last roll that was settled.
+func (l Ledger) settledKeepers() []uint64 {
+	if l.IsSettled {
+		return l.Latest.Keepers
+	}
+	return l.Latest.Former
+}
+
+// publishing returns the records to commit before a roll is sent to anyone.
+func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte {
+	horizon, found := leadership.HorizonIn(state.Records)
+	if !found {
+		// A recovery may find the first roll even if it is never settled, so it binds at once.
+		horizon = horizonOf(next)
+	}
+	// Any of its members could run a recovery that finds this roll.
+	horizon.Members = slices.Concat(horizon.Members, horizonOf(next).Members)
+	slices.Sort(horizon.Members)
+	horizon.Members = slices.Compact(horizon.Members)
+	return map[string][]byte{
+		LedgerKey:             encode(Ledger{Latest: next, IsInherited: l.IsInherited}),
+		leadership.HorizonKey: encode(horizon),
+	}
+}
+
+// settling returns the records that say that the latest roll is settled.
+func (l Ledger) settling() map[string][]byte {
+	return map[string][]byte{
+		LedgerKey:             encode(Ledger{Latest: l.Latest, IsSettled: true}),
+		leadership.HorizonKey: encode(horizonOf(l.Latest)),
+	}
+}
+
+func horizonOf(r Roll) leadership.Horizon {
+	horizon := leadership.Horizon{Millis: r.HorizonMillis, ID: r.HorizonID}
+	for _, m := range r.Members {
+		horizon.Members = append(horizon.Members, m.Name)
+	}
+	return horizon
+}

@@ -1,0 +1,80 @@
+package roll_test
+
+import (
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
+	const (
+		inRoll     = "./internal/roll"
+		inSim      = "./internal/lab/sim/groupsim"
+		inRecovery = "./internal/consensus/recovery"
+		inKeeper   = "./internal/store/rollkeeper"
+
+		rollGo        = "internal/roll/roll.go"
+		publisherGo   = "internal/roll/publisher.go"
+		horizonGo     = "internal/consensus/leadership/horizon.go"
+		surveyGo      = "internal/consensus/recovery/roll.go"
+		switchedOffGo = "internal/consensus/recovery/switchedoff.go"
+		unattendedGo  = "internal/consensus/recovery/unattended.go"
+		keeperGo      = "internal/store/rollkeeper/keeper.go"
+	)
+	for _, m := range []struct{ name, pkg, by, says, file, old, new string }{
+		{"a bare half answers a recovery", inRoll, "TestARecoveryHearsEnough", "settle a roll",
+			rollGo, "len(unnamed) > mayBeSilent(list)", "len(unnamed) >= half(list)"},
+		{"any survivor will do", inRoll, "TestARecoveryHearsEnough", "survive a rebuild",
+			rollGo, "len(left) <= mayBeSilent(list)", "len(left) == 0"},
+		{"the new keepers settle a change", inRoll, "TestBothLists", "one list settles",
+			rollGo, "uint64) bool {\n\tfor _, list := range [][]uint64{r.Former, r.Keepers} {\n" +
+				"\t\tcounted := r.counted(list)\n\t\tif len",
+			"uint64) bool {\nfor _, list := range [][]uint64{r.Keepers} {\n" +
+				"counted := r.counted(list)\nif len"},
+		{"a new generation chooses its keepers", inRoll, "TestANewGeneration", "alone have moved",
+			publisherGo, "if !ledger.IsInherited {", "if true {"},
+		{"a certificate fills the seats", inRoll, "TestAStolenCertificate", "the thief has",
+			"internal/roll/keepers.go", "byHolder[best.Holder] == limit", "limit < 0"},
+		{"a keeper forgets its promise", inKeeper, "TestAKeeperStores", "after a promise",
+			rollGo, "r.Version.Fence.Generation >= h.Promised", "true"},
+		{"a keeper does not sync", inKeeper, "TestAKeeperStores", "with the records",
+			keeperGo, "pebble.Sync", "pebble.NoSync"},
+		{"anyone may sign", inRecovery, "TestAStorageNodeCannotForge", "its own certificate",
+			"internal/api/pdext/keeper.go", "!signer.Is(trust.Member)", "false"},
+		{"a revoked member may sign", inRecovery, "TestAStorageNodeCannotForge", "a revoked member",
+			surveyGo, "!s.revoked.covers(signerOf(n.Kept.Signed))", "true"},
+		{"any records will do", inRecovery, "TestAStorageNodeCannotForge", "other records",
+			surveyGo, "r.Digest == roll.DigestOf(n.Kept.Records)", "true"},
+		{"anyone may answer for a keeper", inRecovery, "TestAStorageNodeCannotForge", "the place",
+			surveyGo, "if isImpostor ||", "if (isImpostor && false) ||"},
+		{"promises are not awaited", inRecovery, "TestARestoreWaitsForEvery", "a promise of 0",
+			surveyGo, "kept.Promised < s.promised", "false"},
+		{"planted writes count", inRecovery, "TestAPlantedWrite", "claims a write",
+			surveyGo, "withoutWrites.Timestamp = 0", ""},
+		{"the floor ignores the horizon", inSim, "TestARestoreUnderSlowClocks", "P1",
+			"internal/consensus/recovery/plan.go",
+			"clockMillis = max(clockMillis, call.leastClockMillis())", ""},
+		{"a recovery does not wait", inSim, "TestRecoverBesideAMajority", `P\d`,
+			surveyGo, "if !c.hasRoll() {\n\t\treturn 0", "if true {\nreturn 0"},
+		{"silent members are taken for dead", inSim, "TestRecoverRefusesWhile", "does not ask",
+			switchedOffGo, "len(unnamed) > 0 && !stopsByItself", "!stopsByItself && false"},
+		{"the horizon never runs out", inSim, "TestRecoverBesideAMajority", `P\d`,
+			"internal/consensus/leadership/quorumcheck.go", "now < s.timestampsEnd", "true"},
+		{"a majority uses the reserve", inSim, "TestRecoverBesideAMajority", `P\d`,
+			horizonGo, "heardAfter = min(heardAfter, p.wallAfter)", ""},
+		{"an only voter uses the reserve", inSim, "TestAnOnlyVoterHasNo", "a frontend answers",
+			horizonGo, "len(names) < leastForReserve", "len(names) == 0"},
+		{"there is no reserve", inSim, "TestAWholeGroupServesFrom", "no answer",
+			horizonGo, "return min(clockMillis, h.Millis-ReserveMillis-windowMillis)",
+			"return clockMillis + 0*windowMillis"},
+		{"an old log recovers by itself", inSim, "TestAMajorityRecoversBy", "with an old disk",
+			unattendedGo, "if isBehind ||", "if (isBehind && false) ||"},
+		{"a minority recovers by itself", inSim, "TestAMinorityNever", "one member of three",
+			unattendedGo, "survivors <= len(members)/2", "survivors == 0"},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			mutant.Caught(t, m.pkg, m.by, m.says, mutant.Edit{File: m.file, Old: m.old, New: m.new})
+		})
+	}
+}

@@ -1,0 +1,311 @@
+package roll
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+const (
+	// leadMillis is how far a new roll's horizon is ahead of the group's clock, and renewMillis is
+	// how often it is renewed. Without the reserve, that leaves 25 to 30 s in which keepers may be
+	// away, and it is as long that a recovery may have to wait.
+	leadMillis  = 40_000
+	renewMillis = 5000
+	// spareIDs is how far the horizon is at least ahead of the last ID.
+	spareIDs = 1 << 24
+
+	// patience is how long a roll has to become settled before another takes its place.
+	patience = 2 * time.Second
+	// retryEvery paces the calls to a keeper that has yet to store the latest roll.
+	retryEvery = 200 * time.Millisecond
+	// A keeper that has failed for replaceAfter is replaced. Any other node that has failed is not
+	// asked again for as long.
+	replaceAfter = 10 * time.Second
+	// reviewEvery is how often all nodes are searched for better keepers, unless they change.
+	reviewEvery = time.Second
+)
+
+// Contents is what placement reads from the log for the roll.
+type Contents struct {
+	// Records are those that the roll carries, and Digest is DigestOf them.
+	Records map[string][]byte
+	Digest  string
+	// Nodes are all that have records, in order of ID.
+	Nodes           []Node
+	AwaitsWitnesses bool
+}
+
+func (c Contents) node(id uint64) (Node, bool) {
+	i, found := slices.BinarySearchFunc(c.Nodes, id, func(n Node, id uint64) int {
+		return cmp.Compare(n.ID, id)
+	})
+	if !found {
+		return Node{}, false
+	}
+	return c.Nodes[i], true
+}
+
+// Call asks a node what it holds. It is answered through [Publisher.Answered].
+type Call struct {
+	Node Node
+	// Offer, unless it is nil, is a roll to store first. Records is set if the node lacks them.
+	Offer   *Roll
+	Records map[string][]byte
+}
+
+// contact is what the leader has learned from its calls to one node.
+type contact struct {
+	holding Holding
+	// isCalled is set while a call is under way, and offered is what the last call offered.
+	isCalled bool
+	offered  Version
+	// nextCallAt is when the same offer may be repeated.
+	nextCallAt time.Duration
+	// The last call ended at endedAt. If it failed, calls have been failing since failingSince.
+	hasAnswered, isFailing bool
+	endedAt, failingSince  time.Duration
+}
+
+// Publisher renews the roll during one leader's term. The shell calls Step regularly, and after
+// each answer or wish.
+type Publisher struct {
+	fence    leadership.Fence
+	contacts map[uint64]*contact
+	// records are those of the latest roll, which this leader published at publishedAt.
+	records     map[string][]byte
+	publishedAt time.Duration
+	// wantedIndex is an index of the log that somebody waits to see in a settled roll.
+	wantedIndex uint64
+	// hopefuls would be the keepers if they all answered. They were chosen at reviewedAt, from the
+	// contents with reviewedDigest.
+	hopefuls       []uint64
+	reviewedAt     time.Duration
+	reviewedDigest string
+}
+
+// NewPublisher begins a term.
+func NewPublisher(fence leadership.Fence) *Publisher {
+	return &Publisher{fence: fence, contacts: map[uint64]*contact{}}
+}
+
+// Want asks for a roll that has the log up to an index.
+func (p *Publisher) Want(index uint64) { p.wantedIndex = max(p.wantedIndex, index) }
+
+// Covers says whether a settled roll of this state's generation has the log up to an index. It is
+// true as well if the cluster keeps no roll.
+func Covers(state leadership.State, index uint64) bool {
+	l, found := LedgerIn(state.Records)
+	return !found || (l.IsSettled && l.Latest.Position.Index >= index)
+}
+
+// Step returns either records to commit, or calls to make. The records must have been applied
+// before the next Step, and nothing else may write them.
+func (p *Publisher) Step(
+	now time.Duration, state leadership.State, contents Contents,
+) (commit map[string][]byte, calls []Call) {
+	if state.ActiveFormatLevel() < FormatLevel {
+		return nil, nil
+	}
+	ledger, exists := LedgerIn(state.Records)
+	isOwn := ledger.Latest.Version.Fence == p.fence
+	if isOwn && !ledger.IsSettled && ledger.Latest.IsSettledBy(p.holdersOf(ledger.Latest)) {
+		return ledger.settling(), nil
+	}
+	if !exists && slices.ContainsFunc(contents.Nodes, isForeign) {
+		return nil, nil // A few nodes of our own could otherwise stop a cluster of TiKV's.
+	}
+	next := p.draft(now, state, contents, ledger)
+	isPatient := isOwn && !ledger.IsSettled && now-p.publishedAt < patience
+	switch {
+	case len(next.Counted()) == 0 && exists:
+		// Every keeper is lost, and no node can succeed them, so the cluster has no roll again.
+		return map[string][]byte{LedgerKey: nil, leadership.HorizonKey: nil}, nil
+	case len(next.Counted()) == 0 || isPatient:
+		// There is nobody to send it to, or the last one may yet be settled.
+	case !isOwn || p.isOutdated(ledger.Latest, next, state):
+		p.records = contents.Records
+		p.publishedAt = now
+		return ledger.publishing(next, state), nil
+	}
+	return nil, p.calls(now, contents, ledger, isOwn)
+}
+
+func isForeign(n Node) bool { return n.IsForeign && !n.IsGone }
+
+func (p *Publisher) holdersOf(r Roll) (holders []uint64) {
+	for _, id := range r.Counted() {
+		if p.contact(id).holding.Version == r.Version {
+			holders = append(holders, id)
+		}
+	}
+	return holders
+}
+
+func (p *Publisher) contact(id uint64) *contact {
+	if p.contacts[id] == nil {
+		p.contacts[id] = new(contact)
+	}
+	return p.contacts[id]
+}
+
+// draft returns the roll that would be published now.
+func (p *Publisher) draft(
+	now time.Duration, state leadership.State, contents Contents, ledger Ledger,
+) Roll {
+	last := ledger.Latest
+	next := Roll{
+		Cluster:         state.Cluster,
+		Version:         Version{Fence: p.fence, Serial: last.Version.Serial + 1},
+		Position:        state.Position(),
+		ClockMillis:     state.ClockMillis,
+		Former:          ledger.settledKeepers(),
+		Keepers:         last.Keepers,
+		Digest:          contents.Digest,
+		SinceID:         last.SinceID,
+		AwaitsWitnesses: contents.AwaitsWitnesses,
+	}
+	next.HorizonMillis = max(last.HorizonMillis, state.ClockMillis+leadMillis,
+		state.Ceiling.Millis()+leadership.ReserveMillis+renewMillis)
+	next.HorizonID = max(last.HorizonID, leadership.IDFloorAt(next.HorizonMillis),
+		state.LastID()+spareIDs)
+	for _, m := range state.Members {
+		next.Members = append(next.Members, leadership.Member{Name: m.Name, Addr: m.Addr})
+	}
+	if !ledger.IsInherited {
+		next.Keepers = p.keepers(now, contents, next.Former, last)
+	}
+	if last.Version == (Version{}) {
+		next.Former = next.Keepers
+		next.SinceID = state.LastID()
+	}
+	for _, id := range next.Counted() {
+		if node, _ := contents.node(id); node.IsGone || slices.Contains(last.Excused, id) {
+			next.Excused = append(next.Excused, id)
+		}
+	}
+	return next
+}
+
+// keepers chooses among the present keepers, and the other nodes that have just answered.
+func (p *Publisher) keepers(
+	now time.Duration, contents Contents, former []uint64, last Roll,
+) []uint64 {
+	present := slices.Concat(former, last.Keepers)
+	var fit []Node
+	var unfit []uint64
+	for _, id := range sortedSet(slices.Concat(present, p.hopefuls)) {
+		node, known := contents.node(id)
+		c := p.contact(id)
+		isPresent := slices.Contains(present, id)
+		hasFailed := c.isFailing && now-c.failingSince >= replaceAfter
+		hasJustAnswered := c.hasAnswered && !c.isFailing && now-c.endedAt < replaceAfter
+		switch {
+		case !known || node.IsGone || slices.Contains(last.Excused, id):
+			// It cannot be a keeper.
+		case !node.IsLeaving && ((isPresent && !hasFailed) || hasJustAnswered):
+			fit = append(fit, node)
+		case slices.Contains(former, id):
+			unfit = append(unfit, id)
+		}
+	}
+	chosen := choose(fit, present)
+	lacking := min(max(minKeepers-len(chosen), 0), len(unfit))
+	return sortedSet(append(chosen, unfit[:lacking]...))
+}
+
+func sortedSet(ids []uint64) []uint64 {
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (p *Publisher) isOutdated(last, next Roll, state leadership.State) bool {
+	isSame := slices.Equal(last.Keepers, next.Keepers) && slices.Equal(last.Former, next.Former) &&
+		slices.Equal(last.Excused, next.Excused) && slices.Equal(last.Members, next.Members) &&
+		last.Digest == next.Digest && last.AwaitsWitnesses == next.AwaitsWitnesses
+	return !isSame || next.HorizonMillis-last.HorizonMillis >= renewMillis ||
+		state.LastID()+spareIDs/2 > last.HorizonID || last.Position.Index < p.wantedIndex
+}
+
+// calls offers the latest roll to the keepers that lack it, and asks the hopefuls whether they run.
+func (p *Publisher) calls(
+	now time.Duration, contents Contents, ledger Ledger, isOwn bool,
+) (calls []Call) {
+	latest := ledger.Latest
+	counted := latest.Counted()
+	p.review(now, contents, counted)
+	for _, id := range sortedSet(slices.Concat(counted, p.hopefuls)) {
+		node, known := contents.node(id)
+		call := Call{Node: node}
+		c := p.contact(id)
+		var offered Version
+		if isOwn && slices.Contains(counted, id) {
+			offered = latest.Version
+			call.Offer = &latest
+		}
+		if call.Offer != nil && c.hasAnswered && c.holding.Digest != latest.Digest {
+			call.Records = p.records
+		}
+		isStored := call.Offer != nil && c.holding.Version == offered
+		isTooSoon := c.offered == offered && now < c.nextCallAt
+		if !known || c.isCalled || isStored || isTooSoon {
+			continue
+		}
+		c.isCalled = true
+		c.offered = offered
+		c.nextCallAt = now + retryEvery
+		if call.Offer == nil {
+			c.nextCallAt = now + replaceAfter/2
+		}
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+func (p *Publisher) review(now time.Duration, contents Contents, present []uint64) {
+	if contents.Digest == p.reviewedDigest && now-p.reviewedAt < reviewEvery {
+		return
+	}
+	p.reviewedAt = now
+	p.reviewedDigest = contents.Digest
+	var hopeful []Node
+	for _, n := range contents.Nodes {
+		c := p.contacts[n.ID]
+		hasFailed := c != nil && c.isFailing && now-c.endedAt < replaceAfter
+		if !n.IsGone && !n.IsLeaving && !n.IsSilent && !n.IsForeign && !hasFailed {
+			hopeful = append(hopeful, n)
+		}
+	}
+	p.hopefuls = choose(hopeful, present)
+}
+
+// Answered ends a Call. The holding is nil if the call failed.
+func (p *Publisher) Answered(now time.Duration, node uint64, holding *Holding) {
+	c := p.contact(node)
+	c.isCalled = false
+	c.endedAt = now
+	if holding == nil {
+		c.fail(now)
+		return
+	}
+	if !c.hasAnswered && c.offered != (Version{}) {
+		c.nextCallAt = now // The first offer came without the records, which it may lack.
+	}
+	c.hasAnswered = true
+	c.holding = *holding
+	isRefused := c.offered != (Version{}) && holding.Version != c.offered
+	if isRefused || holding.Promised > p.fence.Generation {
+		c.fail(now)
+	} else {
+		c.isFailing = false
+	}
+}
+
+func (c *contact) fail(now time.Duration) {
+	if !c.isFailing {
+		c.isFailing = true
+		c.failingSince = now
+	}
+}

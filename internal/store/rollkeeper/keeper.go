@@ -1,0 +1,189 @@
+// Package rollkeeper is a storage node's part in the roll (package roll): it stores what the leader
+// offers, and promises a recovery to store no more.
+//
+// It needs only the node's disk. So a node keeps the roll before it has joined, which it may be
+// unable to do until the roll has been renewed.
+package rollkeeper
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/roll"
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// KeyPrefix begins the keeper's keys in the node's database.
+const KeyPrefix = 'k'
+
+// The values are JSON. The records are apart from the header, since they change less often.
+var (
+	headerKey  = []byte{KeyPrefix, 'h'}
+	recordsKey = []byte{KeyPrefix, 'r'}
+)
+
+// header is all that a keeper stores but the roll's records.
+type header struct {
+	roll.Holding
+	Signed []byte `json:"signed,omitempty"`
+}
+
+// Keeper is safe for concurrent use.
+type Keeper struct {
+	identity *trust.Identity
+	now      func() time.Duration
+	// whose reads which node a database belongs to.
+	whose func(*pebble.DB) pdext.Addressee
+
+	mu sync.Mutex
+	// db is nil unless it is open. It has had its roll since storedAt at the latest.
+	db       *pebble.DB
+	storedAt time.Duration
+}
+
+// New returns a keeper that has no disk yet.
+func New(
+	identity *trust.Identity, now func() time.Duration, whose func(*pebble.DB) pdext.Addressee,
+) *Keeper {
+	return &Keeper{identity: identity, now: now, whose: whose}
+}
+
+// Use gives the keeper an open database, or takes it away if db is nil.
+func (k *Keeper) Use(db *pebble.DB) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.db = db
+	k.storedAt = k.now()
+}
+
+// Handle adds the keeper's paths to the node's HTTP server.
+func (k *Keeper) Handle(mux *http.ServeMux) {
+	mux.Handle("PUT "+pdext.OfferPath, handler(k.take, trust.Member))
+	mux.Handle("PUT "+pdext.PromisePath, handler(k.promise, trust.Member, trust.Admin))
+}
+
+func handler[Request any](
+	do func(Request) (roll.Holding, error), roles ...trust.Role,
+) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if caller := trust.CallerFrom(r.Context()); !caller.Is(roles...) {
+			http.Error(w, fmt.Sprintf("%s may not do this: use a certificate with the role %s",
+				caller, roles[0]), http.StatusForbidden)
+			return
+		}
+		var request Request
+		var holding roll.Holding
+		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, pdext.MaxOfferBytes)).Decode(&request)
+		if err == nil {
+			holding, err = do(request)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(holding)
+	}
+}
+
+// take stores a roll if it may, and has the records for it.
+func (k *Keeper) take(offer pdext.Offer) (roll.Holding, error) {
+	if offer.Signed == nil {
+		return k.update(offer.Addressee, func(*header, *pebble.Batch) error { return nil })
+	}
+	offered, err := pdext.OpenRoll(k.identity, offer.Signed)
+	if err != nil {
+		return roll.Holding{}, err
+	}
+	return k.update(offer.Addressee, func(h *header, batch *pebble.Batch) error {
+		if offered.Cluster != offer.Cluster || !h.Accepts(offered) {
+			return nil
+		}
+		if h.Digest != offered.Digest {
+			if roll.DigestOf(offer.Records) != offered.Digest {
+				return nil // The answer shows the leader that it must send them.
+			}
+			if err := set(batch, recordsKey, offer.Records); err != nil {
+				return err
+			}
+		}
+		h.Version = offered.Version
+		h.Digest = offered.Digest
+		h.Signed = offer.Signed
+		k.storedAt = k.now()
+		return set(batch, headerKey, h)
+	})
+}
+
+func (k *Keeper) promise(p pdext.Promise) (roll.Holding, error) {
+	return k.update(p.Addressee, func(h *header, batch *pebble.Batch) error {
+		if p.Generation <= h.Promised {
+			return nil
+		}
+		h.Promised = p.Generation
+		return set(batch, headerKey, h)
+	})
+}
+
+// update syncs whatever change adds to the batch, and returns the header as change has left it.
+func (k *Keeper) update(
+	to pdext.Addressee, change func(*header, *pebble.Batch) error,
+) (roll.Holding, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var h header
+	if err := k.get(headerKey, &h); err != nil {
+		return roll.Holding{}, err
+	}
+	if self := k.whose(k.db); self != to || self.Node == 0 {
+		return roll.Holding{}, fmt.Errorf("this is node %d of cluster %d", self.Node, self.Cluster)
+	}
+	batch := k.db.NewBatch()
+	defer batch.Close()
+	err := change(&h, batch)
+	if err == nil && !batch.Empty() {
+		err = batch.Commit(pebble.Sync)
+	}
+	return h.Holding, err
+}
+
+// Kept returns nil if the node has neither stored a roll nor made a promise.
+func (k *Keeper) Kept() (*pdext.KeptRoll, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var h header
+	if err := k.get(headerKey, &h); err != nil || h.Holding == (roll.Holding{}) {
+		return nil, err
+	}
+	kept := &pdext.KeptRoll{Promised: h.Promised, Age: k.now() - k.storedAt}
+	kept.Signed = h.Signed
+	return kept, k.get(recordsKey, &kept.Records)
+}
+
+// get leaves into as it is if there is no such key.
+func (k *Keeper) get(key []byte, into any) error {
+	if k.db == nil {
+		return errors.New("the disk is not open yet: try again")
+	}
+	value, closer, err := k.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(json.Unmarshal(value, into), closer.Close())
+}
+
+func set(batch *pebble.Batch, key []byte, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return batch.Set(key, encoded, nil)
+}

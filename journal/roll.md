@@ -1,0 +1,51 @@
+# The roll: what storage nodes keep for a recovery
+
+A recovery began from a backup or a lagging log, and guessed the rest from wall clocks and from whichever storage nodes happened to answer, which left five known
+issues. Now up to 15 storage nodes keep a signed record with a horizon for timestamps, nothing is acted on until half of them have it, and a recovery needs so many of them
+that it cannot miss one. The five are closed, at the price of up to 36 s in each recovery, and of timestamps that stop if both a member and most keepers are away.
+
+The rules are in [internal/roll/doc.go](../internal/roll/doc.go).
+
+## How we knew
+
+[restore-slow-clocks](bugs/restore-slow-clocks.md), [no-witness-left](bugs/no-witness-left.md), [recover-unreached-majority](bugs/recover-unreached-majority.md),
+[disk-lost-across-restore](bugs/disk-lost-across-restore.md) and [planted-write](bugs/planted-write.md) each had a failing test, and an argument that no fix was possible.
+Each argument assumed that no third party had been told, or that the command must go ahead. Neither is forced.
+
+## Options
+
+Only the chosen one in each row was built. The others were weighed on paper.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Who holds it | Up to 15 keepers, replaced when silent | Every node. At 1,000 nodes that is 200 syncs a second and needs deltas. One stolen certificate may register 2,000 nodes, and would be a majority. With 15, a recovery can do without one zone of three. |
+| How it travels | The leader sends it by HTTP, through another member if need be | Heartbeat answers. Settling would take two heartbeats, or 1 s. A node must join before it sends one, and after a cold start joining could need the roll. |
+| Who settles it | Half of the keepers, rounded up | A majority. The log orders the rolls, so two halves need not overlap. Half also outlasts one of two zones, or of two nodes. |
+| What it carries | Nodes, notaries, revocations, the last rebuild and the members | The whole state, which would make backups needless. That is 200 kB at 320 nodes, changes every few seconds, and has records that a storage node should not read. |
+| A node that is named as switched off | It may return, unless it took part in a forgotten rebuild | Giving it up for good. A node that was merely down would lose its disk to one flag. |
+| When the horizon is above the clock | Wait for it | Starting 40 s ahead. Each recovery would add its lead to the last, and locks would not expire meanwhile. |
+| How long an old majority may go on | The keepers say how long they have had the roll, by their steady clocks | The wall clock, which is what is in doubt. |
+| A cold start beyond the horizon | Wait for half of the keepers | Serving from the reserve. A power cut looks just like all disks put back, whose reserve has been used. Serving above the time would pass the horizon. |
+| A group of one or two | No reserve | The reserve for any group that is whole. A copy of an only voter could then recover beside the original. |
+| IDs beyond the horizon | They wait, but for a new node's and a rebuild's ballot | No exception. A cluster whose keepers were all lost could then get no new node, and so no new roll. |
+
+## What went wrong on the way
+
+- **Quorum checks shared their fate with timestamps.** They travel in the same poll, so a leader at its horizon would have refused heartbeats and `range recover` too,
+  for as long as any gateway asked. This was found by reading. Such a leader now confirms itself by an empty entry.
+- **The first roll binds before it is settled.** A recovery may find it on one keeper, and would otherwise take for a bound what had bounded nothing.
+- **A new generation needs both lists of the roll that it found.** It cannot tell whether that was settled. `roll/no-inherited-lists` shows the repeat.
+- **The reserve needs every member that any published roll names,** and not only those of the settled one (`roll/no-members-at-publishing`).
+- **The wait used the age of the keepers' rolls, where the log had a newer one.** Seed 39 of the first 40 storms began 21.8 s ahead of the clock. No order was broken.
+- **After a cold start, the first timestamps were 9 s old.** The oracle was freed by the new horizon one commit before its ceiling caught up.
+- **A forgotten rebuild passed for one from before the roll.** The roll noted the end of the reserved block of IDs, and ballots came from inside it. The test on real
+  processes showed the survivor reporting its range. A rebuild now takes its ballot above that block.
+- **The model first let a generation use its own floor,** and so failed for two recoveries, although nothing had been handed out. That was the model's mistake.
+
+## What is open
+
+- With three or four keepers, a recovery needs all of them, or the operator's word. So a machine that has both a member and a keeper still needs a person if it is lost in a power cut.
+- A `restore` that is interrupted after its promises leaves the keepers refusing every generation that was restored before it, until it is run again.
+- A node's ID that is given beyond the horizon, and reaches no roll, could be given again after a restore under slow clocks. The restore asks every node that it finds for its ID.
+- The model has no excused keepers and no time. The simulator has time, but excuses nobody. Only the tests on real processes do.
+- Witnesses, bans on a node's word and the checks of clocks stay for clusters without a roll.
