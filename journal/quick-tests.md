@@ -98,6 +98,11 @@ keeps four cores busy, so only five ran at once, for the first six minutes. They
 Replaying that run's times through the scheduler's rules predicts about 400 s, of which 58 s are the
 quiet tests. That is a calculation, and not a run.
 
+The quick target, without the linters, took 374 s on six cores. On two it took 1,077 s, of which 154 s
+were the build, and 6 of its 1,226 tests failed. That run came amid changes to the protocols. One
+failure was a stale status in this journal, one came on all of 100 seeds, and four were tests that
+waited for a node's notaries. One of those four failed on four cores too.
+
 ## What is still open
 
 - One test waits five minutes for a real limit to lapse, so `make faults` cannot be much shorter.
