@@ -424,9 +424,9 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			File: "serving.go", Old: "isMute := n.notaries.isStalled()", New: "isMute := false",
 			Says: "it is not so that another node leads",
 		}},
-		"relays": {"TestCutOffLeaderHandsOverARangeWithADeadNode", mutant.Mutant{
+		"relays": {"TestACutOffLeaderOfThreeNodes", mutant.Mutant{
 			File: "notaries.go", Old: "s.askForRelay(probe)", New: "",
-			Says: "gave up waiting until node 2 leads",
+			Says: "gave up waiting until a write",
 		}},
 		"a disk of level 1": {"TestADiskFromFormatLevel1", mutant.Mutant{
 			File: "incarnate.go", Old: "!hasNotaries(d)", New: "st.seating.IsZero()",

@@ -51,11 +51,16 @@ func TestQuiescedRangesOutliveTheirLeaderAndBringItUpToDate(t *testing.T) {
 	})
 }
 
+// If its only notary is the log, which it still reaches, nothing but the quorum check stops it.
 func TestDeposedLeaderServesNoRead(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	c := newCluster(t, 3, 1)
+	t.Run("without its notaries", func(t *testing.T) { deposeAndRead(newCluster(t, 3, 1)) })
+	t.Run("with them", func(t *testing.T) { deposeAndRead(newClusterForPartitions(t, 3, 1)) })
+}
+
+func deposeAndRead(c *cluster) {
 	key := testKey(0)
 	c.write(key, "", "old")
 	c.awaitQuiescence()
@@ -75,6 +80,6 @@ func TestDeposedLeaderServesNoRead(t *testing.T) {
 	})
 	if v := <-done; v.err == nil {
 		_ = v.snapshot.Close()
-		t.Fatal("it served the read")
+		c.t.Fatal("it served the read")
 	}
 }
