@@ -36,6 +36,10 @@ const (
 	minPause = 2 * time.Millisecond
 	maxPause = 128 * time.Millisecond
 
+	// routePatience is how long a request keeps its route while the replicas elect a leader. A
+	// lookup after each round would flood the coordinator whenever a busy node dies.
+	routePatience = time.Second
+
 	// maxLeaders is how many ranges' leaders are remembered.
 	maxLeaders = 1 << 16
 )
@@ -116,7 +120,7 @@ func (db *DB) atLeader(
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	defer context.AfterFunc(db.life, cancel)()
-	var s search
+	s := search{routeSince: time.Now()}
 	var pauses backoff
 	for {
 		route, err := locate(ctx)
@@ -141,7 +145,9 @@ func (db *DB) atLeader(
 			}
 		}
 		db.leaders.forget(route)
-		db.router.Forget(route)
+		if s.endRound() {
+			db.router.Forget(route)
+		}
 		if err := pauses.wait(ctx); err != nil {
 			return errors.Join(err, s.lastFailure)
 		}
@@ -151,8 +157,23 @@ func (db *DB) atLeader(
 // search is the state of one request's search for its range's leader. In each round, it tries every
 // replica at most once.
 type search struct {
-	untried     []client.Replica
-	lastFailure error
+	untried []client.Replica
+	// isKnown says that a replica has known the range in this round, and isStale that one has
+	// contradicted the route.
+	isKnown, isStale bool
+	routeSince       time.Time
+	lastFailure      error
+}
+
+// endRound says whether to look the route up again.
+func (s *search) endRound() bool {
+	mustLookUp := s.isStale || !s.isKnown || time.Since(s.routeSince) > routePatience
+	if mustLookUp {
+		s.routeSince = time.Now()
+	}
+	s.isKnown = false
+	s.isStale = false
+	return mustLookUp
 }
 
 // fail takes the refusal or the lostCall of the first untried replica.
@@ -168,20 +189,27 @@ func (s *search) fail(to target, err error) (mayRetry bool) {
 	errors.As(err, &refused)
 	switch reason := refused.reason; {
 	case reason.NotLeader != nil:
-		moveToFront(s.untried, reason.NotLeader.Leader.GetStoreId())
-	case reason.RegionNotFound != nil || reason.StoreNotMatch != nil:
-		// This replica is gone, and another may lead.
+		named := reason.NotLeader.Leader.GetStoreId()
+		moveToFront(s.untried, named)
+		s.isKnown = true
+		s.isStale = s.isStale || (named != 0 && indexOf(to.route.Replicas, named) < 0)
 	case reason.MaxTimestampNotSynced != nil:
-		// The node cannot serve yet, and may hand the range over meanwhile.
+		s.isKnown = true // The node cannot serve yet, and may hand the range over meanwhile.
+	case reason.RegionNotFound != nil || reason.StoreNotMatch != nil:
+		s.isStale = true // This replica is gone, but another may lead.
 	default:
-		s.untried = nil // The route is out of date.
+		s.isStale = true
+		s.untried = nil
 	}
 	return !refused.isFinal()
 }
 
+func indexOf(replicas []client.Replica, node uint64) int {
+	return slices.IndexFunc(replicas, func(r client.Replica) bool { return r.Node == node })
+}
+
 func moveToFront(replicas []client.Replica, node uint64) {
-	i := slices.IndexFunc(replicas, func(r client.Replica) bool { return r.Node == node })
-	if i > 0 {
+	if i := indexOf(replicas, node); i > 0 {
 		replicas[0], replicas[i] = replicas[i], replicas[0]
 	}
 }
