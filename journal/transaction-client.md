@@ -17,7 +17,7 @@ gateway had to know of each, and the servers could not tell who had used them. S
 |---|---|---|
 | More wrappers and guards | release 0.1.1 | The list of known issues grew from 20 to 38. |
 | A constructor that assembles `client-go` from our own timestamps, routes and transport | a prototype of 370 lines | It passed the scenes of five bugs. See below for what it could not do. |
-| A client of our own, on the same messages | built, in about 1,500 lines | Chosen. |
+| A client of our own, on the same messages | built, in about 2,000 lines | Chosen. |
 
 The prototype looked like the smaller one, and was the plan. Reading `client-go` to finish it showed what would have stayed:
 
@@ -50,7 +50,22 @@ In the prototype that made a commit across two ranges 1.33 to 1.37 times as long
 frozen, the followers had a new one after about 2 s, but the put took 3.0 s in both of two tries, since the second call went to the old leader too. And
 a busy node would get every slow request twice. With probes the put ended within a round of them after the election: 2.0 s and 3.5 s in two tries.
 
-**Calls are unary.** `client-go` batches them on a stream, which saves processor time. That has not been measured yet.
+**Calls are unary.** `client-go` batches them on a stream, which saves processor time. We expected to pay for that, but
+in the runs below the bank's process used less time for each commit, perhaps because it had fewer conflicts. A large fleet was not measured.
+
+## What it costs
+
+The bank ran with 16 tellers and 1,000 accounts against one cluster of three members and six storage nodes, for 8 s at a time. Release 0.1.1's bank, on an
+admitted `client-go`, took turns with this one. Everything shared three cores of a machine with a load of about 200, so only the ratios mean anything.
+
+| TLS | client | commits a second, run 1 | run 2 | run 3 | worst p99, ms | most processor time of the bank for a commit, ms |
+|---|---|---|---|---|---|---|
+| no | `client-go` | 47 | 65 | 46 | 3,834 | 6.4 |
+| no | `client/txn` | 72 | 76 | 60 | 1,245 | 4.2 |
+| yes | `client-go` | 57 | 62 | 47 | 2,441 | 6.4 |
+| yes | `client/txn` | 86 | 66 | 73 | 1,114 | 4.0 |
+
+The runs do not say how much of that comes from the guards being off, and how much from the client.
 
 ## Admitting client-go
 

@@ -51,7 +51,7 @@ func awaitRefusal(t *testing.T, bare *txnkv.Client) {
 }
 
 func TestClientGoIsRefusedByDefault(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1})
+	c := labtest.Start(t, cluster.Config{Binary: servers(t), Members: 1, Stores: 3, Ranges: 1})
 	ctx := labtest.Context(t)
 	db := labtest.DB(t, c)
 	key := []byte("a")
@@ -91,7 +91,7 @@ func second[T any](_ T, err error) error { return err }
 
 // A thief refuses nobody, so client-go must not get as far as any storage node.
 func TestUnderTLSAGatewayIsToldOfNoStorageNode(t *testing.T) {
-	c := labtest.Start(t, cluster.Config{Relays: 1, Stores: 1, TLS: true})
+	c := labtest.Start(t, cluster.Config{Binary: servers(t), Relays: 1, Stores: 1, TLS: true})
 	ctx := labtest.Context(t)
 	labtest.Must(t, labtest.DB(t, c).Put(ctx, []byte("a"), []byte("1")))
 	gateway, err := c.DialerAs(trust.Caller{Role: trust.Gateway, Name: "till"})
@@ -149,7 +149,7 @@ func TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Binary: old, Members: 1, Stores: 1})
 	ctx := labtest.Context(t)
 	for _, n := range c.Nodes() {
-		n.Install(labtest.Binary(t))
+		n.Install(servers(t))
 		labtest.Must(t, errors.Join(n.Stop(), n.Start()))
 	}
 	db := labtest.DB(t, c)

@@ -1,33 +1,18 @@
 package txntest
 
 import (
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-func TestMutantsAreCaught(t *testing.T) {
-	const (
-		kvapi   = "internal/store/kvapi/"
-		foreign = "TestEveryKindOfReplyIsCheckedForForeignKeys"
-		refused = "TestClientGoIsRefusedByDefault"
-		noNode  = "TestUnderTLSAGatewayIsToldOfNoStorageNode"
-		oneLink = "TestOneCutLinkStopsNoPaymentAndNoRead"
-	)
+func TestMutantsOfTheClientAreCaught(t *testing.T) {
+	const foreign = "TestEveryKindOfReplyIsCheckedForForeignKeys"
 	for name, m := range map[string]struct{ run, file, old, new, says string }{
-		"nodes serve client-go": {refused, kvapi + "admission.go",
-			"admission == Admitted ||", "true ||", "a commit is not refused"},
-		"etcd's API is on": {refused, "internal/api/pdapi/admission.go",
-			"err == nil && refuses", "err == nil && refuses && false", "etcd's Put is not refused"},
-		"gateways are told of nodes": {noNode, "internal/api/pdapi/admission.go",
-			"caller.Role != trust.Gateway && ", "", "has told a gateway"},
-		"relays tell gateways of nodes": {noNode, "internal/api/pdapi/admission.go",
-			" && caller.Role != trust.Relay", "", "has told a gateway"},
-		"client-go is refused before finalizing": {
-			"TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized",
-			"internal/placement/admission.go", "l.FormatLevel() >= refusalLevel && ", "", remedy},
-		"no question goes round a cut link": {oneLink + "/TLS", "internal/store/thirdnode.go",
-			"if leader == n.id || !q.mayBePassedOn() {", "if true {", "the cut has stopped"},
 		"a commit is confirmed at its primary": {"TestAReaderFinishes.*/TLS",
 			"client/txn/commit.go", "c.db.certs == nil", "true", "with keys still locked"},
 		"a lost commit counts as failed": {"TestLateAndRepeated", "client/txn/commit.go",
@@ -44,13 +29,57 @@ func TestMutantsAreCaught(t *testing.T) {
 		"a scan takes any key": {foreign, "client/txn/scan.go",
 			" || !holds(to.route, pair.Key)", "", "taken by a scan"},
 		"a prewrite takes any lock": {foreign, "client/txn/commit.go",
-			"!isAmong(lock.Key, keys)", "false", "of another range was taken"},
+			"!isAmong(lock.Key, keys)", "false", "has led to"},
 		"GC takes any lock": {foreign, "client/txn/gc.go",
 			" || !holds(to.route, lock.Key)", "", "of another range was taken"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mutant.Caught(t, "./internal/lab/checks/txntest", m.run, m.says,
 				mutant.Edit{File: m.file, Old: m.old, New: m.new})
+		})
+	}
+}
+
+// serversVariable names an environment variable, which holds the path of a mutant of the servers.
+const serversVariable = "MERIDIAN_TXNTEST_SERVERS"
+
+// servers is the program for a test that must catch such a mutant.
+func servers(t *testing.T) string {
+	if binary := os.Getenv(serversVariable); binary != "" {
+		return binary
+	}
+	return labtest.Binary(t)
+}
+
+func TestMutantsOfTheServersAreCaught(t *testing.T) {
+	const (
+		refused = "TestClientGoIsRefusedByDefault"
+		noNode  = "TestUnderTLSAGatewayIsToldOfNoStorageNode"
+		oneLink = "TestOneCutLinkStopsNoPaymentAndNoRead"
+	)
+	for name, m := range map[string]struct{ run, file, old, new, says string }{
+		"nodes serve client-go": {refused, "internal/store/kvapi/admission.go",
+			"admission == Admitted ||", "true ||", "a commit is not refused"},
+		"etcd's API is on": {refused, "internal/api/pdapi/admission.go",
+			"err == nil && refuses", "err == nil && refuses && false", "etcd's Put is not refused"},
+		"gateways are told of nodes": {noNode, "internal/api/pdapi/admission.go",
+			"caller.Role != trust.Gateway && ", "", "has told a gateway"},
+		"relays tell gateways of nodes": {noNode, "internal/api/pdapi/admission.go",
+			" && caller.Role != trust.Relay", "", "has told a gateway"},
+		"client-go is refused before finalizing": {
+			"TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized",
+			"internal/placement/admission.go", "l.FormatLevel() >= refusalLevel && ", "", remedy},
+		"no question goes round a cut link": {oneLink + "/TLS", "internal/store/thirdnode.go",
+			"if leader == n.id || !q.mayBePassedOn() {", "if true {", "the cut has stopped"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			binary := mutant.Binary(t, mutant.Edit{File: m.file, Old: m.old, New: m.new})
+			test := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+m.run)
+			test.Env = append(os.Environ(), serversVariable+"="+binary)
+			output, err := test.CombinedOutput()
+			if err == nil || !strings.Contains(string(output), m.says) {
+				t.Errorf("%s does not fail with %q:\n%s", m.run, m.says, output)
+			}
 		})
 	}
 }

@@ -25,8 +25,9 @@ type apartLeaders struct {
 func startApartLeaders(t *testing.T, hasTLS bool) apartLeaders {
 	// client-go is admitted, as it is during an upgrade, so that its guards run.
 	c := labtest.Start(t, cluster.Config{
-		Stores: 6, Ranges: 12, TLS: hasTLS, Faulty: true, AdmitsClientGo: true,
+		Binary: servers(t), Stores: 6, Ranges: 12, TLS: hasTLS, Faulty: true, AdmitsClientGo: true,
 	})
+	labtest.AwaitNotaries(t, c)
 	labtest.Await(t, func() error { return second(operate(t, c, "pause")) })
 	// These two are in one rack, so no range has both.
 	s := apartLeaders{Cluster: c, payerNode: c.Stores[0], merchantNode: c.Stores[3]}

@@ -60,7 +60,8 @@ func TestAFalseLockMisleadsOnlyItsAuthor(t *testing.T) {
 
 func TestEveryKindOfReplyIsCheckedForForeignKeys(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{Members: 1, Stores: 1, Ranges: ranges})
-	ctx := labtest.Context(t)
+	ctx, giveUp := context.WithCancel(labtest.Context(t))
+	defer giveUp()
 	own := keyIn(1, "a")
 	foreign := keyIn(3, "a")
 	// A new cluster's first route covers all keys, until its node has refused it.
@@ -83,7 +84,8 @@ func TestEveryKindOfReplyIsCheckedForForeignKeys(t *testing.T) {
 		case *kvrpcpb.ScanLockResponse:
 			reply.Locks = []*kvrpcpb.LockInfo{lock}
 		default:
-			t.Fatalf("a key of another range was taken, and has led to %v", e.request)
+			t.Errorf("a key of another range was taken, and has led to %v", e.request)
+			giveUp()
 		}
 		return nil
 	}))
