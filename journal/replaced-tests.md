@@ -784,7 +784,8 @@ These changes have had no second reader yet. [The decision](notaries.md) changes
 | `TestARollbackOfMemoryThatOnlyADeadNodeCouldExposeLosesNoWrite` (marked) made a node forget its unverified start. | It runs at level 2, puts back the disk and the rollback marker, does so for a leader too, and reads at every replica for 20 s. |
 | `TestTwoOldDisksOfFiveDoNotReviveTheListOfThree` (marked) | Its coordinator is restored in full, and it runs in simulated time. |
 | `TestStorageNodeThatRanThroughARecoveryRebootsBesideADeadOne` waited until its peers had verified the disk in advance. | It waits until the new generation has seated its notaries. |
-| The tests that use `newClusterForPartitions` give each node the coordinator's log for its one notary. | They part a range's majority from the other nodes. With ordinary notaries that majority would commit nothing, and the tests would show nothing. |
+| The tests that use `newClusterForPartitions` give each node the coordinator's log for its one notary. | They part some nodes from most others, or run a node's turns by hand. With ordinary notaries those nodes would be silent, and the tests would show nothing. |
+| `TestAStartThatMeetsAnIOErrorDoesNotPanic` (marked) used one disk for all its starts. | Each has its own, since a failed start keeps its lock. It fails four kinds of call, and demands the error. |
 | `TestStatusNamesTheWaitAfterAPowerCutAndTheCommandThatEndsIt` runs at format level 1. | At level 2 its scene has no wait. `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` has one that does. |
 | A cluster of `internal/store`, `safety` or the drills of `status` begins once its nodes have their notaries. | Before that a node needs the coordinator for every request. |
 

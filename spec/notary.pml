@@ -38,8 +38,8 @@ typedef Branch {
 	byte synced[NOTARIES];
 	/* The notaries that have accepted a probe since the start, the doubt or the read began. */
 	byte accepted;
-	/* knowsEpoch: it has the present epoch of notary 0. doubts: it has heard one that is new. */
-	bit knowsEpoch, doubts;
+	/* knowsEra: it has the present era of notary 0. doubts: it has heard one that is new. */
+	bit knowsEra, doubts;
 	bit isReading
 }
 Branch b[2];
@@ -71,7 +71,7 @@ byte i, n, upTo, set;
 	(me.phase == 0 || count((s) & NEXT) >= MAJORITY))
 #endif
 #if SEATS == 5 && !defined(CHANGE) && !defined(NO_SPARE_NOTARY)
-#define spare (has(me.accepted, 0) && !me.knowsEpoch)
+#define spare (has(me.accepted, 0) && !me.knowsEra)
 #else
 #define spare 0
 #endif
@@ -101,7 +101,7 @@ inline probe() {
 			:: true ->
 #ifndef NO_DOUBT
 				if
-				:: n == 0 && !me.knowsEpoch && !me.isUnverified && !me.doubts ->
+				:: n == 0 && !me.knowsEra && !me.isUnverified && !me.doubts ->
 					me.doubts = 1; me.accepted = 0
 				:: else
 				fi;
@@ -133,7 +133,7 @@ inline countersign() {
 inline copyDisk() {
 	fork = b[0].last;
 	b[1].exists = 1; b[1].last = fork; b[1].countersigned = b[0].countersigned;
-	b[1].phase = b[0].phase; b[1].changedAt = b[0].changedAt; b[1].knowsEpoch = b[0].knowsEpoch;
+	b[1].phase = b[0].phase; b[1].changedAt = b[0].changedAt; b[1].knowsEra = b[0].knowsEra;
 #ifdef MEMORY
 	for (n : 0 .. NOTARIES - 1) { b[1].synced[n] = b[0].synced[n] };
 	b[1].doubts = b[0].doubts; b[1].accepted = b[0].accepted
@@ -152,7 +152,7 @@ inline copyDisk() {
 #define takesPart (runs && !me.isUnverified)
 
 init {
-	b[0].exists = 1; b[0].knowsEpoch = 1;
+	b[0].exists = 1; b[0].knowsEra = 1;
 end:
 	do
 	:: atomic {
@@ -165,10 +165,10 @@ end:
 #ifndef MEMORY
 		:: i == 1 && me.exists && !isGranted -> isGranted = 1
 #endif
-		/* A start, or a doubt of a notary's new epoch, ends by the stricter count. A doubt also
+		/* A start, or a doubt of a notary's new era, ends by the stricter count. A doubt also
 		   ends when the coordinator says that no later incarnation has been granted. */
 		:: runs && (me.isUnverified || me.doubts) && (verifies || (me.doubts && isHolder)) ->
-			me.knowsEpoch = me.knowsEpoch || has(me.accepted, 0);
+			me.knowsEra = me.knowsEra || has(me.accepted, 0);
 			me.isUnverified = 0; me.doubts = 0; me.accepted = 0
 #ifdef READS
 		/* Only a read that arrives after the other branch has gone on can be stale. */
@@ -190,7 +190,7 @@ end:
 			oldPhase = 1; oldHeld = held[0]; oldHeldOf = heldOf[0]; oldFenced = has(fenced, 0)
 		:: oldPhase == 1 ->
 			oldPhase = 2; held[0] = oldHeld; heldOf[0] = oldHeldOf; fenced = fenced & 30 | oldFenced;
-			oldHeld = 0; oldHeldOf = 0; oldFenced = 0; b[0].knowsEpoch = 0; b[1].knowsEpoch = 0
+			oldHeld = 0; oldHeldOf = 0; oldFenced = 0; b[0].knowsEra = 0; b[1].knowsEra = 0
 #endif
 		:: else
 		fi;

@@ -8,7 +8,7 @@ import (
 // Book is a notary's side: the mark that it holds for each node. It keeps a mark after it has lost
 // its seat, since a branch from before that change still asks the earlier seats.
 //
-// Its answers leave Epoch to the caller.
+// Its answers leave Era to the caller.
 type Book struct {
 	pages map[uint64]*page
 	// unsaved has the number of the last probe from each node that waits for a sync.

@@ -39,15 +39,15 @@
 // # Notaries with old disks
 //
 // A notary's disk may be put back too, and it answers before its own disk is verified, or a power
-// cut of the whole cluster would leave everyone waiting. So each answer has the notary's epoch,
-// which changes at every start that could not prove the disk current. The node stores the epochs.
-// After such a start of its own, it needs a majority of notaries whose epochs it knows, or else one
+// cut of the whole cluster would leave everyone waiting. So each answer has the notary's era,
+// which changes at every start that could not prove the disk current. The node stores the eras.
+// After such a start of its own, it needs a majority of notaries whose eras it knows, or else one
 // more than a majority. Four of five meet any three in two, of which one may then be old. Three
 // seats leave no room for that, so there a majority does. A log that has been restored counts as
 // one more old notary, however many seats there are.
 //
 // A running process may be the original of a clone, whose marks and fence (package link) an old
-// notary has forgotten. So it does not count a notary with a new epoch until the same stricter
+// notary has forgotten. So it does not count a notary with a new era until the same stricter
 // count has passed, or the coordinator has said that no later process has been started.
 //
 // spec/notary.pml is a model of these rules, and journal/notaries.md has the designs that lost.

@@ -101,14 +101,14 @@ func ReadProbe(data []byte) (Probe, error) {
 
 // Append encodes an answer.
 func (a Answer) Append(to []byte) []byte {
-	to = a.Held.Append(appendNumbers(to, a.Number, bit(a.IsAccepted), a.Epoch))
+	to = a.Held.Append(appendNumbers(to, a.Number, bit(a.IsAccepted), a.Era))
 	return appendNumbers(to, bit(a.MayMissBans))
 }
 
 // ReadAnswer decodes an answer.
 func ReadAnswer(data []byte) (Answer, error) {
 	r := reader{rest: data}
-	a := Answer{Number: r.number(), IsAccepted: r.flag(), Epoch: r.number(), Held: r.mark()}
+	a := Answer{Number: r.number(), IsAccepted: r.flag(), Era: r.number(), Held: r.mark()}
 	a.MayMissBans = r.flag()
 	return a, r.err
 }

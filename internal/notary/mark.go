@@ -82,8 +82,8 @@ type Answer struct {
 	IsAccepted bool
 	// Held is the mark that the notary has synced, or else the one for which it refused.
 	Held Mark
-	// Epoch changes whenever the notary may have forgotten a mark.
-	Epoch uint64
+	// Era changes whenever the notary may have forgotten a mark.
+	Era uint64
 	// MayMissBans says that the notary cannot vouch that the node has not been given up. It has
 	// been long out of touch with the coordinator, or its own disk may be old.
 	MayMissBans bool

@@ -25,7 +25,7 @@ type office map[uint64]*desk
 
 type desk struct {
 	*Book
-	epoch uint64
+	era uint64
 }
 
 func (o office) at(id uint64) *desk {
@@ -35,8 +35,8 @@ func (o office) at(id uint64) *desk {
 	return o[id]
 }
 
-// putBack leaves a notary with an empty disk, and so with a new epoch.
-func (o office) putBack(id uint64) { o[id] = &desk{NewBook(nil), o.at(id).epoch + 1} }
+// putBack leaves a notary with an empty disk, and so with a new era.
+func (o office) putBack(id uint64) { o[id] = &desk{NewBook(nil), o.at(id).era + 1} }
 
 // branch is a process, and what it has on its disk.
 type branch struct {
@@ -86,7 +86,7 @@ func (b *branch) ask(reached ...uint64) {
 }
 
 func (b *branch) hear(from uint64, a Answer) {
-	a.Epoch = b.at(from).epoch
+	a.Era = b.at(from).era
 	a, _ = ReadAnswer(a.Append(nil))
 	b.exposed = errors.Is(b.Hear(from, a), incarnation.ErrOldDisk) || b.exposed
 }
@@ -210,7 +210,7 @@ func TestWhomAnUnverifiedStartNeeds(t *testing.T) {
 	} {
 		b := newBranch(c.own)
 		for _, id := range c.rebooted {
-			b.at(id).epoch++
+			b.at(id).era++
 		}
 		b = b.rebooted()
 		b.NoteGone(c.gone.Has)
@@ -255,7 +255,7 @@ func TestAnOldNotaryDoesNotReviveTheOriginalOfAClone(t *testing.T) {
 
 func TestARebootedNotaryCountsAgainAfterAHeartbeat(t *testing.T) {
 	b := newBranch(five)
-	b.at(3).epoch++
+	b.at(3).era++
 	ticket := b.promise(1)
 	b.ask(3, 4, 5)
 	b.ask(3, 4, 5)

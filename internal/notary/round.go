@@ -34,7 +34,7 @@ type Rounds struct {
 	first, last uint64
 	// accepted is the highest number at or above which a majority has accepted a probe.
 	accepted uint64
-	// doubtedFrom is the number of the last probe when a notary last showed a new epoch.
+	// doubtedFrom is the number of the last probe when a notary last showed a new era.
 	doubtedFrom uint64
 	// vouched is the same, but leaves out the answers of notaries that may miss a ban.
 	vouched uint64
@@ -48,14 +48,14 @@ type Rounds struct {
 type progress struct {
 	// accepted and vouched are numbers of probes, and synced is the serial of a mark.
 	accepted, vouched, synced uint64
-	epoch                     uint64
+	era                       uint64
 }
 
 // NewRounds takes what is on the node's disk. first is random, so that an answer which was meant
 // for an earlier process does not count.
 func NewRounds(secret incarnation.Secret, standing Standing, chain Chain, first uint64) *Rounds {
-	if standing.Epochs == nil {
-		standing.Epochs = map[uint64]uint64{}
+	if standing.Eras == nil {
+		standing.Eras = map[uint64]uint64{}
 	}
 	return &Rounds{
 		secret: secret, standing: standing, notaries: standing.Notaries(), chain: chain,
@@ -70,16 +70,16 @@ func (r *Rounds) Assignment() seats.Assignment { return r.standing.Assignment }
 // Notaries returns all who must be sent a probe.
 func (r *Rounds) Notaries() seats.Seats { return r.notaries }
 
-// Epoch is for this node's own answers as a notary.
-func (r *Rounds) Epoch() uint64 { return r.standing.Epoch }
+// Era is for this node's own answers as a notary.
+func (r *Rounds) Era() uint64 { return r.standing.Era }
 
 // IsVerified says whether the node may take part in its ranges.
 func (r *Rounds) IsVerified() bool { return !r.standing.IsUnverified }
 
-// Doubt notes a start that could not prove the disk current. epoch has never been used before.
-func (r *Rounds) Doubt(epoch uint64) {
+// Doubt notes a start that could not prove the disk current. era has never been used before.
+func (r *Rounds) Doubt(era uint64) {
 	r.standing.IsUnverified = true
-	r.standing.Epoch = epoch
+	r.standing.Era = era
 	r.isUnsaved = true
 }
 
@@ -106,7 +106,7 @@ func (r *Rounds) reseat() {
 	r.isUnsaved = true
 	r.notaries = r.standing.Notaries()
 	maps.DeleteFunc(r.heard, func(id uint64, _ progress) bool { return !r.notaries.Has(id) })
-	maps.DeleteFunc(r.standing.Epochs, func(id, _ uint64) bool { return !r.notaries.Has(id) })
+	maps.DeleteFunc(r.standing.Eras, func(id, _ uint64) bool { return !r.notaries.Has(id) })
 }
 
 // NoteGone takes which of the notaries are lost or removed.
@@ -230,7 +230,7 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 	if a.Number <= r.first || a.Number > r.last || !r.notaries.Has(from) {
 		return nil
 	}
-	if from == seats.Log && a.Epoch < r.standing.Epochs[seats.Log] {
+	if from == seats.Log && a.Era < r.standing.Eras[seats.Log] {
 		return nil // A group that has been replaced may still run, but no later start would ask it.
 	}
 	if !a.IsAccepted {
@@ -245,14 +245,14 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 		return nil // The probe was overtaken by a later one, or the notary lies.
 	}
 	p := r.heard[from]
-	if a.Number < p.accepted && a.Epoch != p.epoch {
+	if a.Number < p.accepted && a.Era != p.era {
 		return nil // It is a late answer from before the notary's restart.
 	}
-	if a.Epoch != p.epoch && a.Epoch != r.standing.Epochs[from] {
+	if a.Era != p.era && a.Era != r.standing.Eras[from] {
 		r.doubtedFrom = r.last
 	}
 	p.accepted = max(p.accepted, a.Number)
-	p.epoch = a.Epoch
+	p.era = a.Era
 	if !a.MayMissBans {
 		p.vouched = max(p.vouched, a.Number)
 	}
@@ -265,17 +265,17 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 }
 
 // Trust takes a ticket from AfterNow, after which the coordinator of this generation has said that
-// the process is still the node's latest. No clone had been started, so a notary whose new epoch
-// was known by then cannot have forgotten one. The generation is the epoch of the log, which a
+// the process is still the node's latest. No clone had been started, so a notary whose new era
+// was known by then cannot have forgotten one. The generation is the era of the log, which a
 // healthy node never asks.
 func (r *Rounds) Trust(t Ticket, generation uint64) {
 	if !r.IsVerified() || t.probe <= r.doubtedFrom+1 {
 		return
 	}
-	r.learnEpochs()
-	if r.notaries.Has(seats.Log) && r.standing.Epochs[seats.Log] < generation {
+	r.learnEras()
+	if r.notaries.Has(seats.Log) && r.standing.Eras[seats.Log] < generation {
 		delete(r.heard, seats.Log)
-		r.standing.Epochs[seats.Log] = generation
+		r.standing.Eras[seats.Log] = generation
 		r.isUnsaved = true
 	}
 	r.count()
@@ -292,18 +292,18 @@ func (r *Rounds) GiveUpFormer() {
 	}
 }
 
-// isInDoubt says that a notary may have forgotten a mark since this disk last stored its epoch.
+// isInDoubt says that a notary may have forgotten a mark since this disk last stored its era.
 func (r *Rounds) isInDoubt(notary uint64) bool {
-	known, isKnown := r.standing.Epochs[notary]
+	known, isKnown := r.standing.Eras[notary]
 	p, wasHeard := r.heard[notary]
-	return wasHeard && p.epoch != known && (isKnown || !r.IsVerified())
+	return wasHeard && p.era != known && (isKnown || !r.IsVerified())
 }
 
-// learnEpochs ends every doubt.
-func (r *Rounds) learnEpochs() {
+// learnEras ends every doubt.
+func (r *Rounds) learnEras() {
 	for _, notary := range r.notaries {
-		if p, wasHeard := r.heard[notary]; wasHeard && r.standing.Epochs[notary] != p.epoch {
-			r.standing.Epochs[notary] = p.epoch
+		if p, wasHeard := r.heard[notary]; wasHeard && r.standing.Eras[notary] != p.era {
+			r.standing.Eras[notary] = p.era
 			r.isUnsaved = true
 		}
 	}
@@ -316,7 +316,7 @@ func (r *Rounds) count() {
 	if !hasDoubts || r.isBranchAccepted() {
 		r.isUnsaved = r.isUnsaved || s.IsUnverified
 		s.IsUnverified = false
-		r.learnEpochs()
+		r.learnEras()
 	}
 	if s.IsUnverified {
 		return

@@ -22,9 +22,9 @@ type Standing struct {
 	// IsUnverified is set from a start that could not prove the disk current, until the notaries
 	// have accepted it.
 	IsUnverified bool `json:",omitempty"`
-	// Epoch is this node's own, for its answers as a notary. Epochs has the last of each notary.
-	Epoch  uint64
-	Epochs map[uint64]uint64 `json:",omitempty"`
+	// Era is this node's own, for its answers as a notary. Eras has the last of each notary.
+	Era  uint64
+	Eras map[uint64]uint64 `json:",omitempty"`
 }
 
 // Notaries returns all who are asked, in ascending order.
@@ -34,10 +34,10 @@ func (s *Standing) Notaries() seats.Seats {
 	return slices.Compact(all)
 }
 
-// MayRelay says whether a node with these seats may reach the log through its other notaries. With
-// three, one dead node and one cut link would otherwise stop it. The price is that a notary which
-// lies can speak for two seats.
-func MayRelay(s seats.Seats) bool { return len(s) == 3 && s.Has(seats.Log) }
+// MayForward says whether a node with these seats may reach the log through its other notaries.
+// With three, one dead node and one cut link would otherwise stop it. The price is that a notary
+// which lies can speak for two seats.
+func MayForward(s seats.Seats) bool { return len(s) == 3 && s.Has(seats.Log) }
 
 // test picks out some of a node's notaries.
 type test = func(notary uint64) bool
@@ -49,9 +49,9 @@ func (s *Standing) isQuorum(agrees, isGone test) bool {
 }
 
 // verifies says whether the notaries that accept an unverified disk are enough to rule out that a
-// majority has countersigned a later mark. isSound picks those whose epoch the disk knows. They
+// majority has countersigned a later mark. isSound picks those whose era the disk knows. They
 // have forgotten nothing since it was written. Of the other nodes one may have, and so may the log,
-// whose epoch changes only when it is restored.
+// whose era changes only when it is restored.
 func verifies(list seats.Seats, accepts, isSound, isGone test) bool {
 	unheard := len(list) - list.Count(accepts)
 	isSuspect := func(notary uint64) bool { return accepts(notary) && !isSound(notary) }

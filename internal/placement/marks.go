@@ -52,7 +52,7 @@ func (l *Leader) Notarize(
 	ctx context.Context, id rangemap.NodeID, probe notary.Probe,
 ) (notary.Answer, error) {
 	caller := trust.CallerFrom(ctx)
-	relays := l.seats.of(id).Seats
+	own := l.seats.of(id).Seats
 	err := l.withMap(func(*rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
@@ -61,10 +61,10 @@ func (l *Leader) Notarize(
 		if node.record.gone() || node.record.BannedBy != 0 {
 			return fmt.Errorf("%w: node %d has been given up", ErrRefused, id)
 		}
-		for _, relay := range relays.Nodes() {
-			other := l.nodes[rangemap.NodeID(relay)]
-			mayRelay := notary.MayRelay(relays) && other != nil && !other.record.gone()
-			if mayRelay && other.record.checkHolder(caller) == nil {
+		for _, forwarder := range own.Nodes() {
+			other := l.nodes[rangemap.NodeID(forwarder)]
+			mayForward := notary.MayForward(own) && other != nil && !other.record.gone()
+			if mayForward && other.record.checkHolder(caller) == nil {
 				return nil
 			}
 		}
@@ -89,6 +89,6 @@ func (l *Leader) Notarize(
 	m.held = next
 	// Only a restore or a recovery can make the log forget, and each begins a generation.
 	return notary.Answer{
-		Number: probe.Number, IsAccepted: isAccepted, Held: next, Epoch: l.fence.Generation,
+		Number: probe.Number, IsAccepted: isAccepted, Held: next, Era: l.fence.Generation,
 	}, nil
 }

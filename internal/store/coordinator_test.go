@@ -315,7 +315,7 @@ func (p *fakeCoordinator) notarize(node uint64, probe notary.Probe) *pdpb.GetSto
 	p.marks[node] = held
 	answer := &pdpb.GetStoreResponse{Header: p.header()}
 	pdext.SetNotaryAnswer(answer,
-		notary.Answer{Number: probe.Number, IsAccepted: ok, Held: held, Epoch: p.fence.Generation})
+		notary.Answer{Number: probe.Number, IsAccepted: ok, Held: held, Era: p.fence.Generation})
 	return answer
 }
 

@@ -28,8 +28,8 @@ const (
 	// logPausePerNode, times the number of storage nodes, is the least time between two of one
 	// node's calls. The whole cluster thus makes at most 10,000 a second.
 	logPausePerNode = 100 * time.Microsecond
-	// relayTicks is how long a round may take before the log is also asked through the notaries.
-	relayTicks = ticksPerSecond / 2
+	// forwardTicks is how long a round may take before the log is also asked through the notaries.
+	forwardTicks = ticksPerSecond / 2
 )
 
 // logSeat is guarded by notaries.mu.
@@ -44,17 +44,17 @@ type logSeat struct {
 	timedAt, lastTook time.Duration
 	// generation is the one that granted this incarnation.
 	generation uint64
-	// isRelayed is set from when a round is very late, until a direct call or the nodes pass one.
-	isRelayed bool
-	// toRelay has the latest probe of each node that this one is to pass on.
-	toRelay  map[uint64]notary.Probe
-	relayDue chan struct{}
+	// isForwarded is set from when a round is very late, until a direct call or the nodes pass one.
+	isForwarded bool
+	// toForward has the latest probe of each node that this one is to pass on.
+	toForward  map[uint64]notary.Probe
+	forwardDue chan struct{}
 }
 
 func newLogSeat(generation uint64) logSeat {
 	return logSeat{
 		due: make(chan struct{}, 1), generation: generation,
-		toRelay: map[uint64]notary.Probe{}, relayDue: make(chan struct{}, 1),
+		toForward: map[uint64]notary.Probe{}, forwardDue: make(chan struct{}, 1),
 	}
 }
 
@@ -72,7 +72,7 @@ func (l *logSeat) timeNodes(rounds *notary.Rounds, now func() time.Duration) {
 	if l.timed != (notary.Ticket{}) && rounds.NodesSuffice(l.timed) {
 		l.timed = notary.Ticket{}
 		l.lastTook = now() - l.timedAt
-		l.isRelayed = false
+		l.isForwarded = false
 	}
 }
 
@@ -146,55 +146,56 @@ func (s *notaries) hearLog(answer notary.Answer) {
 	s.hear(seats.Log, answer)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.log.isRelayed = false
+	s.log.isForwarded = false
 }
 
-// askForRelay needs s.mu to be held.
-func (s *notaries) askForRelay(probe notary.Probe) {
-	if own := s.rounds.Assignment().Seats; s.log.isRelayed && notary.MayRelay(own) {
+// askToForward needs s.mu to be held.
+func (s *notaries) askToForward(probe notary.Probe) {
+	if own := s.rounds.Assignment().Seats; s.log.isForwarded && notary.MayForward(own) {
 		for _, node := range own.Nodes() {
-			s.send(node, message{Kind: kindRelayProbe, Body: probe.Append(nil)}.encode())
+			s.send(node, message{Kind: kindForwardProbe, Body: probe.Append(nil)}.encode())
 		}
 	}
 }
 
-// takeForRelay leaves it to the coordinator to check that this node has one of the sender's seats.
-func (s *notaries) takeForRelay(from uint64, body []byte) error {
+// takeToForward leaves it to the coordinator to check that this is the sender's notary.
+func (s *notaries) takeToForward(from uint64, body []byte) error {
 	probe, err := notary.ReadProbe(body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, waits := s.log.toRelay[from]; err == nil && (waits || len(s.log.toRelay) < seats.Max) {
-		s.log.toRelay[from] = probe
-		signal(s.log.relayDue)
+	_, waits := s.log.toForward[from]
+	if err == nil && (waits || len(s.log.toForward) < seats.Max) {
+		s.log.toForward[from] = probe
+		signal(s.log.forwardDue)
 	}
 	return err
 }
 
-// relayProbes passes other nodes' probes on to the log, one at a time.
-func (s *session) relayProbes(ctx context.Context) error {
+// forwardProbes passes other nodes' probes on to the log, one at a time.
+func (s *session) forwardProbes(ctx context.Context) error {
 	own := s.node.notaries
 	for {
 		select {
-		case <-own.log.relayDue:
+		case <-own.log.forwardDue:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		own.mu.Lock()
-		probes := maps.Clone(own.log.toRelay)
-		clear(own.log.toRelay)
+		probes := maps.Clone(own.log.toForward)
+		clear(own.log.toForward)
 		own.mu.Unlock()
 		for node, probe := range probes {
 			s.callLog(ctx, node, probe, func(a notary.Answer) {
-				own.send(node, message{Kind: kindRelayedAnswer, Body: a.Append(nil)}.encode())
+				own.send(node, message{Kind: kindForwardedAnswer, Body: a.Append(nil)}.encode())
 			})
 		}
 	}
 }
 
-func (s *notaries) takeRelayed(from uint64, body []byte) error {
+func (s *notaries) takeForwarded(from uint64, body []byte) error {
 	answer, err := notary.ReadAnswer(body)
 	own := s.assignment().Seats
-	if err == nil && notary.MayRelay(own) && slices.Contains(own.Nodes(), from) {
+	if err == nil && notary.MayForward(own) && slices.Contains(own.Nodes(), from) {
 		s.hear(seats.Log, answer)
 	}
 	return err

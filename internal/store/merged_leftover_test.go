@@ -45,7 +45,7 @@ func TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit(t *testing.T) {
 			name = "node 3 crashes just before the merge ends"
 		}
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 3, 2)
+			c := newClusterForPartitions(t, 3, 2)
 			left := testKey(0)
 			right := testKey(1)
 			c.lead(left, 1)

@@ -86,7 +86,7 @@ func hasNotaries(d *disk) bool {
 func loadNotaries(
 	d *disk, history incarnation.History, first uint64, now func() time.Duration,
 ) *notaries {
-	standing := notary.Standing{Epoch: history.Current.Run}
+	standing := notary.Standing{Era: history.Current.Run}
 	d.get(key(keyStanding), func(value []byte) error { return json.Unmarshal(value, &standing) })
 	var chain notary.Chain
 	d.get(key(keyChain), func(value []byte) (err error) {
@@ -309,7 +309,7 @@ func (s *notaries) probe(isUrgent bool) {
 	}
 	if s.rounds.Notaries().Has(seats.Log) {
 		s.log.offer(probe, s.rounds.Latest(), s.now())
-		s.askForRelay(probe)
+		s.askToForward(probe)
 	}
 }
 
@@ -363,7 +363,7 @@ func (s *notaries) takeProbe(from uint64, body []byte) error {
 
 // answer needs s.mu to be held.
 func (s *notaries) answer(to uint64, a notary.Answer) {
-	a.Epoch = s.rounds.Epoch()
+	a.Era = s.rounds.Era()
 	a.MayMissBans = !s.holdsLease() || !s.rounds.IsVerified()
 	s.send(to, message{Kind: kindNotarized, Body: a.Append(nil)}.encode())
 }
@@ -380,7 +380,7 @@ func (s *notaries) takeAnswer(from uint64, body []byte) error {
 func (s *notaries) hear(from uint64, answer notary.Answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if from == seats.Log && answer.Epoch < s.log.generation {
+	if from == seats.Log && answer.Era < s.log.generation {
 		return // That group was replaced before this process started.
 	}
 	if err := s.rounds.Hear(from, answer); err != nil {
@@ -420,7 +420,7 @@ func (s *notaries) wakeWaiters() {
 }
 
 // tick is for the loop. It repeats a round that may have been lost, and notices a stall. Even an
-// idle node makes a round each second, from which it learns its notaries' epochs.
+// idle node makes a round each second, from which it learns its notaries' eras.
 func (s *notaries) tick(now tick) {
 	if !s.isActive() {
 		return
@@ -433,7 +433,7 @@ func (s *notaries) tick(now tick) {
 		s.release()
 	}
 	isOverdue := !s.rounds.Passed(s.watched)
-	s.log.isRelayed = s.log.isRelayed || (isOverdue && now-s.watchedAt >= relayTicks)
+	s.log.isForwarded = s.log.isForwarded || (isOverdue && now-s.watchedAt >= forwardTicks)
 	if isFirst || isOverdue || now%ticksPerSecond == 0 {
 		s.probe(false)
 	}

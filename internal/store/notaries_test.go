@@ -424,8 +424,8 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			File: "serving.go", Old: "isMute := n.notaries.isStalled()", New: "isMute := false",
 			Says: "it is not so that another node leads",
 		}},
-		"relays": {"TestACutOffLeaderOfThreeNodes", mutant.Mutant{
-			File: "notaries.go", Old: "s.askForRelay(probe)", New: "",
+		"forwarding": {"TestACutOffLeaderOfThreeNodes", mutant.Mutant{
+			File: "notaries.go", Old: "s.askToForward(probe)", New: "",
 			Says: "gave up waiting until a write",
 		}},
 		"a disk of level 1": {"TestADiskFromFormatLevel1", mutant.Mutant{

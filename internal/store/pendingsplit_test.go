@@ -41,7 +41,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 	if isRemoved {
 		nodes = 4
 	}
-	c := newCluster(t, nodes, 1)
+	c := newClusterForPartitions(t, nodes, 1)
 	left := []byte("a")
 	right := testKey(0)
 	first := c.hostOf(1)

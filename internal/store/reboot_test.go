@@ -46,5 +46,7 @@ func TestTheHasteAfterARebootIsMissedWhenRemoved(t *testing.T) {
 	mutant.Caught(t, "./internal/store", "^TestRangesResumeWithinTwoSeconds", "Raft's timeout",
 		mutant.Edit{
 			File: "internal/store/group.go", Old: "n.shouldCampaignAgain(r) {", New: "false {",
+		}, mutant.Edit{
+			File: "internal/store/receive.go", Old: "r.group.refusedIn = r.Term", New: "",
 		})
 }
