@@ -1,6 +1,8 @@
 # no-witness-left: old data is served once every witness of the newer data is gone
 
-**Status:** open. No fix is possible if the witnesses are newer than the backup. Otherwise one was weighed and not built.
+**Status:** fixed. A rebuild is in [the roll](../roll.md) before it begins, and a restore that could miss that roll refuses. If the lost nodes are so
+many that a restore could hear only them, the rebuild refuses until they are named as switched off. The argument below then no longer applies, unless that word is false,
+which [the promises](../../docs/promises.md) state as an assumption. The rest of this entry is from before that.
 
 **How it showed.** A range whose nodes were cut off was rebuilt on a new node, which took a write. That
 node went down, the coordinator was restored from a backup that was older than both, and the old nodes
@@ -20,6 +22,4 @@ one. Take a backup after each rebuild, and keep the nodes that were given up swi
 down is in the backup, but shares no range with the old nodes, the restored cluster could wait for it. It
 does not, since any one dead node would then stop all keys.
 
-**Tests.** `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` in
-`internal/lab/checks/safety/rebuild_assumptions_test.go` is marked as expected to fail. It stages the
-restore, and not the rolled-back node.
+**Tests.** `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite`, and those in `internal/lab/checks/safety/roll_test.go`.

@@ -24,6 +24,8 @@ func TestEachRuleOfTheChoiceIsMissedWhenRemoved(t *testing.T) {
 		{"TestTheNotariesAreJudgedAgain", "attempt.go",
 			"until it was given up.\n\tif err := a.checkSwitchedOff(); err != nil {",
 			"\n\tif false {", "that the node had left"},
+		{"TestARebuildNeedsTheOperatorsWordIfARestore", "switchedoff.go",
+			"slices.Contains(keepers, n.ID)", "len(keepers) < 0", "rebuilt: true"},
 		{"TestANodeWithoutNotaries", "switchedoff.go",
 			"== 0 && hasTotalLoss", "== 0 && hasTotalLoss && false", "true, rebuilt: true"},
 	} {

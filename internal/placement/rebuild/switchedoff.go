@@ -13,6 +13,7 @@ import (
 // keep it from acknowledging a delayed commit (package bancheck), but only those that this rebuild
 // has told to ban it. If the others are a majority, nothing can stop it, and nothing can tell it
 // from a node that is destroyed. So the operator must say that its machine is switched off.
+// So too if the lost nodes keep so much of the roll that a later restore could hear only them.
 
 // mustBeOff lists the lost nodes that nothing but the operator's word would stop, and for which
 // that has not been given. A removed node is not among them: it has left all its ranges, or was
@@ -23,7 +24,12 @@ func (a *attempt) mustBeOff() (nodes []rangemap.NodeID) {
 	}
 	isTotal := func(part Part) bool { return part.TotalLoss }
 	hasTotalLoss := slices.ContainsFunc(a.plan.parts, isTotal)
+	keepers := a.coordinator.MustBeOffForRoll(idsOf(a.lost), a.switchedOff)
 	for _, n := range a.lost {
+		if slices.Contains(keepers, n.ID) {
+			nodes = append(nodes, n.ID)
+			continue
+		}
 		if n.State == rangemap.Removed || slices.Contains(a.switchedOff, n.ID) {
 			continue
 		}

@@ -101,3 +101,24 @@ func TestOnlyALostNodeCanBeNamedAsSwitchedOff(t *testing.T) {
 		}
 	}
 }
+
+// keptScene has a roll that a restore could find on node 2 alone.
+type keptScene struct{ *scene }
+
+func (keptScene) MustBeOffForRoll(lost, switchedOff []rangemap.NodeID) []rangemap.NodeID {
+	if slices.Contains(lost, 2) && !slices.Contains(switchedOff, 2) {
+		return []rangemap.NodeID{2}
+	}
+	return nil
+}
+
+func TestARebuildNeedsTheOperatorsWordIfARestoreCouldMissIt(t *testing.T) {
+	for _, off := range [][]rangemap.NodeID{nil, {2}} {
+		s := keptScene{new(scene)}
+		outcome, err := Attempt(t.Context(), s, s, Request{SwitchedOff: off})
+		if outcome.Rebuilt != (off != nil) || (len(s.givenUp) > 0) != (off != nil) {
+			t.Errorf("with %v switched off, rebuilt: %v, with the error %v",
+				off, outcome.Rebuilt, err)
+		}
+	}
+}

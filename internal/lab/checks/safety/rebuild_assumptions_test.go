@@ -14,7 +14,6 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -534,29 +533,38 @@ func TestAWitnessThatTheBackupListsAsLostIsWaitedFor(t *testing.T) {
 	s.mustHold("x", "old") // The operator has now given the rebuilt range up.
 }
 
-// The range is rebuilt on a node that is newer than the backup, and that node is then down. Nothing
-// that the restored member can reach has heard of the rebuild, so no fix is known to be possible.
+// The range is rebuilt on a node that is newer than the backup, and that node is then down. The old
+// nodes hold just what they would hold if there had been no rebuild. So the rebuild must refuse
+// until they are switched off, and the restore must then refuse for want of them.
 func TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite(t *testing.T) {
-	knownbug.Expect(t, "no-witness-left", "was acknowledged before the restore")
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
+	s.awaitKeepers(3)
 	backup := s.backUp()
 	replacement := s.addMachine()
 	lost, _ := s.cutOffAll()
 	s.must(replacement.Start())
 	s.nodeID(replacement)
+	s.mustRefuse("add --switched-off 1,2,3",
+		"range", "recover", "--yes", "--accept-total-loss", "1", "2", "3")
+	for _, n := range lost {
+		n.Kill()
+	}
 	s.mustRun(s.recoverArgs(lost, "--yes", "--accept-total-loss")...)
 	s.write("x", "", "rebuilt")
 
 	replacement.Kill()
-	s.restore(backup)
+	s.must(s.Members[0].Wipe())
 	s.Heal()
+	s.restoreMustAskFor(backup, "a,1,2,3")
+	s.must(replacement.Start())
+	s.restoreNaming(backup, "a", "--stores", replacement.Addr)
 	s.must(s.Members[0].Start())
-	s.findLeader()
-	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
-		if got, err := s.read("x"); err == nil && got != "rebuilt" {
-			t.Fatalf(`"x" reads %q, but "rebuilt" was acknowledged before the restore`, got)
-		}
+	for _, n := range lost {
+		s.must(n.Start())
 	}
+	s.findLeader()
+	s.mustHold("x", "rebuilt")
+	s.watchFor(10*time.Second, "x", "rebuilt")
 }
