@@ -812,4 +812,6 @@ No second reader has checked these yet. No limit, timeout or seed was changed.
 | Tests, torture and the group simulator run `recover` and `restore` again with the `--switched-off` that a refusal asks for. | `--yes` used to accept the same risk. The refusals are tested by `TestRecoverRefusesWhileAnOldMajorityCouldGoOn` and `TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild`. |
 | The tests that begin with `labtest.AtFirstLevel` run at format level 1, with their steps unchanged. | They test witnesses, bans on a node's word and floors from nodes' writes, which now run only without a roll. At level 2 they are succeeded by `roll_test.go` in `safety`, `groupsim` and `recovery`. |
 | The marked `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` and `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` have storage nodes that keep a roll. | Without any, the first is refused, and the second is an assumption of P1. The first now runs for a minute longer, and the second also with clocks an hour behind. |
+| The marked `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` requires both refusals, switches the old nodes off, and restores with the new one. | Its old steps are now refused twice. It still demands that the rebuilt value is read after the old nodes have returned. |
+| With storage nodes, torture's `forgotten-majority` and `old-member-meets-stale` confirm a change of settings while one member is cut off. | They still demand silence. Survivors that lack nothing but ceilings now rightly recover by themselves. |
 | The marked `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` starts the nodes before the restore, and names the lost one. | The command now refuses to run without the keepers. The test no longer allows `node remove`. |

@@ -29,6 +29,16 @@ Only the chosen one in each row was built. The others were weighed on paper.
 | A group of one or two | No reserve | The reserve for any group that is whole. A copy of an only voter could then recover beside the original. |
 | IDs beyond the horizon | They wait, but for a new node's and a rebuild's ballot | No exception. A cluster whose keepers were all lost could then get no new node, and so no new roll. |
 
+## Recovering without an operator
+
+A member that has rebooted cannot show that its disk is current, so a majority with such a member waited for the missing one, or for a person. The roll has the position of the
+log, and so shows whether the survivors' best log is complete. They then run `recover` themselves.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What is confirmed after the last roll | A change that a client is told of waits for a roll, unless every member has it. | Nothing waits. A snapshot from the last 5 s could then lose a confirmed rule unseen. Or every commit waits. A node could then not register while the keepers are away, and `range recover` needs it to. |
+| When the survivors promise | Once the horizon has under 2 s to run | At once. The wait is as long, and a member that was only slow to boot could no longer spare the new generation. |
+
 ## What went wrong on the way
 
 - **Quorum checks shared their fate with timestamps.** They travel in the same poll, so a leader at its horizon would have refused heartbeats and `range recover` too,
@@ -47,5 +57,7 @@ Only the chosen one in each row was built. The others were weighed on paper.
 - With three or four keepers, a recovery needs all of them, or the operator's word. So a machine that has both a member and a keeper still needs a person if it is lost in a power cut.
 - A `restore` that is interrupted after its promises leaves the keepers refusing every generation that was restored before it, until it is run again.
 - A node's ID that is given beyond the horizon, and reaches no roll, could be given again after a restore under slow clocks. The restore asks every node that it finds for its ID.
+- An old majority that has stopped its timestamps still confirms routes and heartbeats, since it cannot tell that it has been replaced. P4 assumes that no node which a rebuild gives up reaches it.
+- A member's entries about incarnations and notaries' marks may be lost by a recovery without an operator, if a survivor has an old disk. Any recovery may lose those, and a new generation does not rely on them.
 - The model has no excused keepers and no time. The simulator has time, but excuses nobody. Only the tests on real processes do.
 - Witnesses, bans on a node's word and the checks of clocks stay for clusters without a roll.

@@ -37,6 +37,8 @@ type Settler interface {
 	// Await returns once a settled roll has all that was committed before the call. It fails if the
 	// term of that fence ends first.
 	Await(context.Context, leadership.Fence) error
+	// AwaitDurable is Await, but returns as soon as every member has stored as much.
+	AwaitDurable(context.Context, leadership.Fence) error
 	// HorizonID is the last ID that may be handed out.
 	HorizonID() uint64
 }
@@ -48,6 +50,23 @@ func (l *Leader) AwaitRoll(ctx context.Context) error {
 		return nil
 	}
 	return l.asNotLeader(ctx, l.settler.Await(ctx, l.fence))
+}
+
+// AwaitDurable returns once the members cannot recover by themselves without all that has been
+// committed so far: either every member has it, or the roll shows a log that lacks it to be old.
+func (l *Leader) AwaitDurable(ctx context.Context) error {
+	if l.settler == nil {
+		return nil
+	}
+	return l.asNotLeader(ctx, l.settler.AwaitDurable(ctx, l.fence))
+}
+
+// decide is change for what a client or an operator is told is saved, and nobody would send again.
+func (l *Leader) decide(ctx context.Context, do func() error) error {
+	if err := l.change(ctx, do); err != nil {
+		return err
+	}
+	return l.AwaitDurable(ctx)
 }
 
 // MustBeOffForRoll returns the lost nodes that an operator has yet to name as switched off. It is

@@ -53,16 +53,27 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	self := s.member.Status().Addr
-	members := append(request.Members, self)
 	orders := recovery.Orders{
 		Ignored: request.Ignored, GivenUp: request.GivenUp, Confirmed: request.Revoked,
 		SwitchedOff: request.SwitchedOff,
 	}
+	survey, plan, err := s.planRecovery(r.Context(), request, orders)
+	if err != nil || request.DryRun {
+		return plan, err
+	}
+	return s.carryOut(r.Context(), survey, plan)
+}
+
+// planRecovery is the first phase of a recovery. It changes nothing.
+func (s *Server) planRecovery(
+	ctx context.Context, request admin.Recover, orders recovery.Orders,
+) (recovery.Survey, recovery.Plan, error) {
+	self := s.member.Status().Addr
+	members := append(request.Members, self)
 	cluster := s.member.Status().Cluster
-	survey := recovery.Ask(r.Context(), s.dialer, cluster, members, request.Nodes, orders)
-	if r.Context().Err() != nil || survey.Members[self] == nil {
-		return nil, httpjson.Errorf(http.StatusConflict,
+	survey := recovery.Ask(ctx, s.dialer, cluster, members, request.Nodes, orders)
+	if ctx.Err() != nil || survey.Members[self] == nil {
+		return survey, recovery.Plan{}, httpjson.Errorf(http.StatusConflict,
 			"%s could not finish collecting the state of the members and storage nodes, "+
 				"so nothing was changed: check its network, and that its certificate has not "+
 				"been revoked, and try again%s",
@@ -72,24 +83,29 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	if err == nil && !request.AcceptSlowClocks {
 		err = survey.CheckClocks(plan)
 	}
-	if err != nil || request.DryRun {
-		return plan, httpjson.AsRefusal(err)
-	}
+	return survey, plan, httpjson.AsRefusal(err)
+}
+
+// carryOut is the second phase. It ends the old group, and returns the final plan.
+func (s *Server) carryOut(
+	ctx context.Context, survey recovery.Survey, plan recovery.Plan,
+) (recovery.Plan, error) {
+	self := s.member.Status().Addr
 	listed, _ := plan.State.Members.Find(leadership.IDOf(s.member.Status().Name))
 	if listed.Addr != self {
-		return nil, httpjson.Errorf(http.StatusConflict,
+		return plan, httpjson.Errorf(http.StatusConflict,
 			"%s is not a member of the group: run the command with the --addr of one of %s",
 			self, plan.State.Members)
 	}
 	surveyed := survey.Members[self].Status.Generation
 	// The promise ends the old group. From here on we must finish even if the operator's command is
 	// interrupted, so the context no longer follows the request's.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), recovery.PromiseTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recovery.PromiseTimeout)
 	defer cancel()
-	err = s.member.Promise(ctx, plan.Cluster, surveyed, plan.Generation,
+	err := s.member.Promise(ctx, plan.Cluster, surveyed, plan.Generation,
 		survey.Survivors(plan.Cluster))
 	if err != nil {
-		return nil, httpjson.AsRefusal(err)
+		return plan, httpjson.AsRefusal(err)
 	}
 	first := plan
 	plan, err = survey.AwaitPromises(ctx, s.dialer, first,
@@ -103,7 +119,7 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 		err = s.member.Recover(ctx, plan.State, plan.Term)
 	}
 	if err != nil && !errors.Is(err, leadership.ErrOvertaken) {
-		return nil, fmt.Errorf("the old group has been ended, but the new one has not begun: %v; "+
+		return plan, fmt.Errorf("the old group has been ended, but the new one has not begun: %v; "+
 			"fix that or stop the member, and run `meridian recover` again%s",
 			err, survey.WhoIsSlow())
 	}

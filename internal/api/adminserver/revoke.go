@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
@@ -67,7 +68,20 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 	if err == nil && !slices.Contains(rolesWithoutSecret, request.Role) {
 		err = s.renewSecret(r.Context(), term)
 	}
+	if err == nil {
+		s.awaitRoll(r.Context())
+	}
 	return json.RawMessage(encoded), err
+}
+
+// awaitRoll gives the keepers a moment to store a revocation, so that no restore forgets it. It is
+// in force either way, and the command names the storage nodes that have yet to confirm it.
+func (s *Server) awaitRoll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if leader, err := s.placement.Leader(ctx); err == nil {
+		_ = leader.AwaitRoll(ctx)
+	}
 }
 
 // rolesWithoutSecret cannot read the log. A bare serial number may be of any role.

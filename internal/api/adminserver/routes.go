@@ -56,9 +56,9 @@ func (s *Server) routes() []router.Route {
 		// Members.
 		route("GET /api/group", readers, atLeader(s.status)),
 		route("POST /api/handover", admins, atLeader(s.handover)),
-		route("POST /api/prefer", admins, atLeader(s.prefer)),
-		route("POST /api/members", admins, atLeader(s.addMember)),
-		route("POST /api/members/{name}/remove", admins, atLeader(s.removeMember)),
+		route("POST /api/prefer", admins, atLeader(s.durably(s.prefer))),
+		route("POST /api/members", admins, atLeader(s.durably(s.addMember))),
+		route("POST /api/members/{name}/remove", admins, atLeader(s.durably(s.removeMember))),
 		route("POST "+admin.FinalizePath, admins, atLeader(s.finalizeUpgrade)),
 
 		// Founding, backup and recovery.
@@ -102,7 +102,7 @@ func (s *Server) routes() []router.Route {
 		// Certificates.
 		route("GET /api/revoked", readers, atLeader(s.revoked)),
 		route("GET "+admin.EndorsersPath, admins, atLeader(s.endorsers)),
-		route("POST /api/revoke", admins, atLeader(s.revoke)),
+		route("POST /api/revoke", admins, atLeader(s.durably(s.revoke))),
 	}
 	return slices.Concat(own, s.pdWriteRoutes(),
 		pdhttp.Routes(s.router, s.member, s.placement, s.dialer.Identity))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -121,6 +122,13 @@ func (n *Node) timestampsEnd() time.Duration {
 		return 0
 	}
 	return end
+}
+
+// IsOnEveryMember says whether every member, learners too, has stored the log up to an index. Only
+// a leader can know that.
+func (n *Node) IsOnEveryMember(index uint64) bool {
+	lacksIt := func(m Member) bool { return n.matched(m.Voter) < index }
+	return n.serving() && !slices.ContainsFunc(n.state.Members, lacksIt)
 }
 
 // HorizonState says what a horizon that has run out means for timestamps.

@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 // emptyCommits lets all who wait in confirmByCommit share the next entry.
@@ -37,4 +39,15 @@ func (t *Term) confirmByCommit(ctx context.Context) error {
 	}
 	c.committed = number
 	return nil
+}
+
+// IsOnEveryMember says whether every member has stored the log up to an index. It is false too if
+// the term or the context has ended.
+func (t *Term) IsOnEveryMember(ctx context.Context, index uint64) bool {
+	return t.member.call(ctx, func(leadership.Time) error {
+		if t.member.published.Load().term != t || !t.member.node.IsOnEveryMember(index) {
+			return ErrNotLeader
+		}
+		return nil
+	}) == nil
 }

@@ -4,6 +4,7 @@ package rollpush
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"reflect"
@@ -18,8 +19,13 @@ import (
 	"github.com/ledgerline/meridian/internal/roll"
 )
 
-// stepEvery is how soon a change of the log is noticed if nobody waits for it.
-const stepEvery = 100 * time.Millisecond
+const (
+	// stepEvery is how soon a change of the log is noticed if nobody waits for it.
+	stepEvery = 100 * time.Millisecond
+	// laggardWait is about how long AwaitDurable waits for the members before it asks for a roll.
+	laggardWait    = 8 * time.Millisecond
+	smallGroupWait = time.Second
+)
 
 // Pusher renews the roll whenever its member leads. It is safe for concurrent use.
 type Pusher struct {
@@ -204,7 +210,45 @@ func (p *Pusher) Await(ctx context.Context, fence leadership.Fence) error {
 	if err != nil || term.Fence() != fence {
 		return member.ErrNotLeader
 	}
-	index := p.member.State().Index
+	return p.await(ctx, term, p.member.State().Index)
+}
+
+// AwaitDurable is that of placement.Settler.
+func (p *Pusher) AwaitDurable(ctx context.Context, fence leadership.Fence) error {
+	term, err := p.member.Term()
+	if err != nil || term.Fence() != fence {
+		return member.ErrNotLeader
+	}
+	state := p.member.State()
+	if roll.Covers(state, state.Index) {
+		return nil // The cluster keeps no roll.
+	}
+	if len(state.Members) < 3 {
+		// One old disk is half of such a group, which is beyond the promises. The roll covers it
+		// all the same, unless the keepers are away.
+		briefly, cancel := context.WithTimeout(ctx, smallGroupWait)
+		defer cancel()
+		_ = p.await(briefly, term, state.Index)
+	}
+	// The slowest member usually has the entry a moment after the majority, which spares a roll.
+	for pause := time.Millisecond; pause < laggardWait; pause *= 2 {
+		if term.IsOnEveryMember(ctx, state.Index) {
+			return nil
+		}
+		time.Sleep(pause)
+	}
+	for !term.IsOnEveryMember(ctx, state.Index) {
+		briefly, cancel := context.WithTimeout(ctx, stepEvery)
+		err := p.await(briefly, term, state.Index)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Pusher) await(ctx context.Context, term *member.Term, index uint64) error {
 	for {
 		committed := p.want(term, index)
 		if state := p.member.State(); roll.Covers(state, index) && p.leads(term) {

@@ -159,6 +159,14 @@ func (r *round) deposedLeader() {
 	n.Host.StartClocks()
 }
 
+// confirmAChange makes a log that lacks the latest entries incomplete. If it lacked only ceilings,
+// the roll would rightly let its members recover by themselves.
+func (r *round) confirmAChange() {
+	if r.storage != nil {
+		r.awaitUntil(r.storage.applySettings)
+	}
+}
+
 // forgottenMajority is the hard case of P7. Members A and B serve while C is cut off. Then A is
 // killed, B's disk is rolled back or wiped, and the cut heals. B and C are now a majority that
 // knows nothing of the timestamps that A and B gave out, so they must not answer.
@@ -177,6 +185,7 @@ func (r *round) forgottenMajority() {
 		r.must(n.Start())
 	}
 	r.awaitService(ahead)
+	r.confirmAChange()
 	r.wait(500*time.Millisecond, 2*time.Second)
 
 	for _, n := range lost {

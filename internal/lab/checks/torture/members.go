@@ -332,6 +332,7 @@ func (r *round) oldMemberMeetsStale() {
 	r.note("cut off %s", names(behind))
 	r.isolate(behind...)
 	r.awaitService(ahead)
+	r.confirmAChange()
 	r.waitOrHoldFaults(time.Second, 4*time.Second)
 	for _, n := range ahead[1:] {
 		r.note("kill %s", n.Name)
