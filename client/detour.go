@@ -48,6 +48,8 @@ type detours struct {
 	relays []string
 	// named are those of them that a member has named in answer to watchMembers.
 	named []string
+	// listed is the last argument of hearListed.
+	listed []string
 	// inUse is the detour that gave the last route. It is empty if that came directly.
 	inUse string
 	// waitingSince is when the first lookup since the last route was sent, or zero.
@@ -71,6 +73,19 @@ func (d *detours) hear(header string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.named = relays
+	d.use(nil)
+}
+
+// hearListed is hear for the relays in a member's roster, which seldom change.
+func (d *detours) hearListed(relays []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(relays) == 0 || slices.Equal(relays, d.listed) {
+		return
+	}
+	d.listed = slices.Clone(relays)
+	isUnusable := func(addr string) bool { return addr == "" || !isBareHost(addr) }
+	d.named = slices.DeleteFunc(slices.Clone(relays), isUnusable)
 	d.use(nil)
 }
 

@@ -86,6 +86,13 @@ func newGuard(
 	return g
 }
 
+// sharedGuard goes by a Client's list. The Client calls closeRefused when that changes or lapses.
+func sharedGuard(life context.Context, tally *revoked.Tally, watcher *revoked.Watcher) *guard {
+	g := &guard{life: life, tally: tally, watcher: watcher, open: map[*guardedConn]bool{}}
+	context.AfterFunc(life, g.closeRefused)
+	return g
+}
+
 func (g *guard) dial(ctx context.Context, addr string, config *tls.Config) (net.Conn, error) {
 	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {

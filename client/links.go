@@ -34,8 +34,12 @@ type links struct {
 	conns map[string]watchedConn
 	// lastFailure is why a session last failed to open, for Dial to report.
 	lastFailure error
-	verifier    verifier
-	keys        *keyring
+	// turnedAway is the latest reason that a frontend has given for refusing a session.
+	turnedAway error
+	// changed is closed by announceChange. It is nil while nobody waits for that.
+	changed  chan struct{}
+	verifier verifier
+	keys     *keyring
 	// now is the time of the call to Gateway.Tick that is in progress.
 	now time.Duration
 
@@ -58,6 +62,7 @@ func sessionOf(f *gateway.Frontend) *fastlane.CallerSession {
 func (l *links) Connect(f *gateway.Frontend) {
 	f.Session = l.caller.Link(l.life, f.Addr)
 	l.frontends = append(l.frontends, f)
+	l.announceChange()
 }
 
 func (l *links) Disconnect(f *gateway.Frontend) {
@@ -66,6 +71,7 @@ func (l *links) Disconnect(f *gateway.Frontend) {
 	l.unwatch(f.Addr)
 	i := slices.Index(l.frontends, f)
 	l.frontends = slices.Delete(l.frontends, i, i+1)
+	l.announceChange()
 }
 
 func (l *links) Check(f *gateway.Frontend) { linkOf(f).Check(nil) }
@@ -158,6 +164,9 @@ func (c *Client) start() {
 	c.links = links{life: c.life, caller: &c.caller, socket: c.socket, keys: &c.keys}
 	c.links.verifier = newVerifier()
 	c.links.conns = map[string]watchedConn{}
+	if c.tls != nil {
+		c.watchRevocations()
+	}
 	c.gateway = gateway.New[request](gateway.Config{
 		Network:    &c.links,
 		Seeds:      c.seeds,
@@ -181,6 +190,10 @@ func (c *Client) linkChanged(link *fastlane.Link, err error) {
 		return
 	}
 	now := c.now()
+	c.links.announceChange()
+	if errors.Is(err, fastlane.ErrRefused) {
+		c.links.turnedAway = fmt.Errorf("%s: %w", link.Addr, err)
+	}
 	if err != nil {
 		c.noteFailure(link.Addr, err)
 		c.gateway.Down(now, f)

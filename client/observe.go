@@ -45,6 +45,9 @@ type Stats struct {
 	Moves uint64
 	// Refusals counts the times that a relay was left because its answer could not be verified.
 	Refusals uint64
+	// TurnedAway is the latest reason that a frontend has given for refusing or ending a session,
+	// such as that it has no room. It is nil if none ever has.
+	TurnedAway error
 }
 
 // Stats returns the present totals. Unlike an observer, it also works while no answers come.
@@ -53,11 +56,12 @@ func (c *Client) Stats() Stats {
 	defer c.mu.Unlock()
 	totals := c.gateway.Stats()
 	stats := Stats{
-		Batches:  totals.Batches,
-		Retries:  totals.Retries,
-		Races:    totals.Races,
-		Moves:    totals.Moves,
-		Refusals: c.links.verifier.refused,
+		Batches:    totals.Batches,
+		Retries:    totals.Retries,
+		Races:      totals.Races,
+		Moves:      totals.Moves,
+		Refusals:   c.links.verifier.refused,
+		TurnedAway: c.links.turnedAway,
 	}
 	if current := c.gateway.Current(); current != nil {
 		stats.Frontend = current.Addr

@@ -2,13 +2,14 @@ package client
 
 // The thief of a member's certificate can answer at that member's address, and a member's answer
 // needs no proof. So with TLS the client follows the list of revoked certificates (package
-// revoked), opens no session before it has that list, and ends those of a certificate that is added
+// revoked), uses no session before it has that list, and ends those of a certificate that is added
 // to it.
 
 import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -17,7 +18,8 @@ import (
 	"github.com/ledgerline/meridian/client/revoked"
 )
 
-// watchRevocations must be called before the first session is dialled.
+// watchRevocations is called with the lock held, until the first links exist. Neither a poll nor a
+// dial gets far without that lock, so each finds the other in place.
 func (c *Client) watchRevocations() {
 	c.revoked = revoked.NewTally(c.seedsAt(c.seeds), func(_, _ []string) { c.endRevokedSessions() })
 	home := revoked.Home{
@@ -27,10 +29,9 @@ func (c *Client) watchRevocations() {
 		Roots:     func() *x509.CertPool { return c.tls.RootCAs },
 		Lapsed:    c.reportLapse,
 		Tunnel:    tunnelForList(c.tls),
+		Line:      c.lineTo,
 		Relays:    c.relaysInUse,
 	}
-	c.mu.Lock() // The watcher's first answer may come before Watch has returned.
-	defer c.mu.Unlock()
 	c.watcher = revoked.Watch(c.life, c.revoked, home, dialForList(c.tls), c.pinned)
 }
 
@@ -41,6 +42,7 @@ func (c *Client) hasLapsed(now time.Duration) bool {
 }
 
 func (c *Client) reportLapse() {
+	c.reviewRouters()
 	if c.observer != nil {
 		c.observer(Observation{Err: revoked.ErrLapsed})
 	}
@@ -94,6 +96,9 @@ func (c *Client) relaysInUse() (addrs []string) {
 			addrs = append(addrs, addr)
 		}
 	}
+	for _, r := range c.sharing.routers {
+		addrs = append(addrs, r.detours.toFollow()...)
+	}
 	return addrs
 }
 
@@ -119,10 +124,47 @@ func (c *Client) checkRevocation(conn *tls.Conn) error {
 	return nil
 }
 
-// admit decides whether a session may open on a connection, and if so keeps watch over it. A relay
-// waits for the members too, since only they can say that a key is a thief's.
-func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
-	if state := conn.ConnectionState(); !fastlane.MustProve(&state) {
+// accusedPause is how often a session with an accused member looks whether that has been cleared.
+const accusedPause = 50 * time.Millisecond
+
+// admit decides whether a session may serve, and if so keeps watch over its connection. The session
+// carries the watcher's polls meanwhile. That goes for an accused member's too, whose own list may
+// be what shows that its accuser is a thief.
+func (c *Client) admit(ctx context.Context, link *fastlane.Link, secured net.Conn) error {
+	conn := secured.(*tls.Conn)
+	state := conn.ConnectionState()
+	c.mu.Lock()
+	c.links.announceChange()
+	if err := c.watcher.CheckSecond(); errors.Is(err, revoked.ErrNoSecond) {
+		c.noteFailure(link.Addr, err) // Dial may give up before this call does.
+	}
+	c.mu.Unlock()
+	if err := c.awaitList(ctx, link.Addr, fastlane.MustProve(&state)); err != nil {
+		return err
+	}
+	cert := state.PeerCertificates[0]
+	for c.revoked.Refuses(cert) {
+		isHopeless := c.revoked.HasConfirmed(cert) || fastlane.MustProve(&state)
+		if isHopeless || !sleep(ctx, accusedPause) {
+			return errRevoked(cert)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if errors.Is(c.links.lastFailure, revoked.ErrNoSecond) {
+		c.links.lastFailure = nil
+	}
+	if err := ctx.Err(); err != nil {
+		return err // The link may have been closed, and another may have its address by now.
+	}
+	c.links.watch(link.Addr, conn)
+	return c.checkRevocation(conn)
+}
+
+// awaitList waits until the list of revocations rests on more than one member's word. A relay waits
+// for the members too, since only they can say that a key is a thief's.
+func (c *Client) awaitList(ctx context.Context, addr string, isRelay bool) error {
+	if !isRelay {
 		c.watcher.Add(addr)
 		if err := c.watcher.AwaitSurvey(ctx); err != nil {
 			return fmt.Errorf("no second member has said whether this one is revoked: %w", err)
@@ -130,16 +172,7 @@ func (c *Client) admit(ctx context.Context, addr string, conn *tls.Conn) error {
 	} else if err := c.watcher.AwaitFirstPolls(ctx); err != nil {
 		return fmt.Errorf("no member has said whether the keys are good: %w", err)
 	}
-	if err := c.watcher.AwaitSecond(ctx); err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err := ctx.Err(); err != nil {
-		return err // The link may have been closed, and another may have its address by now.
-	}
-	c.links.watch(addr, conn)
-	return c.checkRevocation(conn)
+	return c.watcher.AwaitSecond(ctx)
 }
 
 // watchedConn is a session's connection, which ends if the frontend's certificate is revoked or
@@ -169,6 +202,7 @@ func (l *links) unwatch(addr string) {
 }
 
 func (c *Client) endRevokedSessions() {
+	defer c.reviewRouters()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.chooseKeys()

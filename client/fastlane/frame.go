@@ -49,6 +49,10 @@ const (
 	Detour       // A DetourWord. It asks a member to make the quorum check for the sender.
 	DetourResult // The leader's PollReply, once a majority has confirmed it to that member.
 	Report       // A frontend's measurements of its links, in JSON. It has no answer.
+
+	Call   // An HTTP request's method and target. See call.go.
+	Result // A part of the answer to a Call.
+	Cancel // Nothing. The caller no longer waits for the Call with this serial.
 )
 
 // Frame is one message. An answer repeats the serial of its request, and a caller never uses a

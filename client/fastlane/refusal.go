@@ -3,6 +3,7 @@ package fastlane
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 )
 
@@ -16,6 +17,8 @@ const (
 	maxRefusalBytes  = 1 << 10
 	// demandsTLS is in that refusal if the port has TLS and the caller has not.
 	demandsTLS = "this cluster uses mutual TLS"
+	// portIsFull begins the refusal of a caller for which the port has no room.
+	portIsFull = "HTTP/1.0 503 "
 )
 
 // DemandsTLS says whether a plaintext HTTP answer is that of a port which demands TLS.
@@ -25,17 +28,21 @@ func DemandsTLS(answer []byte) bool { return bytes.Contains(answer, []byte(deman
 // like that, because its third byte is the version.
 func IsHTTPRefusal(start []byte) bool { return string(start) == httpRefusalStart }
 
-// explainRefusal is for a caller whose Hello got no Welcome. It returns ErrTLSRequired if that is
-// the reason, and otherwise the given error. It reads the rest of an HTTP answer, until the port
-// closes the connection or the handshake's deadline passes.
+// explainRefusal is for a caller whose Hello got no Welcome. If the port has said why, it returns
+// ErrTLSRequired or ErrRefused, and otherwise the given error. It reads the rest of an HTTP answer,
+// until the port closes the connection or the handshake's deadline passes.
 func (s *Session) explainRefusal(failure error) error {
 	start, _ := s.reader.Peek(min(s.reader.Buffered(), len(httpRefusalStart)))
-	if stateOf(s.conn) != nil || !IsHTTPRefusal(start) {
+	if !IsHTTPRefusal(start) {
 		return failure
 	}
 	answer, _ := io.ReadAll(io.LimitReader(s.reader, maxRefusalBytes))
-	if DemandsTLS(answer) {
+	if stateOf(s.conn) == nil && DemandsTLS(answer) {
 		return ErrTLSRequired
+	}
+	if bytes.HasPrefix(answer, []byte(portIsFull)) {
+		_, why, _ := bytes.Cut(answer, []byte("\r\n\r\n"))
+		return fmt.Errorf("%w: %s", ErrRefused, bytes.TrimSpace(why))
 	}
 	return failure
 }

@@ -16,6 +16,8 @@ const (
 	// maxUnsent is the most bytes that may wait for a peer that does not read. Beyond it the
 	// session is ended.
 	maxUnsent = 64 << 10
+	// maxKeptBuffer is the largest buffer in bytes that a charged session keeps while it is idle.
+	maxKeptBuffer = 2 << 10
 	// These bound the size in bytes of a frame on a connection, from a caller and from a frontend.
 	// A gateway is allowed little, so that it cannot make a frontend allocate much.
 	maxCallerFrame   = headerSize + frontendSize + MaxAddr
@@ -28,7 +30,7 @@ const (
 	keyLabel = "EXPORTER-meridian-fast-lane-1"
 )
 
-// ErrRefused is wrapped in the error for a Goodbye frame. Trying again will not help.
+// ErrRefused is wrapped in the error for a Goodbye frame, and for a port that has no room.
 var ErrRefused = errors.New("refused by the frontend")
 
 // Session is either end of a connection, with the keys for its datagrams.
@@ -38,6 +40,11 @@ type Session struct {
 	Features Features
 	// WantsPass tells a frontend that the caller has asked for a pass (see package proof).
 	WantsPass bool
+	// WantsCalls tells a frontend that the caller would like to make calls.
+	WantsCalls bool
+	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
+	// be sent. It may close the connection.
+	Charge func(bytes int)
 	// Pass is set and learned like Features, but a caller takes it only from a member.
 	Pass []byte
 	// MustProve tells the caller that the frontend's answers cannot be believed without a proof.
@@ -76,6 +83,10 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 		err = errors.New("a fast lane session starts with Hello")
 	}
 	s.WantsPass = Features(hello.Serial)&FeatureProofs != 0
+	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
+	if s.WantsCalls {
+		s.maxFrame = headerSize + MaxCall
+	}
 	if len(hello.Body) > 0 {
 		s.maxFrame = headerSize + MaxReport
 	}
@@ -92,12 +103,12 @@ func (s *Session) Welcome(cluster uint64) {
 }
 
 // open is the caller's side of the handshake.
-func open(conn net.Conn, frontend string) (s *Session, cluster uint64, err error) {
+func open(conn net.Conn, frontend string, wants Features) (s *Session, cluster uint64, err error) {
 	s = newSession(conn, maxFrontendFrame)
 	s.unsent = []byte(Magic)
 	hello := Frame{Kind: Hello, Body: []byte(frontend)}
 	if frontend == "" {
-		hello.Serial = uint64(FeatureProofs)
+		hello.Serial = uint64(FeatureProofs | wants)
 	}
 	s.Send(hello)
 	welcome, err := s.Read()
@@ -203,6 +214,9 @@ func (s *Session) End() { _ = s.conn.SetDeadline(time.Unix(1, 0)) }
 // queue appends a frame to unsent. It returns true if no goroutine is writing, and the caller must
 // then call flush.
 func (s *Session) queue(f Frame) (mustFlush bool) {
+	if s.Charge != nil {
+		s.Charge(2 + headerSize + len(f.Body))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.unsent) > maxUnsent {
@@ -232,6 +246,12 @@ func (s *Session) flushUnsent() {
 		s.mu.Unlock()
 		if _, err := s.conn.Write(s.spare); err != nil {
 			s.conn.Close() // Part of a frame may have gone, so nothing may follow it.
+		}
+		if s.Charge != nil {
+			s.Charge(-len(s.spare))
+			if cap(s.spare) > maxKeptBuffer {
+				s.spare = nil
+			}
 		}
 		s.mu.Lock()
 	}

@@ -38,7 +38,7 @@ func AcceptTunnel(conn net.Conn, member string) error {
 
 // FetchPass opens a session only for the pass in its Welcome, which is empty if there is none.
 func FetchPass(conn net.Conn) ([]byte, error) {
-	session, _, err := open(conn, "")
+	session, _, err := open(conn, "", 0)
 	if err != nil {
 		return nil, err
 	}

@@ -194,7 +194,7 @@ func TestThePublishedVectorsAreWhatTheCodeProduces(t *testing.T) {
 func openingBytes(t *testing.T) []byte {
 	gateway, frontend := net.Pipe()
 	defer frontend.Close()
-	go open(gateway, "")
+	go open(gateway, "", 0)
 	sent := make([]byte, len(Magic)+2+headerSize)
 	_, err := io.ReadFull(frontend, sent)
 	must(t, err)

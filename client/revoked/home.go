@@ -31,6 +31,8 @@ type Home struct {
 	Lapsed func()
 	// Tunnel, if set, connects to some member through the relay at an address. See tunnel.go.
 	Tunnel Dial
+	// Line, if set, says whether a session can carry the polls to an address. See line.go.
+	Line func(addr string) Line
 	// Relays, if set, returns the relays that the process uses. They need not be seeds.
 	Relays func() []string
 }

@@ -72,10 +72,7 @@ func (w *Watcher) meetRelay(addr string) {
 // NeedsTunnels says whether all the members that answer directly could be one thief, or the
 // second word is due or still lacking, for which not all of them may count.
 func (w *Watcher) NeedsTunnels() bool {
-	lacksSecond := w.awaitsFirstWord() || w.isDue()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.screen.home.Tunnel != nil && (lacksSecond || !w.tally.areEnoughAt(w.direct))
+	return w.screen.home.Tunnel != nil && !w.hearsEnoughDirectly()
 }
 
 // followRelays runs followRelay for each relay, for as long as tunnels are needed.

@@ -90,15 +90,11 @@ func Open(ctx context.Context, addrs []string, opts ...Option) (*DB, error) {
 	if o.certs != nil {
 		o.client = append(o.client, client.WithTLS(o.certs.CoordinatorTLS()))
 	}
-	router, err := client.NewRouter(addrs, o.client...)
-	if err != nil {
-		return nil, err
-	}
 	oracle, err := client.Dial(ctx, addrs, o.client...)
 	if err != nil {
-		router.Close()
 		return nil, err
 	}
+	router := oracle.NewRouter()
 	db := &DB{
 		certs:    o.certs,
 		oracle:   oracle,

@@ -26,6 +26,9 @@ const (
 	// plainConnBytes is about the most that a connection costs before its identity is charged.
 	// Connections may take half of the machine's memory at this price.
 	plainConnBytes = 192 << 10
+	// lightConnBytes is the price of a gateway's fast lane session, with its poll for revocations.
+	// Its heap and stacks were measured at 31 to 33 KiB (journal/one-connection.md).
+	lightConnBytes = 44 << 10
 	// maxIdle is how long a connection may carry no data either way before it is closed.
 	maxIdle = 15 * time.Minute
 )
@@ -37,9 +40,11 @@ const (
 // fairness). Members are exempt, so that they can always reach each other: a member never loses a
 // connection, and its new ones are always accepted.
 type connTable struct {
-	limit  int
-	memory [memoryKinds]memoryLimit
-	id     *trust.Identity
+	// The connections are at most limit in number, and cost at most limitBytes together.
+	limit      int
+	limitBytes int64
+	memory     [memoryKinds]memoryLimit
+	id         *trust.Identity
 
 	mu sync.Mutex
 	// open is nil once the port has closed.
@@ -53,6 +58,8 @@ type connTable struct {
 type accounts struct {
 	byOwner map[trust.Owner]*account
 	total   int
+	// bytes is the price of all these connections.
+	bytes int64
 }
 
 // account is what one identity has of a port.
@@ -73,7 +80,9 @@ type accountedConn struct {
 	revoked atomic.Bool
 	outbox  *Outbox // Nil if writes block as usual.
 
-	// The port's lock guards these. The account does not change after the connection is set up.
+	// The port's lock guards these. The account and isLight do not change after the connection is
+	// set up.
+	isLight bool
 	group   *accounts
 	account *account
 	place   *list.Element
@@ -88,19 +97,27 @@ type accountedConn struct {
 }
 
 func newConnTable(id *trust.Identity) *connTable {
-	limit := min(maxConns, machineBytes()/2/plainConnBytes)
+	limit := uint64(maxConns)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		limit = min(limit, files.Cur-files.Cur/8) // The disk and the peers need descriptors too.
 	}
 	return &connTable{
 		limit:        int(limit),
+		limitBytes:   int64(machineBytes() / 2),
 		memory:       memoryLimitsOf(id.Self().Role),
 		id:           id,
 		open:         map[*accountedConn]struct{}{},
 		unidentified: accounts{byOwner: map[trust.Owner]*account{}},
 		identified:   accounts{byOwner: map[trust.Owner]*account{}},
 	}
+}
+
+func priceOf(isLight bool) int64 {
+	if isLight {
+		return lightConnBytes
+	}
+	return plainConnBytes
 }
 
 func (g *accounts) add(conn *accountedConn, owner trust.Owner) {
@@ -111,6 +128,7 @@ func (g *accounts) add(conn *accountedConn, owner trust.Owner) {
 	conn.account = g.byOwner[owner]
 	conn.place = conn.account.conns.PushBack(conn)
 	g.total++
+	g.bytes += priceOf(conn.isLight)
 }
 
 func (g *accounts) remove(conn *accountedConn) {
@@ -119,6 +137,7 @@ func (g *accounts) remove(conn *accountedConn) {
 		delete(g.byOwner, conn.account.owner)
 	}
 	g.total--
+	g.bytes -= priceOf(conn.isLight)
 }
 
 // largest returns the account with the most connections, but never a member's. It may be nil.
@@ -139,7 +158,7 @@ func (s *connTable) admit(tcp *net.TCPConn) (*accountedConn, error) {
 	if s.open == nil {
 		return nil, net.ErrClosed
 	}
-	if len(s.open) >= s.limit {
+	if len(s.open) >= s.limit || s.identified.bytes+s.unidentified.bytes >= s.limitBytes {
 		most := s.unidentified.largest()
 		if most == nil {
 			return nil, s.errFull()
@@ -154,17 +173,18 @@ func (s *connTable) admit(tcp *net.TCPConn) (*accountedConn, error) {
 
 func (s *connTable) errFull() error {
 	return fmt.Errorf("%d connections are open: start relays to take some of its gateways, "+
-		"or raise its limit on open files", s.limit)
+		"or give it more memory or a higher limit on open files", len(s.open))
 }
 
 // identify moves a connection that has finished its handshake to its owner's account.
-func (s *connTable) identify(conn *accountedConn, owner trust.Owner) error {
+func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, open := s.open[conn]; !open {
 		return net.ErrClosed
 	}
-	if s.identified.total >= s.limit-s.limit/unidentifiedShare {
+	for s.identified.total >= s.limit-s.limit/unidentifiedShare ||
+		s.identified.bytes+priceOf(isLight) > s.limitBytes-s.limitBytes/unidentifiedShare {
 		has := 0
 		if own := s.identified.byOwner[owner]; own != nil && owner.Role != trust.Member {
 			has = own.conns.Len()
@@ -178,6 +198,7 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner) error {
 		s.evict(most.conns.Back())
 	}
 	s.unidentified.remove(conn)
+	conn.isLight = isLight
 	s.identified.add(conn, owner)
 	return nil
 }

@@ -19,6 +19,7 @@ func Accept(l net.Listener, serve func(net.Conn)) {
 type listener struct {
 	port     *Port
 	replay   bool // The prefix is part of the protocol, so its server must read it too.
+	isLight  bool // See LightMagic.
 	arrivals chan net.Conn
 
 	closeOnce sync.Once

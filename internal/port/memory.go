@@ -27,6 +27,9 @@ import (
 // by the number of connections.
 const freeBytes = 64 << 10
 
+// lightFreeBytes is the same for a light connection, which has far less room.
+const lightFreeBytes = 2 << 10
+
 // memoryKind says what memory is held for. The kinds have separate limits, because an honest caller
 // decides how much it sends at once, but cannot know how large the answers will be.
 type memoryKind int
@@ -62,6 +65,9 @@ var overLimitLogs = rate.Sometimes{First: 10, Interval: time.Second}
 // they are negative. It may close this connection, or another of the same identity. For any other
 // connection it does nothing. Closing a connection gives back all that it holds.
 func Charge(conn net.Conn, bytes int) { accountedConnOf(conn).charge(requests, int64(bytes)) }
+
+// ChargeAnswer is Charge for the bytes of an answer that the caller has not read.
+func ChargeAnswer(conn net.Conn, bytes int) { accountedConnOf(conn).charge(answers, int64(bytes)) }
 
 // CancelOnClose calls cancel when a connection that a port accepted is closed. Its charges end
 // then, so whoever waits with memory in hand must stop waiting. It replaces any earlier function.
@@ -127,7 +133,11 @@ func (c *accountedConn) chargeLocked(k memoryKind, bytes int64) (held, heldByIde
 		return 0, 0
 	}
 	held = c.heldBytes[k].Add(bytes)
-	if more := max(held, freeBytes) - max(held-bytes, freeBytes); more != 0 {
+	free := int64(freeBytes)
+	if c.isLight {
+		free = lightFreeBytes
+	}
+	if more := max(held, free) - max(held-bytes, free); more != 0 {
 		heldByIdentity = c.account.heldBytes[k].Add(more)
 	}
 	return held, heldByIdentity

@@ -108,6 +108,14 @@ func (p *Port) Magic(prefix string) net.Listener {
 	return p.route(false, prefix)
 }
 
+// LightMagic is Magic for a protocol whose connections cost about lightConnBytes, so that the port
+// takes more of them. Its server must charge whatever else a caller can make it hold.
+func (p *Port) LightMagic(prefix string) net.Listener {
+	l := p.Magic(prefix)
+	p.routes[prefix].isLight = true
+	return l
+}
+
 func (p *Port) route(replay bool, prefixes ...string) net.Listener {
 	if l := p.routes[prefixes[0]]; l != nil {
 		return l
@@ -181,7 +189,9 @@ func (p *Port) setUp(tcp *accountedConn) error {
 		return err
 	}
 	owner := trust.OwnerOf(trust.CallerOf(conn), conn.RemoteAddr())
-	if err := p.conns.identify(tcp, owner); err != nil {
+	if err := p.conns.identify(tcp, owner, l.isLight); err != nil {
+		tcp.SetDeadline(deadline)
+		_ = rejectWith(conn, "503 Service Unavailable", err.Error()) // The log gets all of err.
 		return err
 	}
 	return l.deliver(conn, deadline)
@@ -194,12 +204,14 @@ const WantsTLS = "this cluster uses mutual TLS: add --certs DIR, " +
 
 // reject tells a caller why it is turned away. It answers in HTTP, because a person who has made
 // such a mistake is most likely to be using curl or a browser.
-func reject(conn net.Conn, why string) error {
+func reject(conn net.Conn, why string) error { return rejectWith(conn, "400 Bad Request", why) }
+
+func rejectWith(conn net.Conn, status, why string) error {
 	const (
 		lingerBytes = 64 << 10
 		linger      = time.Second
 	)
-	fmt.Fprintf(conn, "HTTP/1.0 400 Bad Request\r\nContent-Length: %d\r\n\r\n%s\n", len(why)+1, why)
+	fmt.Fprintf(conn, "HTTP/1.0 %s\r\nContent-Length: %d\r\n\r\n%s\n", status, len(why)+1, why)
 	if half, ok := conn.(interface{ CloseWrite() error }); ok {
 		half.CloseWrite()
 	}

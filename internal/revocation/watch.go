@@ -71,11 +71,17 @@ func (l *List) HandleCount(mux *http.ServeMux) {
 // hold makes a poll wait for news if its caller knows the current version. It returns the caller's.
 func (l *List) hold(r *http.Request, version func() string) (known string) {
 	grew := l.news()
-	known = r.URL.Query().Get("known")
+	query := r.URL.Query()
+	known = query.Get("known")
+	longest := revoked.LongPollTime
+	if query.Has("patient") {
+		// A fleet's polls are all answered at once when there is news, and must then drift apart.
+		longest = revoked.PatientPollTime - rand.N(revoked.PatientPollTime/4)
+	}
 	if version() == known {
 		select {
 		case <-grew:
-		case <-time.After(revoked.LongPollTime):
+		case <-time.After(longest):
 		case <-r.Context().Done():
 		}
 	}

@@ -101,7 +101,8 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	})
 
 	go relay.Run(ctx)
-	go d.Serve(p.Magic(fastlane.Magic))
+	d.TakeCalls(mux)
+	go d.Serve(p.LightMagic(fastlane.Magic))
 	go d.ServeTunnels(p.Magic(fastlane.TunnelMagic))
 	go relay.Server().Serve(pdapi.Listener(p.GRPC(), !c.NoBypass))
 	go port.NewHTTPServer(forwarder.RefuseOtherClusters(pdapi.KeepKeysInPaths(mux))).Serve(p.HTTP())

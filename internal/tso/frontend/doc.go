@@ -42,6 +42,7 @@
 //   - share.go and backlog.go keep one identity from starving the others.
 //   - roster.go keeps the roster, the list of frontends and their loads that gateways choose from.
 //   - report.go tells the members how good this frontend's links to them are (package linkmap).
+//   - call.go carries gateways' lookups of routes and polls for revocations over their sessions.
 //   - confirm.go answers "who leads now?" for the rest of the process.
 //
 // journal/fast-lane.md and journal/quorum-check.md say why it is built this way.

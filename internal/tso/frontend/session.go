@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -25,11 +26,12 @@ const (
 	idleTime = 15 * time.Second
 
 	// Each session has a rate limit (GCRA, a form of token bucket). These costs allow it 250,000
-	// messages or 100 Check frames a second, and it may run maxDebt ahead of that. Further
-	// datagrams are dropped, and its connection is read no faster. They are limits against abuse,
-	// far above what an honest caller sends. share.go has the limits on all the sessions of an
-	// identity together.
+	// messages, 100,000 calls or 100 Check frames a second, and it may run maxDebt ahead of that.
+	// Further datagrams are dropped, and its connection is read no faster. They are limits against
+	// abuse, far above what an honest caller sends. share.go has the limits on all the sessions of
+	// an identity together.
 	messageCost = 4 * time.Microsecond
+	callCost    = 6 * time.Microsecond
 	checkCost   = 10 * time.Millisecond
 	maxDebt     = 50 * time.Millisecond
 	// A session may run earlyIntervals ahead of the pacing interval, which leaves room for retries
@@ -43,6 +45,8 @@ type session struct {
 	loop    *loop
 	tenant  *tenant
 	revoked *atomic.Bool
+	// calls is nil unless the caller may make any.
+	calls *calls
 	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
 	// it is empty.
 	frontend string
@@ -202,9 +206,10 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		// The handshake failed. The caller is told why below.
 	case frontend != "" && !caller.Is(trust.Member, trust.Relay):
 		err = fmt.Errorf("%s may not act as a frontend: that takes the role relay", caller)
-	case cluster == 0 || !fe.sessions.add(s):
-		// The cluster is not yet known, or the table is full. The caller will try again.
-		return
+	case cluster == 0:
+		err = errors.New("it does not know its cluster yet: wait, or run `meridian init`")
+	case !fe.sessions.add(s):
+		err = fmt.Errorf("it has %d sessions: start relays to take some gateways", maxSessions)
 	default:
 		defer fe.sessions.remove(s)
 		defer fe.roster.forget(s)
@@ -214,6 +219,16 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		}
 		if s.WantsPass {
 			s.Pass = fe.newPass()
+		}
+		if s.frontend == "" {
+			s.Charge = func(bytes int) { port.ChargeAnswer(conn, bytes) }
+		}
+		if s.WantsCalls && fe.handler != nil {
+			s.Features |= fastlane.FeatureCalls
+			life, stop := context.WithCancel(port.ConnContext(context.Background(), conn))
+			defer stop()
+			s.calls = &calls{handler: fe.handler, session: s, conn: conn, life: life}
+			s.calls.open = map[uint64]openCall{}
 		}
 		s.Welcome(cluster)
 		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded()})
@@ -240,6 +255,13 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 		now := fe.config.Machine.Now()
 		if f.Kind == fastlane.Report && s.frontend != "" {
 			fe.takeReport(s, now, f)
+			continue
+		}
+		if (f.Kind == fastlane.Call || f.Kind == fastlane.Cancel) && s.calls != nil {
+			paidUntil += callCost
+			if err := s.calls.take(f); err != nil {
+				return err
+			}
 			continue
 		}
 		if f.Kind == fastlane.Check {

@@ -86,6 +86,8 @@ type tenant struct {
 	// handedOff counts the messages that have been passed to a goroutine that has not yet taken
 	// them.
 	handedOff atomic.Int32
+	// extraCalls counts the open calls beyond those that each session may always have.
+	extraCalls atomic.Int32
 	// pollsPaidUntil is like paidUntil, for a relay's polls.
 	pollsPaidUntil atomic.Int64
 

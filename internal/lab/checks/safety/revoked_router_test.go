@@ -109,3 +109,21 @@ func TestARouterLeavesAStorageNodeThatIsRevokedOrExpires(t *testing.T) {
 		t.Error("the connection to a storage node outlasts its certificate")
 	}
 }
+
+// The news comes over the client's sessions, on which its polls are held for a long time.
+func TestAClientsRouterLeavesAStorageNodeThatIsRevoked(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{TLS: true})
+	router := dialOnly(t, c, c.Addrs()).NewRouter()
+	thief := serveAs(t, guest(t, c, trust.Store, "thief"), http.NotFoundHandler())
+	config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS(trust.Store)
+	stolen, err := router.DialNode(labtest.Context(t), thief, config)
+	labtest.Must(t, err)
+	io.WriteString(stolen, "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n")
+	_, err = stolen.Read(make([]byte, 1))
+	labtest.Must(t, err)
+	revokeEverywhere(t, c, trust.Store, "thief")
+	if isOpen(stolen) {
+		t.Error("the connection to a revoked storage node stays open")
+	}
+}

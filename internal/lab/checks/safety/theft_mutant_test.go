@@ -54,6 +54,22 @@ func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
 		{"an old disk speaks of the shared secret", "./internal/revocation", "TestAMemberThatMay",
 			"internal/revocation/watch.go", " && mayMisleadGateway(self)", " && false",
 			"gets the status 200"},
+		{"a session serves before it is admitted", client + "/fastlane", "TestASessionCarriesOnly",
+			"client/fastlane/admission.go", "	if isOpen {", "if isOpen || true {",
+			"believed before it has been admitted"},
+		{"a revoked member's session gives routes", client, "TestNoRouteComesOver",
+			"client/sharing.go", "err != nil || o.guard == nil", "true", "answer is taken"},
+		{"a relay names the members", client, "TestARouterTakesItsMembers", "client/sharing.go",
+			"from.MustProve || ", "", "it asks .thief"},
+		{"a member without a session is never polled", revoked, "TestAPollMakesItsOwn",
+			"client/revoked/line.go", "(isOverdue || !w.hears", "(!w.hears", "is called 0 times"},
+		{"a session reaches every path", "./internal/tso/frontend", "TestASessionReachesOnly",
+			"internal/tso/frontend/call.go", "request.URL.Path != routePath", "false",
+			"reaches the handler"},
+		{"calls have no bound", "./internal/tso/frontend", "TestAFloodOfCalls",
+			"internal/tso/frontend/call.go", "> maxExtraCalls {", "> 1<<30 {", "identity holds"},
+		{"a session holds memory for free", "./internal/port", "TestAGibibyte",
+			"internal/port/memory.go", "free = lightFreeBytes", "free = freeBytes", "for free"},
 	} {
 		t.Run(m.name, func(t *testing.T) {
 			edit := mutant.Edit{File: m.file, Old: m.old, New: m.new}

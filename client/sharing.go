@@ -1,0 +1,181 @@
+package client
+
+// A member holds a socket, buffers and a goroutine for every connection, and pays a handshake for
+// it whenever either end starts. With 10,000 gateways that decides what fits. So a Client's one
+// session with each member also carries its polls for revocations, and the lookups of the Routers
+// that it has made. Those Routers learn the members and the relays from the session's rosters.
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
+	"github.com/ledgerline/meridian/client/revoked"
+)
+
+// sharing is what a Client keeps for its Routers. Its lock guards this.
+type sharing struct {
+	routers []*Router
+	// members and relays are from the latest roster of a member that knows a leader.
+	members, relays []string
+}
+
+// NewRouter returns a Router that uses the client's connections, its options, and its list of
+// revoked certificates. Prefer it to the function NewRouter, whose Router costs each member two or
+// three connections more. It works until either is closed.
+func (c *Client) NewRouter() *Router {
+	r, life := newRouter(c.life, c.seeds, c.cluster)
+	if c.tls != nil {
+		r.secure(life, sharedGuard(life, c.revoked, c.watcher), c.tls)
+	}
+	r.http.Transport = &overSessions{client: c, guard: r.guard, own: r.http.Transport}
+	context.AfterFunc(life, func() {
+		r.http.CloseIdleConnections()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		isThis := func(other *Router) bool { return other == r }
+		c.sharing.routers = slices.DeleteFunc(c.sharing.routers, isThis)
+	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if life.Err() == nil {
+		c.sharing.routers = append(c.sharing.routers, r)
+	}
+	c.sharing.tell(r)
+	go r.watchRelays(life)
+	return r
+}
+
+// noteMembersRoster follows parseRoster. It takes the roster only if a member has sent it, and that
+// member knows a leader, for one that does not may have been removed long ago. The lock must be
+// held.
+func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
+	namesLeader := slices.ContainsFunc(c.links.listings, func(l gateway.Listing) bool {
+		return l.Leader
+	})
+	if from == nil || from.MustProve || from.IsRevoked || !namesLeader || c.hasLapsed(c.now()) {
+		return
+	}
+	s := &c.sharing
+	s.members = s.members[:0]
+	s.relays = s.relays[:0]
+	for _, listing := range c.links.listings {
+		if listing.Member {
+			s.members = append(s.members, listing.Addr)
+		} else {
+			s.relays = append(s.relays, listing.Addr)
+		}
+	}
+	for _, r := range s.routers {
+		s.tell(r)
+	}
+}
+
+// tell does for a Router what watchMembers would.
+func (s *sharing) tell(r *Router) {
+	if len(s.members) == 0 {
+		return
+	}
+	if !slices.Equal(*r.members.Load(), s.members) {
+		members := slices.Clone(s.members)
+		r.members.Store(&members)
+	}
+	r.detours.hearListed(s.relays)
+	now := time.Now()
+	r.polledAt.Store(&now)
+}
+
+// reviewRouters closes the Routers' own connections to those that are no longer believed. The lock
+// must not be held.
+func (c *Client) reviewRouters() {
+	c.mu.Lock()
+	routers := slices.Clone(c.sharing.routers)
+	c.mu.Unlock()
+	for _, r := range routers {
+		r.guard.closeRefused()
+	}
+}
+
+// linkTo returns nil unless package gateway wants a session with that address.
+func (l *links) linkTo(addr string) *fastlane.Link {
+	for _, f := range l.frontends {
+		if f.Addr == addr {
+			return linkOf(f)
+		}
+	}
+	return nil
+}
+
+func (l *links) announceChange() {
+	if l.changed != nil {
+		close(l.changed)
+		l.changed = nil
+	}
+}
+
+// lineTo tells the watcher whether a session can carry its polls.
+func (c *Client) lineTo(addr string) revoked.Line {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.links.changed == nil {
+		c.links.changed = make(chan struct{})
+	}
+	line := revoked.Line{Changed: c.links.changed}
+	link := c.links.linkTo(addr)
+	if link == nil {
+		return line
+	}
+	session := link.Opened()
+	line.IsWanted = true
+	line.HasFailed = link.Failed()
+	line.IsOpen = session != nil
+	if session != nil && session.Calls != nil {
+		line.Carrier = session.Calls
+	}
+	return line
+}
+
+// errNoSession fails a lookup at once, which then goes to the next address. A connection of its own
+// would add a handshake just when the member is down, or is behind with those of the sessions.
+var errNoSession = errors.New("the session with that address is not up")
+
+// overSessions sends a Router's requests over its Client's sessions. It uses own only where the
+// client wants no session, the frontend runs release 0.1.1, or a key is too long for a call.
+type overSessions struct {
+	client *Client
+	// guard is nil without TLS.
+	guard *guard
+	own   http.RoundTripper
+}
+
+func (o *overSessions) RoundTrip(request *http.Request) (*http.Response, error) {
+	o.client.mu.Lock()
+	link := o.client.links.linkTo(request.URL.Host)
+	o.client.mu.Unlock()
+	if link == nil {
+		return o.own.RoundTrip(request)
+	}
+	session := link.Session()
+	if session == nil {
+		return nil, errNoSession
+	}
+	if session.Calls == nil || !fastlane.FitsInCall(request) {
+		return o.own.RoundTrip(request)
+	}
+	response, err := session.Calls.RoundTripInTurn(request)
+	if err != nil || o.guard == nil {
+		return response, err
+	}
+	// The session stays open through a lapse, and takes a moment to end after a revocation.
+	if err := o.guard.check(response.TLS.PeerCertificates[0]); err != nil {
+		o.guard.watcher.Hurry()
+		return nil, err
+	}
+	return response, nil
+}
+
+func (o *overSessions) CloseIdleConnections() { o.own.(*http.Transport).CloseIdleConnections() }

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"io"
+	"math/big"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/gateway"
+	"github.com/ledgerline/meridian/client/revoked"
+)
+
+// dialCallTaker connects to a member that answers every call with an empty body.
+func dialCallTaker(ctx context.Context, _ string) (net.Conn, error) {
+	public, private, _ := ed25519.GenerateKey(rand.Reader)
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1), NotAfter: time.Now().AddDate(1, 0, 0),
+		Subject: pkix.Name{OrganizationalUnit: []string{"member"}},
+	}
+	cert, _ := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	pair := tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: private}
+	near, far := net.Pipe()
+	go func() {
+		defer far.Close()
+		member := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{pair}})
+		_, _ = io.ReadFull(member, make([]byte, len(fastlane.Magic)))
+		s, _, _ := fastlane.Accept(member)
+		s.Features = fastlane.FeatureCalls
+		s.Welcome(1)
+		for f, err := s.Read(); err == nil; f, err = s.Read() {
+			s.WriteResult(f.Serial, fastlane.AppendResult(nil, http.StatusOK, nil, nil))
+		}
+	}()
+	conn := tls.Client(near, &tls.Config{InsecureSkipVerify: true})
+	return conn, conn.HandshakeContext(ctx)
+}
+
+// A session takes a moment to end after a revocation, and stays open through a lapse.
+func TestNoRouteComesOverTheSessionOfARevokedMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := fastlane.Caller{
+			Dial: dialCallTaker, MakesCalls: true, MaxBackoff: time.Second,
+			CheckCluster: func(uint64) error { return nil },
+			Changed:      func(*fastlane.Link, error) {},
+		}
+		c := new(Client)
+		link := caller.Link(t.Context(), "member:1")
+		c.links.frontends = []*gateway.Frontend{{Addr: link.Addr, Session: link}}
+		tally := revoked.NewTally(revoked.Seeds{}, func(_, _ []string) {})
+		home := revoked.Home{Cluster: func() uint64 { return 1 }}
+		g := sharedGuard(t.Context(), tally, revoked.Watch(t.Context(), tally, home, nil, true))
+		synctest.Wait()
+		lookups := &overSessions{client: c, guard: g}
+		request, _ := http.NewRequest(http.MethodGet, "https://member:1/route/v1", nil)
+		if _, err := lookups.RoundTrip(request); err != nil {
+			t.Fatal(err)
+		}
+		tally.Confirm([]string{"serial/1"})
+		if _, err := lookups.RoundTrip(request); err == nil {
+			t.Error("a revoked member's answer is taken")
+		}
+	})
+}
+
+func TestARouterTakesItsMembersOnlyFromAMemberThatKnowsALeader(t *testing.T) {
+	c := &Client{life: t.Context(), seeds: []string{"seed:1"}}
+	r := c.NewRouter()
+	hear := func(isRelay bool, listings ...gateway.Listing) {
+		c.links.listings = listings
+		c.noteMembersRoster(&fastlane.CallerSession{Session: &fastlane.Session{MustProve: isRelay}})
+	}
+	hear(false, gateway.Listing{Addr: "a:1", Member: true, Leader: true},
+		gateway.Listing{Addr: "relay:1"}, gateway.Listing{Addr: "relay:2/api/memory?"})
+	hear(true, gateway.Listing{Addr: "thief:1", Member: true, Leader: true})
+	hear(false, gateway.Listing{Addr: "removed:1", Member: true})
+	for _, router := range []*Router{r, c.NewRouter()} {
+		relays := router.detours.toFollow()
+		if addrs := router.addrs(); !slices.Equal(addrs, []string{"a:1", "seed:1"}) {
+			t.Errorf("it asks %v", addrs)
+		} else if !slices.Equal(relays, []string{"relay:1"}) {
+			t.Errorf("it knows the relays %v", relays)
+		}
+	}
+}
