@@ -24,7 +24,8 @@ func openDatabase(dir string, options *pebble.Options) (*pebble.DB, error) {
 	done := make(chan result, 1)
 	var hasEnded atomic.Bool
 	watched := options.Clone()
-	watched.FS = openingFS{options.FS, func(err error) error {
+	// It is a pointer because Pebble compares file systems when it ingests a table.
+	watched.FS = &openingFS{options.FS, func(err error) error {
 		if err != nil && !hasEnded.Swap(true) {
 			done <- result{err: err}
 			select {}
