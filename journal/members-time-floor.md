@@ -41,7 +41,8 @@ The others get 300 ms to answer, so a group that needs the step resumes about ha
 
 ## What it costs
 
-A poll reply has one more comparison, and each reading of the clock one more load from memory where `/dev/vmclock0` exists. A member that is cut off from the leader
+A poll reply has one more comparison, and each reading of the clock one more load from memory where `/dev/vmclock0` exists. In alternating runs on a busy
+machine, a follower's reply took 13.5, 13.3 and 15.8 ns before, and 14.5, 16.3 and 14.1 ns after. The peak load was not run. A member that is cut off from the leader
 no longer counts in other frontends' checks, which then take a detour. IDs are long from the first change of leader.
 
 ## Not done

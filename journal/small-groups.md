@@ -56,6 +56,14 @@ three or more that have lost a member, and for all lists until an upgrade is fin
 
 The call to one's own address, the lone voter's 300 ms of listening and `outrankFormerRival` are gone. `isRival` stays, for a founder that is put back with its memory.
 
+## Runs
+
+- Fresh seeds from 5,000,000, before the last change to the floor: 12,000 storms, 3,000 hard storms, 600 with clean stops and 3,600 harsh ones, with no violation.
+  1,528 of the storms ended in a wait for an operator. A seventh of all storms are groups of one. Of 1,800 further storms of three or five, 8 waited.
+- All eight mixes of this build and release 0.1.1 among three real members, once each: clean stops, reboots and pauses beside a dead member, and a power cut. Each
+  served again, and in order. Growth beside 0.1.1 ran only at format level 1 of this build.
+- Spin: every quick line of `group`, and of the long ones `from-two`, `short-peers-of-two`, `five-from-one`, `five-changing`, `four-late` and `regrowing-late`.
+
 ## What is left
 
 A machine that a member has moved away from keeps its marker, and so passes for verified. Together with an old disk of the only other voter of its

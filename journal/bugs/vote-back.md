@@ -22,6 +22,8 @@ return of a vote.
 The other waits that follow a round trip were read. The detector's and the poller's are worked out at each look, and the
 gateway's and the batch queue's have caps.
 
+**Result.** On real processes, 24 rounds of 24 had the vote back at the script's first look, after 0.4 s.
+
 **Weighed.** A cap of 2 s on the first wait alone was tried first: 0 slow rounds of 23, but up to 2.5 s.
 
 **Cost.** A peer that really crashes while this member is paused is noticed by its silence, in 120 to 240 ms.
