@@ -54,6 +54,8 @@ type group struct {
 	recoveries atomic.Uint64
 	// unfinalized holds the format level one below the newest, until RaiseFormatLevel.
 	unfinalized atomic.Bool
+	// keepersAreAway keeps the roll from being settled.
+	keepersAreAway atomic.Bool
 	// listeners has the pdext.ProbeReply that answers at each storage node's address, if any does.
 	listeners sync.Map
 
@@ -194,6 +196,7 @@ func (m *member) start() {
 	host.Dial = m.dialOrProbe(m.dialUnlessDeaf(host.Dial))
 	dialer := port.Dialer{Machine: host}
 	m.service = placement.New(m, dialer, "/")
+	m.service.Settler = settler{m.group}
 	forwarder := pdapi.NewForwarder(dialer, pdapi.Group{
 		Members: func() []string { return slices.Collect(maps.Keys(m.Group().Votes)) },
 		Leader:  m.LeaderAddr,

@@ -8,10 +8,11 @@ import (
 
 func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 	const (
-		inRoll     = "./internal/roll"
-		inSim      = "./internal/lab/sim/groupsim"
-		inRecovery = "./internal/consensus/recovery"
-		inKeeper   = "./internal/store/rollkeeper"
+		inRoll      = "./internal/roll"
+		inSim       = "./internal/lab/sim/groupsim"
+		inRecovery  = "./internal/consensus/recovery"
+		inKeeper    = "./internal/store/rollkeeper"
+		inPlacement = "./internal/placement"
 
 		rollGo        = "internal/roll/roll.go"
 		publisherGo   = "internal/roll/publisher.go"
@@ -22,7 +23,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		keeperGo      = "internal/store/rollkeeper/keeper.go"
 	)
 	for _, m := range []struct{ name, pkg, by, says, file, old, new string }{
-		{"a bare half answers a recovery", inRoll, "TestARecoveryHearsEnough", "settle a roll",
+		{"a bare half answers a recovery", inRoll, "TestARecoveryHearsEnough", "recovery hears",
 			rollGo, "len(unnamed) > mayBeSilent(list)", "len(unnamed) >= half(list)"},
 		{"any survivor will do", inRoll, "TestARecoveryHearsEnough", "survive a rebuild",
 			rollGo, "len(left) <= mayBeSilent(list)", "len(left) == 0"},
@@ -69,6 +70,12 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"return clockMillis + 0*windowMillis"},
 		{"an old log recovers by itself", inSim, "TestAMajorityRecoversBy", "with an old disk",
 			unattendedGo, "if isBehind ||", "if (isBehind && false) ||"},
+		{"IDs pass the horizon", inPlacement, "TestWhatARecoveryMustNot", "an ID does not wait",
+			"internal/placement/ids.go", "first+n-1 > l.settler.HorizonID()", "false"},
+		{"a rebuild does not wait", inPlacement, "TestWhatARecoveryMustNot", "a rebuild does not",
+			"internal/placement/givenup.go", "return l.AwaitRoll(ctx)", "return nil"},
+		{"a change does not wait", inPlacement, "TestWhatARecoveryMustNot", "a setting does not",
+			"internal/placement/roll.go", "return l.AwaitDurable(ctx)", "return nil"},
 		{"a minority recovers by itself", inSim, "TestAMinorityNever", "one member of three",
 			unattendedGo, "survivors <= len(members)/2", "survivors == 0"},
 	} {

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -15,15 +17,20 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
+func (s *storage) ledger() roll.Ledger {
+	file, err := os.ReadFile(s.backUp())
+	s.must(err)
+	state, err := recovery.DecodeBackup(file)
+	s.must(err)
+	ledger, _ := roll.LedgerIn(state.Records)
+	return ledger
+}
+
 // awaitKeepers waits until a roll with so many keepers is settled, and no change is under way.
 func (s *storage) awaitKeepers(count int) {
 	s.t.Helper()
 	labtest.Await(s.t, func() error {
-		file, err := os.ReadFile(s.backUp())
-		s.must(err)
-		state, err := recovery.DecodeBackup(file)
-		s.must(err)
-		ledger, _ := roll.LedgerIn(state.Records)
+		ledger := s.ledger()
 		r := ledger.Latest
 		if !ledger.IsSettled || len(r.Keepers) != count || !slices.Equal(r.Keepers, r.Former) {
 			return fmt.Errorf("the roll is %+v", ledger)
@@ -137,4 +144,54 @@ func TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild(t *testing.T
 	s.awaitKeepers(3)
 	s.Stores[0].Kill()
 	s.write("x", "restored", "on nodes 2 and 3")
+}
+
+// askConstantly keeps requests for timestamps in every member's polls until the test ends.
+func (s *storage) askConstantly() {
+	gateway, err := client.Dial(labtest.Context(s.t), s.Addrs())
+	s.must(err)
+	s.t.Cleanup(func() { gateway.Close() })
+	go func() {
+		for ; s.t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+			_, _ = gateway.Timestamp(ctx) // The test looks at its own timestamps.
+			cancel()
+		}
+	}()
+}
+
+func TestTimestampsOutlastTheStorageNodesUntilAMemberFailsToo(t *testing.T) {
+	s := startKept(t, 3, false)
+	s.askConstantly()
+	for _, n := range s.Stores {
+		n.Kill()
+	}
+	s.awaitSaying(`"in-reserve"`)
+	inReserve := s.assumedTimestamp()
+	cluster.Except(s.Members, labtest.Leader(t, s.Cluster))[0].Kill()
+	s.awaitSaying(`"horizon-reached"`)
+	// The operator must still be able to look, and to give nodes up.
+	s.mustRun("node", "list")
+	s.must(s.Stores[0].Start(), s.Stores[1].Start())
+	s.write("x", "before", "after")
+	if after := s.assumedTimestamp(); after <= inReserve {
+		t.Errorf("the timestamp %d follows %d", after, inReserve)
+	}
+}
+
+func TestALeaderThatReachesNoKeeperRenewsTheRollThroughTheOtherMembers(t *testing.T) {
+	s := startKept(t, 3, true)
+	leader := labtest.Leader(t, s.Cluster)
+	s.mustRun("member", "prefer", leader.Name)
+	cluster.Partition([]*cluster.Node{leader}, s.Stores)
+	first := s.ledger().Latest
+	labtest.Await(t, func() error {
+		if l := s.ledger(); !l.IsSettled || l.Latest.Version.Serial < first.Version.Serial+2 {
+			return fmt.Errorf("the roll is %+v", l)
+		}
+		return nil
+	})
+	if now := labtest.Leader(t, s.Cluster); now != leader {
+		t.Errorf("%s has taken over, so this shows nothing", now.Name)
+	}
 }

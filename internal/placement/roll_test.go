@@ -1,0 +1,65 @@
+package placement_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+)
+
+// settler stands in for the roll, which is settled at once unless the group's keepers are away.
+type settler struct{ *group }
+
+func (s settler) Await(context.Context, leadership.Fence) error {
+	if s.keepersAreAway.Load() {
+		return errors.New("the term has ended before the keepers returned")
+	}
+	return nil
+}
+
+func (s settler) AwaitDurable(ctx context.Context, fence leadership.Fence) error {
+	return s.Await(ctx, fence)
+}
+
+func (s settler) HorizonID() uint64 {
+	if s.keepersAreAway.Load() {
+		return 0
+	}
+	return math.MaxUint64
+}
+
+func TestWhatARecoveryMustNotForgetWaitsForTheRoll(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	l, err := g.members[0].service.Leader(g.ctx)
+	labtest.Must(t, err)
+	for name, act := range map[string]func() error{
+		"an ID": func() error {
+			_, err := l.HandOutIDs(g.ctx, 1)
+			return err
+		},
+		"a rebuild": func() error { return l.GiveUpUnknown(g.ctx, 99) },
+		"a setting": func() error {
+			return l.ChangePolicy(g.ctx, func(*planner.Policy) error { return nil })
+		},
+		"a safe point": func() error {
+			_, err := l.RaiseSafePoint(g.ctx, 5)
+			return err
+		},
+	} {
+		g.keepersAreAway.Store(true)
+		if !errors.Is(act(), placement.ErrNotLeader) {
+			t.Errorf("%s does not wait for the roll", name)
+		}
+		g.keepersAreAway.Store(false)
+		labtest.Must(t, act())
+	}
+}
