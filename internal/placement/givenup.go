@@ -137,9 +137,9 @@ func (l *Leader) bannedRecords(*rangemap.Map) (changed []nodeRecord, _ error) {
 	return changed, nil
 }
 
-// findAccusers returns, for each node that some other has banned or left off its roll, one of those
-// others. A roll is held against the nodes that have records, and against the joiners. It reads one
-// node's word for each certificate, which bounds the work that a thief can cause.
+// findAccusers returns, for each node that some other has banned or left off its muster, one of
+// those others. A muster is held against the nodes that have records, and against the joiners. It
+// reads one node's word for each certificate, which bounds the work that a thief can cause.
 func (l *Leader) findAccusers(
 	revoked revocations, joiners ...rangemap.NodeID,
 ) map[rangemap.NodeID]rangemap.NodeID {
@@ -150,13 +150,13 @@ func (l *Leader) findAccusers(
 	hasSpoken := map[string]bool{}
 	suspects := slices.AppendSeq(joiners, maps.Keys(l.nodes))
 	loggedBallot := sync.OnceValue(func() uint64 {
-		below, _ := l.unknownBelow() // It is 0 if it cannot be read, and every roll then counts.
+		below, _ := l.unknownBelow() // It is 0 if it cannot be read, and every muster then counts.
 		return uint64(below)
 	})
 	for id, node := range l.nodes {
 		holder := node.record.Holder
-		bans, roll := node.testimony()
-		if len(bans)+len(roll) == 0 || hasSpoken[holder] || node.record.gone() ||
+		bans, muster := node.testimony()
+		if len(bans)+len(muster) == 0 || hasSpoken[holder] || node.record.gone() ||
 			revoked.covers(holder) {
 			continue
 		}
@@ -167,8 +167,8 @@ func (l *Leader) findAccusers(
 		for _, suspect := range suspects {
 			// If this log has the rebuild, it has let in no node which that gave up. One that has
 			// registered all the same had taken its ID before the rebuild, and joined after it.
-			if roll.Excludes(suspect) &&
-				(roll.Ballot() > loggedBallot() || !l.nodes.hasRegistered(suspect)) {
+			if muster.Excludes(suspect) &&
+				(muster.Ballot() > loggedBallot() || !l.nodes.hasRegistered(suspect)) {
 				accusers[suspect] = id
 			}
 		}
@@ -181,15 +181,15 @@ func (t nodeTable) hasRegistered(id rangemap.NodeID) bool {
 }
 
 // testimony is what a node has said of rebuilds: to this leader, or else to the last recovery.
-func (e *nodeState) testimony() (bans []uint64, roll pdext.Roll) {
+func (e *nodeState) testimony() (bans []uint64, muster pdext.Muster) {
 	lists := e.serving.Serving
 	if lists == nil {
-		return e.record.ForgottenBans, e.record.Roll
+		return e.record.ForgottenBans, e.record.Muster
 	}
-	if lists.Roll.Ballot() < e.record.Roll.Ballot() {
-		return lists.Banned, e.record.Roll
+	if lists.Muster.Ballot() < e.record.Muster.Ballot() {
+		return lists.Banned, e.record.Muster
 	}
-	return lists.Banned, lists.Roll
+	return lists.Banned, lists.Muster
 }
 
 // checkNotBanned refuses a node that bannedRecords has shut out.

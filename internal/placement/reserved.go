@@ -94,30 +94,31 @@ func WithNodesGivenUp(records map[string][]byte, ids []rangemap.NodeID) map[stri
 	return changed
 }
 
-// WithRoll returns a copy of the records in which a node's record has its roll, so that the nodes
-// which that rebuild gave up are shut out before any heartbeat. It returns false unless the node
-// has a record under that holder, and is not gone, since otherwise no revocation would undo a lie.
-func WithRoll(
-	records map[string][]byte, id rangemap.NodeID, holder string, roll pdext.Roll,
+// WithMuster returns a copy of the records in which a node's record has its muster, so that the
+// nodes which that rebuild gave up are shut out before any heartbeat. It returns false unless the
+// node has a record under that holder, and is not gone, since otherwise no revocation would undo a
+// lie.
+func WithMuster(
+	records map[string][]byte, id rangemap.NodeID, holder string, muster pdext.Muster,
 ) (_ map[string][]byte, ok bool) {
 	var record nodeRecord
 	if !HasNode(records, id) || decodeRecord(records, nodeKey(id), &record) != nil ||
 		record.gone() || record.Holder != holder {
 		return records, false
 	}
-	record.Roll = roll
+	record.Muster = muster
 	changed := maps.Clone(records)
 	changed[nodeKey(id)], _ = json.Marshal(record) // A record always encodes.
-	shutOutExcluded(changed, id, roll)
+	shutOutExcluded(changed, id, muster)
 	return changed, true
 }
 
-// shutOutExcluded acts on a roll at once for the nodes that have records. The new leader would hear
-// them before it first looks at the roll, and would then spare them.
-func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, roll pdext.Roll) {
+// shutOutExcluded acts on a muster at once for the nodes that have records. The new leader would
+// hear them before it first looks at the muster, and would then spare them.
+func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, muster pdext.Muster) {
 	var loggedBallot uint64
-	_ = decodeRecord(records, unknownBelowKey, &loggedBallot) // If it is unreadable, rolls count.
-	if roll.Ballot() <= loggedBallot {
+	_ = decodeRecord(records, unknownBelowKey, &loggedBallot) // If it is unreadable, musters count.
+	if muster.Ballot() <= loggedBallot {
 		return // See findAccusers.
 	}
 	for key := range records {
@@ -125,7 +126,7 @@ func shutOutExcluded(records map[string][]byte, accuser rangemap.NodeID, roll pd
 		if !strings.HasPrefix(key, nodePrefix) || decodeRecord(records, key, &record) != nil {
 			continue
 		}
-		if roll.Excludes(record.ID) && !record.goneForGood() && record.BannedBy == 0 {
+		if muster.Excludes(record.ID) && !record.goneForGood() && record.BannedBy == 0 {
 			record.BannedBy = accuser
 			records[key], _ = json.Marshal(record) // A record always encodes.
 		}

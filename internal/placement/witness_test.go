@@ -48,9 +48,9 @@ func TestANodeThatMayReturnIsAccountedForOnlyInTheGenerationThatGaveItUp(t *test
 }
 
 // Nodes 1 and 7 took part in a rebuild with the ballot 9. Node 2 has a record, and the rest do not.
-func TestARollAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
+func TestAMusterAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
 	l := accusing(new(revoker), 1)
-	l.nodes[1].serving.Serving = &pdext.Serving{Roll: pdext.Roll{1, 7, 9}}
+	l.nodes[1].serving.Serving = &pdext.Serving{Muster: pdext.Muster{1, 7, 9}}
 	accusers := l.findAccusers(nil, 7, 8, 9, 10)
 	if len(accusers) != 2 || accusers[2] != 1 || accusers[8] != 1 {
 		t.Errorf("the accusers are %v", accusers)
@@ -67,11 +67,11 @@ func (r rebuiltLog) Records(string) map[string][]byte {
 	return map[string][]byte{unknownBelowKey: []byte(r.ballot)}
 }
 
-// Node 2 has registered, although it is not on the roll of the rebuild with the ballot 9.
-func TestARollThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {
+// Node 2 has registered, although it is not on the muster of the rebuild with the ballot 9.
+func TestAMusterThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {
 	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
 		l := accusing(rebuiltLog{ballot: logged}, 1)
-		l.nodes[1].serving.Serving = &pdext.Serving{Roll: pdext.Roll{1, 9}}
+		l.nodes[1].serving.Serving = &pdext.Serving{Muster: pdext.Muster{1, 9}}
 		l.nodes[2].record.Addr = "a:1"
 		l.nodes[3] = new(nodeState) // It was removed while it had no record.
 		if got := l.findAccusers(nil); got[2] != accuser || got[3] != 1 {
@@ -109,15 +109,15 @@ func TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt(t *testing.T) {
 	expect("once the accuser is revoked", false)
 }
 
-// Node 1 answers a restore with a roll that leaves out node 2, which the backup knows.
-func TestARestoreShutsOutTheRecordedNodesThatARollExcludes(t *testing.T) {
+// Node 1 answers a restore with a muster that leaves out node 2, which the backup knows.
+func TestARestoreShutsOutTheRecordedNodesThatAMusterExcludes(t *testing.T) {
 	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
 		records := map[string][]byte{unknownBelowKey: []byte(logged)}
 		for _, id := range []rangemap.NodeID{1, 2, 10} {
 			record := nodeRecord{NodeRecord: rangemap.NodeRecord{ID: id}}
 			records[nodeKey(id)], _ = json.Marshal(record)
 		}
-		records, _ = WithRoll(records, 1, "", pdext.Roll{1, 9})
+		records, _ = WithMuster(records, 1, "", pdext.Muster{1, 9})
 		for id, want := range map[rangemap.NodeID]rangemap.NodeID{1: 0, 2: accuser, 10: 0} {
 			var record nodeRecord
 			if decodeRecord(records, nodeKey(id), &record) != nil || record.BannedBy != want {

@@ -161,7 +161,7 @@ func rangesAndTerms(list []byte) iter.Seq2[uint64, uint64] {
 func (n *node) serving() pdext.Serving {
 	now := n.Machine.Now()
 	s := pdext.Serving{WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.banned))}
-	s.Roll = slices.Clone(n.roll)
+	s.Muster = slices.Clone(n.muster)
 	for id, r := range n.replicas {
 		if n.mustAbstain(r) {
 			s.Waiting = append(s.Waiting, id)

@@ -30,15 +30,15 @@ records. Release 0.1.0 ignores them all, and a rebuild that it ran leaves no rol
 the older, and the newer, which has the old nodes' records, is restored next. The leader heard them
 before it first looked at the roll, and so spared them. The command now shuts them out in the log
 that it writes (`TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem`,
-`TestARestoreShutsOutTheRecordedNodesThatARollExcludes`). A thief that answers the command can so
+`TestARestoreShutsOutTheRecordedNodesThatAMusterExcludes`). A thief that answers the command can so
 keep every node out until it is revoked.
 
 A roll also accused an honest node that had taken its ID before the rebuild and joined after it, and
 a later recovery shut that node out. A roll that the log knows now counts only against nodes that
 never registered in it (`TestANodeThatJoinedLateIsNotShutOutByARebuildThatTheLogKnows`,
-`TestARollThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn`). The rest of that is
+`TestAMusterThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn`). The rest of that is
 [roll-late-joiner](roll-late-joiner.md).
 
 **Tests.** `TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore` and
 `TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut` in `internal/lab/checks/safety`, and
-`TestARollAccusesExactlyTheOlderNodesThatItLeavesOut` in `internal/placement`.
+`TestAMusterAccusesExactlyTheOlderNodesThatItLeavesOut` in `internal/placement`.

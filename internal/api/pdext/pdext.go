@@ -103,7 +103,7 @@ func JoinOf(store *metapb.Store) (j Join) {
 }
 
 // OutdatedID is in the refusal of a node that has yet to run, and whose ID is older than a rebuild
-// may be. That rebuild's Roll would exclude it.
+// may be. That rebuild's Muster would exclude it.
 const OutdatedID = "must take a new ID"
 
 // AddTakenIn says, in a node's description, which generation gave it its ID, and that it takes

@@ -30,8 +30,8 @@ type RecoveryInfo struct {
 	Nodes []string `json:"nodes,omitempty"`
 	// Banned are the nodes that `meridian range recover` has told it to give up.
 	Banned []rangemap.NodeID `json:"banned,omitempty"`
-	// Roll is that of the last such command in which it took part.
-	Roll Roll `json:"roll,omitempty"`
+	// Muster is that of the last such command in which it took part.
+	Muster Muster `json:"roll,omitempty"`
 	// Issued is above every timestamp on its disk that the oracle has really issued, or is zero if
 	// the node cannot tell. It is below Timestamp if a false leader has planted a write.
 	Issued uint64 `json:"issued,string,omitempty"`

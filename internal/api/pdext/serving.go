@@ -26,7 +26,7 @@ const (
 
 // Serving is what a storage node can tell of whether its ranges serve clients. It is evidence for
 // `meridian status` and for alerts, and no decision about data rests on it, except on Banned and
-// Roll. Each list is sorted.
+// Muster. Each list is sorted.
 type Serving struct {
 	// Served are the ranges that the node leads, and that a majority has followed within
 	// QuorumWindow.
@@ -42,8 +42,8 @@ type Serving struct {
 	// Witnesses are the silent nodes without whose word some of its ranges may not serve in this
 	// generation. See store/witness.go.
 	Witnesses []uint64
-	// Roll is that of the last rebuild in which the node took part.
-	Roll Roll
+	// Muster is that of the last rebuild in which the node took part.
+	Muster Muster
 }
 
 // firstLists is how many lists release 0.1.0 sends. It ignores any further ones.
@@ -52,7 +52,7 @@ const firstLists = 5
 func (s *Serving) lists() []*[]uint64 {
 	return []*[]uint64{
 		&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned,
-		&s.Witnesses, (*[]uint64)(&s.Roll),
+		&s.Witnesses, (*[]uint64)(&s.Muster),
 	}
 }
 

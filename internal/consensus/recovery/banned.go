@@ -68,31 +68,31 @@ func (s Survey) keepBans(p *Plan) error {
 	return nil
 }
 
-// keptCopies is how many nodes' records hold the same roll. One may be revoked or removed later.
+// keptCopies is how many nodes' records hold the same muster. One may be revoked or removed later.
 const keptCopies = 3
 
-// keepRolls records who took part in the last rebuild, which also gave up nodes that it could not
-// name. One node's word will do, because the nodes that a roll excludes are only shut out, and only
-// until that node's certificate is revoked. One roll is kept for each certificate.
-func (s Survey) keepRolls(p *Plan) {
+// keepMusters records who took part in the last rebuild, which also gave up nodes that it could not
+// name. One node's word will do, because the nodes that a muster excludes are only shut out, and
+// only until that node's certificate is revoked. One muster is kept for each certificate.
+func (s Survey) keepMusters(p *Plan) {
 	copies := map[string]int{}
 	hasSpoken := map[string]bool{}
 	for _, addr := range slices.Sorted(maps.Keys(s.Nodes)) {
 		n := s.Nodes[addr]
-		if n == nil || n.Cluster != p.Cluster || len(n.Roll) == 0 {
+		if n == nil || n.Cluster != p.Cluster || len(n.Muster) == 0 {
 			continue
 		}
 		holder := s.Holders[addr]
-		isPossible := len(n.Roll) <= placement.MaxNodes+1 && slices.IsSorted(n.Roll)
+		isPossible := len(n.Muster) <= placement.MaxNodes+1 && slices.IsSorted(n.Muster)
 		if !isPossible || hasSpoken[holder] {
 			continue
 		}
-		text := fmt.Sprint(n.Roll)
+		text := fmt.Sprint(n.Muster)
 		if copies[text] == keptCopies {
 			continue
 		}
 		id := rangemap.NodeID(n.Node)
-		if records, kept := placement.WithRoll(p.State.Records, id, holder, n.Roll); kept {
+		if records, kept := placement.WithMuster(p.State.Records, id, holder, n.Muster); kept {
 			p.State.Records = records
 			copies[text]++
 			hasSpoken[holder] = holder != ""

@@ -222,7 +222,7 @@ func (c rollCall) wait(oldGroupMayRun bool, wallMillis int64) time.Duration {
 func (s Survey) knowsEveryRebuild(c rollCall, state leadership.State) bool {
 	for _, n := range s.Nodes {
 		isOurs := n != nil && n.Cluster == state.Cluster
-		if isOurs && !placement.KnowsRebuild(state.Records, c.newest, n.Roll.Ballot()) {
+		if isOurs && !placement.KnowsRebuild(state.Records, c.newest, n.Muster.Ballot()) {
 			return false
 		}
 	}
@@ -238,7 +238,7 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		if err := s.keepBans(p); err != nil {
 			return err
 		}
-		s.keepRolls(p)
+		s.keepMusters(p)
 		c.newest.SinceID = p.ID // Earlier rebuilds are now left to the witnesses.
 	}
 	if c.hasRoll() {

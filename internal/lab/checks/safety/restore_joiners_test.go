@@ -48,7 +48,7 @@ func TestANodeAtARetiredNodesAddressOutlivesARestore(t *testing.T) {
 }
 
 // A node takes its ID, is refused for its address, and joins only after a rebuild. The backup is
-// from before all that, so only the survivor's roll tells of the rebuild.
+// from before all that, so only the survivor's muster tells of the rebuild.
 func TestANodeThatJoinedLateIsNotShutOutByARebuildThatARestoreForgot(t *testing.T) {
 	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
