@@ -50,6 +50,8 @@ log, and so shows whether the survivors' best log is complete. They then run `re
 - **After a cold start, the first timestamps were 9 s old.** The oracle was freed by the new horizon one commit before its ceiling caught up.
 - **A forgotten rebuild passed for one from before the roll.** The roll noted the end of the reserved block of IDs, and ballots came from inside it. The test on real
   processes showed the survivor reporting its range. A rebuild now takes its ballot above that block.
+- **A roll that began from a guess hid true writes.** A restore named its only keeper, which returned with writes an hour ahead. The new roll replaced that node's own, a second
+  restore trusted it, and a read missed a write. An old drill caught that in one run of two. Such a roll is now marked, until a recovery has heard the writes of every node.
 - **The model first let a generation use its own floor,** and so failed for two recoveries, although nothing had been handed out. That was the model's mistake.
 
 ## What is open

@@ -52,6 +52,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			surveyGo, "kept.Promised < s.promised", "false"},
 		{"planted writes count", inRecovery, "TestAPlantedWrite", "claims a write",
 			surveyGo, "withoutWrites.Timestamp = 0", ""},
+		{"a guessed floor bounds time", inRecovery, "TestARollThatBegan", "below a true write",
+			surveyGo, "&& !c.newest.FloorWasGuessed", ""},
 		{"the floor ignores the horizon", inSim, "TestARestoreUnderSlowClocks", "P1",
 			"internal/consensus/recovery/plan.go",
 			"clockMillis = max(clockMillis, call.leastClockMillis())", ""},

@@ -166,6 +166,7 @@ func (p *Publisher) draft(
 		Digest:          contents.Digest,
 		SinceID:         last.SinceID,
 		AwaitsWitnesses: contents.AwaitsWitnesses,
+		FloorWasGuessed: last.FloorWasGuessed,
 	}
 	next.HorizonMillis = max(last.HorizonMillis, state.ClockMillis+leadMillis,
 		state.Ceiling.Millis()+leadership.ReserveMillis+renewMillis)
@@ -180,6 +181,7 @@ func (p *Publisher) draft(
 	if last.Version == (Version{}) {
 		next.Former = next.Keepers
 		next.SinceID = state.LastID()
+		next.FloorWasGuessed = state.Generation > 1
 	}
 	for _, id := range next.Counted() {
 		if node, _ := contents.node(id); node.IsGone || slices.Contains(last.Excused, id) {

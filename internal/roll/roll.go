@@ -65,6 +65,9 @@ type Roll struct {
 	// AwaitsWitnesses says that the generation began without a roll, and has yet to hear a node
 	// that may know of a rebuild.
 	AwaitsWitnesses bool `json:"awaits_witnesses,omitempty"`
+	// FloorWasGuessed says that a recovery had no horizon to go by. A node that it did not hear may
+	// then hold a true timestamp of an earlier generation that is above this horizon.
+	FloorWasGuessed bool `json:"floor_was_guessed,omitempty"`
 }
 
 // Statement is the text that the leader signs.

@@ -111,6 +111,9 @@ type rollCall struct {
 
 func (c rollCall) hasRoll() bool { return c.newest.Version != roll.Version{} }
 
+// boundsTime says that no timestamp of any generation is above the horizon.
+func (c rollCall) boundsTime() bool { return c.IsConclusive && !c.newest.FloorWasGuessed }
+
 // callRoll brings the state up to date by the newest roll, and judges the keepers' answers.
 func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err error) {
 	rolls := s.keptRolls(state.Cluster)
@@ -183,12 +186,12 @@ func isBeyond(r roll.Roll, state leadership.State) bool {
 	return !r.Position.Before(state.Position())
 }
 
-// weigh adds the horizon to the evidence. If that is conclusive, it takes the timestamps out of the
+// weigh adds the horizon to the evidence. If that bounds time, it takes the timestamps out of the
 // nodes' answers: none that is true can be higher, and a thief may have planted others.
 func (c rollCall) weigh(e *evidence, nodes map[string]*pdext.RecoveryInfo) {
 	e.generation = max(e.generation, c.newest.Version.Fence.Generation)
 	e.id = max(e.id, c.newest.HorizonID)
-	if !c.IsConclusive {
+	if !c.boundsTime() {
 		return
 	}
 	for addr, n := range nodes {
@@ -242,6 +245,9 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		c.newest.SinceID = p.ID // Earlier rebuilds are now left to the witnesses.
 	}
 	if c.hasRoll() {
+		// A floor above the writes of every node makes up for an earlier guess.
+		hasHeardAll := c.IsConclusive && s.hasHeardEveryNode(p.State)
+		c.newest.FloorWasGuessed = !c.boundsTime() && !hasHeardAll
 		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
 	}
 	if len(c.switchedOff) > 0 {
@@ -256,6 +262,13 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		}
 	}
 	return nil
+}
+
+func (s Survey) hasHeardEveryNode(state leadership.State) bool {
+	return !slices.ContainsFunc(placement.NodeAddrs(state.Records), func(addr string) bool {
+		n := s.Nodes[addr]
+		return n == nil || n.Cluster != state.Cluster
+	})
 }
 
 func texts(ids []uint64) (all []string) {

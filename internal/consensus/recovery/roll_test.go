@@ -163,3 +163,33 @@ func TestWitnessesAreHeardIfANodeKnowsOfARebuildThatTheRollLacks(t *testing.T) {
 		}
 	}
 }
+
+// Two keepers are named as switched off, and return with writes from beyond the horizon that was
+// found. The new generation's roll then takes the place of theirs.
+func TestARollThatBeganFromAGuessHidesNoWrite(t *testing.T) {
+	k := newKeepers(t)
+	k.Nodes["2"] = nil
+	k.Nodes["3"] = nil
+	delete(k.Holders, "2")
+	delete(k.Holders, "3")
+	k.SwitchedOff = append(k.SwitchedOff, "2", "3")
+	first, err := k.Restoration(backup, members, now)
+	ledger, _ := roll.LedgerIn(first.State.Records)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	k = newKeepers(t)
+	k.roll.FloorWasGuessed = ledger.Latest.FloorWasGuessed
+	for addr, n := range k.Nodes {
+		k.give(t, addr, k.authority.Identity(trust.Member, "a"), k.roll)
+		n.Timestamp = node(now, horizon+10_000).Timestamp
+	}
+	second, err := k.Restoration(backup, members, now)
+	if err != nil || second.Timestamp.Millis() <= horizon+10_000 {
+		t.Fatalf("the floor is below a true write: %+v (%v)", second, err)
+	}
+	if ledger, _ := roll.LedgerIn(second.State.Records); ledger.Latest.FloorWasGuessed {
+		t.Error("a floor above the writes of every node still counts as a guess")
+	}
+}
