@@ -47,6 +47,10 @@ The mean load is 4. A node that dies changes the seats of just the nodes whose n
   nodes the thief gets at most two seats.
 - **The version overflowed after a recovery.** It had the generation in its upper half, and the tests used generation 2. A real one is the time in microseconds. The seats would
   have changed without end. The author of the roll saw that by reading, before any node used them.
+- **New nodes could stop the old ones.** The coordinator nominated any node that sent it heartbeats. Three that joined a cluster of three with wrong addresses would have been a majority
+  of each old node's next seats, and all three would have stopped in the joint phase. We found that by reading, after it had landed. An owner now adopts a change only once the new notaries have
+  answered it, and names those that do not. `TestNewNodesThatNoOtherReachesDoNotStopTheOldOnes` fails without that. A node that starts in the middle of such a change still adopts it, and
+  can pause for a few seconds.
 - **The log kept a stamp with each change,** as a floor for later starts. The next seats have countersigned that write before the node consents, so the floor added nothing, and it went.
 
 ## Changing them
@@ -57,6 +61,7 @@ the coordinator does not wait for its consent, or if an agreed change is amended
 
 ## Still open
 
-- A notary is replaced only if the coordinator stops hearing it. One that is cut off from its owner alone, or that is silent on purpose, keeps its seat.
+- A notary is replaced only if the coordinator stops hearing it. One that is later cut off from its owner alone, or falls silent on purpose, keeps its seat.
+- A drain does not wait for its node's seats to move. They move within seconds of its start, so only a node with no data can leave first, and it then counts as a lost disk.
 - The seats of a node that is down do not change. If its notaries are removed meanwhile, they count as lost disks.
 - The thresholds of 10 s, and of loads of 7 and 12, were chosen and not tuned.

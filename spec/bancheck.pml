@@ -89,6 +89,15 @@ inline adopt() {
 	copy(obeyed, sent)
 }
 
+/* While it tries its new notaries, it takes the state that the change begins from. */
+inline putOff() {
+	sent.next != 0 && sent.version - 1 > obeyed.version ->
+	printf("0 puts off version %d\n", sent.version);
+	obeyed.version = sent.version - 1;
+	obeyed.seats = sent.seats;
+	obeyed.next = 0
+}
+
 inline consent() {
 	obeyed.next != 0 && consented != obeyed.version ->
 	printf("0 consents to version %d\n", obeyed.version);
@@ -231,6 +240,7 @@ init {
 		:: propose()
 		:: send()
 		:: adopt()
+		:: putOff()
 		:: consent()
 		:: agree()
 		:: complete()

@@ -80,6 +80,14 @@ func (l *Leader) hasSeats(node *nodeState) bool {
 		node.record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
 }
 
+// HeartbeatUnreachable takes the nodes that a heartbeat, which Heartbeat has accepted, rules out as
+// its sender's new notaries.
+func (l *Leader) HeartbeatUnreachable(id rangemap.NodeID, nodes []uint64) {
+	l.seats.mu.Lock()
+	defer l.seats.mu.Unlock()
+	l.seats.NoteUnreachable(uint64(id), nodes)
+}
+
 // Seating takes the consent of a heartbeat that Heartbeat has accepted, and returns what to tell
 // the node of its notaries. Every other caller passes a zero consent.
 func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Seating, err error) {

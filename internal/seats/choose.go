@@ -77,9 +77,11 @@ func (f flaws) compare(other flaws) int { return slices.Compare(f[:], other[:]) 
 // choice is the search for one node's seats.
 type choice struct {
 	owner *Node
-	// present is the seats that the owner has, or is changing to.
-	present Seats
-	pool    *pool
+	// seated is the seats that the owner has. present is the same, or those that it is changing to.
+	seated, present Seats
+	// unreachable is the nodes that the owner cannot use as new notaries.
+	unreachable []uint64
+	pool        *pool
 	// loads counts the nodes for which each is a notary.
 	loads map[uint64]int
 }
@@ -135,8 +137,7 @@ func (c choice) best() Seats {
 			best = withoutLog
 		}
 	}
-	mustGo := func(notary uint64) bool { return c.pool.health(notary) >= Leaving }
-	if size != len(c.present) || slices.ContainsFunc(c.present, mustGo) {
+	if size != len(c.present) || slices.ContainsFunc(c.present.Nodes(), c.isRuledOut) {
 		return best
 	}
 	if order := c.compare(best, c.present); order < 0 || (order == 0 && c.relieves(best)) {
@@ -156,17 +157,25 @@ func sizeFor(candidates int) int {
 	return 1
 }
 
-// candidates lists the present notaries that may stay, and a shortlist of others.
+// isRuledOut lets a dead notary keep its seat, but never take one.
+func (c choice) isRuledOut(notary uint64) bool {
+	health := c.pool.health(notary)
+	isSilent := health == Dead || slices.Contains(c.unreachable, notary)
+	return health >= Leaving || (isSilent && !c.seated.Has(notary))
+}
+
+// candidates lists the notaries that may stay, and a shortlist of others.
 func (c choice) candidates() (found []*Node) {
-	for _, notary := range c.present.Nodes() {
-		if c.pool.health(notary) < Leaving {
-			found = append(found, c.pool.byID[notary])
-		}
-	}
-	for _, n := range c.pool.shortlist(c.owner) {
-		if n != c.owner && !slices.Contains(found, n) {
+	consider := func(n *Node) {
+		if n != nil && n != c.owner && !c.isRuledOut(n.ID) && !slices.Contains(found, n) {
 			found = append(found, n)
 		}
+	}
+	for _, notary := range slices.Concat(c.present.Nodes(), c.seated.Nodes()) {
+		consider(c.pool.byID[notary])
+	}
+	for _, n := range c.pool.shortlist(c.owner) {
+		consider(n)
 	}
 	return found
 }

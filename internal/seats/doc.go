@@ -25,8 +25,9 @@
 // phase, as a change of Raft's voters does.
 //
 //  1. The coordinator logs the next seats, and tells the node.
-//  2. The node stores that with a synced write. From then on it needs a majority of both the
-//     present and the next seats. Once both have countersigned that write, it sends a [Consent].
+//  2. Once the new notaries have answered it (vetting.go), the node stores that with a synced
+//     write. From then on it needs a majority of both the present and the next seats. When both
+//     have countersigned that write, it sends a [Consent].
 //  3. The coordinator logs the consent. The change is now agreed, and cannot be withdrawn.
 //  4. Once a restore of the coordinator can no longer forget the change, the coordinator logs the
 //     next seats as the only ones, and tells the node.

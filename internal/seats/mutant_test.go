@@ -34,6 +34,10 @@ func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
 			File: table, Old: "consent.ByBoth ||", New: "consent.Version != 0 ||",
 			Says: "with 1 notaries dead",
 		}},
+		"an unreachable node is nominated again": {"TestAnUnreachableNominee", mutant.Mutant{
+			File: choose, Old: " || slices.Contains(c.unreachable, notary)", New: "",
+			Says: "is still offered",
+		}},
 		"labels are ignored": {"TestAMajorityOutlastsAnyZone", mutant.Mutant{
 			File: choose, Old: `n.Zone != "" && n.Zone == other.Zone`, New: "false",
 			Says: "has most of the seats",

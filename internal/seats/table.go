@@ -46,6 +46,8 @@ type Table struct {
 	records map[uint64]Record
 	// consents has the last consent of each node whose record has not changed since.
 	consents map[uint64]Consent
+	// unreachable has what each node has last said that it does not reach.
+	unreachable map[uint64][]uint64
 	// nodes is the input of the last review, and reviewed has the owners for which no better seats
 	// were found among just those nodes.
 	nodes    []Node
@@ -86,6 +88,18 @@ func (t *Table) NoteConsent(node uint64, c Consent) {
 	t.consents[node] = c
 }
 
+// NoteUnreachable takes what a node's Vetting.Unreachable has returned.
+func (t *Table) NoteUnreachable(node uint64, others []uint64) {
+	if slices.Equal(t.unreachable[node], others) {
+		return
+	}
+	if t.unreachable == nil {
+		t.unreachable = map[uint64][]uint64{}
+	}
+	t.unreachable[node] = others
+	delete(t.reviewed, node)
+}
+
 // Review is the input of one step of every node's seats.
 type Review struct {
 	Generation uint64
@@ -124,7 +138,10 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 		case owner.Health == Live || owner.Health == Leaving:
 			choices++
 			t.resumeAt = i
-			best := choice{owner: owner, present: r.target(), pool: p, loads: loads}.best()
+			best := choice{
+				owner: owner, seated: r.Seats, present: r.target(),
+				unreachable: t.unreachable[owner.ID], pool: p, loads: loads,
+			}.best()
 			next, differs := r.proposing(best, in.Generation)
 			if !differs {
 				t.reviewed[owner.ID] = true

@@ -338,6 +338,7 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
 	answer.XXX_unrecognized = p.appendFormatLevel(p.holding(r.Stats.StoreId))
 	p.noteStamp(r.Stats.StoreId, pdext.StampOf(r))
+	p.seating.table.NoteUnreachable(r.Stats.StoreId, pdext.UnreachableOf(r))
 	p.reviewSeats(r.Stats.StoreId, pdext.ConsentOf(r))
 	answer.XXX_unrecognized = p.appendSeating(answer.XXX_unrecognized, r.Stats.StoreId)
 	return answer, nil

@@ -168,6 +168,8 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 			"() || !s.rounds.IsVerified()", "()", "isVerified:false"},
 		{"TestFourNodesOrMoreServe", "store/bancheck.go",
 			" Round: n.notaries.roundAfterNow(),", "", "not served in the outage"},
+		{"TestNewNodesThatNoOtherReaches", "store/session.go",
+			"n.offerSeating(seating)", "n.takeSeating(seating)", "stopped the old ones"},
 		{"TestNoLostNodeAnswers", "store/survey.go", "n.mesh.Ban(node)", "", "of the old group"},
 		{"TestARebuildWaitsOut", "placement/rebuild/attempt.go",
 			"unheardFor < leaseWait", "false", "did not wait"},

@@ -203,8 +203,8 @@ func (s *notaries) takeForwarded(from uint64, body []byte) error {
 
 // takeSeating adopts what the coordinator has said of the node's notaries.
 func (n *node) takeSeating(seating pdext.Seating) {
-	for _, node := range seating.Nodes() {
-		if addr := seating.Addrs[node]; addr != "" {
+	for node, addr := range seating.Addrs {
+		if addr != "" {
 			n.mesh.SetAddr(node, addr)
 		}
 	}

@@ -253,6 +253,7 @@ func (p *Placement) StoreHeartbeat(
 		if err := l.HeartbeatServing(id, lists, digest); err != nil {
 			return err
 		}
+		l.HeartbeatUnreachable(id, pdext.UnreachableOf(r))
 		seating, err := l.Seating(id, pdext.ConsentOf(r))
 		out.XXX_unrecognized = pdext.AppendSeating(out.XXX_unrecognized, seating)
 		return err

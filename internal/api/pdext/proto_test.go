@@ -75,6 +75,7 @@ func extendedMessages() []any {
 	claim.XXX_unrecognized = AppendFormatLevel(claim.XXX_unrecognized, 1)
 	grant.XXX_unrecognized = AppendFormatLevel(grant.XXX_unrecognized, 1)
 	heartbeat.XXX_unrecognized = AppendFormatLevel(heartbeat.XXX_unrecognized, 1)
+	AddUnreachable(heartbeat, []uint64{1})
 	AddConsent(heartbeat, seats.Consent{Version: 1})
 	heartbeat.XXX_unrecognized = AppendLeftovers(heartbeat.XXX_unrecognized, Leftovers{Range: 1})
 	SetNode(stats, Node{})

@@ -14,6 +14,7 @@ const (
 	seatsField protowire.Number = 7951 + iota
 	notaryAddrsField
 	consentField
+	unreachableField
 )
 
 // Seating is what the answer to a registration or a heartbeat says of the node's notaries. It is
@@ -106,4 +107,25 @@ func ConsentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
 	read(r.XXX_unrecognized, consentField, &c.Version, &byBoth)
 	c.ByBoth = byBoth != 0
 	return c
+}
+
+// AddUnreachable adds to a heartbeat the nodes that have not answered as nominees for a seat.
+func AddUnreachable(r *pdpb.StoreHeartbeatRequest, nodes []uint64) {
+	if len(nodes) > 0 {
+		r.XXX_unrecognized = append(r.XXX_unrecognized, field(unreachableField, nodes...)...)
+	}
+}
+
+// UnreachableOf returns what AddUnreachable added, up to seats.MaxUnreachable nodes.
+func UnreachableOf(r *pdpb.StoreHeartbeatRequest) (nodes []uint64) {
+	body, _ := find(r.XXX_unrecognized, unreachableField)
+	for len(nodes) < seats.MaxUnreachable {
+		node, size := binary.Uvarint(body)
+		if size <= 0 {
+			break
+		}
+		nodes = append(nodes, node)
+		body = body[size:]
+	}
+	return nodes
 }

@@ -90,3 +90,13 @@ func (g *Gate) Call(ask func() (isLetIn bool)) (hasCalled bool) {
 	}
 	return true
 }
+
+// LastSerial is the number of the last probe or call.
+func (g *Gate) LastSerial() uint64 { return g.serial.Load() }
+
+// HasAnsweredSince says whether a node has answered a probe with a higher number.
+func (g *Gate) HasAnsweredSince(node, serial uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.peer(node).covers(serial)
+}

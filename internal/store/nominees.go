@@ -1,0 +1,42 @@
+package store
+
+import (
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// nominees is what the loop keeps while it tries the notaries that a change of seats would add.
+// seats/vetting.go says why. It uses the ban check's probes.
+type nominees struct {
+	seats.Vetting
+	// seating is the coordinator's latest, and since is the last probe before that version.
+	seating pdext.Seating
+	since   uint64
+}
+
+// offerSeating takes what the coordinator has said of the node's notaries.
+func (n *node) offerSeating(seating pdext.Seating) {
+	if n.nominees.Offer(seating.Assignment, n.Machine.Now()) {
+		n.nominees.since = n.bans.LastSerial()
+	}
+	n.nominees.seating = seating
+	n.takeAcceptableSeating()
+	n.tickNominees()
+}
+
+func (n *node) takeAcceptableSeating() {
+	seating := n.nominees.seating
+	seating.Assignment = n.nominees.Acceptable()
+	n.takeSeating(seating)
+}
+
+func (n *node) tickNominees() {
+	before := n.nominees.Acceptable().Version
+	hasAnswered := func(node uint64) bool { return n.bans.HasAnsweredSince(node, n.nominees.since) }
+	for _, node := range n.nominees.Check(hasAnswered, n.Machine.Now()) {
+		n.bans.ProbeSoon(node)
+	}
+	if n.nominees.Acceptable().Version != before {
+		n.takeAcceptableSeating()
+	}
+}
