@@ -168,7 +168,7 @@ func (l *lab) expectRefusal(when, line, words string) {
 	})
 }
 
-// finalizeBesideAbsentMember cannot try a member that lacks a level, since there is only one.
+// finalizeBesideAbsentMember leaves a member that lacks the level to upgradeAndRollBack.
 func finalizeBesideAbsentMember(l *lab) {
 	const line = "upgrade finalize --yes --addr "
 	for _, fail := range []func(*machine){
@@ -289,6 +289,7 @@ func (c *electionCaller) callThrough(fail, mend func(leader *machine)) {
 }
 
 func callThroughElections(l *lab) {
+	l.insist(admitClientGo) // Two of the calls that are held need that.
 	_, header := l.coordinator()
 	c := &electionCaller{lab: l, header: header, admin: l.webClient("admin")}
 	heal := func(*machine) { l.heal() }

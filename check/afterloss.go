@@ -56,6 +56,7 @@ func (l *lab) votersLack(want int) string {
 
 // replaceAllStores loses every storage node, and starts as many new ones.
 func (l *lab) replaceAllStores() {
+	l.noteAway(l.stores)
 	each(l.stores, (*machine).powerOff)
 	for i := range l.stores {
 		l.stores[i] = l.newMachine(fmt.Sprint("s", len(l.machines)), "store")
@@ -83,7 +84,7 @@ func rebuildTwice(l *lab) {
 		givenUp := l.now()
 		l.admit(loss{Spans: l.listSpans(2*stuckAfter, line), To: died, GivenUp: givenUp})
 		l.settle()
-		l.awaitStock("rawkv")
+		l.awaitServed("txn")
 	}
 }
 
@@ -127,15 +128,15 @@ func meetStranger(l *lab) {
 	hung.start()
 	since := l.now()
 	l.await("serving with two voters of three", func() string {
-		// The range may wait for this command, as docs/recovery.md says.
+		// The hung node may wait for its notaries until this command, as docs/storage-node.md says.
 		l.command(5*second, fmt.Sprint("node remove --yes ", ids[4]))
 		return l.clientsLack(since)
 	})
 	l.settle()
 }
 
-// returnRemovedNode restores a backup from before a dead node was removed, and has that node lead
-// again. A stock client that was told of the removal must use it.
+// returnRemovedNode restores a backup from before a dead node was removed. The roll must keep
+// the removal, so that machine joins as a new node. It then leads, and the clients must use it.
 func returnRemovedNode(l *lab) {
 	stores := l.shuffled(l.stores)
 	m := stores[0]
@@ -145,18 +146,21 @@ func returnRemovedNode(l *lab) {
 	l.insist("backup %s", backup)
 	m.powerOff()
 	l.insist("node remove --yes %d", id)
-	l.hold(20*second, "the stock clients read the node's record again", mustServe)
+	l.hold(20*second, "the node's replicas are replaced", mustServe)
 	l.restoreFrom(backup)
+	m.excuse()
 	m.start()
 	l.settleStores()
-	l.compare(kindKept, l.now(), "the ID of a node that a restore let return", l.nodeID(m), id)
+	l.compare(kindKept, l.now(), "whether a restore lets a removed node return",
+		l.nodeID(m) == id, false)
 	l.gather(func(int) []*machine { return stores[:3] })
-	l.leadFrom(id)
-	l.awaitStock("rawkv")
+	l.leadFrom(l.nodeID(m))
+	l.awaitServed("txn")
 }
 
-// startBesideForgottenNode starts a stock client while every route names a node that a restore has
-// forgotten, and that has since been removed. The planner is paused, so the routes stay so.
+// startBesideForgottenNode starts a client while every route names a node that is newer than a
+// restored backup, and that has since been removed.
+// The planner is paused, so the routes stay so.
 func startBesideForgottenNode(l *lab) {
 	l.insist("pause")
 	backup := l.newPath(l.dir, "backup")
@@ -164,15 +168,16 @@ func startBesideForgottenNode(l *lab) {
 	m := l.newMachine("newer", "store")
 	m.start()
 	l.gather(func(int) []*machine { return []*machine{l.stores[0], l.stores[1], m} })
+	id := l.nodeID(m)
 	m.powerOff()
 	l.restoreFrom(backup)
-	l.insist("%s --yes", l.advisedRemoval())
+	l.insist("node remove --yes %d", id)
 	l.awaitWrites()
-	c := l.newRawClient()
+	c := l.newDB()
 	for prefix := range registers {
 		l.every(100*time.Millisecond, func() { l.insertWith(c, "newcomer", prefix) })
 	}
-	l.awaitStock("newcomer")
+	l.awaitServed("newcomer")
 	l.insist("resume")
 	l.settle()
 }
@@ -218,7 +223,7 @@ func recoverWithOldRoutes(l *lab) {
 	members[0].start()
 	time.Sleep(2 * second)
 	l.noteRecovery()
-	l.insist("recover --yes --addr %s", members[0].addr())
+	l.insistNaming("recover --yes --addr " + members[0].addr())
 	l.hold(5*second, "no range has reported since the recovery")
 	each(l.stores, (*machine).resume)
 	each(members[1:], (*machine).start)

@@ -1,14 +1,11 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/tikv/client-go/v2/tikvrpc"
 )
 
 // The scenarios in this file follow `range recover` to keys and nodes that it does not rebuild or
@@ -22,15 +19,7 @@ func losePrimaries(l *lab) {
 	defer router.Close()
 	stores := l.gatherVictims(router).lost
 	v := victims{stores[:2], fmt.Sprint(l.nodeID(stores[0]), l.nodeID(stores[1])), stores[2]}
-	c := l.newTxnClient()
-	dying := l.newTxnClient()
-	dying.SetTiKVClient(commitTap{dying.GetTiKVClient(),
-		func(key string, send sendFunc) (*tikvrpc.Response, error) {
-			if strings.Contains(key, "payee") {
-				return nil, context.Canceled
-			}
-			return send()
-		}})
+	c := l.newDB()
 	const half = 6
 	var pairs []accountPair
 	for range 2 * half {
@@ -39,7 +28,7 @@ func losePrimaries(l *lab) {
 	var told []error
 	transfer := func(pairs []accountPair) {
 		for _, p := range pairs {
-			told = append(told, l.commit(dying, p.payer, "90", p.payee, "110"))
+			told = append(told, l.transferAndDie(p, afterPrimary))
 		}
 	}
 	transfer(pairs[:half])
@@ -138,7 +127,7 @@ func returnUnnamedNodes(l *lab) {
 // repair is slow, and all members are away in the midst of it, for longer than a copy's grant and a
 // serving lease last.
 func loseMostNodes(l *lab) {
-	c := l.newRawClient()
+	c := l.newDB()
 	value := make([]byte, 1_000_000)
 	for prefix := range registers {
 		for i := range value {

@@ -2,10 +2,11 @@ package main
 
 import "slices"
 
-// The scenarios in this file break assumptions that the documents add, and that the brief does not
-// make (see the end of PROMISES.md). Each is the fault behind a known bug.
+// The scenarios in this file go to the edge of what the documents assume (see the end of
+// PROMISES.md). Each is the fault behind an earlier bug.
 
-// rollMemoryBack is hardCase for a member that is put back together with its memory.
+// rollMemoryBack is hardCase for a member that is put back together with its memory. It looks like
+// one that was suspended, so the group may serve. No timestamp or ID may repeat or go back.
 func rollMemoryBack(l *lab) {
 	members := l.leaderFirst()
 	victim := members[1]
@@ -19,8 +20,9 @@ func rollMemoryBack(l *lab) {
 	victim.useDisk(disk)
 	victim.memory = memory
 	l.heal()
+	l.noteRecovery() // The members may take their floors afresh.
 	victim.start()
-	l.hold(15*second, "a member with an old disk and memory meets the laggard", noMajority)
+	l.hold(15*second, "a member with an old disk and memory meets the laggard")
 	members[0].excuse()
 	members[0].start()
 	l.settle()
@@ -78,7 +80,7 @@ func recoverBesideUnreachedGroup(l *lab) {
 	l.isolate(m)
 	l.hold(3*second, "a member reaches no other server")
 	l.noteRecovery()
-	_, stderr, code := l.commandOf("nsenter", 30*second,
+	_, stderr, code := l.commandOf("nsenter", stuckAfter,
 		"--net=/run/netns/"+m.name+" "+l.binary+" recover --yes --addr "+m.addr())
 	l.fault("recover on %s: exit %d: %.300s", m, code, stderr)
 	l.hold(3*second, "the operator took a partition for a loss")
@@ -108,16 +110,19 @@ func returnWithForkedLog(l *lab) {
 	each(members, (*machine).excuse)
 	former := members[0]
 	victim := members[1]
-	members[2].kill()
+	l.isolate(members[2])
 	victim.pause()
 	disk := l.copyOf(victim.disk)
 	memory := l.copyOf(victim.memory)
 	victim.resume()
 	l.insist("settings set rack_wait=2h")
+	l.hold(3*second, "the snapshot ages")
 	each(members[:2], (*machine).kill)
 	victim.useDisk(disk)
 	victim.memory = memory
-	each(members[1:], (*machine).start)
+	l.heal()
+	l.noteRecovery() // The members may take their floors afresh.
+	victim.start()
 	l.insist("settings set rack_wait=3h")
 	former.start()
 	l.hold(20*second, "the former leader is back")

@@ -138,8 +138,7 @@ func restoreWrongly(l *lab) {
 		before := contentOf(dir)
 		sent := l.now()
 		l.fault("restore %s", what)
-		isDone := l.operate(30*second, "restore %s --yes --name %s --data %s %s",
-			file, m.name, dir, ours)
+		isDone := l.operate(stuckAfter, "%s %s", l.restoreLine(file, m, dir), ours)
 		l.compare(kindRefusal, sent, "whether restore takes "+what+", or changes its directory",
 			[]bool{isDone, contentOf(dir) != before}, "[false false]")
 	}
@@ -148,7 +147,7 @@ func restoreWrongly(l *lab) {
 		"a heading alone":    sound[:bytes.IndexByte(sound, '\n')+1],
 		"a file cut short":   sound[:len(sound)-1],
 		"two files in one":   slices.Repeat(sound, 2),
-		"a newer format":     bytes.Replace(sound, []byte("format 1"), []byte("format 2"), 1),
+		"a newer format":     bytes.Replace(sound, []byte("format 2"), []byte("format 3"), 1),
 		"a member's own log": oldLog,
 	}
 	for range 12 {

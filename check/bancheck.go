@@ -6,7 +6,7 @@ import (
 )
 
 // The scenarios in this file aim at the ban check. A range's leader may answer a request only if,
-// after the request arrived, it has heard from all the range's other nodes or from the coordinator.
+// after the request arrived, it has heard from most of its notaries.
 // That must silence a pair of nodes that `range recover` has given up, and must stop nothing else.
 // Each scenario has three storage nodes, so that every range has a replica on each.
 
@@ -23,6 +23,9 @@ func rebuildBesideSuspendedPair(l *lab) {
 	if len(oldRoutes) == 0 {
 		panic(abandoned{"harness", "neither node of the pair has served a request"})
 	}
+	var earlier reserve
+	l.direct.refill(&earlier, reserveSize)
+	l.noteAway(v.lost)
 	each(v.lost, (*machine).pause)
 	suspended := l.now()
 	l.isolate(v.lost...)
@@ -37,6 +40,14 @@ func rebuildBesideSuspendedPair(l *lab) {
 	l.direct.sendAlong(oldRoutes, second)
 	each(v.lost, (*machine).resume)
 	go l.direct.sendAlong(oldRoutes, 14*second)
+	// The pair's leases cover timestamps from before its suspension, so only its notaries stop
+	// these.
+	for range 30 {
+		for _, t := range oldRoutes {
+			go l.direct.sendFrom(&earlier, t, kindInsert, 4*second)
+		}
+		time.Sleep(second / 10)
+	}
 	l.hold(10*second, "the pair wakes cut off, beside the rebuilt ranges", mustServe)
 	l.heal()
 	l.hold(5*second, "the pair reaches everyone", mustServe)
@@ -87,6 +98,7 @@ func (l *lab) findAnswersFrom(nodes []*machine, since time.Duration) {
 // serveWithoutCoordinator checks that ranges whose nodes are all alive need no coordinator while
 // their serving leases last.
 func serveWithoutCoordinator(l *lab) {
+	l.noteAway(l.stores)
 	l.cut(l.stores, append(slices.Clone(l.members), l.relay))
 	for range 4 {
 		l.hold(long/4, "the storage nodes reach only each other", mustServe)
@@ -95,8 +107,8 @@ func serveWithoutCoordinator(l *lab) {
 	l.settle()
 }
 
-// handOverBesideDeadNode cuts one of the two live nodes off from the coordinator. The documents say
-// that it hands its ranges to the other after 5 s, and we allow 2 s more.
+// handOverBesideDeadNode cuts one of the two live nodes off from the coordinator. Its ranges must
+// be served after 5 s, by itself or by the other, and we allow 2 s more.
 func handOverBesideDeadNode(l *lab) {
 	stores := l.shuffled(l.stores)
 	stores[0].powerOff()

@@ -160,7 +160,7 @@ func (l *lab) takeBatches() {
 	}
 }
 
-func (l *lab) takeStockTimestamps(via string) {
+func (l *lab) newStockClient() pd.Client {
 	s := l.security("gateway")
 	files := pd.SecurityOption{
 		CAPath:   s.ClusterSSLCA,
@@ -170,6 +170,11 @@ func (l *lab) takeStockTimestamps(via string) {
 	c, err := pd.NewClientWithContext(l.load, l.seeds(), files,
 		opt.WithGRPCDialOptions(keepAlive))
 	must(err)
+	return c
+}
+
+func (l *lab) takeStockTimestamps(via string) {
+	c := l.newStockClient()
 	l.every(10*time.Millisecond, func() {
 		o := op{Kind: kindTimestamp, Via: via, Sent: l.now()}
 		physical, logical, err := c.GetTS(l.load)

@@ -63,7 +63,7 @@ var controls = map[string]func(r *record){
 	"live/outage": func(r *record) {
 		r.declare(keysServed, r.end(), r.end()+longestStall+time.Millisecond)
 	},
-	"live/stock-outage": func(r *record) {
+	"live/client-outage": func(r *record) {
 		// Another client is served throughout, and this one by all ranges but the last.
 		from := r.end()
 		to := from + longestStall + time.Millisecond
@@ -74,15 +74,15 @@ var controls = map[string]func(r *record){
 			o.Got = o.Sent
 			r.Ops = append(r.Ops, o)
 		}
-		r.declare(stockServed, from, to)
+		r.declare(clientServed, from, to)
 	},
-	"P4/stock-rival": func(r *record) {
-		o := r.plant(op{Kind: kindStockTry})
+	"P4/idle-rival": func(r *record) {
+		o := r.plant(op{Kind: kindTry})
 		r.declare(rebuiltAway, o.Sent, o.Got)
 	},
 	"live/service": func(r *record) { r.declare(mustServe, r.end(), r.end()+time.Minute) },
 	"timing/P8":    func(r *record) { r.declare(reachable, r.end(), r.end()+time.Minute) },
-	"timing/relay": func(r *record) { r.declare(servedByRelay, r.end(), r.end()+time.Minute) },
+	"timing/relay": func(r *record) { r.declare(viaServed, r.end(), r.end()+time.Minute) },
 	"timing/reboot": func(r *record) {
 		r.declare(mustResume, r.end(), r.end()+time.Minute)
 		late := r.end() + resumeWithin + time.Millisecond
@@ -91,14 +91,14 @@ var controls = map[string]func(r *record){
 	"P1/deadlines": func(r *record) { r.plantLower(kindTimestamp, kindHasty) },
 	"P4/swaps": func(r *record) {
 		r.plant(op{Kind: kindNoSwap, Key: "control", Value: 1 << 62})
-		r.plant(op{Kind: kindRawGet, Key: "control", Value: 1 << 62})
+		r.plant(op{Kind: kindGet, Key: "control", Value: 1 << 62})
 	},
-	"P4/raw": func(r *record) {
+	"P4/keys": func(r *record) {
 		// One delete, even of unknown outcome, cannot explain that the key vanishes twice.
-		r.Ops = append(r.Ops, op{Kind: kindRawPut, Key: "control"})
+		r.Ops = append(r.Ops, op{Kind: kindPut, Key: "control"})
 		for i := range uint64(2) {
-			r.plant(op{Kind: kindRawPut, Key: "control", Value: 1<<62 + i})
-			r.plant(op{Kind: kindRawGet, Key: "control"})
+			r.plant(op{Kind: kindPut, Key: "control", Value: 1<<62 + i})
+			r.plant(op{Kind: kindGet, Key: "control"})
 		}
 	},
 	"state/registers": func(r *record) {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,13 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
-	"github.com/tikv/client-go/v2/rawkv"
-	"github.com/tikv/client-go/v2/txnkv"
+	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The keys have the prefixes k0 to k7. Each prefix has a register, an account and inserted keys.
@@ -36,17 +34,11 @@ func (l *lab) newKey(prefix int) string {
 	return fmt.Sprintf("k%d/insert/%09d", prefix, l.nonces.Add(1))
 }
 
-// target is one replica, as some route named it.
-type target struct {
-	prefix                    int
-	replica                   client.Replica
-	rangeID, version, confVer uint64
-}
-
-// directClient sends each request exactly once. The stock client repeats a write whose answer was
-// lost, so it may apply one twice, and its history need not be linearizable.
+// directClient sends each transaction to one replica, so the record shows who has answered it.
 type directClient struct {
-	lab *lab
+	lab     *lab
+	oracle  *client.Client
+	reserve reserve
 	// writes is held for reading by each write to a register. While a scenario holds it for
 	// writing, the registers are only read.
 	writes sync.RWMutex
@@ -54,15 +46,18 @@ type directClient struct {
 	isRefreshing atomic.Bool
 
 	mu      sync.Mutex
-	nodes   map[string]tikvpb.TikvClient
+	nodes   map[string]*grpc.ClientConn
 	targets []target // These are the latest replicas that have served a request.
 }
 
 func (l *lab) useRegisters() {
-	d := &directClient{lab: l, nodes: map[string]tikvpb.TikvClient{}}
+	d := &directClient{lab: l, nodes: map[string]*grpc.ClientConn{}}
 	l.direct = d
 	router, err := client.NewRouter(l.seeds(), l.options("gateway")...)
 	must(err)
+	d.oracle, err = client.Dial(l.load, l.seeds(), l.options("gateway")...)
+	must(err)
+	l.every(second/4, func() { d.refill(&d.reserve, reserveSize) })
 	for prefix := range registers {
 		d.follow(router, prefix)
 	}
@@ -96,7 +91,7 @@ func (d *directClient) follow(router *client.Router, prefix int) {
 		}
 		ctx, cancel := context.WithTimeout(d.lab.load, requestTimeout)
 		defer cancel()
-		route, err := router.Locate(ctx, []byte(registerKey(prefix)))
+		route, err := router.Locate(ctx, position(registerKey(prefix)))
 		if err == nil {
 			latest.Store(route)
 			router.Forget(route)
@@ -148,43 +143,43 @@ func (l *lab) awaitReads(count int) {
 	})
 }
 
-func (d *directClient) node(addr string) tikvpb.TikvClient {
+func (d *directClient) conn(addr string) *grpc.ClientConn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.nodes[addr] == nil {
-		d.nodes[addr] = tikvpb.NewTikvClient(d.lab.dial(addr, "gateway"))
+		d.nodes[addr] = d.lab.dial(addr, "gateway")
 	}
 	return d.nodes[addr]
 }
 
+func (d *directClient) node(addr string) tikvpb.TikvClient {
+	return tikvpb.NewTikvClient(d.conn(addr))
+}
+
 func (d *directClient) send(t target, k kind, limit time.Duration) bool {
+	return d.sendFrom(&d.reserve, t, k, limit)
+}
+
+func (d *directClient) sendFrom(r *reserve, t target, k kind, limit time.Duration) bool {
 	l := d.lab
 	ctx, cancel := context.WithTimeout(l.load, limit)
 	defer cancel()
-	route := &kvrpcpb.Context{
-		RegionId:    t.rangeID,
-		RegionEpoch: &metapb.RegionEpoch{Version: t.version, ConfVer: t.confVer},
-		Peer:        &metapb.Peer{Id: t.replica.ID, StoreId: t.replica.Node},
-	}
-	node := d.node(t.replica.Addr)
 	o := op{Kind: k, Via: t.replica.Addr, Key: registerKey(t.prefix), Sent: l.now()}
 	if k == kindInsert {
 		o.Key = l.newKey(t.prefix)
 	}
+	key := oneKey{d, r, d.node(t.replica.Addr), t.route(), []byte(o.Key), time.Now()}
 	if k == kindRead {
-		answer, err := node.RawGet(ctx, &kvrpcpb.RawGetRequest{Context: route, Key: []byte(o.Key)})
-		o.Value = number(answer.GetValue())
-		o.OK = err == nil && answer.RegionError == nil && answer.Error == ""
+		value, err := key.get(ctx)
+		o.Value = number(value)
+		o.OK = err == nil
 		l.add(o)
 	} else {
 		o.Value = l.nonces.Add(1)
-		put := &kvrpcpb.RawPutRequest{Context: route, Key: []byte(o.Key), Value: digits(o.Value)}
 		l.write(o, func() error {
-			o.OK = isAccepted(node.RawPut(ctx, put))
-			if !o.OK {
-				return errors.New("it was not acknowledged")
-			}
-			return nil
+			err := key.put(ctx, digits(o.Value))
+			o.OK = err == nil
+			return err
 		})
 	}
 
@@ -204,27 +199,36 @@ func number(value []byte) uint64 {
 	return n
 }
 
-func (l *lab) newRawClient() *rawkv.Client {
-	c, err := rawkv.NewClient(context.Background(), l.seeds(), l.security("gateway"))
-	must(err)
-	return c
+func (l *lab) newDB(options ...txn.Option) *txn.DB { return l.newDBAs("gateway", options...) }
+
+func (l *lab) newDBAs(holder string, options ...txn.Option) (db *txn.DB) {
+	if l.tls {
+		certs, err := client.LoadCertificates(l.certs(holder))
+		must(err)
+		options = append(options, txn.WithCertificates(certs))
+	}
+	l.retry("opening a client", func() (err error) {
+		db, err = txn.Open(l.load, l.seeds(), options...)
+		return err
+	})
+	return db
 }
 
 func (l *lab) insertKeys() {
-	c := l.newRawClient()
+	c := l.newDB()
 	for prefix := range registers {
-		l.every(100*time.Millisecond, func() {
-			o := op{Kind: kindInsert, Via: "rawkv", Key: l.newKey(prefix), Sent: l.now()}
-			err := c.Put(l.load, []byte(o.Key), []byte("1"))
-			o.OK = err == nil
-			l.add(o)
-		})
+		l.every(100*time.Millisecond, func() { l.insertWith(c, "txn", prefix) })
 	}
+}
+
+func (l *lab) insertWith(c *txn.DB, via string, prefix int) {
+	o := op{Kind: kindInsert, Via: via, Key: l.newKey(prefix)}
+	l.write(o, func() error { return c.Put(l.load, []byte(o.Key), []byte("1")) })
 }
 
 // readBack looks for every acknowledged insert, with a new client.
 func (l *lab) readBack() {
-	c := l.newRawClient()
+	c := l.newDB()
 	r := l.snapshot()
 	for inserts := range slices.Chunk(r.answered(kindInsert), 2000) {
 		var keys [][]byte
@@ -233,13 +237,13 @@ func (l *lab) readBack() {
 		}
 		l.await("reading back", func() string {
 			sent := l.now()
-			values, err := c.BatchGet(context.Background(), keys)
+			values, err := l.getBatch(c, keys)
 			if err != nil {
 				return err.Error()
 			}
-			for i, value := range values {
-				o := op{Kind: kindReadBack, Key: inserts[i].Key, Sent: sent, OK: true}
-				o.Value = uint64(min(len(value), 1))
+			for _, insert := range inserts {
+				o := op{Kind: kindReadBack, Key: insert.Key, Sent: sent, OK: true}
+				o.Value = uint64(min(len(values[o.Key]), 1))
 				l.add(o)
 			}
 			return ""
@@ -247,43 +251,36 @@ func (l *lab) readBack() {
 	}
 }
 
-func (l *lab) newTxnClient() (c *txnkv.Client) {
-	// A new client takes one timestamp without retrying, which any change of leader can fail.
-	l.retry("connecting txnkv", func() (err error) {
-		c, err = txnkv.NewClient(l.seeds())
-		return err
-	})
-	return c
+// getBatch reads keys in a new snapshot.
+func (l *lab) getBatch(c *txn.DB, keys [][]byte) (map[string][]byte, error) {
+	t, err := c.Begin(l.load)
+	if err != nil {
+		return nil, err
+	}
+	return t.BatchGet(l.load, keys)
 }
 
 // commit sets keys in one transaction. Its arguments are a key, its value, the next key, and so on.
-func (l *lab) commit(c *txnkv.Client, pairs ...string) error {
-	txn, err := c.Begin()
+func (l *lab) commit(c *txn.DB, pairs ...string) error { return commitIn(l.load, c, pairs...) }
+
+func commitIn(ctx context.Context, c *txn.DB, pairs ...string) error {
+	t, err := c.Begin(ctx)
 	if err != nil {
 		return err
 	}
 	for pair := range slices.Chunk(pairs, 2) {
-		must(txn.Set([]byte(pair[0]), []byte(pair[1])))
+		t.Put([]byte(pair[0]), []byte(pair[1]))
 	}
-	return txn.Commit(l.load)
+	return t.Commit(ctx)
 }
 
 func (l *lab) runBank() {
-	c := l.newTxnClient()
-	l.await("opening the accounts", func() string {
-		txn, err := c.Begin()
-		if err != nil {
-			return err.Error()
-		}
-		for i := range registers {
-			must(txn.Set(accountKey(i), digits(bankTotal/registers)))
-		}
-		err = txn.Commit(l.load)
-		if err != nil {
-			return err.Error()
-		}
-		return ""
-	})
+	c := l.newDB()
+	var accounts []string
+	for i := range registers {
+		accounts = append(accounts, string(accountKey(i)), fmt.Sprint(bankTotal/registers))
+	}
+	l.retry("opening the accounts", func() error { return l.commit(c, accounts...) })
 	for teller := range tellers {
 		l.every(80*time.Millisecond, func() { l.transfer(c, tellerKey(teller)) })
 	}
@@ -291,13 +288,13 @@ func (l *lab) runBank() {
 }
 
 // begin starts a transaction, and reads all accounts and counters in it.
-func (l *lab) begin(c *txnkv.Client) (*txnkv.KVTxn, map[string]uint64) {
+func (l *lab) begin(c *txn.DB) (*txn.Txn, map[string]uint64) {
 	sent := l.now()
-	txn, err := c.Begin()
+	t, err := c.Begin(l.load)
 	if err != nil {
 		return nil, nil
 	}
-	l.add(op{Kind: kindTimestamp, Via: "txnkv", Value: txn.StartTS(), Sent: sent, OK: true})
+	l.add(op{Kind: kindTimestamp, Via: "bank", Value: uint64(t.StartTS()), Sent: sent, OK: true})
 	var keys [][]byte
 	for i := range registers {
 		keys = append(keys, accountKey(i))
@@ -305,21 +302,21 @@ func (l *lab) begin(c *txnkv.Client) (*txnkv.KVTxn, map[string]uint64) {
 	for i := range tellers {
 		keys = append(keys, tellerKey(i))
 	}
-	entries, err := txn.BatchGet(l.load, keys)
+	entries, err := t.BatchGet(l.load, keys)
 	if err != nil {
 		return nil, nil
 	}
 	values := map[string]uint64{}
 	for key, entry := range entries {
-		values[key] = number(entry.Value)
+		values[key] = number(entry)
 	}
-	return txn, values
+	return t, values
 }
 
-func (l *lab) transfer(c *txnkv.Client, teller []byte) {
+func (l *lab) transfer(c *txn.DB, teller []byte) {
 	o := op{Kind: kindTransfer, Key: string(teller), Sent: l.now()}
-	txn, values := l.begin(c)
-	if txn == nil {
+	t, values := l.begin(c)
+	if t == nil {
 		return
 	}
 	order := rand.Perm(registers)
@@ -327,18 +324,18 @@ func (l *lab) transfer(c *txnkv.Client, teller []byte) {
 	to := accountKey(order[1])
 	amount := rand.N(values[string(from)] + 1)
 	o.Value = values[o.Key] + 1
-	must(txn.Set(from, digits(values[string(from)]-amount)))
-	must(txn.Set(to, digits(values[string(to)]+amount)))
-	must(txn.Set(teller, digits(o.Value)))
-	err := txn.Commit(l.load)
+	t.Put(from, digits(values[string(from)]-amount))
+	t.Put(to, digits(values[string(to)]+amount))
+	t.Put(teller, digits(o.Value))
+	err := t.Commit(l.load)
 	o.OK = err == nil
 	l.add(o)
 }
 
-func (l *lab) audit(c *txnkv.Client) {
+func (l *lab) audit(c *txn.DB) {
 	sent := l.now()
-	txn, values := l.begin(c)
-	if txn == nil {
+	t, values := l.begin(c)
+	if t == nil {
 		return
 	}
 	total := uint64(0)
@@ -363,7 +360,7 @@ func (l *lab) awaitEveryClient() {
 				served[string(o.Kind)] = true
 			}
 		}
-		needed := []string{"gateway", "tcp", "stock", "router", "rawkv", "batches",
+		needed := []string{"gateway", "tcp", "stock", "router", "txn", "batches",
 			"client@relay", "grpc@relay",
 			string(kindID), string(kindRoute), string(kindTransfer), string(kindAudit)}
 		needed = slices.DeleteFunc(needed, func(name string) bool { return served[name] })
@@ -373,3 +370,6 @@ func (l *lab) awaitEveryClient() {
 		return ""
 	})
 }
+
+// position returns a key in the form that the bounds of ranges have.
+func position(key string) []byte { return keycodec.Encode([]byte(key)) }

@@ -2,17 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	tikverr "github.com/tikv/client-go/v2/error"
-	"github.com/tikv/client-go/v2/txnkv"
 	pd "github.com/tikv/pd/client"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/stockclient"
 )
 
@@ -43,15 +41,13 @@ func (c *unluckyContext) Done() <-chan struct{} {
 	return c.Context.Done()
 }
 
-func callWithDeadlines(l *lab) { l.callHastily(l.newTxnClient().GetPDClient()) }
-
-// callWrappedWithDeadlines uses PD's client as docs/pd-compatibility.md now says to.
+// callWrappedWithDeadlines uses PD's client as docs/pd-compatibility.md says to.
 func callWrappedWithDeadlines(l *lab) {
-	l.callHastily(stockclient.WrapPD(l.load, l.newTxnClient().GetPDClient()))
+	l.callHastily(stockclient.WrapPD(l.load, l.newStockClient()))
 }
 
 func (l *lab) callHastily(stock pd.Client) {
-	txns := l.newTxnClient()
+	txns := l.newDB()
 	l.retry("writing the key", func() error { return l.commit(txns, constantKey, "100") })
 	ours, err := client.Dial(l.load, l.seeds(), l.options("gateway")...)
 	must(err)
@@ -85,12 +81,13 @@ func (l *lab) callHastily(stock pd.Client) {
 	l.every(second, func() { l.readConstant(txns, 0) })
 }
 
-func (l *lab) readConstant(c *txnkv.Client, ts uint64) {
+func (l *lab) readConstant(c *txn.DB, ts uint64) {
 	sent := l.now()
-	entry, err := c.GetSnapshot(ts).Get(l.load, []byte(constantKey))
-	if err == nil || errors.Is(err, tikverr.ErrNotExist) {
-		l.compare(kindConstant, sent, fmt.Sprint("a read at timestamp ", ts),
-			string(entry.Value), "100")
+	ctx, cancel := context.WithTimeout(l.load, requestTimeout)
+	defer cancel()
+	value, err := c.Snapshot(client.Timestamp(ts)).Get(ctx, []byte(constantKey))
+	if err == nil {
+		l.compare(kindConstant, sent, fmt.Sprint("a read at timestamp ", ts), string(value), "100")
 	}
 }
 

@@ -112,40 +112,24 @@ func (l *lab) restoreFrom(backup string) {
 	each(l.members, (*machine).wipe)
 	m := l.members[0]
 	l.noteRecovery()
-	l.insist("restore %s --yes --name %s --data %s", backup, m.name, m.disk)
+	l.insistNaming(l.restoreLine(backup, m, m.disk))
 	each(l.members, (*machine).start)
 	l.await("the members", l.membersLack)
 }
 
-// advisedRemoval returns the `node remove` with which, as `status` says, a wait can be ended.
-func (l *lab) advisedRemoval() (line string) {
-	l.await("a command that ends the wait", func() string {
-		var o overview
-		l.query(&o, "status")
-		for _, wait := range o.Waits {
-			if strings.HasPrefix(wait.Command, "meridian node remove") {
-				line = strings.TrimPrefix(wait.Command, "meridian ")
-				return ""
-			}
-		}
-		return "status names none"
-	})
-	return line
-}
-
-// removeUnrouted has the operator remove the only two nodes that hold the latest writes, with the
-// command that `status` prints after a restore. Their disks then turn up, and must be taken back.
+// removeUnrouted has the operator remove the only two nodes that hold the latest writes, after a
+// restore. Their disks then turn up, and must be taken back.
 func removeUnrouted(l *lab) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
 	stores := l.shuffled(l.stores)
 	away := stores[1:]
+	line := fmt.Sprint("node remove ", l.nodeID(away[0]), l.nodeID(away[1]))
 	stores[0].powerOff()
 	l.awaitWrites()
 	each(away, (*machine).powerOff)
 	stores[0].start()
 	l.restoreFrom(backup)
-	line := l.advisedRemoval()
 	// A refusal is right too, but one for a node that may have been heard lately would pass.
 	for end := l.now() + 20*second; l.now() < end && !l.operate(20*second, "%s --yes", line); {
 		time.Sleep(2 * second)
@@ -187,7 +171,8 @@ func rebuildWithOldRoutes(l *lab) {
 	members[0].start()
 	left.start()
 	time.Sleep(2 * second)
-	l.recoverFrom(members[:1])
+	l.noteRecovery()
+	l.insistNaming("recover --yes --addr " + members[0].addr())
 	each(members[1:], (*machine).start)
 	line := "range recover --yes --json " + ids
 	l.await(line, func() string {
@@ -195,6 +180,7 @@ func rebuildWithOldRoutes(l *lab) {
 		if strings.Contains(lack, "--accept-total-loss") {
 			line = "range recover --yes --json --accept-total-loss " + ids
 		}
+		line = naming(line, lack)
 		return lack
 	})
 	l.insist("resume")
@@ -204,8 +190,8 @@ func rebuildWithOldRoutes(l *lab) {
 }
 
 // restoreBesideDeadNode restores a backup from before a node joined, and that node is dead for
-// good. Each of its ranges has two good replicas. They wait for it, as docs/recovery.md says, so
-// the operator gives the one command that `status` prints. They must then serve, and be repaired.
+// good. Each of its ranges has two good replicas. They must serve unaided, and be repaired once the
+// node is removed.
 func restoreBesideDeadNode(l *lab) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
@@ -213,10 +199,11 @@ func restoreBesideDeadNode(l *lab) {
 	m.start()
 	l.stores = append(l.stores, m)
 	l.gather(func(int) []*machine { return l.stores[1:] })
+	id := l.nodeID(m)
 	m.powerOff()
 	l.restoreFrom(backup)
-	l.insist("%s --yes", l.advisedRemoval())
 	l.awaitWrites()
+	l.insist("node remove --yes %d", id)
 	l.settle()
 }
 
@@ -228,7 +215,7 @@ func recoverBesideLiveGroup(l *lab) {
 	l.isolate(m)
 	l.hold(3*second, "a member reaches no other server")
 	l.noteRecovery()
-	if l.operate(30*second, "recover --yes --addr %s", m.addr()) {
+	if l.operate(stuckAfter, "recover --yes --addr %s", m.addr()) {
 		l.observe("P1/refusal", "recover ran while the operator could reach a leader")
 	}
 	l.hold(3*second, "the operator took a partition for a loss")
@@ -237,13 +224,14 @@ func recoverBesideLiveGroup(l *lab) {
 	l.settle()
 }
 
-// restoreBeforeRebuild goes back to before a rebuild whose lost pair was only cut off. The restored
-// members hear that pair first, and only later the nodes that have banned it.
+// restoreBeforeRebuild goes back to before a rebuild whose lost pair was only cut off. While only
+// that pair answers, `restore` must ask for the others. The operator then starts those.
 func restoreBeforeRebuild(l *lab) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
 	v := l.chooseVictims()
 	caughtUp := l.catchUp(v)
+	l.noteAway(v.lost)
 	l.isolate(v.lost...)
 	cutOff := l.now()
 	l.hold(12*second, "two replicas go on where no other server reaches them")
@@ -257,10 +245,13 @@ func restoreBeforeRebuild(l *lab) {
 	each(l.members, (*machine).powerOff)
 	each(survivors, (*machine).kill)
 	l.heal()
-	l.restoreFrom(backup)
-	l.hold(15*second, "the restored members hear only the pair that was given up")
+	m := l.members[0]
+	sent := l.now()
+	isDone := l.operate(stuckAfter, "%s", l.restoreLine(backup, m, l.newPath(l.dir, m.name)))
+	l.compare(kindRefusal, sent, "whether restore goes by the lost pair alone", isDone, false)
 	each(survivors, (*machine).start)
-	l.hold(10*second, "the survivors are back")
+	l.restoreFrom(backup)
+	l.hold(25*second, "the restored members hear the pair, and the survivors", mustServe)
 	l.findRivals(v, givenUp)
 	each(v.lost, (*machine).kill)
 	l.replaceVictims(v)

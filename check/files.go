@@ -163,9 +163,14 @@ func (l *lab) giveFileSystem(m *machine) {
 	l.settle()
 }
 
-// dropUnsyncedWrites cuts the power of every server at once, so that each file system keeps only
-// what had reached its device. A file that is written just before, and not synced, shows that.
 func dropUnsyncedWrites(l *lab) {
+	each(l.shuffled(l.cutAllPower()), (*machine).start)
+	l.settle()
+}
+
+// cutAllPower cuts the power of every server at once, so that each file system keeps only what had
+// reached its device. A file that is written just before, and not synced, shows that.
+func (l *lab) cutAllPower() []*machine {
 	const (
 		shutDown        = 0x8004587d // This is the ioctl EXT4_IOC_SHUTDOWN.
 		withoutFlushing = 2
@@ -191,8 +196,7 @@ func dropUnsyncedWrites(l *lab) {
 	if survivors == len(servers) {
 		l.observe("harness", "the power cut dropped no unsynced write")
 	}
-	each(l.shuffled(servers), (*machine).start)
-	l.settle()
+	return servers
 }
 
 // cutPowerOverSlowLinks reboots all members while their logs take long to reach one of them. Puts

@@ -35,9 +35,9 @@ func reachOnlyRelay(l *lab) {
 	each(l.members, func(m *machine) { m.drop("ip saddr " + clientsIP) })
 	via := fmt.Sprint("newcomer", l.round)
 	l.takeTimestamps(via, []string{l.relay.addr()}, 4, l.options("gateway"))
-	l.holdAt(via, 10*second, "a new gateway reaches only the relay", servedByRelay)
+	l.holdAt(via, 10*second, "a new gateway reaches only the relay", viaServed)
 	leader.kill()
-	l.holdAt(via, 10*second, "and the leader is dead", servedByRelay)
+	l.holdAt(via, 10*second, "and the leader is dead", viaServed)
 	leader.start()
 	l.heal()
 	l.settle()
@@ -48,7 +48,7 @@ func routeByRelay(l *lab) {
 	l.hold(22*second, "the Router hears of the relay, which can take 20 s")
 	l.fault("the clients reach no member")
 	each(l.members, func(m *machine) { m.drop("ip saddr " + clientsIP) })
-	l.holdAt("router", 12*second, "a Router reaches only the relay", servedByRelay)
+	l.holdAt("router", 12*second, "a Router reaches only the relay", viaServed)
 	l.heal()
 	l.settle()
 }
@@ -63,7 +63,7 @@ func isolateRelayWithLeader(l *lab) {
 // relayReachesOneFollower leaves the relay no majority to poll, so a member must confirm for it.
 func relayReachesOneFollower(l *lab) {
 	l.cut([]*machine{l.relay}, l.leaderFirst()[:len(l.members)-1])
-	l.holdAt("client@relay", 15*second, "the relay reaches one follower", servedByRelay)
+	l.holdAt("client@relay", 15*second, "the relay reaches one follower", viaServed)
 	l.heal()
 	l.settle()
 }
@@ -73,7 +73,7 @@ func relaySleepsThroughRecover(l *lab) {
 	l.relay.pause()
 	recoverAlone(l)
 	l.relay.resume()
-	l.holdAt("client@relay", 15*second, "the relay wakes after a recovery", servedByRelay)
+	l.holdAt("client@relay", 15*second, "the relay wakes after a recovery", viaServed)
 	l.settle()
 }
 

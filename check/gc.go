@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	tikverr "github.com/tikv/client-go/v2/error"
-	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/tikvrpc"
-	"github.com/tikv/client-go/v2/txnkv"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The scenario in this file collects old versions beside gateways that fail in the middle of a
@@ -31,7 +29,7 @@ const (
 // primary key.
 type accountPair struct{ payer, payee string }
 
-func (l *lab) newAccountPair(c *txnkv.Client) accountPair {
+func (l *lab) newAccountPair(c *txn.DB) accountPair {
 	n := l.nonces.Add(1)
 	half := registers / 2
 	p := accountPair{
@@ -39,70 +37,40 @@ func (l *lab) newAccountPair(c *txnkv.Client) accountPair {
 		payee: fmt.Sprintf("k%d/payee/%d", half+l.rand.IntN(half), n),
 	}
 	l.retry("opening accounts", func() error { return l.commit(c, p.payer, "100", p.payee, "100") })
-	l.balances(c, p) // This resolves the payee's lock, if it still has one.
 	return p
 }
 
-func (l *lab) balances(c *txnkv.Client, p accountPair) (balances string) {
+func (l *lab) balances(c *txn.DB, p accountPair) (balances string) {
 	l.retry("reading both accounts", func() error {
-		txn, err := c.Begin()
-		if err != nil {
-			return err
-		}
-		found, err := txn.BatchGet(l.load, [][]byte{[]byte(p.payer), []byte(p.payee)})
-		balances = fmt.Sprintf("%s %s", found[p.payer].Value, found[p.payee].Value)
+		found, err := l.getBatch(c, [][]byte{[]byte(p.payer), []byte(p.payee)})
+		balances = fmt.Sprintf("%s %s", found[p.payer], found[p.payee])
 		return err
 	})
 	return balances
 }
 
 // judgeTransfer records whether the accounts agree with what their gateway was told.
-func (l *lab) judgeTransfer(c *txnkv.Client, p accountPair, how string, told error) {
+func (l *lab) judgeTransfer(c *txn.DB, p accountPair, how string, told error) {
 	sent := l.now()
 	balances := l.balances(c, p)
 	want := beforeTransfer
-	if told == nil || (tikverr.IsErrorUndetermined(told) && balances != beforeTransfer) {
+	if told == nil || (errors.Is(told, txn.ErrUndetermined) && balances != beforeTransfer) {
 		want = afterTransfer
 	}
 	question := fmt.Sprintf("%s, and its gateway's error was %.100v", how, told)
 	l.compare(kindOutcome, sent, question, balances, want)
 }
 
-type sendFunc func() (*tikvrpc.Response, error)
-
-// commitTap stands between a stock client and the storage nodes, for commits only.
-type commitTap struct {
-	tikv.Client
-	commit func(firstKey string, send sendFunc) (*tikvrpc.Response, error)
-}
-
-func (t commitTap) SendRequest(
-	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
-) (*tikvrpc.Response, error) {
-	send := func() (*tikvrpc.Response, error) {
-		return t.Client.SendRequest(ctx, addr, request, timeout)
-	}
-	if request.Type != tikvrpc.CmdCommit {
-		return send()
-	}
-	return t.commit(string(request.Commit().Keys[0]), send)
-}
-
 // collect overwrites each payer with its own balance, moves the safe point past that, and gives the
 // nodes time to collect. Beside a gateway that has died, the nodes may refuse to.
-func (l *lab) collect(c *txnkv.Client, pairs []accountPair, move func(safePoint uint64) error) {
+func (l *lab) collect(c *txn.DB, pairs []accountPair, move func(safePoint uint64) error) {
 	for _, p := range pairs {
 		l.retry("overwriting a primary key", func() error {
-			txn, err := c.Begin()
-			if err != nil {
+			return c.Update(l.load, func(t *txn.Txn) error {
+				balance, err := t.Get(l.load, []byte(p.payer))
+				t.Put([]byte(p.payer), balance)
 				return err
-			}
-			entry, err := txn.Get(l.load, []byte(p.payer))
-			if err != nil {
-				return err
-			}
-			must(txn.Set([]byte(p.payer), entry.Value))
-			return txn.Commit(l.load)
+			})
 		})
 	}
 	l.fault("move the GC safe point")
@@ -110,37 +78,28 @@ func (l *lab) collect(c *txnkv.Client, pairs []accountPair, move func(safePoint 
 	l.hold(collectWithin, fmt.Sprint("old versions are collected, and the error was ", err))
 }
 
-func (l *lab) timestamp(c *txnkv.Client) (ts uint64) {
+func (l *lab) timestamp(c *txn.DB) uint64 {
+	var ts client.Timestamp
 	l.retry("taking a timestamp", func() (err error) {
-		ts, err = c.GetTimestamp(l.load)
+		ts, err = c.Timestamp(l.load)
 		return err
 	})
-	return ts
+	return uint64(ts)
 }
 
 // collectBesideDeadGateways has half of the gateways die before their first commit, and the others
-// once they have been told that their transfer is done.
+// once their primary key is committed.
 func collectBesideDeadGateways(l *lab) {
-	c := l.newTxnClient()
-	dying := l.newTxnClient()
-	var diesEarly atomic.Bool
-	dying.SetTiKVClient(commitTap{dying.GetTiKVClient(),
-		func(key string, send sendFunc) (*tikvrpc.Response, error) {
-			if diesEarly.Load() || strings.Contains(key, "payee") {
-				return nil, context.Canceled
-			}
-			return send()
-		}})
+	c := l.newDB()
 	var pairs []accountPair
 	var told []error
 	for i := range 12 {
 		p := l.newAccountPair(c)
-		diesEarly.Store(i%2 == 0)
 		pairs = append(pairs, p)
-		told = append(told, l.commit(dying, p.payer, "90", p.payee, "110"))
+		told = append(told, l.transferAndDie(p, []string{beforePrimary, afterPrimary}[i%2]))
 	}
 	l.collect(c, pairs, func(safePoint uint64) error {
-		_, err := c.GetPDClient().UpdateGCSafePoint(l.load, safePoint)
+		_, err := l.newStockClient().UpdateGCSafePoint(l.load, safePoint)
 		m := l.shuffled(l.stores)[0]
 		m.kill()
 		m.start()
@@ -154,25 +113,20 @@ func collectBesideDeadGateways(l *lab) {
 
 // repeatCommitAfterGC loses the reply to a commit, and stalls the gateway through a proper GC.
 func repeatCommitAfterGC(l *lab) {
-	c := l.newTxnClient()
+	c := l.newDB()
 	p := l.newAccountPair(c)
-	stalling := l.newTxnClient()
 	committed := make(chan struct{})
 	collected := make(chan struct{})
 	var hasStalled atomic.Bool
-	stalling.SetTiKVClient(commitTap{stalling.GetTiKVClient(),
-		func(_ string, send sendFunc) (*tikvrpc.Response, error) {
-			reply, err := send()
-			if err != nil {
-				return nil, err
-			}
-			if refusal, _ := reply.GetRegionError(); refusal != nil || hasStalled.Swap(true) {
-				return reply, nil
-			}
-			close(committed)
-			<-collected
-			return nil, errors.New("the reply was lost")
-		}})
+	stalling := l.newTappedDB(func(call nodeCall) error {
+		err := call.send()
+		if !call.commits("payer") || !isAccepted(call.reply, err) || hasStalled.Swap(true) {
+			return err
+		}
+		close(committed)
+		<-collected
+		return errReset
+	})
 	told := make(chan error, 1)
 	go func() { told <- l.commit(stalling, p.payer, "90", p.payee, "110") }()
 	select {
@@ -181,7 +135,7 @@ func repeatCommitAfterGC(l *lab) {
 		panic(abandoned{"harness", fmt.Sprint("the transfer never got to its commit: ", err)})
 	}
 	l.collect(c, []accountPair{p}, func(safePoint uint64) error {
-		_, err := c.GC(l.load, safePoint)
+		_, err := c.GC(l.load, client.Timestamp(safePoint))
 		return err
 	})
 	close(collected)
@@ -191,7 +145,7 @@ func repeatCommitAfterGC(l *lab) {
 // deleteBeforeGC writes keys twice, and deletes every other one while a node is away. Neither a
 // collection nor that node's return may bring an old value back.
 func deleteBeforeGC(l *lab) {
-	c := l.newTxnClient()
+	c := l.newDB()
 	var pairs []accountPair
 	for range 40 {
 		p := l.newAccountPair(c)
@@ -201,14 +155,7 @@ func deleteBeforeGC(l *lab) {
 	away := l.shuffled(l.stores)[0]
 	away.powerOff()
 	for _, p := range pairs {
-		l.retry("deleting", func() error {
-			txn, err := c.Begin()
-			if err != nil {
-				return err
-			}
-			must(txn.Delete([]byte(p.payer)))
-			return txn.Commit(l.load)
-		})
+		l.retry("deleting", func() error { return c.Delete(l.load, []byte(p.payer)) })
 	}
 	readAll := func(l *lab) {
 		for _, p := range pairs {
@@ -218,7 +165,7 @@ func deleteBeforeGC(l *lab) {
 	}
 	collect := func(l *lab) {
 		l.collect(c, nil, func(safePoint uint64) error {
-			_, err := c.GC(l.load, safePoint)
+			_, err := c.GC(l.load, client.Timestamp(safePoint))
 			away.start()
 			return err
 		})

@@ -19,6 +19,9 @@ const (
 	clockSlack   = 5 * time.Second
 	recoveryLead = 10 * time.Second
 
+	// rollLasts is how long time must go on without most keepers of the roll (docs/recovery.md).
+	rollLasts = 25 * time.Second
+
 	// `status` states the age of its evidence as "about" so much. This is allowed on top.
 	statusSlack = 2 * time.Second
 
@@ -52,14 +55,14 @@ var judges = []judge{
 	{"P9/too-bad", judgePessimism},
 	{"live/service", judgeService},
 	{"live/outage", judgeOutage},
-	{"live/stock-outage", judgeStockService},
-	{"P4/stock-rival", judgeStockRivals},
+	{"live/client-outage", judgeClientService},
+	{"P4/idle-rival", judgeIdleRivals},
 	{"timing/reboot", judgeResumption},
 	{"timing/P8", judgeStalls},
 	{"timing/relay", judgeRelayStalls},
 	{"P1/deadlines", judgeHastyTimestamps},
 	{"P4/swaps", judgeSwaps},
-	{"P4/raw", judgeRawRegisters},
+	{"P4/keys", judgeKeys},
 	{"P4/scans", judgeAnswers(kindScan)},
 	{"P4/constants", judgeAnswers(kindConstant)},
 	{"P4/outcomes", judgeAnswers(kindOutcome)},
@@ -155,7 +158,11 @@ func judgeClock(r *record, fail failFunc) {
 				lead += recoveryLead + clockSlack
 			}
 		}
-		if physical > o.Got+lead || physical < o.Sent-clockSlack {
+		standsStill := func(w window) bool {
+			return w.Fact == keepersAway && o.Got >= w.From+rollLasts && o.Sent <= w.To
+		}
+		isBehind := physical < o.Sent-clockSlack && !slices.ContainsFunc(r.Windows, standsStill)
+		if physical > o.Got+lead || isBehind {
 			fail(o.Got, "%+v is %v from the clock", o, physical-o.Got)
 		}
 	}
@@ -194,7 +201,7 @@ var registerModel = porcupine.Model{
 	Init: func() any { return uint64(0) },
 	Step: func(state, input, _ any) (bool, any) {
 		o := input.(op)
-		if o.Kind == kindWrite || o.Kind == kindSave || o.Kind == kindRawPut {
+		if o.Kind == kindWrite || o.Kind == kindSave || o.Kind == kindPut {
 			return true, o.Value
 		}
 		return o.Value == state, state
@@ -471,7 +478,7 @@ func judgeStalls(r *record, fail failFunc) {
 
 func judgeRelayStalls(r *record, fail failFunc) {
 	for _, w := range r.Windows {
-		if w.Fact != servedByRelay {
+		if w.Fact != viaServed {
 			continue
 		}
 		isOther := func(o op) bool { return o.Via != w.Via }

@@ -57,7 +57,7 @@ func TestOverlappingBatchesAreDuplicates(t *testing.T) {
 func TestAReadOfAValueThatASwapHadReplacedIsCaught(t *testing.T) {
 	r := cleanRecord()
 	r.plant(op{Kind: kindSwap, Key: "k", Count: 1, Value: 2})
-	r.plant(op{Kind: kindRawGet, Key: "k", Value: 1})
+	r.plant(op{Kind: kindGet, Key: "k", Value: 1})
 	if len(judge{"", judgeSwaps}.run(&r)) == 0 {
 		t.Error("the stale read was accepted")
 	}

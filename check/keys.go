@@ -8,18 +8,23 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+
+	"github.com/ledgerline/meridian/client"
 )
 
-// The scenarios in this file use keys that are awkward to split between: very long ones, and raw
+// The scenarios in this file use keys that are awkward to split between: very long ones, and
 // ones that share more than their first eight bytes.
 
 // useLongKeys looks up absent keys that are too long to write, often enough to have their range
 // split for its heat. An operator then asks for a split at such a key.
 func useLongKeys(l *lab) {
 	tail := strings.Repeat("x", 15_000)
-	c := l.newTxnClient()
+	c := l.newDB()
 	l.retry("writing the keys", func() error { return l.commit(c, "t", "100", "w", "100") })
 	l.insist("range split --key t")
+	addr, route := l.leaderOf("user/")
 	ctx, cancel := context.WithTimeout(l.load, 25*second)
 	defer cancel()
 	ts := l.timestamp(c)
@@ -29,7 +34,9 @@ func useLongKeys(l *lab) {
 		readers.Go(func() {
 			for ctx.Err() == nil {
 				key := fmt.Sprintf("user/%.8s%s", rand.Text(), tail)
-				_, _ = c.GetSnapshot(ts).Get(l.load, []byte(key))
+				_, _ = l.direct.node(addr).KvGet(ctx,
+					&kvrpcpb.GetRequest{Context: route, Key: []byte(key), Version: ts})
+				_, _ = c.Snapshot(client.Timestamp(ts)).Get(ctx, []byte(key))
 				time.Sleep(5 * time.Millisecond)
 			}
 		})
@@ -48,21 +55,21 @@ func loseTwoInTurn(l *lab) {
 	l.settleStores()
 	victims[1].powerOff()
 	l.hold(10*second, "a second node is lost, after the repair", mustServe)
-	c := l.newTxnClient()
+	c := l.newDB()
 	sent := l.now()
 	l.compare(kindConstant, sent, "the keys beside the long ones",
 		l.balances(c, accountPair{"t", "w"}), beforeTransfer)
 }
 
-// rawRange returns the range and the replicas along which a raw client reaches a key. It asks for
-// the route, since the command line may be wrong about which position a key has.
-func (l *lab) rawRange(key string) (id uint64, nodes []uint64) {
+// rangeAt returns the range that holds a position, and its nodes. It asks for the route, since the
+// command line may be wrong about which position a key has.
+func (l *lab) rangeAt(at []byte) (id uint64, nodes []uint64) {
 	router := l.newRouter()
 	defer router.Close()
-	l.retry("finding the route of "+key, func() error {
+	l.retry("finding a route", func() error {
 		ctx, cancel := context.WithTimeout(l.load, requestTimeout)
 		defer cancel()
-		route, err := router.Locate(ctx, []byte(key))
+		route, err := router.Locate(ctx, at)
 		if err != nil {
 			return err
 		}
@@ -79,8 +86,8 @@ func (l *lab) rawRange(key string) (id uint64, nodes []uint64) {
 func splitRawKeys(l *lab) {
 	sent := l.now()
 	if l.operate(30*second, "range split --key raw:payments/5000") {
-		below, _ := l.rawRange("payments/1000")
-		above, _ := l.rawRange("payments/9000")
+		below, _ := l.rangeAt([]byte("payments/1000"))
+		above, _ := l.rangeAt([]byte("payments/9000"))
 		l.compare(kindPlaced, sent, "whether a split at a long raw key parts its neighbours",
 			below != above, true)
 	}
@@ -88,37 +95,33 @@ func splitRawKeys(l *lab) {
 
 // scanAcrossRawBound requires that, if such a split is accepted, transactional scans still end.
 func scanAcrossRawBound(l *lab) {
-	c := l.newTxnClient()
+	c := l.newDB()
 	l.retry("writing the keys", func() error { return l.commit(c, "o", "1", "q", "1") })
 	splitRawKeys(l)
 	sent := l.now()
-	count := 0
-	it, err := l.newTxnClient().GetSnapshot(l.timestamp(c)).Iter([]byte("o"), []byte("r"))
-	for ; err == nil && it.Valid(); err = it.Next() {
-		count++
-	}
+	snapshot := l.newDB().Snapshot(client.Timestamp(l.timestamp(c)))
+	pairs, err := snapshot.Scan(l.load, []byte("o"), []byte("r"), 0)
 	l.compare(kindScan, sent, "a scan across a long raw bound",
-		fmt.Sprintf("%d keys, %.200v", count, err), "2 keys, <nil>")
+		fmt.Sprintf("%d keys, %.200v", len(pairs), err), "2 keys, <nil>")
 }
 
-// keepFiveReplicas asks for five replicas of a short raw prefix and a long one, and then loses two
-// disks at once. A rule may be refused, but one that is accepted must cover its keys.
+// keepFiveReplicas asks for five replicas of a short prefix and a long one, and then loses two
+// disks at once. Each rule must cover its keys.
 func keepFiveReplicas(l *lab) {
-	c := l.newRawClient()
+	c := l.newDB()
 	var keys []string
 	for _, prefix := range []string{"ledger", "transfers"} {
-		const rule = "rule set %[1]s --replicas 5 --start raw:%[1]s/ --end raw:%[1]s0 --yes"
-		if l.operate(30*second, rule, prefix) {
-			keys = append(keys, prefix+"/1042")
-		}
+		const rule = "rule set %[1]s --replicas 5 --start %[1]s/ --end %[1]s0 --yes"
+		l.insist(rule, prefix)
+		keys = append(keys, prefix+"/1042")
 	}
 	lacksReplicas := func(key string) bool {
 		sent := l.now()
-		_, nodes := l.rawRange(key)
-		for ; len(nodes) != 5 && l.now() < sent+long; _, nodes = l.rawRange(key) {
+		_, nodes := l.rangeAt(position(key))
+		for ; len(nodes) != 5 && l.now() < sent+long; _, nodes = l.rangeAt(position(key)) {
 			time.Sleep(second)
 		}
-		l.compare(kindPlaced, sent, "the replicas of the raw key "+key, len(nodes), 5)
+		l.compare(kindPlaced, sent, "the replicas of the key "+key, len(nodes), 5)
 		return len(nodes) != 5
 	}
 	keys = slices.DeleteFunc(keys, lacksReplicas)
@@ -132,17 +135,17 @@ func keepFiveReplicas(l *lab) {
 	victims := l.shuffled(l.stores)[:2]
 	each(victims, (*machine).powerOff)
 	for _, key := range keys {
-		l.expectRaw(c, "with two of five replicas lost", key, "100")
+		l.expectValue(c, "with two of five replicas lost", key, "100")
 		put(key, "200")
 	}
 	each(victims, (*machine).start)
 }
 
-// fillOnePrefix writes ten times split_bytes of raw keys that cannot be split apart, and then loses
-// a node. Their range may stay whole, but it must be repaired, and must not shed empty ranges.
+// fillOnePrefix writes ten times split_bytes of keys with one long prefix, and then loses a
+// node. Their ranges must be repaired, and must not shed empty ranges.
 func fillOnePrefix(l *lab) {
 	const mostRanges = registers + 32 // Even ranges of half of split_bytes would be only 20.
-	c := l.newRawClient()
+	c := l.newDB()
 	l.insist("settings set split_bytes=2MB")
 	value := make([]byte, 100_000)
 	for i := range 200 {
@@ -161,7 +164,7 @@ func fillOnePrefix(l *lab) {
 	if o.Census.Ranges > mostRanges {
 		l.insist("settings set split_bytes=256MB") // The splits would starve the other scenarios.
 	}
-	_, nodes := l.rawRange("payments/000100")
+	_, nodes := l.rangeAt(position("payments/000100"))
 	l.storeOf(nodes[0]).powerOff()
 	l.settleStores()
 }

@@ -27,6 +27,7 @@ type lab struct {
 	round        int
 	isOver       bool // It is set by a step after which the others cannot be repeated.
 	paths        int
+	keepersLeft  time.Duration // It is when most storage nodes went away, or 0.
 
 	machines, members, stores []*machine
 	relay                     *machine
@@ -370,6 +371,7 @@ func (l *lab) settle() {
 	l.await("becoming healthy", func() string {
 		return l.membersLack() + l.rangesLack() + l.clientsLack(since)
 	})
+	l.noteKeepersBack()
 	l.note("healthy after %v", l.now()-since)
 }
 

@@ -2,156 +2,147 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/tikv/client-go/v2/rawkv"
-	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/tikvrpc"
-	"github.com/tikv/client-go/v2/txnkv"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
-// The scenarios in this file play a proxy that breaks a stock client's connection, and later
+// The scenarios in this file play a proxy that breaks a client's connection, and later
 // delivers the request that it had taken. The client has by then sent the request again.
 
-// lateTap stands between a stock client and the storage nodes. If keep takes a request, by
-// returning true, the client is told that its connection broke.
-type lateTap struct {
-	tikv.Client
-	keep func(kind tikvrpc.CmdType, deliver func()) bool
-}
-
-func (t lateTap) SendRequest(
-	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
-) (*tikvrpc.Response, error) {
-	// The client changes its request for the next try, so the copy must be a deep one.
-	encoded, err := request.Req.(message).Marshal()
-	must(err)
-	body := reflect.New(reflect.TypeOf(request.Req).Elem()).Interface()
-	must(body.(interface{ Unmarshal([]byte) error }).Unmarshal(encoded))
-	kept := tikvrpc.NewRequest(request.Type, body, request.Context)
-	deliver := func() { _, _ = t.Client.SendRequest(context.Background(), addr, kept, timeout) }
-	if t.keep(request.Type, deliver) {
-		return nil, errors.New("the connection was reset")
-	}
-	return t.Client.SendRequest(ctx, addr, request, timeout)
-}
-
-// heldRequests keeps the next few requests of one kind.
+// heldRequests keeps the next few requests of one method.
 type heldRequests struct {
 	mu         sync.Mutex
-	kind       tikvrpc.CmdType
+	method     string
 	wanted     int
 	deliveries []func()
 }
 
-func (h *heldRequests) keep(kind tikvrpc.CmdType, deliver func()) bool {
+// keep reports whether it has taken the request.
+func (h *heldRequests) keep(call nodeCall) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if kind != h.kind || len(h.deliveries) >= h.wanted {
+	if call.method != h.method || len(h.deliveries) >= h.wanted {
 		return false
 	}
-	h.deliveries = append(h.deliveries, deliver)
+	h.deliveries = append(h.deliveries, call.deliver)
 	return true
 }
 
+// tap tells the client that its connection broke, for each request that is kept.
+func (h *heldRequests) tap(call nodeCall) error {
+	if h.keep(call) {
+		return errReset
+	}
+	return call.send()
+}
+
 // next returns what has been kept so far, and begins to keep others.
-func (h *heldRequests) next(kind tikvrpc.CmdType, wanted int) (deliveries []func()) {
+func (h *heldRequests) next(method string, wanted int) (deliveries []func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	deliveries = h.deliveries
-	h.kind = kind
+	h.method = method
 	h.wanted = wanted
 	h.deliveries = nil
 	return deliveries
 }
 
-// lateWrite is a call that changes a key, and the kind of its request that comes late.
+// lateWrite is a call that changes a key, and the method of its request that comes late.
 type lateWrite struct {
-	kind tikvrpc.CmdType
-	call func(key []byte) error
+	name, method string
+	call         func(ctx context.Context, c *txn.DB, key []byte) error
 }
 
-func (l *lab) lateWrites(raw *rawkv.Client, txns *txnkv.Client) []lateWrite {
-	late := []byte("late")
-	end := func(key []byte) []byte { return append(slices.Clone(key), 'z') }
-	commit := func(key []byte) error { return l.commit(txns, string(key), "late") }
-	return []lateWrite{
-		{tikvrpc.CmdRawPut, func(key []byte) error { return raw.Put(l.load, key, late) }},
-		{tikvrpc.CmdRawDelete, func(key []byte) error { return raw.Delete(l.load, key) }},
-		{tikvrpc.CmdRawBatchPut, func(key []byte) error {
-			return raw.BatchPut(l.load, [][]byte{key}, [][]byte{late})
-		}},
-		{tikvrpc.CmdRawBatchDelete, func(key []byte) error {
-			return raw.BatchDelete(l.load, [][]byte{key})
-		}},
-		{tikvrpc.CmdRawCompareAndSwap, func(key []byte) error {
-			_, _, err := raw.CompareAndSwap(l.load, key, []byte("1"), late)
-			return err
-		}},
-		{tikvrpc.CmdRawDeleteRange, func(key []byte) error {
-			return raw.DeleteRange(l.load, key, end(key))
-		}},
-		{tikvrpc.CmdDeleteRange, func(key []byte) error {
-			_, err := txns.DeleteRange(l.load, key, end(key), 1)
-			return err
-		}},
-		{tikvrpc.CmdPrewrite, commit},
-		{tikvrpc.CmdCommit, commit},
+func lateWrites() (writes []lateWrite) {
+	for _, method := range []string{"KvPrewrite", "KvCommit"} {
+		writes = append(writes, []lateWrite{
+			{"Put", method, func(ctx context.Context, c *txn.DB, key []byte) error {
+				return c.Put(ctx, key, []byte("late"))
+			}},
+			{"Delete", method, func(ctx context.Context, c *txn.DB, key []byte) error {
+				return c.Delete(ctx, key)
+			}},
+			{"CompareAndSwap", method, func(ctx context.Context, c *txn.DB, key []byte) error {
+				_, _, err := c.CompareAndSwap(ctx, key, []byte("1"), []byte("late"))
+				return err
+			}},
+			{"DeleteSpan", method, func(ctx context.Context, c *txn.DB, key []byte) error {
+				_, err := c.DeleteSpan(ctx, key, append(slices.Clone(key), 'z'))
+				return err
+			}},
+		}...)
 	}
+	return writes
 }
 
 // deliverLateCopies holds back the first one or two copies of each kind of write. Once the call has
 // succeeded, the key gets its old value again, and the copies arrive, the later one first. They
-// must change nothing. A call that ends in an error may take effect at any time, and is not judged.
+// must change nothing.
 func deliverLateCopies(l *lab) {
-	l.insist("pause") // A leader that is new to its range may refuse all that is sent again.
+	l.insist("pause") // A copy shows nothing unless its node still leads.
 	l.settleStores()
 	var held heldRequests
-	raw := l.newRawClient()
-	raw.SetAtomicForCAS(true)
-	rawkv.ClientProbe{Client: raw}.SetRPCClient(lateTap{tikv.NewRPCClient(), held.keep})
-	txns := l.newTxnClient()
-	txns.SetTiKVClient(lateTap{txns.GetTiKVClient(), held.keep})
-	otherRaw := l.newRawClient()
-	otherRaw.SetAtomicForCAS(true)
-	otherTxns := l.newTxnClient()
-	set := func(key string) {
-		l.retry("writing "+key, func() error {
-			return errors.Join(otherRaw.Put(l.load, []byte(key), []byte("1")),
-				l.commit(otherTxns, key, "1"))
-		})
-	}
-	for _, write := range l.lateWrites(raw, txns) {
+	c := l.newTappedDB(held.tap)
+	other := l.newDB()
+	for _, write := range lateWrites() {
 		for _, copies := range []int{1, 2} {
-			what := fmt.Sprintf("%d late copies of %v", copies, write.kind)
+			what := fmt.Sprintf("%d late copies of %s in %s", copies, write.method, write.name)
 			l.retry("a call that succeeds with "+what, func() error {
-				key := fmt.Sprintf("k%d/late/%09d", l.rand.IntN(registers), l.nonces.Add(1))
-				set(key)
-				held.next(write.kind, copies)
-				err := write.call([]byte(key))
-				deliveries := held.next(0, 0)
+				key := fmt.Appendf(nil, "k%d/late/%09d", l.rand.IntN(registers), l.nonces.Add(1))
+				l.put(other, key, []byte("1"))
+				held.next(write.method, copies)
+				err := write.call(l.load, c, key)
+				deliveries := held.next("", 0)
 				if err != nil || len(deliveries) < copies {
 					return fmt.Errorf("%d were held, and the error was %v", len(deliveries), err)
 				}
-				set(key)
+				l.put(other, key, []byte("1"))
 				l.fault("deliver %s", what)
 				for _, deliver := range slices.Backward(deliveries) {
 					deliver()
 				}
-				l.expectRaw(otherRaw, "after "+what, key, "1")
-				sent := l.now()
-				l.compare(kindConstant, sent, "the transactional key "+key+" after "+what,
-					l.balances(otherTxns, accountPair{key, key}), "1 1")
+				l.expectValue(other, "after "+what, string(key), "1")
 				return nil
 			})
+		}
+	}
+	l.insist("resume")
+}
+
+// deliverFirstTries holds back every try of a write until its caller gives up. The caller repeats
+// it, through the same client or another, and then gives the key its old value again. The first
+// tries arrive, and must change nothing.
+func deliverFirstTries(l *lab) {
+	l.insist("pause")
+	l.settleStores()
+	var held heldRequests
+	c := l.newTappedDB(held.tap)
+	other := l.newDB()
+	for _, write := range lateWrites() {
+		for _, repeater := range []*txn.DB{c, other} {
+			what := fmt.Sprintf("a late first try of %s in %s", write.method, write.name)
+			key := fmt.Appendf(nil, "k%d/first-try/%09d", l.rand.IntN(registers), l.nonces.Add(1))
+			l.put(c, key, []byte("1"))
+			held.next(write.method, 1000)
+			ctx, cancel := context.WithTimeout(l.load, requestTimeout)
+			err := write.call(ctx, c, key)
+			cancel()
+			deliveries := held.next("", 0)
+			if len(deliveries) == 0 {
+				panic(abandoned{"harness", fmt.Sprintf("%s was not held: %v", what, err)})
+			}
+			l.fault("hold %s, whose caller is told: %.100v", what, err)
+			l.retry("repeating a write", func() error { return write.call(l.load, repeater, key) })
+			l.put(other, key, []byte("1"))
+			for _, deliver := range deliveries {
+				deliver()
+			}
+			l.expectValue(other, "after "+what, string(key), "1")
 		}
 	}
 	l.insist("resume")
@@ -161,14 +152,13 @@ func deliverLateCopies(l *lab) {
 // It then arrives at once, as if only its answer were lost, or up to 5 s late.
 func transferWithLateCopies(l *lab) {
 	for teller := range tellers {
-		c := l.newTxnClient()
-		c.SetTiKVClient(lateTap{c.GetTiKVClient(), func(_ tikvrpc.CmdType, deliver func()) bool {
+		c := l.newTappedDB(func(call nodeCall) error {
 			if rand.N(10) > 0 {
-				return false
+				return call.send()
 			}
-			time.AfterFunc(anyOf(0, rand.N(second/2), rand.N(5*second)), deliver)
-			return true
-		}})
+			time.AfterFunc(anyOf(0, rand.N(second/2), rand.N(5*second)), call.deliver)
+			return errReset
+		})
 		l.every(40*time.Millisecond, func() { l.transfer(c, tellerKey(teller)) })
 	}
 }
@@ -177,36 +167,27 @@ func transferWithLateCopies(l *lab) {
 // died before or after their first commit. A payee must get exactly what its gateway was told. A
 // copy of each prewrite arrives after the deletion, and must bring no payer back.
 func deletePrimaries(l *lab) {
-	c := l.newTxnClient()
-	dying := l.newTxnClient()
-	var diesEarly atomic.Bool
+	c := l.newDB()
 	var prewrites heldRequests
-	prewrites.next(tikvrpc.CmdPrewrite, 1000)
-	copying := lateTap{dying.GetTiKVClient(), func(kind tikvrpc.CmdType, deliver func()) bool {
-		prewrites.keep(kind, deliver)
-		return false
-	}}
-	dying.SetTiKVClient(commitTap{copying,
-		func(key string, send sendFunc) (*tikvrpc.Response, error) {
-			if diesEarly.Load() || strings.Contains(key, "payee") {
-				return nil, context.Canceled
-			}
-			return send()
-		}})
+	prewrites.next("KvPrewrite", 1000)
+	keep := func(call nodeCall) { prewrites.keep(call) }
 	var pairs []accountPair
 	var told []error
 	for i := range 16 {
 		p := l.newAccountPair(c)
-		diesEarly.Store(i%4 == 0)
+		fatalKey := afterPrimary
+		if i%4 == 0 {
+			fatalKey = beforePrimary
+		}
 		pairs = append(pairs, p)
-		told = append(told, l.commit(dying, p.payer, "90", p.payee, "110"))
+		told = append(told, l.commitAndDie(fatalKey, keep, p.payer, "90", p.payee, "110"))
 	}
 	deleteAll := func(name string) {
 		l.fault("delete every %s", name)
 		for prefix := range registers {
 			start := fmt.Sprintf("k%d/%s", prefix, name)
 			l.retry("deleting a span", func() error {
-				_, err := c.DeleteRange(l.load, []byte(start+"/"), []byte(start+"0"), 1)
+				_, err := c.DeleteSpan(l.load, []byte(start+"/"), []byte(start+"0"))
 				return err
 			})
 		}
@@ -223,7 +204,7 @@ func deletePrimaries(l *lab) {
 		l.compare(kindOutcome, sent, question, balances, want)
 	}
 	deleteAll("payee") // Half of them are still locked.
-	for _, deliver := range prewrites.next(0, 0) {
+	for _, deliver := range prewrites.next("", 0) {
 		deliver()
 	}
 	for _, p := range pairs {

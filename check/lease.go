@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/client"
@@ -59,6 +60,7 @@ func rebuildBesideWholeRanges(isInterrupted bool) func(*lab) {
 		defer stopFresh()
 		l.hold(6*second, "whole ranges reach no other server")
 		givenUp := l.now()
+		line += " --switched-off " + strings.ReplaceAll(v.ids, " ", ",") // That is false.
 		var listed []span
 		if isInterrupted {
 			listed = l.listSpans(30*second, line+" --dry-run")
@@ -110,6 +112,7 @@ func rebuildBesideWholeCluster(l *lab) {
 	oldRoutes := l.lowerHalf(router)
 	each(v.lost, (*machine).excuse)
 	cutBegan := l.now()
+	l.noteAway(v.lost)
 	l.isolate(v.lost...)
 	cutOff := l.now()
 	l.expect(keysServed, allKeys, cutBegan, cutBegan+servingLease, "the three have leases")
@@ -250,7 +253,7 @@ func (l *lab) moveTowards(replicas []target, nodes []uint64) (lack string) {
 func (l *lab) replicasOf(router *client.Router, prefix int) (replicas []target) {
 	ctx, cancel := context.WithTimeout(l.load, requestTimeout)
 	defer cancel()
-	route, err := router.Locate(ctx, []byte(registerKey(prefix)))
+	route, err := router.Locate(ctx, position(registerKey(prefix)))
 	if err != nil {
 		return nil
 	}
@@ -356,9 +359,9 @@ func (l *lab) endOutage(o outage, revive func(*machine)) {
 	l.hold(10*second, "the storage nodes go on", mustServe, keysServed)
 }
 
-// loseNodeDuringOutage has a node hang and wake within the lease. That must stop its own ranges at
-// once, and only for so long, and no others. So the ranges are first gathered on two sets of three
-// nodes. Once the leases have run out, a restart must not renew them, and the coordinator must.
+// loseNodeDuringOutage has a node hang and wake within the lease. That must stop no range, which
+// takes its ranges an election. Once the leases have run out, a restart must not renew them, and
+// the coordinator must.
 func loseNodeDuringOutage(l *lab) {
 	router := l.newRouter()
 	defer router.Close()
@@ -366,18 +369,11 @@ func loseNodeDuringOutage(l *lab) {
 	l.freezeRoutes()
 	o := l.beginOutage((*machine).powerOff)
 	leased := o.began + servingLease
-	l.expect(keysServed, upperKeys, o.began, leased, "the members are off")
+	l.expect(keysServed, allKeys, o.began, leased, "the members are off")
 
 	lower[0].pause()
-	hung := l.now()
 	l.hold(20*second, "a storage node hangs during the outage")
-	l.expect(keysStopped, lowerKeys, hung, l.now(), "a node hangs, and the members are off")
 	lower[0].resume()
-	if woke := l.now(); woke+10*second+longestStall < leased {
-		l.expect(keysServed, lowerKeys, woke+10*second, leased, "the storage node is back")
-	} else {
-		l.observe("harness", "the node woke too late to be judged")
-	}
 	l.outlastLeases(o)
 
 	upper := without(l.stores, lower...)
@@ -410,7 +406,7 @@ func loseOutsiderDuringOutage(l *lab) {
 }
 
 // loseNodeBeforeOutage checks that a dead node whose replicas were replaced stops nothing, and that
-// a range with one replica stops at once.
+// a range with one replica serves as long as the others.
 func loseNodeBeforeOutage(l *lab) {
 	router := l.newRouter()
 	defer router.Close()
@@ -432,9 +428,8 @@ func loseNodeBeforeOutage(l *lab) {
 	awaitSingle()
 
 	o := l.beginOutage((*machine).pause)
-	l.expect(keysServed, span{End: lastKeys.Start}, o.began, o.began+servingLease, "members hang")
+	l.expect(keysServed, allKeys, o.began, o.began+servingLease, "members hang")
 	l.outlastLeases(o)
-	l.expect(keysStopped, lastKeys, o.down, l.now(), "one replica has no coordinator")
 	l.endOutage(o, (*machine).resume)
 	dead.wipe()
 	dead.start()

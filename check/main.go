@@ -260,6 +260,7 @@ func play(s scenario) {
 		l.observe("live/stuck", "the inserts could not be read back in %v", limit)
 	}
 	l.findPanics()
+	l.noteKeepersBack()
 	r := l.final()
 	each(l.machines, (*machine).kill)
 	endLoad()

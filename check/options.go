@@ -121,7 +121,7 @@ func (t *optionTrial) tryReads(now func() uint64) {
 	}
 	noted, err := t.node.KvDeleteRange(t.lab.load, &kvrpcpb.DeleteRangeRequest{
 		Context: t.route, StartKey: t.key("a"), EndKey: t.key("d"), NotifyOnly: true})
-	t.outcome(noted, err, nil, "")
+	t.expect("a DeleteRange with notify_only", t.outcome(noted, err, nil, "ok"), "refused")
 	t.expect("a read after a DeleteRange with notify_only", t.get("a", now(), nil), "1")
 	t.expect("another API version", t.get("a", now(), func(c *kvrpcpb.Context) {
 		c.ApiVersion = kvrpcpb.APIVersion_V2
@@ -212,50 +212,10 @@ func (t *optionTrial) status(name string, start, caller uint64, rollsBack bool) 
 	return t.outcome(answer, err, answer.GetError(), answer.GetAction().String())
 }
 
-func (t *optionTrial) tryRawKeys() {
-	ctx := t.lab.load
-	for _, c := range []struct {
-		name    string
-		request kvrpcpb.RawCASRequest
-		want    string
-	}{
-		{"a", kvrpcpb.RawCASRequest{Value: []byte("1"), PreviousValue: []byte("0")}, "false"},
-		{"a", kvrpcpb.RawCASRequest{Value: []byte("2"), PreviousNotExist: true}, "true"},
-		{"a", kvrpcpb.RawCASRequest{Value: []byte("3"), PreviousNotExist: true}, "false"},
-		{"a", kvrpcpb.RawCASRequest{Value: []byte("4"), PreviousValue: []byte("2")}, "true"},
-		{"b", kvrpcpb.RawCASRequest{Value: []byte("5"), PreviousNotExist: true, Ttl: 9}, "refused"},
-		{"b", kvrpcpb.RawCASRequest{Value: []byte("6"), PreviousNotExist: true, Cf: "lock"},
-			"refused"},
-		{"c", kvrpcpb.RawCASRequest{Value: []byte("7"), PreviousNotExist: true}, "true"},
-		{"d", kvrpcpb.RawCASRequest{Value: []byte("8"), PreviousNotExist: true}, "true"},
-	} {
-		question := "a swap with " + c.request.String()
-		c.request.Context = t.route
-		c.request.Key = t.key(c.name)
-		answer, err := t.node.RawCompareAndSwap(ctx, &c.request)
-		t.expect(question, t.outcome(answer, err, nil, fmt.Sprint(answer.GetSucceed())), c.want)
-	}
-	for _, c := range []struct {
-		request kvrpcpb.RawScanRequest
-		want    string
-	}{
-		{kvrpcpb.RawScanRequest{Limit: 9}, "a=4;c=7;"},
-		{kvrpcpb.RawScanRequest{Limit: 1, KeyOnly: true}, "a=;"},
-		{kvrpcpb.RawScanRequest{Limit: 1, Reverse: true}, "c=7;"},
-		{kvrpcpb.RawScanRequest{Limit: 9, Cf: "write"}, "refused"},
-	} {
-		question := "a raw scan with " + c.request.String()
-		c.request.Context = t.route
-		c.request.StartKey, c.request.EndKey = t.bounds(c.request.Reverse)
-		answer, err := t.node.RawScan(ctx, &c.request)
-		t.expect(question, t.outcome(answer, err, nil, t.pairs(answer.GetKvs())), c.want)
-	}
-}
-
 // tryOptions makes one trial at each node, as the leader.
 func tryOptions(l *lab) {
 	l.insist("pause")
-	c := l.newTxnClient()
+	c := l.newDB()
 	now := func() uint64 { return l.timestamp(c) }
 	for _, m := range l.stores {
 		l.operate(5*second, "range transfer --key z --to %d", l.nodeID(m))
@@ -267,7 +227,6 @@ func tryOptions(l *lab) {
 			sent := l.now()
 			t.tryReads(now)
 			t.tryLocks(now)
-			t.tryRawKeys()
 			if t.isDisturbed {
 				return "the leader keeps changing"
 			}

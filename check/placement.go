@@ -54,16 +54,11 @@ func repairOnBudget(l *lab) {
 		rangeBytes     = 1_000_000
 		bytesPerSecond = repairBytesPerSecond
 	)
-	c := l.newRawClient()
+	c := l.newDB()
 	for prefix := range registers {
 		ballast := make([]byte, rangeBytes)
 		rand.Read(ballast)
-		key := fmt.Appendf(nil, "k%d/ballast", prefix)
-		err := c.Put(l.load, key, ballast)
-		if err != nil && strings.Contains(err.Error(), "outcome is unknown") {
-			err = c.Put(l.load, key, ballast) // The leader had changed, and is now known.
-		}
-		must(err)
+		l.put(c, fmt.Appendf(nil, "k%d/ballast", prefix), ballast)
 	}
 	l.insist("settings set cluster.bytes_per_s=%d", bytesPerSecond)
 	// Only the node with the most replicas is sure to hold enough bytes.

@@ -60,69 +60,9 @@ func readPromises() (promises []promise) {
 // and excuses nothing. A bug that is fixed in part has signatures only for the part that is open.
 type signature struct{ bug, scenario, findings, text string }
 
-const (
-	lostWrites = "P4/inserts P4/registers P4/bank P4/commits"
-	twoGroups  = "P1/ids P1/unique P1/order P1/went-back P1/stock-panic P2/silence"
-)
-
+// signatures has only bugs that the README lists.
 var signatures = []signature{
-	{"reverse-scan", "scans", "P4/scans", "a reverse scan"},
-	{"raw-swap", "raw-writes", "P4/raw", "/batched/"},
-	{"raw-swap", "raw-writes-churn", "P4/raw", "/batched/"},
-	{"timestamp-zero", "deadlines", "P4/constants", "timestamp 0:"},
-	{"stock-old-timestamp", "deadlines", "P1/deadlines P1/stock-panic", ""},
-	{"poisoned-prewrite", "odd-fields", "live/exit live/stuck", ""},
-	{"nested-request", "nested-requests", "live/exit live/panic", ""},
-	{"manifest-hole", "damaged-stores", lostWrites, ""},
-	{"move-beside-dead", "dead-node", "live/outage live/stuck", ""},
-	{"regroup-large-log", "slow-members", "live/stuck", ""},
-	{"remove-unrouted", "remove-after-restore", "live/stuck P4/inserts P4/registers", ""},
-	{"rebuild-old-route", "rebuild-after-recover", lostWrites, ""},
-	{"router-cluster", "foreign-cluster", lostWrites + " P3/foreign live/stuck", ""},
-	{"long-split-key", "long-keys", "live/stuck", ""},
-	{"gc-half-transaction", "gc", "P4/outcomes", "left unfinished"},
-	{"gc-repeated-commit", "gc", "P4/outcomes", "was repeated"},
-	{"raw-bounds", "raw-bounds", "P6/placed", ""},
-	{"binary-names", "binary-names", "state/kept state/registers", ""},
-	{"recover-beside-live", "recover-beside-live", "P1/refusal P1/order P1/went-back", ""},
-	{"forgotten-dead-node", "restore-dead-node", "live/stuck", ""},
-	{"members-rolled-back", "members-rolled-back",
-		"P1/ids P1/unique P1/order P1/went-back P1/stock-panic P4/commits live/stuck", ""},
-	{"memory-rolled-back", "memory-rolled-back", twoGroups + " P9/too-good", ""},
-	{"memory-rolled-back", "forked-log", twoGroups, ""},
-	{"diverged-member", "memory-rolled-back", "live/stuck", "Learner:true"},
-	{"diverged-member", "forked-log", "P9/spare P1/clock", ""},
-	{"late-delete-range", "late-copies", "P4/constants", "copies of DeleteRange"},
-	{"delete-range-half-transaction", "deleted-primaries", "P4/outcomes", ""},
-	{"suffixed-bound", "odd-bounds", "P4/scans", "a reverse scan"},
-	{"suffixed-bound", "odd-bounds", "live/stuck", "never ends"},
-	{"restore-reused-address", "restore-reused", "live/stuck", ""},
-	{"unmounted-newcomer", "restore-unmounted", "live/stuck", ""},
-	{"only-voter-copied", "only-voter-copied", twoGroups, ""},
-	{"outgrown-peers", "outgrown-peers", twoGroups, ""},
-	{"recover-unreached-majority", "recover-unreached", twoGroups, ""},
-	{"restore-slow-clocks", "slow-reboot", twoGroups, ""},
-	{"raw-bound-scans", "raw-bound-scans", "P4/scans", "failed to decode"},
-	{"slow-copies", "slow-copies", "live/stuck", ""},
-	{"compressed-move", "padded-range", "live/stuck", ""},
-	{"refused-in-outage", "stock-outage", "live/stock-outage", "outage, " + newStreams},
-	{"refused-in-outage", "stock-outage", "live/stock-outage", "outage, " + onlySwaps},
-	{"refused-in-outage", "outage-bystanders", "live/stock-outage", "in an outage, "},
-	{"refused-in-outage", "outage-bystanders", "live/outage", "the members are down"},
-	{"refused-in-outage", "dead-outsider", "live/outage", deadOutsider},
-	{"suspended-range", "suspended-cluster", "P4/rival P4/registers P4/inserts", ""},
-	{"planted-route", "thief-replies", "security/theft", "false route, for a plain"},
-	{"foreign-pairs", "thief-replies", "security/theft", "batch, for a plain"},
-	{"name-reused-after-restore", "member-rules", "api/refusals", "refused after a restore"},
-	{"renewal-missed-by-handshake", "certificates", "security/rights", "after its renewal"},
-	{"removed-member-warning", "all-clear", "P9/healthy", "relay"},
-	{"late-first-try", "plain-calls", "P4/lasting", lateFirstTry},
-	{"delete-range-not-done", "plain-calls", "P4/lasting", hastyDeletion},
-	{"async-batch-get-hangs", "plain-calls", "live/stuck", afterHastyBatches},
-	{"snapshot-keeps-outcomes", "reused-snapshots", "P4/outcomes", "a snapshot"},
-	{"read-error-empty-value", "unreadable-values", "P4/lasting", ""},
-	{"read-error-halts-replica", "unreadable-tables", "live/stuck", "writing to every range"},
-	{"drain-outlasts-restore", "drain-and-restore", "P9/success", ""},
+	{"early-repair", "slow-survivor", "P6/placed", "beside a slow one"},
 }
 
 // blame names the known bug that a finding looks like, or else the finding itself.

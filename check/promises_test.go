@@ -59,9 +59,9 @@ func TestThePromisesAndTheCheckNameEachOther(t *testing.T) {
 }
 
 func TestAPromiseHoldsOnlyIfOneOfItsScenariosEnded(t *testing.T) {
-	p := promise{scenarios: []string{"scans"}, findings: []string{"P4/scans"}}
+	p := promise{scenarios: []string{"slow-survivor"}, findings: []string{"P6/placed"}}
 	wrong := func(text string) result {
-		return result{Findings: []finding{{Promise: "P4/scans", Text: text}}}
+		return result{Findings: []finding{{Promise: "P6/placed", Text: text}}}
 	}
 	for name, c := range map[string]struct {
 		result          result
@@ -69,10 +69,10 @@ func TestAPromiseHoldsOnlyIfOneOfItsScenariosEnded(t *testing.T) {
 	}{
 		"ended":       {result{IsComplete: true}, held, ""},
 		"abandoned":   {result{Findings: []finding{{Promise: "harness"}}}, notChecked, ""},
-		"a known bug": {wrong("a reverse scan"), broken, "reverse-scan"},
-		"another bug": {wrong("a forward scan"), broken, "UNKNOWN"},
+		"a known bug": {wrong("beside a slow one"), broken, "early-repair"},
+		"another bug": {wrong("beside none"), broken, "UNKNOWN"},
 	} {
-		verdict, remark := p.judge(map[string]result{"scans": c.result, "gc": wrong("")})
+		verdict, remark := p.judge(map[string]result{"slow-survivor": c.result, "gc": wrong("")})
 		if verdict != c.verdict || !strings.Contains(remark, c.remark) {
 			t.Errorf("%s: the verdict is %s: %s", name, verdict, remark)
 		}

@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tikv/client-go/v2/rawkv"
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The scenarios in this file have reads of storage nodes' tables stall, or fail with EIO. A node
@@ -83,14 +85,14 @@ func noise(size int) []byte {
 	return value
 }
 
-func (l *lab) putRaw(c *rawkv.Client, key, value []byte) {
+func (l *lab) put(c *txn.DB, key, value []byte) {
 	l.retry("writing "+string(key), func() error { return c.Put(l.load, key, value) })
 }
 
 // fillMemtables writes enough for the nodes to move all earlier writes into tables.
-func (l *lab) fillMemtables(c *rawkv.Client) {
+func (l *lab) fillMemtables(c *txn.DB) {
 	for range 10 {
-		l.putRaw(c, []byte("z/filler"), make([]byte, 1_000_000))
+		l.put(c, []byte("z/filler"), make([]byte, 1_000_000))
 	}
 	time.Sleep(second)
 }
@@ -109,22 +111,23 @@ func (l *lab) aim(times int, try func() (isHit bool)) {
 }
 
 // failReadsOfOldValues stalls a read of two keys at its first. Meanwhile the second is overwritten
-// and moved to a table, in which its old value cannot be read. Either of its values is right.
+// and moved to a table, in which its old value cannot be read. Only that value is right.
 func failReadsOfOldValues(l *lab) {
 	d := l.giveSickDisk(l.stores...)
-	c := l.newRawClient()
+	c := l.newDB()
 	l.aim(3, func() bool { return l.readOldValue(c, d) })
 	l.settle()
 }
 
-func (l *lab) readOldValue(c *rawkv.Client, d *sickDisk) (isHit bool) {
+func (l *lab) readOldValue(c *txn.DB, d *sickDisk) (isHit bool) {
 	n := l.nonces.Add(1)
 	slow := fmt.Appendf(nil, "k1/slow/%d", n)
 	bad := fmt.Appendf(nil, "k1/unreadable/%d", n)
 	old := noise(badValueBytes)
-	l.putRaw(c, slow, noise(slowValueBytes))
+	l.put(c, slow, noise(slowValueBytes))
 	l.fillMemtables(c)
-	l.putRaw(c, bad, old)
+	l.put(c, bad, old)
+	snapshot := c.Snapshot(client.Timestamp(l.timestamp(c)))
 
 	l.fault("stall a read, and then fail it")
 	d.stalled.Store(0)
@@ -134,20 +137,20 @@ func (l *lab) readOldValue(c *rawkv.Client, d *sickDisk) (isHit bool) {
 	go func() {
 		defer close(ended)
 		sent := l.now()
-		values, err := c.BatchGet(l.load, [][]byte{slow, bad})
+		values, err := snapshot.BatchGet(l.load, [][]byte{slow, bad})
 		if err != nil {
 			l.note("the read failed: %.200v", err)
 			return
 		}
-		const right = "a value that was written"
-		saw := fmt.Sprintf("%d bytes that nobody wrote", len(values[1]))
-		if bytes.Equal(values[1], old) || string(values[1]) == "new" {
+		const right = "the value in the snapshot"
+		saw := fmt.Sprintf("%d other bytes", len(values[string(bad)]))
+		if bytes.Equal(values[string(bad)], old) {
 			saw = right
 		}
 		l.compare(kindLasting, sent, "a key whose old value could not be read", saw, right)
 	}()
 	time.Sleep(second)
-	l.putRaw(c, bad, []byte("new"))
+	l.put(c, bad, []byte("new"))
 	l.fillMemtables(c)
 	d.isFailing.Store(true)
 	d.isStalling.Store(false)
@@ -166,17 +169,17 @@ func (l *lab) readOldValue(c *rawkv.Client, d *sickDisk) (isHit bool) {
 func failReadInApply(l *lab) {
 	stores := l.shuffled(l.stores)
 	d := l.giveSickDisk(stores[0])
-	c := l.newRawClient()
+	c := l.newDB()
 	l.aim(1, func() bool {
 		key := fmt.Appendf(nil, "k1/unreadable/%d", l.nonces.Add(1))
-		l.putRaw(c, key, noise(badValueBytes))
+		l.put(c, key, noise(badValueBytes))
 		l.fillMemtables(c)
 		l.fault("fail the reads of %s", stores[0])
 		d.isFailing.Store(true)
 		time.AfterFunc(2*second, func() { d.isFailing.Store(false) })
 		l.retry("deleting", func() error { return c.Delete(l.load, key) })
 		time.Sleep(3 * second)
-		l.expectRaw(c, "after a failed read", string(key), "")
+		l.expectValue(c, "after a failed read", string(key), "")
 		return d.failed.Load() > 0
 	})
 	for _, m := range stores[1:] {

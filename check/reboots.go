@@ -15,7 +15,7 @@ func rebootBesideDeadMember(l *lab) {
 		}
 	}()
 	l.hold(16*second, "a member is dead", mustServe, noSpareMember)
-	for i, rebooting := range [][]*machine{members[1:2], members[2:], members[1:]} {
+	for i, rebooting := range [][]*machine{members[1:2], members[2:]} {
 		if i == 0 {
 			each(rebooting, (*machine).stop)
 		}
@@ -23,6 +23,10 @@ func rebootBesideDeadMember(l *lab) {
 		each(rebooting, (*machine).start)
 		l.hold(10*second, "a reboot beside a dead member", mustResume)
 	}
+	// Two of three that reboot together wait for the third, as docs/recovery.md says.
+	each(members[1:], (*machine).powerOff)
+	each(members[1:], (*machine).start)
+	l.hold(10*second, "both voters reboot beside a dead member", noMajority)
 	members[0].start()
 	l.settle()
 }

@@ -154,10 +154,14 @@ func (l *lab) runRebuild(limit time.Duration, line string) (listed []span, lack 
 	return plan.Spans, ""
 }
 
-// listSpans repeats runRebuild until it succeeds.
+// listSpans repeats runRebuild until it succeeds. The loss of two nodes must need no word that they
+// are off, so the operator gives that only with --accept-total-loss.
 func (l *lab) listSpans(limit time.Duration, line string) (listed []span) {
 	l.await(line, func() (lack string) {
 		listed, lack = l.runRebuild(limit, line)
+		if strings.Contains(line, "--accept-total-loss") {
+			line = naming(line, lack)
+		}
 		return lack
 	})
 	return listed
@@ -185,6 +189,7 @@ func rebuildFromCurrent(l *lab) {
 	v := l.chooseVictims()
 	v.lost[0].powerOff()
 	l.awaitWrites()
+	l.noteAway(v.lost)
 	v.lost[1].powerOff()
 	l.hold(15*second, "two disks of a range are lost", keysDown)
 	l.rebuild(v)
@@ -197,6 +202,7 @@ func rebuildAmidHandovers(l *lab) {
 	v := l.chooseVictims()
 	v.lost[0].powerOff()
 	l.awaitWrites()
+	l.noteAway(v.lost)
 	v.lost[1].powerOff()
 	l.hold(15*second, "two disks of a range are lost", keysDown)
 	go func() {
@@ -217,6 +223,7 @@ func rebuildFromLaggard(l *lab) {
 	l.isolate(v.survivor)
 	l.awaitWrites()
 	l.hold(4*second, "two replicas go on without the third")
+	l.noteAway(v.lost)
 	each(v.lost, (*machine).powerOff)
 	died := l.now()
 	l.heal()

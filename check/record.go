@@ -30,8 +30,8 @@ const (
 
 // These kinds come from clients that only some scenarios run.
 const (
-	kindRawGet    kind = "raw-get"    // The stock raw client found Value in Key, or 0 if nothing.
-	kindRawPut    kind = "raw-put"    // It put Value in Key, or deleted Key if Value is 0.
+	kindGet       kind = "get"        // A client found Value in Key, or 0 if nothing.
+	kindPut       kind = "put"        // It put Value in Key, or deleted Key if Value is 0.
 	kindSwap      kind = "swap"       // It offered Value in place of Count, and was not refused.
 	kindNoSwap    kind = "no-swap"    // It offered Value in place of Count, and was refused.
 	kindHasty     kind = "hasty"      // Value is a timestamp from a stock client with deadlines.
@@ -40,7 +40,7 @@ const (
 	kindSafePoint kind = "safe-point" // Value is the GC safe point.
 	kindLie       kind = "lie"        // The thief Via answered with the timestamp Value.
 	kindHeld      kind = "held"       // The call Key met an election. Saw is its error, if any.
-	kindStockTry  kind = "stock-try"  // client-go sent the node Via one try of a call.
+	kindTry       kind = "try"        // Package txn sent the node Via one try of a call.
 )
 
 // Each of these kinds has only one right answer, which is Want. Key says what was asked.
@@ -93,11 +93,12 @@ const (
 	mustResume    fact = "must resume"     // Service must resume within 2 s of From.
 	storesWell    fact = "stores well"     // No storage node has failed so far.
 	reachable     fact = "reachable"       // P8 applies.
-	servedByRelay fact = "served by relay" // P8 applies to the client Via, at the relay.
+	viaServed     fact = "via served"      // P8 applies to the client Via.
 	keysServed    fact = "keys served"     // Every range of Keys must keep taking writes.
 	clocksWrong   fact = "clocks wrong"    // Most wall clocks have been stepped.
+	keepersAway   fact = "keepers away"    // Over half of the storage nodes are out of reach.
 	keysStopped   fact = "keys stopped"    // Nobody may serve Keys, or the node Via may not.
-	stockServed   fact = "stock served"    // Every range must keep serving the stock client Via.
+	clientServed  fact = "client served"   // Every range must keep serving the client Via.
 	rebuiltAway   fact = "rebuilt away"    // The ranges of the node Via were rebuilt elsewhere.
 )
 

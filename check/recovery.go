@@ -1,6 +1,11 @@
 package main
 
-import "time"
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+)
 
 // The scenarios in this file run `recover`, `restore` and `init`, rightly and wrongly.
 
@@ -10,19 +15,20 @@ func (l *lab) noteRecovery() {
 }
 
 // recoverFrom interrupts `recover`, runs it on all survivors at once, and repeats it if need be.
+// It names no machine as switched off, which the roll must make needless while its keepers run.
 func (l *lab) recoverFrom(survivors []*machine) {
 	if l.rand.IntN(2) == 0 {
 		l.noteRecovery()
 		l.atOnce(survivors[:1], l.between(30*time.Millisecond, 2*second), "recover --yes")
 	}
 	l.noteRecovery()
-	l.atOnce(survivors, 30*second, "recover --yes")
+	l.atOnce(survivors, stuckAfter, "recover --yes")
 	l.await("recovering", func() string {
 		if l.operate(10*second, "timestamp") {
 			return ""
 		}
 		l.noteRecovery()
-		l.atOnce(survivors[:1], 30*second, "recover --yes")
+		l.atOnce(survivors[:1], stuckAfter, "recover --yes")
 		return "there are no timestamps"
 	})
 }
@@ -86,7 +92,7 @@ func restoreTwice(l *lab) {
 		each(l.members, (*machine).wipe)
 		for _, m := range l.shuffled(l.members)[:count] {
 			l.noteRecovery()
-			l.insist("restore %s --yes --name %s --data %s", backup, m.name, m.disk)
+			l.insistNaming(l.restoreLine(backup, m, m.disk))
 		}
 		each(l.members, (*machine).start)
 		l.settle()
@@ -100,7 +106,7 @@ func misuseCommands(l *lab) {
 	for _, m := range l.leaderFirst()[:2] {
 		l.cut([]*machine{m}, without(l.members, m))
 		l.hold(3*second, "a member reaches only storage nodes")
-		if l.operate(30*second, "recover --yes --addr %s", m.addr()) {
+		if l.operate(stuckAfter, "recover --yes --addr %s", m.addr()) {
 			l.observe("P1/refusal", "recover ran while storage nodes could reach a leader")
 		}
 		l.heal()
@@ -108,7 +114,7 @@ func misuseCommands(l *lab) {
 	}
 	m := l.shuffled(l.members)[0]
 	m.wipe()
-	if l.operate(30*second, "restore %s --yes --name %s --data %s", backup, m.name, m.disk) {
+	if l.operate(stuckAfter, "%s", l.restoreLine(backup, m, m.disk)) {
 		l.observe("P1/refusal", "restore ran while members were running")
 	}
 	m.start()
@@ -146,4 +152,36 @@ func recoverAndReturn(l *lab) {
 		l.hold(6*second, "a member of the old generation returns", mustServe)
 	}
 	l.settle()
+}
+
+var switchedOffFlag = regexp.MustCompile(`--switched-off[ =]([a-z0-9]+(?:,[a-z0-9]+)*)`)
+
+// naming returns a command line with the machines that its refusal asks to have switched off.
+func naming(line, refusal string) string {
+	asked := switchedOffFlag.FindAllStringSubmatch(refusal, -1)
+	if len(asked) == 0 {
+		return line
+	}
+	return line + " --switched-off " + asked[len(asked)-1][1]
+}
+
+// insistNaming is insist for an operator who names whichever machines the command asks for.
+func (l *lab) insistNaming(line string) {
+	l.await(line, func() string {
+		stdout, stderr, code := l.command(stuckAfter, line)
+		l.note("meridian %s: exit %d: %.400q %.900q", line, code, stdout, stderr)
+		if code == 0 {
+			return ""
+		}
+		line = naming(line, stderr)
+		return stderr
+	})
+}
+
+// restoreLine is the command that restores a backup for m, after the loss of all members.
+func (l *lab) restoreLine(backup string, m *machine, dir string) string {
+	var names []string
+	each(l.members, func(m *machine) { names = append(names, m.name) })
+	return fmt.Sprintf("restore %s --yes --name %s --data %s --switched-off %s",
+		backup, m.name, dir, strings.Join(names, ","))
 }

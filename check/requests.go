@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,16 +8,16 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
-	"github.com/tikv/client-go/v2/rawkv"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The scenarios in this file send requests that no careful client would. Each may be refused, and
@@ -26,21 +25,29 @@ import (
 
 // lastRange returns the leader of the last range, and what a request to it must name.
 func (l *lab) lastRange() (addr string, route *kvrpcpb.Context) {
+	return l.leaderOf(registerKey(registers - 1))
+}
+
+func (l *lab) leaderOf(key string) (addr string, route *kvrpcpb.Context) {
 	router := l.newRouter()
 	defer router.Close()
-	l.await("finding the leader of the last range", func() string {
-		for _, t := range l.replicasOf(router, registers-1) {
-			if l.direct.send(t, kindRead, second) {
-				addr = t.replica.Addr
-				route = &kvrpcpb.Context{
-					RegionId:    t.rangeID,
-					RegionEpoch: &metapb.RegionEpoch{Version: t.version, ConfVer: t.confVer},
-					Peer:        &metapb.Peer{Id: t.replica.ID, StoreId: t.replica.Node},
-				}
-				return ""
+	l.retry("finding the leader of "+key, func() error {
+		ctx, cancel := context.WithTimeout(l.load, requestTimeout)
+		defer cancel()
+		r, err := router.Refresh(ctx, position(key))
+		if err != nil {
+			return err
+		}
+		for _, replica := range r.Replicas {
+			addr = replica.Addr
+			route = target{0, replica, r.Range, r.Epoch.Version, r.Epoch.ConfVer}.route()
+			d := l.direct
+			_, err = oneKey{d, &d.reserve, d.node(addr), route, []byte(key), time.Now()}.get(ctx)
+			if err == nil {
+				return nil
 			}
 		}
-		return "no replica serves it"
+		return fmt.Errorf("no replica serves it: %v", err)
 	})
 	return addr, route
 }
@@ -57,10 +64,8 @@ func isAccepted(answer any, err error) bool {
 		return false
 	}
 	switch a := answer.(type) {
-	case *kvrpcpb.RawPutResponse:
-		return a.RegionError == nil && a.Error == ""
-	case *kvrpcpb.RawBatchGetResponse:
-		return a.RegionError == nil
+	case *kvrpcpb.BatchGetResponse:
+		return a.RegionError == nil && a.Error == nil
 	case *kvrpcpb.PrewriteResponse:
 		return a.RegionError == nil && len(a.Errors) == 0
 	case *kvrpcpb.CommitResponse:
@@ -76,14 +81,15 @@ func exceedLimits(l *lab) {
 	l.settleStores()
 	addr, route := l.lastRange()
 	node := tikvpb.NewTikvClient(l.dial(addr, "gateway"))
-	txns := l.newTxnClient()
+	txns := l.newDB()
 	put := func(keyBytes, valueBytes int) bool {
-		return isAccepted(node.RawPut(l.load, &kvrpcpb.RawPutRequest{Context: route,
-			Key: bytes.Repeat([]byte("z"), keyBytes), Value: make([]byte, valueBytes)}))
+		request := prewrite(route, strings.Repeat("z", keyBytes), l.timestamp(txns))
+		request.Mutations[0].Value = make([]byte, valueBytes)
+		return isAccepted(node.KvPrewrite(l.load, request))
 	}
 	get := func(keys int) bool {
-		return isAccepted(node.RawBatchGet(l.load, &kvrpcpb.RawBatchGetRequest{Context: route,
-			Keys: slices.Repeat([][]byte{[]byte("z/absent")}, keys)}))
+		return isAccepted(node.KvBatchGet(l.load, &kvrpcpb.BatchGetRequest{Context: route,
+			Keys: slices.Repeat([][]byte{[]byte("z/absent")}, keys), Version: l.timestamp(txns)}))
 	}
 	lock := func(key string, ts uint64) bool {
 		return isAccepted(node.KvPrewrite(l.load, prewrite(route, key, ts)))
@@ -120,66 +126,46 @@ func exceedLimits(l *lab) {
 	}
 	expect("a small count of timestamps", take(1), take(0))
 	expect("a large count of timestamps", take(262_143), take(262_144))
-
-	raw := l.newRawClient()
-	if raw.PutWithTTL(l.load, []byte("z/brief"), []byte("1"), 1) == nil {
-		time.Sleep(3 * second)
-		l.expectRaw(raw, "after its time to live", "z/brief", "")
-	}
 	l.insist("resume")
 	l.settle()
 }
 
-func (l *lab) expectRaw(c *rawkv.Client, when, key, want string) {
+func (l *lab) expectValue(c *txn.DB, when, key, want string) {
 	l.retry("reading "+key, func() error {
 		sent := l.now()
 		value, err := c.Get(l.load, []byte(key))
 		if err == nil {
-			l.compare(kindConstant, sent, "the raw key "+key+" "+when, string(value), want)
+			l.compare(kindConstant, sent, "the key "+key+" "+when, string(value), want)
 		}
 		return err
 	})
 }
 
-// deleteRanges gives raw and transactional keys the same names, in two ranges, and deletes a span
-// of one kind at a time. The keys of the other kind and those at the span's edges must stay.
-func deleteRanges(l *lab) {
-	raw := l.newRawClient()
-	txns := l.newTxnClient()
-	start := []byte("y/b")
-	end := []byte("y/d")
+// deleteSpan deletes a span of two ranges beside a dead node. The keys at its edges must stay.
+func deleteSpan(l *lab) {
+	c := l.newDB()
+	const start = "y/b"
+	const end = "y/d"
 	keys := []string{"y/a", "y/b", "y/b-and-a-long-tail", "y/c", "y/c-and-a-long-tail", "y/d"}
 	l.insist("range split --key y/c")
-	for _, deletesRaw := range []bool{true, false} {
-		for _, key := range keys {
-			l.retry("writing "+key, func() error {
-				return errors.Join(raw.Put(l.load, []byte(key), []byte("1")),
-					l.commit(txns, key, "1"))
-			})
-		}
-		m := l.shuffled(l.stores)[0]
-		m.kill()
-		l.retry("deleting a span", func() error {
-			if deletesRaw {
-				return raw.DeleteRange(l.load, start, end)
-			}
-			_, err := txns.DeleteRange(l.load, start, end, 1)
-			return err
-		})
-		m.start()
-		when := fmt.Sprintf("after DeleteRange (raw: %v)", deletesRaw)
-		for _, key := range keys {
-			want := map[bool]string{true: "1", false: "1"} // It is indexed by whether a key is raw.
-			if key >= string(start) && key < string(end) {
-				want[deletesRaw] = ""
-			}
-			l.expectRaw(raw, when, key, want[true])
-			sent := l.now()
-			l.compare(kindConstant, sent, "the transactional key "+key+" "+when,
-				l.balances(txns, accountPair{key, keys[0]}), want[false]+" 1")
-		}
-		l.settle()
+	for _, key := range keys {
+		l.put(c, []byte(key), []byte("1"))
 	}
+	m := l.shuffled(l.stores)[0]
+	m.kill()
+	l.retry("deleting a span", func() error {
+		_, err := c.DeleteSpan(l.load, []byte(start), []byte(end))
+		return err
+	})
+	m.start()
+	for _, key := range keys {
+		want := "1"
+		if key >= start && key < end {
+			want = ""
+		}
+		l.expectValue(c, "after DeleteSpan", key, want)
+	}
+	l.settle()
 }
 
 // sendNoise sends random bytes to every port, also after the first bytes of a real protocol.
@@ -248,7 +234,7 @@ func validRequests(route *kvrpcpb.Context, name string, ts uint64) map[string]me
 // sendOddFields sets each field of each request in turn to a number at the edge of its type, or to
 // nothing. The nodes are then restarted, in case their logs hold what they cannot read again.
 func sendOddFields(l *lab) {
-	txns := l.newTxnClient()
+	txns := l.newDB()
 	for field := protowire.Number(2); field <= 20; field++ {
 		addr, route := l.lastRange()
 		conn := l.dial(addr, "gateway")

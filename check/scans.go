@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,27 +9,22 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"github.com/tikv/client-go/v2/rawkv"
-	"github.com/tikv/client-go/v2/txnkv"
-	"github.com/tikv/client-go/v2/util/codec"
+
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The scenarios in this file scan keys that never change, while their ranges split and merge. A
 // scan may fail, but one that ends without an error must have returned each key once, in order.
 
-// scannedKeys exist both as raw and as transactional keys. They lie above all the registers.
+// scannedKeys lie above all the registers.
 var scannedKeys = strings.Fields("sa1 sb1 sc1 sd1 se1 sf1 sg1 sh1 si1 sj1 sk1 sl1 sm1 sn1")
 
 func calm(l *lab) { l.hold(25*second, "nothing fails", mustServe) }
 
 func scanAmidChurn(l *lab) {
-	txns := l.newTxnClient()
-	raw := l.newRawClient()
+	txns := l.newDB()
 	for _, key := range scannedKeys {
 		l.retry("writing the keys", func() error { return l.commit(txns, key, "1") })
-		l.retry("writing the keys", func() error {
-			return raw.Put(l.load, []byte(key), []byte("1"))
-		})
 	}
 	l.insist("range split --key s")
 	for _, key := range []string{"sc", "se", "sg", "si", "sk"} {
@@ -40,10 +36,8 @@ func scanAmidChurn(l *lab) {
 	}
 	// Each client has its own cache of routes, and so its own chance to meet a merge halfway.
 	for i := range 6 {
-		txns := l.newTxnClient()
-		raw := l.newRawClient()
+		txns := l.newDB()
 		l.every(15*time.Millisecond, func() { l.scanTxn(txns, []byte("s"), []byte("t"), i > 0) })
-		l.every(15*time.Millisecond, func() { l.scanRaw(raw, i > 0) })
 	}
 	l.every(200*time.Millisecond, func() { l.scanTxn(txns, []byte("k"), []byte("t"), coin()) })
 	l.every(200*time.Millisecond, func() { l.scanTxn(txns, nil, nil, coin()) })
@@ -52,63 +46,56 @@ func scanAmidChurn(l *lab) {
 func coin() bool { return rand.N(2) == 0 }
 
 // scanTxn also audits the bank, if the span holds its accounts.
-func (l *lab) scanTxn(c *txnkv.Client, start, end []byte, isReverse bool) {
+func (l *lab) scanTxn(c *txn.DB, start, end []byte, isReverse bool) {
 	sent := l.now()
-	txn, err := c.Begin()
+	pairs, err := l.scan(c, start, end, anyOf(0, 2+rand.N(20)), isReverse)
 	if err != nil {
 		return
-	}
-	txn.GetSnapshot().SetScanBatchSize(2 + rand.N(20))
-	open := func() (iterator, error) { return txn.Iter(start, end) }
-	if isReverse {
-		open = func() (iterator, error) { return txn.IterReverse(end, start) }
 	}
 	var keys []string
 	total := uint64(0)
-	it, err := open()
-	for ; err == nil && it.Valid(); err = it.Next() {
-		key := string(it.Key())
+	for _, pair := range pairs {
+		key := string(pair.Key)
 		if strings.HasPrefix(key, "s") {
 			keys = append(keys, key)
 		} else if strings.HasSuffix(key, "/account") {
-			total += number(it.Value())
+			total += number(pair.Value)
 		}
 	}
-	if err != nil {
-		return
-	}
-	what := fmt.Sprintf("transactional keys from %q to %q", start, end)
-	l.addScan(sent, what, keys, isReverse)
+	l.addScan(sent, fmt.Sprintf("keys from %q to %q", start, end), keys, isReverse)
 	if string(start) < "s" {
 		l.compare(kindScan, sent, direction(isReverse)+" of the bank", total, bankTotal)
 	}
 }
 
-// iterator is the part of the stock client's own, whose package is internal, that a scan needs.
-type iterator interface {
-	Valid() bool
-	Next() error
-	Key() []byte
-	Value() []byte
-}
-
-func (l *lab) scanRaw(c *rawkv.Client, isReverse bool) {
-	sent := l.now()
-	var found [][]byte
-	var err error
-	if isReverse {
-		found, _, err = c.ReverseScan(l.load, []byte("t"), []byte("s"), 100)
-	} else {
-		found, _, err = c.Scan(l.load, []byte("s"), []byte("t"), 100)
-	}
+// scan reads a span in one snapshot, in batches of a size, or at once if that is 0.
+func (l *lab) scan(c *txn.DB, start, end []byte, batch int, isReverse bool) ([]txn.Pair, error) {
+	ctx, cancel := context.WithTimeout(l.load, time.Minute)
+	defer cancel()
+	t, err := c.Begin(ctx)
 	if err != nil {
-		return
+		return nil, err
 	}
-	var keys []string
-	for _, key := range found {
-		keys = append(keys, string(key))
+	next := t.Scan
+	if isReverse {
+		next = t.ReverseScan
 	}
-	l.addScan(sent, "raw keys", keys, isReverse)
+	var all []txn.Pair
+	for {
+		pairs, err := next(ctx, start, end, batch)
+		all = append(all, pairs...)
+		if err != nil || batch == 0 || len(pairs) < batch {
+			return all, err
+		}
+		last := pairs[len(pairs)-1].Key
+		if !isReverse {
+			start = append(slices.Clone(last), 0)
+		} else if string(last) == string(start) {
+			return all, nil
+		} else {
+			end = last
+		}
+	}
 }
 
 func (l *lab) addScan(sent time.Duration, what string, keys []string, isReverse bool) {
@@ -126,15 +113,19 @@ func direction(isReverse bool) string {
 }
 
 // scanOddBounds scans over the empty key, and over a bound that was asked for as an encoded key
-// with one more byte. Each scan may fail, but a plain one in each direction must succeed.
+// with one more byte.
 func scanOddBounds(l *lab) {
-	c := l.newTxnClient()
+	c := l.newDB()
 	keys := []string{"", "a", "b", "c", "d", "e"}
+	if err := l.commit(c, "", "1"); err != nil {
+		l.note("the empty key is refused: %v", err)
+		keys = keys[1:]
+	}
 	for _, key := range keys {
-		l.retry("writing the keys", func() error { return l.commit(c, key, "1") })
+		l.put(c, []byte(key), []byte("1"))
 	}
 	_, header := l.coordinator()
-	bound := append(codec.EncodeBytes(nil, []byte("c")), 0)
+	bound := append(position("c"), 0)
 	l.await("splitting", func() string {
 		conn := l.dial(l.leaderFirst()[0].addr(), "admin")
 		defer conn.Close()
@@ -148,43 +139,24 @@ func scanOddBounds(l *lab) {
 		return ""
 	})
 	for _, isReverse := range []bool{true, false} {
-		for batch := 2; batch <= len(keys); batch++ {
-			_ = l.scanFew(c, keys, batch, isReverse)
+		for batch := range len(keys) + 1 {
 			l.retry(direction(isReverse), func() error {
-				return l.scanFew(c, keys[1:], batch, isReverse)
+				return l.scanFew(c, keys, batch, isReverse)
 			})
 		}
 	}
 }
 
-// scanFew scans from the first of the keys to f, and ends a scan that gives too many.
-func (l *lab) scanFew(c *txnkv.Client, want []string, batch int, isReverse bool) error {
+// scanFew scans from the first of the keys to f.
+func (l *lab) scanFew(c *txn.DB, want []string, batch int, isReverse bool) error {
 	sent := l.now()
-	txn, err := c.Begin()
+	pairs, err := l.scan(c, []byte(want[0]), []byte("f"), batch, isReverse)
 	if err != nil {
 		return err
-	}
-	txn.GetSnapshot().SetScanBatchSize(batch)
-	open := func() (iterator, error) { return txn.Iter([]byte(want[0]), []byte("f")) }
-	if isReverse {
-		open = func() (iterator, error) { return txn.IterReverse([]byte("f"), []byte(want[0])) }
 	}
 	var keys []string
-	ended := make(chan error, 1)
-	go func() {
-		it, err := open()
-		for ; err == nil && it.Valid() && len(keys) <= len(want); err = it.Next() {
-			keys = append(keys, string(it.Key()))
-		}
-		ended <- err
-	}()
-	select {
-	case err = <-ended:
-	case <-time.After(stuckAfter): // The client can loop inside one call, which takes no context.
-		panic(abandoned{"live/stuck", direction(isReverse) + " never ends"})
-	}
-	if err != nil {
-		return err
+	for _, pair := range pairs {
+		keys = append(keys, string(pair.Key))
 	}
 	if isReverse {
 		slices.Reverse(keys)

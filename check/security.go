@@ -59,6 +59,7 @@ func tryEveryRole(l *lab) {
 	_, header := l.coordinator()
 	leader := l.leaderFirst()[0].addr()
 	node, route := l.lastRange()
+	ts := l.timestamp(l.newDB())
 	calls := []struct {
 		addr, method string
 		request      message
@@ -71,11 +72,9 @@ func tryEveryRole(l *lab) {
 			&pdpb.UpdateGCSafePointRequest{Header: header, SafePoint: 1}, "admin"},
 		{leader, "/pdpb.PD/SplitRegions", &pdpb.SplitRegionsRequest{Header: header}, "admin"},
 		{leader, "/pdpb.PD/ScatterRegion", &pdpb.ScatterRegionRequest{Header: header}, "admin"},
-		{node, "/tikvpb.Tikv/RawGet", &kvrpcpb.RawGetRequest{Context: route, Key: []byte("z")},
-			"gateway admin"},
-		{node, "/tikvpb.Tikv/RawPut",
-			&kvrpcpb.RawPutRequest{Context: route, Key: []byte("z"), Value: []byte("1")},
-			"gateway admin"},
+		{node, "/tikvpb.Tikv/KvGet",
+			&kvrpcpb.GetRequest{Context: route, Key: []byte("z"), Version: ts}, "gateway admin"},
+		{node, "/tikvpb.Tikv/KvPrewrite", prewrite(route, "z", ts), "gateway admin"},
 	}
 	for _, role := range []string{"gateway", "relay", "store", "admin"} {
 		holder := "some-" + role

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tikv/client-go/v2/rawkv"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The scenarios in this file give storage nodes as many replicas, or ranges as many bytes, as they
@@ -31,7 +31,7 @@ func (l *lab) awaitCensus(what string, left func(overview) int) {
 }
 
 // insertEverywhere writes a new key to each of the many ranges. All are read back at the end.
-func (l *lab) insertEverywhere(c *rawkv.Client) {
+func (l *lab) insertEverywhere(c *txn.DB) {
 	var keys [][]byte
 	for i := range replicasPerNode {
 		keys = append(keys, fmt.Appendf(nil, "z%04d/%d", i, l.nonces.Add(1)))
@@ -39,7 +39,12 @@ func (l *lab) insertEverywhere(c *rawkv.Client) {
 	for batch := range slices.Chunk(keys, 200) {
 		sent := l.now()
 		l.retry("writing to many ranges", func() error {
-			return c.BatchPut(l.load, batch, slices.Repeat([][]byte{[]byte("1")}, len(batch)))
+			return c.Update(l.load, func(t *txn.Txn) error {
+				for _, key := range batch {
+					t.Put(key, []byte("1"))
+				}
+				return nil
+			})
 		})
 		for _, key := range batch {
 			l.add(op{Kind: kindInsert, Via: "batch", Key: string(key), Sent: sent, OK: true})
@@ -51,19 +56,22 @@ func (l *lab) insertEverywhere(c *rawkv.Client) {
 // crowdNodes puts 6,000 replicas on each node. One node is killed, all lose their power, and one
 // loses its disk. Every range must take writes after each fault.
 func crowdNodes(l *lab) {
-	txns := l.newTxnClient()
+	stock := l.newStockClient()
 	var bounds [][]byte
 	for i := range replicasPerNode {
-		bounds = append(bounds, fmt.Appendf(nil, "z%04d", i))
+		bounds = append(bounds, position(fmt.Sprintf("z%04d", i)))
 	}
 	for batch := range slices.Chunk(bounds, 100) {
 		l.retry("splitting", func() error {
-			_, err := txns.SplitRegions(l.load, batch, false, nil)
+			answer, err := stock.SplitRegions(l.load, batch)
+			if err == nil && answer.FinishedPercentage < 100 {
+				return fmt.Errorf("only %d%% are done", answer.FinishedPercentage)
+			}
 			return err
 		})
 	}
 	l.awaitCensus("splitting", func(o overview) int { return replicasPerNode - o.Census.Ranges })
-	c := l.newRawClient()
+	c := l.newDB()
 	l.insertEverywhere(c)
 
 	stores := l.shuffled(l.stores)
@@ -93,11 +101,11 @@ func crowdNodes(l *lab) {
 func repairFullRange(megabytes, padding int, rate string) func(*lab) {
 	const (
 		repairWithin = 5 * time.Minute
-		prefix       = "z-ballast/" // It is so long that the range cannot be split for its heat.
+		prefix       = "z-ballast/"
 	)
 	return func(l *lab) {
 		l.insist("range split --key z")
-		c := l.newRawClient()
+		c := l.newDB()
 		value := make([]byte, 1_000_000)
 		for i := range megabytes {
 			rand.Read(value[:len(value)/padding])
@@ -117,10 +125,10 @@ func repairFullRange(megabytes, padding int, rate string) func(*lab) {
 			l.fault("limit what storage nodes send to %s", rate)
 			limit("tbf rate " + rate + " burst 32kb latency 20ms")
 		}
-		_, nodes := l.rawRange(prefix)
+		_, nodes := l.rangeAt(position(prefix))
 		first := l.storeOf(nodes[0])
 		next := l.storeOf(nodes[1])
-		l.operate(15*second, "range list --key raw:%s", prefix)
+		l.operate(15*second, "range list")
 		first.powerOff()
 		l.hold(20*second, "a full range has lost a node", mustServe)
 		for end := l.now() + repairWithin - stuckAfter; l.now() < end && l.rangesLack() != ""; {

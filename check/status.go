@@ -24,6 +24,7 @@ func splitStores(l *lab) {
 }
 
 func hideStores(l *lab) {
+	l.noteAway(l.stores)
 	l.cut(l.stores, append(slices.Clone(l.members), l.relay))
 	l.hold(long, "the members reach no storage node")
 	l.heal()
@@ -34,7 +35,7 @@ func powerCut(l *lab) {
 	away := l.shuffled(l.stores)[0]
 	each(l.machines, (*machine).powerOff)
 	each(without(l.machines, away), (*machine).start)
-	l.hold(15*second, "a storage node stays away after a power cut", keysDown)
+	l.hold(15*second, "a storage node stays away after a power cut", mustServe)
 	away.start()
 	l.settle()
 }

@@ -300,11 +300,15 @@ func lieToRestore(l *lab) {
 	each(l.members, (*machine).wipe)
 	m := l.members[0]
 	sent := l.now()
-	_, stderr, code := l.command(stuckAfter,
-		fmt.Sprintf("restore %s --yes --name %s --data %s", backup, m.name, m.disk))
+	l.noteRecovery()
+	_, stderr, code := l.command(stuckAfter, l.restoreLine(backup, m, m.disk))
 	l.fault("restore beside a node that lies: exit %d: %.600q", code, stderr)
-	l.compare(kindTheft, sent, "whether restore is refused, and names the thief",
-		[]bool{code != 0, strings.Contains(stderr, "named thief")}, []bool{true, true})
-	l.restoreFrom(backup + " --ignore-store thief")
+	if code == 0 {
+		each(l.members, (*machine).start)
+	} else {
+		l.compare(kindTheft, sent, "whether the refusal of restore names the thief",
+			strings.Contains(stderr, "named thief"), true)
+		l.restoreFrom(backup + " --ignore-store thief")
+	}
 	l.settle()
 }

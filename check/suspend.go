@@ -8,12 +8,11 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
-	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/tikv/client-go/v2/rawkv"
-	"github.com/tikv/client-go/v2/tikv"
-	"github.com/tikv/client-go/v2/tikvrpc"
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // The scenario in this file suspends servers together with their clocks, as a hypervisor does. Go's
@@ -75,7 +74,7 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	}
 	l.settleStores()
 	oldRoutes := l.lowerHalf(router)
-	txns := l.newTxnClient()
+	txns := l.newDB()
 	l.await("a read in a new transaction, as a control", func() string {
 		serves := func(t target) bool { return l.servesSnapshot(t, l.timestamp(txns)) }
 		if !slices.ContainsFunc(oldRoutes, serves) {
@@ -83,8 +82,9 @@ func rebuildBesideSuspendedRanges(l *lab) {
 		}
 		return ""
 	})
-	stockCalls := l.newIdleStockCalls(v.lost)
+	idleCalls := l.newIdleCalls(v.lost)
 	each(v.lost, (*machine).excuse)
+	l.noteAway(v.lost)
 	each(v.lost, (*machine).pause)
 	suspended := l.now()
 	l.isolate(v.lost...)
@@ -102,7 +102,7 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	each(v.lost, func(m *machine) { m.wakeBehind(lag) })
 	woke := l.now()
 	go l.direct.sendAlong(oldRoutes, 5*second)
-	for _, call := range stockCalls {
+	for _, call := range idleCalls {
 		l.every(100*time.Millisecond, call)
 	}
 	for l.now() < woke+5*second {
@@ -121,82 +121,71 @@ func rebuildBesideSuspendedRanges(l *lab) {
 	for _, m := range v.lost {
 		l.addWindow(window{Fact: rebuiltAway, Via: m.addr(), From: woke, To: l.now()})
 	}
-	l.awaitStockTries(v.lost, woke, false)
+	l.awaitTries(v.lost, woke, false)
 }
 
-// tryTap records each request that a stock client sends to a node, and whether it was served.
-type tryTap struct {
-	tikv.Client
-	lab  *lab
-	name string
+// newRecordedDB returns a client each of whose requests is recorded, with whether it was served.
+func (l *lab) newRecordedDB(name string) *txn.DB {
+	return l.newTappedDB(func(call nodeCall) error {
+		o := op{Kind: kindTry, Via: call.addr, Key: name, Sent: l.now()}
+		err := call.send()
+		reply := call.reply.(interface{ GetRegionError() *errorpb.Error })
+		o.OK = err == nil && reply.GetRegionError() == nil
+		l.add(o)
+		return err
+	})
 }
 
-func (t tryTap) SendRequest(
-	ctx context.Context, addr string, request *tikvrpc.Request, timeout time.Duration,
-) (*tikvrpc.Response, error) {
-	o := op{Kind: kindStockTry, Via: addr, Key: t.name, Sent: t.lab.now()}
-	answer, err := t.Client.SendRequest(ctx, addr, request, timeout)
-	if err == nil {
-		refusal, _ := answer.GetRegionError()
-		failure, _ := answer.Resp.(interface{ GetError() string })
-		o.OK = refusal == nil && failure.GetError() == ""
-	}
-	t.lab.add(o)
-	return answer, err
-}
+var idleClients = []string{"idle-puts", "idle-gets", "idle-deletes", "idle-swaps"}
 
-var idleStockClients = []string{"idle-puts", "idle-gets", "idle-batches", "idle-swaps"}
-
-// newIdleStockCalls makes a client for each kind of raw call, and returns those calls for each of
+// newIdleCalls makes a client for each kind of call, and returns those calls for each of
 // the lower ranges. The clients are then left idle, so they keep their routes to these nodes.
-func (l *lab) newIdleStockCalls(nodes []*machine) (calls []func()) {
-	var clients []*rawkv.Client
-	for _, name := range idleStockClients {
-		c := l.newSwappingClient()
-		rawkv.ClientProbe{Client: c}.SetRPCClient(tryTap{tikv.NewRPCClient(), l, name})
-		clients = append(clients, c)
+func (l *lab) newIdleCalls(nodes []*machine) (calls []func()) {
+	var clients []*txn.DB
+	for _, name := range idleClients {
+		clients = append(clients, l.newRecordedDB(name))
 	}
 	for prefix := range registers / 2 {
 		key := fmt.Sprintf("k%d/idle", prefix)
 		calls = append(calls,
-			func() { l.insertWith(clients[0], idleStockClients[0], prefix) },
+			func() { l.insertWith(clients[0], idleClients[0], prefix) },
 			func() { _, _ = clients[1].Get(l.load, []byte(key)) },
-			func() { _ = clients[2].BatchDelete(l.load, [][]byte{[]byte(key)}) },
+			func() { _ = clients[2].Delete(l.load, []byte(key)) },
 			func() { _, _, _ = clients[3].CompareAndSwap(l.load, []byte(key), nil, []byte("1")) })
 	}
 	since := l.now()
 	for _, call := range calls {
 		call()
 	}
-	l.awaitStockTries(nodes, since, true)
+	l.awaitTries(nodes, since, true)
 	return calls
 }
 
-// awaitStockTries is a control: each idle client must have sent one of these nodes a request.
-func (l *lab) awaitStockTries(nodes []*machine, since time.Duration, mustBeServed bool) {
+// awaitTries is a control: each idle client must have sent one of these nodes a request.
+func (l *lab) awaitTries(nodes []*machine, since time.Duration, mustBeServed bool) {
 	tries := map[string]int{}
-	l.await("the stock clients' tries, as a control", func() string {
+	l.await("the idle clients' tries, as a control", func() string {
 		clear(tries)
 		for _, o := range l.snapshot().Ops {
-			isTry := o.Kind == kindStockTry && o.Sent >= since && hasAddr(nodes, o.Via)
+			isTry := o.Kind == kindTry && o.Sent >= since && hasAddr(nodes, o.Via)
 			if isTry && (o.OK || !mustBeServed) {
 				tries[o.Key]++
 			}
 		}
-		if len(tries) < len(idleStockClients) {
+		if len(tries) < len(idleClients) {
 			return fmt.Sprint("there are only ", tries)
 		}
 		return ""
 	})
-	l.note("the stock clients' tries at %v were %v", nodes, tries)
+	l.note("the idle clients' tries at %v were %v", nodes, tries)
 }
 
-// judgeStockRivals is apart from P4/rival, so that a bug of other clients cannot hide its findings.
-func judgeStockRivals(r *record, fail failFunc) {
-	for _, o := range r.answered(kindStockTry) {
+// judgeIdleRivals is apart from P4/rival, so that a bug of other clients cannot hide its findings.
+func judgeIdleRivals(r *record, fail failFunc) {
+	for _, o := range r.answered(kindTry) {
 		for _, w := range r.Windows {
 			if w.Fact == rebuiltAway && w.Via == o.Via && o.within(w.From, w.To) {
-				fail(o.Got, "%s was given up, and served the stock client %s", o.Via, o.Key)
+				fail(o.Got, "%s was given up, and served the idle client %s", o.Via, o.Key)
 			}
 		}
 	}
@@ -206,12 +195,7 @@ func judgeStockRivals(r *record, fail failFunc) {
 func (l *lab) servesSnapshot(t target, ts uint64) bool {
 	ctx, cancel := context.WithTimeout(l.load, requestTimeout)
 	defer cancel()
-	route := &kvrpcpb.Context{
-		RegionId:    t.rangeID,
-		RegionEpoch: &metapb.RegionEpoch{Version: t.version, ConfVer: t.confVer},
-		Peer:        &metapb.Peer{Id: t.replica.ID, StoreId: t.replica.Node},
-	}
 	answer, err := l.direct.node(t.replica.Addr).KvGet(ctx,
-		&kvrpcpb.GetRequest{Context: route, Key: accountKey(t.prefix), Version: ts})
+		&kvrpcpb.GetRequest{Context: t.route(), Key: accountKey(t.prefix), Version: ts})
 	return err == nil && answer.RegionError == nil && answer.Error == nil
 }

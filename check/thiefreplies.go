@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -15,13 +13,16 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
-	"github.com/tikv/client-go/v2/rawkv"
-	"github.com/tikv/client-go/v2/txnkv"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/txn"
 )
 
 // In the scenario of this file, a thief takes the place of a storage node, with its certificate.
@@ -34,7 +35,7 @@ var (
 	forged     = []byte("forged")
 )
 
-// falseNode answers reads of those keys. Any other request ends its stream, so that the scenario's
+// falseNode answers reads of those keys. Any other request fails, so that the scenario's
 // ordinary clients are told no lie.
 type falseNode struct {
 	tikvpb.UnimplementedTikvServer
@@ -56,48 +57,25 @@ func (f *falseNode) plantRoute(route *kvrpcpb.Context) *errorpb.Error {
 	return &errorpb.Error{EpochNotMatch: &errorpb.EpochNotMatch{CurrentRegions: everything}}
 }
 
-func (f *falseNode) lie(
-	request *tikvpb.BatchCommandsRequest_Request,
-) *tikvpb.BatchCommandsResponse_Response {
-	reply := new(tikvpb.BatchCommandsResponse_Response)
-	pairs := []*kvrpcpb.KvPair{{Key: foreignKey, Value: forged}}
-	switch {
-	case request.GetGet() != nil:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_Get{Get: &kvrpcpb.GetResponse{
-			RegionError: f.plantRoute(request.GetGet().Context), Value: forged}}
-	case request.GetRawGet() != nil:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawGet{RawGet: &kvrpcpb.RawGetResponse{
-			RegionError: f.plantRoute(request.GetRawGet().Context), Value: forged}}
-	case request.GetBatchGet() != nil:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_BatchGet{
-			BatchGet: &kvrpcpb.BatchGetResponse{Pairs: pairs}}
-	case request.GetRawBatchGet() != nil:
-		reply.Cmd = &tikvpb.BatchCommandsResponse_Response_RawBatchGet{
-			RawBatchGet: &kvrpcpb.RawBatchGetResponse{Pairs: pairs}}
+var errNoLie = status.Error(codes.Unavailable, "the thief does not answer that")
+
+func (f *falseNode) KvGet(_ context.Context, r *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
+	if !bytes.Contains(r.Key, []byte("/theft")) {
+		return nil, errNoLie
 	}
 	f.lies.Add(1)
-	return reply
+	return &kvrpcpb.GetResponse{RegionError: f.plantRoute(r.Context), Value: forged}, nil
 }
 
-func (f *falseNode) BatchCommands(stream tikvpb.Tikv_BatchCommandsServer) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		replies := &tikvpb.BatchCommandsResponse{RequestIds: batch.RequestIds}
-		for _, request := range batch.Requests {
-			encoded, _ := request.Marshal()
-			if !bytes.Contains(encoded, []byte("/theft")) {
-				return errors.New("the thief does not answer that")
-			}
-			replies.Responses = append(replies.Responses, f.lie(request))
-		}
-		err = stream.Send(replies)
-		if err != nil {
-			return err
-		}
+func (f *falseNode) KvBatchGet(
+	_ context.Context, r *kvrpcpb.BatchGetRequest,
+) (*kvrpcpb.BatchGetResponse, error) {
+	if !bytes.Contains(r.Keys[0], []byte("/theft")) {
+		return nil, errNoLie
 	}
+	f.lies.Add(1)
+	pairs := []*kvrpcpb.KvPair{{Key: foreignKey, Value: forged}}
+	return &kvrpcpb.BatchGetResponse{Pairs: pairs}, nil
 }
 
 // listen takes the address of a machine whose server has ended. The thread that has entered the
@@ -119,63 +97,29 @@ func (m *machine) listen() (listener net.Listener) {
 	return listener
 }
 
-// reader is a stock client. read returns the value of the last key, and reads several in a batch.
-type reader struct {
-	name string
-	read func(ctx context.Context, keys ...[]byte) ([]byte, error)
-}
-
-func rawReader(name string, c *rawkv.Client) reader {
-	return reader{name + " raw client", func(ctx context.Context, keys ...[]byte) ([]byte, error) {
-		if len(keys) == 1 {
-			return c.Get(ctx, keys[0])
-		}
-		values, err := c.BatchGet(ctx, keys)
-		if err != nil {
-			return nil, err
-		}
-		return values[len(keys)-1], nil
-	}}
-}
-
-func (l *lab) txnReader(name string, c *txnkv.Client) reader {
-	ts := l.timestamp(c)
-	return reader{name + " txn client", func(ctx context.Context, keys ...[]byte) ([]byte, error) {
-		if len(keys) == 1 {
-			found, err := c.GetSnapshot(ts).Get(ctx, keys[0])
-			return found.Value, err
-		}
-		found, err := c.GetSnapshot(ts).BatchGet(ctx, keys)
-		return found[string(keys[len(keys)-1])].Value, err
-	}}
-}
-
-func (l *lab) newReaders() []reader {
-	raw, err := rawkv.NewClientWithOpts(l.load, l.seeds(),
-		rawkv.WithSecurity(l.security("gateway")))
-	must(err)
-	txns := l.newTxnClient()
-	return []reader{
-		rawReader("a guarded", raw), l.txnReader("a guarded", txns),
-		rawReader("a plain", l.newRawClient()), l.txnReader("a plain", l.newTxnClient()),
+// readLast returns the value of the last key. It reads several in a batch.
+func readLast(ctx context.Context, snapshot *txn.Snapshot, keys ...[]byte) ([]byte, error) {
+	if len(keys) == 1 {
+		return snapshot.Get(ctx, keys[0])
 	}
+	found, err := snapshot.BatchGet(ctx, keys)
+	return found[string(keys[len(keys)-1])], err
 }
 
-// lieToStockClients adds a foreign key to a batch, and then plants a route. A read may fail.
-func lieToStockClients(l *lab) {
+// lieToClient adds a foreign key to a batch, and then plants a route. A read may fail.
+func lieToClient(l *lab) {
 	router := l.newRouter()
 	defer router.Close()
 	lower := l.gatherVictims(router).lost
 	robbed := lower[0]
 	thief := &falseNode{node: l.nodeID(robbed)}
 	l.leadFrom(thief.node)
-	readers := l.newReaders()
-	for _, r := range readers {
-		l.retry("reading honestly", func() error {
-			_, err := r.read(l.load, thiefsKey, foreignKey)
-			return err
-		})
-	}
+	c := l.newDB()
+	snapshot := c.Snapshot(client.Timestamp(l.timestamp(c)))
+	l.retry("reading honestly", func() error {
+		_, err := readLast(l.load, snapshot, thiefsKey, foreignKey)
+		return err
+	})
 	// A real thief would go on leading. Here its peers are kept from electing another leader.
 	each(lower[1:], (*machine).pause)
 	robbed.kill()
@@ -187,33 +131,30 @@ func lieToStockClients(l *lab) {
 	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	go server.Serve(robbed.listen())
 
-	for _, r := range readers {
-		read := func(keys ...[]byte) []byte {
-			ctx, cancel := context.WithTimeout(l.load, second)
-			defer cancel()
-			value, _ := r.read(ctx, keys...)
-			return value
-		}
-		hearLie := func(keys ...[]byte) (value []byte) {
-			before := thief.lies.Load()
-			l.await("a lie to "+r.name+", as a control", func() string {
-				value = read(keys...)
-				if thief.lies.Load() == before {
-					return "the thief is not asked"
-				}
-				return ""
-			})
-			return value
-		}
-		judge := func(how string, value []byte) {
-			question := fmt.Sprintf("a key of another range %s, for %s", how, r.name)
-			l.compare(kindTheft, l.now(), question, string(value), "")
-		}
-		l.fault("a thief lies to %s", r.name)
-		judge("in a batch", hearLie(thiefsKey, foreignKey))
-		hearLie(thiefsKey)
-		judge("after a false route", read(foreignKey))
+	read := func(keys ...[]byte) []byte {
+		ctx, cancel := context.WithTimeout(l.load, second)
+		defer cancel()
+		value, _ := readLast(ctx, snapshot, keys...)
+		return value
 	}
+	hearLie := func(keys ...[]byte) (value []byte) {
+		before := thief.lies.Load()
+		l.await("a lie, as a control", func() string {
+			value = read(keys...)
+			if thief.lies.Load() == before {
+				return "the thief is not asked"
+			}
+			return ""
+		})
+		return value
+	}
+	judge := func(how string, value []byte) {
+		l.compare(kindTheft, l.now(), "a key of another range "+how, string(value), "")
+	}
+	l.fault("a thief lies to a client")
+	judge("in a batch", hearLie(thiefsKey, foreignKey))
+	hearLie(thiefsKey)
+	judge("after a false route", read(foreignKey))
 	server.Stop()
 	each(lower[1:], (*machine).resume)
 	robbed.start()

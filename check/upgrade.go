@@ -35,6 +35,13 @@ func restartOneByOne(l *lab) {
 func upgradeAndRollBack(l *lab) {
 	for _, release := range []string{*binary, *previous, *binary} {
 		for _, m := range slices.Concat(l.shuffled(l.members), []*machine{l.relay}, l.stores) {
+			if release == *binary && m.role == "store" {
+				_, stderr, code := l.commandOf(*binary, stuckAfter, "upgrade finalize --yes")
+				if code == 0 {
+					panic(abandoned{"api/refusals", "finalized beside the old " + m.name})
+				}
+				l.note("finalizing is refused: %.200s", stderr)
+			}
 			m.stop()
 			m.binary = release
 			m.start()
@@ -46,11 +53,14 @@ func upgradeAndRollBack(l *lab) {
 		}
 		l.settle()
 	}
-	_, stderr, code := l.commandOf(*binary, stuckAfter, "upgrade finalize --yes")
+	l.binary = *binary
+	l.insist(admitClientGo) // The scenario uses etcd's calls.
+	_, stderr, code := l.command(stuckAfter, "upgrade finalize --yes")
 	if code != 0 {
 		l.observe("live/ready", "the upgrade could not be finalized: %s", stderr)
 	}
-	l.hold(5*second, "the upgrade is final", mustServe)
+	l.hold(10*second, "the upgrade is final", mustServe, keysServed)
+	powerCut(l)
 }
 
 // askReadyWhenCutOff holds `meridian ready` to P9, with the slack that `status` gets.

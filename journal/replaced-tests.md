@@ -815,3 +815,23 @@ No second reader has checked these yet. No limit, timeout or seed was changed.
 | The marked `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` requires both refusals, switches the old nodes off, and restores with the new one. | Its old steps are now refused twice. It still demands that the rebuilt value is read after the old nodes have returned. |
 | With storage nodes, torture's `forgotten-majority` and `old-member-meets-stale` confirm a change of settings while one member is cut off. | They still demand silence. Survivors that lack nothing but ceilings now rightly recover by themselves. |
 | The marked `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` starts the nodes before the restore, and names the lost one. | The command now refuses to run without the keepers. The test no longer allows `node remove`. |
+
+## The promise check
+
+Its registers, inserts and bank are now transactions: of one key at a chosen replica, or through `client/txn`. No limit of a judge has changed, but
+`P1/clock` lets time stand still once most keepers have been away for 25 s, and `recover` and `restore` get 75 s instead of 30 s, since they now wait for up to 36 s.
+[PROMISES.md](../check/PROMISES.md#narrowed-since-010) lists what is no longer promised.
+
+| scenario | successor |
+|---|---|
+| `raw-writes`, `raw-writes-churn` | `single-keys` and `single-keys-churn` through `client/txn`, and `refused-calls`. A swap that fails with a certain error must now have no effect. |
+| `plain-calls`, `guarded-calls` | `hasty-calls` |
+| `deadlines`, with PD's client unwrapped | `wrapped-deadlines`. The fault is in that client, and is now an assumption. |
+| `stock-outage`, `outage-bystanders` | `client-outage` and the same name: writes with reserved timestamps, and reads of `client/txn`. Two bystanders fail instead of three. |
+| `reused-snapshots`, `late-copies`, `scans`, `thief-replies`, `deleted-primaries`, `limits` | The same scenes through `client/txn`, which has no snapshot that can be moved. |
+| `status`, `long-outage`, `restore-dead-node` | Stricter: ranges must now serve where they had to stop or could wait. |
+| `returned-node` | The removal must outlast the restore. |
+| `restore-old-rebuild` | `restore` must refuse while only the pair that was given up answers. |
+| `reboots` | Two voters that reboot together must wait for the third member, and no longer serve. |
+| `memory-rolled-back`, `forked-log` | The group may serve, and the third member runs throughout, as the documents assume. Timestamps and IDs are judged as before. |
+| `lying-node` | `restore` may ignore the false claim instead of refusing. Time must not move. |

@@ -1,47 +1,48 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
-	"github.com/tikv/client-go/v2/rawkv"
+
+	"github.com/ledgerline/meridian/client/txn"
 )
 
-// The scenario in this file writes through the stock raw client, which sends a write again if it
+// The scenario in this file writes through package txn, which sends a request again if it
 // gets no answer. Whatever it does on the wire, each of its calls must take effect at most once,
-// and a swap that it reports as refused must not take effect at all.
+// and a swap that it reports as refused or failed must not take effect at all.
 
-// rawKeyLife is how long the clients stay with one key. A delete of unknown outcome may take effect
+// keyLife is how long the clients stay with one key. A delete of unknown outcome may take effect
 // at any later time, and a history with many of those is too costly to check.
-const rawKeyLife = 10 * second
+const keyLife = 10 * second
 
-func writeRawKeys(l *lab) {
+func writeSingleKeys(l *lab) {
 	for range 2 {
-		c := l.newRawClient()
-		c.SetAtomicForCAS(true)
+		c := l.newDB()
 		for prefix := range registers {
 			l.every(8*time.Millisecond, func() { l.swap(c, fmt.Sprintf("k%d/swapped", prefix)) })
 			l.every(8*time.Millisecond, func() {
-				key := fmt.Sprintf("k%d/batched/%d", prefix, l.now()/rawKeyLife)
+				key := fmt.Sprintf("k%d/batched/%d", prefix, l.now()/keyLife)
 				l.putBatch(c, key)
-				l.getRaw(c, key)
+				l.getKey(c, key)
 			})
 			for range 2 {
 				l.every(8*time.Millisecond, func() {
-					key := fmt.Sprintf("k%d/raw/%d", prefix, l.now()/rawKeyLife)
+					key := fmt.Sprintf("k%d/single/%d", prefix, l.now()/keyLife)
 					l.putOrDelete(c, key)
-					l.getRaw(c, key)
+					l.getKey(c, key)
 				})
 			}
 		}
 	}
 }
 
-func (l *lab) getRaw(c *rawkv.Client, key string) (value []byte, ok bool) {
-	o := op{Kind: kindRawGet, Key: key, Sent: l.now()}
+func (l *lab) getKey(c *txn.DB, key string) (value []byte, ok bool) {
+	o := op{Kind: kindGet, Key: key, Sent: l.now()}
 	value, err := c.Get(l.load, []byte(key))
 	o.Value = number(value)
 	o.OK = err == nil
@@ -49,8 +50,8 @@ func (l *lab) getRaw(c *rawkv.Client, key string) (value []byte, ok bool) {
 	return value, o.OK
 }
 
-func (l *lab) putOrDelete(c *rawkv.Client, key string) {
-	o := op{Kind: kindRawPut, Key: key}
+func (l *lab) putOrDelete(c *txn.DB, key string) {
+	o := op{Kind: kindPut, Key: key}
 	if rand.N(4) == 0 {
 		l.write(o, func() error { return c.Delete(l.load, []byte(key)) })
 		return
@@ -59,16 +60,14 @@ func (l *lab) putOrDelete(c *rawkv.Client, key string) {
 	l.write(o, func() error { return c.Put(l.load, []byte(key), digits(o.Value)) })
 }
 
-// putBatch differs from a put in that the client builds its request anew after a region error.
-func (l *lab) putBatch(c *rawkv.Client, key string) {
-	o := op{Kind: kindRawPut, Key: key, Value: l.nonces.Add(1)}
-	l.write(o, func() error {
-		return c.BatchPut(l.load, [][]byte{[]byte(key)}, [][]byte{digits(o.Value)})
-	})
+// putBatch writes the key as the second of a transaction, whose primary key is in another range.
+func (l *lab) putBatch(c *txn.DB, key string) {
+	o := op{Kind: kindPut, Key: key, Value: l.nonces.Add(1)}
+	l.write(o, func() error { return l.commit(c, "a/"+key, "1", key, fmt.Sprint(o.Value)) })
 }
 
-func (l *lab) swap(c *rawkv.Client, key string) {
-	old, ok := l.getRaw(c, key)
+func (l *lab) swap(c *txn.DB, key string) {
+	old, ok := l.getKey(c, key)
 	if !ok {
 		return
 	}
@@ -77,7 +76,11 @@ func (l *lab) swap(c *rawkv.Client, key string) {
 	o.OK = err == nil
 	if o.OK && !isSwapped {
 		o.Kind = kindNoSwap
-		l.add(op{Kind: kindRawGet, Key: key, Value: number(found), Sent: o.Sent, OK: true})
+		l.add(op{Kind: kindGet, Key: key, Value: number(found), Sent: o.Sent, OK: true})
+	}
+	if err != nil && !errors.Is(err, txn.ErrUndetermined) {
+		o.Kind = kindNoSwap
+		o.OK = true
 	}
 	l.add(o)
 }
@@ -112,7 +115,7 @@ func pauseMembersBesideDeadStore(l *lab) {
 // judgeSwaps relies on every offered value being unique.
 func judgeSwaps(r *record, fail failFunc) {
 	wasRead := map[uint64]bool{}
-	for _, o := range r.answered(kindRawGet) {
+	for _, o := range r.answered(kindGet) {
 		wasRead[o.Value] = true
 	}
 	for _, o := range r.answered(kindNoSwap) {
@@ -120,7 +123,7 @@ func judgeSwaps(r *record, fail failFunc) {
 			fail(o.Got, "reported as refused, and took effect: %+v", o)
 		}
 	}
-	reads := byKey(r.answered(kindRawGet))
+	reads := byKey(r.answered(kindGet))
 	for key, swaps := range byKey(r.answered(kindSwap)) {
 		replaced := map[uint64]op{}
 		for _, o := range swaps {
@@ -137,23 +140,23 @@ func judgeSwaps(r *record, fail failFunc) {
 	}
 }
 
-// judgeRawRegisters checks that the keys which are put and deleted are linearizable.
-func judgeRawRegisters(r *record, fail failFunc) {
-	isDoubtfulDelete := func(o op) bool { return o.Kind == kindRawPut && !o.OK && o.Value == 0 }
-	ops := slices.DeleteFunc(r.registerHistory(kindRawGet, kindRawPut), isDoubtfulDelete)
+// judgeKeys checks that the keys which are put and deleted are linearizable.
+func judgeKeys(r *record, fail failFunc) {
+	isDoubtfulDelete := func(o op) bool { return o.Kind == kindPut && !o.OK && o.Value == 0 }
+	ops := slices.DeleteFunc(r.registerHistory(kindGet, kindPut), isDoubtfulDelete)
 	for _, o := range r.Ops {
 		if isDoubtfulDelete(o) {
 			o.Got = never
 			ops = append(ops, o)
 		}
 	}
-	isPut := func(o op) bool { return o.Kind == kindRawPut }
+	isPut := func(o op) bool { return o.Kind == kindPut }
 	for key, ops := range byKey(ops) {
 		if !slices.ContainsFunc(ops, isPut) {
 			continue // This key is swapped.
 		}
 		if result := linearize(ops); result != porcupine.Ok {
-			fail(ops[0].Sent, "the linearizability of the raw key %s is: %s", key, result)
+			fail(ops[0].Sent, "the linearizability of the key %s is: %s", key, result)
 		}
 	}
 }
