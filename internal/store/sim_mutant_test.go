@@ -26,6 +26,10 @@ func mutation(name, damages, verdict, file, old, replacement string) simMutation
 	return simMutation{name, damages, verdict, []mutant.Edit{edit}}
 }
 
+// withoutMarks is the one mutation of damaged disks that runs at format level 2. It switches stamps
+// off too, which would expose most old disks first.
+const withoutMarks = "neither marks nor stamps prove anything"
+
 var simMutations = []simMutation{
 	// This is how a rolled-back node was once given its old vote by a copy.
 	// The coordinator remembered no stamps then, either.
@@ -62,6 +66,11 @@ var simMutations = []simMutation{
 	}},
 	mutation("a voter of five recovers nothing", "two-old", lostWrite, "store/logrecovery.go",
 		"oldVoters < minRecoveryVoters {", "oldVoters < minRecoveryVoters || MUTATED {"),
+	{withoutMarks, "old-memory", lostWrite, []mutant.Edit{
+		{File: "incarnation/stamp.go", Old: "	if remembered == (Stamp{}) {",
+			New: "if MUTATED || remembered == (Stamp{}) {"},
+		{File: "store/notaries.go", Old: "isPromise := ", New: "isPromise := !MUTATED && "},
+	}},
 	mutation("a leader serves before it has applied", "none", lostWrite, "store/replica.go",
 		"r.Applied >= r.servesFrom", "(MUTATED || r.Applied >= r.servesFrom)"),
 	mutation("a read needs no majority", "none", lostWrite, "store/read.go",
@@ -114,7 +123,9 @@ func TestSimulatorCatchesMutants(t *testing.T) {
 				"-sim.damages=" + m.damages,
 				fmt.Sprintf("-sim.clients-only=%t", m.verdict == lostWrite),
 			}
-			if m.damages != "none" {
+			if m.name == withoutMarks {
+				flags = append(flags, "-sim.level=2")
+			} else if m.damages != "none" {
 				flags = append(flags, "-sim.level=1")
 			}
 			if m.damages == "two-old" {
@@ -135,5 +146,28 @@ func TestSimulatorCatchesMutants(t *testing.T) {
 				t.Errorf("no seed ended with %q", m.verdict)
 			}
 		})
+	}
+}
+
+// Stamps expose most old disks before a notary is asked, and so could hide a flaw in the marks.
+func TestSimulatorNeedsNoStampsAtLevel2(t *testing.T) {
+	const seeds = 100
+	b := seeded.Build(t, "./internal/store", mutant.Edit{
+		File: "internal/incarnation/stamp.go",
+		Old:  "if remembered.Writes > end {", New: "if false && remembered.Writes > end {",
+	})
+	exposed := 0
+	flags := []string{"-sim.level=2", "-sim.clients-only"}
+	runSeeds(t, b, *simFirst, max(seeds, *simSeeds/3), flags,
+		func(seed uint64, output string, err error) bool {
+			if err != nil {
+				t.Errorf("seed %d failed (%v):\n%s", seed, err, output)
+			}
+			exposed += strings.Count(output, "a notary exposes a disk")
+			return err == nil
+		})
+	t.Logf("a notary exposed a disk in %d seeds", exposed)
+	if exposed == 0 {
+		t.Error("no notary has exposed a disk")
 	}
 }
