@@ -31,7 +31,9 @@ rules, and the model refuted six tempting shortcuts to them. Under B, Raft's ass
 (`internal/notary/doc.go`). The code touches four places. A also waits for the slowest voter, or for a timer, where one is far away.
 
 The shortcuts that are refuted are lines of `spec/notary.checks` and `spec/notary-raft.checks`, and mutants in `TestEachUseOfNotariesIsMissedWhenRemoved` and
-`TestEachRuleIsMissedWhenRemoved`. That an unverified leader resumes its term was one of A's. It is safe under B, since the disk then has every entry that was sent.
+`TestEachRuleIsMissedWhenRemoved`. Two of A's six are safe under B. An unverified leader may resume its term, since its disk then has every entry that was sent. And unanimous
+votes were expected to fail in the model, and held, because the candidate's own request has waited. They wait all the same. A's model of a growing range was not
+kept, since under B no list of replicas matters.
 
 ## What it costs
 

@@ -4,8 +4,8 @@
    branch has had a promise countersigned, the second is refused.
 
    A message that waits begins with countersign(), and is impossible if its sender is refused.
-   Each NO_ switch lets one kind leave at once. Each UNANIMOUS_ switch does that only if all three
-   voters agree. */
+   Each NO_ switch lets one kind leave at once. UNANIMOUS_ACKS does that for acknowledgements,
+   but only if all three voters give one. */
 
 #ifndef TERMS
 #define TERMS 3
@@ -15,9 +15,9 @@
 #define CANDIDATE 1
 #define LEADER 2
 
-/* votes has a bit for each voter. The bare ones were not countersigned. */
+/* votes has a bit for each voter. bareMatch counts acknowledgements that did not wait. */
 typedef Node {
-	byte term, vote, role, size, votes, bareVotes;
+	byte term, vote, role, size, votes;
 	byte termAt[SLOTS];
 	bit valueAt[SLOTS];
 	byte match[3], bareMatch[3]
@@ -45,7 +45,7 @@ inline promise(who) { hasPromised = hasPromised || (who == 0 && phase == 1) }
 inline countersign(who) { isCountersigned = isCountersigned || (who == 0 && phase == 1 && hasPromised) }
 
 inline follow(who) {
-	node[who].role = FOLLOWER; node[who].votes = 0; node[who].bareVotes = 0;
+	node[who].role = FOLLOWER; node[who].votes = 0;
 	for (k : 0 .. 2) { node[who].match[k] = 0; node[who].bareMatch[k] = 0 }
 }
 
@@ -58,16 +58,13 @@ inline adoptTerm() {
 
 inline copy(into, from) {
 	into.term = from.term; into.vote = from.vote; into.role = from.role; into.size = from.size;
-	into.votes = from.votes; into.bareVotes = from.bareVotes;
+	into.votes = from.votes;
 	for (k : 0 .. SLOTS - 1) { into.termAt[k] = from.termAt[k]; into.valueAt[k] = from.valueAt[k] };
 	for (k : 0 .. 2) { into.match[k] = from.match[k]; into.bareMatch[k] = from.bareMatch[k] }
 }
 
 inline giveVote() {
 	adoptTerm(); you.vote = i + 1; promise(j);
-#ifdef UNANIMOUS_VOTES
-	me.bareVotes = me.bareVotes | 1 << j;
-#endif
 	if
 #ifdef NO_HELD_VOTES
 	:: me.votes = me.votes | 1 << j
@@ -79,7 +76,7 @@ inline giveVote() {
 }
 
 inline win() {
-	me.role = LEADER; me.votes = 0; me.bareVotes = 0;
+	me.role = LEADER; me.votes = 0;
 	for (k : 0 .. SLOTS - 1) { assert(k >= committed || me.term <= committedIn[k] || hasCommitted(k)) }
 }
 
@@ -126,7 +123,7 @@ end:
 		if
 		:: me.term < TERMS -> follow(i); me.term++; me.vote = i + 1; me.role = CANDIDATE; promise(i)
 		:: me.role == CANDIDATE && mayVote && !isRefused(i) -> countersign(i); giveVote()
-		:: me.role == CANDIDATE && (me.votes != 0 || me.bareVotes == (7 ^ 1 << i)) -> win()
+		:: me.role == CANDIDATE && me.votes != 0 -> win()
 		:: me.role == LEADER && me.size < SLOTS ->
 			me.termAt[me.size] = me.term; me.valueAt[me.size] = (phase == 2); me.size++; promise(i)
 #ifdef NO_HELD_APPENDS
