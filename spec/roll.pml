@@ -97,7 +97,7 @@ inline check() {
 inline publish(at, list, x) {
 	published++;
 	r[published].generation = at;
-	r[published].horizon = r[g[at].latest].horizon + 1;
+	r[published].horizon = published;
 	r[published].namesX = x;
 	r[published].keepers = LIST(list);
 #ifdef NO_SETTLED_FORMER
