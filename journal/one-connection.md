@@ -74,6 +74,6 @@ checks that the port would take them all under one.
 
 ## What is open
 
-- Lookups share one TCP connection, so one lost packet holds up all that are at that member until a hedge goes to another. This was not measured: the machine's kernel has no `netem`.
+- Lookups share one TCP connection, so one lost packet holds up all that are at that member until a hedge goes to another. That wait was not measured. One run of `TestSicknessesShowNoViolation`, edited to use such a Router, had no violation.
 - A `Router` without a `Client`, a key of over 500 bytes, a member of 0.1.1, and the hints that a gateway behind relays takes from them, still use connections of their own.
 - A caller that loses its place to another identity is told why only when it connects again.
