@@ -147,7 +147,7 @@ func restoreWrongly(l *lab) {
 		"a heading alone":    sound[:bytes.IndexByte(sound, '\n')+1],
 		"a file cut short":   sound[:len(sound)-1],
 		"two files in one":   slices.Repeat(sound, 2),
-		"a newer format":     bytes.Replace(sound, []byte("format 2"), []byte("format 3"), 1),
+		"a newer format":     bytes.Replace(sound, []byte("format 1"), []byte("format 2"), 1),
 		"a member's own log": oldLog,
 	}
 	for range 12 {

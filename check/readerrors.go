@@ -2,9 +2,11 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,22 +17,21 @@ import (
 	"github.com/ledgerline/meridian/client/txn"
 )
 
-// The scenarios in this file have reads of storage nodes' tables stall, or fail with EIO. A node
+// The scenarios in this file have reads of storage nodes' tables fail with EIO. A node
 // may then exit or refuse a request, but it must give no wrong value, and must be whole afterwards.
 //
 // A large value that cannot be compressed fills a block of a table nearly alone. So the size of a
 // read tells which value it is for, and a fault can be aimed at that.
 
 const (
-	slowValueBytes = 200_000
-	badValueBytes  = 100_000
-	blockSlack     = 10_000 // A block may have this many bytes besides its large value.
+	badValueBytes = 100_000
+	blockSlack    = 10_000 // A block may have this many bytes besides its large value.
 )
 
-// sickDisk stalls the reads of slow values and fails those of bad ones, while it is told to.
+// sickDisk fails the reads of bad values, while it is told to.
 type sickDisk struct {
-	isStalling, isFailing atomic.Bool
-	stalled, failed       atomic.Int64
+	isFailing atomic.Bool
+	failed    atomic.Int64
 }
 
 func (d *sickDisk) filter() []unix.SockFilter {
@@ -46,25 +47,13 @@ func (d *sickDisk) filter() []unix.SockFilter {
 
 func (d *sickDisk) answer(call systemCall) {
 	file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", call.thread, call.args[0]))
-	isFor := func(valueBytes uint64) bool {
-		size := call.args[2]
-		return strings.HasSuffix(file, ".sst") && size >= valueBytes && size < valueBytes+blockSlack
-	}
-	switch {
-	case d.isFailing.Load() && isFor(badValueBytes):
+	isForBadValue := strings.HasSuffix(file, ".sst") && call.args[2] < badValueBytes+blockSlack
+	if d.isFailing.Load() && isForBadValue {
 		d.failed.Add(1)
 		call.end(unix.EIO)
-	case d.isStalling.Load() && isFor(slowValueBytes):
-		d.stalled.Add(1)
-		go func() {
-			for d.isStalling.Load() {
-				time.Sleep(10 * time.Millisecond)
-			}
-			call.passOn()
-		}()
-	default:
-		call.passOn()
+		return
 	}
+	call.passOn()
 }
 
 func (l *lab) giveSickDisk(stores ...*machine) *sickDisk {
@@ -110,58 +99,53 @@ func (l *lab) aim(times int, try func() (isHit bool)) {
 	}
 }
 
-// failReadsOfOldValues stalls a read of two keys at its first. Meanwhile the second is overwritten
-// and moved to a table, in which its old value cannot be read. Only that value is right.
+// failReadsOfOldValues overwrites a key, and moves it to a table in which its old value cannot be
+// read. A snapshot from before must give that value or an error, by each kind of read.
 func failReadsOfOldValues(l *lab) {
 	d := l.giveSickDisk(l.stores...)
 	c := l.newDB()
-	l.aim(3, func() bool { return l.readOldValue(c, d) })
-	l.settle()
+	for _, how := range []string{"Get", "BatchGet", "Scan"} {
+		l.aim(1, func() bool { return l.readOldValue(c, d, how) })
+		l.settleStores()
+	}
 }
 
-func (l *lab) readOldValue(c *txn.DB, d *sickDisk) (isHit bool) {
-	n := l.nonces.Add(1)
-	slow := fmt.Appendf(nil, "k1/slow/%d", n)
-	bad := fmt.Appendf(nil, "k1/unreadable/%d", n)
+func (l *lab) readOldValue(c *txn.DB, d *sickDisk, how string) (isHit bool) {
+	key := fmt.Appendf(nil, "k1/unreadable/%09d", l.nonces.Add(1))
 	old := noise(badValueBytes)
-	l.put(c, slow, noise(slowValueBytes))
-	l.fillMemtables(c)
-	l.put(c, bad, old)
+	l.put(c, key, old)
 	snapshot := c.Snapshot(client.Timestamp(l.timestamp(c)))
-
-	l.fault("stall a read, and then fail it")
-	d.stalled.Store(0)
-	d.failed.Store(0)
-	d.isStalling.Store(true)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		sent := l.now()
-		values, err := snapshot.BatchGet(l.load, [][]byte{slow, bad})
-		if err != nil {
-			l.note("the read failed: %.200v", err)
-			return
-		}
-		const right = "the value in the snapshot"
-		saw := fmt.Sprintf("%d other bytes", len(values[string(bad)]))
-		if bytes.Equal(values[string(bad)], old) {
-			saw = right
-		}
-		l.compare(kindLasting, sent, "a key whose old value could not be read", saw, right)
-	}()
-	time.Sleep(second)
-	l.put(c, bad, []byte("new"))
+	l.put(c, key, []byte("new"))
 	l.fillMemtables(c)
+
+	l.fault("fail the reads of a value during a %s", how)
+	d.failed.Store(0)
 	d.isFailing.Store(true)
-	d.isStalling.Store(false)
-	select {
-	case <-ended:
-	case <-time.After(3 * second):
-	}
+	mend := time.AfterFunc(3*second, func() { d.isFailing.Store(false) })
+	sent := l.now()
+	value, err := readBy(l.load, snapshot, how, key)
+	mend.Stop()
 	d.isFailing.Store(false)
-	<-ended
-	l.note("%d reads stalled, and %d failed", d.stalled.Load(), d.failed.Load())
-	return d.stalled.Load() > 0 && d.failed.Load() > 0
+	l.note("%d reads failed, and the error was %.200v", d.failed.Load(), err)
+	if err == nil {
+		question := fmt.Sprintf("whether the %d bytes of a %s are the old value", len(value), how)
+		l.compare(kindLasting, sent, question, bytes.Equal(value, old), true)
+	}
+	return d.failed.Load() > 0
+}
+
+func readBy(ctx context.Context, snapshot *txn.Snapshot, how string, key []byte) ([]byte, error) {
+	switch how {
+	case "Get":
+		return snapshot.Get(ctx, key)
+	case "BatchGet":
+		return readLast(ctx, snapshot, []byte("k1/absent"), key)
+	}
+	pairs, err := snapshot.Scan(ctx, key, append(slices.Clone(key), 0), 0)
+	if len(pairs) == 0 {
+		return nil, err
+	}
+	return pairs[0].Value, err
 }
 
 // failReadInApply deletes a key whose value one node cannot read for a moment. There is no node to

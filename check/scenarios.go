@@ -209,7 +209,10 @@ var scenarios = []scenario{
 // A register shows that only if its old value is read before a new write replaces it, so writes
 // wait for such a read. The old value must also have been read before the snapshot. Otherwise it
 // could be that of a write with an unknown outcome, which may take effect at any later time.
+//
+// A new leader's IDs start from its clock, so they repeat only if the clocks are behind as well.
 func rollEverythingBack(l *lab) {
+	l.slowAllClocks()
 	servers := without(l.machines, l.relay)
 	var disks, memories []string
 	l.direct.withoutWrites(func() {
