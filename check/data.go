@@ -39,6 +39,7 @@ type directClient struct {
 	lab     *lab
 	oracle  *client.Client
 	reserve reserve
+	writing sync.Map // It has the start timestamps of the writes that are under way.
 	// writes is held for reading by each write to a register. While a scenario holds it for
 	// writing, the registers are only read.
 	writes sync.RWMutex
@@ -168,7 +169,8 @@ func (d *directClient) sendFrom(r *reserve, t target, k kind, limit time.Duratio
 	if k == kindInsert {
 		o.Key = l.newKey(t.prefix)
 	}
-	key := oneKey{d, r, d.node(t.replica.Addr), t.route(), []byte(o.Key), time.Now()}
+	key := d.keyAt(t, o.Key, limit)
+	key.reserve = r
 	if k == kindRead {
 		value, err := key.get(ctx)
 		o.Value = number(value)

@@ -20,8 +20,8 @@ import (
 const (
 	// reserveSize is enough timestamps for over two minutes without a coordinator.
 	reserveSize = 200_000
-	// lockPatience is how long another's lock is waited for, before it is rolled back.
-	lockPatience = 50 * time.Millisecond
+	// lockPatience is how long a write waits for another one that has not given up.
+	lockPatience = second / 2
 )
 
 // reserve hands out the timestamps of its latest batch, in order. All transactions on the registers
@@ -76,6 +76,11 @@ func (t target) route() *kvrpcpb.Context {
 	}
 }
 
+func (d *directClient) keyAt(t target, key string, limit time.Duration) oneKey {
+	return oneKey{client: d, reserve: &d.reserve, node: d.node(t.replica.Addr), route: t.route(),
+		key: []byte(key), began: time.Now(), limit: limit}
+}
+
 // oneKey is a key at one replica. It repeats a request only if the node's answer asks for that.
 type oneKey struct {
 	client  *directClient
@@ -84,6 +89,8 @@ type oneKey struct {
 	route   *kvrpcpb.Context
 	key     []byte
 	began   time.Time
+	limit   time.Duration
+	isWrite bool
 }
 
 func (k oneKey) get(ctx context.Context) ([]byte, error) {
@@ -107,11 +114,14 @@ func (k oneKey) get(ctx context.Context) ([]byte, error) {
 }
 
 func (k oneKey) put(ctx context.Context, value []byte) error {
+	k.isWrite = true
 	for {
 		start, err := k.reserve.take()
 		if err != nil {
 			return err
 		}
+		k.client.writing.Store(start, true)
+		defer k.client.writing.Delete(start)
 		request := prewrite(k.route, string(k.key), start)
 		request.Mutations[0].Value = value
 		answer, err := k.node.KvPrewrite(ctx, request)
@@ -119,7 +129,7 @@ func (k oneKey) put(ctx context.Context, value []byte) error {
 			return fmt.Errorf("%v: %v", answer, err)
 		}
 		if len(answer.Errors) == 0 {
-			return k.commit(ctx, start)
+			return k.commit(start)
 		}
 		if err := k.getPast(ctx, answer.Errors[0]); err != nil {
 			return err
@@ -127,7 +137,10 @@ func (k oneKey) put(ctx context.Context, value []byte) error {
 	}
 }
 
-func (k oneKey) commit(ctx context.Context, start uint64) error {
+// commit has the whole limit again, which is meant for one round of a range's replicas.
+func (k oneKey) commit(start uint64) error {
+	ctx, cancel := context.WithTimeout(k.client.lab.load, k.limit)
+	defer cancel()
 	for ctx.Err() == nil {
 		ts, err := k.reserve.take()
 		if err != nil {
@@ -151,8 +164,10 @@ func (k oneKey) getPast(ctx context.Context, failure *kvrpcpb.KeyError) error {
 	if failure.Locked == nil && failure.Conflict == nil {
 		return errors.New(failure.String())
 	}
-	if failure.Locked == nil || time.Since(k.began) < lockPatience {
-		time.Sleep(5 * time.Millisecond)
+	_, isWriting := k.client.writing.Load(failure.Locked.GetLockVersion())
+	mayEnd := k.isWrite && time.Since(k.began) > lockPatience
+	if failure.Locked == nil || (isWriting && !mayEnd) {
+		time.Sleep(10 * time.Millisecond)
 		return nil
 	}
 	_, err := k.node.KvBatchRollback(ctx, &kvrpcpb.BatchRollbackRequest{

@@ -40,9 +40,11 @@ func (l *lab) leaderOf(key string) (addr string, route *kvrpcpb.Context) {
 		}
 		for _, replica := range r.Replicas {
 			addr = replica.Addr
-			route = target{0, replica, r.Range, r.Epoch.Version, r.Epoch.ConfVer}.route()
-			d := l.direct
-			_, err = oneKey{d, &d.reserve, d.node(addr), route, []byte(key), time.Now()}.get(ctx)
+			t := target{0, replica, r.Range, r.Epoch.Version, r.Epoch.ConfVer}
+			route = t.route()
+			try, cancel := context.WithTimeout(l.load, second)
+			_, err = l.direct.keyAt(t, key, second).get(try)
+			cancel()
 			if err == nil {
 				return nil
 			}

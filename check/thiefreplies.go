@@ -60,6 +60,9 @@ func (f *falseNode) plantRoute(route *kvrpcpb.Context) *errorpb.Error {
 var errNoLie = status.Error(codes.Unavailable, "the thief does not answer that")
 
 func (f *falseNode) KvGet(_ context.Context, r *kvrpcpb.GetRequest) (*kvrpcpb.GetResponse, error) {
+	if len(r.Key) == 0 {
+		return &kvrpcpb.GetResponse{}, nil // A client asks for this key to find the leader.
+	}
 	if !bytes.Contains(r.Key, []byte("/theft")) {
 		return nil, errNoLie
 	}
