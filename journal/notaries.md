@@ -45,14 +45,15 @@ its log (three nodes, dead or far) would take one round of consensus more for ea
 |---|---|---|---|---|---|---|---|
 | 3 | healthy | 5 | 10 | 2 | 4 | 4.1 | 8.7 |
 | 3 | one dead | 5 | 10 | 2 | 4 | 3.1 | 4.1 |
-| 3 | one 30 ms away | 12 | 17 | 9 | 11 | 4.1 | 9.1 |
-| 6 | healthy | 5 | 10 | 2 | 4 | 4.1 | 16.1 |
+| 3 | one 30 ms away | 12 | 10 | 9 | 4 | 4.1 | 9.1 |
+| 6 | healthy | 5 | 10 | 2 | 4 | 4.1 | 16.3 |
 | 6 | one dead | 5 | 10 | 2 | 4 | 3.1 | 10.1 |
-| 6 | one 30 ms away | 12 | 17 | 9 | 11 | 4.2 | 18.3 |
+| 6 | one 30 ms away | 12 | 10 | 9 | 4 | 4.2 | 18.2 |
 
 So a write takes three round trips and four syncs in a row, where it took one and three: the leader's sync at the commit has gone. A read takes two round
-trips for one. A far replica costs 7 ms at both levels, which was the ban check's wait for it. The syncs are those of all storage nodes. Under load a notary's
-records join the batch of its turn, so their number should not grow in the same way.
+trips for one. A far replica costs 7 ms at level 1, which is the ban check's wait for it. It did at level 2 as well, for 17 ms and 11 ms,
+until the ban check used the notaries' round. The syncs are those of all storage nodes. Under load a notary's
+records join the batch of its turn, so their number should not grow in the same way. Neither throughput nor real processes were timed.
 
 ## Wrong guesses, and what they changed
 

@@ -4,7 +4,7 @@
    may begin to run at any later time. The original may have died, which is an old disk, or may
    go on, which is a clone. With MEMORY the copy has the process's memory too, and makes no start.
 
-   SEATS is 3 or 5. With CHANGE there are three, of which two are replaced. With OLD_NOTARY the
+   SEATS is 3 or 5. With CHANGE there are three, of which one is replaced. With OLD_NOTARY the
    disk of notary 0 is put back once. A probe, its sync and its answer are one step, and the
    answer may be lost. A probe may be late, and so lack the last mark. */
 
@@ -15,9 +15,9 @@
 #define MARKS 2
 #endif
 #ifdef CHANGE
-#define NOTARIES 5
+#define NOTARIES 4
 #define FIRST 7
-#define NEXT 28
+#define NEXT 14
 #define MAJORITY 2
 #else
 #define NOTARIES SEATS

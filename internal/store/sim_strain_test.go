@@ -366,6 +366,9 @@ func TestStrainedSimulatorCatchesMutants(t *testing.T) {
 				return !caught
 			}
 			flags := []string{"-sim.strained", "-sim.voters=3", "-sim.mutant=" + m.name}
+			if m.file == "step.go" {
+				flags = append(flags, "-sim.level=1") // Only there does a replica wait for a peer.
+			}
 			runSeeds(t, b, *simFirst, maxSeeds, flags, look)
 			if !caught {
 				t.Errorf("no seed ended with %q", m.verdict)
