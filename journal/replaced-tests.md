@@ -774,6 +774,7 @@ safety of that client has two successors: one shows the refusal, and one plays t
 | Tests of `client-go` itself, of the guards against it, and of etcd's keys, turn `admit_client_go` on. | Nothing else in them has changed. |
 | The bank, and tests that only needed some transactions, use `client/txn`. | The bank now leaves an attempt in doubt only after `ErrUndetermined`, which is stricter. It counts `ErrWentBack` where it counted the stock client's panics. |
 | The register's direct clients take nodes' addresses from `client.Router`. | Under TLS, `GetStore` is refused to their certificate. |
+| `TestAnInventedTimestampDoesNotMoveARecovery` waits until the nodes have notaries before it kills members. | Until then a new node needs the coordinator for every write, so the honest write could hang. |
 ## Notaries
 
 These changes have had no second reader yet. [The decision](notaries.md) changes whom a storage node waits for.

@@ -205,6 +205,7 @@ func TestAnInventedTimestampDoesNotMoveARecovery(t *testing.T) {
 		t.Error("the GC safe point is a year ahead")
 	}
 
+	labtest.AwaitNotaries(t, c)
 	honest := admin.timestamp()
 	c.Members[1].Kill()
 	c.Members[2].Kill()
