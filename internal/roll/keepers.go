@@ -28,7 +28,8 @@ type Node struct {
 
 // choose returns the sorted IDs of the best keepers among some nodes. It spreads them over
 // certificates, then zones and then racks, and otherwise prefers the present keepers.
-func choose(nodes []Node, present []uint64) (chosen []uint64) {
+func choose(nodes []Node, present []uint64) (ids []uint64) {
+	var chosen []Node
 	limit := seatsPerHolder(nodes)
 	byHolder := map[string]int{}
 	byZone := map[string]int{}
@@ -48,24 +49,67 @@ func choose(nodes []Node, present []uint64) (chosen []uint64) {
 		if byHolder[best.Holder] == limit {
 			break
 		}
-		chosen = append(chosen, best.ID)
+		chosen = append(chosen, best)
 		byHolder[best.Holder]++
 		byZone[best.Zone]++
 		byRack[[2]string{best.Zone, best.Rack}]++
 		left = slices.DeleteFunc(left, func(n Node) bool { return n.ID == best.ID })
 	}
-	slices.Sort(chosen)
-	return chosen
+	for _, n := range outlastingAnyPlace(chosen) {
+		ids = append(ids, n.ID)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// outlastingAnyPlace drops the last keepers of a zone that has over half of them, since the others
+// could settle no roll after its loss. Within a single zone it does so for a rack.
+func outlastingAnyPlace(keepers []Node) []Node {
+	placeOf := func(n Node) string { return n.Zone }
+	if len(countBy(keepers, placeOf)) == 1 {
+		placeOf = func(n Node) string { return n.Rack }
+	}
+	places := countBy(keepers, placeOf)
+	for place, count := range places {
+		others := len(keepers) - count
+		// Few ranges outlast the larger of two places, which is not worth more than one keeper.
+		isWorthIt := len(places) > 2 || count == others+1
+		if count <= others || 2*others < minKeepers || !isWorthIt {
+			continue
+		}
+		seen := 0
+		fewer := slices.DeleteFunc(slices.Clone(keepers), func(n Node) bool {
+			if placeOf(n) == place {
+				seen++
+			}
+			return placeOf(n) == place && seen > others
+		})
+		// A thief chooses its own labels, and must not get half of the seats by them.
+		if !oneHolderHasHalf(fewer) || oneHolderHasHalf(keepers) {
+			return fewer
+		}
+	}
+	return keepers
+}
+
+func oneHolderHasHalf(keepers []Node) bool {
+	counts := countBy(keepers, func(n Node) string { return n.Holder })
+	return 2*slices.Max(slices.Collect(maps.Values(counts))) >= len(keepers)
+}
+
+func countBy(nodes []Node, key func(Node) string) map[string]int {
+	counts := map[string]int{}
+	for _, n := range nodes {
+		counts[key(n)]++
+	}
+	return counts
 }
 
 // seatsPerHolder keeps a stolen certificate, which can register any number of nodes, from filling
 // the seats. Beside two other certificates it gets under half of them, so it can neither settle a
 // roll nor stop one. Beside one, it gets no more than that one can fill, or two.
 func seatsPerHolder(nodes []Node) int {
-	counts := map[string]int{}
-	for _, n := range nodes {
-		counts[n.Holder]++
-	}
+	counts := countBy(nodes, func(n Node) string { return n.Holder })
 	if len(counts) <= 1 {
 		return maxKeepers
 	}

@@ -54,10 +54,9 @@ func (l Ledger) publishing(next Roll, state leadership.State) map[string][]byte 
 		// A recovery may find the first roll even if it is never settled, so it binds at once.
 		horizon = horizonOf(next)
 	}
-	// Any of its members could run a recovery that finds this roll.
-	horizon.Members = slices.Concat(horizon.Members, horizonOf(next).Members)
-	slices.Sort(horizon.Members)
-	horizon.Members = slices.Compact(horizon.Members)
+	if !slices.Equal(horizon.Voters, horizonOf(next).Voters) {
+		horizon.Voters = nil // Until this roll is settled, a recovery may go by either list.
+	}
 	return map[string][]byte{
 		LedgerKey:             encode(Ledger{Latest: next, IsInherited: l.IsInherited}),
 		leadership.HorizonKey: encode(horizon),
@@ -75,7 +74,7 @@ func (l Ledger) settling() map[string][]byte {
 func horizonOf(r Roll) leadership.Horizon {
 	horizon := leadership.Horizon{Millis: r.HorizonMillis, ID: r.HorizonID}
 	for _, m := range r.Members {
-		horizon.Members = append(horizon.Members, m.Name)
+		horizon.Voters = append(horizon.Voters, m.Voter)
 	}
 	return horizon
 }

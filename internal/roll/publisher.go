@@ -173,7 +173,8 @@ func (p *Publisher) draft(
 	next.HorizonID = max(last.HorizonID, leadership.IDFloorAt(next.HorizonMillis),
 		state.LastID()+spareIDs)
 	for _, m := range state.Members {
-		next.Members = append(next.Members, leadership.Member{Name: m.Name, Addr: m.Addr})
+		listed := leadership.Member{Name: m.Name, Addr: m.Addr, Voter: m.Voter}
+		next.Members = append(next.Members, listed)
 	}
 	if !ledger.IsInherited {
 		next.Keepers = p.keepers(now, contents, next.Former, last)

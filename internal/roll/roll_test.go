@@ -232,3 +232,15 @@ func TestANewGenerationNeedsBothListsOfTheRollThatItFound(t *testing.T) {
 		t.Fatal("half of both lists have not moved the horizon")
 	}
 }
+
+func TestAThiefsLabelsDoNotWinItHalfOfTheSeats(t *testing.T) {
+	var nodes []Node
+	for _, id := range upTo(9) {
+		nodes = append(nodes, Node{ID: id, Holder: fmt.Sprint(id)})
+	}
+	nodes = append(nodes, Node{ID: 10, Holder: "thief", Zone: "x"})
+	nodes = append(nodes, Node{ID: 11, Holder: "thief", Zone: "y"})
+	if chosen := choose(nodes, nil); len(chosen) <= 4 {
+		t.Errorf("the thief has two of %v", chosen)
+	}
+}

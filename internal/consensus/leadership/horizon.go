@@ -15,8 +15,9 @@ import (
 // and without a clock (package roll). This file keeps the leader below that horizon.
 //
 // The ceiling stops following the clock ReserveMillis short of it. A group that hears all its
-// members knows that none of them has begun a recovery, and counts on through that reserve. Any
-// other group stops there, since a recovery may be waiting out just that time. A floor may put the
+// members knows that none of them has begun a recovery, and counts on through that reserve. It goes
+// by their voter IDs, since a name can pass to a second machine while the first recovers. Any other
+// group stops there, since a recovery may be waiting out just that time. A floor may put the
 // ceiling beyond the horizon, and timestamps then wait for a later one. Quorum checks and commits
 // never wait, since the horizon could not be renewed without them.
 
@@ -41,8 +42,9 @@ type Horizon struct {
 	// Millis is a Unix time that no timestamp may reach, and ID is the last that may be handed out.
 	Millis int64  `json:"ms"`
 	ID     uint64 `json:"id"`
-	// Members are the names of all that could run a recovery from a roll that a keeper holds.
-	Members []string `json:"members,omitempty"`
+	// Voters are the members' voter IDs, learners' too, as every roll that a recovery may find has
+	// them. It is empty while those rolls differ in that, and there is then no reserve.
+	Voters []ID `json:"voters,omitempty"`
 }
 
 // HorizonIn returns false if a log's records set no limit.
@@ -105,7 +107,7 @@ func (n *Node) timestampsEnd() time.Duration {
 	endMillis := h.Millis - ReserveMillis - n.clock.Millis(0) - n.clock.SkippedMillis()
 	end := time.Duration(endMillis) * time.Millisecond
 	if end < n.Now+AllHeardLease {
-		end = max(end, n.allHeardUntil(h.Members))
+		end = max(end, n.allHeardUntil(h.Voters))
 	}
 	if n.state.Ceiling.Millis() > h.Millis {
 		end = 0
@@ -159,20 +161,20 @@ func (s *ServingState) AwaitsHorizon(now time.Duration) bool {
 }
 
 // allHeardUntil counts from when this member sent the messages that the others have answered.
-func (n *Node) allHeardUntil(names []string) time.Duration {
-	if len(names) < leastForReserve {
+func (n *Node) allHeardUntil(voters []ID) time.Duration {
+	if len(voters) < leastForReserve {
 		return 0
 	}
 	heardAfter := n.Now
-	for _, name := range names {
-		if name == n.self.Name {
+	for _, voter := range voters {
+		if voter == n.hardState.Voter {
 			continue
 		}
-		p := n.peer(IDOf(name))
-		if p == nil || p.wallAfter == 0 {
+		p := n.peerWithVoterID(voter)
+		if p == nil || p.confirmed == 0 {
 			return 0
 		}
-		heardAfter = min(heardAfter, p.wallAfter)
+		heardAfter = min(heardAfter, p.confirmed)
 	}
 	return heardAfter + AllHeardLease
 }

@@ -55,6 +55,7 @@ func (s Survey) Promised(earlier Survey, cluster, generation uint64) (Plan, erro
 		}
 	}
 	s.promised = generation
+	s.beforePromise = earlier.Members
 	return s.Recovery()
 }
 

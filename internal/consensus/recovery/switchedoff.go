@@ -77,6 +77,27 @@ func (s Survey) survivor(m leadership.Member, cluster uint64) *leadership.Recove
 	return info
 }
 
+// endsReserve says whether the survivors' promises take one of a roll's voter IDs from the old
+// group. A survivor may be a copy of a member that still runs there, unless it has that ID on a
+// verified disk. But only a minority may be copies.
+func (s Survey) endsReserve(rolled leadership.Members, cluster uint64) bool {
+	survivors := 0
+	for _, m := range rolled {
+		info := s.survivor(m, cluster)
+		if info == nil {
+			continue
+		}
+		survivors++
+		if earlier := s.beforePromise[m.Addr]; earlier != nil {
+			info = earlier // It has given up its ID since.
+		}
+		if info.Status.DiskState == leadership.Verified && info.Log.Voter == m.Voter {
+			return true
+		}
+	}
+	return survivors > (len(rolled)-1)/2
+}
+
 // checkSwitchedOff fails while a member or a keeper that has not answered could make the plan
 // wrong. Otherwise it says whether the old group may be running, until its horizon runs out.
 func (s Survey) checkSwitchedOff(
@@ -87,17 +108,13 @@ func (s Survey) checkSwitchedOff(
 		return false, err
 	}
 	var unnamed []string
-	lacksMember := false
 	for _, m := range members {
-		info := s.survivor(m, state.Cluster)
-		if info == nil && !s.namesMember(m) {
+		if s.survivor(m, state.Cluster) == nil && !s.namesMember(m) {
 			unnamed = append(unnamed, nameOf(m))
 		}
-		_, isOnRoll := c.newest.Members.Find(m.ID())
-		lacksMember = lacksMember || (isOnRoll && info != nil && !info.Log.Empty())
 	}
-	// An old group that lacks both the keepers and one member stops by itself.
-	stopsByItself := c.IsConclusive && lacksMember
+	// An old group that lacks both the keepers and its reserve stops by itself.
+	stopsByItself := c.IsConclusive && s.endsReserve(c.newest.Members, state.Cluster)
 	var doubts, names []string
 	if len(unnamed) > 0 && !stopsByItself {
 		doubts = append(doubts, fmt.Sprintf("the old members (%s) may be serving where this "+

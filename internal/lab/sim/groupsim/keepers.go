@@ -3,6 +3,7 @@ package groupsim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -44,13 +45,30 @@ func (k *keeper) isReachedBy(m *Member) bool { return !k.isDown && !k.cutFrom[m]
 
 // AddKeepers registers storage nodes in three zones. The group must have a leader.
 func (w *World) AddKeepers(count int) {
+	var zones []int
+	for i := range count {
+		zones = append(zones, i%3)
+	}
+	w.addKeepers(zones)
+}
+
+// AddKeepersIn is AddKeepers for zones of these sizes.
+func (w *World) AddKeepersIn(sizes ...int) {
+	var zones []int
+	for zone, size := range sizes {
+		zones = append(zones, slices.Repeat([]int{zone}, size)...)
+	}
+	w.addKeepers(zones)
+}
+
+func (w *World) addKeepers(zones []int) {
 	records := map[string][]byte{}
-	for i := range uint64(count) {
-		k := &keeper{id: i + 1, cutFrom: map[*Member]bool{}}
+	for i, zone := range zones {
+		k := &keeper{id: uint64(i) + 1, cutFrom: map[*Member]bool{}}
 		w.keepers = append(w.keepers, k)
 		records[fmt.Sprint("placement/node/", k.id)] = fmt.Appendf(nil,
 			`{"id":%d,"addr":%q,"labels":{"zone":"z%d"},"state":"serving","corroborates":true}`,
-			k.id, k.addr(), i%3)
+			k.id, k.addr(), zone)
 	}
 	w.Leader().Do(func(n *leadership.Node, t leadership.Time) {
 		_ = n.Propose(t, n.Status().Term, 0, 0, records) // If this fails, no roll is ever kept.

@@ -45,6 +45,9 @@ func (w *World) survey(asker *Member, earlier recovery.Survey, then func(recover
 	w.askKeepers(asker, &survey, span)
 	for _, m := range w.Members {
 		addr := m.listed().Addr
+		if addr == asker.listed().Addr {
+			m = asker // A second machine of a member finds itself at that address.
+		}
 		survey.Members[addr] = nil
 		if earlier.Members != nil && earlier.Members[addr] == nil {
 			continue

@@ -1,0 +1,129 @@
+package groupsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/roll"
+)
+
+// In these scenes at most one member is damaged, and the operator names nobody.
+
+// recoverBeside runs a recovery on a second machine of a member, which alone reaches the keepers.
+// The other members go on hearing the first.
+func (s scene) recoverBeside(twin *Member, r recoveryRun) error {
+	for _, m := range s.Members {
+		s.Cut(twin, m)
+		s.Cut(m, twin)
+		for _, k := range s.keepers {
+			k.cutFrom[m] = true
+		}
+	}
+	twin.Start()
+	s.Run(2 * time.Second)
+	r.asked = twin
+	r.namesNobody = true
+	err := s.outcomeOf(r)
+	s.Run(5 * time.Second)
+	return err
+}
+
+// The members' site is cut off, and the operator starts a snapshot of c's disk elsewhere.
+func TestACopyOfOneMemberDoesNotRecoverBesideTheReserve(t *testing.T) {
+	playWithRoll(t, 3, 3, func(s scene) {
+		_, _, c := s.three()
+		err := s.recoverBeside(c.Clone(), recoveryRun{})
+		if s.Violations() == nil {
+			s.mustBeAskedFor("a,b", err)
+			s.mustServe(0)
+		}
+	})
+}
+
+// The machine that c has left keeps its rollback marker, so its disk passes for verified.
+func TestAMachineThatAMemberHasLeftDoesNotRecoverBesideTheReserve(t *testing.T) {
+	for _, keepersSawTheMove := range []bool{true, false} {
+		playWithRoll(t, 3, 3, func(s scene) {
+			_, _, c := s.three()
+			setDown(!keepersSawTheMove, s.keepers...)
+			c.Move().Start()
+			s.Run(3 * time.Second)
+			setDown(false, s.keepers...)
+			_ = s.recoverBeside(c, recoveryRun{}) // Either group may serve, but not both.
+			s.mustServe(time.Second)
+		})
+	}
+}
+
+// c recovers with the keepers. To a and b it seems dead, so it is started beside them on an empty
+// disk.
+func TestASubstituteForTheMemberThatRecoveredDoesNotReopenTheReserve(t *testing.T) {
+	playWithRoll(t, 3, 3, func(s scene) {
+		a, b, c := s.three()
+		s.part([]*Member{c}, s.keepers)
+		s.Run(5 * time.Second)
+		if err := s.outcomeOf(recoveryRun{asked: c, namesNobody: true}); err != nil {
+			t.Fatal(err)
+		}
+		s.mustServe(time.Second)
+		twin := c.Clone()
+		twin.PutBackDisk(leadership.Log{})
+		twin.TakeAddress()
+		s.part([]*Member{a, b, twin}, nil)
+		twin.Start()
+		s.Run(5 * time.Second)
+		s.mustServe(0)
+	})
+}
+
+// The keepers last heard of a group of one, so a copy of its disk recovers with no operator.
+func TestAGroupThatHasGrownFromOneUnseenHasNoReserve(t *testing.T) {
+	playWithRoll(t, 1, 3, func(s scene) {
+		twin := s.Members[0].Clone()
+		setDown(true, s.keepers...)
+		s.growFromOne()
+		setDown(false, s.keepers...)
+		if err := s.recoverBeside(twin, recoveryRun{unattended: true}); err != nil {
+			t.Fatal(err)
+		}
+		if s.Leader() != twin {
+			t.Fatal("the copy does not lead")
+		}
+	})
+}
+
+// Every range has a replica in each zone, and so keeps its majority.
+func TestTimestampsOutlastTheLargestOfUnevenZones(t *testing.T) {
+	for _, sizes := range [][]int{{3, 1, 1}, {20, 3, 3}, {10, 10}} {
+		play(t, 3, func(s scene) {
+			a, _, _ := s.three()
+			s.AddKeepersIn(sizes...)
+			s.Run(4 * time.Second)
+			if _, found := roll.LedgerIn(a.node.State().Records); !found {
+				t.Fatal("there is no roll")
+			}
+			setDown(true, s.keepers[:sizes[0]]...)
+			a.Kill()
+			s.Run(time.Minute)
+			s.mustServe(0)
+		})
+	}
+}
+
+// A process that restarts keeps its voter ID, even if it has been demoted meanwhile.
+func TestTheReserveGoesOnOnceAKilledLeaderIsBack(t *testing.T) {
+	for _, away := range []time.Duration{time.Second, 15 * time.Second} {
+		playWithRoll(t, 3, 3, func(s scene) {
+			a, _, _ := s.three()
+			setDown(true, s.keepers...)
+			s.Run(45 * time.Second)
+			a.Crash()
+			s.Run(away)
+			a.Start()
+			s.mustServe(2 * time.Second) // The leader first gives the keepers a second.
+			s.Run(time.Second)
+			s.keepsServing(3*time.Second, func() {})
+		})
+	}
+}
