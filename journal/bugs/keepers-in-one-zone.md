@@ -1,6 +1,6 @@
 # keepers-in-one-zone: the loss of the largest zone stops timestamps
 
-**Status:** fixed, before any release had it.
+**Status:** fixed. No release had it.
 
 **How it showed.** In the simulator, storage nodes stood in zones of 3, 1 and 1. The first zone died with its member. Every range would have kept two replicas, but
 timestamps stopped after 30 s, and for good. Zones of 20, 3 and 3 gave that zone 9 keepers of 15, and two equal zones gave one of them 8.

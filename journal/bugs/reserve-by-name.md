@@ -1,6 +1,6 @@
 # reserve-by-name: a second machine under a member's name lets two groups serve
 
-**Status:** fixed, before any release had it.
+**Status:** fixed. No release had it.
 
 **How it showed.** In the simulator, with one damaged member and nobody named as switched off, an old group served from [the roll's](../roll.md)
 reserve beside a recovered one. Clients got timestamps that went back by 10 s. There were four ways:

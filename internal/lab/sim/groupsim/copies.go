@@ -27,6 +27,9 @@ func (m *Member) Clone() *Member {
 			alias:    m.listed().Name,
 		}
 		w.displaced = append(w.displaced, twin)
+		if len(w.keepers) > 0 {
+			w.after(0, (&pusher{member: twin}).tick)
+		}
 	}
 	twin.Kill()
 	w.tracef("copy the disk of %s to %s", m.name, twin.name)

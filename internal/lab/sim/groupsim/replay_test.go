@@ -1,0 +1,76 @@
+package groupsim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
+)
+
+// A process cannot be copied, but a seed can be replayed. So a snapshot of a machine with its
+// memory is that machine in a second world, which has been run only up to the snapshot.
+
+// replayedTwice returns a world at the end of a script, and the same world once more.
+func replayedTwice(seed uint64, script func(*World)) (w, snapshot *World) {
+	run := func() *World {
+		w := New(seed, 3)
+		w.Serves(time.Second)
+		script(w)
+		return w
+	}
+	return run(), run()
+}
+
+// putBackTo stops a machine for a pause, and then resumes its snapshot, with both of its clocks.
+func (m *Member) putBackTo(snapshot *Member, pause time.Duration) {
+	w := m.world
+	w.RunUntil(time.Second, func() bool { return m.writing == nil })
+	m.frozen = true
+	w.Run(pause)
+	m.frozen = false
+	m.deferred = nil // Its connections have lost what was sent to its future.
+	m.node = snapshot.node
+	m.disk = snapshot.disk
+	m.marker = snapshot.marker
+	m.writing = snapshot.writing
+	m.missed = w.now - snapshot.world.now
+	m.WallOffset = -m.missed
+	m.wakeAt = 0
+	// The entries since the snapshot may be lost, which nothing can prevent.
+	w.watch = func(*Member, leadership.Ready) { clear(w.checker.log) }
+	clear(w.checker.log)
+	if m.writing != nil {
+		m.after(m.DiskTime, m.finishWrite)
+	}
+	m.openFrontend(m)
+	m.act()
+}
+
+// putLeaderBack takes the leader of two voters back by 5 s, which stops it for a pause.
+func putLeaderBack(t *testing.T, pause time.Duration) {
+	for seed := range uint64(3) {
+		w, snapshot := replayedTwice(seed, func(w *World) {
+			w.keepRoll(3)
+			scene{w, t}.followers()[0].Kill()
+			w.Run(11 * time.Second)
+		})
+		w.Run(5 * time.Second)
+		w.Leader().putBackTo(snapshot.Leader(), pause)
+		w.Run(2 * time.Second)
+		if v := w.Violations(); v != nil {
+			t.Fatalf("seed %d: %s", seed, strings.Join(v, "\n"))
+		}
+		scene{w, t}.mustServe(time.Second)
+	}
+}
+
+func TestALeaderThatTakesOverASecondToPutBackKeepsTheOrder(t *testing.T) {
+	putLeaderBack(t, 1200*time.Millisecond)
+}
+
+func TestALeaderThatIsPutBackWithinASecondKeepsTheOrder(t *testing.T) {
+	knownbug.Expect(t, "leader-put-back-quickly", "P1: frontend")
+	putLeaderBack(t, 300*time.Millisecond)
+}
