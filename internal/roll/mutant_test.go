@@ -74,6 +74,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"the reserve goes by an unsettled roll", inSim, "TestASubstituteFor", `P\d`,
 			"internal/roll/ledger.go", "horizon.Voters = nil",
 			"horizon.Voters = horizonOf(next).Voters"},
+		{"a roll that nobody kept binds", inSim, "TestARollThatNoKeeper", "has recovered beside",
+			surveyGo, " && len(rolls) > 0\n\treturn", "\nreturn"},
 		{"one zone has most keepers", inSim, "TestTimestampsOutlastTheLargest", "no answer",
 			"internal/roll/keepers.go", "range outlastingAnyPlace(chosen)", "range chosen"},
 		{"a thief's labels drop keepers", inRoll, "TestAThiefsLabels", "the thief has",

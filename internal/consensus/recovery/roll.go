@@ -175,6 +175,8 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	}
 	c.named = s.namedNodes()
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
+	// A first roll that only a log shows may never have been committed, and then bound nobody.
+	c.IsConclusive = c.IsConclusive && len(rolls) > 0
 	return c, nil
 }
 

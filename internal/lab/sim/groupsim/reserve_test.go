@@ -127,3 +127,29 @@ func TestTheReserveGoesOnOnceAKilledLeaderIsBack(t *testing.T) {
 		})
 	}
 }
+
+// The cluster's first roll reaches only one other member of five, and is never committed. The
+// majority then reaches no storage node, so no horizon ever binds it.
+func TestARollThatNoKeeperHasSeenStopsNoOldMajority(t *testing.T) {
+	play(t, 5, func(s scene) {
+		leader := s.Leader()
+		survivor := s.followers()[0]
+		hasRoll := func(m *Member) bool {
+			_, found := roll.LedgerIn(m.node.RecoveryInfo(m.time()).Log.Last().Records)
+			return found
+		}
+		s.loses = func(from, to *Member, _ leadership.Message) bool {
+			return from == leader && to != survivor && hasRoll(leader)
+		}
+		s.AddKeepers(3)
+		s.RunUntil(time.Second, func() bool { return hasRoll(survivor) })
+		leader.Kill()
+		s.loses = nil
+		s.part([]*Member{survivor}, s.keepers)
+		s.Run(5 * time.Second)
+		if s.outcomeOf(recoveryRun{asked: survivor, namesNobody: true}) == nil {
+			s.Run(5 * time.Second)
+			t.Errorf("the survivor has recovered beside a majority: %v", s.Violations())
+		}
+	})
+}
