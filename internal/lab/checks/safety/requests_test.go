@@ -69,9 +69,15 @@ func (r *requester) leaderOf(key string) (node tikvpb.TikvClient, route *kvrpcpb
 			return fmt.Errorf("no route: %v", err)
 		}
 		which := &pdpb.GetStoreRequest{Header: r.header, StoreId: found.Leader.StoreId}
-		store, err := r.pd.GetStore(ctx, which)
+		// A gateway's certificate may not call GetStore, and would get the address from a Router.
+		admin, err := r.cluster.GRPC(labtest.Leader(r.t, r.cluster))
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		store, err := pdpb.NewPDClient(admin).GetStore(ctx, which)
 		if store.GetStore() == nil {
-			return fmt.Errorf("no address: %v", err)
+			return fmt.Errorf("no address: %v, %v", store, err)
 		}
 		node = tikvpb.NewTikvClient(r.dial(store.Store.Address))
 		route = &kvrpcpb.Context{
