@@ -815,6 +815,7 @@ No second reader has checked these yet. No limit, timeout or seed was changed.
 | The marked `TestRecoverBesideAMajorityThatNobodyReachesKeepsTheOrder` and `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` have storage nodes that keep a roll. | Without any, the first is refused, and the second is an assumption of P1. The first now runs for a minute longer, and the second also with clocks an hour behind. |
 | The marked `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` requires both refusals, switches the old nodes off, and restores with the new one. | Its old steps are now refused twice. It still demands that the rebuilt value is read after the old nodes have returned. |
 | With storage nodes, torture's `forgotten-majority` and `old-member-meets-stale` confirm a change of settings while one member is cut off. | They still demand silence. Survivors that lack nothing but ceilings now rightly recover by themselves. |
+| `TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait` requires that the printed command asks for `--switched-off c`, and then gives it. | A command that could be pasted with that flag in it would give the operator's word unread. |
 | The marked `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` starts the nodes before the restore, and names the lost one. | The command now refuses to run without the keepers. The test no longer allows `node remove`. |
 
 ## The promise check

@@ -375,7 +375,10 @@ func TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait(t *testin
 		return len(s.Waits) == 2 && s.Timestamps == "unavailable"
 	})
 	awaitMetric(t, c, c.Members[0], `meridian_member_waits_for{peer="c"} `)
-	mustRun(t, append(strings.Fields(s.Waits[0].Command)[1:], "--yes")...)
+	// Only the operator can know that c is switched off, so the command asks for that word itself.
+	command := append(strings.Fields(s.Waits[0].Command)[1:], "--yes")
+	mustFail(t, "add --switched-off c", command...)
+	mustRun(t, append(command, "--switched-off", "c")...)
 	mustRun(t, "timestamp", "--addr", c.AddrFlag())
 }
 

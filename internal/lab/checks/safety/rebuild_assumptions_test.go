@@ -380,6 +380,7 @@ func TestNodesThatWereGivenUpUnnamedStayGivenUpAfterARestore(t *testing.T) {
 // The survivors tell only the command of the rebuild, or only the restored member. The unnamed
 // nodes are then started, and need none of them to serve.
 func TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	t.Parallel()
 	for name, answersCommand := range map[string]bool{"the command": true, "a heartbeat": false} {
 		t.Run(name, func(t *testing.T) {
@@ -449,6 +450,7 @@ func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
 // The same, but the survivor returns after the lost nodes have been heard, and then dies again
 // across a restart of the member. Its ban must keep their range stopped throughout.
 func TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild(t *testing.T) {
+	labtest.AtFirstLevel(t)
 	t.Parallel()
 	for name, survivorFirst := range map[string]bool{"control": true, "lost nodes first": false} {
 		t.Run(name, func(t *testing.T) {
