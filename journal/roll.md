@@ -39,6 +39,19 @@ log, and so shows whether the survivors' best log is complete. They then run `re
 | What is confirmed after the last roll | A change that a client is told of waits for a roll, unless every member has it. | Nothing waits. A snapshot from the last 5 s could then lose a confirmed rule unseen. Or every commit waits. A node could then not register while the keepers are away, and `range recover` needs it to. |
 | When the survivors promise | Once the horizon has under 2 s to run | At once. The wait is as long, and a member that was only slow to boot could no longer spare the new generation. |
 
+## Figures
+
+All are from three cores of a crowded machine.
+
+| run | result |
+|---|---|
+| From the fault to the first timestamp with no command, in five scenes of five runs each on real processes | 35 to 43 s |
+| `TestRollStorms`, seeds 730000 to 730399, with 679 recoveries and restores | 0 violations |
+| Torture with `recover` and `restore` among its faults, seeds 901 and 902, of 3 minutes each | 0 violations |
+| The largest search of `spec/roll.pml` | 22.5 million states |
+
+What the roll costs a leader at the peak, or with 1,000 real nodes, has not been measured.
+
 ## What went wrong on the way
 
 - **Quorum checks shared their fate with timestamps.** They travel in the same poll, so a leader at its horizon would have refused heartbeats and `range recover` too,
