@@ -65,6 +65,8 @@ What the roll costs a leader at the peak, or with 1,000 real nodes, has not been
   processes showed the survivor reporting its range. A rebuild now takes its ballot above that block.
 - **A roll that began from a guess hid true writes.** A restore named its only keeper, which returned with writes an hour ahead. The new roll replaced that node's own, a second
   restore trusted it, and a read missed a write. An old drill caught that in one run of two. Such a roll is now marked, until a recovery has heard the writes of every node.
+- **A node that was named as switched off counted as a lost notary,** to spare restarted nodes a wait. An old disk could then be verified without the only notary that knew better.
+  Only `node remove`, or an empty node at its address, now does that.
 - **The model first let a generation use its own floor,** and so failed for two recoveries, although nothing had been handed out. That was the model's mistake. So was giving two generations' rolls
   the same horizon, which let `roll/no-inherited-lists` pass.
 

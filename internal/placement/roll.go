@@ -28,8 +28,6 @@ type fromRoll struct {
 	Generation uint64 `json:"generation"`
 	// SinceID is that roll's.
 	SinceID uint64 `json:"since_id"`
-	// SwitchedOff are the nodes that the operator named.
-	SwitchedOff []uint64 `json:"switched_off,omitempty"`
 }
 
 // Settler has the roll brought up to date. Package rollpush has the one that ships.
@@ -92,13 +90,6 @@ func (l *Leader) MustBeOffForRoll(lost, switchedOff []rangemap.NodeID) (unnamed 
 func beganFromRoll(records map[string][]byte, generation uint64) (began fromRoll, ok bool) {
 	err := decodeRecord(records, fromRollKey, &began)
 	return began, err == nil && began.Generation == generation
-}
-
-// isSwitchedOff says that the operator named a node when the generation began, and that it has not
-// been heard since. No other node need wait for it as a notary. The caller holds the map lock.
-func (l *Leader) isSwitchedOff(r nodeRecord) bool {
-	return l.fromRoll != nil && r.HeardIn != l.fence.Generation &&
-		slices.Contains(l.fromRoll.SwitchedOff, uint64(r.ID))
 }
 
 // KnownRebuild is a ballot above which this log knows of no rebuild. It returns false unless the
@@ -238,11 +229,9 @@ func KnowsRebuild(records map[string][]byte, r roll.Roll, ballot uint64) bool {
 }
 
 // WithoutWitnesses returns a copy of the records for a generation that begins from a roll.
-func WithoutWitnesses(
-	records map[string][]byte, generation uint64, r roll.Roll, switchedOff []uint64,
-) map[string][]byte {
+func WithoutWitnesses(records map[string][]byte, generation uint64, r roll.Roll) map[string][]byte {
 	changed := maps.Clone(records)
-	began := fromRoll{Generation: generation, SinceID: r.SinceID, SwitchedOff: switchedOff}
+	began := fromRoll{Generation: generation, SinceID: r.SinceID}
 	changed[fromRollKey], _ = json.Marshal(began) // It is a plain struct.
 	return changed
 }

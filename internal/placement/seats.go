@@ -101,7 +101,7 @@ func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Sea
 		s.Addrs = map[uint64]string{}
 		for _, notary := range s.Nodes() {
 			known := l.nodes[rangemap.NodeID(notary)]
-			if known != nil && (known.record.gone() || l.isSwitchedOff(known.record)) {
+			if known != nil && known.record.gone() {
 				s.Gone = append(s.Gone, notary)
 			} else if known != nil {
 				s.Addrs[notary] = known.record.Addr

@@ -101,8 +101,6 @@ type rollCall struct {
 	roll.Verdict
 	// switchedOff are the silent keepers that the operator has named, or has had ignored.
 	switchedOff []uint64
-	// named are all the nodes that the operator has named, keepers or not.
-	named []uint64
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
 	unpromised []string
 	// runsOutIn is how much longer the old group may hand out timestamps.
@@ -173,7 +171,6 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 			c.switchedOff = append(c.switchedOff, id)
 		}
 	}
-	c.named = s.namedNodes()
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && len(rolls) > 0
@@ -237,8 +234,7 @@ func (s Survey) knowsEveryRebuild(c rollCall, state leadership.State) bool {
 // keepRoll has the new generation go on from the roll, and tells it what is known of rebuilds.
 func (s Survey) keepRoll(p *Plan, c rollCall) error {
 	if s.knowsEveryRebuild(c, p.State) {
-		p.State.Records = placement.WithoutWitnesses(p.State.Records, p.Generation, c.newest,
-			c.named)
+		p.State.Records = placement.WithoutWitnesses(p.State.Records, p.Generation, c.newest)
 	} else {
 		if err := s.keepBans(p); err != nil {
 			return err

@@ -31,15 +31,6 @@ func (o Orders) namesNode(id uint64) bool {
 	return slices.Contains(o.SwitchedOff, strconv.FormatUint(id, 10))
 }
 
-func (o Orders) namedNodes() (ids []uint64) {
-	for _, name := range o.SwitchedOff {
-		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 // namesMember says whether the operator has named a member. A name that is a number is taken for a
 // storage node's ID, so such a member goes by its address.
 func (o Orders) namesMember(m leadership.Member) bool {
