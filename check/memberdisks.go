@@ -15,6 +15,7 @@ func hardCase(lag time.Duration) func(*lab) {
 		upToDate := members[half+1:]
 		old := victim.snapshot()
 		l.isolate(laggards...)
+		l.saveChange(victim)
 		l.hold(lag, "a bare majority goes on")
 		victim.powerOff()
 		each(upToDate, (*machine).kill)
@@ -42,6 +43,7 @@ func moveAndMoveBack(l *lab) {
 	l.settle()
 	laggard.pause()
 	l.isolate(laggard)
+	l.saveChange(victim)
 	l.hold(4*second, "two go on")
 	victim.kill()
 	upToDate.kill()
@@ -109,4 +111,10 @@ func lonelyMember(l *lab) {
 	l.heal()
 	m.start()
 	l.settle()
+}
+
+// saveChange has a member confirm a new setting. Members that lack it may not recover by
+// themselves.
+func (l *lab) saveChange(at *machine) {
+	l.insist("settings set rack_wait=%v --addr %s", never+l.now().Round(second), at.addr())
 }

@@ -4,6 +4,9 @@ import "time"
 
 // The scenarios in this file reboot a machine beside a dead one, which must need no operator.
 
+// selfRecovery is how long docs/recovery.md says to wait for members to recover by themselves.
+const selfRecovery = 45 * second
+
 func rebootBesideDeadMember(l *lab) {
 	members := l.shuffled(l.members)
 	members[0].powerOff()
@@ -23,10 +26,11 @@ func rebootBesideDeadMember(l *lab) {
 		each(rebooting, (*machine).start)
 		l.hold(10*second, "a reboot beside a dead member", mustResume)
 	}
-	// Two of three that reboot together wait for the third, as docs/recovery.md says.
 	each(members[1:], (*machine).powerOff)
+	l.noteRecovery()
 	each(members[1:], (*machine).start)
-	l.hold(10*second, "both voters reboot beside a dead member", noMajority)
+	l.hold(selfRecovery, "both voters reboot beside a dead member")
+	l.hold(10*second, "they have recovered by themselves", mustResume)
 	members[0].start()
 	l.settle()
 }

@@ -58,7 +58,8 @@ func recoverAnHourSlow(l *lab) {
 	each(members[1:], (*machine).wipe)
 	members[0].start()
 	l.hold(3*second, "a majority is lost", noMajority)
-	l.recoverFrom(members[:1])
+	l.noteRecovery()
+	l.insistNaming("recover --yes --addr " + members[0].addr()) // A lone disk could be a copy.
 	each(members[1:], (*machine).start)
 	l.settle()
 	l.hold(10*second, "the recovered group has only slow clocks", reachable, keysServed)

@@ -834,6 +834,7 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | `status`, `long-outage`, `restore-dead-node` | Stricter: ranges must now serve where they had to stop or could wait. |
 | `returned-node` | The removal must outlast the restore. |
 | `restore-old-rebuild` | `restore` must refuse while only the pair that was given up answers. |
-| `reboots` | Two voters that reboot together must wait for the third member, and no longer serve. |
+| `reboots` | Two voters that reboot together get 45 s to recover by themselves, where they had 2 s. |
+| `hard-case`, `member-disks-five`, `moved-member` | The majority confirms a change of settings that the others lack, so they may not recover by themselves. |
 | `memory-rolled-back`, `forked-log` | The group may serve, and the third member runs throughout, as the documents assume. Timestamps and IDs are judged as before. |
 | `lying-node` | `restore` may ignore the false claim instead of refusing. Time must not move. |
