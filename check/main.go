@@ -45,6 +45,8 @@ var (
 	duration = flag.Duration("duration", 90*time.Second, "how long each scenario repeats its steps")
 	only     = flag.String("only", "", "a regular expression that selects scenarios")
 	parallel = flag.Int("parallel", 13, "how many scenarios run side by side")
+	first    = flag.String("first", "", "a regular expression for the scenarios to start first")
+	within   = flag.Duration("within", day, "how long new scenarios are started")
 	out      = flag.String("out", "", "a new directory for logs and records (default: temporary)")
 	previous = flag.String("previous", "", "an earlier release's binary, to upgrade from")
 	bugs     = flag.String("bugs", "journal/bugs", "the directory that says which bugs are open")
@@ -91,7 +93,8 @@ func runAll() (exitCode int) {
 	results := make([]result, len(scenarios))
 	var group errgroup.Group
 	group.SetLimit(*parallel)
-	for i, s := range scenarios {
+	for _, i := range startingOrder() {
+		s := scenarios[i]
 		if !selected.MatchString(s.name) || (s.name == twoReleases && *previous == "") {
 			continue
 		}
@@ -99,6 +102,10 @@ func runAll() (exitCode int) {
 			must(group.Wait())
 		}
 		group.Go(func() error {
+			if time.Since(began) > *within {
+				fmt.Printf("---- %s was not reached\n", s.name)
+				return nil
+			}
 			began := time.Now()
 			results[i] = runIsolated(s)
 			fmt.Print(results[i].describe(s.name, time.Since(began)))
@@ -138,6 +145,20 @@ func runAll() (exitCode int) {
 		return 3
 	}
 	return 0
+}
+
+// startingOrder returns the indexes of all scenarios.
+func startingOrder() []int {
+	isFirst := regexp.MustCompile(*first)
+	var early, late []int
+	for i, s := range scenarios {
+		if isFirst.MatchString(s.name) {
+			early = append(early, i)
+		} else {
+			late = append(late, i)
+		}
+	}
+	return append(early, late...)
 }
 
 // runIsolated plays a scenario in a child that has its own network, mounts and process IDs. The
