@@ -226,7 +226,13 @@ func recoverBesideLiveGroup(l *lab) {
 
 // restoreBeforeRebuild goes back to before a rebuild whose lost pair was only cut off. While only
 // that pair answers, `restore` must ask for the others. The operator then starts those.
-func restoreBeforeRebuild(l *lab) {
+func restoreBeforeRebuild(l *lab) { l.goBackBeforeRebuild(false) }
+
+// restoreWithoutWitness is the same for an operator who says, truly, that the others are switched
+// off. They are started later.
+func restoreWithoutWitness(l *lab) { l.goBackBeforeRebuild(true) }
+
+func (l *lab) goBackBeforeRebuild(namesSurvivors bool) {
 	backup := l.newPath(l.dir, "backup")
 	l.insist("backup %s", backup)
 	v := l.chooseVictims()
@@ -249,9 +255,14 @@ func restoreBeforeRebuild(l *lab) {
 	sent := l.now()
 	isDone := l.operate(stuckAfter, "%s", l.restoreLine(backup, m, l.newPath(l.dir, m.name)))
 	l.compare(kindRefusal, sent, "whether restore goes by the lost pair alone", isDone, false)
-	each(survivors, (*machine).start)
+	if !namesSurvivors {
+		each(survivors, (*machine).start)
+		time.Sleep(longestStall)
+	}
 	l.restoreFrom(backup)
-	l.hold(25*second, "the restored members hear the pair, and the survivors", mustServe)
+	l.hold(15*second, "the restored members hear the pair that was given up")
+	each(survivors, (*machine).start)
+	l.hold(10*second, "the survivors are back")
 	l.findRivals(v, givenUp)
 	each(v.lost, (*machine).kill)
 	l.replaceVictims(v)

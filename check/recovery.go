@@ -166,14 +166,15 @@ func naming(line, refusal string) string {
 }
 
 // insistNaming is insist for an operator who names whichever machines the command asks for.
-func (l *lab) insistNaming(line string) {
+func (l *lab) insistNaming(bare string) {
+	line := bare
 	l.await(line, func() string {
 		stdout, stderr, code := l.command(stuckAfter, line)
 		l.note("meridian %s: exit %d: %.400q %.900q", line, code, stdout, stderr)
 		if code == 0 {
 			return ""
 		}
-		line = naming(line, stderr)
+		line = naming(bare, stderr)
 		return stderr
 	})
 }

@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // scenario is a cluster and its faults. Every step is played once, and then the steps repeat until
 // the run's duration is over. A step begins and ends with a healthy cluster.
@@ -79,6 +82,7 @@ var scenarios = []scenario{
 	{"damaged-stores", 3, 3, false, false, 5 * second, steps(damageStoreFiles, finish)},
 	{"restore-dead-node", 3, 3, false, false, never, steps(restoreBesideDeadNode, finish)},
 	{"restore-old-rebuild", 3, 3, false, false, never, steps(restoreBeforeRebuild, finish)},
+	{"restore-no-witness", 3, 3, false, false, never, steps(restoreWithoutWitness, finish)},
 	{"members-rolled-back", 3, 3, false, false, never, steps(rollMembersBack, finish)},
 	{"long-outage", 3, 6, true, false, 10 * second,
 		steps(loseNodeDuringOutage, loseNodeBeforeOutage)},
@@ -199,7 +203,7 @@ var scenarios = []scenario{
 	{"slow-reboot", 3, 3, false, false, never, steps(restoreAfterSlowReboot, finish)},
 	{"raw-bound-scans", 3, 3, false, false, never, steps(scanAcrossRawBound, finish)},
 	{twoReleases, 3, 3, true, true, never, steps(once(saveState), upgradeAndRollBack, finish)},
-	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack)},
+	{liveControl, 3, 3, false, false, never, steps(rollEverythingBack, foundRivals)},
 	{firstHeavy, 3, 3, false, false, 5 * second, steps(crowdNodes, finish)},
 	{"padded-range", 3, 4, false, false, 5 * second, steps(repairFullRange(1500, 16, ""), finish)},
 }
@@ -209,10 +213,7 @@ var scenarios = []scenario{
 // A register shows that only if its old value is read before a new write replaces it, so writes
 // wait for such a read. The old value must also have been read before the snapshot. Otherwise it
 // could be that of a write with an unknown outcome, which may take effect at any later time.
-//
-// A new leader's IDs start from its clock, so they repeat only if the clocks are behind as well.
 func rollEverythingBack(l *lab) {
-	l.slowAllClocks()
 	servers := without(l.machines, l.relay)
 	var disks, memories []string
 	l.direct.withoutWrites(func() {
@@ -238,4 +239,17 @@ func rollEverythingBack(l *lab) {
 		l.awaitReads(1)
 	})
 	l.hold(15*second, "everything was put back")
+}
+
+// foundRivals has the probes take IDs from two new clusters. A rollback no longer repeats any,
+// since a new leader's IDs start from the time.
+func foundRivals(l *lab) {
+	for i := range 2 {
+		m := l.newMachine(fmt.Sprint("rival", i), "member")
+		m.flags = []string{"--peers", peerList([]*machine{m})}
+		m.start()
+		l.insist("init --addr %s", m.addr())
+		l.probe(m)
+	}
+	l.hold(5*second, "two more clusters give IDs")
 }

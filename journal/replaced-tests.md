@@ -833,7 +833,9 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | `reused-snapshots`, `late-copies`, `scans`, `thief-replies`, `deleted-primaries`, `limits` | The same scenes through `client/txn`, which has no snapshot that can be moved. |
 | `status`, `long-outage`, `restore-dead-node` | Stricter: ranges must now serve where they had to stop or could wait. |
 | `returned-node` | The removal must outlast the restore. |
-| `restore-old-rebuild` | `restore` must refuse while only the pair that was given up answers. |
+| `restore-old-rebuild` | `restore` must refuse while only the pair that was given up answers. The old scene, in which the survivor stays away, is `restore-no-witness`. |
+| `control` | IDs no longer repeat after a rollback, so two rival clusters repeat them. |
+| `unreadable-values` | The old value is read from a snapshot, by each kind of read, with no stall. |
 | `reboots` | Two voters that reboot together get 45 s to recover by themselves, where they had 2 s. |
 | `hard-case`, `member-disks-five`, `moved-member` | The majority confirms a change of settings that the others lack, so they may not recover by themselves. |
 | `memory-rolled-back`, `forked-log` | The group may serve, and the third member runs throughout, as the documents assume. Timestamps and IDs are judged as before. |
