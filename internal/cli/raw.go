@@ -128,7 +128,14 @@ func (c rawDropCmd) Run(ctx context.Context) error {
 	if err := c.confirm(ctx, "%s", question); err != nil {
 		return err
 	}
-	forPeople := func(r rawkeys.Report) { fmt.Printf("Dropped %d raw keys.\n", r.Keys-r.Left) }
+	forPeople := func(r rawkeys.Report) {
+		fmt.Printf("Dropped %d raw keys.\n", r.Keys-r.Left-r.Uncopied)
+		if r.Uncopied > 0 {
+			fmt.Printf("%d raw keys stay, because their copies are gone. If applications have "+
+				"deleted those, add --unconverted. If they were lost, `meridian raw convert` "+
+				"copies these keys again.\n", r.Uncopied)
+		}
+	}
 	return c.run(ctx, forPeople,
 		func(cluster *rawkeys.Cluster, tell rawkeys.Progress) (rawkeys.Report, error) {
 			return drop(cluster, ctx, tell)

@@ -30,6 +30,8 @@ type Report struct {
 	Earlier int64 `json:"earlier"`
 	// Left of those keys are too large for a transaction, and so were neither copied nor dropped.
 	Left int64 `json:"left"`
+	// Uncopied of those keys were not dropped, because their copies no longer exist.
+	Uncopied int64 `json:"uncopied"`
 }
 
 // Progress is told what a command is doing, and how many raw keys it has done that to.

@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
-// Drop deletes the raw keys that a finished conversion has copied, and then its record.
+// Drop deletes the raw keys whose copies exist after a finished conversion, and then its record.
 func (c *Cluster) Drop(ctx context.Context, tell Progress) (Report, error) {
 	if err := c.checkWritesHaveEnded(ctx); err != nil {
 		return Report{}, err
@@ -40,7 +40,41 @@ func (c *Cluster) Drop(ctx context.Context, tell Progress) (Report, error) {
 			return Report{}, err
 		}
 	}
-	return c.dropAll(ctx, r.fits, tell)
+	return c.dropAll(ctx, tell, func(page []pair, report *Report) ([][]byte, error) {
+		return c.keysWithCopies(ctx, r, page, report)
+	})
+}
+
+// keysWithCopies returns those keys of a page that may be dropped, and counts the others. A copy
+// that an application has deleted looks just like one that was lost with its range, and in the
+// second case the raw key is all that remains.
+func (c *Cluster) keysWithCopies(
+	ctx context.Context, r *record, page []pair, report *Report,
+) (keys [][]byte, _ error) {
+	var copies [][]byte
+	for _, p := range page {
+		if r.fits(p) {
+			copies = append(copies, r.copyOf(p))
+		}
+	}
+	now, err := c.db.Timestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	existing, err := c.db.Snapshot(now).BatchGet(ctx, copies)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range page {
+		if !r.fits(p) {
+			report.Left++
+		} else if _, isCopied := existing[string(r.copyOf(p))]; isCopied {
+			keys = append(keys, p.Key)
+		} else {
+			report.Uncopied++
+		}
+	}
+	return keys, nil
 }
 
 // Discard deletes all raw keys, whether they have been converted or not.
@@ -48,7 +82,12 @@ func (c *Cluster) Discard(ctx context.Context, tell Progress) (Report, error) {
 	if err := c.checkWritesHaveEnded(ctx); err != nil {
 		return Report{}, err
 	}
-	return c.dropAll(ctx, func(pair) bool { return true }, tell)
+	return c.dropAll(ctx, tell, func(page []pair, _ *Report) (keys [][]byte, _ error) {
+		for _, p := range page {
+			keys = append(keys, p.Key)
+		}
+		return keys, nil
+	})
 }
 
 // checkWritesHaveEnded refuses while a node may take raw writes, which would be dropped unseen. It
@@ -66,23 +105,19 @@ func (c *Cluster) checkWritesHaveEnded(ctx context.Context) error {
 	return c.deleteKeys(ctx, nil, nil, pdext.RawDropSource)
 }
 
+// dropAll deletes the keys that choose returns for each page.
 func (c *Cluster) dropAll(
-	ctx context.Context, mayGo func(pair) bool, tell Progress,
+	ctx context.Context, tell Progress, choose func([]pair, *Report) ([][]byte, error),
 ) (report Report, _ error) {
 	err := c.eachPage(ctx, func(page []pair) error {
-		var keys [][]byte
 		for _, p := range page {
 			report.Keys++
 			report.Bytes += int64(len(p.Key) + len(p.Value))
-			if mayGo(p) {
-				keys = append(keys, p.Key)
-			} else {
-				report.Left++
-			}
 		}
 		tell("dropping", report.Keys)
-		if len(keys) == 0 {
-			return nil
+		keys, err := choose(page, &report)
+		if err != nil || len(keys) == 0 {
+			return err
 		}
 		return c.deleteKeys(ctx, keys[0], keys, pdext.RawDropSource)
 	})

@@ -161,7 +161,8 @@ func TestAConversionAndADropGoOnAfterEveryCrash(t *testing.T) {
 	s.expectCopies(1)
 	left, err := s.open().Discard(s.ctx, quietly)
 	record, _ := s.db.Get(s.ctx, []byte(rawkeys.RecordKey))
-	if err != nil || left.Keys != 0 || record != nil || deaths < 15 {
+	// The raw key of the deleted copy has stayed.
+	if err != nil || left.Keys != 1 || record != nil || deaths < 15 {
 		t.Errorf("after %d deaths, %d raw keys and the record %q are left: %v",
 			deaths, left.Keys, record, err)
 	}
@@ -205,6 +206,25 @@ func TestAConversionOverwritesNothing(t *testing.T) {
 	_, err = c.Convert(s.ctx, withPrefix, quietly)
 	labtest.Must(t, err)
 	s.expectCopies(0)
+}
+
+// A copy can be lost with its range, or be deleted by mistake. Its raw key is then the only one.
+func TestADropKeepsTheRawKeysWhoseCopiesAreGone(t *testing.T) {
+	s := start(t, 1, 3, 20_000)
+	labtest.Await(t, func() error { return s.db.Delete(s.ctx, []byte("any")) })
+	c := s.open()
+	_, err := c.Convert(s.ctx, withPrefix, quietly)
+	labtest.Must(t, err)
+	lost, err := s.db.DeleteSpan(s.ctx, s.copyOf(2), s.copyOf(len(s.keys)-2))
+	labtest.Must(t, err)
+	dropped, err := c.Drop(s.ctx, quietly)
+	labtest.Must(t, err)
+	_, err = c.Convert(s.ctx, withPrefix, quietly)
+	labtest.Must(t, err)
+	s.expectCopies(0)
+	if dropped.Uncopied != int64(lost) {
+		t.Errorf("%d copies were gone, and the drop reports %+v", lost, dropped)
+	}
 }
 
 func TestKeysThatAreTooLargeAreNeitherSkippedSilentlyNorDropped(t *testing.T) {
@@ -314,7 +334,12 @@ func TestEachSafeguardOfRawKeysIsMissedWhenRemoved(t *testing.T) {
 			Says: "not all been converted",
 		}},
 		"a key that is left raw": {"TestKeysThatAreTooLarge", mutant.Mutant{
-			File: "drop.go", Old: "if mayGo(p) {", New: "if true {", Says: "of 5 keys",
+			File: "drop.go", Old: "report.Left++", New: "keys = append(keys, p.Key)",
+			Says: "of 5 keys",
+		}},
+		"a copy that is gone": {"TestADropKeepsTheRawKeys", mutant.Mutant{
+			File: "drop.go", Old: "; isCopied {", New: "; isCopied || true {",
+			Says: "copies, and not",
 		}},
 		"a foreign key": {"TestAKeyThatANodeWasNotAskedFor", mutant.Mutant{
 			File: "scan.go", Old: "(len(end) > 0 && bytes", New: "(len(end) < 0 && bytes",
