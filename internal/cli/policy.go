@@ -64,7 +64,7 @@ type ruleSetCmd struct {
 	Replicas int         `required:"" placeholder:"N" help:"How many replicas each range gets."`
 	Start    keytext.Key `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
 	End      keytext.Key `placeholder:"KEY" help:"The first key after it (default: none)."`
-	Spread   string      `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
+	Spread   *string     `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
 	Require  label.Set   `placeholder:"K=V,..." help:"Labels that a replica's node must have."`
 	Leader   label.Set   `placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
 	yesFlag
@@ -77,11 +77,18 @@ func (c ruleSetCmd) Run(ctx context.Context) error {
 		// A script's variable may be unset, and the rule would then allow every node.
 		return BadInput(errors.New("--require or --leader is empty: give labels, or leave it out"))
 	}
+	var spread string
+	if c.Spread != nil {
+		spread = *c.Spread
+		if strings.TrimSpace(spread) == "" {
+			return BadInput(errors.New("--spread is empty: give a label, or leave it out"))
+		}
+	}
 	rule := admin.Rule{
 		Rule: planner.Rule{
 			Name:     c.Name,
 			Replicas: c.Replicas,
-			Spread:   c.Spread,
+			Spread:   spread,
 			Require:  c.Require,
 			Leader:   c.Leader,
 		},

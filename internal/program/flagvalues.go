@@ -3,15 +3,17 @@ package program
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 )
 
-// readFlagsStrictly mends two ways in which kong would silently misread a command line. It keeps
-// the space after a comma as part of a list's next item. And if a flag that takes one value is
-// repeated, it keeps only the last, so that `drain --rack r1 --rack r2` would drain one rack.
+// readFlagsStrictly mends three ways in which kong would silently misread a command line. It keeps
+// the space after a comma as part of a list's next item. It reads 010 as eight. And if a flag that
+// takes one value is repeated, it keeps only the last, so that `drain --rack r1 --rack r2` would
+// drain one rack.
 func readFlagsStrictly(k *kong.Kong) error {
 	return kong.Visit(k.Model, func(node kong.Visitable, next kong.Next) error {
 		if flag, isFlag := node.(*kong.Flag); isFlag {
@@ -22,8 +24,29 @@ func readFlagsStrictly(k *kong.Kong) error {
 				flag.Mapper = refusingAnotherValue(flag.Value)
 			}
 		}
+		if value, isValue := node.(*kong.Value); isValue && isInteger(value.Target.Type()) {
+			value.Mapper = refusingOctal(value.Mapper)
+		}
 		return next(nil)
 	})
+}
+
+func isInteger(t reflect.Type) bool {
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return reflect.Zero(t).CanInt() || reflect.Zero(t).CanUint()
+}
+
+var octal = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
+
+func refusingOctal(decoder kong.Mapper) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, target reflect.Value) error {
+		if text := ctx.Scan.Peek().String(); octal.MatchString(text) {
+			return fmt.Errorf("%s could be octal or decimal: leave out the leading zeros", text)
+		}
+		return decoder.Decode(ctx, target)
+	}
 }
 
 func trimmingItems(decoder kong.Mapper) kong.MapperFunc {

@@ -15,7 +15,8 @@ and `zone=z1 ,rack=r1` counted as three racks, so `status` said that any rack co
 | `settings set a=1 a=2` | `a=2` | refused |
 | `split_bytes=1,5GB` | 15 GB | refused |
 | `--host "a, b"`, `--ignore-store "a, b"` | a name that begins with a space | trimmed |
-| `--require ""`, as from an unset variable | no constraint | refused |
+| `--require ""` or `--spread ""`, as from an unset variable | no constraint | refused |
+| `--replicas 010`, `--days 0365`, or any other number with a leading zero | octal: 8, and 245 | refused |
 | a repeated key in JSON, also in another case; a second JSON value | the last key; the first value | refused |
 | a repeated label in `PutStore` | the last value | refused |
 | `rak=r1` | a rack of its own | `status` names the node, and does not call a rack's loss safe |
