@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -165,4 +166,45 @@ func TestARevokedStorageNodeIsNotCalled(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The client has an old route to a range that has since left the thief's node. The thief confirms
+// writes as if it still led that range, so the client never looks the route up again.
+func TestANodeTakesNoWriteForARangeThatHasLeftIt(t *testing.T) {
+	knownbug.Expect(t, "former-replica", "a confirmed write is lost")
+	c := labtest.Start(t, cluster.Config{Stores: 4, Racks: 4, Ranges: ranges, TLS: true})
+	ctx := labtest.Context(t)
+	labtest.Await(t, func() error { return second(operate(t, c, "pause")) })
+	key := keyIn(1, "a")
+	var robbed atomic.Pointer[string]
+	var served atomic.Pointer[string]
+	db := labtest.DB(t, c, onWire(func(e exchange) error {
+		if thief := robbed.Load(); thief != nil && e.addr == *thief {
+			return nil // An empty answer is a success.
+		}
+		if _, commits := e.request.(*kvrpcpb.CommitRequest); commits {
+			served.Store(&e.addr)
+		}
+		return e.send()
+	}))
+	labtest.Must(t, db.Put(ctx, key, []byte("old")))
+
+	thief := served.Load()
+	labtest.Await(t, func() error {
+		replicas := routeOf(t, c, key).Replicas
+		at := slices.IndexFunc(replicas, func(r client.Replica) bool { return r.Addr == *thief })
+		if at < 0 {
+			return nil
+		}
+		_, err := operate(t, c, "range", "move", "--key", string(key),
+			"--from", fmt.Sprint(replicas[at].Node))
+		return fmt.Errorf("the replica had not moved: %v", err)
+	})
+	robbed.Store(thief)
+	labtest.Must(t, db.Put(ctx, key, []byte("new")))
+	value, err := labtest.DB(t, c).Get(ctx, key)
+	labtest.Must(t, err)
+	if string(value) != "new" {
+		t.Errorf("a confirmed write is lost: the key holds %q", value)
+	}
 }
