@@ -25,6 +25,8 @@ type Dialer struct {
 	Identity *trust.Identity
 	// Expect lists the roles that the other end may have. Empty accepts any.
 	Expect []trust.Role
+	// IsRevoked, if set, refuses more certificates than the identity does.
+	IsRevoked func(*x509.Certificate) bool
 }
 
 // Dial connects and, with an identity, finishes the handshake. The caller writes the first bytes.
@@ -46,7 +48,13 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		conn.Close()
 		return nil, withRemedy(addr, err)
 	}
-	err = d.Identity.Track(conn, trust.CertificateOf(secured))
+	cert := trust.CertificateOf(secured)
+	if d.IsRevoked != nil && d.IsRevoked(cert) {
+		conn.Close()
+		return nil, fmt.Errorf("a member says that the certificate of %s %w",
+			cert.Subject.CommonName, trust.ErrRevoked)
+	}
+	err = d.Identity.Track(conn, cert)
 	if err == nil {
 		err = d.Identity.Doubt() // It may have begun during the handshake.
 	}
