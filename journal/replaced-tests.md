@@ -676,7 +676,7 @@ They are described in [the record of its runs](runs/promise-check.md).
 
 ## Changes that came with counting names, and with each member's own secret
 
-No second reader has checked these yet.
+A second model has read the table, and the tests in `own_secret_test.go`. It found no successor less strict. It did not compare the others line by line.
 
 | change | why, and what succeeds it |
 |---|---|
@@ -693,7 +693,8 @@ no commit is lost. This change has had no second reader.
 
 ## Changes that came with refusing raw writes
 
-No second reader has checked these yet. [The decision](every-write-has-a-timestamp.md) says how their strictness was tested. No limit,
+A second model has read the table, and the successors for a killed leader, a swap, a late write and a deletion. They are as strict, except that they allow
+`ErrUndetermined`, as the client's contract does. The two rows in bold are weaker, as they say. It did not read the other successors. [The decision](every-write-has-a-timestamp.md) says how their strictness was tested. No limit,
 timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefused`, with its seven mutants.
 
 | change | what succeeds it |
@@ -752,7 +753,8 @@ has the reasons. Nobody but their author has reviewed these changes yet.
 | Fifteen tests have the mark `//suite:quiet`, and run last. Simulators run at the lowest priority. | Their limits are the same, but twelve of them **meet less contention** than before. The other three are torture's, which already ran alone. Torture's mutants now run beside other tests. |
 ## Changes that came with the client of transactions
 
-No second reader has checked these yet. [The decision](transaction-client.md) refuses `client-go` by default, so a marked test that demanded
+A second model has read the table, `thief_test.go`, and the successors for planted routes, early ends and undone commits. It found them as strict for `client/txn`.
+None shows that an admitted `client-go` is safe, and none covered [former-replica](bugs/former-replica.md). [The decision](transaction-client.md) refuses `client-go` by default, so a marked test that demanded
 safety of that client has two successors: one shows the refusal, and one plays the scene through `client/txn`. Without a package, a successor is in
 `internal/lab/checks/txntest`. "Refused" is `TestClientGoIsRefusedByDefault`, and "no node" is `TestUnderTLSAGatewayIsToldOfNoStorageNode`.
 

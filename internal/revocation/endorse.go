@@ -25,14 +25,19 @@ const (
 )
 
 // HandleEndorsements signs for a member, at another member or at a storage node, and says which
-// revocations have arrived there. Call FollowMembers before the port is served.
-func (l *List) HandleEndorsements(mux *http.ServeMux) {
+// revocations have arrived there. Call FollowMembers before the port is served. The function
+// formatLevel returns the active level, as far as this process knows.
+func (l *List) HandleEndorsements(mux *http.ServeMux, formatLevel func() int) {
 	mux.HandleFunc("GET "+confirmedPath, l.serveConfirmed)
 	mux.HandleFunc("GET "+endorsePath, func(w http.ResponseWriter, r *http.Request) {
 		caller := trust.CallerFrom(r.Context())
 		serial := r.URL.Query().Get("serial")
 		if caller.Role != trust.Member || !l.watcher.Knows(r.Context(), serial) {
 			http.Error(w, "that is no member of this cluster", http.StatusForbidden)
+			return
+		}
+		if hasMissedFinalizing(r.URL.Query(), formatLevel()) {
+			http.Error(w, "that member has missed the end of the upgrade", http.StatusConflict)
 			return
 		}
 		text := revoked.Endorsement(r.URL.Query().Get("nonce"), serial, l.cluster())
@@ -63,7 +68,7 @@ func (l *List) newEndorsers(members, nodes func() []string) endorsers {
 }
 
 // fetch returns the first endorsement that is good, or nil if none comes in time.
-func (e endorsers) fetch(ctx context.Context, nonce string) []byte {
+func (e endorsers) fetch(ctx context.Context, nonce string, usesSharedSecret bool) []byte {
 	if e.list.identity == nil || nonce == "" || len(nonce) > maxNonceBytes {
 		return nil
 	}
@@ -74,7 +79,11 @@ func (e endorsers) fetch(ctx context.Context, nonce string) []byte {
 	addrs := append(nodes[:min(len(nodes), nodesAsked)], e.members()...)
 	answers := make(chan []byte, len(addrs))
 	serial := trust.SerialOf(e.list.identity.Certificate())
-	query := url.Values{"nonce": {nonce}, "serial": {serial}}.Encode()
+	values := url.Values{"nonce": {nonce}, "serial": {serial}}
+	if usesSharedSecret {
+		values.Set(sharedSecretParameter, "")
+	}
+	query := values.Encode()
 	for _, addr := range addrs {
 		go func() { answers <- e.ask(addr, query) }()
 	}

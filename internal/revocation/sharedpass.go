@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -35,6 +36,16 @@ func sharedVersion(self Member) string {
 // was finalized. A gateway that heard only that member would go by a secret that nobody renews.
 func mayMisleadGateway(self Member) bool {
 	return self.UsesSharedSecret() && self.Status().DiskState != leadership.Verified
+}
+
+// sharedSecretParameter is in a request for an endorsement while its member uses the shared secret.
+const sharedSecretParameter = "shared"
+
+// hasMissedFinalizing says whether the member that asks for an endorsement has been cut off from
+// the others since before the upgrade was finalized. It is honest, but a relay's thief could lead
+// all tunnels to it, and so keep a gateway on a secret that nobody renews.
+func hasMissedFinalizing(request url.Values, activeLevel int) bool {
+	return request.Has(sharedSecretParameter) && activeLevel > 1
 }
 
 // passFor returns the pass for the answer to a poll, if any.

@@ -21,7 +21,7 @@ import (
 // confirmed revocations, or a thief's list would soon be heard under a second name.
 // The function nodes returns a new list of the storage nodes' addresses.
 func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
-	l.HandleEndorsements(mux)
+	l.HandleEndorsements(mux, func() int { return self.State().ActiveFormatLevel() })
 	endorsers := l.newEndorsers(self.Addrs, nodes)
 	process := strconv.FormatUint(rand.Uint64(), 16)
 	current := func() revoked.Answer {
@@ -37,7 +37,7 @@ func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
 			http.Error(w, "this member is still catching up", http.StatusServiceUnavailable)
 			return
 		}
-		endorsement := endorsers.fetch(r.Context(), query.Get("nonce"))
+		endorsement := endorsers.fetch(r.Context(), query.Get("nonce"), self.UsesSharedSecret())
 		known := l.hold(r, func() string { return current().Version })
 		// The version is read first. If the rest is newer, the next poll is answered at once.
 		answer := current()

@@ -23,6 +23,13 @@ func (who identity) formatLevel() int { return who.Format - firstDiskFormat + 1 
 // outside the loop. Under PD it is 1.
 func (n *node) formatLevel() int { return int(n.activeLevel.Load()) }
 
+func (n *node) activateLevel(level int) {
+	n.activeLevel.Store(int64(level))
+	if n.HasLevel != nil {
+		n.HasLevel(level)
+	}
+}
+
 // currentIdentity is the identity as it is on the disk. The node's own copy never changes.
 func (n *node) currentIdentity() identity {
 	who := n.identity
@@ -39,7 +46,7 @@ func (n *node) learnFormatLevel(ctx context.Context, level int) error {
 	return n.call(ctx, func() {
 		n.saveFormatLevel(level)
 		n.afterCommit(func() {
-			n.activeLevel.Store(int64(level))
+			n.activateLevel(level)
 			slog.Info("the upgrade has been finalized", "node", n.id, "format_level", level)
 		})
 	})
