@@ -89,7 +89,7 @@ without these changes, and after 0.62 to 0.65 s with them.
 
 ## What is still open
 
-- A node that is parted from most of its notaries, while the coordinator hears them all, is silent for as long as that lasts, even if it reaches its ranges' other nodes.
+- A node that is parted from most of its notaries at once, while the coordinator hears them all, [pauses for about 8 s](bugs/stranded-seats.md).
 - A node that loses most of its notaries at once pauses for over 10 s. If it also has an unverified start meanwhile, it waits for them or for an operator.
 - If two nodes do not return from a power cut of the whole cluster, every node that has both for notaries waits for an operator. In a cluster of six that is all of
   them, where at level 1 the ranges without a replica on those two served.

@@ -779,7 +779,9 @@ safety of that client has two successors: one shows the refusal, and one plays t
 | `TestAnInventedTimestampDoesNotMoveARecovery` waits until the nodes have notaries before it kills members. | Until then a new node needs the coordinator for every write, so the honest write could hang. |
 ## Notaries
 
-These changes have had no second reader yet. [The decision](notaries.md) changes whom a storage node waits for.
+A second reader, a model, compared the two marked tests with their successors, and read the other rows only as they are described here. Those two are as
+strict. The tests that moved to level 1 guard nothing at level 2, and those with the log for the only notary no longer show that a parted range serves with
+ordinary seats. It did not, which was [stranded-seats](bugs/stranded-seats.md), and `letters_test.go` now demands that. [The decision](notaries.md) changes whom a storage node waits for.
 
 | change | what succeeds it |
 |---|---|
@@ -794,7 +796,9 @@ These changes have had no second reader yet. [The decision](notaries.md) changes
 
 ## Changes that came with the new ban check
 
-No second reader has checked these yet. [ban-check](ban-check.md) has the design.
+A second reader, a model, read the successors in the first four rows, and the others only as they are described here. The first and the third are weaker
+than what they replace, and only for an operator who names a running machine as switched off, which P4 now assumes away. The second and fourth are as
+strict. [ban-check](ban-check.md) has the design.
 
 | change | why, and what succeeds it |
 |---|---|

@@ -81,11 +81,18 @@ func (l *Leader) hasSeats(node *nodeState) bool {
 }
 
 // HeartbeatUnreachable takes the nodes that a heartbeat, which Heartbeat has accepted, rules out as
-// its sender's new notaries.
+// its sender's notaries.
 func (l *Leader) HeartbeatUnreachable(id rangemap.NodeID, nodes []uint64) {
 	l.seats.mu.Lock()
 	defer l.seats.mu.Unlock()
 	l.seats.NoteUnreachable(uint64(id), nodes)
+}
+
+// ExchangeLetters takes such a heartbeat's letters, and returns those that wait for its sender.
+func (l *Leader) ExchangeLetters(id rangemap.NodeID, sent []seats.Letter) []seats.Letter {
+	l.seats.mu.Lock()
+	defer l.seats.mu.Unlock()
+	return l.seats.Exchange(uint64(id), sent)
 }
 
 // Seating takes the consent of a heartbeat that Heartbeat has accepted, and returns what to tell

@@ -7,7 +7,7 @@ import (
 
 // A set of seats is judged by its flaws, the worst first:
 //
-//  1. A notary is dead.
+//  1. A notary is dead, or its owner does not reach it.
 //  2. Another certificate has a majority of the seats.
 //  3. A notary has too many owners.
 //  4. One zone, rack or host has a majority of the seats.
@@ -79,7 +79,7 @@ type choice struct {
 	owner *Node
 	// seated is the seats that the owner has. present is the same, or those that it is changing to.
 	seated, present Seats
-	// unreachable is the nodes that the owner cannot use as new notaries.
+	// unreachable is the nodes that have not answered the owner.
 	unreachable []uint64
 	pool        *pool
 	// loads counts the nodes for which each is a notary.
@@ -89,7 +89,7 @@ type choice struct {
 // judge finds the flaws of some notaries that have, or will have, a place among size seats.
 func (c choice) judge(notaries []*Node, size int) (f flaws) {
 	for i, n := range notaries {
-		if n.Health == Dead {
+		if c.isMissing(n) {
 			f[deadFlaw]++
 		}
 		if c.loadWithOwner(n.ID) > maxLoad {
@@ -130,7 +130,7 @@ func (c choice) judge(notaries []*Node, size int) (f flaws) {
 // best returns the present seats, unless it finds better ones.
 func (c choice) best() Seats {
 	candidates := c.candidates()
-	size := sizeFor(len(candidates))
+	size := c.sizeFor(candidates)
 	best := c.fill(candidates, size, true)
 	if len(candidates) >= size && size > 1 {
 		if withoutLog := c.fill(candidates, size, false); c.compare(withoutLog, best) < 0 {
@@ -146,15 +146,23 @@ func (c choice) best() Seats {
 	return c.present
 }
 
-// sizeFor is the number of seats for an owner that has so many other nodes to choose from.
-func sizeFor(candidates int) int {
+// sizeFor is the number of seats. Five of which two are missing could not spare another, where the
+// three that are left can.
+func (c choice) sizeFor(candidates []*Node) int {
+	answering := len(slices.DeleteFunc(slices.Clone(candidates), c.isMissing))
 	switch {
-	case candidates >= Max-1:
+	case len(candidates) >= Max-1 && answering >= Max-2:
 		return Max
-	case candidates >= 2:
+	case len(candidates) >= 2:
 		return 3
 	}
 	return 1
+}
+
+// isMissing leaves out a node that the coordinator does not hear either, which may only be
+// restarting, until that counts as dead.
+func (c choice) isMissing(n *Node) bool {
+	return n.Health == Dead || (n.Health == Live && slices.Contains(c.unreachable, n.ID))
 }
 
 // isRuledOut lets a dead notary keep its seat, but never take one.

@@ -39,6 +39,7 @@
 // and that is what a rebuild relies on. A disk or a process that is put back to before step 2 still
 // asks the old seats, and those remember step 2, which exposes it.
 //
-// If a majority of the old seats is dead, step 2 cannot ask them, and the coordinator takes the
-// new seats' word alone. The dead notaries then count as lost disks.
+// If the old seats are alive, but the node does not reach them, step 2 asks them through the
+// coordinator (mailbox.go). If a majority of them is dead, step 2 cannot ask them, and the
+// coordinator takes the new seats' word alone. The dead notaries then count as lost disks.
 package seats

@@ -48,6 +48,8 @@ type Table struct {
 	consents map[uint64]Consent
 	// unreachable has what each node has last said that it does not reach.
 	unreachable map[uint64][]uint64
+	// mailboxes has the letters that wait for each node.
+	mailboxes map[uint64][]Letter
 	// nodes is the input of the last review, and reviewed has the owners for which no better seats
 	// were found among just those nodes.
 	nodes    []Node

@@ -11,6 +11,8 @@ import (
 // all the old ones. An owner therefore adopts a change only once its nominees, which are the
 // notaries that the change adds, have answered it. It names those that do not, and the coordinator
 // chooses others. Putting off a change is always safe.
+//
+// It also names the present notaries that have ceased to answer it, as behind a cut link.
 
 const (
 	// nomineePatience is as long as a link waits before it takes a node for dead.
@@ -27,6 +29,8 @@ type Vetting struct {
 	// awaited has the nominees that have yet to answer, and unreachable those that took too long.
 	// Each has the time since when.
 	awaited, unreachable map[uint64]time.Duration
+	// heardAt has the time of each present notary's last answer.
+	heardAt map[uint64]time.Duration
 }
 
 // Offer takes the coordinator's assignment, and says whether it is a new one. The caller must then
@@ -45,7 +49,8 @@ func (v *Vetting) Offer(a Assignment, now time.Duration) (isNew bool) {
 	return true
 }
 
-// Check returns the nominees that are still to be probed.
+// Check returns the nodes that are to be probed: the nominees that have yet to answer, and the
+// unreachable ones that have no seat, so that one which has only rebooted is soon eligible again.
 func (v *Vetting) Check(hasAnswered func(node uint64) bool, now time.Duration) []uint64 {
 	if v.unreachable == nil {
 		v.unreachable = map[uint64]time.Duration{}
@@ -61,7 +66,38 @@ func (v *Vetting) Check(hasAnswered func(node uint64) bool, now time.Duration) [
 			v.unreachable[node] = now
 		}
 	}
-	return slices.Sorted(maps.Keys(v.awaited))
+	probed := maps.Clone(v.awaited)
+	for node := range v.unreachable {
+		if v.offered.Seats.Has(node) {
+			continue
+		}
+		if hasAnswered(node) {
+			delete(v.unreachable, node)
+		} else {
+			probed[node] = now
+		}
+	}
+	return slices.Sorted(maps.Keys(probed))
+}
+
+// CheckSeated takes the present notaries that have answered since its last call, which must follow
+// a Check.
+func (v *Vetting) CheckSeated(hasAnswered func(node uint64) bool, now time.Duration) {
+	if v.heardAt == nil {
+		v.heardAt = map[uint64]time.Duration{}
+	}
+	seated := v.offered.Seats
+	maps.DeleteFunc(v.heardAt, func(node uint64, _ time.Duration) bool { return !seated.Has(node) })
+	for _, node := range seated.Nodes() {
+		if at, isKnown := v.heardAt[node]; !isKnown {
+			v.heardAt[node] = now
+		} else if hasAnswered(node) {
+			v.heardAt[node] = now
+			delete(v.unreachable, node)
+		} else if now-at >= nomineePatience && len(v.unreachable) < MaxUnreachable {
+			v.unreachable[node] = now
+		}
+	}
 }
 
 // Acceptable returns the last offer. Until its nominees have answered, it returns the state that

@@ -339,6 +339,8 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	answer.XXX_unrecognized = p.appendFormatLevel(p.holding(r.Stats.StoreId))
 	p.noteStamp(r.Stats.StoreId, pdext.StampOf(r))
 	p.seating.table.NoteUnreachable(r.Stats.StoreId, pdext.UnreachableOf(r))
+	letters := p.seating.table.Exchange(r.Stats.StoreId, pdext.LettersIn(r.XXX_unrecognized))
+	answer.XXX_unrecognized = pdext.AppendLetters(answer.XXX_unrecognized, letters)
 	p.reviewSeats(r.Stats.StoreId, pdext.ConsentOf(r))
 	answer.XXX_unrecognized = p.appendSeating(answer.XXX_unrecognized, r.Stats.StoreId)
 	return answer, nil

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/seats"
 )
@@ -16,7 +18,7 @@ type nominees struct {
 
 // offerSeating takes what the coordinator has said of the node's notaries.
 func (n *node) offerSeating(seating pdext.Seating) {
-	if n.nominees.Offer(seating.Assignment, n.Machine.Now()) {
+	if n.nominees.Offer(seating.Assignment, n.runningTime()) {
 		n.nominees.since = n.bans.LastSerial()
 	}
 	n.nominees.seating = seating
@@ -33,10 +35,15 @@ func (n *node) takeAcceptableSeating() {
 func (n *node) tickNominees() {
 	before := n.nominees.Acceptable().Version
 	hasAnswered := func(node uint64) bool { return n.bans.HasAnsweredSince(node, n.nominees.since) }
-	for _, node := range n.nominees.Check(hasAnswered, n.Machine.Now()) {
+	for _, node := range n.nominees.Check(hasAnswered, n.runningTime()) {
 		n.bans.ProbeSoon(node)
 	}
+	n.nominees.CheckSeated(n.notaries.takeDirectAnswers().Has, n.runningTime())
 	if n.nominees.Acceptable().Version != before {
 		n.takeAcceptableSeating()
 	}
 }
+
+// runningTime stands still while the loop does, so that a node which wakes from a pause does not
+// take that for the silence of others.
+func (n *node) runningTime() time.Duration { return time.Duration(n.now) * tickInterval }

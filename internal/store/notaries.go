@@ -69,6 +69,7 @@ type notaries struct {
 	watched   notary.Ticket
 	watchedAt tick
 	log       logSeat
+	letters   letters
 }
 
 type heldMessage struct {
@@ -303,7 +304,8 @@ func (s *notaries) sendRound() {
 // probe needs s.mu to be held.
 func (s *notaries) probe(isUrgent bool) {
 	probe := s.rounds.Probe(isUrgent)
-	data := message{Kind: kindNotarize, Body: probe.Append(nil)}.encode()
+	s.letters.probe = probe.Append(nil)
+	data := message{Kind: kindNotarize, Body: s.letters.probe}.encode()
 	for _, node := range s.rounds.Notaries().Nodes() {
 		s.send(node, data)
 	}
@@ -363,15 +365,21 @@ func (s *notaries) takeProbe(from uint64, body []byte) error {
 
 // answer needs s.mu to be held.
 func (s *notaries) answer(to uint64, a notary.Answer) {
+	s.send(to, message{Kind: kindNotarized, Body: s.encodeAnswer(a)}.encode())
+}
+
+// encodeAnswer needs s.mu to be held.
+func (s *notaries) encodeAnswer(a notary.Answer) []byte {
 	a.Era = s.rounds.Era()
 	a.MayMissBans = !s.holdsLease() || !s.rounds.IsVerified()
-	s.send(to, message{Kind: kindNotarized, Body: a.Append(nil)}.encode())
+	return a.Append(nil)
 }
 
 func (s *notaries) takeAnswer(from uint64, body []byte) error {
 	answer, err := notary.ReadAnswer(body)
 	// A peer that calls itself node 0 must not pass for the log.
 	if err == nil && from != seats.Log {
+		s.noteDirectAnswer(from)
 		s.hear(from, answer)
 	}
 	return err

@@ -254,6 +254,8 @@ func (p *Placement) StoreHeartbeat(
 			return err
 		}
 		l.HeartbeatUnreachable(id, pdext.UnreachableOf(r))
+		letters := l.ExchangeLetters(id, pdext.LettersIn(r.XXX_unrecognized))
+		out.XXX_unrecognized = pdext.AppendLetters(out.XXX_unrecognized, letters)
 		seating, err := l.Seating(id, pdext.ConsentOf(r))
 		out.XXX_unrecognized = pdext.AppendSeating(out.XXX_unrecognized, seating)
 		return err

@@ -76,6 +76,7 @@ func extendedMessages() []any {
 	grant.XXX_unrecognized = AppendFormatLevel(grant.XXX_unrecognized, 1)
 	heartbeat.XXX_unrecognized = AppendFormatLevel(heartbeat.XXX_unrecognized, 1)
 	AddUnreachable(heartbeat, []uint64{1})
+	heartbeat.XXX_unrecognized = AppendLetters(heartbeat.XXX_unrecognized, []seats.Letter{{}})
 	AddConsent(heartbeat, seats.Consent{Version: 1})
 	heartbeat.XXX_unrecognized = AppendLeftovers(heartbeat.XXX_unrecognized, Leftovers{Range: 1})
 	SetNode(stats, Node{})
@@ -117,6 +118,7 @@ func extendedMessages() []any {
 		&pdpb.PutStoreResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
 		refusal,
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
+		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendLetters(nil, []seats.Letter{{}})},
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendFormatLevel(slices.Clip(holding), 1)},
 		PackAnswers(nil, 1, nil),

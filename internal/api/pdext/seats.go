@@ -15,6 +15,7 @@ const (
 	notaryAddrsField
 	consentField
 	unreachableField
+	lettersField
 )
 
 // Seating is what the answer to a registration or a heartbeat says of the node's notaries. It is
@@ -109,7 +110,7 @@ func ConsentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
 	return c
 }
 
-// AddUnreachable adds to a heartbeat the nodes that have not answered as nominees for a seat.
+// AddUnreachable adds to a heartbeat the notaries and nominees that do not answer its sender.
 func AddUnreachable(r *pdpb.StoreHeartbeatRequest, nodes []uint64) {
 	if len(nodes) > 0 {
 		r.XXX_unrecognized = append(r.XXX_unrecognized, field(unreachableField, nodes...)...)
@@ -128,4 +129,38 @@ func UnreachableOf(r *pdpb.StoreHeartbeatRequest) (nodes []uint64) {
 		body = body[size:]
 	}
 	return nodes
+}
+
+// AppendLetters adds letters to the unknown fields of a heartbeat, or of its answer.
+func AppendLetters(unknown []byte, letters []seats.Letter) []byte {
+	if len(letters) == 0 {
+		return unknown
+	}
+	var body []byte
+	for _, letter := range letters {
+		body = protowire.AppendVarint(body, letter.Peer)
+		body = protowire.AppendVarint(body, protowire.EncodeBool(letter.IsAnswer))
+		body = protowire.AppendBytes(body, letter.Body)
+	}
+	unknown = protowire.AppendTag(unknown, lettersField, protowire.BytesType)
+	return protowire.AppendBytes(unknown, body)
+}
+
+// LettersIn returns what AppendLetters added, as far as that is well formed, and up to
+// seats.MaxLetters.
+func LettersIn(unknown []byte) (letters []seats.Letter) {
+	body, _ := find(unknown, lettersField)
+	for len(letters) < seats.MaxLetters {
+		peer, size := protowire.ConsumeVarint(body)
+		if size < 0 || size == len(body) {
+			break
+		}
+		text, textSize := protowire.ConsumeBytes(body[size+1:])
+		if textSize < 0 {
+			break
+		}
+		letters = append(letters, seats.Letter{Peer: peer, IsAnswer: body[size] != 0, Body: text})
+		body = body[size+1+textSize:]
+	}
+	return letters
 }
