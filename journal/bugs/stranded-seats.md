@@ -31,6 +31,10 @@ as dead in the choice if the coordinator hears them. The change still needs thei
 **Cost.** While it has three seats, a node does not allow for a notary with an old disk. A link that has been cut for 3 s causes a change of seats at each end,
 and perhaps another when it is mended.
 
+**What failed.** The storage simulator then called three clones wrongly evicted. Its judge had taken a copy for intact once all its notaries had answered, which
+used to include the node that was cut off from it and held the original's last stamp. The first correction looked at that node's disk, where the stamp need not be yet, and the second
+checked it with the wrong secret.
+
 **What is left.** A change waits for the roll, and so does a node that loses most of its notaries together with most of the roll's keepers, as when three
 of five nodes in different racks die at once. P8 assumes that away.
 

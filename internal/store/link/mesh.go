@@ -292,6 +292,16 @@ func (m *Mesh) Stamp() incarnation.Stamp {
 	return m.stamp
 }
 
+// LastStampOf returns the last stamp that another node has sent, which is zero if there is none.
+func (m *Mesh) LastStampOf(node uint64) incarnation.Stamp {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers[node]; p != nil {
+		return p.record.Last
+	}
+	return m.Records[node].Last
+}
+
 // Unsaved visits the records of other nodes that have changed since the last call.
 func (m *Mesh) Unsaved(visit func(node uint64, memory incarnation.PeerRecord)) {
 	m.mu.Lock()
