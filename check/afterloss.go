@@ -132,11 +132,13 @@ func meetStranger(l *lab) {
 		l.command(5*second, fmt.Sprint("node remove --yes ", ids[4]))
 		return l.clientsLack(since)
 	})
+	l.removeNode(ids[4])
 	l.settle()
 }
 
 // returnRemovedNode restores a backup from before a dead node was removed. The roll must keep
-// the removal, so that machine joins as a new node. It then leads, and the clients must use it.
+// the removal, so that disk is refused. The machine then joins empty and leads, and the clients
+// must use it.
 func returnRemovedNode(l *lab) {
 	stores := l.shuffled(l.stores)
 	m := stores[0]
@@ -150,9 +152,11 @@ func returnRemovedNode(l *lab) {
 	l.restoreFrom(backup)
 	m.excuse()
 	m.start()
+	l.compare(kindKept, l.now(), "whether a removed node is refused after a restore",
+		m.hasRefused(20*second), true)
+	m.wipe()
+	m.start()
 	l.settleStores()
-	l.compare(kindKept, l.now(), "whether a restore lets a removed node return",
-		l.nodeID(m) == id, false)
 	l.gather(func(int) []*machine { return stores[:3] })
 	l.leadFrom(l.nodeID(m))
 	l.awaitServed("txn")
@@ -228,4 +232,14 @@ func recoverWithOldRoutes(l *lab) {
 	each(l.stores, (*machine).resume)
 	each(members[1:], (*machine).start)
 	l.settle()
+}
+
+// removeNode removes a dead node, unless its replicas have left it already.
+func (l *lab) removeNode(id uint64) {
+	l.await("removing a node", func() string {
+		if l.rangesLack() != "" && !l.operate(stuckAfter, "node remove --yes %d", id) {
+			return "it is refused"
+		}
+		return ""
+	})
 }

@@ -319,6 +319,7 @@ func restoreBesideUnmountedNode(l *lab) {
 	disk := m.disk
 	m.powerOff()
 	l.restoreFrom(backup)
+	l.insist("pause") // Or the node is removed, once its replicas have been replaced.
 	m.wipe()
 	m.start()
 	l.hold(5*second, fmt.Sprint("the machine has joined again, as node ", l.nodeID(m)))

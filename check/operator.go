@@ -273,7 +273,10 @@ func restoreAmidDrain(l *lab) {
 	l.compare(kindSuccess, sent, "whether drain succeeds for a node that has all its replicas",
 		<-succeeded, false)
 	m.resume()
+	l.compare(kindKept, l.now(), "whether a drain outlasts a restore",
+		strings.Contains(l.policy(), fmt.Sprint(id, " draining")), true)
+	l.insist("drain --cancel %d", id)
 	l.settleStores()
-	l.compare(kindKept, l.now(), "the ID of a node whose drain was forgotten", l.nodeID(m), id)
+	l.compare(kindKept, l.now(), "the ID of a node whose drain was cancelled", l.nodeID(m), id)
 	l.insist("resume")
 }

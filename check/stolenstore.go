@@ -24,11 +24,15 @@ const (
 	fieldNode         = 7002
 	fieldPack         = 7004
 	fieldJoin         = 7005
+	fieldLevel        = 7012
 	fieldCorroborates = 7101
 	fieldAnswers      = 7104
 	fieldClaim        = 7301
 	fieldStamp        = 7304
 )
+
+// readsLevel says that a node reads format level 2, without which it is refused.
+var readsLevel = tuple(fieldLevel, 2)
 
 func tuple(field protowire.Number, values ...uint64) []byte {
 	var packed []byte
@@ -54,6 +58,7 @@ func isGranted(answer pdAnswer, err error) bool {
 
 func (t storeThief) register(ctx context.Context, id uint64, addr string, more ...[]byte) bool {
 	store := &metapb.Store{Id: id, Address: addr, XXX_unrecognized: tuple(fieldCorroborates)}
+	more = append(more, readsLevel)
 	return isGranted(t.server.PutStore(ctx, &pdpb.PutStoreRequest{
 		Header: t.header, Store: store, XXX_unrecognized: slices.Concat(more...)}))
 }
@@ -74,7 +79,8 @@ func (t storeThief) speakFor(ctx context.Context, id uint64, addr string) map[st
 	accepted["a registration"] = t.register(ctx, id, addr)
 	accepted["a later incarnation"] = t.register(ctx, id, addr, tuple(fieldClaim, 1, number, run))
 	accepted["a later stamp"] = isGranted(t.server.StoreHeartbeat(ctx, &pdpb.StoreHeartbeatRequest{
-		Header: t.header, Stats: stats, XXX_unrecognized: nest(stamp, fieldStamp)}))
+		Header: t.header, Stats: stats,
+		XXX_unrecognized: slices.Concat(nest(stamp, fieldStamp), readsLevel)}))
 	accepted["a shutdown"] = t.register(ctx, id, addr,
 		tuple(fieldClaim, 1, number, run, 0, 1<<40), nest(stamp, fieldStamp))
 	accepted["a restart"] = t.register(ctx, id, addr, tuple(fieldClaim, 0, 0, run+1, number))
@@ -86,7 +92,8 @@ func (t storeThief) replace(ctx context.Context, id uint64, addr string) bool {
 	fresh, err := t.server.AllocID(ctx, &pdpb.AllocIDRequest{Header: t.header})
 	store := &metapb.Store{Id: fresh.GetId(), Address: addr, XXX_unrecognized: tuple(fieldJoin, id)}
 	return isGranted(fresh, err) && isGranted(t.server.PutStore(ctx, &pdpb.PutStoreRequest{
-		Header: t.header, Store: store, XXX_unrecognized: tuple(fieldClaim, 0, 0, fresh.Id)}))
+		Header: t.header, Store: store,
+		XXX_unrecognized: slices.Concat(tuple(fieldClaim, 0, 0, fresh.Id), readsLevel)}))
 }
 
 // falseRoutes returns reports that would each take over the keys of a range.

@@ -16,9 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/health"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client"
@@ -128,14 +125,13 @@ func lieToClient(l *lab) {
 	robbed.kill()
 	own, err := l.tlsConfig(robbed.name).GetClientCertificate(nil)
 	must(err)
-	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{*own}})))
+	server := grpc.NewServer()
 	tikvpb.RegisterTikvServer(server, thief)
-	grpc_health_v1.RegisterHealthServer(server, health.NewServer())
-	go server.Serve(robbed.listen())
+	config := &tls.Config{Certificates: []tls.Certificate{*own}}
+	go server.Serve(tls.NewListener(robbed.listen(), config))
 
 	read := func(keys ...[]byte) []byte {
-		ctx, cancel := context.WithTimeout(l.load, second)
+		ctx, cancel := context.WithTimeout(l.load, longestStall) // It may try a paused peer first.
 		defer cancel()
 		value, _ := readLast(ctx, snapshot, keys...)
 		return value

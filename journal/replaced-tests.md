@@ -839,7 +839,8 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | `stock-outage`, `outage-bystanders` | `client-outage` and the same name: writes with reserved timestamps, and reads of `client/txn`. Two bystanders fail instead of three. |
 | `reused-snapshots`, `late-copies`, `scans`, `thief-replies`, `deleted-primaries`, `limits` | The same scenes through `client/txn`, which has no snapshot that can be moved. |
 | `status`, `long-outage`, `restore-dead-node` | Stricter: ranges must now serve where they had to stop or could wait. |
-| `returned-node` | The removal must outlast the restore. |
+| `returned-node`, `drain-and-restore` | The removal, or the drain, must outlast the restore. |
+| `restore-unmounted` | It pauses the planner, which now knows the absent node, and would replace and remove it. |
 | `restore-old-rebuild` | `restore` must refuse while only the pair that was given up answers. The old scene, in which the survivor stays away, is `restore-no-witness`. |
 | `control` | IDs no longer repeat after a rollback, so two rival clusters repeat them. |
 | `unreadable-values` | The old value is read from a snapshot, by each kind of read, with no stall. |
