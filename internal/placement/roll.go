@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func (l *Leader) AwaitRoll(ctx context.Context) error {
 	if l.settler == nil {
 		return nil
 	}
-	return l.asNotLeader(ctx, l.settler.Await(ctx, l.fence))
+	return l.waitedForRoll(ctx, l.settler.Await(ctx, l.fence))
 }
 
 // AwaitDurable returns once the members cannot recover by themselves without all that has been
@@ -56,7 +57,19 @@ func (l *Leader) AwaitDurable(ctx context.Context) error {
 	if l.settler == nil {
 		return nil
 	}
-	return l.asNotLeader(ctx, l.settler.AwaitDurable(ctx, l.fence))
+	return l.waitedForRoll(ctx, l.settler.AwaitDurable(ctx, l.fence))
+}
+
+// ErrKeepersAway says that a caller's time ran out while it waited for the roll.
+var ErrKeepersAway = errors.New("too few storage nodes have stored the latest roll, so a recovery " +
+	"could still undo what this call has changed: start those that are down, or remove each one " +
+	"that is lost")
+
+func (l *Leader) waitedForRoll(ctx context.Context, err error) error {
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("%w (%w)", ErrKeepersAway, err)
+	}
+	return l.asNotLeader(ctx, err)
 }
 
 // decide is change for what a client or an operator is told is saved, and nobody would send again.

@@ -62,4 +62,10 @@ func TestWhatARecoveryMustNotForgetWaitsForTheRoll(t *testing.T) {
 		g.keepersAreAway.Store(false)
 		labtest.Must(t, act())
 	}
+	g.keepersAreAway.Store(true)
+	late, cancel := context.WithTimeout(g.ctx, 0)
+	defer cancel()
+	if err := l.AwaitDurable(late); !errors.Is(err, placement.ErrKeepersAway) {
+		t.Errorf("a wait for the keepers ends with: %v", err)
+	}
 }

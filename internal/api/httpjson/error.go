@@ -84,7 +84,9 @@ func StatusOf(err error) int {
 // WriteError sends err as the answer.
 func WriteError(w http.ResponseWriter, err error) {
 	status := StatusOf(err)
-	if _, worded := errors.AsType[*Error](err); !worded && status == http.StatusBadGateway {
+	_, worded := errors.AsType[*Error](err)
+	worded = worded || errors.Is(err, placement.ErrKeepersAway)
+	if !worded && status == http.StatusBadGateway {
 		err = fmt.Errorf("the leader lost its majority during the call (%w): "+
 			"a change may or may not have been made, so check its effect before you repeat it", err)
 	}
