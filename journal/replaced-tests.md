@@ -689,7 +689,8 @@ A second model has read the table, and the tests in `own_secret_test.go`. It fou
 `TestAMemberThatIsPutBackWithItsMemoryLosesNoCommit` was marked as a known bug, and demanded what [no server can do](bugs/memory-rolled-back.md).
 Its successors in `internal/lab/sim/groupsim` are `TestAMemberThatIsPutBackWithItsMemoryRepeatsNoTimestampIDOrFence`, which also puts the
 clocks back, and `TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack`. `TestAProcessWhoseVMIsPutBackExitsAndStartsAsAfterAReboot` has the case in which
-no commit is lost. This change has had no second reader.
+no commit is lost. A second reader, a model, finds the successors as strict about timestamps, IDs and fences. They had dropped one case, in which the
+member's process restarts, and that [hid a bug](bugs/restart-hides-terms.md).
 
 ## Changes that came with refusing raw writes
 
@@ -723,8 +724,9 @@ timeout or seed was changed. "The refusal" is `TestAWriteWithoutATimestampIsRefu
 | The check's scenario `bad-backups` finds the secret in a member's certificate as its control, and not in the log. | It now also demands that the log lacks it. |
 ## Small groups
 
-[small-groups](small-groups.md) gives up the unattended reboot of one or two voters. These tests demanded it, or tested what was deleted. The
-changes have had no second reader.
+[small-groups](small-groups.md) gives up the unattended reboot of one or two voters. These tests demanded it, or tested what was deleted. A second
+reader, a model, compared the changes in `groupsim` with release 0.1.1. They are as strict about wrong answers, and weaker only in the service that was given up. But
+`TestAnOnlyVoterStopsWhenAMemberThatItNeverKnewCalls` excuses a harm that the promises did not name, and they now do. The changes in `drill` and `safety` were not compared.
 
 | test | change, or successor |
 |---|---|
@@ -813,7 +815,8 @@ strict. [ban-check](ban-check.md) has the design.
 | `TestSixNodesServeDirectRawClientsThroughAnOutage` is now `TestSixNodesServeThroughAnOutage`. | Only its name has changed. |
 ## Changes that came with the roll
 
-No second reader has checked these yet. No limit, timeout or seed was changed.
+No limit, timeout or seed was changed. A second reader, a model, finds the changes in `groupsim` and torture as strict. **The move to format level 1 was not.** Of 16 such tests
+that it ran at level 2, four showed a wrong answer once the only survivor of a rebuild had been named as switched off ([the runs](runs/second-reading-of-members.md)).
 
 | change | why, and what succeeds it |
 |---|---|

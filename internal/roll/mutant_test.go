@@ -17,6 +17,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		rollGo        = "internal/roll/roll.go"
 		publisherGo   = "internal/roll/publisher.go"
 		horizonGo     = "internal/consensus/leadership/horizon.go"
+		floorGo       = "internal/consensus/leadership/floor.go"
 		surveyGo      = "internal/consensus/recovery/roll.go"
 		switchedOffGo = "internal/consensus/recovery/switchedoff.go"
 		unattendedGo  = "internal/consensus/recovery/unattended.go"
@@ -76,6 +77,10 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			"horizon.Voters = horizonOf(next).Voters"},
 		{"a roll that nobody kept binds", inSim, "TestARollThatNoKeeper", "has recovered beside",
 			surveyGo, " && len(rolls) > 0\n\treturn", "\nreturn"},
+		{"any old log ends the reserve", inSim, "TestTheReserveOutlastsSeconds", "no answer",
+			floorGo, "millis = n.ceilingClock(millis)", ""},
+		{"no old log ends the reserve", inSim, "TestARollbackIntoTheReserve", `P\d`,
+			floorGo, "!restarted && n.floorEndsReserve() && n.everyMemberFollows() {", "true {"},
 		{"one zone has most keepers", inSim, "TestTimestampsOutlastTheLargest", "no answer",
 			"internal/roll/keepers.go", "range outlastingAnyPlace(chosen)", "range chosen"},
 		{"a thief's labels drop keepers", inRoll, "TestAThiefsLabels", "the thief has",

@@ -10,7 +10,7 @@ reserve beside a recovered one. Clients got timestamps that went back by 10 s. T
 3. A member recovered with the keepers. It was then started on an empty disk beside the other two, which had stopped at the horizon and now went on.
 4. A group of one grew to three while the keepers were away, and a copy of its first disk recovered with no operator.
 
-**Found by** a second reading, by a model. Real processes were not used to show it.
+**Found by** a second reading, by a model. The third way was also shown on real processes, where a timestamp went back by 12 s.
 
 **Cause.** The old group took "I hear c" for "c has not begun a recovery", and the recovery took "c has promised" for "the old group no longer hears c".
 Both went by the name, which two machines can have. The Spin model has one process for each name, and the roll's storms copied no member.

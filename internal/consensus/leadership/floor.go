@@ -1,6 +1,9 @@
 package leadership
 
 import (
+	"slices"
+	"time"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/client/timestamp"
@@ -33,6 +36,8 @@ const (
 	// A ceiling that is far ahead of the clock, as after a recovery, creeps on by under 1 ms in
 	// every creepDivisor ms. That is room for 26 million timestamps a second, or ten failovers.
 	creepDivisor = 10
+	// everyMemberWait outlasts the pings by which members find each other after a partition.
+	everyMemberWait = time.Second
 )
 
 // IDFloorAt is the floor for IDs at a time in Unix milliseconds.
@@ -54,9 +59,39 @@ func (n *Node) takeFloors(restarted bool) {
 	n.leading.idFloor = IDFloorAt(millis)
 	if restarted || n.logIsOld() || n.termIsFloor() {
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
-		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
 		n.leading.idFloor = IDFloorAt(millis + FloorMarginMillis)
+		if !restarted && n.floorEndsReserve() && n.everyMemberFollows() {
+			millis = n.ceilingClock(millis)
+		}
+		n.floor = max(oracle.CeilingAbove(0, millis), timestamp.At(crept))
 	}
+}
+
+// floorEndsReserve says that the age of the log alone calls for a floor, and that one from the time
+// would stop timestamps until the roll is renewed (horizon.go).
+func (n *Node) floorEndsReserve() bool {
+	millis := n.clock.Millis(n.Now)
+	return n.logIsOld() && !n.termIsFloor() && !n.regrouped && n.ceilingClock(millis) < millis &&
+		len(n.state.Members) >= leastForReserve
+}
+
+// everyMemberFollows says that all have applied this term's first entry. A member that knew of a
+// later horizon could not have done so, and therefore no ceiling has followed the clock past this
+// log's.
+func (n *Node) everyMemberFollows() bool {
+	return !slices.ContainsFunc(n.state.Members, func(m Member) bool {
+		if m.Name == n.self.Name {
+			return false
+		}
+		p := n.peer(m.ID())
+		return p == nil || !n.admitted(p) || p.last.Applied != n.state.position()
+	})
+}
+
+// awaitsEveryMember holds the opening of a term back for a moment, if that may save the reserve.
+func (n *Node) awaitsEveryMember() bool {
+	return n.clock.Running() && n.floorEndsReserve() && !n.everyMemberFollows() &&
+		n.Now-n.leading.electedAt < everyMemberWait
 }
 
 func (n *Node) logIsOld() bool { return n.clock.Millis(n.Now)-n.state.ClockMillis > oldLogMillis }

@@ -160,13 +160,15 @@ func (n *Node) judgeClocks() {
 	}
 }
 
-// mayHaveForgottenTerms is for the member that kept the time, if it is the one that is elected. It
-// says that the log is old, and that a voter is behind. That voter may have been put back, and have
-// forgotten terms that storage nodes have seen.
-func (n *Node) mayHaveForgottenTerms() bool {
+// mayHaveForgottenTerms says that the log is old, and that a voter is behind, or has restarted and
+// so keeps no time. That voter may have been put back, and have forgotten terms that storage nodes
+// have seen. If all have restarted, no member could show that.
+func (n *Node) mayHaveForgottenTerms(restarted bool) bool {
 	isBehind := func(p *peer) bool {
-		lagMillis := n.clock.Millis(p.heardAt) - p.last.KeptMillis
-		return n.up(p) && p.last.KeptMillis != 0 && lagMillis > maxClockLagMillis
+		if restarted {
+			return n.up(p) && p.last.KeptMillis != 0
+		}
+		return n.up(p) && n.clock.Millis(p.heardAt)-p.last.KeptMillis > maxClockLagMillis
 	}
 	return n.logIsOld() && !n.termIsFloor() && slices.ContainsFunc(n.otherVoters(), isBehind)
 }

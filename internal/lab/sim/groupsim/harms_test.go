@@ -16,7 +16,7 @@ var harms = map[string][]string{
 	`P\d: `: {
 		"ceiling-does-not-creep",
 		"forgotten-terms", "overrule-by-old-answers", "steer-in-a-dispute", "support-a-slow-leader",
-		"removed-member-overlooked",
+		"removed-member-overlooked", "restart-hides-terms",
 		"copy-regroups-alone", "founder-regroups-alone", "third-not-asked",
 		"open-in-a-dispute", "support-for-ever",
 		"lacking-vote-leaves-no-list",

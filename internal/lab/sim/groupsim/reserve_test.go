@@ -153,3 +153,40 @@ func TestARollThatNoKeeperHasSeenStopsNoOldMajority(t *testing.T) {
 		}
 	})
 }
+
+// The next leader's log is old, so it would take a floor from the time, which is beyond the horizon.
+func TestTheReserveOutlastsSecondsWithoutALeader(t *testing.T) {
+	playWithRoll(t, 3, 3, func(s scene) {
+		a, b, _ := s.three()
+		setDown(true, s.keepers...)
+		s.Run(45 * time.Second)
+		s.Isolate(a)
+		s.Isolate(b)
+		s.Run(5 * time.Second)
+		term := s.checker.newest.Term
+		s.Heal()
+		s.mustServe(3 * time.Second)
+		if s.checker.newest.Term == term {
+			t.Fatal("there was no election, so this shows nothing")
+		}
+	})
+}
+
+// Members a and b renew the roll while c is cut off, and a handover puts timestamps 3 s ahead. Then
+// a dies, and b is put back with its marker to a time in the reserve.
+func TestARollbackIntoTheReserveKeepsTheOrder(t *testing.T) {
+	playWithRoll(t, 3, 3, func(s scene) {
+		a, b, c := s.three()
+		setDown(true, s.keepers...)
+		s.Run(45 * time.Second)
+		old := b.SaveDisk()
+		s.Run(time.Second)
+		s.Isolate(c)
+		setDown(false, s.keepers...)
+		s.Run(8 * time.Second)
+		s.handOver(b)
+		s.mustServe(time.Second)
+		s.putBackWithMarker(b, old, a)
+		s.mustServe(4 * time.Second)
+	})
+}

@@ -237,3 +237,39 @@ func TestAMemberThatHearsOfItsOwnFutureRejoins(t *testing.T) {
 		s.mustAllVoteIn(1)
 	})
 }
+
+// The process of b is restarted after its machine was put back, so it tells no time at all. Either
+// it or c may be elected.
+func TestAMemberThatIsPutBackAndRestartedRepeatsNoFence(t *testing.T) {
+	for _, lags := range []bool{false, true} {
+		play(t, 3, func(s scene) {
+			a, b, c := s.three()
+			old := b.SaveDisk()
+			if lags {
+				s.Run(time.Second)
+			}
+			s.Isolate(c)
+			s.Run(time.Second)
+			if !lags {
+				old = b.SaveDisk()
+			}
+			s.Run(3 * time.Second)
+			s.handOver(b)
+			s.mustServe(time.Second)
+			s.putBackWithMarker(b, old, a)
+			s.mustServe(2 * time.Second)
+		})
+	}
+}
+
+// putBackWithMarker lets one member die, and restarts another on an old disk with its old marker.
+func (s scene) putBackWithMarker(m *Member, old leadership.Log, dead *Member) {
+	dead.Kill()
+	m.PutBackDisk(old)
+	m.marker = old.Stamp
+	m.Start()
+	// The entries since the snapshot are lost, which nothing can prevent.
+	s.watch = func(*Member, leadership.Ready) { clear(s.checker.log) }
+	clear(s.checker.log)
+	s.Heal()
+}
