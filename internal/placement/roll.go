@@ -61,9 +61,9 @@ func (l *Leader) AwaitDurable(ctx context.Context) error {
 }
 
 // ErrKeepersAway says that a caller's time ran out while it waited for the roll.
-var ErrKeepersAway = errors.New("too few storage nodes have stored the latest roll, so a recovery " +
-	"could still undo what this call has changed: start those that are down, or remove each one " +
-	"that is lost")
+var ErrKeepersAway = errors.New("too few storage nodes have stored the latest roll, so a " +
+	"recovery could still undo what this call has changed: start those that are down, or remove " +
+	"each one that is lost")
 
 func (l *Leader) waitedForRoll(ctx context.Context, err error) error {
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {

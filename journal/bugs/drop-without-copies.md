@@ -1,6 +1,6 @@
 # drop-without-copies: `meridian raw drop` deletes raw keys whose copies are gone
 
-**Status:** fixed before any release had the command.
+**Status:** fixed. That was before any release had the command.
 
 **How it showed.** Raw keys were converted, and most of the copies were then deleted, which is also what `range recover` does to a range that
 has lost all its replicas. The drop deleted every raw key, and so the last copy of those.

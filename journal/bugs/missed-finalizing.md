@@ -1,6 +1,6 @@
 # missed-finalizing: a member that was cut off at finalizing keeps gateways on the shared secret
 
-**Status:** fixed for one such member.
+**Status:** fixed. That holds for one such member.
 
 **How it showed.** Under TLS, a follower was cut off from the other members just before `meridian upgrade finalize`, which succeeded. A thief had read the
 shared secret with an admin's certificate, since revoked, and had a relay's. It led a new gateway's tunnels to that follower, and the gateway took a forged, old timestamp.

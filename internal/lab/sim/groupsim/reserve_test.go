@@ -154,7 +154,7 @@ func TestARollThatNoKeeperHasSeenStopsNoOldMajority(t *testing.T) {
 	})
 }
 
-// The next leader's log is old, so it would take a floor from the time, which is beyond the horizon.
+// The next leader's log is old, and a floor from the time would be beyond the horizon.
 func TestTheReserveOutlastsSecondsWithoutALeader(t *testing.T) {
 	playWithRoll(t, 3, 3, func(s scene) {
 		a, b, _ := s.three()
