@@ -826,6 +826,7 @@ that it ran at level 2, four showed a wrong answer once the only survivor of a r
 | The marked `TestARestoreThatReachesNoWitnessOfARebuildLosesNoWrite` requires both refusals, switches the old nodes off, and restores with the new one. | Its old steps are now refused twice. It still demands that the rebuilt value is read after the old nodes have returned. |
 | With storage nodes, torture's `forgotten-majority` and `old-member-meets-stale` confirm a change of settings while one member is cut off. | They still demand silence. Survivors that lack nothing but ceilings now rightly recover by themselves. |
 | `TestStatusNamesTheMemberThatIsAwaitedAndTheCommandThatEndsTheWait` requires that the printed command asks for `--switched-off c`, and then gives it. | A command that could be pasted with that flag in it would give the operator's word unread. |
+| `TestAGroupIsRecoveredFromItsStalestMember` demands a refusal, and then names the lost members. `TestASecuredGroupIsRecoveredByAnAdminOnly` names them too. | The first one's survivor has rebooted, and [could be a copy](bugs/reserve-by-name.md). The second may lose them before the first roll is stored. Nobody but their author has read these changes. |
 | The marked `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` starts the nodes before the restore, and names the lost one. | The command now refuses to run without the keepers. The test no longer allows `node remove`. |
 
 ## The promise check

@@ -25,7 +25,7 @@ Four gave a stale read, or had two groups acknowledge a write: `TestASuspendedPa
 | Seeds from 77,000,000, before these fixes: 3,000 storms, 750 hard storms and 60 storms of the roll | No violation |
 | 150 storms of the roll with a copied member, clean stops, one wrong wall clock and automatic recoveries, after the first fix | No violation. A shorter form is `TestRollStormsWithACopy`. |
 | A true snapshot of the leader or a follower, 3 s or 45 s old, with no roll, with one, and in the reserve, beside a third member that runs, is dead or was cut off | In order, but for the leader that is back within a second. In the reserve the group then stops. |
-| Real: all storage nodes stopped for 100 s, a handover, and the leader killed and started again | Timestamps went on, but for 1 s at the handover, and while the leader was away. |
+| Real: all storage nodes stopped for 100 s, a handover, the leader killed and started again, and a restart of each member | After the fixes timestamps went on, but for about 1 s at each change, and while a member was away. |
 | Real: everything rebooted, and started after 50 s | Served, and in order |
 | Real: racks of 3, 1 and 1 nodes, of which the first dies with a member, after the fix | Timestamps went on for the 50 s watched. |
 | Real: six nodes of nine are drained, and 25 s later killed with a member | Timestamps went on for the 45 s watched. |

@@ -311,6 +311,9 @@ func TestAGroupIsRecoveredFromItsStalestMember(t *testing.T) {
 		}
 		return nil
 	})
+	// A survivor that has rebooted could be a copy, beside a whole group.
+	mustFail(t, "--switched-off b,c", recovering...)
+	recovering = append(recovering, "--switched-off", "b,c")
 	mustFail(t, "Not guaranteed", recovering...)
 	plan := planOf(t, mustRun(t, append(recovering, "--yes", "--json")...))
 	if plan.Nodes != 3 || plan.ID <= oldID {
@@ -341,7 +344,7 @@ func TestASecuredGroupIsRecoveredByAnAdminOnly(t *testing.T) {
 		"--certs", c.Certs(trust.Gateway))
 	plan := planOf(t,
 		operate(t, c, "recover", "--yes", "--json", "--addr", c.AddrFlag(),
-			"--stores", c.Stores[0].Addr))
+			"--stores", c.Stores[0].Addr, "--switched-off", "b,c"))
 	if plan.Nodes != 1 {
 		t.Errorf("the storage node was not heard: %+v", plan)
 	}
