@@ -4,6 +4,10 @@ package fastlane
 // cannot reach the leader, or a majority, gets timestamps through a member that can.
 const FeatureDetours Features = 1 << 1
 
+// FeatureLeaderClock says that each PollReply ends with a reading of the leader's clock. A member
+// offers it only if the Hello's serial has this bit too.
+const FeatureLeaderClock Features = 1 << 4
+
 // The body of a Detour is one word, like that of a Poll: the count in its low bits, above that the
 // number of hops that remain, and in its top bit whether the sender's requests are late already.
 const (

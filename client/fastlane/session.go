@@ -42,6 +42,8 @@ type Session struct {
 	WantsPass bool
 	// WantsCalls tells a frontend that the caller would like to make calls.
 	WantsCalls bool
+	// WantsLeaderClock tells a member that the caller reads the longer PollReply.
+	WantsLeaderClock bool
 	// Charge, if a frontend sets it before Welcome, hears of each change in the bytes that wait to
 	// be sent. It may close the connection.
 	Charge func(bytes int)
@@ -84,6 +86,7 @@ func Accept(conn net.Conn) (s *Session, frontend string, err error) {
 	}
 	s.WantsPass = Features(hello.Serial)&FeatureProofs != 0
 	s.WantsCalls = Features(hello.Serial)&FeatureCalls != 0
+	s.WantsLeaderClock = Features(hello.Serial)&FeatureLeaderClock != 0
 	if s.WantsCalls {
 		s.maxFrame = headerSize + MaxCall
 	}
@@ -106,9 +109,9 @@ func (s *Session) Welcome(cluster uint64) {
 func open(conn net.Conn, frontend string, wants Features) (s *Session, cluster uint64, err error) {
 	s = newSession(conn, maxFrontendFrame)
 	s.unsent = []byte(Magic)
-	hello := Frame{Kind: Hello, Body: []byte(frontend)}
+	hello := Frame{Kind: Hello, Serial: uint64(wants), Body: []byte(frontend)}
 	if frontend == "" {
-		hello.Serial = uint64(FeatureProofs | wants)
+		hello.Serial |= uint64(FeatureProofs)
 	}
 	s.Send(hello)
 	welcome, err := s.Read()

@@ -101,6 +101,8 @@ type Node struct {
 	// supportEnd is when this member's poll replies stop counting for another member's grants, if
 	// it has kept the time (timekeeping.go).
 	supportEnd time.Duration
+	// lastLed is the latest message that this member has heard from a leader (putback.go).
+	lastLed leadersMessage
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
 	floor timestamp.Timestamp
 	// regrouped says that this process has agreed to a regrouping, and applied no ceiling since.

@@ -67,6 +67,10 @@ type PollReply struct {
 	From    ID
 	Cluster uint64
 	Fence   Fence
+	// LeaderClock is a reading of the monotonic clock of the member that leads under Fence. In a
+	// grant it is the present one, and from a follower the latest that it has heard. It is zero if
+	// there is none, or if either end runs release 0.1.1.
+	LeaderClock time.Duration
 
 	// Granted says that the member leads, and has set the timestamps aside. Last and Voters mean
 	// something only if it is set.
@@ -122,6 +126,9 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 	if v.Granted && count > 0 {
 		v.Last, v.Granted = s.oracle.Take(count, s.clock.Millis(now))
 	}
+	if v.Granted {
+		v.LeaderClock = now
+	}
 	return v
 }
 
@@ -134,6 +141,9 @@ func (n *Node) currentServingState() *ServingState {
 			From:    n.hardState.Voter,
 			Cluster: n.state.Cluster,
 			Fence:   Fence{n.state.Generation, n.hardState.Term},
+		}
+		if n.lastLed.fence == s.reply.Fence {
+			s.reply.LeaderClock = n.lastLed.sent
 		}
 	}
 	if n.clock.Running() && !n.serving() {
@@ -186,6 +196,9 @@ type reportedFence struct {
 	from    ID
 	cluster uint64
 	fence   Fence
+	// leaderReached is a reading that the clock of that fence's leader had reached when the check
+	// began, or zero.
+	leaderReached time.Duration
 }
 
 // Reset forgets the replies, to count those to another poll.
@@ -194,13 +207,14 @@ func (t *QuorumTally) Reset() {
 	t.count = 0
 }
 
-// Add counts a reply. It returns the grant and true once a majority of the grant's voters has
-// reported no term above the grant's. Of two grants, the one with the later fence is kept.
-func (t *QuorumTally) Add(v *PollReply) (*PollReply, bool) {
+// Add counts a reply, which has come when the check is so old. It returns the grant and true once a
+// majority of the grant's voters has reported no term above the grant's, and nothing from its
+// leader's future. Of two grants, the one with the later fence is kept.
+func (t *QuorumTally) Add(v *PollReply, age time.Duration) (*PollReply, bool) {
 	if v.From == 0 || t.count == len(t.heard) {
 		return nil, false
 	}
-	t.heard[t.count] = reportedFence{v.From, v.Cluster, v.Fence}
+	t.heard[t.count] = reportedFence{v.From, v.Cluster, v.Fence, leaderReached(v, age)}
 	t.count++
 	if v.Granted && (!t.grant.Granted || v.Fence.Compare(t.grant.Fence) > 0) {
 		t.grant = *v
@@ -212,7 +226,7 @@ func (t *QuorumTally) Add(v *PollReply) (*PollReply, bool) {
 	supporters := 0
 	for _, id := range t.grant.Voters[:voters] {
 		if slices.ContainsFunc(t.heard[:t.count], func(w reportedFence) bool {
-			return w.from == id && w.supports(&t.grant)
+			return w.from == id && w.supports(&t.grant) && !w.heardFutureOf(&t.grant)
 		}) {
 			supporters++
 		}

@@ -29,9 +29,9 @@ func TestWhoseReplyCountsInAQuorumCheck(t *testing.T) {
 		"another generation":    {PollReply{From: 3, Cluster: 7, Fence: Fence{2, 1}}, false},
 	} {
 		var tally QuorumTally
-		tally.Add(&second)
-		tally.Add(&grant)
-		if _, confirmed := tally.Add(&c.third); confirmed != c.counts {
+		tally.Add(&second, 0)
+		tally.Add(&grant, 0)
+		if _, confirmed := tally.Add(&c.third, 0); confirmed != c.counts {
 			t.Errorf("%s: confirmed is %v", name, confirmed)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 //
 //  1. A follower's poll replies count only while it has lately heard a leader whose clock is not
 //     behind the time that it has kept itself (hearLeadersClock). So c confirms none of b's grants,
-//     from the moment that b wakes. This needs no change to a poll or its reply.
+//     from the moment that b wakes.
 //  2. A leader that has no majority without the members that are ahead of it takes their time, and
 //     ends its term (judgeClocks). If it does have such a majority, then one of those members has
 //     not been put back, so those that are ahead are wrong, and it overrules them.
@@ -23,6 +23,8 @@ import (
 // A member's kept time leaves out every jump of its monotonic clock, and is never ahead of its wall
 // clock. So a wrong member can move the group's time only if it is needed for a majority, and only
 // by as much as both of its clocks have gained by running fast while it was cut off.
+//
+// Rule 1 leaves out a follower that has heard b lead within the last second. putback.go covers it.
 //
 // These rules only add refusals and floors, so the argument in doc.go still uses no clock.
 // journal/members-time-floor.md has the designs that were weighed.

@@ -54,6 +54,10 @@
 // also needs the two majorities to overlap although members are added and removed. They do, because
 // the list of voters changes by one member at a time (leadership/membership.go).
 //
+// A leader that is put back with its memory has not been replaced, so no term gives it away. The
+// tally therefore also passes over a reply that tells of that leader's future
+// (leadership/putback.go).
+//
 // # A second problem: a frontend that cannot reach a majority
 //
 // A frontend that is cut off from the leader, or that reaches only one member, can finish no check,

@@ -285,7 +285,7 @@ func (p *Poller[T]) count(now time.Duration, c *poll[T], member string, v *leade
 		p.granter = member
 		p.grant = *v
 	}
-	grant, confirmed := c.tally.Add(v)
+	grant, confirmed := c.tally.Add(v, now-c.sentAt)
 	if !confirmed {
 		return
 	}

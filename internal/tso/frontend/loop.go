@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/tso/udp"
@@ -322,8 +321,7 @@ func (l *loop) readReplies() {
 		packet, f, ok := l.pollSocket.Received(i)
 		for _, link := range *l.links.Load() {
 			if session := link.Session(); ok && session != nil && session.Open(packet, &f) {
-				statement, tags := proof.SplitTags(f.Body)
-				if v, ok := parsePollReply(statement); ok && isReply(f.Kind) {
+				if v, tags, ok := parseReplyFrame(f, session.Features); ok {
 					l.takeReply(link, f.Kind, f.Serial, &v, tags)
 				}
 				break

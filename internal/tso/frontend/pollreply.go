@@ -3,7 +3,10 @@ package frontend
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
@@ -49,6 +52,35 @@ func parsePollReply(b []byte) (v leadership.PollReply, ok bool) {
 		}
 	}
 	return v, true
+}
+
+// appendLeaderClock ends a PollReply frame, for a session with these features. The reading comes
+// after the tags, and is no part of the statement that gateways verify.
+func appendLeaderClock(b []byte, v *leadership.PollReply, features fastlane.Features) []byte {
+	if features&fastlane.FeatureLeaderClock == 0 {
+		return b
+	}
+	return le.AppendUint64(b, uint64(v.LeaderClock))
+}
+
+// parseReplyFrame reads a whole PollReply or DetourResult, from a session with these features.
+func parseReplyFrame(
+	f fastlane.Frame, features fastlane.Features,
+) (v leadership.PollReply, tags []byte, ok bool) {
+	body := f.Body
+	var leaderClock time.Duration
+	if f.Kind == fastlane.PollReply && features&fastlane.FeatureLeaderClock != 0 {
+		end := len(body) - 8
+		if end < 0 {
+			return v, nil, false
+		}
+		leaderClock = time.Duration(le.Uint64(body[end:]))
+		body = body[:end]
+	}
+	statement, tags := proof.SplitTags(body)
+	v, ok = parsePollReply(statement)
+	v.LeaderClock = leaderClock
+	return v, tags, ok && isReply(f.Kind)
 }
 
 // isCurrentGeneration records a reply's generation, and returns false if a later one has been seen.

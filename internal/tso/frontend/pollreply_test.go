@@ -2,9 +2,39 @@ package frontend
 
 import (
 	"testing"
+	"time"
 
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
+
+func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
+	grant := leadership.PollReply{From: 1, Granted: true, Last: 5, Voters: leadership.Voters{1, 2}}
+	grant.LeaderClock = time.Minute + 1
+	follower := leadership.PollReply{From: 2, LeaderClock: time.Hour}
+	issuer := proof.NewIssuer([proof.SecretSize]byte{}, 0, 0)
+	for _, sent := range []leadership.PollReply{grant, follower} {
+		for _, features := range []fastlane.Features{0, fastlane.FeatureLeaderClock} {
+			for claims := range 3 {
+				body := appendPollReply(nil, &sent)
+				if claims > 0 {
+					body = issuer.AppendTags(body, proof.Polled, make([]byte, claims*proof.ClaimSize))
+				}
+				body = appendLeaderClock(body, &sent, features)
+				want := sent
+				if features == 0 {
+					want.LeaderClock = 0
+				}
+				frame := fastlane.Frame{Kind: fastlane.PollReply, Body: body}
+				got, tags, ok := parseReplyFrame(frame, features)
+				if !ok || got != want || len(tags) != claims*proof.TagSize {
+					t.Errorf("features %b, %d claims: got %+v and tags %x", features, claims, got, tags)
+				}
+			}
+		}
+	}
+}
 
 func FuzzPollReply(f *testing.F) {
 	f.Add(appendPollReply(nil, &leadership.PollReply{From: 1, Cluster: 2}))
@@ -21,9 +51,12 @@ func FuzzPollReply(f *testing.F) {
 		Voters:  leadership.Voters{1, 1, 2},
 	}))
 	f.Fuzz(func(t *testing.T, body []byte) {
+		frame := fastlane.Frame{Kind: fastlane.PollReply, Body: body}
+		parseReplyFrame(frame, fastlane.FeatureLeaderClock) // It must not panic.
 		v, ok := parsePollReply(body)
 		var tally leadership.QuorumTally
-		if _, confirmed := tally.Add(&v); confirmed && (!ok || !v.Granted || v.Voters.Len() != 1) {
+		_, confirmed := tally.Add(&v, 0)
+		if confirmed && (!ok || !v.Granted || v.Voters.Len() != 1) {
 			t.Fatalf("%+v is a majority on its own", v)
 		}
 	})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
-	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/udp"
 )
@@ -302,8 +301,7 @@ func (l *loop) receive(link *fastlane.Link, f fastlane.Frame) {
 	takesRosters := fe.config.Member == nil && l == fe.loops[0]
 	switch {
 	case isReply(f.Kind):
-		statement, tags := proof.SplitTags(f.Body)
-		if v, ok := parsePollReply(statement); ok {
+		if v, tags, ok := parseReplyFrame(f, link.Opened().Features); ok {
 			tags = slices.Clone(tags)
 			l.inbox.post(event{link: link, kind: f.Kind, serial: f.Serial, reply: &v, tags: tags})
 		}

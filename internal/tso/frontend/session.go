@@ -174,7 +174,8 @@ func (fe *Frontend) answerPoll(
 		s.loop.counters.refused.Add(1)
 		return nil
 	}
-	return fe.appendReply(body, proof.Polled, new(state.ReplyToPoll(now, count)), claims)
+	reply := state.ReplyToPoll(now, count)
+	return appendLeaderClock(fe.appendReply(body, proof.Polled, &reply, claims), &reply, s.Features)
 }
 
 // Serve takes sessions from the listener for fastlane.Magic, until that is closed.
@@ -216,6 +217,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		s.Features |= fastlane.FeaturePacing | fastlane.FeatureDetours
 		if fe.config.Identity != nil {
 			s.Features |= fastlane.FeatureProofs
+		}
+		if s.WantsLeaderClock {
+			s.Features |= fastlane.FeatureLeaderClock
 		}
 		if s.WantsPass {
 			s.Pass = fe.newPass()

@@ -29,6 +29,7 @@ type plainFrontend struct {
 	member  *Member
 	queue   *batch.Queue[request]
 	tallies [batch.Window]leadership.QuorumTally
+	askedAt [batch.Window]time.Duration
 	retryAt time.Duration
 	watch   leadership.PollWatch
 }
@@ -54,6 +55,7 @@ func (f *plainFrontend) ask() {
 	f.queue.Expire(now-holdTimeout, f.noteWait)
 	for q, ok := f.queue.Next(now); ok; q, ok = f.queue.Next(now) {
 		f.tallies[q.Serial%batch.Window].Reset()
+		f.askedAt[q.Serial%batch.Window] = now
 		for _, m := range w.machines() {
 			if m == f.member {
 				f.hear(q.Serial, m.serving.ReplyToPoll(now, q.Count))
@@ -119,7 +121,8 @@ func (f *plainFrontend) hear(serial uint64, v leadership.PollReply) {
 	if !f.queue.IsOpen(serial) {
 		return
 	}
-	if grant, confirmed := f.tallies[serial%batch.Window].Add(&v); confirmed {
+	age := f.monotonic() - f.askedAt[serial%batch.Window]
+	if grant, confirmed := f.tallies[serial%batch.Window].Add(&v, age); confirmed {
 		f.queue.Answer(f.monotonic(), serial, grant.Last,
 			func(r *request, last timestamp.Timestamp) {
 				if r.count == 0 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // A process cannot be copied, but a seed can be replayed. So a snapshot of a machine with its
@@ -71,6 +70,22 @@ func TestALeaderThatTakesOverASecondToPutBackKeepsTheOrder(t *testing.T) {
 }
 
 func TestALeaderThatIsPutBackWithinASecondKeepsTheOrder(t *testing.T) {
-	knownbug.Expect(t, "leader-put-back-quickly", "P1: frontend")
 	putLeaderBack(t, 300*time.Millisecond)
+}
+
+// With all three running, any stop is long enough for an election, so there is none. Every member's
+// frontend and the relay's keep asking.
+func TestALeaderThatIsPutBackWithoutAStopKeepsTheOrder(t *testing.T) {
+	for _, age := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second} {
+		for seed := range uint64(5) {
+			w, snapshot := replayedTwice(seed, func(w *World) { w.Run(time.Second) })
+			w.Run(age)
+			w.Leader().putBackTo(snapshot.Leader(), 0)
+			w.Run(2 * time.Second)
+			if v := w.Violations(); v != nil {
+				t.Fatalf("by %v, seed %d: %s", age, seed, strings.Join(v, "\n"))
+			}
+			scene{w, t}.mustServe(time.Second)
+		}
+	}
 }

@@ -1,0 +1,49 @@
+package leadership
+
+import "time"
+
+// A leader that is put back with its memory may run again while its followers still support it
+// (timekeeping.go). Their first message shows it its own future, but a poll can come sooner. So a
+// grant tells the leader's monotonic clock, and a follower's reply tells the latest reading of that
+// same clock that it has heard. A grant is made after its check began. If the leader's clock had
+// passed the grant's reading by then, it has gone back, and that reply does not support the grant.
+//
+// A follower may rightly hear a later reading while the check is under way, so the frontend allows
+// for the check's age. No two clocks are compared, and the group's clock plays no part, so neither
+// a wrong clock in a follower nor the horizon's reserve matters. If the leader's clock runs too
+// fast for that allowance, its own frontend still passes, and the others take detours through it.
+//
+// journal/bugs/leader-put-back-quickly.md works out how young a snapshot must be to escape.
+
+// maxAllowance keeps a reply that is very late from hiding a rollback. A check whose polls reach
+// the members further apart than this may have to be made again.
+const maxAllowance = 500 * time.Millisecond
+
+// leadersMessage says when the leader of a fence sent a message, by its own monotonic clock. A fence
+// has one leader, and does not outlast that process.
+type leadersMessage struct {
+	fence Fence
+	sent  time.Duration
+}
+
+// noteLeadersMessage keeps the latest message from the leader of this member's term.
+func (n *Node) noteLeadersMessage(h Header) {
+	fence := Fence{h.Generation, h.Term}
+	if h.LeaderMillis == 0 || fence != (Fence{n.state.Generation, n.hardState.Term}) {
+		return
+	}
+	if fence != n.lastLed.fence || h.Sent > n.lastLed.sent {
+		n.lastLed = leadersMessage{fence, h.Sent}
+	}
+}
+
+// leaderReached takes a reply's reading back to the start of its check. It allows for twice the
+// check's age, since the frontend's clock may be slower than the leader's.
+func leaderReached(v *PollReply, age time.Duration) time.Duration {
+	return max(v.LeaderClock-min(2*age, maxAllowance), 0)
+}
+
+// heardFutureOf says whether a reply shows that the grant's leader has been put back.
+func (w reportedFence) heardFutureOf(grant *PollReply) bool {
+	return w.leaderReached > grant.LeaderClock && grant.LeaderClock > 0 && w.fence == grant.Fence
+}
