@@ -2,8 +2,7 @@
 
 A member that was put back with its memory made timestamps go back by the age of the snapshot, in 40 seeds of 40. Now a follower
 confirms grants only while it has lately checked the leader's clock against the time that it has kept, and a leader that is behind takes
-that time and starts a new term above floors. No timestamp, ID or fence goes back in 135 runs of 27 kinds of rollback, and a poll is
-the same bytes as before.
+that time and starts a new term above floors. No timestamp, ID or fence goes back in 135 runs of 27 kinds of rollback.
 
 ## The problem
 
@@ -19,8 +18,8 @@ by the time, and the member that was cut off still knows the time.
 | Poll replies carry the time, and support no grant that is over 1 s behind it | no | It changes the reply, which is also the statement that gateways verify under TLS, so relays and gateways would have to negotiate it. And a grant's physical part may rightly stand still for half an hour, in the roll's reserve. |
 | **A follower's replies lapse 1 s after it last checked a leader's clock** | yes | It compares group clocks, so the reserve does not matter. Old relays and gateways are protected too. |
 
-The chosen design leaves one gap that the third would close: a leader that is put back and running within a second of its forgotten future's last
-message, with no election in between. The first message that it gets then shows it its own future, and it resigns, but a poll can come first.
+The chosen design left one gap: a leader that is put back and running within a second of its forgotten future's last
+message, with no election in between. [A variant of the third](bugs/leader-put-back-quickly.md) has closed it.
 
 ## One wrong clock
 
