@@ -28,7 +28,9 @@ that is 250 ms late, a snapshot can be 1.5 s old at the waking. This bound is wo
 
 Nothing is checked where the frontend, the leader or the follower runs release 0.1.1. A gateway cannot check it in a proof, so a dishonest relay could pass on such a grant.
 
-**What it costs.** BENCH
+**What it costs.** In alternating runs on a busy machine, `BenchmarkQuorumCheck` (two replies and their tally, with no sockets) took 48, 48 and 45 ns before, and 56, 61 and 65 ns after.
+A first version copied each reply in the tally's loop, and took 80 to 90 ns. The peak load was not run.
 
 **Tests.** `groupsim.TestALeaderThatIsPutBackWithinASecondKeepsTheOrder` failed before. `TestALeaderThatIsPutBackWithoutAStopKeepsTheOrder` takes the leader back by 0.1 to 3 s, and each test has a mutant.
-`leadership.TestAReplyFromTheLeadersFutureSupportsNoGrant` has the allowance. The Spin models have no clocks, and the rule only adds refusals, which they allow already.
+`leadership.TestAReplyFromTheLeadersFutureSupportsNoGrant` has the allowance, and `safety.TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack` the three kinds of real frontend.
+The Spin models have no clocks, and the rule only adds refusals, which they allow already.

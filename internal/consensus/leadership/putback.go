@@ -44,6 +44,6 @@ func leaderReached(v *PollReply, age time.Duration) time.Duration {
 }
 
 // heardFutureOf says whether a reply shows that the grant's leader has been put back.
-func (w reportedFence) heardFutureOf(grant *PollReply) bool {
+func (w *reportedFence) heardFutureOf(grant *PollReply) bool {
 	return w.leaderReached > grant.LeaderClock && grant.LeaderClock > 0 && w.fence == grant.Fence
 }

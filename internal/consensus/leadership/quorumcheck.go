@@ -225,10 +225,12 @@ func (t *QuorumTally) Add(v *PollReply, age time.Duration) (*PollReply, bool) {
 	voters := t.grant.Voters.Len()
 	supporters := 0
 	for _, id := range t.grant.Voters[:voters] {
-		if slices.ContainsFunc(t.heard[:t.count], func(w reportedFence) bool {
-			return w.from == id && w.supports(&t.grant) && !w.heardFutureOf(&t.grant)
-		}) {
-			supporters++
+		for i := range t.count {
+			w := &t.heard[i]
+			if w.from == id && w.supports(&t.grant) && !w.heardFutureOf(&t.grant) {
+				supporters++
+				break
+			}
 		}
 	}
 	return &t.grant, supporters >= majorityOf(voters)
@@ -236,7 +238,7 @@ func (t *QuorumTally) Add(v *PollReply, age time.Duration) (*PollReply, bool) {
 
 // supports accepts an earlier term too: a member that has yet to hear of the leader has not voted
 // for a successor either.
-func (w reportedFence) supports(grant *PollReply) bool {
+func (w *reportedFence) supports(grant *PollReply) bool {
 	return w.cluster == grant.Cluster && w.fence.Generation == grant.Fence.Generation &&
 		w.fence.Term <= grant.Fence.Term
 }
