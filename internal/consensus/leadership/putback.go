@@ -19,8 +19,8 @@ import "time"
 // the members further apart than this may have to be made again.
 const maxAllowance = 500 * time.Millisecond
 
-// leadersMessage says when the leader of a fence sent a message, by its own monotonic clock. A fence
-// has one leader, and does not outlast that process.
+// leadersMessage says when the leader of a fence sent a message, by its own monotonic clock. A
+// fence has one leader, and does not outlast that process.
 type leadersMessage struct {
 	fence Fence
 	sent  time.Duration

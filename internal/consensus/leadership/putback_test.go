@@ -8,7 +8,8 @@ import (
 )
 
 func TestAReplyFromTheLeadersFutureSupportsNoGrant(t *testing.T) {
-	const ms, now = time.Millisecond, time.Minute
+	const ms = time.Millisecond
+	const now = time.Minute
 	for name, c := range map[string]struct {
 		granted, heard, age time.Duration
 		term                uint64

@@ -19,7 +19,8 @@ func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
 			for claims := range 3 {
 				body := appendPollReply(nil, &sent)
 				if claims > 0 {
-					body = issuer.AppendTags(body, proof.Polled, make([]byte, claims*proof.ClaimSize))
+					claimed := make([]byte, claims*proof.ClaimSize)
+					body = issuer.AppendTags(body, proof.Polled, claimed)
 				}
 				body = appendLeaderClock(body, &sent, features)
 				want := sent
@@ -29,7 +30,7 @@ func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
 				frame := fastlane.Frame{Kind: fastlane.PollReply, Body: body}
 				got, tags, ok := parseReplyFrame(frame, features)
 				if !ok || got != want || len(tags) != claims*proof.TagSize {
-					t.Errorf("features %b, %d claims: got %+v and tags %x", features, claims, got, tags)
+					t.Errorf("features %b, %d claims: got %+v, %x", features, claims, got, tags)
 				}
 			}
 		}

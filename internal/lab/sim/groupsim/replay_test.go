@@ -76,7 +76,8 @@ func TestALeaderThatIsPutBackWithinASecondKeepsTheOrder(t *testing.T) {
 // With all three running, any stop is long enough for an election, so there is none. Every member's
 // frontend and the relay's keep asking.
 func TestALeaderThatIsPutBackWithoutAStopKeepsTheOrder(t *testing.T) {
-	for _, age := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second} {
+	ages := []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second}
+	for _, age := range ages {
 		for seed := range uint64(5) {
 			w, snapshot := replayedTwice(seed, func(w *World) { w.Run(time.Second) })
 			w.Run(age)
