@@ -42,6 +42,10 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	config := d.Identity.ClientTLS(d.Expect...)
 	config.ServerName, _, _ = net.SplitHostPort(addr)
+	if d.Identity.Self().Role == trust.Member {
+		// A port refuses a list of protocols unless it knows one of them.
+		config.NextProtos = []string{"http/1.1", memberHint}
+	}
 	conn = &tracked{conn, d.Identity}
 	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {

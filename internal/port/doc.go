@@ -25,7 +25,8 @@
 //   - Concurrent calls of the costly methods (concurrency.go).
 //
 // A handshake has no identity yet. Handshakes therefore take turns at the processors, so that a
-// flood of them delays new connections, and spares those that are open (handshake.go).
+// flood of them delays new connections, and spares those that are open (handshake.go). The queue
+// for turns is bounded, and members have one of their own (turns.go).
 //
 // Without TLS, memory is bounded only for each connection, and the costly methods not at all.
 //

@@ -2,14 +2,22 @@ package port
 
 import (
 	"crypto/tls"
-	"errors"
+	"fmt"
+	"io"
 	"net"
 	"runtime"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-var errNoTurn = errors.New("more TLS handshakes are waiting than this machine can make in time: " +
-	"find out who opens so many connections, or start relays to take some of its gateways")
+// memberHint is offered as an application protocol (ALPN) by a member that dials, so that its
+// handshake does not wait behind a fleet's. It is never chosen, and proves nothing.
+const memberHint = "meridian-member"
+
+// errCallerLeft wraps io.EOF, so that it is not logged.
+var errCallerLeft = fmt.Errorf("the caller left before its turn: %w", io.EOF)
 
 // maxHandshakes is how many handshakes may compute at once. One for each processor loses no
 // throughput. There are at least two, because one may hang while it reads the certificate's files.
@@ -24,13 +32,29 @@ func maxHandshakes() int { return max(runtime.GOMAXPROCS(0), 2) }
 //
 // A plain limit on concurrent handshakes would let a few silent callers block the port. So a
 // handshake has a turn only from the end of a read until its next read or write, and never while it
-// waits for the caller.
+// waits for the caller. The first turn is taken once the caller's hello has been parsed, which is
+// before any cryptography.
 type handshakeConn struct {
 	*accountedConn
 	// turns is nil once the handshake is over. Until then, one goroutine uses the connection.
-	turns    chan struct{}
-	hasTurn  bool
-	deadline time.Time
+	turns   *turns
+	claim   claim
+	hasTurn bool
+}
+
+// pacedTLS makes the handshakes of a configuration from trust.Identity.ServerTLS wait for their
+// first turn. It returns nil for nil.
+func pacedTLS(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		conn := hello.Conn.(*handshakeConn)
+		if err := conn.begin(slices.Contains(hello.SupportedProtos, memberHint)); err != nil {
+			return nil, err
+		}
+		return config.GetConfigForClient(hello)
+	}}
 }
 
 // secure makes the TLS handshake, if the port has an identity.
@@ -38,7 +62,11 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 	if p.tls == nil {
 		return tcp, nil
 	}
-	paced := &handshakeConn{accountedConn: tcp, turns: p.handshakes, deadline: deadline}
+	paced := &handshakeConn{accountedConn: tcp, turns: p.handshakes}
+	paced.claim.deadline = deadline
+	if from, ok := tcp.RemoteAddr().(*net.TCPAddr); ok {
+		paced.claim.host = from.AddrPort().Addr()
+	}
 	conn := tls.Server(paced, p.tls)
 	err := conn.Handshake()
 	paced.endTurn()
@@ -46,19 +74,43 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 	return conn, err
 }
 
+// begin waits for the first turn. It fails if the caller has left by then.
+func (c *handshakeConn) begin(isMember bool) error {
+	c.claim.isMember = isMember
+	if err := c.takeTurn(); err != nil {
+		return err
+	}
+	c.claim.hasBegun = true
+	if c.hasHungUp() {
+		return errCallerLeft
+	}
+	return nil
+}
+
+// hasHungUp asks the kernel whether the caller has closed its end, or the port this one.
+func (c *handshakeConn) hasHungUp() bool {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return true
+	}
+	polled := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err = raw.Control(func(fd uintptr) {
+		polled[0].Fd = int32(fd)
+		_, _ = unix.Poll(polled, 0) // If it fails, no event is set, and the handshake goes on.
+	})
+	return err != nil || polled[0].Revents != 0
+}
+
 func (c *handshakeConn) Read(b []byte) (int, error) {
 	c.endTurn()
 	n, err := c.accountedConn.Read(b)
-	if c.turns == nil || err != nil {
+	if c.turns == nil || !c.claim.hasBegun || err != nil {
 		return n, err
 	}
-	select {
-	case c.turns <- struct{}{}:
-		c.hasTurn = true
-		return n, nil
-	case <-time.After(time.Until(c.deadline)):
-		return 0, errNoTurn
+	if err := c.takeTurn(); err != nil {
+		return 0, err
 	}
+	return n, nil
 }
 
 func (c *handshakeConn) Write(b []byte) (int, error) {
@@ -66,10 +118,16 @@ func (c *handshakeConn) Write(b []byte) (int, error) {
 	return c.accountedConn.Write(b)
 }
 
+func (c *handshakeConn) takeTurn() error {
+	err := c.turns.take(c.claim)
+	c.hasTurn = err == nil
+	return err
+}
+
 func (c *handshakeConn) endTurn() {
 	if c.hasTurn {
 		c.hasTurn = false
-		<-c.turns
+		c.turns.release()
 	}
 }
 

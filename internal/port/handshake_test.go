@@ -1,11 +1,13 @@
 package port
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
 )
@@ -20,6 +22,11 @@ func shakeHands(t *testing.T, p *Port, caller *tls.Config, timeout time.Duration
 			conn.Close()
 		}
 	}()
+	_, result := acceptOne(t, p, timeout)
+	return result
+}
+
+func acceptOne(t *testing.T, p *Port, timeout time.Duration) (*handshakeConn, <-chan error) {
 	tcp, err := p.tcp.AcceptTCP()
 	if err != nil {
 		t.Fatal(err)
@@ -30,7 +37,7 @@ func shakeHands(t *testing.T, p *Port, caller *tls.Config, timeout time.Duration
 		_, err := p.secure(&accountedConn{TCPConn: tcp}, time.Now().Add(timeout))
 		result <- err
 	}()
-	return result
+	return &handshakeConn{accountedConn: &accountedConn{TCPConn: tcp}}, result
 }
 
 func TestAHandshakeNeedsATurnOnlyToCompute(t *testing.T) {
@@ -40,14 +47,14 @@ func TestAHandshakeNeedsATurnOnlyToCompute(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer p.Close()
-	p.handshakes = make(chan struct{}, 1)
+	p.handshakes = newTurns(1)
 	gateway := ca.Identity(trust.Gateway, "g1")
 
-	p.handshakes <- struct{}{}
+	_ = p.handshakes.take(claim{})
 	if err := <-shakeHands(t, p, gateway.ClientTLS(), 0); !errors.Is(err, errNoTurn) {
 		t.Fatalf("a handshake did not wait for a turn, and ended with %v", err)
 	}
-	<-p.handshakes
+	p.handshakes.release()
 
 	stalled := make(chan struct{})
 	stalling := gateway.ClientTLS()
@@ -65,7 +72,45 @@ func TestAHandshakeNeedsATurnOnlyToCompute(t *testing.T) {
 	if err := <-shakeHands(t, p, gateway.ClientTLS(), time.Minute); err != nil {
 		t.Fatalf("beside a caller that stalls, a handshake ended with %v", err)
 	}
-	if len(p.handshakes) > 0 {
+	if p.handshakes.take(claim{}) != nil {
 		t.Error("a handshake kept its turn")
+	}
+}
+
+func TestAQueuedCallerThatHasLeftGetsNoHandshake(t *testing.T) {
+	ca := trusttest.New(t)
+	for _, role := range []trust.Role{trust.Gateway, trust.Member} {
+		p, err := Listen("127.0.0.1:0", ca.Identity(trust.Member, "a"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer p.Close()
+		p.handshakes = newTurns(1)
+		_ = p.handshakes.take(claim{})
+		ctx, leave := context.WithCancel(t.Context())
+		defer leave()
+		dialer := Dialer{Machine: machine.Real(), Identity: ca.Identity(role, "b")}
+		go func() { _, _ = dialer.Dial(ctx, p.Addr().String()) }()
+		conn, result := acceptOne(t, p, time.Minute)
+
+		var members, others int
+		for members+others == 0 {
+			time.Sleep(time.Millisecond)
+			p.handshakes.mu.Lock()
+			members = p.handshakes.members.fresh.Len()
+			others = p.handshakes.others.fresh.Len()
+			p.handshakes.mu.Unlock()
+		}
+		if (members == 1) != (role == trust.Member) {
+			t.Errorf("a %s waits in the wrong queue", role)
+		}
+		leave()
+		for !conn.hasHungUp() {
+			time.Sleep(time.Millisecond)
+		}
+		p.handshakes.release()
+		if err := <-result; !errors.Is(err, errCallerLeft) {
+			t.Errorf("a caller that had left was served, until %v", err)
+		}
 	}
 }

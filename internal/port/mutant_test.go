@@ -10,7 +10,23 @@ func TestHandshakesThatTakeNoTurnsAreCaught(t *testing.T) {
 	mutant.Caught(t, "./internal/port", "TestAHandshakeNeedsATurn", "did not wait for a turn",
 		mutant.Edit{
 			File: "internal/port/handshake.go",
-			Old:  "if c.turns == nil || err != nil {",
-			New:  "if true {",
+			Old:  "err := c.turns.take(c.claim)\n\tc.hasTurn = err == nil",
+			New:  "var err error",
 		})
+}
+
+func TestFaultsInTheQueueOfHandshakesAreCaught(t *testing.T) {
+	caught := func(run, says, file, old, edited string) {
+		mutant.Caught(t, "./internal/port", run, says,
+			mutant.Edit{File: "internal/port/" + file, Old: old, New: edited})
+	}
+	caught("TestTurnsGoTo", "in the order", "turns.go",
+		"{&q.begun, &q.fresh}", "{&q.fresh, &q.begun}")
+	caught("TestTurnsGoTo", "in the order", "turns.go", "if t.wasMembers {", "if false {")
+	caught("TestAFullQueueRefuses", "ended with", "turns.go",
+		"if !queue.hasRoom(c.host, t.places) {", "if false {")
+	caught("TestAQueuedCaller", "had left was served", "handshake.go",
+		"if c.hasHungUp() {", "if false {")
+	caught("TestAQueuedCaller", "wrong queue", "handshake.go",
+		"c.claim.isMember = isMember", "c.claim.isMember = false")
 }

@@ -33,8 +33,8 @@ type Port struct {
 	tcp   *net.TCPListener
 	tls   *tls.Config // Nil in plaintext.
 	conns *connTable
-	// handshakes has an element for each TLS handshake that is computing. See handshakeConn.
-	handshakes chan struct{}
+	// handshakes says which TLS handshakes may compute. See handshakeConn.
+	handshakes *turns
 	// routes maps a connection's first bytes to its listener. It does not change after Serve.
 	routes map[string]*listener
 	// rejectionLogs keeps a scanner or a misconfigured fleet from filling the log.
@@ -56,9 +56,9 @@ func Listen(addr string, id *trust.Identity) (*Port, error) {
 	}
 	return &Port{
 		tcp:           tcp,
-		tls:           id.ServerTLS(),
+		tls:           pacedTLS(id.ServerTLS()),
 		conns:         newConnTable(id),
-		handshakes:    make(chan struct{}, maxHandshakes()),
+		handshakes:    newTurns(maxHandshakes()),
 		routes:        map[string]*listener{},
 		rejectionLogs: rate.Sometimes{First: 10, Interval: time.Second},
 		closed:        make(chan struct{}),

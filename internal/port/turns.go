@@ -1,0 +1,138 @@
+package port
+
+import (
+	"container/list"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const tooManyRemedy = "find out who opens so many connections, " +
+	"or start relays to take some of its gateways"
+
+var (
+	errNoTurn = errors.New(
+		"more TLS handshakes are waiting than this machine can make in time: " + tooManyRemedy)
+	errQueueFull = errors.New("the queue of TLS handshakes is full: " + tooManyRemedy)
+)
+
+// placesPerTurn is how many new handshakes may wait for each turn. It is about two seconds of work.
+const placesPerTurn = 2048
+
+// turns decides which TLS handshakes may compute. It is safe for concurrent use.
+//
+// Members and other callers have a queue each, and those alternate. A caller has proved nothing
+// yet, so one that falsely calls itself a member must not be able to take every turn.
+type turns struct {
+	// places bounds the new handshakes in each queue.
+	places int
+
+	mu              sync.Mutex
+	free            int
+	members, others turnQueue
+	// wasMembers says that the last turn to be handed on went to the members' queue.
+	wasMembers bool
+}
+
+// turnQueue has lists of channels, each of which is closed to give its handshake a turn.
+type turnQueue struct {
+	// Handshakes that have begun go first. Behind the new ones they would wait a second time, and
+	// the work that has gone into them would be lost if their callers gave up.
+	begun, fresh list.List
+	// freshByHost counts the new handshakes that wait.
+	freshByHost map[netip.Addr]int
+}
+
+// claim describes a handshake that wants a turn.
+type claim struct {
+	host               netip.Addr
+	isMember, hasBegun bool
+	deadline           time.Time
+}
+
+func newTurns(count int) *turns {
+	t := &turns{places: count * placesPerTurn, free: count}
+	t.members.freshByHost = map[netip.Addr]int{}
+	t.others.freshByHost = map[netip.Addr]int{}
+	return t
+}
+
+// take waits for a turn. Unless it returns an error, release must follow.
+func (t *turns) take(c claim) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.free > 0 {
+		t.free--
+		return nil
+	}
+	queue := &t.others
+	if c.isMember {
+		queue = &t.members
+	}
+	line := &queue.begun
+	if !c.hasBegun {
+		if !queue.hasRoom(c.host, t.places) {
+			return errQueueFull
+		}
+		line = &queue.fresh
+		queue.freshByHost[c.host]++
+		defer queue.forget(c.host)
+	}
+	given := make(chan struct{})
+	place := line.PushBack(given)
+	t.mu.Unlock()
+	select {
+	case <-given:
+	case <-time.After(time.Until(c.deadline)):
+	}
+	t.mu.Lock()
+	select {
+	case <-given:
+		return nil
+	default:
+		line.Remove(place)
+		return errNoTurn
+	}
+}
+
+// release hands a turn on to the next handshake.
+func (t *turns) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	order := []*turnQueue{&t.members, &t.others}
+	if t.wasMembers {
+		slices.Reverse(order)
+	}
+	for _, queue := range order {
+		if queue.giveTurn() {
+			t.wasMembers = queue == &t.members
+			return
+		}
+	}
+	t.free++
+}
+
+// hasRoom keeps half of the places for hosts that have none, so that one host cannot take them all.
+func (q *turnQueue) hasRoom(host netip.Addr, places int) bool {
+	return q.fresh.Len() < places/2 || (q.fresh.Len() < places && q.freshByHost[host] == 0)
+}
+
+func (q *turnQueue) forget(host netip.Addr) {
+	q.freshByHost[host]--
+	if q.freshByHost[host] == 0 {
+		delete(q.freshByHost, host)
+	}
+}
+
+// giveTurn returns false if nobody waits.
+func (q *turnQueue) giveTurn() bool {
+	for _, line := range []*list.List{&q.begun, &q.fresh} {
+		if line.Len() > 0 {
+			close(line.Remove(line.Front()).(chan struct{}))
+			return true
+		}
+	}
+	return false
+}
