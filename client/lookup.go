@@ -21,11 +21,8 @@ const (
 	// answered within 100 ms.
 	minHedgeDelay = 15 * time.Millisecond
 	// Where answers usually take longer, a hedge still leaves after maxHedgeDelay, since the leader
-	// may have become slow only lately. Such early hedges add load, so a token bucket limits them:
-	// each lookup earns one token, and each early hedge costs earlyHedgeCost.
-	maxHedgeDelay  = 25 * time.Millisecond
-	earlyHedgeCost = 10
-	maxTokens      = 128 * earlyHedgeCost
+	// may have become slow only lately. Hedges add load, so hedgeBudget limits them.
+	maxHedgeDelay = 25 * time.Millisecond
 	// At most maxPendingPerAddr lookups of one key wait at one address. Each has a connection of
 	// its own, which helps when the earlier ones are waiting for TCP to retransmit.
 	maxPendingPerAddr = 3
@@ -52,11 +49,8 @@ type lookupOrder struct {
 	leaderTriedAt time.Time
 	// distrustedAt is when a relay's route last proved stale.
 	distrustedAt time.Time
-	// usualWait is an EWMA of how long answers take. Hedges wait twice as long, so they stop when
-	// the leader itself is overloaded.
+	// usualWait is an EWMA of how long answers take. Hedges wait twice as long.
 	usualWait time.Duration
-	// spent is how many tokens the bucket for early hedges is short of full.
-	spent int
 }
 
 // plan returns the addresses in the order in which to ask them, and the wait before each hedge.
@@ -72,14 +66,7 @@ func (p *lookupOrder) plan(known []string) (order []string, hedgeDelay time.Dura
 			order = append(order, addr)
 		}
 	}
-	p.spent = max(p.spent-1, 0)
-	hedgeDelay = max(minHedgeDelay, 2*p.usualWait)
-	cost := earlyHedgeCost * (len(order) - 1)
-	if hedgeDelay > maxHedgeDelay && p.spent+cost <= maxTokens {
-		p.spent += cost
-		hedgeDelay = maxHedgeDelay
-	}
-	return order, hedgeDelay
+	return order, min(max(2*p.usualWait, minHedgeDelay), maxHedgeDelay)
 }
 
 // learn takes the answer that won a lookup.
@@ -126,7 +113,8 @@ type lookupResult struct {
 }
 
 // fetch asks one address after another, without giving up on the earlier ones, and returns the
-// first route that comes. It moves on when the hedge delay has passed, or when a lookup fails.
+// first route that comes. It moves on when a lookup fails, or when the hedge delay has passed and
+// the budget allows it.
 func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -148,16 +136,27 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 		go r.lookUp(ctx, addr, key, results)
 		return true
 	}
-	for turn := 0; ; {
+	turn := 0
+	sendNext := func() (sent bool) {
+		for range order {
+			addr := order[turn%len(order)]
+			turn++
+			if send(addr) {
+				return true
+			}
+		}
+		return false
+	}
+	hedges := r.hedgeBudget.begin()
+	// The first copy is no hedge, and neither is one that replaces a failed copy.
+	for isHedge := false; ; {
 		select {
 		case <-next.C:
 			order = r.detours.addTo(order)
-			for range order {
-				addr := order[turn%len(order)]
-				turn++
-				if send(addr) {
-					break
-				}
+			if isHedge {
+				hedges.try(sendNext)
+			} else {
+				isHedge = sendNext()
 			}
 			if detour, isDue := r.detours.search(); isDue {
 				send(detour)
@@ -166,6 +165,7 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 		case result := <-results:
 			if result.err == nil {
 				r.lookupOrder.learn(result)
+				r.hedgeBudget.learn(result.took)
 				r.detours.learn(result.addr)
 				r.everAnswered.Store(true)
 				return result.route, nil
@@ -185,6 +185,7 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 				return nil, result.err
 			}
 			lastErr = result.err
+			isHedge = false
 			pending[result.addr]--
 			for _, addr := range append(r.addrs(), result.leader) {
 				if addr != "" && !slices.Contains(order, addr) {

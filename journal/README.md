@@ -111,6 +111,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [revocation](revocation.md) | Why a certificate's revocation can never be undone. |
 | [sharing-by-identity](sharing-by-identity.md) | Why one certificate cannot take all the timestamps, connections or memory. |
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
+| [storms](storms.md) | How a fleet's handshakes and hedges are kept from feeding themselves. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |
 | [own-secrets](own-secrets.md) | Why each member has its own secret for proofs, and how a gateway gets the keys. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |
