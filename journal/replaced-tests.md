@@ -852,3 +852,11 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | `hard-case`, `member-disks-five`, `moved-member` | The majority confirms a change of settings that the others lack, so they may not recover by themselves. |
 | `memory-rolled-back`, `forked-log` | The group may serve, and the third member runs throughout, as the documents assume. Timestamps and IDs are judged as before. |
 | `lying-node` | `restore` may ignore the false claim instead of refusing. Time must not move. |
+
+## Naming a survivor
+
+| the change | why | as strict? |
+|---|---|---|
+| Seven tests of witnesses run at format level 2 again ([named-survivor](bugs/named-survivor.md)). | Five of them had shown wrong answers there. | Their steps are those of 0.1.1. |
+| `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` and torture give `--disk-lost`. `TestASurvivorThatWasNamedAsSwitchedOffServesNothingIfItReturns` does too, as `TestASurvivorWhoseDiskWasCalledLostServesNothingIfItReturns`. | That flag now means what `--switched-off` meant in them. | No check has changed. No second reader has seen this. |
+| `TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild` starts the node before it writes. | The range now waits for that node. | It no longer demands service without it, which was the fault. No second reader has seen this. |

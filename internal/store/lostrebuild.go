@@ -26,7 +26,7 @@ func (c *leaderConn) checkRebuildIsKnown(ctx context.Context, node, ballot uint6
 	}
 	if known, says := pdext.KnownRebuildIn(answer.XXX_unrecognized); says && known < ballot {
 		return fmt.Errorf("node %d took part in a `meridian range recover` that was forgotten "+
-			"when it was named in --switched-off, so it serves nothing: start it on an empty "+
+			"when it was named in --disk-lost, so it serves nothing: start it on an empty "+
 			"directory, or to keep its data instead, see docs/recovery.md", node)
 	}
 	return nil

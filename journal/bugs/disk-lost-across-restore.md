@@ -1,7 +1,7 @@
 # disk-lost-across-restore: after a slow restore, the ranges of a lost disk wait for an operator
 
 **Status:** fixed. A generation that begins from [the roll](../roll.md) knows of every rebuild, so no range waits for a witness. If the lost disk
-could have held the only word of one, the command itself asks for that node in `--switched-off`. If no empty node replaces it, a node that has restarted
+could have held the only word of one, the command itself asks for that node, and `--disk-lost` gives its disk up ([named-survivor](named-survivor.md)). If no empty node replaces it, a node that has restarted
 may still wait for it as a notary, until `meridian node remove`: a machine that is off may have an intact disk. The rest of this entry is from before that.
 
 **How it showed.** `meridian-lab torture --duration 15m --members 5 --no-tls --seed 2603836568` failed for

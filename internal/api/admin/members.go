@@ -52,6 +52,8 @@ type Recover struct {
 	// SwitchedOff are the names of members, and the IDs of storage nodes, that the operator knows
 	// not to run. The refusal says whom it needs.
 	SwitchedOff []string `json:"switched_off,omitempty"`
+	// DiskLost are the storage nodes whose disks the operator knows to be gone for good.
+	DiskLost []rangemap.NodeID `json:"disk_lost,omitempty"`
 	// AcceptSlowClocks lets the recovery go on although the wall clocks are behind the best log.
 	AcceptSlowClocks bool `json:"accept_slow_clocks,omitempty"`
 }

@@ -55,7 +55,7 @@ func (s *Server) recoverGroup(r *http.Request) (any, error) {
 	}
 	orders := recovery.Orders{
 		Ignored: request.Ignored, GivenUp: request.GivenUp, Confirmed: request.Revoked,
-		SwitchedOff: request.SwitchedOff,
+		SwitchedOff: request.SwitchedOff, DiskLost: request.DiskLost,
 	}
 	survey, plan, err := s.planRecovery(r.Context(), request, orders)
 	if err != nil || request.DryRun {

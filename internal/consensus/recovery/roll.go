@@ -101,6 +101,9 @@ type rollCall struct {
 	roll.Verdict
 	// switchedOff are the silent keepers that the operator has named, or has had ignored.
 	switchedOff []uint64
+	// mayLackRebuild says that the silent keepers could be the only survivors of a rebuild. That
+	// they are switched off does not rule that out. Only giving up their disks does.
+	mayLackRebuild bool
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
 	unpromised []string
 	// runsOutIn is how much longer the old group may hand out timestamps.
@@ -164,13 +167,18 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	if len(answered) == 0 {
 		c.runsOutIn = c.newest.RunsOutIn(0)
 	}
+	var givenUp []uint64
 	for _, id := range counted {
 		addr, holder := placement.RolledNode(state.Records, id)
 		isIgnored := slices.Contains(s.Ignored, addr) || slices.Contains(s.Ignored, holder)
 		if !slices.Contains(answered, id) && (isIgnored || s.namesNode(id)) {
 			c.switchedOff = append(c.switchedOff, id)
 		}
+		if isIgnored || s.givesUpDisk(id) {
+			givenUp = append(givenUp, id)
+		}
 	}
+	c.mayLackRebuild = len(c.newest.Judge(answered, givenUp).Missing) > 0
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && len(rolls) > 0
@@ -220,7 +228,7 @@ func (c rollCall) wait(oldGroupMayRun bool, wallMillis int64) time.Duration {
 }
 
 // knowsEveryRebuild says whether the roll can take the place of witnesses. It cannot if a node that
-// has answered took part in a rebuild which it lacks, as after a mistaken --switched-off.
+// has answered took part in a rebuild which it lacks, or if one that is silent may have.
 func (s Survey) knowsEveryRebuild(c rollCall, state leadership.State) bool {
 	for _, n := range s.Nodes {
 		isOurs := n != nil && n.Cluster == state.Cluster
@@ -228,7 +236,7 @@ func (s Survey) knowsEveryRebuild(c rollCall, state leadership.State) bool {
 			return false
 		}
 	}
-	return c.hasRoll() && !c.newest.AwaitsWitnesses
+	return c.hasRoll() && !c.newest.AwaitsWitnesses && !c.mayLackRebuild
 }
 
 // keepRoll has the new generation go on from the roll, and tells it what is known of rebuilds.
@@ -248,7 +256,11 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		c.newest.FloorWasGuessed = !c.boundsTime() && !hasHeardAll
 		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
 	}
-	if len(c.switchedOff) > 0 {
+	if c.mayLackRebuild {
+		p.caveat("The storage nodes %s may be the only ones that know of a later `meridian range "+
+			"recover`, so their ranges will wait until they are back or removed. If their disks "+
+			"are gone for good, name them in --disk-lost.", list(texts(c.switchedOff)))
+	} else if len(c.switchedOff) > 0 {
 		p.caveat("The storage nodes %s are taken to be switched off. If only they know of a later "+
 			"`meridian range recover`, what was written to its keys since is lost, and they are "+
 			"refused if they return.", list(texts(c.switchedOff)))

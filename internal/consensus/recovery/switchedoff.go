@@ -28,7 +28,11 @@ func (e *MayStillRunError) Error() string {
 
 // namesNode says whether the operator has named a storage node.
 func (o Orders) namesNode(id uint64) bool {
-	return slices.Contains(o.SwitchedOff, strconv.FormatUint(id, 10))
+	return slices.Contains(o.SwitchedOff, strconv.FormatUint(id, 10)) || o.givesUpDisk(id)
+}
+
+func (o Orders) givesUpDisk(id uint64) bool {
+	return slices.Contains(o.DiskLost, rangemap.NodeID(id))
 }
 
 // namesMember says whether the operator has named a member. A name that is a number is taken for a
@@ -140,7 +144,11 @@ func (s Survey) checkNames(state leadership.State, members leadership.Members) e
 	if s.promised != 0 {
 		return nil // The first survey has been checked, and the old group has been ended since.
 	}
-	for _, name := range s.SwitchedOff {
+	names := slices.Clone(s.SwitchedOff)
+	for _, id := range s.DiskLost {
+		names = append(names, fmt.Sprint(id))
+	}
+	for _, name := range names {
 		i := slices.IndexFunc(members, Orders{SwitchedOff: []string{name}}.namesMember)
 		isMember := i >= 0
 		id, err := strconv.ParseUint(name, 10, 64)

@@ -20,7 +20,7 @@ func TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt(t *testing.T) {
 	}
 	s.must(s.Stores[2].Wipe(), s.Stores[0].Start(), s.Stores[1].Start(), s.Stores[2].Start())
 	s.restoreMustAskFor(backup, "a,3")
-	s.restoreNaming(backup, "a,3")
+	s.restoreNaming(backup, "a", "--disk-lost", "3")
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.mustHold("x", "kept")

@@ -425,7 +425,6 @@ func TestEitherWayOfHearingASurvivorKeepsUnnamedNodesOut(t *testing.T) {
 // the new generation has never heard. TestASurvivorThatMissedARestoreHasTheLostNodesShutOut is the
 // control.
 func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
-	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()
@@ -450,7 +449,6 @@ func TestTwoGroupsAfterARestoreFromBeforeARebuild(t *testing.T) {
 // The same, but the survivor returns after the lost nodes have been heard, and then dies again
 // across a restart of the member. Its ban must keep their range stopped throughout.
 func TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild(t *testing.T) {
-	labtest.AtFirstLevel(t)
 	t.Parallel()
 	for name, survivorFirst := range map[string]bool{"control": true, "lost nodes first": false} {
 		t.Run(name, func(t *testing.T) {
@@ -499,7 +497,6 @@ func TestNodesThatWereGivenUpDoNotServeAfterARestoreFromBeforeTheRebuild(t *test
 // The backup lists node 3 as removed, but free to return. It does return, and is then the survivor
 // of a rebuild, so its record must not pass for the operator's word that it is gone.
 func TestAWitnessThatTheBackupListsAsLostIsWaitedFor(t *testing.T) {
-	labtest.AtFirstLevel(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
 	s.awaitQuiescence()

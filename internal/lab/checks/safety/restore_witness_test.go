@@ -13,7 +13,6 @@ import (
 // disk has been lost since. The other nodes that took part then tell of the rebuild. Neither the
 // command that `status` prints nor an empty node in the survivor's place may now start the pair.
 func TestGivingUpAWitnessDoesNotStartARangeThatOthersSayWasRebuilt(t *testing.T) {
-	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")
@@ -125,7 +124,6 @@ func TestNodesThatWereGivenUpUnnamedStayOutThoughTheBackupKnowsThem(t *testing.T
 // The pair is suspended with its clocks, so it wakes after the restore with its leases intact. That
 // must not pass for a recovery which was too quick for a rebuild.
 func TestASuspendedPairWaitsForItsWitnessAfterARestore(t *testing.T) {
-	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	s := startStorage(t, cluster.Config{Members: 1, Stores: 3, Ranges: 1, Faulty: true})
 	s.write("x", "", "old")

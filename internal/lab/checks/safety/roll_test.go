@@ -103,15 +103,15 @@ func TestARestoreWaitsForTheOnlyKeeperThatKnowsOfARebuild(t *testing.T) {
 }
 
 // The operator's word was false. The rebuilt range is lost, but it must not become a second group.
-func TestASurvivorThatWasNamedAsSwitchedOffServesNothingIfItReturns(t *testing.T) {
+func TestASurvivorWhoseDiskWasCalledLostServesNothingIfItReturns(t *testing.T) {
 	labtest.Heavy(t)
 	s, backup := rebuildAfterBackup(t)
-	s.restoreNaming(backup, "a,3")
+	s.restoreNaming(backup, "a", "--disk-lost", "3")
 	s.must(s.Members[0].Start())
 	s.findLeader()
 	s.write("x", "old", "restored")
 	s.must(s.Stores[2].Start())
-	s.awaitLog(s.Stores[2], "that was forgotten when it was named in --switched-off", 1)
+	s.awaitLog(s.Stores[2], "that was forgotten when it was named in --disk-lost", 1)
 	s.watchFor(5*time.Second, "x", "restored")
 }
 
@@ -139,8 +139,8 @@ func TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild(t *testing.T
 	s.restoreNaming(backup, "a,3")
 	s.must(s.Members[0].Start())
 	s.findLeader()
-	s.write("x", "old", "restored")
 	s.must(s.Stores[2].Start())
+	s.write("x", "old", "restored")
 	s.awaitKeepers(3)
 	s.Stores[0].Kill()
 	s.write("x", "restored", "on nodes 2 and 3")

@@ -12,7 +12,6 @@ import (
 // The backup is from before a rebuild. The rebuild's survivor is started while its disk is not
 // mounted, so an empty node takes its address. That shows nothing about what the disk holds.
 func TestAnEmptyNodeInPlaceOfAWitnessDoesNotEndTheWait(t *testing.T) {
-	labtest.AtFirstLevel(t)
 	labtest.Heavy(t)
 	t.Parallel()
 	for name, isFound := range map[string]bool{"the disk is found": true, "it is lost": false} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -53,9 +54,20 @@ func (r *round) execute(c command, on *cluster.Node, addrs string, stop interrup
 	args := c.args(on, addrs)
 	ended := r.executeWith(c, on, args, stop)
 	if flag := cluster.SwitchedOffFlag(ended.output); flag != nil && ended.exitCode > 0 {
-		return r.executeWith(c, on, slices.Concat(args, flag), stop)
+		return r.executeWith(c, on, slices.Concat(args, flag, diskLostFlag(flag[1])), stop)
 	}
 	return ended
+}
+
+// diskLostFlag gives up the disks of the storage nodes among some names. Another fault may have
+// wiped one, and its ranges would then wait for an operator.
+func diskLostFlag(names string) (flag []string) {
+	for name := range strings.SplitSeq(names, ",") {
+		if _, err := strconv.ParseUint(name, 10, 64); err == nil {
+			flag = append(flag, "--disk-lost", name)
+		}
+	}
+	return flag
 }
 
 func (r *round) executeWith(c command, on *cluster.Node, args []string, stop interruption) outcome {

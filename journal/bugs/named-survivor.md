@@ -1,0 +1,21 @@
+# named-survivor: a restore serves old data after a true `--switched-off`
+
+**Status:** fixed. No release had it.
+
+**How it showed.** Two nodes of three were cut off, and their range was rebuilt on the third, which then went down. The coordinator was restored from
+an earlier backup, with the third node truthfully named as switched off. The other two served the old value, and in one scene two groups each
+acknowledged a write. Release 0.1.1 had made them wait. Five tests of the witnesses showed it at format level 2.
+
+**A wrong turn.** Those tests were first moved to level 1, as tests of a guard that the roll had replaced. A second reading, by a model, ran them at level 2 again.
+
+**Cause.** One flag said two things: that a machine does not run, and that what only its disk knows may be lost. The first was true, and nobody had meant the second.
+
+**Fix.** If the silent keepers could be the only survivors of a rebuild, the new generation keeps the witnesses' rule, and their ranges wait for them.
+`--disk-lost` is the separate consent that spares the wait.
+
+Having `range recover` demand `--switched-off` whenever it leaves under half of the keepers was weighed too. A restore could then trust any majority of them.
+But safety would rest on the lost nodes never starting again, which 0.1.1 did not assume.
+
+**Cost.** The witnesses' code cannot be deleted with format level 1.
+
+**Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild` and the other tests of witnesses that [replaced-tests](../replaced-tests.md) names with this entry.
