@@ -794,7 +794,7 @@ ordinary seats. It did not, which was [stranded-seats](bugs/stranded-seats.md), 
 | The tests that use `newClusterForPartitions` give each node the coordinator's log for its one notary. | They part some nodes from most others, or run a node's turns by hand. With ordinary notaries those nodes would be silent, and the tests would show nothing. |
 | `TestAStartThatMeetsAnIOErrorDoesNotPanic` (marked) used one disk for all its starts. | Each has its own, since a failed start keeps its lock. It fails four kinds of call, and demands the error. |
 | `TestStatusNamesTheWaitAfterAPowerCutAndTheCommandThatEndsIt` runs at format level 1. | At level 2 its scene has no wait. `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` has one that does. |
-| The storage simulator took a copied disk for intact once all its notaries had answered. **The second reader made this change, and nobody has checked it.** | It also waits until no node can hold a later stamp of the original. A notary that is cut off now loses its seat, and in three seeds such a node, or another, later had the copy set aside, as the documents say it may. No verdict has changed. |
+| The storage simulator took a copied disk for intact once all its notaries had answered. The second reader made this change. Another model has read it, and finds that it only narrows which disks count as intact. | It also waits until no node can hold a later stamp of the original. A notary that is cut off now loses its seat, and in three seeds such a node, or another, later had the copy set aside, as the documents say it may. No verdict has changed. |
 | A cluster of `internal/store`, `safety` or the drills of `status` begins once its nodes have their notaries. | Before that a node needs the coordinator for every request. |
 
 ## Changes that came with the new ban check

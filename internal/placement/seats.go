@@ -181,6 +181,7 @@ func (l *Leader) asNotary(n *rangemap.Node) seats.Node {
 	notary := seats.Node{
 		ID: uint64(n.ID), Holder: state.record.Holder,
 		Zone: n.Labels["zone"], Rack: n.Labels["rack"], Host: n.Labels["host"],
+		IsAccused: state.accuser != 0, Accuses: state.record.BansPending,
 	}
 	switch silence := l.now() - n.HeardAt; {
 	case state.record.gone() || state.record.BannedBy != 0:

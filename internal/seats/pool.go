@@ -37,6 +37,21 @@ type Node struct {
 	// so a certificate is a failure domain too.
 	Holder string
 	Health Health
+	// After a restore has forgotten a rebuild, its survivors still refuse to hear the nodes that it
+	// gave up. IsAccused marks such a node, and Accuses one that may be such a survivor.
+	IsAccused, Accuses bool
+}
+
+// asAccusersSee returns the nodes with the accused ones gone. Only an accuser's own seats go by
+// that, since its word may be a thief's.
+func asAccusersSee(nodes []Node) []Node {
+	nodes = slices.Clone(nodes)
+	for i := range nodes {
+		if nodes[i].IsAccused && !nodes[i].Accuses {
+			nodes[i].Health = Gone
+		}
+	}
+	return nodes
 }
 
 // ring is a list that is read round robin.

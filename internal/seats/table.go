@@ -118,8 +118,12 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 		t.reviewed = map[uint64]bool{}
 	}
 	t.nodes = in.Nodes
-	p := newPool(in.Nodes)
-	loads := t.loads(p)
+	everyone := newPool(in.Nodes)
+	var unaccused *pool
+	if slices.ContainsFunc(in.Nodes, func(n Node) bool { return n.IsAccused }) {
+		unaccused = newPool(asAccusersSee(in.Nodes))
+	}
+	loads := t.loads(everyone)
 	changed = map[uint64]Record{}
 	choices := 0
 	start := t.resumeAt
@@ -127,6 +131,10 @@ func (t *Table) Review(in Review) (changed map[uint64]Record) {
 		i := (start + step) % len(in.Nodes)
 		owner := &in.Nodes[i]
 		r := t.Of(owner.ID)
+		p := everyone
+		if owner.Accuses && unaccused != nil {
+			p = unaccused
+		}
 		switch {
 		case r.Agreed && in.IsSettled:
 			changed[owner.ID] = r.completed(in.Generation)

@@ -13,6 +13,9 @@ acknowledged a write. Release 0.1.1 had made them wait. Five tests of the witnes
 **Fix.** If the silent keepers could be the only survivors of a rebuild, the new generation keeps the witnesses' rule, and their ranges wait for them.
 `--disk-lost` is the separate consent that spares the wait.
 
+A survivor that then returned still served nothing: the restored log named the nodes that it had banned as its notaries. So a node's own seats now
+leave out those that are accused, if it is one of the accusers.
+
 Having `range recover` demand `--switched-off` whenever it leaves under half of the keepers was weighed too. A restore could then trust any majority of them.
 But safety would rest on the lost nodes never starting again, which 0.1.1 did not assume.
 
