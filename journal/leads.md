@@ -217,3 +217,29 @@ None of these has a test, and none was seen to lose data or give a wrong answer.
   [extra-voter-in-pause](bugs/extra-voter-in-pause.md).
 - In [run 13 of the check](runs/promise-check.md), and in five earlier ones, ranges resumed late after a clean reboot beside a dead storage node: last after 4 s, where 2 s
   are promised. The machine was crowded. The cause was in the servers, and [is mended](notaries.md#the-slow-resumption-after-a-reboot).
+
+## Leads from format level 2
+
+These were left when notaries, the roll and `client/txn` had had their second readings. None has a marked test.
+
+Towards a wrong answer, all by reading:
+
+- A gateway that hears only servers which [missed finalizing](bugs/missed-finalizing.md) keeps the shared secret. Two members of five are enough.
+- A dishonest relay can pass on the grant of [a leader that was just put back](bugs/leader-put-back-quickly.md), since the leader's clock is outside the proof.
+- A range of one voter answers a write before it is countersigned.
+- A new node's ID and a rebuild's ballot may pass the roll's horizon for IDs. `node remove` excuses a keeper with no check.
+- The keepers could now show the first case of [what cannot be detected](../docs/promises.md#what-cannot-be-detected), so that row claims too much.
+- Nobody but its author has tried to break the letters of [stranded-seats](bugs/stranded-seats.md), the leader's clock in poll replies, or the fix of
+  [named-survivor](bugs/named-survivor.md). Spin's models lack the letters, the roll's voter IDs, named keepers, and the switch of levels.
+
+Outages:
+
+- With four nodes and `repair_wait` at 5 s, a second death 7 s after the first stopped every range for 10.3 s, though all had been repaired.
+  A dead notary keeps its seat for 10 s. Release 0.1.1 went on serving.
+- If two nodes of six do not return from a power cut, all others wait for them. At level 1 the untouched ranges served.
+- With up to six keepers, one silent keeper prevents a recovery without an operator.
+- A drain does not wait until its node's seats have moved.
+- A write at a node whose only notary is the log waited until its caller's deadline while the coordinator was down.
+- [Storms](storms.md) of handshakes and of lookups still caused an election in two runs of six.
+
+Costs that have not been measured: notaries on real disks, where a write takes 16 syncs in place of 4, and everything here at the peak.
