@@ -860,3 +860,24 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | Seven tests of witnesses run at format level 2 again ([named-survivor](bugs/named-survivor.md)). | Five of them had shown wrong answers there. | Their steps are those of 0.1.1. |
 | `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` and torture give `--disk-lost`. `TestASurvivorThatWasNamedAsSwitchedOffServesNothingIfItReturns` does too, as `TestASurvivorWhoseDiskWasCalledLostServesNothingIfItReturns`. | That flag now means what `--switched-off` meant in them. | No check has changed. No second reader has seen this. |
 | `TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild` starts the node before it writes. | The range now waits for that node. | It no longer demands service without it, which was the fault. No second reader has seen this. |
+
+## Names that the sections above give only by file
+
+These three were renamed, with "muster" for "roll": `TestARestoreShutsOutTheRecordedNodesThatARollExcludes`, `TestARollAccusesExactlyTheOlderNodesThatItLeavesOut`, `TestARollThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn`.
+
+These went with raw writes, `DeleteRange` and the guards for them. The test of foreign pairs has its successor in `client/txn`'s scenes:
+
+`TestACopyBringsOnlyRecordsOfItsRange`, `TestACopyIsNotSentHoweverLateItComes`, `TestAFailedSwapIsFinalIfItHadAConnection`,
+`TestAFirstTryIsRefusedAfterAnEqualWriteWas`, `TestAFirstTryIsRefusedAfterAnUnmarkedRepeat`, `TestAFirstTryIsRefusedAfterTheRepeatOfARefusedCopy`,
+`TestAGuardedDeleteRangeThatSucceedsHasDeletedItsKeys`, `TestAMarkedRawWriteThatIsNoCopyIsServed`,
+`TestANewCommandWaitsUntilANewLearnersReleaseIsKnown`, `TestARawReplyHidesNoPairBehindAnError`,
+`TestARawScanIsAnsweredOnlyWithinTheRangeThatWasLookedUp`, `TestARawWriteIsNotMarkedOnItsWayToANewReplica`,
+`TestARebuiltRawBatchUndoesNoLaterWriteAfterARestart`, `TestARebuiltWriteUndoesNoLaterWriteAfterARegionError`,
+`TestARebuiltWriteUndoesNoLaterWriteOnANewReplica`, `TestARepeatOfAFailedCallIsMarkedUntilALeaderHasAnsweredIt`,
+`TestARepeatOfAFailedDeleteRangeIsMarkedUntilALeaderHasAnsweredIt`, `TestARepeatOfALostWriteIsMarkedUntilALeaderHasAnsweredIt`,
+`TestASmallOrMisroutedDeleteRangeIsNotDivided`, `TestASwapIsTurnedAwayOnceFromASilentReplica`, `TestAWriteIsMarkedOnlyIfAnEqualOneStaysUnanswered`,
+`TestAWriteIsNotSentAgainAfterTheClientHasClosedItsConnection`, `TestAWriteIsTurnedAwayOnceFromASilentReplica`,
+`TestAWriteOnABrokenStreamGetsAFinalError`, `TestAnAnswerIsLostIfItsConnectionEndsUnacknowledged`,
+`TestAnAnswerThatIsWrittenLateHasTimeToBeAcknowledged`, `TestNoCommandIsProposedThatWouldStopAnOlderPeer`, `TestOnlyTheKeysThatWereAskedForAreTaken`,
+`TestRecordsLastAWindowAndAreThenDeleted`, `TestTheGuardGivesUpOnAWriteBeforeTheClientDoes`,
+`TestTheKeysOfASlowBatchAreMarkedOnlyWhileItMayStillArrive`, `TestWhichWritesAreRedirectedWithoutAMark`, `TestWhichWritesAreTakenForCopies`.

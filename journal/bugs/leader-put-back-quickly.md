@@ -1,6 +1,6 @@
 # leader-put-back-quickly: a leader that is put back within a second gives old timestamps
 
-**Status:** fixed, for every snapshot that is over 1.5 s old. [The promises](../../docs/promises.md#what-cannot-be-detected) assume 2 s. It was what was left of [memory-rolled-back](memory-rolled-back.md).
+**Status:** fixed. That holds for every snapshot that is over 1.5 s old. [The promises](../../docs/promises.md#what-cannot-be-detected) assume 2 s. It was what was left of [memory-rolled-back](memory-rolled-back.md).
 
 **How it showed.** In the simulator, the leader's machine was put back with its memory and its clocks, by 3 s and by 45 s. Its own frontend then gave timestamps
 that were as old, in 3 seeds of 3. With a third member dead, it did so after a stop of 300 ms, and not after one of 1.2 s. With all three running, it did so only
