@@ -881,3 +881,9 @@ These went with raw writes, `DeleteRange` and the guards for them. The test of f
 `TestAnAnswerThatIsWrittenLateHasTimeToBeAcknowledged`, `TestNoCommandIsProposedThatWouldStopAnOlderPeer`, `TestOnlyTheKeysThatWereAskedForAreTaken`,
 `TestRecordsLastAWindowAndAreThenDeleted`, `TestTheGuardGivesUpOnAWriteBeforeTheClientDoes`,
 `TestTheKeysOfASlowBatchAreMarkedOnlyWhileItMayStillArrive`, `TestWhichWritesAreRedirectedWithoutAMark`, `TestWhichWritesAreTakenForCopies`.
+
+## A mutant that the notaries had masked
+
+Torture's mutant "reads skip the quorum check" survived at format level 2: a leader that is cut off from every node also misses its notaries' round and
+its ban check, so no stale read came. The mutant now lacks those two waits as well. The fault, the seed and the verdict are unchanged, and the mutant of
+`TestDeposedLeaderServesNoRead` still removes the quorum check alone. No second reader has seen this.

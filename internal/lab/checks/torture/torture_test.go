@@ -146,11 +146,17 @@ func TestTortureCatchesMutants(t *testing.T) {
 		fault:  "range-leader-apart",
 		breaks: "stale read",
 		stores: 4,
-		edits: []mutant.Edit{{
-			File: "internal/store/read.go",
-			Old:  " && r.Majority(q.counts)",
-			New:  "",
-		}},
+		// A leader that is cut off from every node also misses its notaries' round, which a read
+		// awaits twice. So the mutant lacks that too.
+		edits: []mutant.Edit{
+			{File: "internal/store/read.go", Old: " && r.Majority(q.counts)", New: ""},
+			{File: "internal/store/read.go", Old: "!n.notaries.passed(q.round)", New: "false"},
+			{
+				File: "internal/store/ranges.go",
+				Old:  "!n.bans.Await(ctx, v.check, v.region)",
+				New:  "false",
+			},
+		},
 	}, {
 		name:   "commands skip the epoch",
 		fault:  "replay",
