@@ -242,4 +242,4 @@ Outages:
 - A write at a node whose only notary is the log waited until its caller's deadline while the coordinator was down.
 - [Storms](storms.md) of handshakes and of lookups still caused an election in two runs of six.
 
-Costs that have not been measured: notaries on real disks, where a write takes 16 syncs in place of 4, and everything here at the peak.
+Costs that have not been measured: notaries on real disks, where a write takes 16 syncs in place of 4, and the roll at the peak.

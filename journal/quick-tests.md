@@ -3,8 +3,7 @@
 **Summary.** Continuous integration took 33 minutes on 32 cores, most of it spent waiting for real
 timeouts, for one build for each mutant, and for stages that ran in turn. Scripted tests now run in
 simulated time, the mutants of a test share a build, and one scheduler runs every test, longest
-first. The first run of all tests took 15 minutes on a busy machine, without the recorded times that
-the scheduler now has.
+first. On an idle machine the models and `make test` took 4 min 12 s together, and `make faults` 9 min 8 s, in one run each.
 
 ## The problem
 
