@@ -201,7 +201,7 @@ func restoreBesideDeadNode(l *lab) {
 	l.gather(func(int) []*machine { return l.stores[1:] })
 	id := l.nodeID(m)
 	m.powerOff()
-	l.restoreFrom(backup)
+	l.restoreFrom(fmt.Sprint(backup, " --disk-lost ", id))
 	l.awaitWrites()
 	l.insist("node remove --yes %d", id)
 	l.settle()

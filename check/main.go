@@ -98,7 +98,7 @@ func runAll() (exitCode int) {
 		if !selected.MatchString(s.name) || (s.name == twoReleases && *previous == "") {
 			continue
 		}
-		if s.name == firstHeavy {
+		if s.name == firstHeavy && *first == "" {
 			must(group.Wait())
 		}
 		group.Go(func() error {

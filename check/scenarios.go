@@ -29,7 +29,8 @@ const (
 
 	sharedRacks = "racks"
 
-	// firstHeavy and the scenarios after it need several cores each, so they wait for the others.
+	// firstHeavy and the scenarios after it need several cores each, so they wait for the others,
+	// unless the flag -first sets the order.
 	firstHeavy = "many-ranges"
 
 	// twoReleases begins with the binary of the flag -previous, and is skipped without that.

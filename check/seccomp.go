@@ -74,6 +74,11 @@ func startUnder(k falseKernel, start func() error) error {
 // answerCalls returns once no process has the filter.
 func answerCalls(k falseKernel, listener uintptr) {
 	defer unix.Close(int(listener))
+	// A server waits for each answer, as often as it reads its clock. So this thread must queue
+	// neither behind the clients' goroutines nor behind the servers.
+	runtime.LockOSThread()
+	runtime.GOMAXPROCS(8)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -15)
 	for {
 		events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 		_, _ = unix.Poll(events, -1)

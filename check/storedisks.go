@@ -19,6 +19,7 @@ func oldStoreMeetsLaggard(l *lab) {
 	old := victim.snapshot()
 	l.isolate(laggard)
 	l.hold(l.between(second, 5*second), "the other storage nodes go on")
+	l.noteAway(stores[1:]) // An old disk is set aside, and keeps no roll.
 	victim.powerOff()
 	each(upToDate, (*machine).pause)
 	victim.useDisk(old)

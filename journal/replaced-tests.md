@@ -831,6 +831,8 @@ that it ran at level 2, four showed a wrong answer once the only survivor of a r
 
 ## The promise check
 
+No second reader has checked these yet.
+
 Its registers, inserts and bank are now transactions: of one key at a chosen replica, or through `client/txn`. No limit of a judge has changed, but
 `P1/clock` lets time stand still once most keepers have been away for 25 s, and `recover` and `restore` get 75 s instead of 30 s, since they now wait for up to 36 s.
 [PROMISES.md](../check/PROMISES.md#narrowed-since-010) lists what is no longer promised.
@@ -842,7 +844,7 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | `deadlines`, with PD's client unwrapped | `wrapped-deadlines`. The fault is in that client, and is now an assumption. |
 | `stock-outage`, `outage-bystanders` | `client-outage` and the same name: writes with reserved timestamps, and reads of `client/txn`. Two bystanders fail instead of three. |
 | `reused-snapshots`, `late-copies`, `scans`, `thief-replies`, `deleted-primaries`, `limits` | The same scenes through `client/txn`, which has no snapshot that can be moved. |
-| `status`, `long-outage`, `restore-dead-node` | Stricter: ranges must now serve where they had to stop or could wait. |
+| `status`, `long-outage`, `restore-dead-node` | Stricter: ranges must now serve where they had to stop or could wait. The last names its dead node in `--disk-lost`. |
 | `returned-node`, `drain-and-restore` | The removal, or the drain, must outlast the restore. |
 | `restore-unmounted` | It pauses the planner, which now knows the absent node, and would replace and remove it. |
 | `restore-old-rebuild` | `restore` must refuse while only the pair that was given up answers. The old scene, in which the survivor stays away, is `restore-no-witness`. |

@@ -369,3 +369,48 @@ cut, and the new one began at 45.7 s. Finding 12 did not recur, which one run do
 
 The check does not cover P6's limits at each moment, since it judges only a whole repair's mean rate.
 Nor does it combine a rebuild with `restore` or `recover`.
+
+## The runs at format level 2
+
+A model that wrote none of the product moved the check to transactions, and added nine scenarios and eight promises.
+[Replaced tests](../replaced-tests.md#the-promise-check) has each change. It read the documents, the commands' help and the public client packages.
+
+All three runs kept their disks in memory, since other work shared the machine's disk, and repeated their steps for at most 30 s instead of 90 s.
+A scenario needs about 1.5 cores. With 13 on 8 to 14 crowded cores, a timestamp took 200 ms and a write over a second.
+
+| run | commit | seed | scenarios played, of 137 | passed at the first try | faults |
+|---|---|---|---|---|---|
+| 1, in pieces while the check was being mended | 6f9e4e4 to 490f7ca | 8055565 | 74 | 60 | 1,021 |
+| 2, stopped to free the machine | 5487d50 | 10671526 | 34 | 32 | 444 |
+| 3, stopped for the same reason | ef2873e | 2620852 | 90 | 87 | 1,531 |
+
+Before those, a trial with seed 11 and a start with seed 16375006 were starved by a load of 900, and judged no answer wrong. They showed errors of the check.
+The worst was that its readers rolled back the registers' writes before a slow machine could commit them.
+
+| run | scenario | finding | whose fault |
+|---|---|---|---|
+| 1, 2 | `restore-no-witness` | **Wrong answers.** The operator truly named a rebuild's only survivor as switched off. The pair that had been given up then served 4,674 and 1,928 requests, epochs went back, and snapshots missed confirmed transfers. | The product's: [named-survivor](../bugs/named-survivor.md) |
+| 1 | `long-keys` | Of four nodes one died, and was repaired. A second died 7 s after it, and every range stopped for over 10 s, though each had a majority. Both survivors still had both dead nodes among their three notaries. | The product's |
+| 1 | `one-clock`, `all-clocks` | Registers took no write for 5 to 7 s. | Starvation. Both passed in run 2. |
+| 1, 2 | `suspended-cluster` | It never became healthy before its fault. The check answers each reading of these nodes' clocks, and a read took 2.8 s. | Probably the check's. That thread now has a higher priority. |
+| 1 | `many-ranges` | It was not done in 10 minutes. Writing to 6,000 ranges took 175 s and 250 s while run 2 shared the cores. | Not told apart from starvation |
+| 1 | `control` | A rollback of everything repeated no ID, since IDs now start from the time. | The check's |
+| 1 | `returned-node`, `drain-and-restore`, `restore-unmounted`, `stranger`, `restore-old-rebuild` | The operator's steps did not fit what the roll remembers, or named a node that was starting. | The check's |
+| 1 | `stolen-store`, `thief-replies` | The thief named no format level, or demanded ALPN, so its control failed. | The check's |
+| 3 | `long-keys` | **Still broken:** the same pause as in run 1, with 9 s between the deaths (promises 11 and 15). | The product's |
+| 3 | `reboots` | Service resumed 2.054 s after a clean reboot beside a dead storage node. The limit is 2 s (32 and 49). | Not told apart from a busy machine. It passed in run 1. |
+| 3 | `store-disks` | Time stood still from 30 s after three of four keepers had gone, as the documents say (21). | The check's, which had not noted that they were away. With that noted, it passed on the same seed. |
+| 3 | `many-ranges`, run beside the others | It was again not done in 10 minutes. Splitting took 380 s, and the first write to every range 232 s. On quieter cores in run 1, those had taken 127 s and 9 s. | Probably starvation. **It has never ended at level 2.** |
+
+**Run 3 found no wrong answer** in 3.3 million timestamps and 499,272 acknowledged writes, and caught 3,566 controls. Of 104 promises, 88 held, the five
+above were reported broken, and 11 were not checked: 35, 37, 39, 53, 56, 66, 82, 87, 89, 92 and 95. Those 11 had scenarios that passed in run 1.
+`restore-no-witness` and `suspended-cluster` passed.
+
+| in run 3 | scenarios |
+|---|---|
+| Cut short | `gc`, `damaged-stores`, `long-outage`, `total-loss`, `suspended-ranges`, `dead-outsider`, `most-nodes`, `lost-primaries` |
+| Not reached | `client-outage`, `outage-bystanders`, `four-voters`, `returned-node`, `no-majority`, `membership`, `status`, `links`, `hiccups`, `member-disks`, `store-clones`, `careless`, `ban-check`, `scans`, `single-keys`, `late-copies`, `hasty-calls`, `reused-snapshots`, `unreadable-values`, `unreadable-tables`, `deleted-primaries`, `restore-reused`, `raw-bounds`, `limits`, `saved-state`, `rights`, `member-rules`, `elections`, `bad-backups`, `options`, `stolen-store`, `thief-replies`, `slow-survivor`, `only-voter-copied`, `outgrown-peers`, `recover-unreached`, `raw-bound-scans`, `padded-range` |
+
+All of those but `padded-range` had passed on an earlier commit. The new scenarios have not been tried on a build that has their bugs, apart from `restore-no-witness`.
+
+`meridian-lab dev` at 22aefb4 served timestamps and the bank at its first start, after SIGTERM, and after SIGKILL.
