@@ -158,6 +158,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [thousand-machines](runs/thousand-machines.md) | The run at full size on 1,000 machines, beginning with its plan. |
 | [release-checks](runs/release-checks.md) | Long searches, fuzzing and torture before the release, with the failures that are open. |
 | [cost-of-0.1.1](runs/cost-of-0.1.1.md) | The peak load on releases 0.1.0 and 0.1.1, alternately. |
+| [earlier-checks](runs/earlier-checks.md) | One row for each check of the promises before format level 2. |
 | [cost-of-level-2](runs/cost-of-level-2.md) | The peak under TLS, before and after the fixes of format level 2. |
 | [full-ranges](runs/full-ranges.md) | Gigabytes of real rows, through restarts, repairs, a drain, GC and a deletion. |
 | [torture-0.1.1](runs/torture-0.1.1.md) | Eight runs of 15 minutes, with three members and five, with and without TLS. |
