@@ -66,8 +66,14 @@ func (c certIssueCmd) Run() error {
 	}
 	out := cmp.Or(c.Out, filepath.Join(c.CA, "..", c.Name))
 	holder := trust.Caller{Role: c.Role, Name: c.Name}
-	if err := authority.Issue(out, holder, c.Host, time.Duration(c.Days)*24*time.Hour); err != nil {
+	lifetime := time.Duration(c.Days) * 24 * time.Hour
+	if err := authority.Issue(out, holder, c.Host, lifetime); err != nil {
 		return BadInput(err)
+	}
+	if expiry := authority.Expiry(); time.Until(expiry) < lifetime {
+		fmt.Printf("Made a certificate for %s, valid only until %s, when its authority expires. "+
+			"Use it with --certs %s\n", holder, expiry.Format(time.DateOnly), out)
+		return nil
 	}
 	fmt.Printf("Made a certificate for %s, valid for %d days. Use it with --certs %s\n",
 		holder, c.Days, out)
@@ -92,11 +98,14 @@ func (c certShowCmd) Run() error {
 	if c.JSON {
 		return PrintJSON(map[string]any{
 			"role": id.Self().Role, "name": id.Self().Name, "hosts": hosts,
-			"expires": cert.NotAfter, "serial": trust.SerialOf(cert),
+			"expires": id.Expiry().At, "serial": trust.SerialOf(cert),
 		})
 	}
 	fmt.Printf("%s, signed by %s, valid until %s\n",
-		id.Self(), cert.Issuer.CommonName, cert.NotAfter.Format(time.DateOnly))
+		id.Self(), cert.Issuer.CommonName, id.Expiry().At.Format(time.DateOnly))
+	if authority := id.Expiry().Authority; authority != "" {
+		fmt.Printf("the authority %s expires then\n", authority)
+	}
 	fmt.Println("serial number", trust.SerialOf(cert))
 	if len(hosts) > 0 {
 		fmt.Println("valid for the hosts", strings.Join(hosts, ", "))

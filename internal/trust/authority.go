@@ -59,7 +59,8 @@ func NewAuthority(dir string) (*Authority, error) {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, authorityLifetime, nil)
+		NotAfter:              time.Now().Add(authorityLifetime),
+	}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,11 +89,20 @@ func OpenAuthority(dir string) (*Authority, error) {
 }
 
 // Issue writes a certificate directory for the holder, replacing any there. Hosts are the names and
-// IP addresses at which a server is called.
+// IP addresses at which a server is called. The certificate never outlasts the authority.
 func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime time.Duration) error {
 	template, err := templateFor(holder, hosts)
 	if err != nil {
 		return err
+	}
+	expiry := a.Expiry()
+	if time.Now().After(expiry) {
+		return fmt.Errorf("the authority expired on %s: make another with `meridian cert ca`, "+
+			"as docs/operating.md says", expiry.Format(time.DateOnly))
+	}
+	template.NotAfter = time.Now().Add(lifetime)
+	if template.NotAfter.After(expiry) {
+		template.NotAfter = expiry
 	}
 	lock, err := lockDir(dir)
 	if err != nil {
@@ -103,13 +113,16 @@ func (a *Authority) Issue(dir string, holder Caller, hosts []string, lifetime ti
 		return fmt.Errorf("%s holds a certificate authority, "+
 			"whose key must not travel with a certificate: choose another --out", dir)
 	}
-	cert, key, err := sign(template, lifetime, &a.signer)
+	cert, key, err := sign(template, &a.signer)
 	if err != nil {
 		return err
 	}
 	return errors.Join(replace(dir, CAFile, a.trusted, 0o644), replace(dir, KeyFile, key, 0o600),
 		replace(dir, CertFile, cert, 0o644))
 }
+
+// Expiry is when the authority's certificate expires.
+func (a *Authority) Expiry() time.Time { return a.signer.Leaf.NotAfter }
 
 func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
 	switch {
@@ -149,15 +162,12 @@ func templateFor(holder Caller, hosts []string) (*x509.Certificate, error) {
 }
 
 // sign makes a key, and a certificate for it. Without a parent, the certificate signs itself.
-func sign(
-	template *x509.Certificate, lifetime time.Duration, parent *tls.Certificate,
-) (certPEM, keyPEM []byte, err error) {
+func sign(template *x509.Certificate, parent *tls.Certificate) (certPEM, keyPEM []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err
 	}
 	template.NotBefore = time.Now().Add(-backdating)
-	template.NotAfter = time.Now().Add(lifetime)
 	issuer := template
 	issuerKey := crypto.PrivateKey(key)
 	if parent != nil {

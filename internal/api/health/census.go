@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // censusReuseFactor limits the cost of counting ranges. A count is reused for this many times as
@@ -56,6 +57,9 @@ type Census struct {
 	GCHeld string `json:"gc_held,omitempty"`
 	// RefusedGateway names a caller that seems to use client-go, which is not admitted.
 	RefusedGateway string `json:"refused_gateway,omitempty"`
+	// ExpiringNodes and ExpiringRelays are those whose certificates need to be renewed.
+	ExpiringNodes  map[rangemap.NodeID]trust.Expiry `json:"expiring_nodes,omitempty"`
+	ExpiringRelays map[string]trust.Expiry          `json:"expiring_relays,omitempty"`
 
 	Paused   bool             `json:"paused"`
 	Progress planner.Progress `json:"progress"`
@@ -120,6 +124,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	err = ch.recount(ctx, leader, nodes, began)
+	ch.findExpiring(&c, records, nodes)
 	c.Safety = ch.lastSafety.Safety
 	c.Ranges = c.Served + c.Unavailable + c.Unknown
 	c.EvidenceAgeMillis = (availability.MaxEvidenceAge + ch.dialer.Machine.Now() -

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Checker gathers the facts from which one member judges the health of the cluster.
@@ -24,6 +25,7 @@ type Checker struct {
 	peers          *http.Transport
 	keptFromRelays func() int
 	lastSafety     safetyCache
+	certificates   certificateCache
 }
 
 // NewChecker returns a member's Checker. keptFromRelays supplies Status.KeptFromRelays.
@@ -56,6 +58,8 @@ type Status struct {
 	// FormerMembers are the names of removed members, as far back as the log records them.
 	FormerMembers      []string  `json:"former_members,omitempty"`
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	// ExpiresWithAuthority names the authority, if it is that which expires first.
+	ExpiresWithAuthority string `json:"expires_with_authority,omitempty"`
 	// Overloaded lists the frontends, of members and relays, that report that they cannot keep up.
 	Overloaded []OverloadedFrontend `json:"overloaded_frontends,omitempty"`
 	// KeptFromRelays counts this member's stock PD clients that would be sent to a relay, if relays
@@ -63,12 +67,16 @@ type Status struct {
 	KeptFromRelays int `json:"stock_clients_kept_from_relays,omitempty"`
 }
 
+func (s *Status) certificateExpiry() trust.Expiry {
+	return trust.Expiry{At: s.CertificateExpires, Authority: s.ExpiresWithAuthority}
+}
+
 // Status returns this member's own status.
 func (ch *Checker) Status() Status {
 	status := Status{Status: ch.member.Status(), FormerMembers: ch.member.State().FormerMembers()}
-	if cert := ch.dialer.Identity.Certificate(); cert != nil {
-		status.CertificateExpires = cert.NotAfter
-	}
+	expiry := ch.dialer.Identity.Expiry()
+	status.CertificateExpires = expiry.At
+	status.ExpiresWithAuthority = expiry.Authority
 	status.Overloaded = overloadedAmong(ch.member.Frontend().Frontends())
 	status.KeptFromRelays = ch.keptFromRelays()
 	return status
