@@ -48,7 +48,7 @@ type giver struct {
 
 type givenKey struct {
 	proof.Key
-	voidedBy [2]string
+	voidedBy []string
 }
 
 // openKeys needs no lock.
@@ -98,7 +98,7 @@ func (k *keyring) choose(now time.Duration, cluster uint64, tally *revoked.Tally
 		}
 		for _, key := range g.keys {
 			generation = max(generation, key.Generation)
-			if isInGoodStanding && !tally.RefusesEither(key.voidedBy) {
+			if isInGoodStanding && !tally.RefusesAny(key.voidedBy) {
 				k.usable = append(k.usable, key.Key)
 			}
 		}

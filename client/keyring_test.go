@@ -48,7 +48,7 @@ func (c *keyedClient) hear(from byte, issuer *proof.Issuer, derivedFrom string) 
 	sealed, _ := issuer.Seal(c.keys.recipient.Public())
 	c.takeKeys(certificate(from), revoked.Answer{
 		Cluster: issuer.Cluster, UsesOwnSecret: true,
-		Keys: []revoked.SealedKey{{Sealed: sealed, VoidedBy: [2]string{derivedFrom}}},
+		Keys: []revoked.SealedKey{{Sealed: sealed, VoidedBy: []string{derivedFrom}}},
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/x509"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 )
 
@@ -13,16 +12,6 @@ const (
 	maxUnconfirmed = 1 << 16
 	maxEntryBytes  = 128
 )
-
-// entries are the two ways in which a list can name a certificate.
-type entries struct{ serial, holder string }
-
-func entriesOf(cert *x509.Certificate) entries {
-	role := strings.Join(cert.Subject.OrganizationalUnit, ",")
-	return entries{"serial/" + cert.SerialNumber.Text(16), role + "/" + cert.Subject.CommonName}
-}
-
-func (e entries) areIn(list map[string]bool) bool { return list[e.serial] || list[e.holder] }
 
 // claims holds what one certificate has listed and nobody has confirmed. Each entry has the seeds
 // at which it was heard.
@@ -67,17 +56,15 @@ func NewTally(seeds Seeds, changed func(confirmed, unconfirmed []string)) *Tally
 }
 
 // Refuses says whether a certificate is taken to be revoked.
-func (t *Tally) Refuses(cert *x509.Certificate) bool { return t.refuses(entriesOf(cert)) }
+func (t *Tally) Refuses(cert *x509.Certificate) bool { return t.RefusesAny(EntriesOf(cert)) }
 
-// RefusesEither is Refuses for a certificate that is known by the two entries that would revoke it.
-func (t *Tally) RefusesEither(covering [2]string) bool {
-	return t.refuses(entries{serial: covering[0], holder: covering[1]})
-}
-
-func (t *Tally) refuses(named entries) bool {
+// RefusesAny is Refuses for a certificate that is known by the entries that would revoke it.
+func (t *Tally) RefusesAny(covering []string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return named.areIn(t.confirmed) || named.areIn(t.unconfirmed)
+	return slices.ContainsFunc(covering, func(entry string) bool {
+		return t.confirmed[entry] || t.unconfirmed[entry]
+	})
 }
 
 // HasConfirmed says whether a certificate is revoked for good.

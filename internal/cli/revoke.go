@@ -22,6 +22,10 @@ type certRevokeCmd struct {
 	Serial string     `placeholder:"HEX" help:"The certificate's serial number."`
 	Role   trust.Role `placeholder:"ROLE" help:"With --name: the holder's role."`
 	Name   string     `placeholder:"NAME" help:"Revoke all certificates of this name, for good."`
+	// AnyIssuer revokes a counted serial number without the certificate's file. It is off because
+	// it also shuts out, for good, whoever has that number from another authority. Turn it on if
+	// there is only one. See journal/bugs/shared-serial.md.
+	AnyIssuer bool `help:"With a short --serial: revoke that number, whichever authority gave it."`
 	// Wait lets a script know that the thief is believed nowhere. It is off because that takes over
 	// 5 minutes. Turn it on before you declare a theft dealt with. Nothing was measured. See
 	// journal/bugs/revoked-member-alone.md.
@@ -40,7 +44,7 @@ node has confirmed the revocation. The command says when that is, or which of th
 Repeating it is harmless.
 
     meridian cert revoke certs/gw7 --addr 10.0.0.1:2379 --certs certs/ann
-    meridian cert revoke --serial 5f3a09c1 --addr 10.0.0.1:2379 --certs certs/ann
+    meridian cert revoke --serial 5f3a09c1d27be48690aa --addr 10.0.0.1:2379 --certs certs/ann
     meridian cert revoke --role gateway --name gw7 --addr 10.0.0.1:2379 --certs certs/ann`
 }
 
@@ -48,14 +52,23 @@ Repeating it is harmless.
 func (c *certRevokeCmd) request() (request admin.Revoke, what string, err error) {
 	byHolder := c.Role != "" || c.Name != ""
 	switch {
+	case c.AnyIssuer && c.Serial == "":
+		return request, "", errors.New("--any-issuer goes with --serial")
 	case c.Path != "" && c.Serial == "" && !byHolder:
 		cert, holder, err := trust.ReadCertificate(c.Path)
 		if err != nil {
 			return request, "", err
 		}
 		request = admin.Revoke{Serial: trust.SerialOf(cert), Role: holder.Role, Name: holder.Name}
+		if trust.IsCounted(request.Serial) { // Release 0.1.1 knows no issuers, so avoid them.
+			request.Issuer = clientrevoked.IssuerTag(cert.RawIssuer)
+		}
 		return request, fmt.Sprintf("the certificate %s of %s", request.Serial, holder), nil
 	case c.Path == "" && c.Serial != "" && !byHolder:
+		if trust.IsCounted(c.Serial) && !c.AnyIssuer {
+			return request, "", fmt.Errorf("several authorities may have given a serial number "+
+				"as short as %s: give the certificate's file, or add --any-issuer", c.Serial)
+		}
 		return admin.Revoke{Serial: c.Serial}, "the certificate " + c.Serial, nil
 	case c.Path == "" && c.Serial == "" && byHolder:
 		what = fmt.Sprintf("every certificate of %s %s, future ones too", c.Role, c.Name)

@@ -9,14 +9,14 @@ import (
 
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/revoked"
-	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // keysVersion changes whenever a gateway needs other keys from this member.
 func keysVersion(self Member) string {
 	version := fmt.Sprint(self.State().Generation, "-", sharedVersion(self))
 	for _, secret := range self.Secrets() {
-		version += "-" + trust.SerialOf(secret.Certificate)
+		version += "-" + revoked.SerialEntry(
+			secret.Certificate.SerialNumber, revoked.IssuerTag(secret.Certificate.RawIssuer))
 	}
 	return version
 }
@@ -34,8 +34,7 @@ func sealKeys(self Member, recipient string) (keys []revoked.SealedKey, err erro
 		if err != nil {
 			return nil, err
 		}
-		covering := trust.RevocationsOf(secret.Certificate)
-		voidedBy := [2]string{string(covering[0]), string(covering[1])}
+		voidedBy := revoked.EntriesOf(secret.Certificate)
 		keys = append(keys, revoked.SealedKey{Sealed: sealed, VoidedBy: voidedBy})
 	}
 	return keys, nil

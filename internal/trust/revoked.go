@@ -2,6 +2,7 @@ package trust
 
 import (
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -23,11 +24,17 @@ import (
 // ErrRevoked is in the chain of an error that a revoked certificate caused.
 var ErrRevoked = errors.New("has been revoked")
 
-// maxSerialBits is the longest serial number that RFC 5280 allows.
-const maxSerialBits = 160
+const (
+	// maxSerialBits is the longest serial number that RFC 5280 allows.
+	maxSerialBits = 160
+	// minRandomSerialBits tells a serial number that was drawn from one that was counted. Those
+	// that are drawn have at least 64 bits, of which the first few may be zero.
+	minRandomSerialBits = 56
+)
 
-// Revocation names the certificates that nobody may accept any more. It is either "serial/HEX",
-// for one certificate, or "ROLE/NAME", for every certificate of a holder, also future ones.
+// Revocation names the certificates that nobody may accept any more. "serial/HEX@ISSUER" is one
+// certificate, and "serial/HEX" is that number from any issuer. "ROLE/NAME" is every certificate of
+// a holder, also future ones.
 //
 // A revocation is never taken back. Lists of them therefore merge by union, in any order, and an
 // old list from a lagging member or a backup cannot make a certificate valid again.
@@ -36,13 +43,33 @@ type Revocation string
 // SerialOf returns a certificate's serial number in hexadecimal.
 func SerialOf(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
 
-// RevocationOfSerial accepts a serial number as SerialOf or OpenSSL prints it.
-func RevocationOfSerial(hex string) (Revocation, error) {
-	serial, ok := new(big.Int).SetString(strings.ReplaceAll(hex, ":", ""), 16)
+// parseSerial accepts a serial number as SerialOf or OpenSSL prints it.
+func parseSerial(number string) (*big.Int, error) {
+	serial, ok := new(big.Int).SetString(strings.ReplaceAll(number, ":", ""), 16)
 	if !ok || serial.Sign() <= 0 || serial.BitLen() > maxSerialBits {
-		return "", fmt.Errorf("%q is no serial number: take one from `meridian cert show`", hex)
+		return nil, fmt.Errorf("%q is no serial number: take one from `meridian cert show`", number)
 	}
-	return Revocation("serial/" + serial.Text(16)), nil
+	return serial, nil
+}
+
+// IsCounted says whether a serial number is so short that another authority may have given it too.
+func IsCounted(number string) bool {
+	serial, err := parseSerial(number)
+	return err == nil && serial.BitLen() < minRandomSerialBits
+}
+
+// RevocationOfSerial covers a serial number from the issuer with a tag, or from any if the tag is
+// empty.
+func RevocationOfSerial(number, issuerTag string) (Revocation, error) {
+	serial, err := parseSerial(number)
+	if err != nil {
+		return "", err
+	}
+	tag, err := hex.DecodeString(issuerTag)
+	if err != nil || (len(tag) != 0 && len(tag) != clientrevoked.IssuerTagBytes) {
+		return "", fmt.Errorf("%q is no issuer's tag: use `meridian cert revoke`", issuerTag)
+	}
+	return Revocation(clientrevoked.SerialEntry(serial, hex.EncodeToString(tag))), nil
 }
 
 // RevocationOfHolder covers every certificate with a role and a name.
@@ -53,19 +80,17 @@ func RevocationOfHolder(holder Caller) (Revocation, error) {
 	return Revocation(string(holder.Role) + "/" + holder.Name), nil
 }
 
-// RevocationsOf returns the two revocations that cover a certificate.
-func RevocationsOf(cert *x509.Certificate) [2]Revocation {
-	holder := holderOf(cert)
-	return [2]Revocation{
-		Revocation("serial/" + SerialOf(cert)),
-		Revocation(string(holder.Role) + "/" + holder.Name),
+// RevocationsOf returns the revocations that cover a certificate.
+func RevocationsOf(cert *x509.Certificate) (covering []Revocation) {
+	for _, entry := range clientrevoked.EntriesOf(cert) {
+		covering = append(covering, Revocation(entry))
 	}
+	return covering
 }
 
 // Covers says whether r revokes a certificate.
 func (r Revocation) Covers(cert *x509.Certificate) bool {
-	covering := RevocationsOf(cert)
-	return slices.Contains(covering[:], r)
+	return slices.Contains(RevocationsOf(cert), r)
 }
 
 // ReadCertificate reads the certificate in a file or a certificate directory. It needs no key, and

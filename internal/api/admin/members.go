@@ -61,7 +61,9 @@ type Recover struct {
 // Revoke names one certificate by its serial number. Without a serial number, it names every
 // certificate with that role and name.
 type Revoke struct {
-	Serial string     `json:"serial,omitempty"`
+	Serial string `json:"serial,omitempty"`
+	// Issuer is a revoked.IssuerTag. If it is empty, the number is revoked for every issuer.
+	Issuer string     `json:"issuer,omitempty"`
 	Role   trust.Role `json:"role,omitempty"`
 	Name   string     `json:"name,omitempty"`
 }
@@ -73,7 +75,7 @@ const EndorsersPath = "/api/revoked/endorsers"
 // Revocation checks the request, and returns what it revokes.
 func (r Revoke) Revocation() (trust.Revocation, error) {
 	if r.Serial != "" {
-		return trust.RevocationOfSerial(r.Serial)
+		return trust.RevocationOfSerial(r.Serial, r.Issuer)
 	}
 	return trust.RevocationOfHolder(trust.Caller{Role: r.Role, Name: r.Name})
 }

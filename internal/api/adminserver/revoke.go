@@ -17,8 +17,12 @@ import (
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
-// maxRevokedNameBytes is the longest common name that RFC 5280 allows.
-const maxRevokedNameBytes = 64
+const (
+	// maxRevokedNameBytes is the longest common name that RFC 5280 allows.
+	maxRevokedNameBytes = 64
+	// issuersLevel is the format level from which every server obeys a revocation with an issuer.
+	issuersLevel = 2
+)
 
 // revoke adds a revocation to the log. Repeating it returns the first record.
 func (s *Server) revoke(r *http.Request) (any, error) {
@@ -37,6 +41,11 @@ func (s *Server) revoke(r *http.Request) (any, error) {
 	if s.dialer.Identity == nil {
 		return nil, httpjson.Errorf(http.StatusConflict,
 			"this cluster runs without TLS, so nobody needs a certificate: start it with --certs")
+	}
+	if request.Issuer != "" && s.member.State().ActiveFormatLevel() < issuersLevel {
+		return nil, httpjson.Errorf(http.StatusConflict, "until the upgrade is finalized, a "+
+			"serial number can only be revoked for all issuers: give --serial %s --any-issuer",
+			request.Serial)
 	}
 	// All members may share this certificate. If so, revoking it would cut every member off from
 	// the others.

@@ -34,8 +34,8 @@ func (r revocationSet) covers(cert *x509.Certificate) bool {
 	if cert == nil {
 		return false
 	}
-	covering := trust.RevocationsOf(cert)
-	return r[covering[0]] || r[covering[1]]
+	return slices.ContainsFunc(trust.RevocationsOf(cert),
+		func(covering trust.Revocation) bool { return r[covering] })
 }
 
 // listsByHolder merges the lists of a cluster's storage nodes that share a certificate name.

@@ -33,7 +33,7 @@ func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
 		{"an expired member's key counts", client, "TestAKeyCountsOnly", keyring,
 			" && now < g.expiresAt", "", "expired, and its key still counts"},
 		{"a key outlasts its source", client, "TestAKeyCountsOnly", keyring,
-			" && !tally.RefusesEither(key.voidedBy)", "", "source is revoked, and its key"},
+			" && !tally.RefusesAny(key.voidedBy)", "", "source is revoked, and its key"},
 		{"any cluster's key counts", client, "TestOnlyKeysOf", keyring,
 			"g.cluster != cluster || ", "", "another cluster's key counts"},
 		{"any generation's key counts", client, "TestOnlyKeysOf", keyring,
