@@ -133,7 +133,7 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 		return err
 	}
 	successor := s.nodeAtAddr(nodes)
-	if errors.Is(err, errRemoved) && successor != 0 && successor != who.Node {
+	if errors.Is(err, ErrRemoved) && successor != 0 && successor != who.Node {
 		return fatal{fmt.Errorf("%w: node %d has since taken its place", errOldDisk, successor)}
 	}
 	return err

@@ -226,7 +226,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.ranges.serve(nil)
 	n.mesh.Wait()
 	n.background.Wait()
-	isRemoved := errors.Is(context.Cause(ctx), errRemoved)
+	isRemoved := errors.Is(context.Cause(ctx), ErrRemoved)
 	if shutdown.Err() != nil && context.Cause(ctx) == context.Cause(shutdown) {
 		isRemoved = n.release()
 	}

@@ -175,6 +175,10 @@ func TestRangesAreRebuiltFromTheirSurvivors(t *testing.T) {
 	}
 	for _, n := range lost {
 		s.awaitLog(n, "was removed from the cluster", 1)
+		// The unit in deploy/ does not restart a node that has ended so.
+		if end := n.AwaitCrash(labtest.Context(t)); !strings.Contains(fmt.Sprint(end), "status 4") {
+			t.Errorf("%s has ended with %v", n.Name, end)
+		}
 	}
 	s.mustRun("settings", "set", "merge_bytes=0")
 	s.mustRun("resume")

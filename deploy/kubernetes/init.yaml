@@ -1,4 +1,4 @@
-# Founds the cluster. Run it once, by hand: kubectl create -f deploy/kubernetes-init.yaml
+# Founds the cluster. Run it once, by hand: kubectl create -f deploy/kubernetes/init.yaml
 #
 # It must never run by itself. On members that had all lost their disks it would found a new cluster,
 # where `meridian restore` is needed. So it is a bare pod, which Kubernetes neither restarts nor
@@ -15,6 +15,6 @@ spec:
       args:
         - init
         - --certs=/certs
-        - --addr=member-0.member.meridian.svc:2379,member-1.member.meridian.svc:2379,member-2.member.meridian.svc:2379
+        - --addr=member-a-0.member.meridian.svc:2379,member-b-0.member.meridian.svc:2379,member-c-0.member.meridian.svc:2379
       volumeMounts: [{name: certs, mountPath: /certs, readOnly: true}]
   volumes: [{name: certs, secret: {secretName: init-certs}}]
