@@ -67,7 +67,7 @@ func canForge(key memberKey, text []byte) bool {
 		issuer := proof.NewIssuer([proof.SecretSize]byte(text[at:]), key.Cluster, key.Generation)
 		statement, tag := proof.SplitTags(issuer.AppendTags(grant, proof.Polled, claim[:]))
 		forged := proof.AppendStatement(nil, proof.Polled, statement, tag)
-		if proof.Verify([]proof.Key{key.Key}, &claim, 0, forged) == nil {
+		if proof.Verify([]proof.Key{key.Key}, &claim, 0, 0, forged) == nil {
 			return true
 		}
 	}

@@ -39,8 +39,8 @@ var lies = map[string]lie{
 	},
 	// This is all that a thief could get from a deposed leader: its grant, however often repeated.
 	"no majority": func(answer, _ fastlane.Reply) fastlane.Reply {
-		const basisOfAPoll = 1
-		if len(answer.Proof) < 2 || answer.Proof[0] != basisOfAPoll {
+		const basisOfADetour = 2
+		if len(answer.Proof) < 2 || answer.Proof[0] == basisOfADetour {
 			return fastlane.Reply{Last: answer.Last}
 		}
 		answer.Proof = slices.Repeat(answer.Proof[:2+int(answer.Proof[1])+8], 3)

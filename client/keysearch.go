@@ -60,7 +60,7 @@ func (c *Client) seekKeyFor(
 	claim := c.links.verifier.claims[serial%batch.Window].claim
 	evidence := slices.Clone(reply.Proof)
 	isFound := func() bool {
-		err := proof.Verify(c.keys.usable, &claim, reply.Last, evidence)
+		err := proof.Verify(c.keys.usable, &claim, 0, reply.Last, evidence)
 		return c.keys.hasLeftSharedSecret && !errors.Is(err, proof.ErrUnknownKey)
 	}
 	go func() {

@@ -225,11 +225,10 @@ These were left when notaries, the roll and `client/txn` had had their second re
 Towards a wrong answer, all by reading:
 
 - A gateway that hears only servers which [missed finalizing](bugs/missed-finalizing.md) keeps the shared secret. Two members of five are enough.
-- A dishonest relay can pass on the grant of [a leader that was just put back](bugs/leader-put-back-quickly.md), since the leader's clock is outside the proof.
 - A range of one voter answers a write before it is countersigned.
 - A new node's ID and a rebuild's ballot may pass the roll's horizon for IDs. `node remove` excuses a keeper with no check.
 - The keepers could now show the first case of [what cannot be detected](../docs/promises.md#what-cannot-be-detected), so that row claims too much.
-- Nobody but its author has tried to break the letters of [stranded-seats](bugs/stranded-seats.md), the leader's clock in poll replies, or the fix of
+- Nobody but its author has tried to break the letters of [stranded-seats](bugs/stranded-seats.md) or the fix of
   [named-survivor](bugs/named-survivor.md). Spin's models lack the letters, the roll's voter IDs, named keepers, and the switch of levels.
 
 Outages:

@@ -373,11 +373,17 @@ func recipientExample(t *testing.T) recipientVector {
 	return v
 }
 
+// vectorLeaderClock has each member's reading. Member 3 has heard a later one than the grant's.
+var vectorLeaderClock = map[uint64]uint64{1: 60e9, 2: 59e9, 3: 61e9}
+
 // statement returns one part of a proof for vectorClaim. Voters make it the leader's grant.
 func statement(by proof.Issuer, basis proof.Basis, member, term uint64, voters ...uint64) []byte {
 	fields := []uint64{member, by.Cluster, by.Generation, term}
 	if len(voters) > 0 {
 		fields = slices.Concat(fields, []uint64{vectorGrantEnd}, voters)
+	}
+	if basis == proof.Clocked {
+		fields = append(fields, vectorLeaderClock[member])
 	}
 	var body []byte
 	for _, field := range fields {
@@ -390,10 +396,10 @@ func statement(by proof.Issuer, basis proof.Basis, member, term uint64, voters .
 }
 
 // The grant is from member 1, which leads term 8 of a group of three.
-func grantStatement() []byte { return statement(issuerOf(1), proof.Polled, 1, 8, 1, 2, 3) }
+func grantStatement() []byte { return statement(issuerOf(1), proof.Clocked, 1, 8, 1, 2, 3) }
 
 func withFollower(member, term uint64) []byte {
-	return append(grantStatement(), statement(issuerOf(member), proof.Polled, member, term)...)
+	return append(grantStatement(), statement(issuerOf(member), proof.Clocked, member, term)...)
 }
 
 func goodProof() []byte { return withFollower(2, 8) }
@@ -430,7 +436,7 @@ func proofVectors(t *testing.T) (all []proofVector) {
 		keys = append(keys, key)
 	}
 	add := func(name string, claim proof.Claim, last uint64, evidence []byte, want error) {
-		if err := proof.Verify(keys, &claim, last, evidence); err != want {
+		if err := proof.Verify(keys, &claim, 0, last, evidence); err != want {
 			t.Errorf("%s: got %v, and want %v", name, err, want)
 		}
 		all = append(all, proofVector{name, claim[:], last, evidence, verdicts[want]})
@@ -445,10 +451,12 @@ func proofVectors(t *testing.T) (all []proofVector) {
 	addProof("the leader alone", grantStatement(), proof.ErrNoQuorum)
 	addProof("the leader twice", withFollower(1, 8), proof.ErrNoQuorum)
 	addProof("a voter in a later term", withFollower(2, 9), proof.ErrNoQuorum)
+	addProof("a voter from the leader's future", withFollower(3, 8), proof.ErrNoQuorum)
 	addProof("a member that is no voter", withFollower(4, 8), proof.ErrNoQuorum)
 	addProof("no proof", nil, proof.ErrNoProof)
 	addProof("a proof that is cut short", goodProof()[:len(goodProof())-1], proof.ErrNoProof)
-	addProof("a later generation", statement(recovered, proof.Polled, 1, 8, 1), proof.ErrUnknownKey)
+	addProof("a later generation",
+		statement(recovered, proof.Clocked, 1, 8, 1), proof.ErrUnknownKey)
 	addProof("a member whose key is lacking", withFollower(5, 8), proof.ErrUnknownKey)
 	add("another timestamp", vectorClaim, vectorLast+1, goodProof(), proof.ErrForged)
 	add("another nonce", vectorRecipient.Claim([proof.NonceSize]byte{1}, vectorCount), vectorLast,

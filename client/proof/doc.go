@@ -38,6 +38,10 @@
 // rule out a deposed leader. A relay may replay, reorder or drop what it likes: a claim that it
 // sends twice gets two good answers, of which the gateway uses one.
 //
+// A leader that was put back with its memory still has its term, so each statement also has a
+// reading of that leader's clock. A follower that has heard the leader's future supports no grant
+// from its past. The gateway checks that too, since a relay could pass such a grant on.
+//
 // One key is enough to forge a proof, as one member's word is enough for a direct answer. So a
 // gateway drops a key when the certificate behind it is revoked, and the thief has no other. A key
 // also depends on the cluster's ID and on its generation, which every disaster recovery raises. A

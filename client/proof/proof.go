@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"time"
 
 	"github.com/dchest/siphash"
+
+	"github.com/ledgerline/meridian/client/timestamp"
 )
 
 // These are sizes in bytes. A claim's 20 bytes of ID and nonce are all that relays of release 0.1.1
@@ -44,10 +47,14 @@ const (
 type Basis byte
 
 const (
-	// Polled is a member's reply to a poll. It counts as one vote in a quorum check.
+	// Polled is a member's reply to a poll, without the leader's clock. It supports another
+	// member's grant only under the shared secret.
 	Polled Basis = iota + 1
 	// Confirmed is a grant for which the member has made the whole quorum check.
 	Confirmed
+	// Clocked is a member's reply to a poll, followed by a reading of the leader's clock in 8
+	// bytes. It counts as one vote in a quorum check.
+	Clocked
 )
 
 var le = binary.LittleEndian
@@ -183,6 +190,29 @@ type statement struct {
 	body, tag []byte
 }
 
+// voters are the encoded IDs of a grant's voters. Any other statement has none.
+func (s statement) voters() []byte {
+	end := len(s.body)
+	if s.basis == Clocked {
+		end -= 8
+	}
+	return s.body[min(votersAt, end):end]
+}
+
+func (s statement) leaderClock() time.Duration { return time.Duration(s.number(len(s.body) - 8)) }
+
+// supports says whether another member's statement shows neither a later term than the grant's, nor
+// anything from its leader's future.
+func (s statement) supports(grant statement, age time.Duration, needsClocks bool) bool {
+	if needsClocks && (s.basis != Clocked || grant.basis != Clocked) {
+		return false
+	}
+	if needsClocks && s.number(termAt) == grant.number(termAt) {
+		return s.leaderClock()-timestamp.ClockAllowance(age) <= grant.leaderClock()
+	}
+	return s.number(termAt) <= grant.number(termAt)
+}
+
 func (s statement) number(at int) uint64 { return le.Uint64(s.body[at:]) }
 
 // cutStatement splits the first statement off a proof.
@@ -200,9 +230,16 @@ func cutStatement(proof []byte) (s statement, rest []byte, ok bool) {
 
 // Verify returns nil if the proof shows that the timestamps which end at last were granted for this
 // claim, by a leader that a majority still followed. The keys must all be of one generation.
-func Verify(keys []Key, claim *Claim, last uint64, proof []byte) error {
+// The age is the time since the claim was made.
+func Verify(keys []Key, claim *Claim, age time.Duration, last uint64, proof []byte) error {
+	return verify(keys, claim, age, last, proof, true)
+}
+
+func verify(
+	keys []Key, claim *Claim, age time.Duration, last uint64, proof []byte, needsClocks bool,
+) error {
 	grant, _, ok := cutStatement(proof)
-	if !ok || len(grant.body) <= votersAt {
+	if !ok || len(grant.voters()) == 0 {
 		return ErrNoProof
 	}
 	offset := grant.number(lastAt) - last
@@ -221,11 +258,11 @@ func Verify(keys []Key, claim *Claim, last uint64, proof []byte) error {
 			shortfall = err // The other voters may be enough.
 		case err != nil:
 			return err
-		case s.number(termAt) <= grant.number(termAt):
+		case isGrant || s.supports(grant, age, needsClocks):
 			supporters |= grant.bitOfVoter(s.number(0))
 		}
 	}
-	voters := (len(grant.body) - votersAt) / 8
+	voters := len(grant.voters()) / 8
 	if grant.basis != Confirmed && bits.OnesCount32(supporters) <= voters/2 {
 		return shortfall
 	}
@@ -251,9 +288,10 @@ func (s statement) check(keys []Key, claim *Claim, offset uint64) error {
 
 // bitOfVoter returns a bit for the member's place among the grant's voters, or zero if it has none.
 func (s statement) bitOfVoter(member uint64) uint32 {
-	for at := votersAt; at < len(s.body); at += 8 {
-		if s.number(at) == member {
-			return 1 << ((at - votersAt) / 8)
+	voters := s.voters()
+	for at := 0; at < len(voters); at += 8 {
+		if le.Uint64(voters[at:]) == member {
+			return 1 << (at / 8)
 		}
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 )
 
 var (
@@ -31,18 +32,28 @@ func numbers(all ...uint64) (encoded []byte) {
 // says returns a member's statement, with its tag for the claim above. That claim is the second in
 // its poll, after one for 3 timestamps. A grant is its last timestamp, followed by the voters.
 func says(by Issuer, basis Basis, member, term uint64, grant ...uint64) []byte {
+	return saysAt(time.Minute, by, basis, member, term, grant...)
+}
+
+// saysAt is says with a reading of the leader's clock.
+func saysAt(
+	clock time.Duration, by Issuer, basis Basis, member, term uint64, grant ...uint64,
+) []byte {
 	body := append(numbers(member, by.Cluster, by.Generation, term), numbers(grant...)...)
+	if basis == Clocked {
+		body = le.AppendUint64(body, uint64(clock))
+	}
 	first := gateway.Claim([NonceSize]byte{}, 3)
 	body, tags := SplitTags(by.AppendTags(body, basis, slices.Concat(first[:], claim[:])))
 	return AppendStatement(nil, basis, body, tags[TagSize:])
 }
 
 func TestAGatewayRepeatsTheQuorumCheck(t *testing.T) {
-	ofThree := says(member(1), Polled, 1, 8, 1000, 1, 2, 5)
-	ofFour := says(member(1), Polled, 1, 8, 1000, 1, 2, 3, 4)
-	ofUnknown := says(member(5), Polled, 5, 8, 1000, 2)
-	second := says(member(2), Polled, 2, 8)
-	unknown := says(member(5), Polled, 5, 8)
+	ofThree := says(member(1), Clocked, 1, 8, 1000, 1, 2, 5)
+	ofFour := says(member(1), Clocked, 1, 8, 1000, 1, 2, 3, 4)
+	ofUnknown := says(member(5), Clocked, 5, 8, 1000, 2)
+	second := says(member(2), Clocked, 2, 8)
+	unknown := says(member(5), Clocked, 5, 8)
 	foreign := NewIssuer([SecretSize]byte{2}, 2, 5)
 	earlier := NewIssuer([SecretSize]byte{1}, 1, 4)
 	later := NewIssuer([SecretSize]byte{1}, 1, 6)
@@ -53,23 +64,50 @@ func TestAGatewayRepeatsTheQuorumCheck(t *testing.T) {
 		want  error
 	}{
 		"two of three":      {[][]byte{ofThree, second}, nil},
-		"a lagging voter":   {[][]byte{ofThree, says(member(2), Polled, 2, 7)}, nil},
-		"the only voter":    {[][]byte{says(member(1), Polled, 1, 8, 1000, 1)}, nil},
+		"a lagging voter":   {[][]byte{ofThree, says(member(2), Clocked, 2, 7)}, nil},
+		"the only voter":    {[][]byte{says(member(1), Clocked, 1, 8, 1000, 1)}, nil},
 		"a detour":          {[][]byte{says(member(2), Confirmed, 1, 8, 1000, 1, 2, 3)}, nil},
 		"a spare unknown":   {[][]byte{ofThree, unknown, second}, nil},
-		"a deposed leader":  {[][]byte{ofThree, says(member(2), Polled, 2, 9)}, ErrNoQuorum},
-		"a learner":         {[][]byte{ofThree, says(member(4), Polled, 4, 8)}, ErrNoQuorum},
+		"a deposed leader":  {[][]byte{ofThree, says(member(2), Clocked, 2, 9)}, ErrNoQuorum},
+		"a learner":         {[][]byte{ofThree, says(member(4), Clocked, 4, 8)}, ErrNoQuorum},
 		"one voter twice":   {[][]byte{ofFour, second, second}, ErrNoQuorum},
 		"no grant":          {[][]byte{second, ofThree}, ErrNoProof},
-		"another's mark":    {[][]byte{ofThree, says(impostor, Polled, 2, 8)}, ErrForged},
+		"another's mark":    {[][]byte{ofThree, says(impostor, Clocked, 2, 8)}, ErrForged},
 		"an unknown voter":  {[][]byte{ofThree, unknown}, ErrUnknownKey},
 		"an unknown leader": {[][]byte{ofUnknown, second}, ErrUnknownKey},
 		"an unknown detour": {[][]byte{says(member(5), Confirmed, 1, 8, 1000, 1)}, ErrUnknownKey},
-		"another cluster":   {[][]byte{ofThree, says(foreign, Polled, 2, 8)}, ErrUnknownKey},
-		"a replaced group":  {[][]byte{says(earlier, Polled, 1, 8, 1000, 1)}, ErrUnknownKey},
-		"a recovered group": {[][]byte{says(later, Polled, 1, 8, 1000, 1)}, ErrUnknownKey},
+		"another cluster":   {[][]byte{ofThree, says(foreign, Clocked, 2, 8)}, ErrUnknownKey},
+		"a replaced group":  {[][]byte{says(earlier, Clocked, 1, 8, 1000, 1)}, ErrUnknownKey},
+		"a recovered group": {[][]byte{says(later, Clocked, 1, 8, 1000, 1)}, ErrUnknownKey},
 	} {
-		if err := Verify(keys, &claim, 997, slices.Concat(test.proof...)); err != test.want {
+		if err := Verify(keys, &claim, 0, 997, slices.Concat(test.proof...)); err != test.want {
+			t.Errorf("%s: got %v, and want %v", name, err, test.want)
+		}
+	}
+}
+
+func TestAGatewayTakesNoGrantFromTheLeadersPast(t *testing.T) {
+	const ms = time.Millisecond
+	grant := says(member(1), Clocked, 1, 8, 1000, 1, 2, 3)
+	bareGrant := says(member(1), Polled, 1, 8, 1000, 1, 2, 1<<50)
+	heard := func(ahead time.Duration, term uint64) []byte {
+		return saysAt(time.Minute+ahead, member(2), Clocked, 2, term)
+	}
+	for name, test := range map[string]struct {
+		grant, reply []byte
+		age          time.Duration
+		want         error
+	}{
+		"heard before the grant":    {grant, heard(-ms, 8), 0, nil},
+		"heard during the check":    {grant, heard(2*ms, 8), ms, nil},
+		"an earlier leader's clock": {grant, heard(time.Hour, 7), 0, nil},
+		"heard in the future":       {grant, heard(3*ms, 8), ms, ErrNoQuorum},
+		"an answer held back":       {grant, heard(501*ms, 8), time.Hour, ErrNoQuorum},
+		"a reply without the clock": {grant, says(member(2), Polled, 2, 8), 0, ErrNoQuorum},
+		"a grant without the clock": {bareGrant, heard(0, 8), 0, ErrNoQuorum},
+	} {
+		err := Verify(keys, &claim, test.age, 997, slices.Concat(test.grant, test.reply))
+		if err != test.want {
 			t.Errorf("%s: got %v, and want %v", name, err, test.want)
 		}
 	}
@@ -96,8 +134,8 @@ func TestNobodyGetsAnotherGatewaysKey(t *testing.T) {
 }
 
 func goodProof() []byte {
-	grant := says(member(1), Polled, 1, 8, 1000, 1, 2, 3)
-	return append(grant, says(member(2), Polled, 2, 8)...)
+	grant := says(member(1), Clocked, 1, 8, 1000, 1, 2, 3)
+	return append(grant, says(member(2), Clocked, 2, 8)...)
 }
 
 func TestEveryBitOfAnAnswerIsChecked(t *testing.T) {
@@ -105,16 +143,16 @@ func TestEveryBitOfAnAnswerIsChecked(t *testing.T) {
 	for bit := range 8 * len(good) {
 		changed := slices.Clone(good)
 		changed[bit/8] ^= 1 << (bit % 8)
-		if Verify(keys, &claim, 997, changed) == nil ||
-			Verify(keys, &claim, 997, good[:bit/8]) == nil {
+		if Verify(keys, &claim, 0, 997, changed) == nil ||
+			Verify(keys, &claim, 0, 997, good[:bit/8]) == nil {
 			t.Fatalf("bit %d of the proof can be changed or left out", bit)
 		}
 	}
 	for bit := range 8 * ClaimSize {
 		changed := claim
 		changed[bit/8] ^= 1 << (bit % 8)
-		if Verify(keys, &changed, 997, good) == nil ||
-			Verify(keys, &claim, 997^1<<(bit%64), good) == nil {
+		if Verify(keys, &changed, 0, 997, good) == nil ||
+			Verify(keys, &claim, 0, 997^1<<(bit%64), good) == nil {
 			t.Fatalf("bit %d of the claim or of the timestamp can be changed", bit)
 		}
 	}
@@ -135,14 +173,14 @@ func BenchmarkTagging(b *testing.B) {
 	grant := make([]byte, votersAt+3*8, 1024)
 	leader := member(1)
 	for b.Loop() {
-		leader.AppendTags(grant, Polled, claims)
+		leader.AppendTags(grant, Clocked, claims)
 	}
 }
 
 func BenchmarkVerifying(b *testing.B) {
 	good := goodProof()
 	for b.Loop() {
-		_ = Verify(keys, &claim, 997, good)
+		_ = Verify(keys, &claim, 0, 997, good)
 	}
 }
 

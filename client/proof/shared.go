@@ -121,8 +121,9 @@ func (p *Pass) Verify(claim *Claim, last uint64, proof []byte) error {
 		return ErrOldPass
 	}
 	keys := []Key{{mac: p.key}, {mac: p.firstKey}}
-	err := Verify(keys[:1], claim, last, proof)
-	if err == ErrForged && p.Renewal > 0 && Verify(keys, claim, last, proof) != ErrForged {
+	under := func(keys []Key) error { return verify(keys, claim, 0, last, proof, false) }
+	err := under(keys[:1])
+	if err == ErrForged && p.Renewal > 0 && under(keys) != ErrForged {
 		return ErrOldSecret
 	}
 	return err

@@ -26,7 +26,7 @@ H is at most W plus the allowance. On a local network that allowance is about a 
 But W grows until a follower's message reaches the leader, which then resigns if it is still behind. The follower's support ends 1 s after its last message, so with every message lost and a reply
 that is 250 ms late, a snapshot can be 1.5 s old at the waking. This bound is worked out, and not measured. A hypervisor's generation counter covers younger snapshots, and our client refuses a timestamp below one that it has seen.
 
-Nothing is checked where the frontend, the leader or the follower runs release 0.1.1. A gateway cannot check it in a proof, so a dishonest relay could pass on such a grant.
+Nothing is checked where the frontend, the leader or the follower runs release 0.1.1. A second reading found [two ways round the check](put-back-unchecked.md).
 
 **What it costs.** In alternating runs on a busy machine, `BenchmarkQuorumCheck` (two replies and their tally, with no sockets) took 48, 48 and 45 ns before, and 56, 61 and 65 ns after.
 A first version copied each reply in the tally's loop, and took 80 to 90 ns. The peak load was not run.

@@ -280,6 +280,7 @@ func (n *Node) react() {
 	n.continueRemoval()
 	n.confirmChanges()
 	n.drainRaft()
+	n.renewOwnSupport()
 }
 
 // Ready returns what the events since the last call ask of the shell.

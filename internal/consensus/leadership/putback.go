@@ -1,6 +1,10 @@
 package leadership
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+)
 
 // A leader that is put back with its memory may run again while its followers still support it
 // (timekeeping.go). Their first message shows it its own future, but a poll can come sooner. So a
@@ -14,10 +18,6 @@ import "time"
 // fast for that allowance, its own frontend still passes, and the others take detours through it.
 //
 // journal/bugs/leader-put-back-quickly.md works out how young a snapshot must be to escape.
-
-// maxAllowance keeps a reply that is very late from hiding a rollback. A check whose polls reach
-// the members further apart than this may have to be made again.
-const maxAllowance = 500 * time.Millisecond
 
 // leadersMessage says when the leader of a fence sent a message, by its own monotonic clock. A
 // fence has one leader, and does not outlast that process.
@@ -37,10 +37,9 @@ func (n *Node) noteLeadersMessage(h Header) {
 	}
 }
 
-// leaderReached takes a reply's reading back to the start of its check. It allows for twice the
-// check's age, since the frontend's clock may be slower than the leader's.
+// leaderReached takes a reply's reading back to the start of its check.
 func leaderReached(v *PollReply, age time.Duration) time.Duration {
-	return max(v.LeaderClock-min(2*age, maxAllowance), 0)
+	return max(v.LeaderClock-timestamp.ClockAllowance(age), 0)
 }
 
 // heardFutureOf says whether a reply shows that the grant's leader has been put back.

@@ -71,6 +71,8 @@ type PollReply struct {
 	// grant it is the present one, and from a follower the latest that it has heard. It is zero if
 	// there is none, or if either end runs release 0.1.1.
 	LeaderClock time.Duration
+	// ClockIsTagged says that the tags which came with the reply cover LeaderClock (package proof).
+	ClockIsTagged bool
 
 	// Granted says that the member leads, and has set the timestamps aside. Last and Voters mean
 	// something only if it is set.
@@ -146,7 +148,7 @@ func (n *Node) currentServingState() *ServingState {
 			s.reply.LeaderClock = n.lastLed.sent
 		}
 	}
-	if n.clock.Running() && !n.serving() {
+	if n.clock.Running() {
 		s.supportEnd = max(n.supportEnd, 1)
 	}
 	if n.serving() && n.ready.Err == nil {

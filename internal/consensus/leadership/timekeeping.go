@@ -90,6 +90,14 @@ func (n *Node) hearLeadersClock(m Message) {
 	}
 }
 
+// renewOwnSupport applies rule 1 to a leader. Its replies support any later leader's grants, so
+// they must lapse too once no majority follows it, even if it has slept through its own end.
+func (n *Node) renewOwnSupport() {
+	if n.serving() {
+		n.supportEnd = max(n.supportEnd, n.followedAt()+supportFor)
+	}
+}
+
 // hearKeptTime lets a leader note whether a peer is ahead of it. A dispute is raised anew after
 // supportFor on the peer's clock, because a leader that was put back may remember an old one, and
 // the answers that had settled it.

@@ -54,11 +54,25 @@ func parsePollReply(b []byte) (v leadership.PollReply, ok bool) {
 	return v, true
 }
 
-// appendLeaderClock ends a PollReply frame, for a session with these features. The reading comes
-// after the tags, and is no part of the statement that gateways verify.
+// appendStatement encodes what the tags of a reply cover.
+func appendStatement(b []byte, v *leadership.PollReply) []byte {
+	b = appendPollReply(b, v)
+	if v.ClockIsTagged {
+		b = le.AppendUint64(b, uint64(v.LeaderClock))
+	}
+	return b
+}
+
+// clockIsTagged is the top bit of the reading that ends a PollReply frame.
+const clockIsTagged = 1 << 63
+
+// appendLeaderClock ends a PollReply frame, for a session with these features.
 func appendLeaderClock(b []byte, v *leadership.PollReply, features fastlane.Features) []byte {
 	if features&fastlane.FeatureLeaderClock == 0 {
 		return b
+	}
+	if v.ClockIsTagged {
+		return le.AppendUint64(b, uint64(v.LeaderClock)|clockIsTagged)
 	}
 	return le.AppendUint64(b, uint64(v.LeaderClock))
 }
@@ -68,18 +82,23 @@ func parseReplyFrame(
 	f fastlane.Frame, features fastlane.Features,
 ) (v leadership.PollReply, tags []byte, ok bool) {
 	body := f.Body
-	var leaderClock time.Duration
+	var reading uint64
 	if f.Kind == fastlane.PollReply && features&fastlane.FeatureLeaderClock != 0 {
 		end := len(body) - 8
 		if end < 0 {
 			return v, nil, false
 		}
-		leaderClock = time.Duration(le.Uint64(body[end:]))
+		reading = le.Uint64(body[end:])
 		body = body[:end]
 	}
 	statement, tags := proof.SplitTags(body)
+	isTagged := reading&clockIsTagged != 0
+	if isTagged {
+		statement = statement[:max(len(statement)-8, 0)] // It ends with the same reading.
+	}
 	v, ok = parsePollReply(statement)
-	v.LeaderClock = leaderClock
+	v.LeaderClock = time.Duration(reading &^ clockIsTagged)
+	v.ClockIsTagged = isTagged
 	return v, tags, ok && isReply(f.Kind)
 }
 

@@ -128,12 +128,16 @@ func (b *claimBatch) keep(kind fastlane.Kind, v *leadership.PollReply, tags []by
 	}
 	b.replies = slices.Grow(b.replies, 1)[:len(b.replies)+1] // This reuses an old reply's buffers.
 	r := &b.replies[len(b.replies)-1]
-	r.basis = proof.Polled
-	if kind == fastlane.DetourResult {
+	switch {
+	case kind == fastlane.DetourResult:
 		r.basis = proof.Confirmed
+	case v.ClockIsTagged:
+		r.basis = proof.Clocked
+	default:
+		r.basis = proof.Polled
 	}
 	r.reply = *v
-	r.statement = appendPollReply(r.statement[:0], v)
+	r.statement = appendStatement(r.statement[:0], v)
 	r.tags = append(r.tags[:0], tags...)
 	return true
 }
@@ -150,7 +154,7 @@ func (b *claimBatch) evidence(into []*taggedReply, grant *leadership.PollReply) 
 		}
 	}
 	into = append(into, own)
-	for i := 0; i < len(b.replies) && own.basis == proof.Polled; i++ {
+	for i := 0; i < len(b.replies) && own.basis != proof.Confirmed; i++ {
 		r := &b.replies[i]
 		supports := r.reply.Cluster == grant.Cluster &&
 			r.reply.Fence.Generation == grant.Fence.Generation && !grant.Fence.Before(r.reply.Fence)
@@ -192,9 +196,9 @@ func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
 
 // appendReply encodes a member's reply to a poll or a detour, with a tag for each claim. A member
 // that does not yet have the secret of the reply's generation cannot make tags. It sends an empty
-// reply, which counts for no majority.
+// reply, which counts for no majority. It sets v.ClockIsTagged.
 func (fe *Frontend) appendReply(
-	b []byte, basis proof.Basis, v *leadership.PollReply, claims []byte,
+	b []byte, to *session, basis proof.Basis, v *leadership.PollReply, claims []byte,
 ) []byte {
 	if len(claims) == 0 {
 		return appendPollReply(b, v)
@@ -209,10 +213,27 @@ func (fe *Frontend) appendReply(
 	default:
 		own := fe.config.Issuer()
 		if own.Cluster == v.Cluster && own.Generation == v.Fence.Generation {
-			return own.AppendTags(appendPollReply(b, v), basis, claims)
+			return appendOwnTags(b, &own, to.Features, basis, v, claims)
 		}
 	}
 	return appendPollReply(b, new(leadership.PollReply))
+}
+
+// appendOwnTags is appendReply under the member's own secret. A relay of release 0.1.1 cannot carry
+// the leader's clock, without which gateways count no reply to a poll. It gets no tags for those,
+// and so takes detours.
+func appendOwnTags(
+	b []byte, own *proof.Issuer, features fastlane.Features, basis proof.Basis,
+	v *leadership.PollReply, claims []byte,
+) []byte {
+	if basis == proof.Polled && features&fastlane.FeatureLeaderClock == 0 {
+		return appendPollReply(b, v)
+	}
+	if basis == proof.Polled {
+		basis = proof.Clocked
+		v.ClockIsTagged = true
+	}
+	return own.AppendTags(appendStatement(b, v), basis, claims)
 }
 
 func (fe *Frontend) sharedIssuer() (issuer proof.SharedIssuer, isInUse bool) {

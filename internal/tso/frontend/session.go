@@ -175,7 +175,8 @@ func (fe *Frontend) answerPoll(
 		return nil
 	}
 	reply := state.ReplyToPoll(now, count)
-	return appendLeaderClock(fe.appendReply(body, proof.Polled, &reply, claims), &reply, s.Features)
+	body = fe.appendReply(body, s, proof.Polled, &reply, claims)
+	return appendLeaderClock(body, &reply, s.Features)
 }
 
 // Serve takes sessions from the listener for fastlane.Magic, until that is closed.

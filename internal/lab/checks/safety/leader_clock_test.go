@@ -9,22 +9,57 @@ import (
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
 // A real process cannot be put back with its memory. So this build's grants tell an early clock
 // for as long as a file exists, which is all that a frontend could see of a rollback.
-func TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack(t *testing.T) {
-	t.Parallel()
+func binaryThatCanBePutBack(t *testing.T) string {
 	const quorumCheck = "internal/consensus/leadership/quorumcheck.go"
-	binary := mutant.Binary(t,
+	return mutant.Binary(t,
 		mutant.Edit{File: quorumCheck, Old: `"fmt"`, New: `"fmt"; "os"`},
 		mutant.Edit{File: quorumCheck, Old: "v.LeaderClock = now", New: `v.LeaderClock = now
 			if _, err := os.Stat(os.Getenv("MERIDIAN_BOOT_DIR") + "-put-back"); err == nil {
 				v.LeaderClock = 1
 			}`},
 	)
+}
+
+func switchOf(n *cluster.Node) string {
+	return filepath.Join(filepath.Dir(n.DataDir()), "boot-put-back")
+}
+
+// The thief passes on whatever the members say, and compares no clocks.
+func TestNoGatewayTakesAGrantFromTheLeadersPastThroughAThief(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Binary: binaryThatCanBePutBack(t), TLS: true})
+	awaitPasses(t, c)
+	thief := startTunnellingThief(t, c, hostile.Truth)
+	gateway := dialOnly(t, c, []string{thief.Addr})
+	newRecord(t).take(gateway)
+	for _, n := range c.Members {
+		labtest.Must(t, os.WriteFile(switchOf(n), nil, 0o600))
+	}
+	// Just after a chance change of leader, a member may support one that it has yet to hear.
+	const mostByChance = 20
+	asked := 0
+	for refusals := gateway.Stats().Refusals; gateway.Stats().Refusals == refusals; {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := gateway.Timestamp(ctx)
+		cancel()
+		asked++
+		if asked > mostByChance {
+			t.Fatalf("no grant from the leader's past is refused, and the error is %v", err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack(t *testing.T) {
+	t.Parallel()
+	binary := binaryThatCanBePutBack(t)
 	c := labtest.Start(t, cluster.Config{Binary: binary, TLS: true, Relays: 1})
 	awaitPasses(t, c)
 	gateways := map[*cluster.Node]*client.Client{}
@@ -46,9 +81,6 @@ func TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack(t *testing.T) {
 			labtest.Await(t, func() error { return ask(gateway) })
 		}
 	}
-	switchOf := func(n *cluster.Node) string {
-		return filepath.Join(filepath.Dir(n.DataDir()), "boot-put-back")
-	}
 
 	awaitAnswers()
 	for _, n := range c.Members {
@@ -63,4 +95,21 @@ func TestNoFrontendConfirmsALeaderWhoseClockHasGoneBack(t *testing.T) {
 		labtest.Must(t, os.Remove(switchOf(n)))
 	}
 	awaitAnswers()
+}
+
+// This build's relay is like one of release 0.1.1, which does not ask for the leader's clock.
+func TestARelayThatCannotCarryTheLeadersClockServesByDetours(t *testing.T) {
+	t.Parallel()
+	binary := mutant.Binary(t, mutant.Edit{
+		File: "internal/tso/frontend/frontend.go",
+		Old:  "ReadsLeaderClock = true",
+		New:  "ReadsLeaderClock = fe.config.Member != nil",
+	})
+	c := labtest.Start(t, cluster.Config{Binary: binary, TLS: true, Relays: 1})
+	awaitPasses(t, c)
+	gateway := dialOnly(t, c, []string{c.Relays[0].Addr})
+	record := newRecord(t)
+	for range 200 {
+		record.take(gateway)
+	}
 }

@@ -96,10 +96,13 @@ func withCount(claim proof.Claim, count uint32) proof.Claim {
 }
 
 // lastTimestampOffset is the offset in bytes of the last timestamp in the leader's grant. The
-// statement of any other member ends there.
+// statement of any other member has only the leader's clock there, or nothing.
 const lastTimestampOffset = 32
 
-type taggedReply struct{ statement, tags []byte }
+type taggedReply struct {
+	basis           proof.Basis
+	statement, tags []byte
+}
 
 // pollReplies holds the members' replies to one poll, with the leader's grant first. It is nil if
 // the poll failed.
@@ -114,7 +117,7 @@ func (rs pollReplies) answer(claim int, offset uint64) *fastlane.Reply {
 	reply := &fastlane.Reply{Last: le.Uint64(rs[0].statement[lastTimestampOffset:]) - offset}
 	for _, r := range rs {
 		tag := r.tags[claim*proof.TagSize:][:proof.TagSize]
-		reply.Proof = proof.AppendStatement(reply.Proof, proof.Polled, r.statement, tag)
+		reply.Proof = proof.AppendStatement(reply.Proof, r.basis, r.statement, tag)
 	}
 	return reply
 }
@@ -162,6 +165,7 @@ func StartRelay(
 		Receive:      r.receive,
 		Changed:      func(*fastlane.Link, error) {},
 	}
+	caller.ReadsLeaderClock = true
 	for _, addr := range target.Members {
 		r.links = append(r.links, caller.Link(ctx, addr))
 	}
@@ -219,16 +223,21 @@ func (r *Relay) poll(count uint32, claims ...proof.Claim) (rs pollReplies) {
 	for timeout := time.After(time.Second); len(rs) < len(r.links); {
 		select {
 		case f := <-r.heard:
-			statement, tags := proof.SplitTags(f.Body)
+			clockAt := len(f.Body) - 8
+			statement, tags := proof.SplitTags(f.Body[:clockAt])
+			basis := proof.Polled
+			if clockIsTagged := le.Uint64(f.Body[clockAt:])>>63 == 1; clockIsTagged {
+				basis = proof.Clocked
+			}
 			if f.Serial == r.serial && len(tags) > 0 {
-				rs = append(rs, taggedReply{statement, tags})
+				rs = append(rs, taggedReply{basis, statement, tags})
 			}
 		case <-timeout:
 			return nil
 		}
 	}
 	slices.SortFunc(rs, func(a, b taggedReply) int { return len(b.statement) - len(a.statement) })
-	if len(rs[0].statement) == lastTimestampOffset {
+	if len(rs[0].statement) <= lastTimestampOffset+8 {
 		return nil
 	}
 	return rs

@@ -19,7 +19,7 @@ var harms = map[string][]string{
 		"removed-member-overlooked", "restart-hides-terms",
 		"copy-regroups-alone", "founder-regroups-alone", "third-not-asked",
 		"open-in-a-dispute", "support-for-ever",
-		"leaders-future-overlooked", "leaders-clock-not-kept",
+		"leaders-future-overlooked", "leaders-clock-not-kept", "leader-supports-for-ever",
 		"lacking-vote-leaves-no-list",
 		"confirm-by-the-old-list", "empty-need-not-promise", "few-voters-regroup",
 		"floor-by-a-paused-clock", "id-floor-adds-up", "keep-old-evidence",

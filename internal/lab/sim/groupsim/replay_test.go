@@ -90,3 +90,27 @@ func TestALeaderThatIsPutBackWithoutAStopKeepsTheOrder(t *testing.T) {
 		}
 	}
 }
+
+// A leader that was paused still serves when it wakes, as far as it knows, and its replies name a
+// term that is earlier than its successor's. They must not support that successor's past.
+func TestAPausedLeaderDoesNotSupportASuccessorThatIsPutBack(t *testing.T) {
+	const age = 3 * time.Second
+	for seed := range uint64(5) {
+		w, snapshot := replayedTwice(seed, func(w *World) {
+			w.Run(time.Second)
+			w.Leader().Freeze(time.Second+age, false)
+			w.Run(time.Second)
+		})
+		w.Run(age - 50*time.Millisecond)
+		for _, m := range w.Members {
+			m.deferred = nil // Their connections have been given up.
+			w.Isolate(m)
+		}
+		w.Run(45 * time.Millisecond)
+		w.Leader().putBackTo(snapshot.Leader(), 0)
+		w.Run(time.Second)
+		if v := w.Violations(); v != nil {
+			t.Fatalf("seed %d: %s", seed, strings.Join(v, "\n"))
+		}
+	}
+}

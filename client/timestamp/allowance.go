@@ -1,0 +1,12 @@
+package timestamp
+
+import "time"
+
+// maxAllowance keeps a reply that is very late from hiding a rollback. A check whose polls reach
+// the members further apart than this may have to be made again.
+const maxAllowance = 500 * time.Millisecond
+
+// ClockAllowance is how far a follower's reading of the leader's clock may be ahead of that in the
+// grant, in a check of this age. Any more shows that the leader was put back with its memory. It is
+// twice the age, since the clock that measures that may be slower than the leader's.
+func ClockAllowance(age time.Duration) time.Duration { return min(2*age, maxAllowance) }
