@@ -213,7 +213,7 @@ func (l *loop) readRequests(of *loop) int {
 		from := l.requestSocket.Sender(i)
 		if f.Kind == fastlane.Ping {
 			l.requestSocket.Send(s.Session,
-				fastlane.Frame{Kind: fastlane.Pong, Serial: f.Serial}, from)
+				fastlane.Frame{Kind: fastlane.Pong, Serial: f.Serial}, s.answersFrom, from)
 			continue
 		}
 		if f.Kind == fastlane.Peer && s.fromMember && l.frontend.config.Member != nil {
@@ -272,7 +272,7 @@ func (l *loop) serve(m *message) {
 	body := l.frontend.answerPoll(m.session, l.now, m.count, m.claims, l.scratch[:0])
 	if body != nil {
 		f := fastlane.Frame{Kind: fastlane.PollReply, Serial: m.serial, Body: body}
-		l.requestSocket.Send(m.session.Session, f, &m.from)
+		l.requestSocket.Send(m.session.Session, f, m.session.answersFrom, &m.from)
 	}
 }
 
@@ -364,7 +364,7 @@ func (l *loop) answerGateway(who *requester, last timestamp.Timestamp, proven []
 	if who.from.Family == 0 {
 		who.session.Send(f)
 	} else {
-		l.requestSocket.Send(who.session.Session, f, &who.from)
+		l.requestSocket.Send(who.session.Session, f, who.session.answersFrom, &who.from)
 		l.answered++
 	}
 }

@@ -242,7 +242,7 @@ func (l *loop) Send(member string, m quorum.Message) {
 	}
 	datagram, connection := session.Route(l.now, m.Late)
 	if datagram {
-		l.pollSocket.Send(session.Session, f, new(l.pollSocket.AddrOf(session.To)))
+		l.pollSocket.Send(session.Session, f, nil, new(l.pollSocket.AddrOf(session.To)))
 	}
 	if connection {
 		session.Send(f)
@@ -273,6 +273,6 @@ func (l *loop) Settle(o *origin, grant *leadership.PollReply) {
 	if o.from.Family == 0 {
 		o.session.Send(f)
 	} else {
-		l.requestSocket.Send(o.session.Session, f, &o.from)
+		l.requestSocket.Send(o.session.Session, f, o.session.answersFrom, &o.from)
 	}
 }

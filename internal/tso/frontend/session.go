@@ -45,6 +45,8 @@ type session struct {
 	loop    *loop
 	tenant  *tenant
 	revoked *atomic.Bool
+	// answersFrom is the address that the caller has dialled, from which its datagrams must come.
+	answersFrom udp.Source
 	// calls is nil unless the caller may make any.
 	calls *calls
 	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
@@ -200,6 +202,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 	}
 	s.source = sourceOf(owner, conn)
 	s.checkedAt.Store(int64(fe.config.Machine.Now()))
+	s.answersFrom = udp.SourceFor(fe.config.Listen, conn.LocalAddr())
 	s.revoked = port.Revoked(conn)
 	s.tenant = fe.tenants.join(owner)
 	defer s.tenant.leave()

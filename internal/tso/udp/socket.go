@@ -162,10 +162,12 @@ func (s *Socket) Received(i int) (*fastlane.Packet, fastlane.Frame, bool) {
 func (s *Socket) Sender(i int) *Addr { return &s.in.addrs[i] }
 
 // Send seals a frame, and queues it until the next Flush or until a burst is full.
-func (s *Socket) Send(session *fastlane.Session, f fastlane.Frame, to *Addr) {
+func (s *Socket) Send(session *fastlane.Session, f fastlane.Frame, from Source, to *Addr) {
 	i := s.queued
 	s.out.vectors[i].SetLen(len(session.Seal(&s.out.packets[i], f)))
 	s.out.addrs[i] = *to
+	s.out.headers[i].Control = unsafe.SliceData(from)
+	s.out.headers[i].SetControllen(len(from))
 	s.queued++
 	if s.queued == Burst {
 		s.Flush()
