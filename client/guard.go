@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/revoked"
 )
@@ -94,7 +95,7 @@ func sharedGuard(life context.Context, tally *revoked.Tally, watcher *revoked.Wa
 }
 
 func (g *guard) dial(ctx context.Context, addr string, config *tls.Config) (net.Conn, error) {
-	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
+	raw, err := dial.Dialer{Timeout: connectTimeout}.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

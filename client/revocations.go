@@ -49,10 +49,10 @@ func (c *Client) reportLapse() {
 }
 
 func dialForList(config *tls.Config) revoked.Dial {
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1}, Config: config.Clone()}
-	dialer.Config.NextProtos = nil
+	config = config.Clone()
+	config.NextProtos = nil
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", addr)
+		return shakeHands(ctx, addr, config)
 	}
 }
 

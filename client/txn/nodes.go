@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/dial"
 )
 
 const (
@@ -76,7 +77,7 @@ func newConn(addr string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	redial.MaxDelay = time.Second
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dial.Dialer{}.Dial),
 		grpc.WithConnectParams(
 			grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithKeepaliveParams(

@@ -84,6 +84,7 @@ var rules = map[string]func([]source) []string{
 	"the client is light":      clientIsLight,
 	"packages say what for":    packagesSayWhatFor,
 	"nothing ships with a lab": nothingShipsWithALab,
+	"one package dials":        onePackageDials,
 }
 
 func TestTheRepositoryKeepsTheRules(t *testing.T) {
@@ -109,6 +110,7 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 			`import "math/rand/v2"; var n = rand.IntN(3)`},
 		{"cores are pure", "internal/placement/planner/a.go", `func f() { go f() }`},
 		{"the client is light", "client/a.go", `import "go.etcd.io/raft/v3"`},
+		{"one package dials", "internal/store/a.go", `import "net"; var d net.Dialer`},
 		{"packages say what for", "internal/tso/frontend/a.go", ``},
 		{"nothing ships with a lab",
 			"internal/newcomer/a.go", `import "` + module + `internal/lab/faults/fault"`},
@@ -147,6 +149,23 @@ func nothingShipsWithALab(sources []source) (breaches []string) {
 				return under(i, "internal/lab")
 			}) {
 			breaches = append(breaches, s.name+" imports the lab")
+		}
+	}
+	return breaches
+}
+
+// onePackageDials keeps every connection independent of a name server that is down or slow.
+func onePackageDials(sources []source) (breaches []string) {
+	for _, s := range sources {
+		if !under(s.dir, "client", "internal") || under(s.dir, "client/dial", "internal/lab") {
+			continue
+		}
+		for node := range ast.Preorder(s.syntax) {
+			used, ok := node.(*ast.SelectorExpr)
+			if ok && slices.Contains([]string{"net", "tls"}, fmt.Sprint(used.X)) &&
+				slices.Contains([]string{"Dial", "Dialer", "DialTimeout"}, used.Sel.Name) {
+				breaches = append(breaches, s.name+" dials by itself: use client/dial")
+			}
 		}
 	}
 	return breaches

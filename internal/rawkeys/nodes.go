@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/client/txn"
 )
 
@@ -64,22 +65,22 @@ func Open(
 		router.Close()
 		return nil, err
 	}
-	dial := []grpc.DialOption{
+	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // TLS is the dialer's job.
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(dial.Dialer{}.Dial),
 		grpc.WithKeepaliveParams(
 			keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithChainUnaryInterceptor(interceptors...),
 	}
 	if certs != nil {
-		dial = append(dial, grpc.WithContextDialer(
+		options = append(options, grpc.WithContextDialer(
 			func(ctx context.Context, addr string) (net.Conn, error) {
 				return router.DialNode(ctx, addr, certs.StorageNodeTLS())
 			}))
 	}
 	return &Cluster{
-		db: db, router: router, dial: dial,
+		db: db, router: router, dial: options,
 		conns: map[string]*grpc.ClientConn{}, scanLimit: maxPageKeys,
 	}, nil
 }
