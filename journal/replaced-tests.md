@@ -860,8 +860,8 @@ Its registers, inserts and bank are now transactions: of one key at a chosen rep
 | the change | why | as strict? |
 |---|---|---|
 | Seven tests of witnesses run at format level 2 again ([named-survivor](bugs/named-survivor.md)). | Five of them had shown wrong answers there. | Their steps are those of 0.1.1. |
-| `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` and torture give `--disk-lost`. `TestASurvivorThatWasNamedAsSwitchedOffServesNothingIfItReturns` does too, as `TestASurvivorWhoseDiskWasCalledLostServesNothingIfItReturns`. | That flag now means what `--switched-off` meant in them. | No check has changed. No second reader has seen this. |
-| `TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild` starts the node before it writes. | The range now waits for that node. | It no longer demands service without it, which was the fault. No second reader has seen this. |
+| `TestRangesServeAfterARestoreThoughADiskWasLostAcrossIt` and torture give `--disk-lost`. `TestASurvivorThatWasNamedAsSwitchedOffServesNothingIfItReturns` does too, as `TestASurvivorWhoseDiskWasCalledLostServesNothingIfItReturns`. | That flag now means what `--switched-off` meant in them. | No check has changed. Another model has read the commit, and agrees. |
+| `TestANodeThatWasNamedAsSwitchedOffMayReturnIfThereWasNoRebuild` starts the node before it writes. | The range now waits for that node. | It no longer demands service without it, which was the fault. Another model has read the commit, and agrees. |
 
 ## Names that the sections above give only by file
 
