@@ -80,8 +80,6 @@ tells `client-go` from PD's client alone, so that one loses them too. A mark tha
 
 ## What is still open
 
-- A route is cached until a node contradicts it. So a thief goes on answering a gateway's reads and writes of a range that has left its node, until
-  its certificate is revoked. Only outcomes are confirmed with the coordinator. `client-go` does the same. See [former-replica](bugs/former-replica.md).
 - A client that had cached the nodes' addresses before the refusal began can still reach a thief, until it restarts.
 - Clients in other languages are not recognised, and are served without the guards. They do not share PD's Go client.
 - The thief of a relay's certificate and a storage node's together can name that node for any key, since routes carry no proof.

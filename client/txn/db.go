@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/routecheck"
 )
 
 var (
@@ -55,9 +56,11 @@ func WithClientOptions(opts ...client.Option) Option {
 	return func(o *options) { o.client = append(o.client, opts...) }
 }
 
-// WithInterceptor passes every call to a storage node through intercept, as for tracing.
+// WithInterceptor passes every call of TiKV's protocol through intercept, as for tracing.
 func WithInterceptor(intercept grpc.UnaryClientInterceptor) Option {
-	return func(o *options) { o.interceptors = append(o.interceptors, intercept) }
+	return func(o *options) {
+		o.interceptors = append(o.interceptors, exceptRouteChecks(intercept))
+	}
 }
 
 // DB is a connection to a cluster. It is safe for concurrent use, and one is enough for a process.
@@ -71,6 +74,8 @@ type DB struct {
 	router  *client.Router
 	nodes   *nodes
 	leaders leaders
+	// routeChecker is used only under TLS.
+	routeChecker *routecheck.Checker
 	// newest is a timestamp that the oracle is known to have issued.
 	newest atomic.Uint64
 	// cleanups counts the transactions that have work in the background.
@@ -106,6 +111,7 @@ func Open(ctx context.Context, addrs []string, opts ...Option) (*DB, error) {
 		dial = append(dial, throughRouter(router, o.certs.StorageNodeTLS()))
 	}
 	db.nodes = newNodes(dial)
+	db.routeChecker = routecheck.NewChecker(db.askAboutRoutes)
 	db.life, db.stop = context.WithCancel(context.Background())
 	return db, nil
 }

@@ -28,6 +28,8 @@
 // of ranges in which the coordinator has named it:
 //
 //   - Routes come from the coordinator alone. A node can only name another replica as the leader.
+//   - A reply counts only if its node still had the range after the request began, as the range's
+//     other replicas or the coordinator must show (package routecheck).
 //   - A reply is refused if it has a key, or a lock on a key, that the node was not asked for.
 //   - What is learned from a lock is used for that lock alone, and is sent only to the node that
 //     showed it. A false lock therefore misleads nobody but its author, and a storage node need

@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/meridian/client"
-	"github.com/ledgerline/meridian/client/keycodec"
 )
 
 // State says how far a transaction has come.
@@ -84,42 +83,21 @@ func (db *DB) askPrimary(
 		case reply.Error.GetTxnNotFound() != nil:
 			return nil // The prewrite of the primary key may still be on its way.
 		case strings.HasPrefix(reply.Error.GetAbort(), "the outcome is unknown"):
-			err = errForgotten
+			return errForgotten
 		case reply.Error != nil:
 			return errorOf(reply.Error)
 		case reply.LockTtl != 0:
 			commitsLater = reply.Action == kvrpcpb.Action_MinCommitTSPushed
 			return nil
 		}
-		if err := db.checkStillHolds(ctx, to, question.PrimaryKey); err != nil {
-			return err
-		}
-		if err == nil {
-			status = Status{RolledBack, client.Timestamp(reply.CommitVersion)}
-		}
+		status = Status{RolledBack, client.Timestamp(reply.CommitVersion)}
 		if status.CommitTS != 0 {
 			status.State = Committed
 		}
-		return err
+		return nil
 	}
 	err := db.atLeader(ctx, db.rangeOf(question.PrimaryKey), ask)
 	return status, commitsLater, err
-}
-
-// checkStillHolds has the coordinator confirm that a node holds a key. A cached route may be days
-// old, and a thief must not decide transactions in a range that has since left its node.
-func (db *DB) checkStillHolds(ctx context.Context, asked target, key []byte) error {
-	if db.certs == nil {
-		return nil
-	}
-	route, err := db.router.Refresh(ctx, keycodec.Encode(key))
-	if err != nil {
-		return err
-	}
-	if !slices.Contains(route.Replicas, asked.replica) {
-		return errStaleRoute
-	}
-	return nil
 }
 
 // lockQuestion says what a caller wants of the transactions whose locks it has met.

@@ -11,6 +11,7 @@ import (
 	grpcbackoff "google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
 
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/dial"
@@ -91,6 +92,31 @@ func newConn(addr string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 // throughRouter has the Router make the TLS connections, since it knows who has been revoked.
 func throughRouter(router *client.Router, config *tls.Config) grpc.DialOption {
 	return grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		return router.DialNode(ctx, addr, config)
+		conn, err := router.DialNode(ctx, addr, config)
+		if err != nil {
+			return nil, err
+		}
+		state := conn.(interface{ ConnectionState() tls.ConnectionState }).ConnectionState()
+		return namedConn{conn, state.PeerCertificates[0].Subject.CommonName}, nil
 	})
+}
+
+// namedConn puts the name of the server's certificate into its address. That is all that gRPC tells
+// a caller about a connection which it has not secured itself.
+type namedConn struct {
+	net.Conn
+	name string
+}
+
+type namedAddr struct {
+	net.Addr
+	name string
+}
+
+func (c namedConn) RemoteAddr() net.Addr { return namedAddr{c.Conn.RemoteAddr(), c.name} }
+
+// nameOf returns the certificate name of the server that has answered a call.
+func nameOf(server *peer.Peer) string {
+	addr, _ := server.Addr.(namedAddr)
+	return addr.name
 }

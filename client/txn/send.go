@@ -77,8 +77,6 @@ func (r refusal) Error() string { return cmp.Or(r.reason.Message, r.reason.Strin
 // isFinal says whether no repeat can help. Nodes give every such refusal as RaftEntryTooLarge.
 func (r refusal) isFinal() bool { return r.reason.RaftEntryTooLarge != nil }
 
-var errStaleRoute = refusal{&errorpb.Error{Message: "the coordinator no longer names this replica"}}
-
 // lostCall is a call without an answer. It may have taken effect, or may yet do so.
 type lostCall struct{ err error }
 
@@ -86,7 +84,7 @@ func (l lostCall) Error() string { return l.err.Error() }
 
 func isLost(err error) bool { return errors.As(err, new(lostCall)) }
 
-// call makes one call. Its error is a refusal or a lostCall.
+// call makes one call. Its error is a refusal or a lostCall, and comes with no reply.
 func call[Request any, Reply interface{ GetRegionError() *errorpb.Error }](
 	ctx context.Context, to target,
 	method func(tikvpb.TikvClient, context.Context, Request, ...grpc.CallOption) (Reply, error),
@@ -97,14 +95,23 @@ func call[Request any, Reply interface{ GetRegionError() *errorpb.Error }](
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(lateCall, func() { to.awaitSuccessor(ctx, cancel) }).Stop()
-	reply, err := method(to.node, ctx, request)
+	option, finishRouteCheck := to.beginRouteCheck()
+	reply, err := method(to.node, ctx, request, option)
+	refused := refusal{reply.GetRegionError()}
+	// Any other refusal only sends the request elsewhere, so it may come from anyone.
+	if err == nil && (refused.reason == nil || refused.isFinal()) {
+		// If this fails, the call counts as lost. An honest node may have carried it out just
+		// before it gave the range up.
+		err = finishRouteCheck(ctx)
+	}
+	var none Reply
 	switch {
 	case err != nil && ctx.Err() != nil:
-		return reply, lostCall{context.Cause(ctx)}
+		return none, lostCall{context.Cause(ctx)}
 	case err != nil:
-		return reply, lostCall{err}
-	case reply.GetRegionError() != nil:
-		return reply, refusal{reply.GetRegionError()}
+		return none, lostCall{err}
+	case refused.reason != nil:
+		return none, refused
 	}
 	return reply, nil
 }
@@ -182,6 +189,10 @@ func (s *search) fail(to target, err error) (mayRetry bool) {
 	s.lastFailure = fmt.Errorf("range %d at %s: %v", to.route.Range, to.replica.Addr, err)
 	var lost lostCall
 	if errors.As(err, &lost) {
+		if errors.Is(lost.err, errFormerReplica) {
+			s.isStale = true
+			s.untried = nil
+		}
 		moveToFront(s.untried, successorIn(lost.err))
 		return status.Code(lost.err) != codes.PermissionDenied
 	}

@@ -102,6 +102,7 @@ func (s *server) run(ctx context.Context) error {
 	clients := port.NewGRPCServer(s.Identity)
 	s.kv = kvapi.Register(clients, s.ranges, s.coordinator.issued)
 	s.kv.SetAdmission(kvapi.Undecided)
+	registerRouteChecks(clients, s.ranges)
 	clientListener := s.Port.GRPC()
 	linkListener := s.Port.Magic(link.Magic)
 

@@ -12,6 +12,7 @@ import (
 
 func TestMutantsOfTheClientAreCaught(t *testing.T) {
 	const foreign = "TestEveryKindOfReplyIsCheckedForForeignKeys"
+	const piece = "TestANodeIsNotBelievedAboutAPiece"
 	for name, m := range map[string]struct{ run, file, old, new, says string }{
 		"a commit is confirmed at its primary": {"TestAReaderFinishes.*/TLS",
 			"client/txn/commit.go", "c.db.certs == nil", "true", "with keys still locked"},
@@ -20,8 +21,12 @@ func TestMutantsOfTheClientAreCaught(t *testing.T) {
 		"a reader raises no lock above itself": {"TestAReaderDoesNotWait.*/plain",
 			"client/txn/locks.go", "CallerStartTs: uint64(readTS)", "CallerStartTs: 1",
 			`the snapshot has "new"`},
-		"a former replica is believed": {"TestANodeDecidesNothing", "client/txn/locks.go",
-			"db.certs == nil", "true", "a former replica was believed"},
+		"a former replica is believed": {"TestANodeDecidesNothing", "client/txn/formerreplica.go",
+			"t.db.certs == nil", "true", "a former replica was believed"},
+		"a node keeps all pieces of a split": {piece, "client/txn/formerreplica.go",
+			"!bytes.Equal(now.End, t.route.End)", "!bytes.Equal(nil, nil)", "scan was believed"},
+		"a former replica can fail a request": {piece, "client/txn/send.go",
+			" || refused.isFinal())", ")", "refusal was believed"},
 		"a false lock names any key": {"TestAFalseLock", "client/txn/snapshot.go",
 			"!bytes.Equal(lock.Key, pair.Key)", "false", "of another range was taken"},
 		"a read takes any key": {foreign, "client/txn/snapshot.go",
@@ -36,6 +41,19 @@ func TestMutantsOfTheClientAreCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			mutant.Caught(t, "./internal/lab/checks/txntest", m.run, m.says,
 				mutant.Edit{File: m.file, Old: m.old, New: m.new})
+		})
+	}
+}
+
+func TestMutantsOfTheRouteCheckerAreCaught(t *testing.T) {
+	for name, m := range map[string]struct{ old, new, says string }{
+		"one replica is enough": {"(len(route.Replicas) + 1) / 2", "1", `"objects"], the route`},
+		"names do not count":    {" && v.name != answeredBy", "", `"thief"], the route`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			edit := mutant.Edit{File: "client/routecheck/checker.go", Old: m.old, New: m.new}
+			mutant.Caught(t, "github.com/ledgerline/meridian/client/routecheck",
+				"TestARouteHoldsOnly", m.says, edit)
 		})
 	}
 }

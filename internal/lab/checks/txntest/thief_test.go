@@ -17,7 +17,6 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 )
 
@@ -171,7 +170,6 @@ func TestARevokedStorageNodeIsNotCalled(t *testing.T) {
 // The client has an old route to a range that has since left the thief's node. The thief confirms
 // writes as if it still led that range, so the client never looks the route up again.
 func TestANodeTakesNoWriteForARangeThatHasLeftIt(t *testing.T) {
-	knownbug.Expect(t, "former-replica", "a confirmed write is lost")
 	c := labtest.Start(t, cluster.Config{Stores: 4, Racks: 4, Ranges: ranges, TLS: true})
 	ctx := labtest.Context(t)
 	labtest.Await(t, func() error { return second(operate(t, c, "pause")) })

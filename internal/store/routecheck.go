@@ -1,0 +1,126 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pingcap/kvproto/pkg/kvrpcpb"
+	"github.com/pingcap/kvproto/pkg/metapb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/ledgerline/meridian/client/routecheck"
+	"github.com/ledgerline/meridian/internal/store/bancheck"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+)
+
+// This file tells gateways whether their cached routes still hold. Package routecheck has the rule.
+
+// maxSearchedEntries bounds the loop's work for one claim. A replica with more unapplied entries
+// does not agree, and so leaves the question to the coordinator.
+const maxSearchedEntries = 1024
+
+// registerRouteChecks does what protoc would generate for a service with this one method.
+func registerRouteChecks(server *grpc.Server, s *ranges) {
+	info := &grpc.UnaryServerInfo{Server: s, FullMethod: routecheck.Method}
+	handle := func(
+		_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor,
+	) (any, error) {
+		request := new(kvrpcpb.KvPair)
+		if err := decode(request); err != nil {
+			return nil, err
+		}
+		return intercept(ctx, request, info, func(ctx context.Context, _ any) (any, error) {
+			question, err := routecheck.DecodeQuestion(request.Value)
+			if err != nil {
+				return nil, status.Error(codes.InvalidArgument, err.Error())
+			}
+			reply, err := s.checkRoutes(ctx, question)
+			return &kvrpcpb.KvPair{Value: reply}, err
+		})
+	}
+	server.RegisterService(&grpc.ServiceDesc{
+		ServiceName: routecheck.Service,
+		Methods:     []grpc.MethodDesc{{MethodName: routecheck.MethodName, Handler: handle}},
+	}, nil)
+}
+
+// agreement is the loop's consent to the claim at an index. It is void unless its ban check passes.
+type agreement struct {
+	index  int
+	region *metapb.Region
+	check  bancheck.Check
+}
+
+func (s *ranges) checkRoutes(ctx context.Context, q routecheck.Question) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(kvapi.WithRequestTime(ctx, q.Timestamp), bancheck.Timeout)
+	defer cancel()
+	reply := make([]byte, len(q.Claims))
+	return reply, s.with(func(n *node) error {
+		post := func(event func()) error {
+			return n.clientLane(ctx).post(ctx, len(q.Claims)*decodedItemBytes, event)
+		}
+		agreements, err := awaitVia(ctx, n, post, func(finish func([]agreement)) {
+			finish(n.judgeClaims(ctx, q))
+		})
+		for _, a := range agreements {
+			if n.bans.Await(ctx, a.check, a.region) {
+				reply[a.index] = routecheck.Agreed
+			}
+		}
+		return err
+	})
+}
+
+// judgeClaims runs in the loop.
+func (n *node) judgeClaims(ctx context.Context, q routecheck.Question) (agreements []agreement) {
+	if q.Cluster != n.Cluster || q.Node != n.id {
+		return nil
+	}
+	for i, claim := range q.Claims {
+		r := n.replicas[claim.Range]
+		if r != nil && !n.mustAbstain(r) && r.bearsOut(claim) && !r.mayHaveUnappliedChange() {
+			agreements = append(agreements, agreement{i, r.Region, n.beginBanCheck(ctx, r, false)})
+		}
+	}
+	if len(agreements) > 0 {
+		// The ban checks wait for this round, which also shows that no other branch of this node
+		// has acknowledged a change.
+		n.notaries.ask()
+	}
+	return agreements
+}
+
+// bearsOut says whether r is a voter of the range as a claim describes it. In a joint consensus, it
+// must be among both the old voters and the new. A merge freezes its source without a new epoch.
+func (r *replica) bearsOut(claim routecheck.Claim) bool {
+	epoch := r.Region.RegionEpoch
+	isSame := epoch.Version == claim.Version && epoch.ConfVer == claim.ConfVer &&
+		uint64(len(r.Region.Peers)) == claim.Replicas
+	return isSame && r.self.Role == metapb.PeerRole_Voter && !r.Frozen()
+}
+
+// mayHaveUnappliedChange says that a change may have been committed with r's acknowledgement,
+// although r's descriptor does not show it yet.
+func (r *replica) mayHaveUnappliedChange() bool {
+	if r.Applied == r.Last {
+		return false
+	}
+	if r.group == nil || r.Last-r.Applied > maxSearchedEntries {
+		return true
+	}
+	entries := r.group.entriesAfter(r.Applied)
+	return uint64(len(entries)) != r.Last-r.Applied || slices.ContainsFunc(entries, mayBeChange)
+}
+
+// mayBeChange reads only the entry's header. A new leader's first entry is empty.
+func mayBeChange(entry *raftpb.Entry) bool {
+	if entry.GetType() != raftpb.EntryNormal {
+		return true
+	}
+	var what uint64
+	_, err := readNumbers(entry.Data, &what)
+	return len(entry.Data) > 0 && (err != nil || what != proposesWrite)
+}
