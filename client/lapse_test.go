@@ -85,3 +85,14 @@ func TestAProofThatWasHeldBackOverALapseIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// A session with a relay can outlast the vouchers with which it was opened.
+func TestAPassProvesNothingWithoutVouchers(t *testing.T) {
+	c := newKeyedClient()
+	c.watcher = revoked.Watch(t.Context(), c.revoked, revoked.Home{Cluster: c.Cluster}, nil, true)
+	shared := proof.NewSharedIssuer(make([]byte, proof.SecretSize), 1, 1)
+	c.offerPass(certificate(1), proof.ParsePass(shared.Issue([8]byte{1})))
+	if err := c.claim(&shared)(); err != errUnvouched {
+		t.Errorf("an unvouched proof causes the error %v", err)
+	}
+}

@@ -172,7 +172,11 @@ func (c *Client) awaitList(ctx context.Context, addr string, isRelay bool) error
 	} else if err := c.watcher.AwaitFirstPolls(ctx); err != nil {
 		return fmt.Errorf("no member has said whether the keys are good: %w", err)
 	}
-	return c.watcher.AwaitSecond(ctx)
+	err := c.watcher.AwaitSecond(ctx)
+	if err == nil && isRelay {
+		c.gatherVouchers(addr)
+	}
+	return err
 }
 
 // watchedConn is a session's connection, which ends if the frontend's certificate is revoked or

@@ -6,7 +6,8 @@ package client
 // The thief of a member's certificate knows the key of every pass that it has given, and can derive
 // those of all passes under a secret that it has read. So the client keeps the best pass from each
 // member, and uses the latest among those whose members are not revoked. Passes under a renewed
-// secret come with the lists of revoked certificates.
+// secret come with the lists of revoked certificates. No pass counts unless most members vouch that
+// they still share the secret (revoked/sharing.go).
 
 import (
 	"context"
@@ -83,7 +84,27 @@ func (c *Client) verifyUnderPass(sent *sentClaim, reply fastlane.Reply) error {
 	if errors.Is(err, proof.ErrForged) && proof.HasMarkOf(c.keys.usable, reply.Proof) {
 		return proof.ErrUnknownKey
 	}
+	if err == nil && c.lacksVouchers() {
+		return errUnvouched
+	}
 	return err
+}
+
+// errUnvouched does not call the relay a liar, since an honest one can cause it too.
+var errUnvouched = fmt.Errorf("%w: too few members have said lately that their upgrade is yet "+
+	"to be finalized", proof.ErrOldSecret)
+
+// lacksVouchers says whether the client has a pass that may have outlasted finalizing. The lock
+// must be held.
+func (c *Client) lacksVouchers() bool {
+	usesPass := c.links.verifier.pass != nil && !c.keys.hasLeftSharedSecret
+	return usesPass && c.watcher != nil && !c.watcher.IsSecretShared()
+}
+
+// gatherVouchers precedes a session with a relay, for a client that may reach no member directly.
+// If it finds too few, the relay's first answer is refused, and the next session tries again.
+func (c *Client) gatherVouchers(relay string) {
+	c.searchThrough(relay, func() bool { return !c.lacksVouchers() })
 }
 
 // lacksKeys says whether the client has neither a member's own key in use, nor a pass other than

@@ -224,7 +224,6 @@ These were left when notaries, the roll and `client/txn` had had their second re
 
 Towards a wrong answer, all by reading:
 
-- A gateway that hears only servers which [missed finalizing](bugs/missed-finalizing.md) keeps the shared secret. Two members of five are enough.
 - A range of one voter answers a write before it is countersigned.
 - A new node's ID and a rebuild's ballot may pass the roll's horizon for IDs. `node remove` excuses a keeper with no check.
 - The keepers could now show the first case of [what cannot be detected](../docs/promises.md#what-cannot-be-detected), so that row claims too much.

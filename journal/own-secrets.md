@@ -72,7 +72,6 @@ them, and the old one that was pinned to the relay stopped. Both called the rela
 
 ## What is open
 
-- Two members of five that were both cut off at finalizing are a second word by themselves ([missed-finalizing](bugs/missed-finalizing.md)).
 - A tunnel cannot be asked for a certain member. That would halve the handshakes above.
 - A member's thief can still forge a whole proof with its one key, as it can give a wrong answer directly, until it is revoked.
 - In a group that has not been finalized, a member's thief can say that it has. Gateways that believe it then use no relay until they restart.

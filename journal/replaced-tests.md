@@ -889,3 +889,11 @@ These went with raw writes, `DeleteRange` and the guards for them. The test of f
 Torture's mutant "reads skip the quorum check" survived at format level 2: a leader that is cut off from every node also misses its notaries' round and
 its ban check, so no stale read came. The mutant now lacks those two waits as well. The fault, the seed and the verdict are unchanged, and the mutant of
 `TestDeposedLeaderServesNoRead` still removes the quorum check alone. No second reader has seen this.
+
+## A mutant that the vouchers had masked
+
+`TestTheRefusalToEndorseAStaleMemberIsMissedWhenRemoved` waited for a gateway to take a forgery. Gateways now [count the members](bugs/missed-finalizing.md), so none does
+even without that refusal. The mutant is the same, and is now caught by the endorsement itself. `TestAMemberThatMissedFinalizingLeadsNoGatewayToTheSharedSecret` forbids both. No second reader has seen this.
+
+Three scenes in `stolen_secret_test.go` let a gateway hear only one member, so it would now refuse their forgeries for that reason alone. Two now fail on that reason, and
+the third's tunnels lead to all members in turn.

@@ -36,6 +36,9 @@ type conduct struct {
 	name         string
 	isForeign    bool
 	onlyByTunnel bool
+	// voters is 3 by default.
+	voters      int
+	cannotVouch bool
 }
 
 // scene has members that are named after their addresses, a relay, and an endorsing storage node.
@@ -62,7 +65,7 @@ func selfSigned(role, name string) tls.Certificate {
 }
 
 // newScene returns once the process has run for a while with a whole group.
-func newScene(t *testing.T) *scene {
+func newScene(t *testing.T, options ...func(*Home)) *scene {
 	s := &scene{node: selfSigned("store", "node")}
 	s.set(map[string]conduct{"a:1": {}, "b:1": {}, "c:1": {}})
 	roots := x509.NewCertPool()
@@ -76,6 +79,9 @@ func newScene(t *testing.T) *scene {
 			s.tunnels.Add(1)
 			return s.dial(ctx, s.anyMember(), true)
 		},
+	}
+	for _, option := range options {
+		option(&home)
 	}
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		return s.dial(ctx, addr, false)
@@ -151,6 +157,8 @@ func (s *scene) answer(member conduct, cert *x509.Certificate, nonce string) (st
 		cluster = 2
 	}
 	answer := Answer{Version: "1", Cluster: cluster}
+	answer.Voters = cmp.Or(member.voters, 3)
+	answer.CannotVouch = member.cannotVouch
 	if nonce != "" {
 		s.asked.Add(1)
 		s.mu.Lock()

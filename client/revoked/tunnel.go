@@ -38,6 +38,7 @@ func (w *Watcher) PollThrough(ctx context.Context, relay string) error {
 	}
 	// The relay has chosen the member, so its list does not count as a seed's.
 	if w.hear("", member, answer) {
+		w.weighSharing(member, q, answer)
 		w.weighSecond(relay, member, q, answer)
 		w.Add(answer.Members...)
 	}
@@ -70,9 +71,10 @@ func (w *Watcher) meetRelay(addr string) {
 }
 
 // NeedsTunnels says whether all the members that answer directly could be one thief, or the
-// second word is due or still lacking, for which not all of them may count.
+// second word is due or still lacking, for which not all of them may count. They may also be too
+// few to vouch for a shared secret.
 func (w *Watcher) NeedsTunnels() bool {
-	return w.screen.home.Tunnel != nil && !w.hearsEnoughDirectly()
+	return w.screen.home.Tunnel != nil && (!w.hearsEnoughDirectly() || w.areVouchersDue())
 }
 
 // followRelays runs followRelay for each relay, for as long as tunnels are needed.

@@ -11,6 +11,7 @@ import (
 	"net/url"
 
 	"github.com/ledgerline/meridian/client/proof"
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -38,12 +39,20 @@ func mayMisleadGateway(self Member) bool {
 	return self.UsesSharedSecret() && self.Status().DiskState != leadership.Verified
 }
 
+// vouch fills in what a gateway needs to count the members that still use the shared secret.
+func vouch(self Member, answer *revoked.Answer) {
+	status := self.Status()
+	own, _ := status.Member(status.Name)
+	answer.Voters = len(status.Peers().Voters())
+	answer.CannotVouch = own.Learner || status.LoggedFormatLevel > 1
+}
+
 // sharedSecretParameter is in a request for an endorsement while its member uses the shared secret.
 const sharedSecretParameter = "shared"
 
 // hasMissedFinalizing says whether the member that asks for an endorsement has been cut off from
 // the others since before the upgrade was finalized. It is honest, but a relay's thief could lead
-// all tunnels to it, and so keep a gateway on a secret that nobody renews.
+// all tunnels to it, and so keep a gateway of release 0.1.1 on a secret that nobody renews.
 func hasMissedFinalizing(request url.Values, activeLevel int) bool {
 	return request.Has(sharedSecretParameter) && activeLevel > 1
 }

@@ -45,3 +45,26 @@ func TestAMemberThatMayHaveAnOldDiskLeadsNoGatewayToTheSharedSecret(t *testing.T
 		}
 	}
 }
+
+type memberWithStatus struct {
+	Member
+	status leadership.Status
+}
+
+func (m memberWithStatus) Status() leadership.Status { return m.status }
+
+func TestOnlyAVoterWithNoFinalizingInItsLogVouches(t *testing.T) {
+	group := []leadership.MemberStatus{{Name: "a"}, {Name: "b"}, {Name: "c", Learner: true}}
+	for _, c := range []struct {
+		name    string
+		level   int
+		vouches bool
+	}{{"a", 1, true}, {"a", 2, false}, {"c", 1, false}} {
+		status := leadership.Status{Name: c.name, Members: group, LoggedFormatLevel: c.level}
+		var answer revoked.Answer
+		vouch(memberWithStatus{status: status}, &answer)
+		if answer.CannotVouch == c.vouches || answer.Voters != 2 {
+			t.Errorf("%+v vouches wrongly: %+v", c, answer)
+		}
+	}
+}

@@ -44,6 +44,9 @@ func (l *List) Handle(mux *http.ServeMux, self Member, nodes func() []string) {
 		answer.Endorsement = endorsement
 		answer.UsesOwnSecret = !self.UsesSharedSecret()
 		answer.Pass = passFor(self, r)
+		if !answer.UsesOwnSecret {
+			vouch(self, &answer)
+		}
 		var err error
 		if answer.Version == known {
 			answer.Revoked = nil

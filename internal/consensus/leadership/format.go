@@ -109,6 +109,21 @@ func (m Message) checkFormat(maxLevel int) error {
 	return nil
 }
 
+// loggedFormatLevel counts entries that are not applied here, since they may be committed already.
+func (n *Node) loggedFormatLevel() int {
+	level := n.state.ActiveFormatLevel()
+	if level == n.config.MaxFormatLevel || n.raft == nil {
+		return level
+	}
+	for _, e := range n.log.unapplied() {
+		if bytes.Contains(e.GetData(), []byte(`"format_level"`)) { // This spares most decoding.
+			command, _ := decodeEntry(e)
+			level = max(level, command.FormatLevel)
+		}
+	}
+	return level
+}
+
 // RaiseFormatLevel proposes the newest format level that any member reads. It fails unless every
 // member is up and reads that level. Proposing the level that is already active changes nothing.
 func (n *Node) RaiseFormatLevel(t Time, commandID uint64) error {

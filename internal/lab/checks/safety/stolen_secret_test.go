@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,6 +67,7 @@ func TestARevokedMembersSecretProvesNothing(t *testing.T) {
 	var wasRefused atomic.Bool
 	observer := client.WithObserver(func(o client.Observation) {
 		if o.Frontend == thief.Addr && o.Err != nil {
+			checkReason(t, o.Err)
 			wasRefused.Store(true)
 		}
 	})
@@ -139,6 +141,7 @@ func TestRunningGatewaysLeaveAStolenSecretAndKeepHonestRelays(t *testing.T) {
 	defer thaw()
 	refusals := client.WithObserver(func(o client.Observation) {
 		if o.Frontend == thief.Addr && o.Err != nil {
+			checkReason(t, o.Err)
 			thaw()
 		}
 	})
@@ -178,6 +181,13 @@ func TestAGatewayThatReachesOnlyRelaysLeavesAStolenSecret(t *testing.T) {
 	}
 }
 
+// checkReason is for a gateway that hears only one member, and so would refuse any proof.
+func checkReason(t *testing.T, refusal error) {
+	if strings.Contains(refusal.Error(), "too few members") {
+		t.Errorf("the forgery passed the check of its tags: %v", refusal)
+	}
+}
+
 // refusesForgeries fails if a gateway takes the timestamp received. It returns once the gateway has
 // refused an answer, or has given up.
 func refusesForgeries(t *testing.T, gateway *client.Client, received client.Timestamp) {
@@ -209,15 +219,14 @@ func TestARunningGatewayHearsOfARevocationThroughARelay(t *testing.T) {
 	refusesForgeries(t, gateway, received)
 }
 
-// The thief's relay is the only one. It tunnels to an honest member, so that the gateway gets a
-// pass, but it leaves the gateway's own polls unanswered.
+// The thief's relay is the only one. It tunnels to the honest members, so that the gateway gets
+// a pass, but it leaves the gateway's own polls unanswered.
 func TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret(t *testing.T) {
 	t.Parallel()
 	c := startUnfinalized(t, 0)
 	received, err := dialOnly(t, c, c.Addrs()).Timestamp(labtest.Context(t))
 	labtest.Must(t, err)
 	forger := startThief(t, c, stealSecrets(t, c, trust.Admin, "robbed", received))
-	member := labtest.Leader(t, c).Addr
 	revokeEverywhere(t, c, trust.Admin, "robbed")
 	thief := guest(t, c, trust.Relay, "thief")
 	at, err := c.Listen(thief.Identity)
@@ -235,8 +244,10 @@ func TestAStolenRelayCannotLeadAGatewayToAPassOfAStolenSecret(t *testing.T) {
 			join(caller, conn)
 		}
 	})
+	var tunnels atomic.Int32
 	go port.Accept(at.Magic(fastlane.TunnelMagic), func(caller net.Conn) {
 		defer caller.Close()
+		member := c.Members[int(tunnels.Add(1))%len(c.Members)].Addr
 		if conn, err := thief.Machine.Dial(t.Context(), member); err == nil {
 			_ = fastlane.AcceptTunnel(caller, member)
 			join(caller, conn)
