@@ -225,8 +225,7 @@ These were left when notaries, the roll and `client/txn` had had their second re
 Towards a wrong answer, all by reading:
 
 - A range of one voter answers a write before it is countersigned.
-- A new node's ID and a rebuild's ballot may pass the roll's horizon for IDs. `node remove` excuses a keeper with no check.
-- The keepers could now show the first case of [what cannot be detected](../docs/promises.md#what-cannot-be-detected), so that row claims too much.
+- `node remove` excuses a keeper with no check.
 - Nobody but its author has tried to break the letters of [stranded-seats](bugs/stranded-seats.md) or the fix of
   [named-survivor](bugs/named-survivor.md). Spin's models lack the letters, the roll's voter IDs, named keepers, and the switch of levels.
 

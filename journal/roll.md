@@ -27,7 +27,7 @@ Only the chosen one in each row was built. The others were weighed on paper.
 | How long an old majority may go on | The keepers say how long they have had the roll, by their steady clocks | The wall clock, which is what is in doubt. |
 | A cold start beyond the horizon | Wait for half of the keepers | Serving from the reserve. A power cut looks just like all disks put back, whose reserve has been used. Serving above the time would pass the horizon. |
 | A group of one or two | No reserve | The reserve for any group that is whole. A copy of an only voter could then recover beside the original. |
-| IDs beyond the horizon | They wait, but for a new node's and a rebuild's ballot | No exception. A cluster whose keepers were all lost could then get no new node, and so no new roll. |
+| IDs beyond the horizon | They all wait | An exception for new nodes and rebuilds. That was built first, and [could repeat an ID](bugs/id-beyond-horizon.md). |
 
 ## Recovering without an operator
 
@@ -74,7 +74,6 @@ What the roll costs a leader at the peak, or with 1,000 real nodes, has not been
 
 - With three or four keepers, a recovery needs all of them, or the operator's word. So a machine that has both a member and a keeper still needs a person if it is lost in a power cut.
 - A `restore` that is interrupted after its promises leaves the keepers refusing every generation that was restored before it, until it is run again.
-- A node's ID that is given beyond the horizon, and reaches no roll, could be given again after a restore under slow clocks. The restore asks every node that it finds for its ID.
 - An old majority that has stopped its timestamps still confirms routes and heartbeats, since it cannot tell that it has been replaced. P4 assumes that no node which a rebuild gives up reaches it.
 - A member's entries about incarnations and notaries' marks may be lost by a recovery without an operator, if a survivor has an old disk. Any recovery may lose those, and a new generation does not rely on them.
 - The model has no excused keepers and no time. The simulator has time, but excuses nobody. Only the tests on real processes do.

@@ -44,7 +44,7 @@ func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) erro
 	if err := l.term.RaiseIDs(ctx, ledger.Latest.SinceID); err != nil {
 		return l.asNotLeader(ctx, err)
 	}
-	unusedID, err := l.AllocIDs(ctx, 1)
+	unusedID, err := l.IDBound(ctx)
 	if err != nil {
 		return err
 	}

@@ -38,20 +38,26 @@ func (t *idTracker) noteIDs(r *rangemap.Range) {
 	}
 }
 
-// HandOutIDs is AllocIDs for IDs that no later generation may repeat, even if it never hears of
-// them. It waits until they are within the roll's horizon.
-func (l *Leader) HandOutIDs(ctx context.Context, n uint64) (first uint64, err error) {
-	first, err = l.AllocIDs(ctx, n)
+// AllocIDs returns the first of n new, consecutive IDs. It waits until they are within the roll's
+// horizon, so that no later generation repeats them, even if it never hears of them.
+func (l *Leader) AllocIDs(ctx context.Context, n uint64) (first uint64, err error) {
+	first, err = l.takeIDs(ctx, n)
 	if err == nil && l.settler != nil && first+n-1 > l.settler.HorizonID() {
 		err = l.AwaitRoll(ctx)
 	}
-	return first, err
+	if err != nil {
+		return 0, err
+	}
+	return first, nil
 }
 
-// AllocIDs returns the first of n new, consecutive IDs. They are above every ID in the range map,
-// whoever allocated that. It does not wait for the roll, so it is for those who may be needed to
-// renew that: a new node and a rebuild, which both get their IDs into the next roll.
-func (l *Leader) AllocIDs(ctx context.Context, n uint64) (first uint64, err error) {
+// IDBound returns a number that is above every ID so far, and below this generation's later ones.
+// It does not wait for the roll, so a later generation may repeat it, and it must name nothing.
+func (l *Leader) IDBound(ctx context.Context) (uint64, error) { return l.takeIDs(ctx, 1) }
+
+// takeIDs advances the allocator. The IDs are above every ID in the range map, whoever allocated
+// that.
+func (l *Leader) takeIDs(ctx context.Context, n uint64) (first uint64, err error) {
 	var inUse, raisedTo uint64
 	l.ranges.with(func(m *rangemap.Map) {
 		inUse = max(l.ids.highest, m.HighestID())

@@ -126,7 +126,7 @@ func (l *Leader) deliver(commands []*Command) error {
 		}
 	}
 	if len(unnamed) > 0 {
-		first, err := l.HandOutIDs(l.ctx, uint64(len(unnamed)))
+		first, err := l.AllocIDs(l.ctx, uint64(len(unnamed)))
 		if err != nil {
 			return err
 		}

@@ -205,8 +205,27 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 	if c.Digest == "" || !maps.EqualFunc(c.Records, r.last.Records, bytes.Equal) {
 		c.Digest = roll.DigestOf(c.Records)
 	}
+	c.ExclusionsDigest = exclusionsDigest(c)
 	r.last = c
 	return c, nil
+}
+
+func exclusionsDigest(c roll.Contents) string {
+	exclusions := map[string][]byte{}
+	for key, encoded := range c.Records {
+		if key == unknownBelowKey || strings.HasPrefix(key, revocation.RecordPrefix) {
+			exclusions[key] = encoded
+		}
+	}
+	for _, n := range c.Nodes {
+		if n.IsGone {
+			exclusions[nodeKey(rangemap.NodeID(n.ID))] = nil
+		}
+	}
+	if len(exclusions) == 0 {
+		return ""
+	}
+	return roll.DigestOf(exclusions)
 }
 
 // WithRolled returns a copy of a log's records that has been brought up to date by those of a later

@@ -43,7 +43,7 @@ func TestWhatARecoveryMustNotForgetWaitsForTheRoll(t *testing.T) {
 	labtest.Must(t, err)
 	for name, act := range map[string]func() error{
 		"an ID": func() error {
-			_, err := l.HandOutIDs(g.ctx, 1)
+			_, err := l.AllocIDs(g.ctx, 1)
 			return err
 		},
 		"a rebuild": func() error { return l.GiveUpUnknown(g.ctx, 99) },

@@ -31,6 +31,7 @@ func LedgerIn(records map[string][]byte) (l Ledger, found bool) {
 func Inherit(state leadership.State, newest Roll, switchedOff []uint64) map[string][]byte {
 	named := without(newest.Counted(), without(newest.Counted(), switchedOff))
 	newest.Excused = slices.Concat(newest.Excused, named)
+	newest.Exclusions = Exclusions{}
 	records := map[string][]byte{}
 	maps.Copy(records, state.Records)
 	records[LedgerKey] = encode(Ledger{Latest: newest, IsInherited: true})

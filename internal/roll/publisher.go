@@ -33,6 +33,8 @@ type Contents struct {
 	// Records are those that the roll carries, and Digest is DigestOf them.
 	Records map[string][]byte
 	Digest  string
+	// ExclusionsDigest changes with each rebuild, removal and revocation (putback.go).
+	ExclusionsDigest string
 	// Nodes are all that have records, in order of ID.
 	Nodes           []Node
 	AwaitsWitnesses bool
@@ -164,6 +166,7 @@ func (p *Publisher) draft(
 		Former:          ledger.settledKeepers(),
 		Keepers:         last.Keepers,
 		Digest:          contents.Digest,
+		Exclusions:      ledger.nextExclusions(contents.ExclusionsDigest, state.Index),
 		SinceID:         last.SinceID,
 		AwaitsWitnesses: contents.AwaitsWitnesses,
 		FloorWasGuessed: last.FloorWasGuessed,

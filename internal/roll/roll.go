@@ -59,6 +59,8 @@ type Roll struct {
 
 	// Digest is that of the records that the roll carries.
 	Digest string `json:"digest"`
+	// Exclusions dates the part of them that must never be undone.
+	Exclusions Exclusions `json:"exclusions,omitzero"`
 	// SinceID is an ID from when the cluster began to keep a roll. The records know of every
 	// rebuild with a higher ballot.
 	SinceID uint64 `json:"since_id"`
@@ -186,13 +188,25 @@ func (r Roll) RunsOutIn(age time.Duration) time.Duration {
 // Holding is what one keeper has on its disk.
 type Holding struct {
 	Version Version `json:"version"`
-	// Digest is that of the records.
-	Digest string `json:"digest,omitempty"`
+	// Digest, Index and Exclusions are those of its roll. Index is that of the roll's Position.
+	Digest     string     `json:"digest,omitempty"`
+	Index      uint64     `json:"index,omitempty"`
+	Exclusions Exclusions `json:"exclusions,omitzero"`
 	// Promised is the latest generation that the keeper has promised a recovery.
 	Promised uint64 `json:"promised,omitempty"`
 }
 
 // Accepts says whether the keeper may store a roll in place of its own.
 func (h Holding) Accepts(r Roll) bool {
-	return h.Version.Before(r.Version) && r.Version.Fence.Generation >= h.Promised
+	return h.Version.Before(r.Version) && r.Version.Fence.Generation >= h.Promised &&
+		!h.ShowsLostExclusion(r)
+}
+
+// With returns what the keeper holds once it has stored r.
+func (h Holding) With(r Roll) Holding {
+	h.Version = r.Version
+	h.Digest = r.Digest
+	h.Index = r.Position.Index
+	h.Exclusions = r.Exclusions
+	return h
 }

@@ -193,7 +193,8 @@ func (s *server) initDisk(
 	}
 	ids, err := c.allocIDs(ctx, 3)
 	if err != nil {
-		return identity{}, err
+		return identity{}, fmt.Errorf("this node has no ID yet, and may get none while over half "+
+			"of the roll's keepers are away (see `meridian status`): %w", err)
 	}
 	who.Node = ids[0]
 	who.TakenIn = c.fence.Generation

@@ -7,8 +7,9 @@ import (
 )
 
 const rollRemedy = "start the storage nodes, and let the members reach them; if their disks are " +
-	"lost for good, see `meridian range recover --dry-run`; if they run, they have promised a " +
-	"later `meridian restore` or `recover`: stop these members, and use that one's, or run it again"
+	"lost for good, see `meridian range recover --dry-run`; if they have promised a later " +
+	"`meridian restore` or `recover`, stop these members, and use that one's, or run it again; " +
+	"if the members' disks were put back, take a backup, stop the members, and restore it"
 
 // horizon is the leader's word, and is empty if there is no leader.
 func (o *Overview) horizon() leadership.HorizonState {

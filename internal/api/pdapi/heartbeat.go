@@ -167,7 +167,7 @@ func (p *Placement) AskBatchSplit(
 		if err := l.MaySplit(trust.CallerFrom(ctx), parent); err != nil {
 			return l.Confirmed(ctx, err)
 		}
-		next, err := l.HandOutIDs(ctx, uint64(r.SplitCount)*uint64(1+len(parent.Replicas)))
+		next, err := l.AllocIDs(ctx, uint64(r.SplitCount)*uint64(1+len(parent.Replicas)))
 		if err != nil {
 			return err
 		}

@@ -67,10 +67,10 @@ func (p *Placement) AllocID(
 ) (out *pdpb.AllocIDResponse, err error) {
 	out = new(pdpb.AllocIDResponse)
 	out.Header, err = p.answer(ctx, r.Header, func(l *placement.Leader) (err error) {
-		if pdext.IsJoining(r.Header) {
-			out.Id, err = l.AllocIDs(ctx, 1)
+		if pdext.AsksForBound(r.Header) {
+			out.Id, err = l.IDBound(ctx)
 		} else {
-			out.Id, err = l.HandOutIDs(ctx, 1)
+			out.Id, err = l.AllocIDs(ctx, 1)
 		}
 		return err
 	})

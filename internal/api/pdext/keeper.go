@@ -22,7 +22,7 @@ const (
 const MaxOfferBytes = 256 << 20
 
 const (
-	joiningField      protowire.Number = 7801
+	onlyBoundField    protowire.Number = 7801
 	knownRebuildField protowire.Number = 7802
 )
 
@@ -72,15 +72,15 @@ type KeptRoll struct {
 	Age time.Duration `json:"age_ns"`
 }
 
-// AddJoining marks a request for an ID as that of a node that starts. It is answered even if the
-// roll cannot be renewed, since that may take this very node.
-func AddJoining(h *pdpb.RequestHeader) {
-	h.XXX_unrecognized = append(h.XXX_unrecognized, field(joiningField)...)
+// AskForBound marks a request for an ID as one for a number that later IDs are above. Since that
+// names nothing, it is answered even beyond the roll's horizon.
+func AskForBound(h *pdpb.RequestHeader) {
+	h.XXX_unrecognized = append(h.XXX_unrecognized, field(onlyBoundField)...)
 }
 
-// IsJoining says whether AddJoining was applied.
-func IsJoining(h *pdpb.RequestHeader) bool {
-	return h != nil && read(h.XXX_unrecognized, joiningField)
+// AsksForBound says whether AskForBound was applied.
+func AsksForBound(h *pdpb.RequestHeader) bool {
+	return h != nil && read(h.XXX_unrecognized, onlyBoundField)
 }
 
 // AppendKnownRebuild says, in the answer to GetStore, that the generation began from a roll, and

@@ -51,7 +51,7 @@ func extendedMessages() []any {
 	response := new(pdpb.ResponseHeader)
 	SetKnownFence(request, leadership.Fence{})
 	MarkUnchecked(request)
-	AddJoining(request)
+	AskForBound(request)
 	SetFence(response, leadership.Fence{})
 	joining := new(metapb.Store)
 	held := new(metapb.Store)

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -46,6 +48,8 @@ type Keeper struct {
 	// db is nil unless it is open. It has had its roll since storedAt at the latest.
 	db       *pebble.DB
 	storedAt time.Duration
+	// warnedOf is the last leader whose log was found to have lost entries.
+	warnedOf leadership.Fence
 }
 
 // New returns a keeper that has no disk yet.
@@ -102,6 +106,7 @@ func (k *Keeper) take(offer pdext.Offer) (roll.Holding, error) {
 		return roll.Holding{}, err
 	}
 	return k.update(offer.Addressee, func(h *header, batch *pebble.Batch) error {
+		k.warnOfLoss(h.Holding, offered)
 		if offered.Cluster != offer.Cluster || !h.Accepts(offered) {
 			return nil
 		}
@@ -113,12 +118,28 @@ func (k *Keeper) take(offer pdext.Offer) (roll.Holding, error) {
 				return err
 			}
 		}
-		h.Version = offered.Version
-		h.Digest = offered.Digest
+		h.Holding = h.With(offered)
 		h.Signed = offer.Signed
 		k.storedAt = k.now()
 		return set(batch, headerKey, h)
 	})
+}
+
+// warnOfLoss speaks once for each leader. The caller holds mu.
+func (k *Keeper) warnOfLoss(held roll.Holding, offered roll.Roll) {
+	switch {
+	case k.warnedOf == offered.Version.Fence:
+		return
+	case held.ShowsLostExclusion(offered):
+		slog.Error("refusing the roll, since the members' log has lost a rebuild, a removal or a " +
+			"revocation: take a backup, stop the members, and run `meridian restore`")
+	case held.ShowsLostEntries(offered):
+		slog.Warn("the members' log has lost entries, as if their disks had been put back: " +
+			"check the rules and settings")
+	default:
+		return
+	}
+	k.warnedOf = offered.Version.Fence
 }
 
 func (k *Keeper) promise(p pdext.Promise) (roll.Holding, error) {

@@ -171,8 +171,7 @@ func (k *keeper) store(now time.Duration, call roll.Call) {
 	if k.disk.Digest != r.Digest {
 		k.disk.Records = call.Records
 	}
-	k.disk.Version = r.Version
-	k.disk.Digest = r.Digest
+	k.disk.Holding = k.disk.With(*r)
 	var withoutTLS *trust.Identity
 	k.disk.Signed, _ = withoutTLS.Sign(r.Statement()) // That only wraps it.
 	k.storedAt = now

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/roll"
 )
 
@@ -328,4 +329,44 @@ func TestAMinorityNeverRecoversByItself(t *testing.T) {
 			t.Fatalf("one member of three recovers with: %v", err)
 		}
 	})
+}
+
+// To the members this is a power cut. Their log then grows past the lost one, under new leaders,
+// and in one case gains a revocation of its own.
+func TestKeepersStopAGroupThatIsPutBackBeforeARevocation(t *testing.T) {
+	for _, revokesAgain := range []bool{false, true} {
+		playWithRoll(t, 3, 3, func(s scene) {
+			revoke := func(name string) {
+				s.Leader().Do(func(n *leadership.Node, now leadership.Time) {
+					records := map[string][]byte{revocation.RecordPrefix + name: []byte("{}")}
+					if err := n.Propose(now, n.Status().Term, 0, 0, records); err != nil {
+						t.Fatal(err)
+					}
+				})
+				s.Run(time.Second)
+			}
+			var disks []leadership.Log
+			for _, m := range s.Members {
+				disks = append(disks, m.SaveDisk())
+			}
+			revoke("name:first")
+			if revokesAgain {
+				s.Run(6 * time.Second)
+			}
+			for i, m := range s.Members {
+				m.PutBackDisk(disks[i])
+			}
+			clear(s.checker.log)
+			for range 3 {
+				s.powerCut(s.Members...)
+				s.Run(20 * time.Second)
+			}
+			if revokesAgain {
+				revoke("name:second")
+			}
+			if s.Serves(20 * time.Second) {
+				t.Fatal("the roll was renewed")
+			}
+		})
+	}
 }
