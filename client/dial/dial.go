@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 )
 
@@ -30,11 +31,10 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		ctx, cancel = context.WithTimeout(ctx, d.Timeout)
 		defer cancel()
 	}
-	host, port, _ := net.SplitHostPort(addr)
-	if _, err := netip.ParseAddr(host); err == nil || host == "" {
-		return d.connect(ctx, addr)
+	if n, port := nameIn(addr); n != nil {
+		return n.dial(ctx, port, d.connect)
 	}
-	return processNames.find(host).dial(ctx, port, d.connect)
+	return d.connect(ctx, addr)
 }
 
 // DialContext is Dial in the form that an http.Transport takes.
@@ -48,4 +48,40 @@ func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 		dialer.KeepAlive = -1
 	}
 	return dialer.DialContext(ctx, "tcp", addr)
+}
+
+// AwaitLookups waits until the hosts of addrs have been looked up, or until shortly after the first
+// has been found. A short-lived command calls it before its own time limits begin to run.
+func AwaitLookups(ctx context.Context, addrs []string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, addr := range addrs {
+		lookups.Go(func() {
+			var err error
+			if n, _ := nameIn(addr); n != nil {
+				_, err = n.addresses(ctx)
+			}
+			if err == nil {
+				time.AfterFunc(freshWait, cancel)
+			}
+		})
+	}
+	lookups.Wait()
+}
+
+// AwaitsNameServer says that addr cannot be dialled because the name server is failing or late, so
+// that the silence of the process there proves nothing.
+func AwaitsNameServer(addr string) bool {
+	n, _ := nameIn(addr)
+	return n != nil && n.awaitsNameServer()
+}
+
+// nameIn splits HOST:PORT. The name is nil unless the host needs a lookup.
+func nameIn(addr string) (_ *name, port string) {
+	host, port, _ := net.SplitHostPort(addr)
+	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+		return nil, port
+	}
+	return processNames.find(host), port
 }

@@ -2,6 +2,7 @@ package dial
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -126,6 +127,15 @@ func (n *name) addresses(ctx context.Context) ([]string, error) {
 		Err: "the name server has not answered", Name: n.host, IsTimeout: true,
 		UnwrapErr: ctx.Err(),
 	}
+}
+
+func (n *name) awaitsNameServer() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var failure *net.DNSError
+	hasFailed := errors.As(n.err, &failure) && !failure.IsNotFound
+	isLate := n.pending != nil && time.Since(n.askedAt) > freshWait
+	return len(n.ips) == 0 && (hasFailed || isLate)
 }
 
 // lookUpIfDue is called with mu held.

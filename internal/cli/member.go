@@ -52,6 +52,8 @@ func printMembers(members []health.Member) {
 		switch {
 		case m.Status.Stopping:
 			state = "stopping"
+		case m.Status.Uncallable:
+			state = "calls to it fail"
 		case m.Status.Sick:
 			state = "its disk hangs or is full"
 		case m.Status.DiskState != leadership.Verified:

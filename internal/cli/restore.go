@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
@@ -62,6 +63,7 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	survey := func() (recovery.Plan, error) {
 		members := slices.Concat(backup.Members, peers).Addrs()
 		nodes := append(placement.NodeAddrs(backup.Records), c.Stores...)
+		dial.AwaitLookups(ctx, slices.Concat(members, nodes))
 		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())
 		if err == nil && !c.AcceptSlowClocks {

@@ -40,7 +40,7 @@ var (
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",
 			"internal/api/pdext", "internal/store", "internal/revocation"},
-		{"internal/api/pdapi", "internal/consensus/recovery"},
+		{"internal/api/pdapi", "internal/consensus/recovery", "internal/consensus/trialcall"},
 		{"internal/api/admin", "internal/api/adminclient", "internal/api/adminserver",
 			"internal/api/availability", "internal/api/dashboard", "internal/api/health",
 			"internal/api/httpjson", "internal/api/keytext", "internal/api/metrics",

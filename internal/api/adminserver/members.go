@@ -42,6 +42,8 @@ func (s *Server) whyNotReady(ctx context.Context) string {
 		return "catching up: " + own.Waiting
 	case own.Stopping:
 		return "it is stopping"
+	case own.Uncallable:
+		return "the other members' calls to it fail"
 	case own.Sick:
 		return "its disk is not keeping up"
 	case own.Leader == "":

@@ -44,6 +44,18 @@ func linksDegraded(o *Overview, _ time.Time) string {
 	return strings.Join(texts, "; ")
 }
 
+// callsFail names the links that carry members' datagrams, but not their trial calls.
+func callsFail(o *Overview, _ time.Time) string {
+	var texts []string
+	for _, m := range o.Members {
+		if m.Status != nil && len(m.Status.CannotCall) > 0 {
+			texts = append(texts, fmt.Sprintf("member %s hears %s, but its calls there fail",
+				m.Name, strings.Join(m.Status.CannotCall, " and ")))
+		}
+	}
+	return strings.Join(texts, "; ")
+}
+
 // noteUntrustedRelays explains why stock PD clients stay with the members although relays are
 // running.
 func (o *Overview) noteUntrustedRelays() {

@@ -28,7 +28,7 @@ func Member(status func() leadership.Status) Source {
 		s.Flag("member_learner", "Whether this member is a Raft learner, and so has no vote.",
 			listed && self.Learner)
 		s.Flag("member_disk_failing", "Whether writes to this member's disk hang or fail.",
-			own.Sick)
+			own.Sick && !own.Uncallable)
 		s.Gauge("member_term", "The highest term that this member knows of.", float64(own.Term))
 		s.Gauge("member_applied_index",
 			"The index of the last Raft log entry that this member has applied.",

@@ -24,7 +24,8 @@ const (
 	Fit Fitness = iota
 	// Unsettled means that the process has started, or been paused, within unsettledFor.
 	Unsettled
-	// LatelySlow means that the disk was slow within sickFor, but that its last write was not.
+	// LatelySlow means that the disk was slow within sickFor, but that its last write was not. An
+	// uncallable member has this rank too.
 	LatelySlow
 	// Sick means that the disk is slow, hung or full, or that the process is shutting down.
 	Sick
@@ -33,6 +34,9 @@ const (
 func (n *Node) fitness() Fitness {
 	if n.retiring {
 		return Sick
+	}
+	if n.isUncallable() {
+		return max(n.diskFitness(), LatelySlow)
 	}
 	return n.diskFitness()
 }

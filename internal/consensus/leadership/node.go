@@ -94,6 +94,7 @@ type Node struct {
 	peers    []*peer
 	election election
 	detector detector
+	calls    callability
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
 	// clock is the group's clock, which the physical part of timestamps follows.

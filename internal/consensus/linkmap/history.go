@@ -147,7 +147,7 @@ func (m *Map) LastChange(now time.Duration) *Change {
 	case h.previousWasSick:
 		c.Kind = Automatic
 		c.Reason = h.previous + " had declared itself unfit to lead: " +
-			"its disk was slow, or it was stopping"
+			"its disk was slow, calls to it failed, or it was stopping"
 	default:
 		c.Reason = fmt.Sprintf("the members elected a leader without word of a handover from %s, "+
 			"as they do when it crashes, pauses, lags or is cut off", h.previous)

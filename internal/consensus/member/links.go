@@ -102,3 +102,8 @@ func (m *Member) Announcement() (move *linkmap.Handover) {
 	m.withLinks(func(links *linkmap.Map, t leadership.Time) { move = links.Announcement(t.Now) })
 	return move
 }
+
+// CannotCall takes the names of all the members to which this one's trial calls keep failing.
+func (m *Member) CannotCall(names []string) {
+	m.do(func(t leadership.Time) { m.node.ObserveCalls(t, names) })
+}

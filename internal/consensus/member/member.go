@@ -276,6 +276,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	m.servingState.Store(serving)
 	old := m.published.Load()
 	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
+	v.status.Waiting = whyWaiting(v.status)
 	if v.term != nil && (!serving.Leads() || serving.Fence() != v.term.fence) {
 		v.term = nil
 	}
@@ -366,10 +367,12 @@ func logChange(was, is Status) {
 	switch {
 	case is.Stopping && !was.Stopping:
 		slog.Info("this member will not lead: it is stopping")
+	case is.Uncallable && !was.Uncallable:
+		slog.Warn("this member will not lead: the others hear it, but their calls to it fail")
 	case is.Sick && !was.Sick:
 		slog.Warn("this member will not lead: its disk is slow, hung or full")
 	case was.Sick && !is.Sick:
-		slog.Info("this member may lead again: its disk keeps up")
+		slog.Info("this member may lead again: its disk keeps up, and it can be called")
 	}
 }
 

@@ -56,6 +56,8 @@ type Config struct {
 
 	// Network, if set, gives every node a host of its own, so that its links can be impaired.
 	Network *network.Network
+	// UsesNames has the nodes called by the names of those hosts. Package nameserver must run.
+	UsesNames bool
 }
 
 // Cluster is the nodes of one Config. Only Add and AddSpares change the lists of nodes, and they
@@ -168,7 +170,10 @@ func (c *Cluster) Add(role Role) (*Node, error) {
 }
 
 func (c *Cluster) commandLine(n *Node) []string {
-	args := []string{string(n.Role), "--listen", n.Addr}
+	args := []string{string(n.Role), "--listen", network.WithIP(n.Addr)}
+	if c.config.UsesNames && n.Role != Member {
+		args = append(args, "--advertise", n.Addr)
+	}
 	switch n.Role {
 	case Member:
 		var peers []string

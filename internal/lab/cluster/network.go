@@ -27,6 +27,9 @@ func (c *Cluster) connect(n *Node) (err error) {
 	}
 	_, number, err := net.SplitHostPort(n.Addr)
 	n.Addr = net.JoinHostPort(n.Net.IP.String(), number)
+	if c.config.UsesNames {
+		n.Addr = net.JoinHostPort(n.Net.Name(), number)
+	}
 	return err
 }
 
@@ -39,6 +42,9 @@ func (c *Cluster) certifiedIPs() []string {
 	}
 	for _, h := range c.config.Network.Hosts() {
 		ips = append(ips, h.IP.String())
+		if c.config.UsesNames {
+			ips = append(ips, h.Name())
+		}
 	}
 	return ips
 }

@@ -58,6 +58,7 @@ func dropProgram(receiving *ruleTable) (program []unix.SockFilter) {
 	const (
 		loadByte = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
 		loadWord = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+		loadSize = unix.BPF_LD | unix.BPF_W | unix.BPF_LEN
 		ifEqual  = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 		ifAbove  = unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K
 		verdict  = unix.BPF_RET | unix.BPF_K
@@ -74,6 +75,13 @@ func dropProgram(receiving *ruleTable) (program []unix.SockFilter) {
 				checks = append(checks,
 					unix.SockFilter{Code: loadByte, K: ethernetBytes + protocolOffset},
 					unix.SockFilter{Code: ifEqual, K: unix.IPPROTO_UDP, Jf: 1},
+					drop)
+			}
+			if r.MaxPacketBytes > 0 {
+				maxFrameBytes := uint32(ethernetBytes + r.MaxPacketBytes)
+				checks = append(checks,
+					unix.SockFilter{Code: loadSize},
+					unix.SockFilter{Code: ifAbove, K: maxFrameBytes, Jf: 1},
 					drop)
 			}
 			if r.Loss > 0 {

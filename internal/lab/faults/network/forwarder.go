@@ -157,7 +157,8 @@ func (f *forwarder) admit(bytes []byte, rules []*rule, due time.Time) {
 	}
 	r := rules[0]
 	blocked := r.BlockUDP && bytes[protocolOffset] == unix.IPPROTO_UDP
-	if blocked || rand.Float64() < r.Loss {
+	tooLarge := r.MaxPacketBytes > 0 && len(bytes) > r.MaxPacketBytes
+	if blocked || tooLarge || rand.Float64() < r.Loss {
 		return
 	}
 	if r.BitsPerSecond > 0 {

@@ -15,6 +15,9 @@ type Impairment struct {
 	Loss float64
 	// BlockUDP drops every datagram, and lets TCP pass.
 	BlockUDP bool
+	// MaxPacketBytes, if it is not zero, drops every larger IP packet without telling the sender,
+	// as a link with a wrong MTU does.
+	MaxPacketBytes int
 	// Delay is added to every packet, with a random extra of up to Jitter, which may reorder them.
 	Delay, Jitter time.Duration
 	// Duplicate is the share of packets that arrive twice.
@@ -33,7 +36,7 @@ const reorderDelay = 10 * time.Millisecond
 
 // needsQueue says whether the impairment does more than drop packets.
 func (i Impairment) needsQueue() bool {
-	return i != Impairment{Loss: i.Loss, BlockUDP: i.BlockUDP}
+	return i != Impairment{Loss: i.Loss, BlockUDP: i.BlockUDP, MaxPacketBytes: i.MaxPacketBytes}
 }
 
 // Links are the links from each of some hosts to each of some others, in that direction alone.

@@ -31,9 +31,10 @@ func namespaceName() string {
 	return name
 }
 
-// Isolate runs this program again, with the same arguments, in a network namespace of its own,
-// and exits as that copy does. It returns nil in the copy. A Go program has several threads from
-// its start, and so cannot move itself into the user namespace that it needs if it is not root.
+// Isolate runs this program again, with the same arguments, in its own network and mount
+// namespaces, and exits as that copy does. It returns nil in the copy. A Go program has several
+// threads from its start, and so cannot move itself into the user namespace that it needs if it is
+// not root.
 func Isolate() error {
 	if Isolated() {
 		return raiseLoopback()
@@ -91,6 +92,8 @@ func isolation() *syscall.SysProcAttr {
 	attr := &syscall.SysProcAttr{
 		Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL, Setpgid: true,
 	}
+	// With this flag, Go also makes every mount private, so that none of ours reaches the machine.
+	attr.Unshareflags = syscall.CLONE_NEWNS
 	if os.Geteuid() != 0 {
 		attr.Cloneflags |= syscall.CLONE_NEWUSER
 		attr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}

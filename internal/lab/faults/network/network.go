@@ -280,7 +280,7 @@ func (h *Host) Enter() error {
 // Dial opens a TCP connection from this host.
 func (h *Host) Dial(ctx context.Context, addr string) (conn net.Conn, err error) {
 	err = h.Do(func() error {
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp", WithIP(addr))
 		return err
 	})
 	return conn, err
