@@ -85,20 +85,19 @@ func TestFailingCallsMoveNoLeadWhereThatCannotHelp(t *testing.T) {
 
 func TestEachRuleForUncallableLeadersIsNeeded(t *testing.T) {
 	const file = "internal/consensus/leadership/uncallable.go"
-	const tests = "ThatCannotBeCalled|LargeEntryCannotLeave|FailingCallsMoveNoLead"
-	for name, m := range map[string]mutant.Mutant{
-		"no handover": {
-			Old: "n.raft.BasicStatus().LeadTransferee == 0", New: "false", Says: "no other member",
-		},
-		"no abdication": {Old: "return since != 0 &&", New: "return false &&", Says: "leads 2s"},
-		"one complaint is enough": {
-			Old: "2*complaining > heard", New: "2*complaining >= heard", Says: "needless election",
-		},
-		"any successor will do": {
-			Old: "p.last.Uncallable || ", New: "", Says: "needless election|no answer",
-		},
+	for _, m := range []struct{ name, old, new, by, says string }{
+		{"no handover", "n.raft.BasicStatus().LeadTransferee == 0", "false",
+			"ThatCannotBeCalled", "no other member"},
+		{"no abdication", "return since != 0 &&", "return false &&",
+			"LargeEntryCannotLeave", "no other member"},
+		{"one complaint is enough", "2*complaining > heard", "2*complaining >= heard",
+			"FailingCallsMoveNoLead", "needless election"},
+		{"any successor will do", "p.last.Uncallable || ", "",
+			"FailingCallsMoveNoLead", "needless election|no answer"},
 	} {
-		m.File = file
-		t.Run(name, func(t *testing.T) { m.CaughtBy(t, "./internal/lab/sim/groupsim", tests) })
+		t.Run(m.name, func(t *testing.T) {
+			edit := mutant.Edit{File: file, Old: m.old, New: m.new}
+			mutant.Caught(t, "./internal/lab/sim/groupsim", m.by, m.says, edit)
+		})
 	}
 }
