@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/bench/failover"
+	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/network"
 )
@@ -29,6 +30,7 @@ type benchFailoverCmd struct {
 	Chart string `placeholder:"FILE" help:"Draw the wait through the worst fault of each kind, as SVG."`
 	cli.JSONFlag
 
+	Network networkFlags  `embed:""`
 	Hold    time.Duration `default:"5s" help:"How long each sickness lasts."`
 	Members int           `default:"3" help:"How many members the group has."`
 	Binary  string        `type:"existingfile" placeholder:"FILE" help:"Run the servers and the gateways from this build of meridian-lab."`
@@ -61,10 +63,11 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := failover.Config{
+	config := failover.Config{Kinds: c.Kinds, Faults: c.Faults, Hold: c.Hold}
+	config.Config = rig.Config{
 		Cluster: cluster.Config{Members: c.Members, Relays: c.Relays, TLS: c.TLS, Binary: c.Binary},
-		Load:    plan, Kinds: c.Kinds, Faults: c.Faults, Ranges: c.Ranges, Progress: os.Stderr,
-		Hold: c.Hold,
+		Load:    plan, Ranges: c.Ranges, Progress: os.Stderr,
+		Veth: c.Network.Veth, Sites: c.Network.Sites,
 	}
 	if c.Binary != "" {
 		config.Load.Worker[0] = c.Binary
@@ -84,7 +87,7 @@ func (c *benchFailoverCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	config.Cluster.CPUs, err = failover.SetAside(c.ServerCores)
+	config.Cluster.CPUs, err = rig.SetAside(c.ServerCores)
 	if err != nil {
 		return cli.BadInput(err)
 	}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/cli"
-	"github.com/ledgerline/meridian/internal/lab/bench/failover"
 	"github.com/ledgerline/meridian/internal/lab/bench/heal"
+	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 )
 
 type benchRepairCmd struct {
@@ -85,7 +85,7 @@ func (c *benchRepairCmd) Run(ctx context.Context) error {
 	if len(c.Watch) > 0 {
 		c.Budgets = c.Budgets[:min(len(c.Budgets), 1)] // Dead nodes do not return.
 	} else if err == nil {
-		cpus, err = failover.SetAside(c.ServerCores)
+		cpus, err = rig.SetAside(c.ServerCores)
 	}
 	if err != nil {
 		return cli.BadInput(err)

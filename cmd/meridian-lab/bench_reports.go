@@ -23,7 +23,7 @@ type benchReportsCmd struct {
 	// to 4.5 s packed. It is off because our nodes pack, so turn it on to size a cluster of TiKV
 	// nodes. See journal/range-map.md.
 	Plain bool          `help:"Send one report in each message, as TiKV does, and not in packs, as our storage nodes do."`
-	Stay  time.Duration `help:"Go on for this long after the flood: each range reports once a minute, and all report again to a new leader."`
+	Stay  time.Duration `help:"Go on for this long after the flood: the nodes keep reporting, and confirm their ranges to a new leader."`
 }
 
 func (c *benchReportsCmd) Help() string {

@@ -26,6 +26,8 @@ type root struct {
 }
 
 type benchCmd struct {
+	All benchAllCmd `cmd:"" help:"Measure gateways, routes and storage nodes at once, through events."`
+
 	Bank benchBankCmd `cmd:"" help:"Move money between accounts, and check the balances."`
 
 	Reports benchReportsCmd `cmd:"" help:"Have made-up storage nodes report all ranges at once."`

@@ -46,7 +46,7 @@ func (c *Cluster) certifiedIPs() []string {
 			ips = append(ips, h.Name())
 		}
 	}
-	return ips
+	return append(ips, c.config.Network.Observer.IP.String())
 }
 
 // HomeIP is where the nodes reach this process.

@@ -102,9 +102,9 @@ func (o Outcome) draw(svg *strings.Builder) {
 
 	curve := func(class string, ms func(load.Moment) float64) {
 		fmt.Fprintf(svg, `<polyline class="%s" points="`, class)
-		for _, m := range between(o.moments, worst.At.Add(-chartLeadIn), worst.At.Add(after)) {
+		for _, m := range load.Between(o.moments, worst.At.Add(-chartLeadIn), worst.At.Add(after)) {
 			if m.Count > 0 {
-				fmt.Fprintf(svg, "%.1f,%.1f ", x(end(m).Sub(worst.At)), y(ms(m)))
+				fmt.Fprintf(svg, "%.1f,%.1f ", x(m.End().Sub(worst.At)), y(ms(m)))
 			}
 		}
 		svg.WriteString(`"/>` + "\n")

@@ -3,7 +3,7 @@
 //
 // For each kind of fault it starts a fresh group on some of this machine's cores, and loads it from
 // the other cores with package load. It then injects the fault and mends it, several times over.
-// The load reports its waits in intervals of 100 ms, called moments (timeline.go), and every figure
+// The load reports its waits in intervals of 100 ms, called moments, and every figure
 // in the report is computed from those.
 //
 // There are two sorts of fault. Those in kinds.go kill, freeze or cut off a node, and last until
@@ -18,29 +18,20 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
-	"github.com/ledgerline/meridian/internal/lab/bench/reports"
-	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 	"github.com/ledgerline/meridian/internal/lab/faults/sickness"
-	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Config describes a measurement.
 type Config struct {
-	Cluster cluster.Config // Run chooses its Dir, and whether it is Faulty.
-	Load    load.Plan      // Run fills in its Addrs and Certs.
-	Kinds   []string       // The names of the faults, from Kinds and SickKinds.
-	Faults  int            // How many times each kind is injected.
-	// Ranges is the number of ranges that simulated storage nodes report throughout the run, and
-	// confirm to each new leader.
-	Ranges   int
-	Progress io.Writer
+	rig.Config          // Run chooses whether its cluster is Faulty.
+	Kinds      []string // The names of the faults, from Kinds and SickKinds.
+	Faults     int      // How many times each kind is injected.
 	// Hold is how long each sickness lasts.
 	Hold time.Duration
 }
@@ -73,16 +64,16 @@ func (c Config) Check() error {
 		return errors.New("--faults must be at least 1")
 	case c.Cluster.Members < 3:
 		return errors.New("--members must be at least 3, or no fault can be survived")
-	case c.NeedsNetwork() && c.Hold < 2*reactionTime:
+	case c.hasSickness() && c.Hold < 2*reactionTime:
 		return fmt.Errorf("--hold must be at least %v", 2*reactionTime)
-	case c.Cluster.Relays < 0 || c.Ranges < 0:
-		return errors.New("--relays and --ranges must not be negative")
 	}
-	return c.Load.Check()
+	return c.Config.Check()
 }
 
 // NeedsNetwork says whether the process must call network.Isolate before Run.
-func (c Config) NeedsNetwork() bool {
+func (c Config) NeedsNetwork() bool { return c.hasSickness() || c.Config.NeedsNetwork() }
+
+func (c Config) hasSickness() bool {
 	return slices.ContainsFunc(c.Kinds, func(name string) bool {
 		_, sick := sickness.Named(name)
 		return sick
@@ -96,17 +87,9 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		return report, err
 	}
 	for _, name := range config.Kinds {
-		config.Cluster.Dir, err = os.MkdirTemp("", "meridian-failover-")
-		if err != nil {
-			return report, err
-		}
 		outcome, err := measure(ctx, config, kindNamed(name))
-		if err != nil && ctx.Err() == nil {
-			return report, fmt.Errorf("%s: %w; the logs are in %s", name, err, config.Cluster.Dir)
-		}
-		os.RemoveAll(config.Cluster.Dir)
 		if err != nil {
-			return report, ctx.Err()
+			return report, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", name, err))
 		}
 		report.Kinds = append(report.Kinds, outcome)
 		report.Violations += outcome.Violations
@@ -116,130 +99,62 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 
 // trial is one kind of fault on one group.
 type trial struct {
-	kind     kind
-	group    *cluster.Cluster
-	timeline *timeline
-	routes   *routeProber // Nil if there are no ranges.
-	rate     float64      // Requests a second.
-	sick     *sickNetwork // Nil unless the fault is a sickness.
+	*rig.Rig
+	kind   kind
+	routes *routeProber // Nil if there are no ranges.
+	rate   float64      // Requests a second.
+	sick   *sickNetwork // Nil unless the fault is a sickness.
 }
 
-func measure(ctx context.Context, config Config, k kind) (Outcome, error) {
+func measure(ctx context.Context, config Config, k kind) (outcome Outcome, err error) {
 	config.Cluster.Faulty = k.needsFaultyMachine
-	t := trial{kind: k, timeline: newTimeline(), rate: config.Load.Rate}
-	if config.Ranges > 0 {
-		// Hundreds of simulated storage nodes live in this process, and all report to each new
-		// leader at once. Keep some cores for them, so that they do not delay the gateways.
-		config.Load.SpareCores = runtime.GOMAXPROCS(0) / 7
-	}
+	t := trial{kind: k, rate: config.Load.Rate}
 	if fault, sick := sickness.Named(k.name); sick {
-		var err error
-		t.sick, err = newSickNetwork(fault, &config)
-		if err != nil {
-			return Outcome{}, err
-		}
-		defer t.sick.close()
+		t.sick = &sickNetwork{fault: fault, hold: config.Hold}
+		config.Impaired = true
+		config.Ranges = cmp.Or(config.Ranges, sickRanges)
+		config.BeforeLoad = t.sick.attach
 	}
-	starting, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	group, err := cluster.Start(starting, config.Cluster)
+	result, err := rig.Run(ctx, config.Config, func(ctx context.Context, r *rig.Rig) (err error) {
+		t.Rig = r
+		if config.Ranges > 0 {
+			t.routes, err = startRouteProber(r.Group)
+			if err != nil {
+				return err
+			}
+			defer t.routes.close()
+		}
+		outcome, err = t.play(ctx, config.Faults, config.Progress)
+		return err
+	})
 	if err != nil {
 		return Outcome{}, err
 	}
-	defer group.Close()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	if config.Ranges > 0 {
-		reportRanges(ctx, stop, group, config.Ranges)
-	}
-
-	t.group = group
-	if t.sick != nil {
-		err = t.sick.attach(ctx, group)
-		if err != nil {
-			return Outcome{}, cmp.Or(context.Cause(ctx), err)
-		}
-	}
-	if config.Ranges > 0 && t.sick == nil {
-		t.routes, err = startRouteProber(group)
-		if err != nil {
-			return Outcome{}, err
-		}
-		defer t.routes.close()
-	}
-	plan := config.Load
-	plan.Addrs = group.Addrs()
-	plan.Certs = group.Certs(trust.Gateway)
-	plan.Duration = 0
-	plan.Watch = t.timeline.add
-	loading, stopLoad := context.WithCancel(ctx)
-	loaded := make(chan *load.Result)
-	go func() {
-		result, err := load.Run(loading, plan)
-		if err != nil {
-			stop(err)
-		}
-		loaded <- result
-	}()
-	outcome, err := t.play(ctx, config.Faults, config.Progress)
-	stopLoad()
-	result := <-loaded
-	if err := cmp.Or(context.Cause(ctx), err); err != nil {
-		return Outcome{}, err
-	}
-	outcome.summarise(result, t.timeline.all())
+	outcome.summarise(result, t.Timeline.All())
 	return outcome, nil
 }
 
-// reportRanges starts simulated storage nodes, and returns once the leader can give every route.
-// The nodes go on reporting until ctx ends.
-func reportRanges(
-	ctx context.Context, fail context.CancelCauseFunc, group *cluster.Cluster, ranges int,
-) {
-	const (
-		rangesPerNode = 2000
-		forGood       = 1000 * time.Hour
-	)
-	dialer := group.Dialer()
-	if dialer.Identity != nil {
-		var err error
-		dialer, err = group.DialerAs(trust.Caller{Role: trust.Store, Name: "reporter"})
-		if err != nil {
-			fail(err)
-			return
-		}
+// NeedsFaultyMachine says whether one of Kinds can be injected only into a cluster that is Faulty.
+func NeedsFaultyMachine(name string) bool { return kindNamed(name).needsFaultyMachine }
+
+// Inject injects one of Kinds into a running rig, and mends it. The turn chooses among the victims.
+func Inject(ctx context.Context, r *rig.Rig, name string, turn int) (Fault, error) {
+	fault, err := trial{Rig: r, kind: kindNamed(name)}.strikeAndMend(ctx, turn)
+	if err == nil {
+		fault.computeStalls(r.Timeline.All(), 0)
 	}
-	absorbed := make(chan struct{})
-	go func() {
-		_, err := reports.Run(ctx, reports.Config{
-			Addrs:    group.Addrs(),
-			Dialer:   dialer,
-			Stores:   max(3, ranges/rangesPerNode),
-			Ranges:   ranges,
-			Stay:     forGood,
-			Progress: func(string) {},
-			Absorbed: func() { close(absorbed) },
-		})
-		fail(err)
-	}()
-	select {
-	case <-absorbed:
-	case <-ctx.Done():
-	}
+	return fault, err
 }
 
 func (t trial) play(ctx context.Context, faults int, progress io.Writer) (Outcome, error) {
 	outcome := Outcome{Kind: t.kind.name}
-	if err := t.timeline.await(ctx, time.Time{}, anyMoment); err != nil {
-		return outcome, err
-	}
-	_, firstTerm, err := t.leader(ctx, nil)
+	_, firstTerm, err := t.Leader(ctx, nil)
 	if err != nil {
 		return outcome, err
 	}
 	began := time.Now()
-	cpuBefore := cpuSeconds(t.group)
-	if err := t.timeline.await(ctx, began.Add(leadIn), anyMoment); err != nil {
+	cpuBefore := rig.CPUSeconds(t.Group.Nodes()...)
+	if err := t.Timeline.Await(ctx, began.Add(leadIn), load.AnyMoment); err != nil {
 		return outcome, err
 	}
 	playOne := t.strikeAndMend
@@ -252,7 +167,7 @@ func (t trial) play(ctx context.Context, faults int, progress io.Writer) (Outcom
 			return outcome, fmt.Errorf("fault %d: %w", turn+1, err)
 		}
 		outcome.Faults = append(outcome.Faults, fault)
-		fault.computeStalls(t.timeline.all(), 0)
+		fault.computeStalls(t.Timeline.All(), 0)
 		fmt.Fprintf(progress, "%-16s %3d of %d  %-6s  stall %7.1f ms, and %7.1f ms when mended\n",
 			t.kind.name, turn+1, faults, fault.Victim, fault.StallMs, fault.MendedStallMs)
 		if fault.Sick != nil {
@@ -260,10 +175,11 @@ func (t trial) play(ctx context.Context, faults int, progress io.Writer) (Outcom
 		}
 	}
 	if t.kind.victim == nobody {
-		millions := float64(answers(between(t.timeline.all(), began, time.Now()))) / 1e6
-		outcome.CPUSecondsPerMillion = (cpuSeconds(t.group) - cpuBefore) / max(millions, 1e-6)
+		millions := float64(answers(load.Between(t.Timeline.All(), began, time.Now()))) / 1e6
+		cpuUsed := rig.CPUSeconds(t.Group.Nodes()...) - cpuBefore
+		outcome.CPUSecondsPerMillion = cpuUsed / max(millions, 1e-6)
 	}
-	_, lastTerm, err := t.leader(ctx, nil)
+	_, lastTerm, err := t.Leader(ctx, nil)
 	outcome.Terms = lastTerm - firstTerm
 	return outcome, err
 }
@@ -274,11 +190,14 @@ func (t trial) strikeAndMend(ctx context.Context, turn int) (f Fault, err error)
 	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout,
 		fmt.Errorf("the gateways were still waiting after %v", recoveryTimeout))
 	defer cancel()
-	leader, _, err := t.leader(ctx, nil)
+	if err := t.PlaceLeader(ctx); err != nil {
+		return f, err
+	}
+	leader, _, err := t.Leader(ctx, nil)
 	if err != nil {
 		return f, err
 	}
-	node := t.kind.victim.pick(t.group, leader, turn)
+	node := t.kind.victim.pick(t.Group, leader, turn)
 	if t.kind.victim != nobody {
 		f.Victim = node.Name
 	}
@@ -286,61 +205,43 @@ func (t trial) strikeAndMend(ctx context.Context, turn int) (f Fault, err error)
 	time.Sleep(rand.N(load.MomentLength))
 
 	f.At = time.Now()
-	if err := t.kind.strike(t.group, node); err != nil {
+	if err := t.kind.strike(t.Group, node); err != nil {
 		return f, err
 	}
 	if t.kind.victim == theLeader {
-		if _, _, err := t.leader(ctx, node); err != nil {
+		if _, _, err := t.Leader(ctx, node); err != nil {
 			return f, err
 		}
 		if err := t.awaitCompleteRangeMap(ctx, &f, node); err != nil {
 			return f, err
 		}
 	}
-	recovered := flowing
+	recovered := load.Flowing
 	if !t.kind.outage() {
 		// Nothing was taken away, so if gateways are stuck the group is overloaded. That is a
 		// result to report, and no reason to fail the measurement.
-		recovered = anyMoment
+		recovered = load.AnyMoment
 	}
 	holdUntil := later(f.At.Add(minHold), time.Now().Add(normalMoments*load.MomentLength))
-	if err := t.timeline.await(ctx, holdUntil, recovered); err != nil {
+	if err := t.Timeline.Await(ctx, holdUntil, recovered); err != nil {
 		return f, err
 	}
 
 	f.MendedAt = time.Now()
-	if err := mend(t.group, node); err != nil {
+	if err := mend(t.Group, node); err != nil {
 		return f, err
 	}
 	if t.kind.outage() {
-		if err := t.group.Settle(ctx); err != nil {
+		if err := t.Group.Settle(ctx); err != nil {
 			return f, err
 		}
-		err = t.timeline.await(ctx, time.Now().Add(restAfterMend), flowing)
+		err = t.Timeline.Await(ctx, time.Now().Add(restAfterMend), load.Flowing)
 	}
 	f.EndedAt = time.Now()
 	if err == nil {
 		err = t.awaitRoutes(ctx, &f)
 	}
 	return f, err
-}
-
-// leader waits until the group has a leader other than the node not, which may be nil.
-func (t trial) leader(
-	ctx context.Context, not *cluster.Node,
-) (leader *cluster.Node, term uint64, err error) {
-	err = cluster.Await(ctx, func() error {
-		leader, err = t.group.Leader(ctx)
-		if err != nil {
-			return err
-		} else if leader == not {
-			return fmt.Errorf("%s still leads", leader.Name)
-		}
-		status, err := t.group.Status(ctx, leader)
-		term = status.Term
-		return err
-	})
-	return leader, term, err
 }
 
 func later(a, b time.Time) time.Time {

@@ -57,10 +57,10 @@ func (r *recorder) sample() (s sample) {
 		}
 	}
 	var asking errgroup.Group
-	s.timestamps = make([]float64, len(r.group.Nodes()))
-	for i, n := range r.group.Nodes() {
+	s.timestamps = make([]float64, len(r.Group.Nodes()))
+	for i, n := range r.Group.Nodes() {
 		asking.Go(func() (err error) {
-			s.timestamps[i], err = r.group.Metric(r.ctx, n, "meridian_frontend_timestamps_total")
+			s.timestamps[i], err = r.Group.Metric(r.ctx, n, "meridian_frontend_timestamps_total")
 			return err
 		})
 	}
@@ -75,12 +75,12 @@ func (r *recorder) sample() (s sample) {
 // the members to agree, since under a fault they may never do so. The leader is nil if nobody knows
 // one in that term.
 func (r *recorder) newestLeader() (leader *cluster.Node, term uint64, err error) {
-	for _, n := range r.group.Members {
+	for _, n := range r.Group.Members {
 		err = cluster.Await(r.ctx, func() error {
-			status, err := r.group.Status(r.ctx, n)
+			status, err := r.Group.Status(r.ctx, n)
 			if status.Term > term || (status.Term == term && leader == nil) {
 				term = status.Term
-				leader = r.group.Node(status.Leader)
+				leader = r.Group.Node(status.Leader)
 			}
 			return err
 		})
@@ -97,13 +97,13 @@ func (t trial) periodOf(from, to sample) Period {
 	}
 	asked := t.rate * to.at.Sub(from.at).Seconds()
 	forwarded := float64(max(to.forwarded-from.forwarded, 1))
-	moments := between(t.timeline.all(), from.at, to.at)
+	moments := load.Between(t.Timeline.All(), from.at, to.at)
 	var sent load.Sent
 	for _, m := range moments {
 		sent.Add(m.Sent)
 	}
 	p := Period{
-		P99Ms:           load.P99Ms(moments),
+		P99Ms:           load.Sum(moments).P99Ms,
 		ExtraShare:      rounded(float64(sent.Extras) / float64(max(sent.FirstAttempts, 1))),
 		GatewayMessages: rounded(float64(to.gatewayPackets-from.gatewayPackets) / asked),
 		AllMessages:     rounded(float64(to.allPackets-from.allPackets) / asked),
@@ -114,7 +114,7 @@ func (t trial) periodOf(from, to sample) Period {
 	for i := range to.timestamps {
 		total += to.timestamps[i] - from.timestamps[i]
 	}
-	for i, n := range t.group.Nodes() {
+	for i, n := range t.Group.Nodes() {
 		p.Shares[n.Name] = rounded((to.timestamps[i] - from.timestamps[i]) / max(total, 1))
 	}
 	return p

@@ -63,9 +63,9 @@ func (f *Fault) computeStalls(moments []load.Moment, quietP99Ms float64) {
 	if f.Sick != nil {
 		over = f.drainedAt(moments)
 	}
-	during := between(moments, f.At, over)
+	during := load.Between(moments, f.At, over)
 	f.StallMs = worstMs(during)
-	f.MendedStallMs = worstMs(between(moments, over, f.EndedAt))
+	f.MendedStallMs = worstMs(load.Between(moments, over, f.EndedAt))
 
 	// The p99 of one moment is noisy, especially when it is a fraction of a millisecond. So normal
 	// is anything up to twice the quiet p99, or up to 1 ms above it.
@@ -75,11 +75,11 @@ func (f *Fault) computeStalls(moments []load.Moment, quietP99Ms float64) {
 	stalled := slices.IndexFunc(during, func(m load.Moment) bool { return m.WorstMs == f.StallMs })
 	f.NormalAfterMs = 0
 	normal := 0
-	for i, m := range between(moments, f.At, f.EndedAt) {
+	for i, m := range load.Between(moments, f.At, f.EndedAt) {
 		normal++
-		if !flowing(m) || m.P99Ms > normalMs {
+		if !load.Flowing(m) || m.P99Ms > normalMs {
 			normal = 0
-			f.NormalAfterMs = float64(end(m).Sub(f.At).Milliseconds())
+			f.NormalAfterMs = float64(m.End().Sub(f.At).Milliseconds())
 		} else if normal >= normalMoments && i > stalled {
 			return
 		}
@@ -90,7 +90,7 @@ func (o *Outcome) summarise(result *load.Result, moments []load.Moment) {
 	o.Result = *result
 	o.moments = moments
 	var quiet, stalls []float64
-	for _, m := range between(moments, time.Time{}, o.Faults[0].At) {
+	for _, m := range load.Between(moments, time.Time{}, o.Faults[0].At) {
 		quiet = append(quiet, m.P99Ms)
 	}
 	o.QuietP99Ms = median(quiet)
@@ -147,4 +147,18 @@ func (r Report) Err() error {
 		}
 	}
 	return nil
+}
+
+func answers(moments []load.Moment) (count int64) {
+	for _, m := range moments {
+		count += m.Count
+	}
+	return count
+}
+
+func worstMs(moments []load.Moment) (worst float64) {
+	for _, m := range moments {
+		worst = max(worst, m.WorstMs)
+	}
+	return worst
 }

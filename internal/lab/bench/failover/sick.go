@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/api/admin"
-	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
+	"github.com/ledgerline/meridian/internal/lab/bench/rig"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/network"
 	"github.com/ledgerline/meridian/internal/lab/faults/sickness"
@@ -35,9 +32,6 @@ const (
 	// sickRanges is the number of ranges to report if the configuration asks for none, so that
 	// there are routes to look up.
 	sickRanges = 100
-	// requestsPerCore is the rate, in requests a second, that one core of gateways can send with
-	// some slack.
-	requestsPerCore = 60_000
 )
 
 // sickNetwork is the network of a trial with a sickness.
@@ -46,56 +40,16 @@ type sickNetwork struct {
 	hold     time.Duration
 	network  *network.Network
 	gateways []*network.Host
-	routes   *routeProber
 	// settingLeader is the member that led when the fault's Setting was made, or nil if the fault
 	// has none. A Setting arranges the hosts around that member, so it must lead at each injection.
 	settingLeader *cluster.Node
 }
 
-// newSickNetwork makes the network, and changes config so that the cluster and the load run on it.
-func newSickNetwork(fault sickness.Fault, config *Config) (*sickNetwork, error) {
-	net, err := network.New()
-	if err != nil {
-		return nil, err
-	}
-	w := &sickNetwork{
-		fault:    fault,
-		hold:     config.Hold,
-		network:  net,
-		gateways: []*network.Host{net.Home},
-	}
-	// Each host's delayed packets pass through one thread, so a heavy load needs more gateway
-	// hosts. Both numbers divide evenly into three zones.
-	machines := 3
-	if config.Load.Rate > 300_000 {
-		machines = 6
-	}
-	for len(w.gateways) < machines {
-		host, err := net.AddHost()
-		if err != nil {
-			net.Close()
-			return nil, err
-		}
-		w.gateways = append(w.gateways, host)
-	}
-	for _, host := range w.gateways {
-		config.Load.Machines = append(config.Load.Machines, host)
-	}
-	// The threads that delay packets need cores of their own. With some, the share of packets that
-	// they delivered late between three zones fell from 17% to 5%. They get the cores that the
-	// gateways do not need at this rate, but at least a fifth and at most two thirds.
-	cores := runtime.GOMAXPROCS(0)
-	unneeded := cores - int(math.Ceil(config.Load.Rate/requestsPerCore))
-	config.Load.SpareCores = min(max(unneeded, cores/5), cores*2/3)
-	config.Cluster.Network = net
-	if config.Ranges == 0 {
-		config.Ranges = sickRanges
-	}
-	return w, nil
-}
-
 // attach prepares a running group for the trial, before its load starts.
-func (w *sickNetwork) attach(ctx context.Context, group *cluster.Cluster) (err error) {
+func (w *sickNetwork) attach(ctx context.Context, r *rig.Rig) (err error) {
+	w.network = r.Network
+	w.gateways = r.GatewayHosts
+	group := r.Group
 	if w.fault.Setting != nil {
 		w.settingLeader, err = group.Leader(ctx)
 		if err != nil {
@@ -106,15 +60,7 @@ func (w *sickNetwork) attach(ctx context.Context, group *cluster.Cluster) (err e
 			return err
 		}
 	}
-	w.routes, err = startRouteProber(group)
-	return err
-}
-
-func (w *sickNetwork) close() {
-	if w.routes != nil {
-		w.routes.close()
-	}
-	w.network.Close()
+	return nil
 }
 
 func (w *sickNetwork) scene(group *cluster.Cluster, leader *cluster.Node, turn int) sickness.Scene {
@@ -139,20 +85,20 @@ func (t trial) playSickness(ctx context.Context, turn int) (Fault, error) {
 	}
 	r := recorder{trial: t, ctx: ctx}
 	quietFrom := r.sample()
-	r.wait(quietFrom.at.Add(quietTime), anyMoment)
+	r.wait(quietFrom.at.Add(quietTime), load.AnyMoment)
 	quietTo := r.sample()
 	leader := quietTo.leader
 	if t.sick.settingLeader != nil {
 		leader = t.sick.settingLeader
 	}
 	if r.err == nil && leader == nil {
-		leader, r.err = t.group.Leader(ctx)
+		leader, r.err = t.Group.Leader(ctx)
 	}
 	if r.err != nil {
 		return Fault{}, r.err
 	}
 
-	scene := t.sick.scene(t.group, leader, turn)
+	scene := t.sick.scene(t.Group, leader, turn)
 	f := Fault{Sick: new(Sick)}
 	if t.sick.fault.Victim != nil {
 		f.Victim = t.sick.fault.Victim(scene).Name
@@ -164,9 +110,9 @@ func (t trial) playSickness(ctx context.Context, turn int) (Fault, error) {
 	if err != nil {
 		return f, err
 	}
-	r.wait(f.At.Add(reactionTime), anyMoment)
+	r.wait(f.At.Add(reactionTime), load.AnyMoment)
 	sickFrom := r.sample()
-	r.wait(f.At.Add(t.sick.hold), anyMoment)
+	r.wait(f.At.Add(t.sick.hold), load.AnyMoment)
 	sickTo := r.sample()
 	f.MendedAt = time.Now()
 	err = mend()
@@ -176,7 +122,7 @@ func (t trial) playSickness(ctx context.Context, turn int) (Fault, error) {
 
 	// A wait is counted only when it ends. So let the requests that the fault left waiting be
 	// answered before the figures are taken.
-	r.wait(time.Now().Add(load.MomentLength), flowing)
+	r.wait(time.Now().Add(load.MomentLength), load.Flowing)
 	r.awaitRoutes(f.At, f.MendedAt)
 	quiet := t.periodOf(quietFrom, quietTo)
 	after, last := r.awaitSpread(quiet)
@@ -185,7 +131,7 @@ func (t trial) playSickness(ctx context.Context, turn int) (Fault, error) {
 		return f, r.err
 	}
 
-	routeStall, _ := t.sick.routes.longest(f.At, f.MendedAt)
+	routeStall, _ := t.routes.longest(f.At, f.MendedAt)
 	*f.Sick = Sick{
 		Quiet: quiet, During: t.periodOf(sickFrom, sickTo), After: after,
 		RouteStallMs: float64(routeStall.Microseconds()) / 1000,
@@ -193,8 +139,9 @@ func (t trial) playSickness(ctx context.Context, turn int) (Fault, error) {
 		SpreadAgain:   after.isAsSpreadAs(quiet),
 		SpreadAfterMs: float64(last.at.Sub(f.MendedAt).Milliseconds()),
 	}
-	moments := t.timeline.all()
-	f.Sick.During.P99Ms = load.P99Ms(between(moments, f.At.Add(reactionTime), f.drainedAt(moments)))
+	moments := t.Timeline.All()
+	during := load.Between(moments, f.At.Add(reactionTime), f.drainedAt(moments))
+	f.Sick.During.P99Ms = load.Sum(during).P99Ms
 	return f, nil
 }
 
@@ -203,24 +150,17 @@ func (t trial) prepare(ctx context.Context) error {
 	r := recorder{trial: t, ctx: ctx}
 	from := r.sample()
 	for deadline := from.at.Add(spreadTimeout); r.err == nil && from.at.Before(deadline); {
-		r.wait(from.at.Add(sampleTime), flowing)
+		r.wait(from.at.Add(sampleTime), load.Flowing)
 		to := r.sample()
-		if t.periodOf(from, to).usesAll(t.group.Relays) {
+		if t.periodOf(from, to).usesAll(t.Group.Relays) {
 			break
 		}
 		from = to
 	}
-	if r.err != nil || t.sick.settingLeader == nil || r.sample().leader == t.sick.settingLeader {
+	if r.err != nil || t.sick.settingLeader == nil {
 		return r.err
 	}
-	operator := adminclient.New(t.group.Addrs(), t.group.Dialer())
-	// A member that was cut off a moment ago may not be able to take over yet.
-	r.err = cluster.Await(ctx, func() error {
-		return operator.Post(ctx,
-			"/api/handover", admin.Handover{To: t.sick.settingLeader.Name}, nil)
-	})
-	r.wait(time.Now().Add(reactionTime), flowing)
-	return r.err
+	return t.HandOverTo(ctx, t.sick.settingLeader)
 }
 
 // recorder carries out the steps of one fault, and keeps the first error. After an error its
@@ -233,7 +173,7 @@ type recorder struct {
 
 func (r *recorder) wait(until time.Time, wanted func(load.Moment) bool) {
 	if r.err == nil {
-		r.err = r.timeline.await(r.ctx, until, wanted)
+		r.err = r.Timeline.Await(r.ctx, until, wanted)
 	}
 }
 
@@ -242,7 +182,7 @@ func (r *recorder) awaitRoutes(from, to time.Time) {
 		return
 	}
 	r.err = cluster.Await(r.ctx, func() error {
-		if _, answered := r.sick.routes.longest(from, to); !answered {
+		if _, answered := r.routes.longest(from, to); !answered {
 			return errors.New(
 				"a lookup of a route was still waiting long after the fault had ended")
 		}
@@ -256,7 +196,7 @@ func (r *recorder) awaitSpread(quiet Period) (Period, sample) {
 	from := r.sample()
 	deadline := from.at.Add(spreadTimeout)
 	for {
-		r.wait(from.at.Add(sampleTime), anyMoment)
+		r.wait(from.at.Add(sampleTime), load.AnyMoment)
 		to := r.sample()
 		period := r.periodOf(from, to)
 		if r.err != nil || period.isAsSpreadAs(quiet) || to.at.After(deadline) {

@@ -31,13 +31,13 @@ type Sick struct {
 // drainedAt returns the time by which every request that was stuck when the fault was mended had
 // been answered.
 func (f *Fault) drainedAt(moments []load.Moment) time.Time {
-	during := between(moments, f.At, f.MendedAt)
-	if len(during) > 0 && flowing(during[len(during)-1]) {
+	during := load.Between(moments, f.At, f.MendedAt)
+	if len(during) > 0 && load.Flowing(during[len(during)-1]) {
 		return f.MendedAt
 	}
-	after := between(moments, f.MendedAt, f.EndedAt)
-	if i := slices.IndexFunc(after, flowing); i >= 0 {
-		return end(after[i])
+	after := load.Between(moments, f.MendedAt, f.EndedAt)
+	if i := slices.IndexFunc(after, load.Flowing); i >= 0 {
+		return after[i].End()
 	}
 	return f.EndedAt
 }

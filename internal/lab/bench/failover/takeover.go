@@ -31,12 +31,12 @@ func (t trial) awaitCompleteRangeMap(ctx context.Context, f *Fault, victim *clus
 		return nil
 	}
 	return cluster.Await(ctx, func() error {
-		leader, _, err := t.leader(ctx, victim)
+		leader, _, err := t.Leader(ctx, victim)
 		if err != nil {
 			return err
 		}
 		var takeover admin.Takeover
-		if err := t.group.Get(ctx, leader, "/api/takeover", &takeover); err != nil {
+		if err := t.Group.Get(ctx, leader, "/api/takeover", &takeover); err != nil {
 			return err
 		}
 		if !takeover.Complete {

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,9 +38,11 @@ type Moment struct {
 	Overdue    int64   `json:"overdue,omitempty"` // Requests that waited through all of it.
 	Errors     int64   `json:"errors,omitempty"`
 	Violations int64   `json:"violations,omitempty"`
+	// Starting counts the gateways that have been restarted, and have yet to be served.
+	Starting int64 `json:"starting,omitempty"`
 	Sent
 
-	waits *waitCounts // Only for Plan.Watch.
+	counts *[seriesCount]waitCounts // Only for Plan.Watch.
 }
 
 // MomentLength is the time that a Moment covers.
@@ -115,26 +116,29 @@ func (m *merge) all(streams []stream) (*Result, error) {
 
 func sumTicks(ticks []*tick) (*tick, error) {
 	sum := &tick{At: ticks[0].At}
-	waits := newHistogram()
-	lags := newHistogram()
 	for _, t := range ticks {
 		if !t.At.Equal(sum.At) {
 			return nil, fmt.Errorf(
 				"one run was at %v when another was at %v: give every machine the same --start-at",
 				sum.At, t.At)
 		}
-		if err := cmp.Or(t.Waits.countInto(waits), t.Lags.countInto(lags)); err != nil {
-			return nil, err
-		}
 		sum.add(t.Counts)
 		sum.Draining = sum.Draining || t.Draining
 		sum.Overdue += t.Overdue
+		sum.Starting += t.Starting
 		sum.Sent.Add(t.Sent)
 		sum.Worst = max(sum.Worst, t.Worst)
 		sum.Timestamps = append(sum.Timestamps, t.Timestamps...)
 	}
-	sum.Waits.Counted = waits.Export()
-	sum.Lags.Counted = lags.Export()
+	for which, total := range sum.series() {
+		counted := newHistogram()
+		for _, t := range ticks {
+			if err := t.series()[which].countInto(counted); err != nil {
+				return nil, err
+			}
+		}
+		total.Counted = counted.Export()
+	}
 	return sum, nil
 }
 
@@ -167,13 +171,17 @@ func (m *merge) add(t *tick) {
 		Violations: t.Violations,
 		P99Ms:      min(percentileMs(waits, 99), ms(t.Worst)),
 		WorstMs:    ms(t.Worst),
+		Starting:   t.Starting,
 		Sent:       t.Sent,
 	}
 	if m.keepTimeline {
 		m.result.Timeline = append(m.result.Timeline, moment)
 	}
 	if m.watch != nil {
-		moment.waits = countWaits(waits)
+		moment.counts = new([seriesCount]waitCounts)
+		for which, each := range t.series() {
+			moment.counts[which] = countWaits(hdrhistogram.Import(each.Counted))
+		}
 		m.watch(moment)
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"math"
 	"runtime"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/bench/reports"
 )
 
 // The clients that a gateway can use.
@@ -36,6 +38,11 @@ type Plan struct {
 	Skew     float64       // The nth gateway's share goes as 1/n^Skew: 0 is even, 1 is Zipf's law.
 	Burst    float64       // How many times the rate rises for 50 ms in every 250; 0 is steady.
 	Duration time.Duration // Zero runs until the context ends, and keeps no timeline.
+
+	// Routes, if it has any ranges, gives each gateway a Router. RouteRate is the lookups a second
+	// that miss the gateways' caches, and each answer is checked against Routes.
+	Routes    reports.Layout
+	RouteRate float64
 
 	// StartAt is when measuring begins, the same on every machine of a run. Zero means once
 	// connected.
@@ -56,6 +63,8 @@ type Plan struct {
 	SpareCores int
 	// Watch, if set, is told of each 100 ms as it ends.
 	Watch func(Moment) `json:"-"`
+	// Orders, if set, carries changes to the load while it runs.
+	Orders <-chan Order `json:"-"`
 
 	dial dialFunc // Tests bring their own gateways.
 }
@@ -69,8 +78,8 @@ const (
 	maxGateways = 1 << 20
 	maxRate     = 1e9
 
-	// warmUp lets connections, pools and stacks grow. Its answers are checked but not timed.
-	warmUp = time.Second
+	// WarmUp lets connections, pools and stacks grow. Its answers are checked but not timed.
+	WarmUp = time.Second
 )
 
 // Check says what is wrong with the plan, in terms of the flags of `meridian-lab bench timestamps`.
@@ -84,6 +93,8 @@ func (p Plan) Check() error {
 		return errors.New("--skew must be between 0 (even) and 4; 1 is Zipf's law")
 	case p.Burst != 0 && !(p.Burst >= 1 && p.Burst <= 100):
 		return errors.New("--burst must be between 1 (steady) and 100")
+	case !(p.RouteRate >= 0 && p.RouteRate <= p.Rate):
+		return errors.New("--route-rate must be between 0 and --rate")
 	case p.Duration < 0:
 		return errors.New("--duration must not be negative")
 	case (p.PassOn != "" || len(p.PassTo) > 0) && (p.PassOn == "" || p.StartAt.IsZero()):
@@ -139,6 +150,10 @@ func (s share) rates() []float64 {
 	}
 	return rates
 }
+
+// firstQuiet is the index, among the share's gateways, of the first that is in the quieter half of
+// all gateways. They are in order of falling rate.
+func (s share) firstQuiet() int { return (s.Plan.Gateways/2 - s.Index + s.Of - 1) / s.Of }
 
 // length is how long requests keep falling due, rounded up to whole ticks.
 func (p Plan) length() time.Duration {

@@ -27,7 +27,7 @@ import (
 //  2. The worker connects its gateways and sends one tick, which is empty or says why it could not
 //     connect.
 //  3. The parent sends the time to start at.
-//  4. The worker sends a tick every 100 ms.
+//  4. The worker sends a tick every 100 ms, and the parent may send an Order at any time.
 //
 // A worker stops when its input ends, so it cannot outlive its parent for long.
 
@@ -47,7 +47,7 @@ func Work() error {
 	if err := unix.SetNonblock(unix.Stdout, true); err != nil {
 		return err
 	}
-	return work(os.Stdin, os.NewFile(uintptr(unix.Stdout), "ticks"), shared, nil)
+	return work(os.Stdin, os.NewFile(uintptr(unix.Stdout), "ticks"), shared, nil, false)
 }
 
 // makeCollectionsRare lets the heap grow to 1 GiB between garbage collections, or to one core's
@@ -65,7 +65,9 @@ func makeCollectionsRare() (ballast []byte) {
 	return ballast
 }
 
-func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
+// work leaves the gateways open unless closesGateways is set. A process that is about to exit would
+// spend seconds on closing them, if their cluster is overloaded.
+func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc, closesGateways bool) error {
 	input := json.NewDecoder(in)
 	reports := gob.NewEncoder(out)
 	var s share
@@ -81,12 +83,19 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	starts := make(chan time.Time, 1)
+	orders := make(chan Order)
 	go func() {
 		defer cancel()
 		var start time.Time
-		if input.Decode(&start) == nil {
-			starts <- start
-			io.Copy(io.Discard, in)
+		if input.Decode(&start) != nil {
+			return
+		}
+		starts <- start
+		for order := (Order{}); input.Decode(&order) == nil; {
+			select {
+			case orders <- order:
+			case <-ctx.Done():
+			}
 		}
 	}()
 
@@ -94,7 +103,10 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc) error {
 	if err != nil {
 		return reports.Encode(&tick{Counts: Counts{FirstError: err.Error()}})
 	}
-	defer w.close()
+	if closesGateways {
+		defer w.close()
+	}
+	w.orders = orders
 	if err := reports.Encode(&tick{}); err != nil {
 		return err
 	}
@@ -173,6 +185,7 @@ func startProcess(command []string, shared *highest) (*child, error) {
 	}
 	ticks, err := cmd.StdoutPipe()
 	if err == nil {
+		widen(ticks.(*os.File))
 		err = cmd.Start()
 	}
 	if err != nil {
@@ -193,13 +206,21 @@ func startProcess(command []string, shared *highest) (*child, error) {
 	}, nil
 }
 
+// widen lets a pipe hold a whole tick, if the kernel allows that.
+func widen(pipe *os.File) {
+	const bytes = 1 << 20
+	if raw, err := pipe.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, bytes) })
+	}
+}
+
 // startHere runs a worker in this process.
 func startHere(shared *highest, dial dialFunc) *child {
 	in, input := io.Pipe()
 	ticks, out := io.Pipe()
 	ended := make(chan error, 1)
 	go func() {
-		ended <- work(in, out, shared, dial)
+		ended <- work(in, out, shared, dial, true)
 		in.Close()
 		out.Close()
 	}()

@@ -62,7 +62,7 @@ func (r *Result) String() string {
 // Err says why the run counts as failed, if it does.
 func (r *Result) Err() error {
 	if r.Violations > 0 {
-		return fmt.Errorf("promise P1 was broken %d times; the first: %s",
+		return fmt.Errorf("%d answers were wrong; the first: %s",
 			r.Violations, r.FirstViolation)
 	}
 	if r.Answered == 0 && r.Unanswered > 0 {

@@ -60,7 +60,10 @@ func Run(ctx context.Context, plan Plan) (*Result, error) {
 	if err := workers.start(plan.StartAt); err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	result, err := merge.all(workers.streams())
+	merged := make(chan struct{})
+	defer close(merged)
+	go workers.passOrders(plan.Orders, merged)
+	result, err := merge.all(workers.streams(merged))
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
@@ -111,7 +114,7 @@ func (c workerSet) start(at time.Time) error {
 		}
 	}
 	if at.IsZero() {
-		at = time.Now().Add(warmUp)
+		at = time.Now().Add(WarmUp)
 	} else if late := time.Since(at); late > 0 {
 		return fmt.Errorf("the gateways were connected %v after --start-at: choose a later time",
 			late.Round(time.Millisecond))
@@ -124,11 +127,57 @@ func (c workerSet) start(at time.Time) error {
 	return nil
 }
 
-func (c workerSet) streams() (streams []stream) {
+func (c workerSet) passOrders(orders <-chan Order, done <-chan struct{}) {
+	for {
+		select {
+		case order := <-orders:
+			for _, worker := range c {
+				_ = worker.send(order) // The merge reports a worker that has ended.
+			}
+		case <-done:
+			return
+		}
+	}
+}
+
+// streams reads each worker on a goroutine of its own, until done is closed. A tick may be larger
+// than its pipe, and a busy worker refills that only once in a round of its gateways. Read in turn,
+// 21 workers at 6 million requests a second left the merge 30 s behind.
+func (c workerSet) streams(done <-chan struct{}) (streams []stream) {
 	for _, worker := range c {
-		streams = append(streams, worker)
+		ahead := &readAhead{ticks: make(chan *tick, maxUnsentTicks)}
+		go ahead.fill(worker, done)
+		streams = append(streams, ahead)
 	}
 	return streams
+}
+
+type readAhead struct {
+	ticks chan *tick
+	err   error // It is set before ticks is closed.
+}
+
+func (r *readAhead) fill(from stream, done <-chan struct{}) {
+	defer close(r.ticks)
+	for {
+		var t *tick
+		t, r.err = from.next()
+		if r.err != nil {
+			return
+		}
+		select {
+		case r.ticks <- t:
+		case <-done:
+			return
+		}
+	}
+}
+
+func (r *readAhead) next() (*tick, error) {
+	if t, ok := <-r.ticks; ok {
+		return t, nil
+	}
+	return nil, r.err
 }
 
 // stop lets the workers finish their tick and collect their last answers.

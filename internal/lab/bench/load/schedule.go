@@ -17,8 +17,12 @@ type schedule struct {
 	// upTo[i] is the sum of the rates of gateways 0 to i.
 	upTo []float64
 	// burst is Plan.Burst.
-	burst float64
+	burst  float64
+	change rateChange
 }
+
+// rateChange multiplies the rate by a factor, which may be zero, between two times in seconds.
+type rateChange struct{ fromS, untilS, factor float64 }
 
 // Bursts take the first burstPart of every burstPeriodS seconds, on all gateways at once.
 const (
@@ -60,6 +64,14 @@ func (s *schedule) take() (due time.Duration, gateway int) {
 	total := s.upTo[len(s.upTo)-1]
 	gateway, _ = slices.BinarySearch(s.upTo, rand.Float64()*total)
 	due = s.next()
-	s.due += rand.ExpFloat64() / (total * s.surge())
+	rate := total * s.surge()
+	if c := s.change; s.due >= c.fromS && s.due < c.untilS {
+		if c.factor == 0 {
+			s.due = c.untilS
+		} else {
+			rate *= c.factor
+		}
+	}
+	s.due += rand.ExpFloat64() / rate
 	return due, gateway
 }

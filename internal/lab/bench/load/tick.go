@@ -20,8 +20,14 @@ type tick struct {
 	// Waits run from when a request was due to its answer, and Lags to when it was handed to its
 	// client.
 	Waits, Lags durations
-	Worst       time.Duration // The longest of Waits, unrounded.
-	Overdue     int64         // Requests that waited through the whole tick.
+	// QuietWaits are those of Waits at the quieter half of the gateways. RouteWaits run from when a
+	// lookup was due to its answer. ReadLags are samples of how long an answer that had arrived
+	// would have waited for its worker to read it.
+	QuietWaits, RouteWaits, ReadLags durations
+	// Starting counts the gateways that have been restarted, and have yet to be served.
+	Starting int64
+	Worst    time.Duration // The longest of Waits, unrounded.
+	Overdue  int64         // Requests that waited through the whole tick.
 	// Timestamps holds every answer, delta-encoded: each slice is a sequence of varints, and each
 	// varint is the difference from the timestamp before it.
 	Timestamps [][]byte
@@ -71,6 +77,13 @@ func (c *Counts) add(more Counts) {
 	}
 	if c.FirstViolation == "" {
 		c.FirstViolation = more.FirstViolation
+	}
+}
+
+func (c *Counts) fail(err error) {
+	c.Errors++
+	if c.FirstError == "" {
+		c.FirstError = err.Error()
 	}
 }
 
@@ -127,9 +140,28 @@ func (t *tick) reset() *tick {
 	*t = tick{
 		Waits:      durations{List: t.Waits.List[:0]},
 		Lags:       durations{List: t.Lags.List[:0]},
+		QuietWaits: durations{List: t.QuietWaits.List[:0]},
+		RouteWaits: durations{List: t.RouteWaits.List[:0]},
+		ReadLags:   durations{List: t.ReadLags.List[:0]},
 		Timestamps: steps,
 	}
 	return t
+}
+
+// series names one of a tick's collections of durations.
+type series int
+
+const (
+	waits series = iota
+	lags
+	quietWaits
+	routeWaits
+	readLags
+	seriesCount
+)
+
+func (t *tick) series() [seriesCount]*durations {
+	return [...]*durations{&t.Waits, &t.Lags, &t.QuietWaits, &t.RouteWaits, &t.ReadLags}
 }
 
 func (t *tick) waited(d time.Duration) {

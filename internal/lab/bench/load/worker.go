@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,13 +36,26 @@ const (
 // worker drives a share of the gateways. Its times are measured from start, and so are negative
 // during the warm-up.
 type worker struct {
-	share    share
-	gateways []gateway
-	highest  *highest
-	spare    chan *tick // Ticks that have been sent, to be used again.
+	share  share
+	dial   dialFunc
+	orders <-chan Order
+	// firstQuiet is the index of the first gateway whose waits count as QuietWaits.
+	firstQuiet int32
+	// life ends at close, which waits for the lookups and restarts in background.
+	life       context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	// lookups counts the lookups that are waiting, and starting the gateways that are.
+	lookups, starting atomic.Int64
+	highest           *highest
+	spare             chan *tick // Ticks that have been sent, to be used again.
 
-	// scheduleMu guards schedule and end. The schedule is nil except while run is running.
+	// scheduleMu guards the next four fields. The schedule is nil except while run is running.
 	scheduleMu sync.Mutex
+	// gateways has nil for each that is being restarted.
+	gateways []gateway
+	// lookupsDue grows with each request by the lookups that there are for one request.
+	lookupsDue float64
 	schedule   *schedule
 	end        time.Duration
 
@@ -57,6 +71,7 @@ type worker struct {
 	// tickBeganAt. All other waiting requests have waited through the whole tick.
 	recent      int
 	tickBeganAt time.Duration
+	unsampled   int   // The requests that have been made since the last sample of ReadLags.
 	alarms      int64 // How many of stock.Alarms have been counted as violations.
 	// sent is what the clients had sent by the last tick. Only run uses it.
 	sent Sent
@@ -88,14 +103,16 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 		spare:    make(chan *tick, 2),
 		alarms:   stock.Alarms(),
 	}
-	dial := s.Plan.dial
-	if dial == nil {
+	w.firstQuiet = int32(s.firstQuiet())
+	w.dial = s.Plan.dial
+	if w.dial == nil {
 		var err error
-		dial, err = dialer(s.Plan)
+		w.dial, err = dialer(s.Plan)
 		if err != nil {
 			return nil, err
 		}
 	}
+	w.life, w.stop = context.WithCancel(context.Background())
 	dialing, ctx := errgroup.WithContext(ctx)
 	dialing.SetLimit(maxDialing)
 	for i := range w.gateways {
@@ -105,7 +122,7 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 			}
 			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 			defer cancel()
-			w.gateways[i], err = dial(ctx, s.Plan.Addrs, w)
+			w.gateways[i], err = w.dial(ctx, s.Plan.Addrs, w)
 			return err
 		})
 	}
@@ -117,6 +134,8 @@ func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 }
 
 func (w *worker) close() {
+	w.stop()
+	w.background.Wait()
 	for _, g := range w.gateways {
 		if g != nil {
 			g.close()
@@ -138,7 +157,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 
 	w.scheduleMu.Lock()
 	defer w.scheduleMu.Unlock()
-	w.schedule = newSchedule(w.share.rates(), max(-warmUp, time.Since(w.start)))
+	w.schedule = newSchedule(w.share.rates(), max(-WarmUp, time.Since(w.start)))
 	w.end = w.share.Plan.length()
 	w.schedule.burst = w.share.Plan.Burst
 	defer func() { w.schedule = nil }()
@@ -146,7 +165,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 	giveUp := w.end + drainTimeout
 	var (
 		began   time.Duration = 0
-		retryAt time.Duration = -warmUp
+		retryAt time.Duration = -WarmUp
 	)
 	for {
 		now := time.Since(w.start)
@@ -156,6 +175,11 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 			}
 			w.end = began + tickLength
 			giveUp = w.end + stopDrainTimeout
+		}
+		select {
+		case order := <-w.orders:
+			w.obey(order)
+		default:
 		}
 		w.sendDue(now)
 		if now >= retryAt {
@@ -171,6 +195,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 			}
 			tick := w.endTick(start.Add(began), began >= w.end)
 			tick.Sent = w.takeSent()
+			tick.Starting = w.starting.Load()
 			emit(tick)
 			began += tickLength
 			if last {
@@ -181,13 +206,29 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 		if next := schedule.next(); next < w.end {
 			pause = min(max(next-time.Since(w.start), minSleep), maxSleep)
 		}
-		w.scheduleMu.Unlock()
-		err := timer.sleep(pause)
-		w.scheduleMu.Lock()
-		if err != nil {
+		if err := w.sleep(timer, pause); err != nil {
 			return err
 		}
 	}
+}
+
+// sleep lets the clients run. The timer is read through the same poller as their sockets, so it is
+// noticed as late as an answer is. That lag is sampled once for every requestsPerSample requests.
+func (w *worker) sleep(timer *preciseTimer, pause time.Duration) error {
+	const requestsPerSample = 32
+	wakeAt := time.Since(w.start)
+	if w.share.Cores == nil {
+		wakeAt += pause
+	}
+	w.scheduleMu.Unlock()
+	err := timer.sleep(pause)
+	w.scheduleMu.Lock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for ; w.unsampled >= requestsPerSample; w.unsampled -= requestsPerSample {
+		w.current.ReadLags.add(time.Since(w.start) - wakeAt)
+	}
+	return err
 }
 
 // takeSent returns what the clients have sent since the last call.
@@ -208,7 +249,12 @@ func (w *worker) sendDue(now time.Duration) {
 		if w.schedule.next() >= min(now, w.end) || w.waiting() >= maxWaiting {
 			return
 		}
-		w.send(w.addRequest(w.schedule.take()))
+		due, index := w.schedule.take()
+		if w.gateways[index] == nil {
+			continue // A gateway takes no requests until it has started.
+		}
+		w.send(w.addRequest(due, index))
+		w.lookUpIfDue(w.gateways[index], due)
 	}
 }
 
@@ -246,6 +292,7 @@ func (w *worker) addRequest(due time.Duration, gateway int) (tag uint32) {
 		w.recent++
 	}
 	if due >= 0 {
+		w.unsampled++
 		w.current.Lags.add(time.Since(w.start) - due)
 	}
 	return tag
@@ -258,7 +305,9 @@ func (w *worker) send(tag uint32) {
 	r.state = inFlight
 	g := w.gateways[r.gateway]
 	w.mu.Unlock()
-	if err := g.request(uint64(tag)); err != nil {
+	if g == nil {
+		w.answer(uint64(tag), 0, errRestarting)
+	} else if err := g.request(uint64(tag)); err != nil {
 		w.answer(uint64(tag), 0, err)
 	}
 }
@@ -284,10 +333,7 @@ func (w *worker) answer(tag, ts uint64, err error) {
 	}
 	r := &w.requests[tag]
 	if err != nil {
-		w.current.Errors++
-		if w.current.FirstError == "" {
-			w.current.FirstError = err.Error()
-		}
+		w.current.fail(err)
 		r.state = toRetry
 		w.failed = append(w.failed, uint32(tag))
 		return
@@ -300,7 +346,11 @@ func (w *worker) answer(tag, ts uint64, err error) {
 	w.current.saw(ts)
 	if r.due >= 0 {
 		w.current.Answered++
-		w.current.waited(time.Since(w.start) - r.due)
+		wait := time.Since(w.start) - r.due
+		w.current.waited(wait)
+		if r.gateway >= w.firstQuiet {
+			w.current.QuietWaits.add(wait)
+		}
 	}
 	if r.due >= w.tickBeganAt {
 		w.recent--

@@ -2,54 +2,109 @@ package reports
 
 import (
 	"context"
-	"slices"
+	"iter"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/port"
 )
 
-const (
-	// heartbeatsPerReport makes each range report once a minute, since a node sends a heartbeat
-	// every second.
-	heartbeatsPerReport = 60
-	retryPause          = 100 * time.Millisecond
-)
+const retryPause = 100 * time.Millisecond
 
-// node is one simulated storage node, with connections of its own.
+// node is one made-up storage node, with connections of its own.
 type node struct {
-	*run
-	index int
-	// ready gets one value when the node has prepared its reports, and is nil from then on.
-	ready chan<- struct{}
-	start <-chan struct{}
+	*Fleet
+	index  int
+	dialer port.Dialer
+	// process is nil unless the node has a Machine.
+	process *process
+	// announceReady tells the fleet, once, that the node has prepared its first reports.
+	announceReady func()
+	// halt stops what launch started, and waits for it.
+	halt func()
 
 	members *members
-	// digest is nil until the node has reported everything once. Its ranges never change.
-	digest     *rangemap.Digest
-	heartbeats int
+	// digest is nil until the node has reported everything once. It describes digestEra.
+	digest    *rangemap.Digest
+	digestEra era
+	// streamedTo is the last leader that a stream of reports was opened to.
+	streamedTo leadership.Fence
+	// windows counts the load windows that have ended.
+	windows int
+}
+
+func (n *node) id() uint64 { return uint64(n.index + 1) }
+
+func (n *node) describe() *metapb.Store {
+	store := n.store(n.index)
+	pdext.SetJoin(store, pdext.Join{IDFloor: n.rangeID(n.Ranges)})
+	if n.process != nil {
+		pdext.AddCorroborates(store)
+	}
+	return store
+}
+
+// join registers the node. It tries again for a while, since the leader may change meanwhile.
+func (n *node) join(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	request := &pdpb.PutStoreRequest{Header: n.header(), Store: n.describe()}
+	if n.process != nil {
+		n.process.addClaim(request)
+	}
+	n.members = newMembers(n.dialer)
+	defer n.members.close()
+	for {
+		var answer *pdpb.PutStoreResponse
+		leader, err := n.members.findLeader(ctx, n.config.Addrs)
+		if err == nil {
+			answer, err = leader.pd.PutStore(ctx, request)
+		}
+		if err != nil && machine.Sleep(ctx, retryPause) {
+			continue
+		}
+		err = refusal(answer, err)
+		if err == nil && n.process != nil {
+			n.process.takeGrant(answer)
+		}
+		return err
+	}
+}
+
+func (n *node) launch() {
+	ctx, cancel := context.WithCancel(n.life)
+	done := make(chan struct{})
+	n.halt = func() {
+		cancel()
+		<-done
+	}
+	n.running.Go(func() error {
+		defer close(done)
+		return n.runUntilDone(ctx)
+	})
 }
 
 // runUntilDone reports to one leader after another until ctx ends. It returns an error only if the
 // node never gets ready. A later failure shows when the routes are read back.
 func (n *node) runUntilDone(ctx context.Context) error {
-	n.members = newMembers(n.Dialer)
+	n.members = newMembers(n.dialer)
 	defer n.members.close()
 	var leader leaderConn
 	for began := time.Now(); ctx.Err() == nil; {
 		var err error
 		if leader.pd == nil {
-			leader, err = n.members.findLeader(ctx, n.Addrs)
+			leader, err = n.members.findLeader(ctx, n.config.Addrs)
 		}
 		if err == nil {
 			leader, err = n.serveTerm(ctx, leader)
 		}
-		if n.ready != nil && ctx.Err() == nil && time.Since(began) > progressTimeout {
+		if n.digest == nil && ctx.Err() == nil && time.Since(began) > progressTimeout {
 			return err
 		}
 	}
@@ -62,7 +117,7 @@ func (n *node) serveTerm(ctx context.Context, leader leaderConn) (successor lead
 	found := make(chan leaderConn, 1)
 	go func() {
 		defer cancel()
-		found <- n.members.awaitSuccessor(ctx, leader, n.Plain)
+		found <- n.members.awaitSuccessor(ctx, leader, n.config.Plain)
 	}()
 	err = n.reportTo(ctx, leader)
 	machine.Sleep(ctx, retryPause)
@@ -70,155 +125,53 @@ func (n *node) serveTerm(ctx context.Context, leader leaderConn) (successor lead
 	return <-found, err
 }
 
-func (n *node) reportTo(ctx context.Context, leader leaderConn) error {
-	header := n.header()
-	fence := leader.fence
-	if fence == (leadership.Fence{}) {
-		var err error
-		fence, err = n.heartbeat(ctx, leader.pd, header)
-		if err != nil {
-			return err
+func (n *node) digestOf(now era) *rangemap.Digest {
+	if n.digest == nil || n.digestEra != now {
+		n.digest = new(rangemap.Digest)
+		n.digestEra = now
+		for i := range n.led(n.index, now) {
+			n.digest.Add(new(pdext.RangeOfReport(n.report(i, now))))
 		}
 	}
-	fenced := fence != leadership.Fence{}
-	if fenced {
-		pdext.SetKnownFence(header, fence)
-		n.packed.Store(!n.Plain)
-	}
-	tasks, ctx := errgroup.WithContext(ctx)
-	stream, err := leader.pd.RegionHeartbeat(ctx)
-	if err != nil {
-		return err
-	}
-	differing := make(chan rangemap.BucketSet, 1)
-	tasks.Go(func() error { return receive(stream, differing) })
-	tasks.Go(func() error {
-		// A leader understands digests only if its answer to GetMembers carried a fence. PD's does
-		// not.
-		confirms := leader.fence != leadership.Fence{} && !n.Plain
-		return n.keepReporting(ctx, stream, header, confirms, differing)
-	})
-	tasks.Go(func() error {
-		for ctx.Err() == nil {
-			if _, err := n.heartbeat(ctx, leader.pd, header); err != nil {
-				return err
-			}
-			machine.Sleep(ctx, time.Second)
-		}
-		return ctx.Err()
-	})
-	return tasks.Wait()
+	return n.digest
 }
 
-// receive passes on the leader's answers to digests. It drops commands, as there is no data to
-// move.
-func receive(stream pdpb.PD_RegionHeartbeatClient, differing chan<- rangemap.BucketSet) error {
-	for {
-		message, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		if buckets, ok := pdext.DifferingOf(message); ok {
-			differing <- buckets
-		}
+func (n *node) isBusy(i int) bool { return i/n.Stores < busyRanges }
+
+func (n *node) isDueInWindow(i int) bool {
+	turns := plainRefreshWindows
+	if n.packed.Load() {
+		turns = refreshWindows
 	}
+	return n.isBusy(i) || (i/n.Stores+n.windows)%turns == 0
 }
 
-func (n *node) keepReporting(
-	ctx context.Context, stream pdpb.PD_RegionHeartbeatClient, header *pdpb.RequestHeader,
-	confirms bool, differing <-chan rangemap.BucketSet,
-) error {
-	var messages []*pdpb.RegionHeartbeatRequest
-	if confirms && n.digest != nil {
-		err := stream.Send(pdext.PackDigest(header, rangemap.NodeID(n.index+1), n.digest))
-		if err != nil {
-			return err
-		}
-		select {
-		case buckets := <-differing:
-			messages = n.messages(header, func(i int) bool {
-				return buckets.Has(rangemap.RangeID(n.rangeID(i)))
-			})
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	} else {
-		messages = n.messages(header, func(int) bool { return true })
-		n.makeDigest(confirms)
-	}
-	if n.ready != nil {
-		n.ready <- struct{}{}
-		n.ready = nil
-	}
-	select {
-	case <-n.start:
-	case <-ctx.Done():
-	}
-	for ctx.Err() == nil {
-		for _, message := range messages {
-			if err := stream.Send(message); err != nil {
-				return err
-			}
-		}
-		// Real nodes started at different times, so their periodic reports do not come together.
-		second := time.Duration(time.Now().UnixNano()) +
-			time.Duration(n.index)*time.Second/time.Duration(n.Stores)
-		machine.Sleep(ctx, time.Second-second%time.Second)
-		n.heartbeats++
-		messages = n.messages(header, func(i int) bool {
-			return (i/n.Stores+n.heartbeats)%heartbeatsPerReport == 0
-		})
-	}
-	return ctx.Err()
-}
-
-func (n *node) makeDigest(needed bool) {
-	if !needed {
-		return
-	}
-	n.digest = new(rangemap.Digest)
-	for i := n.index; i < n.Ranges; i += n.Stores {
-		n.digest.Add(new(pdext.RangeOfReport(n.report(i))))
-	}
-}
-
-// messages builds the reports of those of the node's ranges that are due.
+// messages yields the reports of those of the node's ranges that are due.
 func (n *node) messages(
-	header *pdpb.RequestHeader, due func(i int) bool,
-) (messages []*pdpb.RegionHeartbeatRequest) {
-	var reports []*pdpb.RegionHeartbeatRequest
-	for i := n.index; i < n.Ranges; i += n.Stores {
-		if due(i) {
-			report := n.report(i)
-			report.Header = header
-			reports = append(reports, report)
+	header *pdpb.RequestHeader, now era, isDue func(i int) bool,
+) iter.Seq[*pdpb.RegionHeartbeatRequest] {
+	return func(yield func(*pdpb.RegionHeartbeatRequest) bool) {
+		var pack []*pdpb.RegionHeartbeatRequest
+		for i := range n.led(n.index, now) {
+			if !isDue(i) {
+				continue
+			}
+			message := n.report(i, now)
+			message.Header = header
+			if n.packed.Load() {
+				pack = append(pack, message)
+				if len(pack) < pdext.PackSize {
+					continue
+				}
+				message = pdext.Pack(header, pack)
+				pack = nil
+			}
+			if !yield(message) {
+				return
+			}
+		}
+		if len(pack) > 0 {
+			yield(pdext.Pack(header, pack))
 		}
 	}
-	if !n.packed.Load() {
-		return reports
-	}
-	for pack := range slices.Chunk(reports, pdext.PackSize) {
-		messages = append(messages, pdext.Pack(header, pack))
-	}
-	return messages
-}
-
-// heartbeat sends the node's heartbeat, and returns the leader's fence, which is zero for PD.
-func (n *node) heartbeat(
-	ctx context.Context, leader pdpb.PDClient, header *pdpb.RequestHeader,
-) (leadership.Fence, error) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	held := uint64(n.Ranges * min(replicas, n.Stores) / n.Stores)
-	used := held * rangeBytes
-	stats := &pdpb.StoreStats{
-		StoreId: uint64(n.index + 1), Capacity: 2 * used, Available: used, UsedSize: used,
-		RegionCount: uint32(held),
-	}
-	answer, err := leader.StoreHeartbeat(ctx, &pdpb.StoreHeartbeatRequest{
-		Header: header,
-		Stats:  stats,
-	})
-	fence, _ := pdext.FenceOf(answer.GetHeader())
-	return fence, refusal(answer, err)
 }

@@ -1,6 +1,11 @@
-// Package reports simulates many storage nodes that all report their ranges at once, and measures
+// Package reports makes up many storage nodes that all report their ranges at once, and measures
 // how long a coordinator takes until it can give every route. The nodes hold no data. They speak
 // PD's protocol, so PD can be measured too.
+//
+// Nodes that are given machines also send what Meridian's own storage nodes do: lists of served
+// ranges, stamps, consents to changes of their seats, answers to corroboration, and calls for the
+// oracle's time and the list of nodes. They keep the roll too. They carry out no commands, and
+// never turn to the coordinator's log as a notary.
 package reports
 
 import (
@@ -10,15 +15,15 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
 )
@@ -26,6 +31,7 @@ import (
 const (
 	// progressTimeout is how long the run waits for a leader, or for one more route to appear.
 	progressTimeout = 30 * time.Second
+	maxJoining      = 16
 	readers         = 4
 	readPage        = 2048
 	// fakeHost is the host name of the simulated nodes. It never resolves, and tells them apart
@@ -44,13 +50,13 @@ type Config struct {
 	Stores, Ranges int
 	// Plain sends one report in each message, as TiKV does, even to a coordinator that takes packs.
 	Plain bool
-	// Stay keeps the nodes up for this long after the flood. Each range then reports once a minute,
-	// and each node confirms its ranges to a new leader, or reports them again if it is Plain.
+	// Stay keeps the nodes up for this long after the flood. Each confirms its ranges to a new
+	// leader, or reports them again if it is Plain.
 	Stay time.Duration
 	// Progress is told of each stage.
 	Progress func(stage string)
-	// Absorbed, if set, is called as the Stay begins.
-	Absorbed func()
+	// Machines, if set, gives each node its machine, whose port the node closes in the end.
+	Machines func(node int) (Machine, error)
 }
 
 // Result is what a run measured.
@@ -66,60 +72,32 @@ type Result struct {
 	CheckedSeconds float64 `json:"checked_seconds"`
 }
 
-type run struct {
-	Config
-	layout
-	leader    pdpb.PDClient
-	clusterID uint64
-	packed    atomic.Bool
-}
-
 // Run registers the nodes, floods the leader, and reads the routes back.
 func Run(ctx context.Context, config Config) (Result, error) {
-	r := &run{Config: config, layout: layout{stores: config.Stores, ranges: config.Ranges}}
-	conn, clusterID, err := r.findLeader(ctx)
+	f, err := Start(ctx, config)
 	if err != nil {
 		return Result{}, err
 	}
-	defer conn.Close()
-	r.leader = pdpb.NewPDClient(conn)
-	r.clusterID = clusterID
-	if err := r.register(ctx); err != nil {
-		return Result{}, err
-	}
-
-	ctx, stop := context.WithCancel(ctx)
-	nodes, ctx := errgroup.WithContext(ctx)
-	ready := make(chan struct{}, r.Stores)
-	start := make(chan struct{})
-	for i := range r.Stores {
-		nodes.Go(func() error {
-			return (&node{run: r, index: i, ready: ready, start: start}).runUntilDone(ctx)
-		})
-	}
-	result, err := r.measure(ctx, ready, start)
-	if err == nil && r.Stay > 0 {
-		r.Progress(fmt.Sprintf("absorbed in %.2f s; reporting for %v more", result.Seconds, r.Stay))
-		if r.Absorbed != nil {
-			r.Absorbed()
-		}
-		machine.Sleep(ctx, r.Stay)
-	}
-	stop()
-	if failure := nodes.Wait(); failure != nil {
-		err = failure
+	defer f.Close()
+	result, err := f.measure(ctx)
+	if err == nil && config.Stay > 0 {
+		config.Progress(
+			fmt.Sprintf("absorbed in %.2f s; reporting for %v more", result.Seconds, config.Stay))
+		machine.Sleep(ctx, config.Stay)
 	}
 	return result, err
 }
 
-func (r *run) header() *pdpb.RequestHeader { return &pdpb.RequestHeader{ClusterId: r.clusterID} }
+func (f *Fleet) header() *pdpb.RequestHeader {
+	return &pdpb.RequestHeader{ClusterId: f.clusterID}
+}
 
-func (r *run) findLeader(ctx context.Context) (*grpc.ClientConn, uint64, error) {
+func (f *Fleet) findLeader(ctx context.Context) (*grpc.ClientConn, uint64, error) {
 	var failure error
 	began := time.Now()
 	for time.Since(began) < progressTimeout && ctx.Err() == nil {
-		for _, addr := range r.Addrs {
-			members, err := r.askMembers(ctx, addr)
+		for _, addr := range f.config.Addrs {
+			members, err := f.askMembers(ctx, addr)
 			failure = err
 			if len(members.GetLeader().GetClientUrls()) == 0 {
 				continue
@@ -128,17 +106,18 @@ func (r *run) findLeader(ctx context.Context) (*grpc.ClientConn, uint64, error) 
 			if err != nil {
 				return nil, 0, err
 			}
-			conn, err := r.Dialer.GRPC(leader.Host)
+			f.leaderAddr = leader.Host
+			conn, err := f.config.Dialer.GRPC(leader.Host)
 			return conn, members.Header.GetClusterId(), err
 		}
 		machine.Sleep(ctx, 100*time.Millisecond)
 	}
-	return nil, 0, errors.Join(
-		fmt.Errorf("no leader at %s: see `meridian status`", strings.Join(r.Addrs, ",")), failure)
+	addrs := strings.Join(f.config.Addrs, ",")
+	return nil, 0, errors.Join(fmt.Errorf("no leader at %s: see `meridian status`", addrs), failure)
 }
 
-func (r *run) askMembers(ctx context.Context, addr string) (*pdpb.GetMembersResponse, error) {
-	conn, err := r.Dialer.GRPC(addr)
+func (f *Fleet) askMembers(ctx context.Context, addr string) (*pdpb.GetMembersResponse, error) {
+	conn, err := f.config.Dialer.GRPC(addr)
 	if err != nil {
 		return nil, err
 	}
@@ -148,75 +127,84 @@ func (r *run) askMembers(ctx context.Context, addr string) (*pdpb.GetMembersResp
 	return pdpb.NewPDClient(conn).GetMembers(ctx, &pdpb.GetMembersRequest{})
 }
 
-// register bootstraps the cluster, unless an earlier run has, and registers the nodes. It picks an
-// epoch version above that of any earlier run, so that this run's reports replace that run's.
-func (r *run) register(ctx context.Context) error {
-	r.Progress(fmt.Sprintf("registering %d nodes", r.Stores))
-	known, err := r.leader.GetAllStores(ctx, &pdpb.GetAllStoresRequest{Header: r.header()})
+// bootstrap gives the cluster its first range, unless an earlier run has. It picks an epoch version
+// above that of any earlier run, so that this run's reports replace that run's.
+func (f *Fleet) bootstrap(ctx context.Context) error {
+	known, err := f.leader.GetAllStores(ctx, &pdpb.GetAllStoresRequest{Header: f.header()})
 	if err != nil {
 		return err
 	}
 	for _, store := range known.Stores {
-		if !strings.Contains(store.Address, fakeHost) {
+		if !strings.Contains(store.Address, fakeHost) && !slices.Contains(f.Addrs, store.Address) {
 			return ErrInUse
 		}
 	}
 	if len(known.Stores) == 0 {
 		first := &metapb.Region{
-			Id:          r.rangeID(0),
+			Id:          f.rangeID(0),
 			RegionEpoch: &metapb.RegionEpoch{Version: 1, ConfVer: 1},
-			Peers:       r.peers(0)[:1],
+			Peers:       f.peers(0)[:1],
 		}
-		err := refusal(r.leader.Bootstrap(ctx, &pdpb.BootstrapRequest{
-			Header: r.header(),
-			Store:  r.store(0),
+		// The first node is bound to the certificate that founds the cluster.
+		conn, err := f.nodes[0].dialer.GRPC(f.leaderAddr)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		err = refusal(pdpb.NewPDClient(conn).Bootstrap(ctx, &pdpb.BootstrapRequest{
+			Header: f.header(),
+			Store:  f.nodes[0].describe(),
 			Region: first,
 		}))
 		if err != nil {
 			return err
 		}
 	}
-	first, err := r.leader.GetRegion(ctx, &pdpb.GetRegionRequest{Header: r.header()})
+	first, err := f.leader.GetRegion(ctx, &pdpb.GetRegionRequest{Header: f.header()})
 	if err := refusal(first, err); err != nil {
 		return err
 	}
-	r.version = first.Region.GetRegionEpoch().GetVersion() + 1
-	for i := range r.Stores {
-		store := r.store(i)
-		pdext.SetJoin(store, pdext.Join{IDFloor: r.rangeID(r.Ranges)})
-		err := refusal(r.leader.PutStore(ctx, &pdpb.PutStoreRequest{
-			Header: r.header(),
-			Store:  store,
-		}))
-		if err != nil {
-			return err
-		}
-	}
+	f.Version = first.Region.GetRegionEpoch().GetVersion() + 1
 	return nil
 }
 
-func (r *run) measure(
-	ctx context.Context, ready <-chan struct{}, start chan<- struct{},
-) (Result, error) {
-	for range r.Stores {
-		select {
-		case <-ready:
-		case <-ctx.Done():
-			return Result{}, ctx.Err()
-		}
+func (f *Fleet) register(ctx context.Context) error {
+	f.config.Progress(fmt.Sprintf("registering %d nodes", f.Stores))
+	bootstrapping, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	err := f.bootstrap(bootstrapping)
+	for status.Code(err) == codes.Unavailable && machine.Sleep(bootstrapping, retryPause) {
+		err = f.bootstrap(bootstrapping)
 	}
-	r.Progress(fmt.Sprintf("reporting %d ranges", r.Ranges))
+	if err != nil {
+		return err
+	}
+	joining, ctx := errgroup.WithContext(ctx)
+	joining.SetLimit(maxJoining)
+	for _, n := range f.nodes {
+		joining.Go(func() error {
+			err := n.join(ctx)
+			if err == nil {
+				n.launch()
+			}
+			return err
+		})
+	}
+	return joining.Wait()
+}
+
+// measure must be called as soon as the flood has begun.
+func (f *Fleet) measure(ctx context.Context) (Result, error) {
 	began := time.Now()
-	close(start)
 	// Range i is led by node i % Stores, which reports in order, so these are each node's last.
-	if _, err := r.readBack(ctx, max(r.Ranges-r.Stores, 0), r.Ranges); err != nil {
+	if _, err := f.readBack(ctx, max(f.Ranges-f.Stores, 0), f.Ranges); err != nil {
 		return Result{}, err
 	}
 	readable := slices.Repeat([]time.Time{time.Now()}, readers)
 	var reading errgroup.Group
 	for i := range readers {
 		reading.Go(func() error {
-			late, err := r.readBack(ctx, i*r.Ranges/readers, (i+1)*r.Ranges/readers)
+			late, err := f.readBack(ctx, i*f.Ranges/readers, (i+1)*f.Ranges/readers)
 			if late {
 				readable[i] = time.Now()
 			}
@@ -225,9 +213,9 @@ func (r *run) measure(
 	}
 	err := reading.Wait()
 	return Result{
-		Stores:         r.Stores,
-		Ranges:         r.Ranges,
-		Packed:         r.packed.Load(),
+		Stores:         f.Stores,
+		Ranges:         f.Ranges,
+		Packed:         f.packed.Load(),
 		Seconds:        slices.MaxFunc(readable, time.Time.Compare).Sub(began).Seconds(),
 		CheckedSeconds: time.Since(began).Seconds(),
 	}, err
@@ -235,20 +223,20 @@ func (r *run) measure(
 
 // readBack waits until the leader has given the right route for each of the ranges from next up to
 // end. It says whether any was late: missing or wrong when first asked for.
-func (r *run) readBack(ctx context.Context, next, end int) (late bool, err error) {
+func (f *Fleet) readBack(ctx context.Context, next, end int) (late bool, err error) {
 	for lastFound := time.Now(); next < end; {
 		scan := &pdpb.BatchScanRegionsRequest{
-			Header: r.header(),
-			Ranges: []*pdpb.KeyRange{{StartKey: r.bound(next)}},
+			Header: f.header(),
+			Ranges: []*pdpb.KeyRange{{StartKey: f.bound(next)}},
 			Limit:  int32(min(readPage, end-next)),
 		}
-		page, err := r.leader.BatchScanRegions(ctx, scan)
+		page, err := f.leader.BatchScanRegions(ctx, scan)
 		if err := refusal(page, err); err != nil {
 			return late, err
 		}
 		before := next
 		for _, route := range page.Regions {
-			if !r.matches(next, route) {
+			if !f.IsRegion(next, route.Region, route.Leader) {
 				break
 			}
 			next++
@@ -261,7 +249,7 @@ func (r *run) readBack(ctx context.Context, next, end int) (late bool, err error
 		machine.Sleep(ctx, 10*time.Millisecond)
 		if time.Since(lastFound) > progressTimeout {
 			return late, fmt.Errorf("range %d has had no right route for %v",
-				r.rangeID(next), progressTimeout)
+				f.rangeID(next), progressTimeout)
 		}
 	}
 	return late, nil

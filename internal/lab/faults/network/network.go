@@ -43,8 +43,9 @@ type Network struct {
 	// uses it to watch a cluster without suffering the faults that it injects.
 	Observer *Host
 
-	byNumber [maxHosts]atomic.Pointer[Host]
-	delays   lateness
+	isBridged bool
+	byNumber  [maxHosts]atomic.Pointer[Host]
+	delays    lateness
 
 	mu    sync.Mutex
 	hosts []*Host // All but the Observer.
@@ -69,7 +70,9 @@ func (h *Host) number() int { return int(h.IP.As4()[3]) }
 func addressOf(number int) netip.Addr { return netip.AddrFrom4([4]byte{127, 1, 0, byte(number)}) }
 
 // New makes a network with two hosts, Home and Observer. The process must have called Isolate.
-func New() (*Network, error) {
+func New() (*Network, error) { return newNetwork(false) }
+
+func newNetwork(isBridged bool) (*Network, error) {
 	if !Isolated() {
 		return nil, errors.New("this process has no network namespace of its own: call Isolate")
 	}
@@ -77,8 +80,12 @@ func New() (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{Observer: &Host{IP: addressOf(1), namespace: namespace}}
-	err = n.Observer.Do(n.Observer.buildSwitch)
+	n := &Network{Observer: &Host{IP: addressOf(1), namespace: namespace}, isBridged: isBridged}
+	if isBridged {
+		err = n.buildBridge()
+	} else {
+		err = n.Observer.Do(n.Observer.buildSwitch)
+	}
 	if err == nil {
 		namespace, err = currentNamespace()
 	}
@@ -118,7 +125,12 @@ func (n *Network) attach(namespace *os.File) (*Host, error) {
 	}
 	h := &Host{IP: addressOf(number), namespace: namespace}
 	n.hosts = append(n.hosts, h)
-	err := n.Observer.Do(h.plugIn)
+	var err error
+	if !n.isBridged {
+		err = n.Observer.Do(h.plugIn)
+	} else if n.Home != nil { // Home is attached first, and has the bridge itself.
+		err = h.plugIntoBridge()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package failover
+package rig
 
 import (
 	"bytes"
@@ -31,15 +31,15 @@ func SetAside(n int) (cores []int, err error) {
 	return cores[:n], load.Confine(cores[n:])
 }
 
-// cpuSeconds is what the group's running processes have used, in user and kernel mode.
-func cpuSeconds(group *cluster.Cluster) (seconds float64) {
+// CPUSeconds is what the nodes' running processes have used, in user and kernel mode.
+func CPUSeconds(nodes ...*cluster.Node) (seconds float64) {
 	const (
 		ticksPerSecond = 100
 		// userField is the index of utime in /proc/PID/stat, counting from the field after the
 		// process's name. The next field is stime.
 		userField = 11
 	)
-	for _, n := range group.Nodes() {
+	for _, n := range nodes {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.Pid()))
 		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 		if len(fields) > userField+1 {

@@ -1,0 +1,118 @@
+package reports
+
+import (
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/internal/store/rollkeeper"
+	"github.com/ledgerline/meridian/internal/version"
+)
+
+// Machine is a node's own certificate, and a port on which the members can call it.
+type Machine struct {
+	Dialer port.Dialer
+	Port   *port.Port
+}
+
+// process is what a node has if it has a Machine: an incarnation, stamps, seats of notaries, and a
+// real keeper of the roll. One goroutine at a time may call its methods.
+type process struct {
+	home   Machine
+	web    *http.Server
+	keeper *rollkeeper.Keeper
+	// disk is in memory. It is opened on the first call, since only a few nodes are keepers.
+	disk     *pebble.DB
+	openDisk sync.Once
+
+	secret  incarnation.Secret
+	current incarnation.Incarnation
+	writes  uint64
+	consent seats.Consent
+}
+
+func startProcess(home Machine, cluster, node uint64) *process {
+	p := &process{home: home, secret: incarnation.Secret(rand.Text())}
+	p.current.Run = mathrand.Uint64() | 1
+	whose := func(*pebble.DB) pdext.Addressee {
+		return pdext.Addressee{Cluster: cluster, Node: node}
+	}
+	keeper := rollkeeper.New(home.Dialer.Identity, home.Dialer.Machine.Now, whose)
+	mux := http.NewServeMux()
+	keeper.Handle(mux)
+	p.web = port.NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		p.openDisk.Do(func() {
+			// If this fails, the keeper tells its callers that it has no disk.
+			p.disk, _ = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: hushed{}})
+			keeper.Use(p.disk)
+		})
+		mux.ServeHTTP(w, r)
+	}))
+	p.keeper = keeper
+	reply := pdext.ProbeReply{Run: p.current.Run, Node: node}
+	go p.web.Serve(home.Port.HTTP())
+	go port.Accept(home.Port.Magic(pdext.ProbeMagic), func(conn net.Conn) {
+		pdext.AnswerProbe(conn, reply)
+	})
+	go home.Port.Serve()
+	return p
+}
+
+// hushed drops Pebble's notes on opening a database.
+type hushed struct{}
+
+func (hushed) Infof(string, ...any) {}
+
+func (hushed) Errorf(format string, args ...any) { pebble.DefaultLogger.Errorf(format, args...) }
+
+func (hushed) Fatalf(format string, args ...any) { pebble.DefaultLogger.Fatalf(format, args...) }
+
+func (p *process) close() {
+	p.web.Close()
+	p.home.Port.Close()
+	p.openDisk.Do(func() {})
+	if p.disk != nil {
+		p.keeper.Use(nil)
+		p.disk.Close()
+	}
+}
+
+// addClaim makes a registration ask for an incarnation.
+func (p *process) addClaim(request *pdpb.PutStoreRequest) {
+	pdext.SetClaim(request, pdext.Claim{Incarnation: incarnation.Incarnation{Run: p.current.Run}})
+	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized,
+		version.MaxFormatLevel)
+}
+
+func (p *process) takeGrant(answer *pdpb.PutStoreResponse) {
+	grant, _ := pdext.GrantOf(answer)
+	p.current = grant.Incarnation
+}
+
+// addStamp completes a heartbeat.
+func (p *process) addStamp(request *pdpb.StoreHeartbeatRequest) {
+	pdext.SetStamp(request, p.secret.Sign(p.current, p.writes))
+	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized,
+		version.MaxFormatLevel)
+	pdext.AddConsent(request, p.consent)
+}
+
+// takeSeating takes the answer to a heartbeat that was accepted. A busy node writes between any two
+// heartbeats, and has had a change of its seats countersigned by the next one.
+func (p *process) takeSeating(answer *pdpb.StoreHeartbeatResponse) {
+	p.writes++
+	p.consent = seats.Consent{}
+	if seating := pdext.SeatingIn(answer.XXX_unrecognized); seating.IsChanging() {
+		p.consent = seats.Consent{Version: seating.Version, ByBoth: true}
+	}
+}
