@@ -224,7 +224,6 @@ These were left when notaries, the roll and `client/txn` had had their second re
 
 Towards a wrong answer, all by reading:
 
-- A range of one voter answers a write before it is countersigned.
 - `node remove` excuses a keeper with no check.
 - Nobody but its author has tried to break the letters of [stranded-seats](bugs/stranded-seats.md) or the fix of
   [named-survivor](bugs/named-survivor.md). Spin's models lack the letters, the roll's voter IDs, named keepers, and the switch of levels.
@@ -236,7 +235,6 @@ Outages:
 - If two nodes of six do not return from a power cut, all others wait for them. At level 1 the untouched ranges served.
 - With up to six keepers, one silent keeper prevents a recovery without an operator.
 - A drain does not wait until its node's seats have moved.
-- A write at a node whose only notary is the log waited until its caller's deadline while the coordinator was down.
 - [Storms](storms.md) of handshakes and of lookups still caused an election in two runs of six.
 
 Costs that have not been measured: notaries on real disks, where a write takes 16 syncs in place of 4, and the roll at the peak.

@@ -98,7 +98,6 @@ without these changes, and after 0.62 to 0.65 s with them.
   loses nothing, but each mark would then have to wait for the roll whenever a member is down.
 - Reads leave no mark. A leader that is put back with its memory, and has made no promise since the snapshot, has forgotten the reads that it served. Only the
   guards for a bare `client-go` rest on those.
-- A write to a range with one voter is answered before it is countersigned. Nothing is promised if such a range's disk is put back.
 - An acknowledgement need not wait if all voters give one, unless the entry changes the list (`unanimous-acks` holds). That would save one round in a healthy
   range, and is not built. A leader would have to allow for a follower that has forgotten such an entry.
 - The model has no forwarded probes, no restore of the log, and no change of seats without the old ones.

@@ -46,7 +46,8 @@
 //
 //   - node.commit gives every synced batch that holds a promise a mark, in that same batch.
 //   - node.endTurn passes the turn's messages to notaries.go, which holds them until a majority of
-//     the notaries has synced that mark. So does the verdict on a copy (install.go).
+//     the notaries has synced that mark. So does the verdict on a copy (install.go), and the commit
+//     of a range's only voter (onlyvoter.go).
 //   - A read waits for a fresh round at its leader (read.go), and each follower makes one before it
 //     answers the quorum check (receive.go).
 //   - node.mustAbstain keeps a node out of all its ranges while its notaries have yet to accept an

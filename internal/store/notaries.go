@@ -46,9 +46,9 @@ type notaries struct {
 	// holdsLease is set with them, and says whether the node holds a serving lease.
 	holdsLease func() bool
 	now        func() time.Duration
-	// wake asks the loop for a turn. While readsWait is set, every accepted probe does so.
+	// wake asks the loop for a turn. While loopWaits is set, every accepted probe does so.
 	wake      chan struct{}
-	readsWait atomic.Bool
+	loopWaits atomic.Bool
 	// These let the loop ask for each message without a lock.
 	active, unverified, stalled atomic.Bool
 
@@ -415,7 +415,7 @@ func (s *notaries) release() {
 		}
 	}
 	s.wakeWaiters()
-	if s.readsWait.Load() || s.rounds.WantsSync() {
+	if s.loopWaits.Load() || s.rounds.WantsSync() {
 		signal(s.wake)
 	}
 }

@@ -420,6 +420,13 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			File: "notaries.go", Old: "isPromise := d.mustSync && ", New: "isPromise := false && ",
 			Says: `reads "old", want "new"`,
 		}},
+		"an only voter": {"TestAnOnlyVoterAnswersNoWrite", mutant.Mutant{
+			File: "onlyvoter.go", Old: "&& r.isOnlyVoter())", New: "&& false)",
+			Says: `reads "old", want "new"`,
+		}},
+		"the writes of a mute leader": {"TestAWriteEndsWhen", mutant.Mutant{
+			File: "node.go", Old: "n.failWritesIfStalled()", New: "", Says: "still waits",
+		}},
 		"a mute leader": {"TestRangesLeaveALeaderWhose", mutant.Mutant{
 			File: "serving.go", Old: "isMute := n.notaries.isStalled()", New: "isMute := false",
 			Says: "it is not so that another node leads",
