@@ -897,3 +897,8 @@ even without that refusal. The mutant is the same, and is now caught by the endo
 
 Three scenes in `stolen_secret_test.go` let a gateway hear only one member, so it would now refuse their forgeries for that reason alone. Two now fail on that reason, and
 the third's tunnels lead to all members in turn.
+## Double failures
+
+| test | what changed, and why |
+|---|---|
+| `TestNoRollBindsUnlessItsKeepersHaveAnswered` | In its case "all are lost", the nodes are now also named as switched off. To drop the roll without that word was [a bug](bugs/removed-keepers.md). |

@@ -138,7 +138,7 @@ func TestGetStoreGivesAnAddressToANodeThatARestoreForgot(t *testing.T) {
 	m.beat(header(), 1, 1e12)
 	waiting := &pdext.Serving{Witnesses: []uint64{9}}
 	labtest.Must(t, m.leader().HeartbeatServing(1, waiting, 1))
-	_, err := m.leader().GiveUp(g.ctx, 9)
+	_, err := m.leader().GiveUp(g.ctx, nil, 9)
 	labtest.Must(t, err)
 	if m.getStore(9).Address == "" {
 		t.Error("the node has no address")

@@ -91,7 +91,7 @@ func (m *member) giveUp() (mayReturn bool) {
 	labtest.Await(m.t, func() error {
 		m.beat(header(), 1, 1e12)
 		m.beat(header(), 2, 1e12)
-		returning, err := m.leader().GiveUp(m.ctx, 3)
+		returning, err := m.leader().GiveUp(m.ctx, nil, 3)
 		mayReturn = len(returning) > 0
 		return err
 	})

@@ -151,7 +151,7 @@ func TestReplacedNodeReturnsOnItsDiskUnlessItWasGivenUp(t *testing.T) {
 	labtest.Await(t, func() error {
 		b.beat(header(), 1, 1e12)
 		b.beat(header(), 2, 1e12)
-		_, err := b.leader().GiveUp(g.ctx, 3)
+		_, err := b.leader().GiveUp(g.ctx, nil, 3)
 		return err
 	})
 	want(t, "the right disk returning too late", b.put(store(3)).GetType(),

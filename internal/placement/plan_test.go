@@ -165,7 +165,7 @@ func TestPolicyAndNodeStatesOutlastAFailoverAndRefusalsChangeNothing(t *testing.
 	_, err := l.Drain(g.ctx, 1)
 	labtest.Must(t, err)
 
-	_, stillAlive := l.GiveUp(g.ctx, 6)
+	_, stillAlive := l.GiveUp(g.ctx, nil, 6)
 	_, tooMany := l.Drain(g.ctx, 3, 4, 5, 6)
 	for what, err := range map[string]error{
 		"an impossible rule": l.ChangePolicy(g.ctx, func(p *planner.Policy) error {

@@ -38,6 +38,8 @@ type Settler interface {
 	Await(context.Context, leadership.Fence) error
 	// AwaitDurable is Await, but returns as soon as every member has stored as much.
 	AwaitDurable(context.Context, leadership.Fence) error
+	// HearsEveryMember says whether no member is down or cut off.
+	HearsEveryMember() bool
 	// HorizonID is the last ID that may be handed out.
 	HorizonID() uint64
 }
@@ -78,25 +80,6 @@ func (l *Leader) decide(ctx context.Context, do func() error) error {
 		return err
 	}
 	return l.AwaitDurable(ctx)
-}
-
-// MustBeOffForRoll returns the lost nodes that an operator has yet to name as switched off. It is
-// empty unless they are so many of the roll's keepers that a later recovery could hear only them,
-// and so forget that they were given up.
-func (l *Leader) MustBeOffForRoll(lost, switchedOff []rangemap.NodeID) (unnamed []rangemap.NodeID) {
-	ledger, _ := roll.LedgerIn(l.member.Records(roll.LedgerKey))
-	keepers := ledger.Latest.Counted()
-	var mayRun []uint64
-	for _, id := range lost {
-		if !slices.Contains(switchedOff, id) && slices.Contains(keepers, uint64(id)) {
-			mayRun = append(mayRun, uint64(id))
-			unnamed = append(unnamed, id)
-		}
-	}
-	if ledger.Latest.CanLose(mayRun) {
-		return nil
-	}
-	return unnamed
 }
 
 // beganFromRoll reads fromRollKey for this generation.
@@ -191,6 +174,7 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 			Zone:      strings.ToLower(record.Labels["zone"]),
 			Rack:      strings.ToLower(record.Labels["rack"]),
 			IsGone:    record.goneForGood(),
+			IsOff:     record.SwitchedOff,
 			IsLeaving: record.Lost || record.Maintenance || record.State == rangemap.Draining,
 			IsSilent:  silences[record.ID] != 0 || isUnheard,
 			IsForeign: !record.Corroborates,

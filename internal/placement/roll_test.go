@@ -27,6 +27,8 @@ func (s settler) AwaitDurable(ctx context.Context, fence leadership.Fence) error
 	return s.Await(ctx, fence)
 }
 
+func (s settler) HearsEveryMember() bool { return true }
+
 func (s settler) HorizonID() uint64 {
 	if s.keepersAreAway.Load() {
 		return 0

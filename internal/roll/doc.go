@@ -44,7 +44,7 @@
 // # What only an operator knows
 //
 // A keeper that has been given up for good is excused: the others settle without it. If they are
-// few, a recovery could miss them all, and `meridian range recover` refuses ([Roll.CanLose]). A
+// few, a recovery could miss them all, so the commands that give nodes up refuse (excuse.go). A
 // recovery refuses too while the silent keepers could hide a later roll ([Roll.Judge]). Nothing
 // tells those from keepers that are merely dead, so both go on once the operator has named the
 // machines as switched off. A keeper that is only switched off may still have the one record of a

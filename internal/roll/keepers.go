@@ -24,6 +24,8 @@ type Node struct {
 	// IsGone says that it can never return. IsLeaving says that it is expected to go away, and
 	// IsSilent that the leader does not hear it. IsForeign marks a node such as TiKV's.
 	IsGone, IsLeaving, IsSilent, IsForeign bool
+	// IsOff says that it is gone, and that an operator has named its machine as switched off.
+	IsOff bool
 }
 
 // choose returns the sorted IDs of the best keepers among some nodes. It spreads them over
@@ -63,7 +65,8 @@ func choose(nodes []Node, present []uint64) (ids []uint64) {
 }
 
 // outlastingAnyPlace drops the last keepers of a zone that has over half of them, since the others
-// could settle no roll after its loss. Within a single zone it does so for a rack.
+// could settle no roll after its loss. Among three zones it leaves each under half, so that the
+// others are enough for a recovery too. Within a single zone it does so for a rack.
 func outlastingAnyPlace(keepers []Node) []Node {
 	placeOf := func(n Node) string { return n.Zone }
 	if len(countBy(keepers, placeOf)) == 1 {
@@ -74,7 +77,11 @@ func outlastingAnyPlace(keepers []Node) []Node {
 		others := len(keepers) - count
 		// Few ranges outlast the larger of two places, which is not worth more than one keeper.
 		isWorthIt := len(places) > 2 || count == others+1
-		if count <= others || 2*others < minKeepers || !isWorthIt {
+		most := others
+		if len(places) > 2 {
+			most--
+		}
+		if count <= most || 2*others < minKeepers || !isWorthIt {
 			continue
 		}
 		seen := 0
@@ -82,7 +89,7 @@ func outlastingAnyPlace(keepers []Node) []Node {
 			if placeOf(n) == place {
 				seen++
 			}
-			return placeOf(n) == place && seen > others
+			return placeOf(n) == place && seen > most
 		})
 		// A thief chooses its own labels, and must not get half of the seats by them.
 		if !oneHolderHasHalf(fewer) || oneHolderHasHalf(keepers) {

@@ -29,8 +29,7 @@ func LedgerIn(records map[string][]byte) (l Ledger, found bool) {
 // Inherit returns a copy of the records with which a new generation goes on from the newest roll.
 // Its horizon is its floor, so it hands nothing out until it has settled a roll of its own.
 func Inherit(state leadership.State, newest Roll, switchedOff []uint64) map[string][]byte {
-	named := without(newest.Counted(), without(newest.Counted(), switchedOff))
-	newest.Excused = slices.Concat(newest.Excused, named)
+	newest = newest.Excusing(switchedOff)
 	newest.Exclusions = Exclusions{}
 	records := map[string][]byte{}
 	maps.Copy(records, state.Records)

@@ -15,6 +15,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		inPlacement = "./internal/placement"
 
 		rollGo        = "internal/roll/roll.go"
+		excuseGo      = "internal/roll/excuse.go"
 		publisherGo   = "internal/roll/publisher.go"
 		horizonGo     = "internal/consensus/leadership/horizon.go"
 		floorGo       = "internal/consensus/leadership/floor.go"
@@ -27,7 +28,15 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"a bare half answers a recovery", inRoll, "TestARecoveryHearsEnough", "recovery hears",
 			rollGo, "len(unnamed) > mayBeSilent(list)", "len(unnamed) >= half(list)"},
 		{"any survivor will do", inRoll, "TestARecoveryHearsEnough", "survive a rebuild",
-			rollGo, "len(left) <= mayBeSilent(list)", "len(left) == 0"},
+			excuseGo, "len(left) <= mayBeSilent(list)", "len(left) == 0"},
+		{"any keeper that is gone is excused", inRoll, "TestKeepersThatMayRun", "by any recovery",
+			excuseGo, "if r.CanLose(mayRun) {", "if true {"},
+		{"a member may miss the excuse", inRoll, "TestKeepersThatMayRun", "by that of a majority",
+			excuseGo, "p.isOnEveryMember(p.publishedBy)", "true"},
+		{"the last keepers may be silent", inRoll, "TestARecoveryWaitsForTheFew", "the verdict",
+			rollGo, " || len(unnamed) >= r.needed(list)", ""},
+		{"a named keeper stops the old group", inRecovery, "TestANamedKeeperDoesNot", "not asked",
+			switchedOffGo, "!c.needsNames &&", ""},
 		{"the new keepers settle a change", inRoll, "TestBothLists", "one list settles",
 			rollGo, "uint64) bool {\n\tfor _, list := range [][]uint64{r.Former, r.Keepers} {\n" +
 				"\t\tcounted := r.counted(list)\n\t\tif len",

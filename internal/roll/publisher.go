@@ -79,6 +79,10 @@ type Publisher struct {
 	// records are those of the latest roll, which this leader published at publishedAt.
 	records     map[string][]byte
 	publishedAt time.Duration
+	// publishedBy is 0, or an index by which the log had that roll.
+	publishedBy uint64
+	// isOnEveryMember says whether every member has stored the log up to an index.
+	isOnEveryMember func(index uint64) bool
 	// wantedIndex is an index of the log that somebody waits to see in a settled roll.
 	wantedIndex uint64
 	// hopefuls would be the keepers if they all answered. They were chosen at reviewedAt, from the
@@ -89,8 +93,10 @@ type Publisher struct {
 }
 
 // NewPublisher begins a term.
-func NewPublisher(fence leadership.Fence) *Publisher {
-	return &Publisher{fence: fence, contacts: map[uint64]*contact{}}
+func NewPublisher(fence leadership.Fence, isOnEveryMember func(index uint64) bool) *Publisher {
+	return &Publisher{
+		fence: fence, contacts: map[uint64]*contact{}, isOnEveryMember: isOnEveryMember,
+	}
 }
 
 // Want asks for a roll that has the log up to an index.
@@ -113,7 +119,7 @@ func (p *Publisher) Step(
 	}
 	ledger, exists := LedgerIn(state.Records)
 	isOwn := ledger.Latest.Version.Fence == p.fence
-	if isOwn && !ledger.IsSettled && ledger.Latest.IsSettledBy(p.holdersOf(ledger.Latest)) {
+	if isOwn && !ledger.IsSettled && p.maySettle(ledger.Latest, state, contents) {
 		return ledger.settling(), nil
 	}
 	if !exists && slices.ContainsFunc(contents.Nodes, isForeign) {
@@ -130,6 +136,7 @@ func (p *Publisher) Step(
 	case !isOwn || p.isOutdated(ledger.Latest, next, state):
 		p.records = contents.Records
 		p.publishedAt = now
+		p.publishedBy = 0
 		return ledger.publishing(next, state), nil
 	}
 	return nil, p.calls(now, contents, ledger, isOwn)
@@ -187,11 +194,7 @@ func (p *Publisher) draft(
 		next.SinceID = state.LastID()
 		next.FloorWasGuessed = state.Generation > 1
 	}
-	for _, id := range next.Counted() {
-		if node, _ := contents.node(id); node.IsGone || slices.Contains(last.Excused, id) {
-			next.Excused = append(next.Excused, id)
-		}
-	}
+	next.Excused = next.excusable(last.Excused, contents)
 	return next
 }
 

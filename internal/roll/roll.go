@@ -134,19 +134,6 @@ func (r Roll) IsSettledBy(holders []uint64) bool {
 	return true
 }
 
-// CanLose says whether a later recovery is sure to hear of it if these nodes are given up, although
-// they may only be cut off, and answer that recovery in place of the others.
-func (r Roll) CanLose(lost []uint64) bool {
-	for _, list := range [][]uint64{r.Former, r.Keepers} {
-		counted := r.counted(list)
-		left := without(counted, lost)
-		if len(left) < len(counted) && len(left) <= mayBeSilent(list) {
-			return false
-		}
-	}
-	return true
-}
-
 // Verdict is what a recovery may conclude from the keepers that have answered it.
 type Verdict struct {
 	// Missing are silent keepers. They are listed only if they could hide a later roll, so that the
@@ -167,13 +154,22 @@ func (r Roll) Judge(answered, switchedOff []uint64) Verdict {
 			v.IsConclusive = false
 		}
 		// A keeper that is switched off stands in for an old disk, as does one that is excused.
-		if unnamed := without(silent, switchedOff); len(unnamed) > mayBeSilent(list) {
+		unnamed := without(silent, switchedOff)
+		if len(unnamed) > mayBeSilent(list) || len(unnamed) >= r.needed(list) {
 			v.Missing = append(v.Missing, unnamed...)
 		}
 	}
 	v.Missing = sortedSet(v.Missing)
 	v.IsConclusive = v.IsConclusive && len(r.Counted()) > 0
 	return v
+}
+
+// IsShownByMost says whether the keepers that have answered a recovery, for which r is the newest
+// roll, are over half of each list. One of them has then stored any later roll that was settled.
+// That leaves no room for an old disk, so the members must vouch for their log as well.
+func (r Roll) IsShownByMost(answered []uint64) bool {
+	answered = r.counted(answered)
+	return areMostOf(r.Former, answered) && areMostOf(r.Keepers, answered)
 }
 
 // RunsOutIn is how much longer a group that cannot renew the roll may go on, if a keeper stored it

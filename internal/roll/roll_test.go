@@ -107,10 +107,13 @@ type leader struct {
 	held     map[uint64]*Holding
 	// calls counts the calls that were made, and sentRecords those that carried the records.
 	calls, sentRecords int
+	lacksMember        bool
 }
 
 func newLeader(nodes int) *leader {
-	l := &leader{Publisher: NewPublisher(leadership.Fence{Generation: 1, Term: 2})}
+	l := new(leader)
+	isOnEveryMember := func(uint64) bool { return !l.lacksMember }
+	l.Publisher = NewPublisher(leadership.Fence{Generation: 1, Term: 2}, isOnEveryMember)
 	l.state = leadership.State{Generation: 1, FormatLevel: FormatLevel}
 	l.state.Records = map[string][]byte{}
 	l.contents = Contents{Records: map[string][]byte{"a": nil}, Digest: "first"}
@@ -180,6 +183,9 @@ func TestNoRollBindsUnlessItsKeepersHaveAnswered(t *testing.T) {
 		"all are lost": func(l *leader) {
 			l.run(time.Second)
 			l.giveUp(1, 2, 3)
+			for i := range l.contents.Nodes {
+				l.contents.Nodes[i].IsOff = true
+			}
 		},
 	} {
 		l := newLeader(3)

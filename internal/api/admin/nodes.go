@@ -62,6 +62,8 @@ type NodeAction struct {
 	Nodes []rangemap.NodeID `json:"nodes"`
 	// For is how long maintenance lasts. Zero ends it.
 	For time.Duration `json:"for_ns,omitempty"`
+	// SwitchedOff is for a removal, and names lost nodes whose machines are known not to run.
+	SwitchedOff []rangemap.NodeID `json:"switched_off,omitempty"`
 }
 
 // GivenUp is the outcome of removing nodes.

@@ -116,7 +116,7 @@ func removeNode(r *http.Request, leader *placement.Leader) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return giveUp(r.Context(), leader, []rangemap.NodeID{node.ID})
+	return giveUp(r.Context(), leader, []rangemap.NodeID{node.ID}, nil)
 }
 
 func removeNodes(r *http.Request, leader *placement.Leader) (any, error) {
@@ -128,12 +128,12 @@ func removeNodes(r *http.Request, leader *placement.Leader) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return giveUp(r.Context(), leader, ids)
+	return giveUp(r.Context(), leader, ids, action.SwitchedOff)
 }
 
 func giveUp(
-	ctx context.Context, leader *placement.Leader, ids []rangemap.NodeID,
+	ctx context.Context, leader *placement.Leader, ids, switchedOff []rangemap.NodeID,
 ) (admin.GivenUp, error) {
-	mayReturn, err := leader.GiveUp(ctx, ids...)
+	mayReturn, err := leader.GiveUp(ctx, switchedOff, ids...)
 	return admin.GivenUp{Nodes: ids, MayReturn: mayReturn}, err
 }

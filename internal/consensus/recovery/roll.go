@@ -104,6 +104,8 @@ type rollCall struct {
 	// mayLackRebuild says that the silent keepers could be the only survivors of a rebuild. That
 	// they are switched off does not rule that out. Only giving up their disks does.
 	mayLackRebuild bool
+	// needsNames says that the silent keepers could be the only ones that a removal has left.
+	needsNames bool
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
 	unpromised []string
 	// runsOutIn is how much longer the old group may hand out timestamps.
@@ -179,6 +181,7 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 		}
 	}
 	c.mayLackRebuild = len(c.newest.Judge(answered, givenUp).Missing) > 0
+	c.needsNames = len(c.newest.Judge(answered, nil).Missing) > 0
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && len(rolls) > 0

@@ -19,12 +19,15 @@ import (
 // that has not been given. A removed node is not among them: it has left all its ranges, or was
 // judged by the rebuild that took them.
 func (a *attempt) mustBeOff() (nodes []rangemap.NodeID) {
-	if len(a.plan.parts) == 0 {
+	if len(a.plan.parts)+len(a.plan.unused) == 0 {
 		return nil
 	}
 	isTotal := func(part Part) bool { return part.TotalLoss }
 	hasTotalLoss := slices.ContainsFunc(a.plan.parts, isTotal)
 	keepers := a.coordinator.MustBeOffForRoll(idsOf(a.lost), a.switchedOff)
+	if len(a.plan.parts) == 0 {
+		return keepers // Nothing is rebuilt, but the nodes are given up all the same.
+	}
 	for _, n := range a.lost {
 		if slices.Contains(keepers, n.ID) {
 			nodes = append(nodes, n.ID)

@@ -80,7 +80,9 @@ type answer struct {
 func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	publisher := roll.NewPublisher(term.Fence())
+	publisher := roll.NewPublisher(term.Fence(), func(index uint64) bool {
+		return term.IsOnEveryMember(ctx, index)
+	})
 	answers := make(chan answer)
 	ticker := time.NewTicker(stepEvery)
 	defer ticker.Stop()
@@ -266,6 +268,17 @@ func (p *Pusher) await(ctx context.Context, term *member.Term, index uint64) err
 			return ctx.Err()
 		}
 	}
+}
+
+// HearsEveryMember is that of placement.Settler.
+func (p *Pusher) HearsEveryMember() bool {
+	status := p.member.Status()
+	for _, m := range status.Members {
+		if !m.Up && m.Name != status.Name {
+			return false
+		}
+	}
+	return true
 }
 
 // HorizonID is that of placement.Settler.

@@ -100,7 +100,7 @@ func (p *pusher) step() {
 	}
 	if p.fence != m.serving.Fence() {
 		p.fence = m.serving.Fence()
-		p.publisher = roll.NewPublisher(p.fence)
+		p.publisher = roll.NewPublisher(p.fence, m.node.IsOnEveryMember)
 		p.pending = nil
 	}
 	state := m.node.State()
