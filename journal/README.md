@@ -69,6 +69,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
 | [notary-seats](notary-seats.md) | Who a storage node's notaries are, why the log takes a seat in three zones, and how seats change. |
+| [double-failures](double-failures.md) | How a cluster comes back by itself when a power cut takes a whole zone, and which old disks it then finds out. |
 | [ban-check](ban-check.md) | Why the lease covers only requests with timestamps, why notaries replaced the outsiders, and when a rebuild asks the operator. |
 | [serving-lease](serving-lease.md) | How a range stops whose replicas are all cut off together, and what that costs in an outage. |
 

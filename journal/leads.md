@@ -230,11 +230,6 @@ Towards a wrong answer, all by reading:
 
 Outages:
 
-- With four nodes and `repair_wait` at 5 s, a second death 7 s after the first stopped every range for 10.3 s, though all had been repaired.
-  A dead notary keeps its seat for 10 s. Release 0.1.1 went on serving.
-- If two nodes of six do not return from a power cut, all others wait for them. At level 1 the untouched ranges served.
-- With up to six keepers, one silent keeper prevents a recovery without an operator.
-- A drain does not wait until its node's seats have moved.
 - [Storms](storms.md) of handshakes and of lookups still caused an election in two runs of six.
 
 Costs that have not been measured: notaries on real disks, where a write takes 16 syncs in place of 4, and the roll at the peak.

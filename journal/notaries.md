@@ -91,11 +91,7 @@ without these changes, and after 0.62 to 0.65 s with them.
 
 - A node that is parted from most of its notaries at once, while the coordinator hears them all, [pauses for about 8 s](bugs/stranded-seats.md).
 - A node that loses most of its notaries at once pauses for over 10 s. If it also has an unverified start meanwhile, it waits for them or for an operator.
-- If two nodes do not return from a power cut of the whole cluster, every node that has both for notaries waits for an operator. In a cluster of six that is all of
-  them, where at level 1 the ranges without a replica on those two served.
-- If a power cut takes a member and a storage node for good, the members recover, and the log then counts as an old notary. A node that has both the log and that
-  storage node for notaries waits for `node remove`, and in a cluster of three or five every node does. The log could keep its era through a recovery that provably
-  loses nothing, but each mark would then have to wait for the roll whenever a member is down.
+- Some [double failures](double-failures.md#what-is-open) still need an operator.
 - Reads leave no mark. A leader that is put back with its memory, and has made no promise since the snapshot, has forgotten the reads that it served. Only the
   guards for a bare `client-go` rest on those.
 - An acknowledgement need not wait if all voters give one, unless the entry changes the list (`unanimous-acks` holds). That would save one round in a healthy

@@ -902,3 +902,5 @@ the third's tunnels lead to all members in turn.
 | test | what changed, and why |
 |---|---|
 | `TestNoRollBindsUnlessItsKeepersHaveAnswered` | In its case "all are lost", the nodes are now also named as switched off. To drop the roll without that word was [a bug](bugs/removed-keepers.md). |
+| `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` | Three nodes of six stay away, and not two, since two [no longer cause a wait](double-failures.md). It now ends with two still away. |
+| Seven tests in `internal/seats` | They expect the log as a sixth seat beside five nodes, and count a node's seats instead of assuming five. Their limits are the same. |

@@ -72,7 +72,6 @@ What the roll costs a leader at the peak, or with 1,000 real nodes, has not been
 
 ## What is open
 
-- With three or four keepers, a recovery needs all of them, or the operator's word. So a machine that has both a member and a keeper still needs a person if it is lost in a power cut.
 - A `restore` that is interrupted after its promises leaves the keepers refusing every generation that was restored before it, until it is run again.
 - An old majority that has stopped its timestamps still confirms routes and heartbeats, since it cannot tell that it has been replaced. P4 assumes that no node which a rebuild gives up reaches it.
 - A member's entries about incarnations and notaries' marks may be lost by a recovery without an operator, if a survivor has an old disk. Any recovery may lose those, and a new generation does not rely on them.

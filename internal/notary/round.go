@@ -48,7 +48,7 @@ type Rounds struct {
 type progress struct {
 	// accepted and vouched are numbers of probes, and synced is the serial of a mark.
 	accepted, vouched, synced uint64
-	era                       uint64
+	era, unbrokenSince        uint64
 }
 
 // NewRounds takes what is on the node's disk. first is random, so that an answer which was meant
@@ -253,6 +253,7 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 	}
 	p.accepted = max(p.accepted, a.Number)
 	p.era = a.Era
+	p.unbrokenSince = a.UnbrokenSince
 	if !a.MayMissBans {
 		p.vouched = max(p.vouched, a.Number)
 	}
@@ -357,6 +358,8 @@ func (r *Rounds) isBranchAccepted() bool {
 	}
 	accepts := func(notary uint64) bool { return r.heard[notary].accepted > since }
 	isSound := func(notary uint64) bool { return !r.isInDoubt(notary) }
-	return verifies(s.Assignment.Seats, accepts, isSound, r.isGone) &&
-		verifies(s.Former, accepts, isSound, r.isGone)
+	unbrokenSince := r.heard[seats.Log].unbrokenSince
+	isLogRestored := unbrokenSince == 0 || unbrokenSince > max(s.Eras[seats.Log], firstGeneration)
+	return verifies(s.Assignment.Seats, accepts, isSound, r.isGone, isLogRestored) &&
+		verifies(s.Former, accepts, isSound, r.isGone, isLogRestored)
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -34,6 +35,8 @@ const (
 type seatTable struct {
 	mu sync.Mutex
 	seats.Table
+	// relieved is what Table.Relieved said at the last review. It is read without the lock.
+	relieved atomic.Pointer[map[uint64]bool]
 }
 
 func (t *seatTable) of(node rangemap.NodeID) seats.Record {
@@ -51,6 +54,7 @@ func (t *seatTable) noteConsent(node rangemap.NodeID, consent seats.Consent) {
 func (t *seatTable) review(in seats.Review) map[uint64]seats.Record {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.relieved.Store(new(t.Relieved(in.Nodes)))
 	return t.Review(in)
 }
 
@@ -78,6 +82,12 @@ func (l *Leader) loadSeats(records map[string][]byte) error {
 func (l *Leader) hasSeats(node *nodeState) bool {
 	return node != nil && node.record.Incarnations.Incarnation.Run != 0 &&
 		node.record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
+}
+
+// isNeededAsNotary says that a node which is leaving has yet to be replaced. It needs the map lock.
+func (l *Leader) isNeededAsNotary(id rangemap.NodeID) bool {
+	relieved := l.seats.relieved.Load()
+	return l.hasSeats(l.nodes[id]) && (relieved == nil || !(*relieved)[uint64(id)])
 }
 
 // HeartbeatUnreachable takes the nodes that a heartbeat, which Heartbeat has accepted, rules out as

@@ -69,7 +69,8 @@ func choose(nodes []Node, present []uint64) (ids []uint64) {
 // others are enough for a recovery too. Within a single zone it does so for a rack.
 func outlastingAnyPlace(keepers []Node) []Node {
 	placeOf := func(n Node) string { return n.Zone }
-	if len(countBy(keepers, placeOf)) == 1 {
+	zones := len(countBy(keepers, placeOf))
+	if zones == 1 {
 		placeOf = func(n Node) string { return n.Rack }
 	}
 	places := countBy(keepers, placeOf)
@@ -78,7 +79,7 @@ func outlastingAnyPlace(keepers []Node) []Node {
 		// Few ranges outlast the larger of two places, which is not worth more than one keeper.
 		isWorthIt := len(places) > 2 || count == others+1
 		most := others
-		if len(places) > 2 {
+		if zones > 2 {
 			most--
 		}
 		if count <= most || 2*others < minKeepers || !isWorthIt {

@@ -22,8 +22,8 @@ import (
 
 const (
 	// fairLoad is the number of nodes for which one may be a notary before it is relieved. The mean
-	// is at most Max.
-	fairLoad = Max + 2
+	// is at most Spread.
+	fairLoad = Spread + 2
 	// maxLoad is the load at which a node is given no more seats, even if its zone needs them. The
 	// only node of a zone would otherwise be probed by the whole cluster.
 	maxLoad = 12
@@ -128,7 +128,21 @@ func (c choice) judge(notaries []*Node, size int) (f flaws) {
 }
 
 // best returns the present seats, unless it finds better ones.
+//
+// Five storage nodes get the log for a sixth. A start needs four notaries either way, so it can
+// then do without any two, as after a power cut from which one zone of two nodes does not return.
 func (c choice) best() Seats {
+	if len(c.present) > Spread {
+		c.present = c.present.Nodes()
+	}
+	best := c.bestSpread()
+	if len(best.Nodes()) == Spread {
+		return slices.Concat(Seats{Log}, best)
+	}
+	return best
+}
+
+func (c choice) bestSpread() Seats {
 	candidates := c.candidates()
 	size := c.sizeFor(candidates)
 	best := c.fill(candidates, size, true)
@@ -151,18 +165,18 @@ func (c choice) best() Seats {
 func (c choice) sizeFor(candidates []*Node) int {
 	answering := len(slices.DeleteFunc(slices.Clone(candidates), c.isMissing))
 	switch {
-	case len(candidates) >= Max-1 && answering >= Max-2:
-		return Max
+	case len(candidates) >= Spread-1 && answering >= Spread-2:
+		return Spread
 	case len(candidates) >= 2:
 		return 3
 	}
 	return 1
 }
 
-// isMissing leaves out a node that the coordinator does not hear either, which may only be
-// restarting, until that counts as dead.
+// isMissing does not wait for a notary to count as dead, if its owner has ceased to hear it. A
+// second death meanwhile could stop the owner, and the others can still agree to the change.
 func (c choice) isMissing(n *Node) bool {
-	return n.Health == Dead || (n.Health == Live && slices.Contains(c.unreachable, n.ID))
+	return n.Health == Dead || slices.Contains(c.unreachable, n.ID)
 }
 
 // isRuledOut lets a dead notary keep its seat, but never take one.
@@ -243,6 +257,10 @@ func (c choice) flawsOf(s Seats) flaws {
 	f := c.judge(notaries, len(s))
 	if s.Has(Log) {
 		f[logFlaw] = 1
+		// Five nodes that cannot avoid such a pair either would outlast it, by their sixth seat.
+		for at := byZone; at < levels && len(s) == Spread; at++ {
+			f[otherTwiceFlaw+at] *= 2
+		}
 	}
 	return f
 }

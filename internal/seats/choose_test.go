@@ -94,7 +94,8 @@ func (w *world) highestLoad() int {
 
 func TestSmallClustersHaveFewerSeatsAndTheLogFillsOne(t *testing.T) {
 	for nodes, want := range map[int]Seats{
-		1: {Log}, 2: {Log}, 3: {Log, 2, 3}, 4: {2, 3, 4}, 5: {Log, 2, 3, 4, 5}, 6: {2, 3, 4, 5, 6},
+		1: {Log}, 2: {Log}, 3: {Log, 2, 3}, 4: {2, 3, 4}, 5: {Log, 2, 3, 4, 5},
+		6: {Log, 2, 3, 4, 5, 6},
 	} {
 		got := newWorld(t, 1, nodes).settle().Of(1)
 		if !slices.Equal(got.Seats, want) || !got.Seated || got.IsChanging() {
@@ -122,7 +123,9 @@ func TestAMajorityOutlastsAnyZone(t *testing.T) {
 }
 
 func TestFourOfFiveOutlastAnyOtherZone(t *testing.T) {
-	for _, zones := range [][]int{{3, 3, 3}, {334, 333, 333}, {20, 20, 10}, {2, 2, 2, 2}} {
+	for _, zones := range [][]int{
+		{3, 3, 3}, {334, 333, 333}, {20, 20, 10}, {2, 2, 2, 2}, {2, 2, 2}, {3, 2, 2}, {3, 3, 2},
+	} {
 		w := newWorld(t, 2, zones...).settle()
 		for _, owner := range w.all {
 			for zone := range zones {
@@ -145,7 +148,7 @@ func TestNoTwoRacksHaveAMajority(t *testing.T) {
 		for _, owner := range w.all {
 			for _, notary := range w.Of(owner.ID).Seats.Nodes() {
 				inRack := func(n *Node) bool { return n.shares(byRack, w.node(notary)) }
-				if w.outside(owner.ID, inRack) != Max-1 {
+				if w.outside(owner.ID, inRack) != len(w.Of(owner.ID).Seats)-1 {
 					t.Fatalf("of %d nodes, one has two notaries in a rack", len(w.all))
 				}
 			}
@@ -166,9 +169,9 @@ func TestAnotherCertificateGetsNoMajorityHoweverManyNodesItRegisters(t *testing.
 			w.settle()
 			for _, owner := range w.all[:8] {
 				left := w.outside(owner.ID, func(n *Node) bool { return n.Holder == "thief" })
-				if Max-left > most {
+				if stolen := len(w.Of(owner.ID).Seats) - left; stolen > most {
 					t.Errorf("with %d nodes, the thief has %d seats of node %d",
-						forged, Max-left, owner.ID)
+						forged, stolen, owner.ID)
 				}
 			}
 		}

@@ -38,6 +38,16 @@ func TestEachGuardIsMissedWhenTakenOut(t *testing.T) {
 			File: choose, Old: " || slices.Contains(c.unreachable, notary)", New: "",
 			Says: "is still offered",
 		}},
+		"a silent notary stays until it is dead": {"TestANotaryThatNobodyHears", mutant.Mutant{
+			File: choose, Old: "slices.Contains(c.unreachable, n.ID)",
+			New: "(n.Health == Live && slices.Contains(c.unreachable, n.ID))", Says: "still among",
+		}},
+		"a drain does not wait": {"TestALeavingNotary", mutant.Mutant{
+			File: table, Old: " && !isNeeded[n.ID]", New: "", Says: "it may go while",
+		}},
+		"there is no sixth seat": {"TestFourOfFive", mutant.Mutant{
+			File: choose, Old: "len(best.Nodes()) == Spread", New: "false", Says: "keeps only 3",
+		}},
 		"labels are ignored": {"TestAMajorityOutlastsAnyZone", mutant.Mutant{
 			File: choose, Old: `n.Zone != "" && n.Zone == other.Zone`, New: "false",
 			Says: "has most of the seats",

@@ -8,8 +8,8 @@ import "slices"
 
 const (
 	// shortlistWidth is how many zones are looked at, and how many racks in each. It is one more
-	// than Max, so that the shortlist has Max domains beside the owner's if the cluster does.
-	shortlistWidth = Max + 1
+	// than Spread, so that the shortlist has Spread domains beside the owner's if the cluster does.
+	shortlistWidth = Spread + 1
 	// shortlistNodes is roughly how many nodes a shortlist has. The simulated clusters of
 	// choose_test.go end with an even load at this size.
 	shortlistNodes = 48

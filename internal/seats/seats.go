@@ -6,7 +6,10 @@ const (
 	// Log stands for the coordinator's log where a notary's node ID is expected. No node has it.
 	Log uint64 = 0
 	// Max is the most seats that a node has.
-	Max = 5
+	Max = 6
+	// Spread is the most seats that are spread over failure domains. If storage nodes fill them
+	// all, the log gets one more.
+	Spread = 5
 )
 
 // Seats lists one node's notaries in ascending order, so Log comes first if it has a seat. A list
@@ -45,11 +48,11 @@ func (s Seats) Majority(passes func(notary uint64) bool) bool { return s.Count(p
 
 // CouldAnswerBanned says whether a node that is given up could still get the word of a majority.
 // isUnaware picks the notaries that may run without having banned it. The log never answers such a
-// node. With five seats there is room to allow for one more notary that forgets its ban, because
+// node. From five seats up there is room to allow for one more notary that forgets its ban, because
 // its disk is put back, or because it is a copy whose original is among the lost.
 func (s Seats) CouldAnswerBanned(isUnaware func(notary uint64) bool) bool {
 	unaware := Seats(s.Nodes()).Count(isUnaware)
-	if len(s) == Max {
+	if len(s) >= Spread {
 		unaware++
 	}
 	return unaware > len(s)/2

@@ -66,6 +66,27 @@ func (t *Table) Of(node uint64) Record {
 	return first
 }
 
+// Relieved returns those of some nodes that may be removed, as far as seats go. A notary that left
+// before it was replaced would count as a lost disk, and two that did could stop their owner. One
+// that is dead is of no use, and the seats of an owner that is dead cannot change.
+func (t *Table) Relieved(nodes []Node) map[uint64]bool {
+	relieved := map[uint64]bool{}
+	isNeeded := map[uint64]bool{}
+	for _, owner := range nodes {
+		if r := t.Of(owner.ID); owner.Health != Dead && owner.Health != Gone {
+			for _, notary := range slices.Concat(r.Seats, r.Durable()) {
+				isNeeded[notary] = true
+			}
+		}
+	}
+	for _, n := range nodes {
+		if n.Health == Dead || n.Health == Gone || (n.Health == Leaving && !isNeeded[n.ID]) {
+			relieved[n.ID] = true
+		}
+	}
+	return relieved
+}
+
 // Put takes a record that has been logged. A zero one deletes the node's.
 func (t *Table) Put(node uint64, r Record) {
 	if t.records == nil {

@@ -14,7 +14,7 @@ func changing(t *testing.T) (w *world, before Record) {
 	w.add(Node{})
 	w.node(2).Health = Leaving
 	w.review(true)
-	if r := w.Of(1); !slices.Equal(r.Next, Seats{3, 4, 5, 6, 7}) {
+	if r := w.Of(1); !slices.Equal(r.Next, Seats{Log, 3, 4, 5, 6, 7}) {
 		t.Fatalf("node 1 has %+v", r)
 	}
 	return w, before
@@ -74,7 +74,7 @@ func TestAnAmendedChangeNeedsANewConsent(t *testing.T) {
 
 func TestThePresentSeatsAreExcusedOnlyIfMostAreDead(t *testing.T) {
 	w := newWorld(t, 1, 12).settle()
-	for i, notary := range w.Of(1).Seats[:3] {
+	for i, notary := range w.Of(1).Seats.Nodes()[:3] {
 		w.node(notary).Health = Dead
 		w.review(true)
 		w.consent(1, false)
@@ -98,5 +98,29 @@ func TestEachGenerationHasHigherVersionsAndOneChange(t *testing.T) {
 		if r := w.Of(1); !r.IsChanging() || r.Version <= forgotten.Version {
 			t.Fatalf("in generation %d, node 1 has %+v", generation, r)
 		}
+	}
+}
+
+func TestANotaryThatNobodyHearsIsReplacedBeforeItCountsAsDead(t *testing.T) {
+	w := newWorld(t, 1, 4).settle()
+	w.node(2).Health = Quiet
+	w.NoteUnreachable(1, []uint64{2})
+	if got := w.settle().Of(1).Seats; got.Has(2) {
+		t.Errorf("the silent notary is still among %v", got)
+	}
+}
+
+func TestALeavingNotaryIsRelievedOnlyOnceItsSeatsHaveMoved(t *testing.T) {
+	w, _ := changing(t)
+	for _, n := range w.all {
+		w.consent(n.ID, true)
+	}
+	w.review(false)
+	if w.Relieved(w.all)[2] {
+		t.Error("it may go while its owners still need their present seats")
+	}
+	w.node(3).Health = Dead
+	if !w.settle().Relieved(w.all)[2] {
+		t.Error("it may never go")
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// unreachableFor is how soon the coordinator may nominate such a node again.
 	unreachableFor = time.Minute
 	// MaxUnreachable bounds the nodes that an owner names. It is room for three whole changes.
-	MaxUnreachable = 3 * Max
+	MaxUnreachable = 3 * Spread
 )
 
 // Vetting is an owner's side of that. Its zero value has been offered nothing.

@@ -39,7 +39,7 @@
 //
 // # Notaries
 //
-// Each node has up to five notaries, which are other nodes or the coordinator's log. They belong to
+// Each node has up to six notaries, which are other nodes or the coordinator's log. They belong to
 // the node and to no range, so a dead peer hides nothing from them, and an old list of replicas
 // does not mislead them. Package seats chooses them, and package notary has the rules and their
 // proof. This package applies those in four places:

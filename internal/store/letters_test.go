@@ -23,6 +23,23 @@ func TestTheLastTwoNodesOfFiveServeTheirRanges(t *testing.T) {
 	c.write(testKey(0), "", "new")
 }
 
+// By then node 3's seats must have gone to the log, or the last two would wait for both to be dead.
+func TestFourNodesServeThroughASecondDeathSoonAfterTheFirst(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 4, 1)
+	c.lead(testKey(0), 1)
+	c.hosts[2].cutPower()
+	time.Sleep(6 * time.Second)
+	c.hosts[3].cutPower()
+	began := time.Now()
+	c.write(testKey(0), "", "new")
+	if took := time.Since(began); took > time.Second && seeded.Simulated() {
+		t.Errorf("the range stopped for %v", took)
+	}
+}
+
 // Nodes 1 and 2 each hear one notary of three, while the coordinator hears two.
 func TestFourNodesServeBesideADeadOneAndACutLink(t *testing.T) {
 	if seeded.Replayed(t) {
@@ -101,12 +118,12 @@ func TestEachWayOutOfSilentNotariesIsMissedWhenRemoved(t *testing.T) {
 		mutant.Mutant
 	}{
 		"fewer seats": {"TestTheLastTwoNodesOfFive", mutant.Mutant{
-			File: "internal/seats/choose.go", Old: "answering >= Max-2", New: "answering >= 0",
+			File: "internal/seats/choose.go", Old: "answering >= Spread-2", New: "answering >= 0",
 			Says: stuck,
 		}},
 		"naming them": {"TestFourNodesServeWhenTheyAreParted", mutant.Mutant{
-			File: "internal/seats/choose.go", Old: "(n.Health == Live &&", New: "(false &&",
-			Says: stuck,
+			File: "internal/seats/choose.go", Old: "slices.Contains(c.unreachable, n.ID)",
+			New: "false", Says: stuck,
 		}},
 		"letters": {"TestFourNodesServeBesideADeadOne", mutant.Mutant{
 			File: "internal/store/letters.go", Old: "if a.IsChanging() &&", New: "if false &&",

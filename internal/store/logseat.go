@@ -21,8 +21,8 @@ import (
 
 const (
 	// With three seats one dead or distant node makes the rest too few, and the cluster is small.
-	// With five it takes two, and a large cluster that is merely busy must not turn to the log.
-	// These are chosen, not measured.
+	// With five or six it takes two, and a large cluster that is merely busy must not turn to the
+	// log. These are chosen, not measured.
 	lateOfThree = 10 * time.Millisecond
 	lateOfFive  = 250 * time.Millisecond
 	// logPausePerNode, times the number of storage nodes, is the least time between two of one
@@ -89,7 +89,7 @@ func (s *notaries) probeForLog() (_ *notary.Probe, wait time.Duration) {
 	patience := lateOfThree
 	if a := s.rounds.Assignment(); !s.rounds.IsVerified() || len(a.Seats) == 1 {
 		patience = 0
-	} else if len(a.Seats) == seats.Max {
+	} else if len(a.Seats) >= seats.Spread {
 		patience = lateOfFive
 	}
 	if waited := s.now() - l.timedAt; max(waited, l.lastTook) < patience {

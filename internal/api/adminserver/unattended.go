@@ -51,9 +51,12 @@ func (s *Server) RecoverUnattended(ctx context.Context) {
 		if !isMajority || stuckFor < leastStuck || now() < notBefore || !s.mayTry(ctx, stuckFor) {
 			continue
 		}
+		askedAt := now()
 		survey, plan, err := s.planRecovery(ctx, admin.Recover{}, recovery.Orders{Unattended: true})
-		if err == nil && plan.Wait > shortWait && stuckFor < mostStuck {
-			notBefore = now() + min(plan.Wait-shortWait, mostStuck-stuckFor) + ownTurn
+		// Machines that have lost their power make a survey take seconds, and two more are to come.
+		spare := plan.Wait - shortWait - 2*(now()-askedAt)
+		if err == nil && spare > 0 && stuckFor < mostStuck {
+			notBefore = now() + min(spare, mostStuck-stuckFor) + ownTurn
 			continue
 		}
 		if err == nil {

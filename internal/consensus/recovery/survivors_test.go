@@ -49,3 +49,35 @@ func TestANamedKeeperDoesNotShowThatTheOldGroupStops(t *testing.T) {
 		t.Errorf("the members are not asked for: %v", err)
 	}
 }
+
+func TestWhichSurvivorsRecoverBesideASilentKeeper(t *testing.T) {
+	oneVoter := slices.Clone(members)
+	oneVoter[1].Learner = true
+	oneVoter[2].Learner = true
+	for name, c := range map[string]struct {
+		group    leadership.Members
+		prepare  func(*keepers)
+		recovers bool
+	}{
+		"two voters":   {members, func(*keepers) {}, true},
+		"two learners": {oneVoter, func(*keepers) {}, false},
+		"a voter and an empty disk": {members, func(k *keepers) {
+			k.Members["b:1"].Log = leadership.Log{}
+		}, false},
+		"logs that are behind the roll": {members, func(k *keepers) {
+			k.Members["b:1"].Log.Base.Index -= 2
+			k.Members["c:1"].Log.Base.Index -= 2
+		}, false},
+		"one keeper": {members, func(k *keepers) {
+			k.Nodes["2"] = nil
+			delete(k.Holders, "2")
+		}, false},
+	} {
+		k := newKeepers(t)
+		k.survive(c.group, "b", "c")
+		c.prepare(k)
+		if _, err := k.Recovery(); (err == nil) != c.recovers {
+			t.Errorf("with %s, the outcome is %v", name, err)
+		}
+	}
+}

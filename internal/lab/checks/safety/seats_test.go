@@ -48,7 +48,7 @@ func (s *storage) awaitAllSeats() {
 		}
 	}
 	s.awaitSeatsThat(func(_ *cluster.Node, notaries seats.Seats) bool {
-		return len(notaries.Nodes()) >= min(others, seats.Max-1) || others < 2
+		return len(notaries.Nodes()) >= min(others, seats.Spread-1) || others < 2
 	})
 }
 
@@ -105,7 +105,7 @@ func TestADeadZoneStopsNeitherARangeNorAReboot(t *testing.T) {
 	}
 	s.awaitSeatsThat(func(owner *cluster.Node, notaries seats.Seats) bool {
 		own := zoneOf(owner)
-		return len(notaries) == seats.Max && inZone(notaries, own) == 2 &&
+		return len(notaries) == seats.Spread && inZone(notaries, own) == 2 &&
 			inZone(notaries, (own+1)%3) == 1 && inZone(notaries, (own+2)%3) == 1
 	})
 	s.write("x", "", "old")
@@ -132,6 +132,6 @@ func TestADeadZoneStopsNeitherARangeNorAReboot(t *testing.T) {
 	}
 	s.write("x", "old", "after the reboots")
 	s.awaitSeatsThat(func(_ *cluster.Node, notaries seats.Seats) bool {
-		return len(notaries) == seats.Max && inZone(notaries, dead) == 0
+		return len(notaries) == seats.Spread && inZone(notaries, dead) == 0
 	})
 }

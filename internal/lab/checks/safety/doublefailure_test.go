@@ -1,0 +1,190 @@
+package safety
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// zone returns a member and the storage nodes that startZones has put in one zone.
+func (s *storage) zone(zone int) []*cluster.Node {
+	machines := []*cluster.Node{s.Members[zone]}
+	for i := zone; i < len(s.Stores); i += 3 {
+		machines = append(machines, s.Stores[i])
+	}
+	return machines
+}
+
+// startSettledZones also waits until the keepers and the seats have come to rest.
+func startSettledZones(t *testing.T, stores, ranges int) *storage {
+	s := startZones(t, stores, ranges)
+	s.awaitKeepers(stores / 3 * 3)
+	s.awaitSeatsThat(func(_ *cluster.Node, notaries seats.Seats) bool {
+		return stores != 6 || len(notaries) == seats.Max
+	})
+	return s
+}
+
+func (s *storage) mustServeEveryRange(keys []string, fault func()) {
+	for _, key := range keys {
+		s.write(key, "", "old")
+	}
+	before := s.assumedTimestamp()
+	began := time.Now()
+	fault()
+	s.findLeader()
+	if after := s.assumedTimestamp(); after <= before {
+		s.t.Fatalf("the timestamp %d follows %d", after, before)
+	}
+	for _, key := range keys {
+		s.write(key, "old", "new")
+	}
+	s.t.Logf("every range was back after %v", time.Since(began).Round(time.Second/10))
+}
+
+func (s *storage) cutPowerAndLoseAll(lost []*cluster.Node) {
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.reboot(cluster.Except(s.Nodes(), lost...)...)
+}
+
+func TestAZoneWithItsMemberDoesNotReturnFromAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, stores := range []int{3, 4, 6, 9} {
+		t.Run(fmt.Sprint(stores, " nodes"), func(t *testing.T) {
+			keys := keysOfRanges(2 * stores)
+			s := startSettledZones(t, stores, len(keys))
+			s.mustServeEveryRange(keys, func() { s.cutPowerAndLoseAll(s.zone(0)) })
+		})
+	}
+}
+
+func TestTwoStorageNodesOfSixDoNotReturnFromAPowerCut(t *testing.T) {
+	keys := keysOfRanges(12)
+	s := startSettledZones(t, 6, len(keys))
+	s.mustServeEveryRange(keys, func() { s.cutPowerAndLoseAll(s.zone(0)[1:]) })
+}
+
+// Frozen machines refuse no connection, so every survey waits for them.
+func TestAZoneLosesPowerJustAfterAnotherHasFallenSilent(t *testing.T) {
+	keys := keysOfRanges(12)
+	s := startSettledZones(t, 6, len(keys))
+	s.mustServeEveryRange(keys, func() {
+		for _, n := range s.zone(0) {
+			n.Freeze()
+		}
+		s.reboot(s.zone(1)...)
+	})
+}
+
+// Two zones confirm a write and a rule while the third is down. The power then fails. The first
+// zone stays away, and one disk of the second is put back to when the third went down.
+func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ stores, old int }{
+		"a member's": {3, 0}, "a node's of three": {3, 1}, "a node's of six": {6, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			keys := keysOfRanges(c.stores)
+			s := startSettledZones(t, c.stores, len(keys))
+			for _, key := range keys {
+				s.write(key, "", "old")
+			}
+			s.mustRun("member", "handover", s.Members[0].Name)
+			old := s.zone(1)[c.old]
+			for _, n := range s.zone(2) {
+				n.Kill()
+			}
+			old.Freeze()
+			image, err := old.Snapshot()
+			s.must(err)
+			old.Thaw()
+			s.findLeader()
+			for _, key := range keys {
+				s.write(key, "old", "new")
+			}
+			s.mustRun("rule", "set", "kept", "--start", "y", "--end", "z", "--replicas", "3")
+			before := s.assumedTimestamp()
+			for _, n := range s.Nodes() {
+				n.Kill()
+			}
+			s.must(old.Reboot(), old.Mount(image))
+			s.cutPowerAndLoseAll(s.zone(0))
+			if slices.Contains(s.Members, old) {
+				s.mustNotRecoverByItself()
+			} else {
+				s.findLeader()
+				s.awaitLog(old, "joining again as a new, empty node", 1)
+				for _, key := range keys {
+					s.watchFor(2*time.Second, key, "new")
+				}
+			}
+			s.reboot(s.zone(0)...)
+			s.findLeader()
+			if after := s.assumedTimestamp(); after <= before {
+				t.Fatalf("the timestamp %d follows %d", after, before)
+			}
+			s.mustHaveRule("kept")
+			for _, key := range keys {
+				s.write(key, "new", "last")
+			}
+		})
+	}
+}
+
+func (s *storage) mustNotRecoverByItself() {
+	s.awaitLog(s.Members[1], "the group cannot recover by itself", 1)
+	time.Sleep(45 * time.Second)
+	for _, m := range s.Members {
+		if s.logged(m, recoversByItself) > 0 {
+			s.t.Fatal("the survivors have recovered without a rule that was confirmed")
+		}
+	}
+}
+
+// Nothing can show the survivors' disks to be current, so the operator must decide.
+func TestWithoutStorageNodesStatusGivesTheCommandThatEndsTheWait(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ members, rebooted int }{
+		"a power cut of three": {3, 2}, "a power cut of five": {5, 4},
+		"one reboot of three": {3, 1}, "two reboots of five": {5, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &storage{Cluster: labtest.Start(t, cluster.Config{Members: c.members}), t: t}
+			s.findLeader()
+			awaitVoterCount(t, s.Cluster, c.members, s.Members...)
+			before := s.assumedTimestamp()
+			for _, m := range s.Members[:1+c.rebooted] {
+				m.Kill()
+			}
+			s.reboot(s.Members[1 : 1+c.rebooted]...)
+			s.runWhatStatusSays()
+			s.findLeader()
+			if after := s.assumedTimestamp(); after <= before {
+				t.Fatalf("the timestamp %d follows %d", after, before)
+			}
+		})
+	}
+}
+
+func (s *storage) runWhatStatusSays() {
+	remedy := regexp.MustCompile("`meridian (recover --addr [^`]+)`")
+	labtest.Await(s.t, func() error {
+		status, _ := s.run("status", "--json")
+		command := remedy.FindStringSubmatch(status)
+		if command == nil {
+			return fmt.Errorf("status gives no command: %s", status)
+		}
+		_, err := labtest.Run(s.t, append(strings.Fields(command[1]), "--yes")...)
+		return err
+	})
+}
