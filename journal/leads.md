@@ -225,8 +225,7 @@ These were left when notaries, the roll and `client/txn` had had their second re
 Towards a wrong answer, all by reading:
 
 - `node remove` excuses a keeper with no check.
-- Nobody but its author has tried to break the letters of [stranded-seats](bugs/stranded-seats.md) or the fix of
-  [named-survivor](bugs/named-survivor.md). Spin's models lack the letters, the roll's voter IDs, named keepers, and the switch of levels.
+- Spin's models lack the letters, the roll's voter IDs, named keepers, and the switch of levels.
 
 Outages:
 

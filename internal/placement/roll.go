@@ -106,9 +106,10 @@ func knownRebuild(records map[string][]byte, sinceID uint64) uint64 {
 // rolledNode is the part of a nodeRecord that the roll carries, under the same keys.
 type rolledNode struct {
 	rangemap.NodeRecord
-	Holder       string `json:"holder,omitempty"`
-	Corroborates bool   `json:"corroborates,omitempty"`
-	Retired      bool   `json:"retired,omitempty"`
+	Holder          string `json:"holder,omitempty"`
+	Corroborates    bool   `json:"corroborates,omitempty"`
+	Retired         bool   `json:"retired,omitempty"`
+	IsCommonWitness bool   `json:"common_witness,omitempty"`
 }
 
 func isRolledWhole(key string) bool {
@@ -137,7 +138,10 @@ func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
 		return nil, err
 	}
 	record := n.record
-	rolled := rolledNode{record.NodeRecord, record.Holder, record.Corroborates, record.Retired}
+	rolled := rolledNode{
+		record.NodeRecord, record.Holder, record.Corroborates, record.Retired,
+		record.IsCommonWitness,
+	}
 	rolled.Maintenance = false         // Its deadline is on a clock that only the log has.
 	n.rolled, _ = json.Marshal(rolled) // It is a plain struct.
 	if r.nodes == nil {
@@ -234,6 +238,7 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 		record.Holder = later.Holder
 		record.Corroborates = later.Corroborates
 		record.Retired = later.Retired
+		record.IsCommonWitness = later.IsCommonWitness
 		changed[key], _ = json.Marshal(record) // A record always encodes.
 	}
 	return changed, nil

@@ -72,7 +72,7 @@ func (l *Leader) checkSwitchedOff(ids, mayReturn, switchedOff []rangemap.NodeID)
 	}
 	return fmt.Errorf("%w: these nodes keep so much of the roll that, if they are only cut off, "+
 		"another coordinator may be serving with them: switch their machines off, and any member "+
-		"that does not answer, and then add --switched-off %s",
+		"that does not answer, keep them so, and add --switched-off %s",
 		ErrRefused, strings.Join(names, ","))
 }
 

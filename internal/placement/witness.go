@@ -2,7 +2,9 @@ package placement
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -33,6 +35,44 @@ func (l *Leader) accountedIn(r nodeRecord) uint64 {
 		return l.fence.Generation
 	}
 	return r.accountedIn(l.fence.Generation)
+}
+
+// WithCommonWitnesses returns a copy of a log's records in which every range waits for some nodes.
+// They are keepers of the roll that a recovery did not hear. A rebuild that only they know of may
+// have moved any keys to them, so that none of them need be a peer of the range that it replaced.
+func WithCommonWitnesses(records map[string][]byte, ids []uint64) (map[string][]byte, error) {
+	changed := maps.Clone(records)
+	for _, id := range ids {
+		var record nodeRecord
+		key := nodeKey(rangemap.NodeID(id))
+		if err := decodeRecord(records, key, &record); err != nil {
+			return nil, err
+		}
+		if record.ID != 0 {
+			record.IsCommonWitness = true
+			changed[key], _ = json.Marshal(record) // A record always encodes.
+		}
+	}
+	return changed, nil
+}
+
+// noteCommonWitness keeps the list for CommonWitnesses. It needs the map lock.
+func (l *Leader) noteCommonWitness(record nodeRecord) {
+	isThis := func(id uint64) bool { return id == uint64(record.ID) }
+	awaited := slices.DeleteFunc(slices.Clone(l.CommonWitnesses()), isThis)
+	if record.IsCommonWitness && l.accountedIn(record) == 0 {
+		awaited = append(awaited, uint64(record.ID))
+	}
+	l.commonWitnesses.Store(&awaited)
+}
+
+// CommonWitnesses returns the nodes for which every range waits. One is accounted for only once the
+// nodes that it has banned are refused, so call this before checking that the asker is let in.
+func (l *Leader) CommonWitnesses() []uint64 {
+	if awaited := l.commonWitnesses.Load(); awaited != nil {
+		return *awaited
+	}
+	return nil
 }
 
 // settledRecords clears BansPending of each node whose bans have all taken effect in the log. One

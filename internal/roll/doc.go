@@ -49,7 +49,7 @@
 // recovery refuses too while the silent keepers could hide a later roll ([Roll.Judge]). Nothing
 // tells those from keepers that are merely dead, so both go on once the operator has named the
 // machines as switched off. A keeper that is only switched off may still have the one record of a
-// rebuild, so its ranges then wait for it as a witness, unless the operator gives its disk up.
+// rebuild, so all ranges then wait for it as a witness, unless the operator gives its disk up.
 //
 // spec/roll.pml checks these rules, and journal/roll.md has the options that were rejected.
 package roll

@@ -421,7 +421,7 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			Says: `reads "old", want "new"`,
 		}},
 		"an only voter": {"TestAnOnlyVoterAnswersNoWrite", mutant.Mutant{
-			File: "onlyvoter.go", Old: "&& r.isOnlyVoter())", New: "&& false)",
+			File: "onlyvoter.go", Old: "!r.isOnlyVoter()", New: "true",
 			Says: `reads "old", want "new"`,
 		}},
 		"the writes of a mute leader": {"TestAWriteEndsWhen", mutant.Mutant{

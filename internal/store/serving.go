@@ -162,6 +162,7 @@ func (n *node) serving() pdext.Serving {
 	now := n.Machine.Now()
 	s := pdext.Serving{WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.banned))}
 	s.Muster = slices.Clone(n.muster)
+	s.Witnesses = n.commonWitnesses()
 	for id, r := range n.replicas {
 		if n.mustAbstain(r) {
 			s.Waiting = append(s.Waiting, id)
@@ -175,7 +176,7 @@ func (n *node) serving() pdext.Serving {
 	for node := range n.peers.shared {
 		if _, silent := n.mesh.Silence(node, now); silent {
 			s.Unheard = append(s.Unheard, node)
-			if n.awaits(node) {
+			if n.awaits(node) && !slices.Contains(s.Witnesses, node) {
 				s.Witnesses = append(s.Witnesses, node)
 			}
 		}

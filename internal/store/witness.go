@@ -13,21 +13,34 @@ func (n *node) awaits(peer uint64) bool {
 	return n.fence.Generation > 1 && n.bans.Awaits(peer)
 }
 
-// awaitsWitness says whether one of r's nodes has yet to be accounted for.
+// commonWitnesses returns the nodes for which every range waits.
+func (n *node) commonWitnesses() []uint64 {
+	if n.fence.Generation <= 1 {
+		return nil
+	}
+	return n.bans.AwaitedByAll()
+}
+
+// awaitsWitness says whether a common witness, or one of r's nodes, has yet to be accounted for.
 func (n *node) awaitsWitness(r *replica) bool {
-	return !r.All(func(p *metapb.Peer) bool { return !n.awaits(p.StoreId) })
+	return len(n.commonWitnesses()) > 0 ||
+		!r.All(func(p *metapb.Peer) bool { return !n.awaits(p.StoreId) })
 }
 
 // awaitsSilentWitness says whether such a node is silent too, so that the wait may be long.
 func (n *node) awaitsSilentWitness(r *replica) bool {
 	isMissing := func(p *metapb.Peer) bool { return n.awaits(p.StoreId) && !n.alive(p) }
-	return slices.ContainsFunc(r.Region.Peers, isMissing)
+	return len(n.commonWitnesses()) > 0 || slices.ContainsFunc(r.Region.Peers, isMissing)
 }
 
 // probeWitnesses asks the peers that have yet to be accounted for. Once one has been, the reports
 // that were held back are tried again.
 func (n *node) probeWitnesses() {
 	awaited := 0
+	for _, witness := range n.commonWitnesses() {
+		awaited++
+		n.bans.ProbeSoon(witness)
+	}
 	for peer := range n.peers.shared {
 		if !n.awaits(peer) {
 			continue

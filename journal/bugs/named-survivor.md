@@ -19,6 +19,14 @@ leave out those that are accused, if it is one of the accusers.
 Having `range recover` demand `--switched-off` whenever it leaves under half of the keepers was weighed too. A restore could then trust any majority of them.
 But safety would rest on the lost nodes never starting again, which 0.1.1 did not assume.
 
+**A second reading, by a model,** showed two more stale reads on real processes. Witnesses were only a range's own peers, but a rebuild can move keys to any
+keeper: with `--accept-total-loss`, or by the repair that follows it. So every range now waits for those keepers, which the coordinator names with each lease
+(`placement/witness.go`). To refuse the restore instead would have been shorter, but would keep timestamps waiting too, and `node remove` needs a leader.
+The tests are `TestARangeThatWasRebuiltElsewhereWaitsForNodesThatAreOnlySwitchedOff` and `TestHeirsThatAreOnlySwitchedOffOutlastTheSurvivorsDisk`.
+
+In a third scene, six keepers of seven were named as switched off for a rebuild, and were started again beside a restore that lacked the seventh. That looks just like one
+keeper being down, so P4 now says that such machines must stay off.
+
 **Cost.** The witnesses' code cannot be deleted with format level 1.
 
 **Tests.** `TestTwoGroupsAfterARestoreFromBeforeARebuild` and the other tests of witnesses that [replaced-tests](../replaced-tests.md) names with this entry.

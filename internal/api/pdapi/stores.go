@@ -120,6 +120,8 @@ func (p *Placement) GetStore(
 		if ballot, ok := l.KnownRebuild(); ok {
 			out.XXX_unrecognized = pdext.AppendKnownRebuild(out.XXX_unrecognized, ballot)
 		}
+		out.XXX_unrecognized = pdext.AppendCommonWitnesses(out.XXX_unrecognized,
+			l.CommonWitnesses())
 		node, err := l.Node(ctx, rangemap.NodeID(r.StoreId))
 		if errors.Is(err, placement.ErrNotFound) {
 			// PD would say "invalid store ID, not found", at which client-go gives the store up for
@@ -234,6 +236,8 @@ func (p *Placement) StoreHeartbeat(
 		if err != nil {
 			return l.Confirmed(ctx, err)
 		}
+		out.XXX_unrecognized = pdext.AppendCommonWitnesses(out.XXX_unrecognized,
+			l.CommonWitnesses())
 		extras := pdext.NodeOf(r.Stats)
 		seen := placement.Highest{Timestamp: extras.HighestTimestamp, ID: extras.HighestID}
 		state, err := l.Heartbeat(ctx, id, statsOf(r.Stats, extras), seen, knewFence(l, r.Header))

@@ -120,6 +120,8 @@ func extendedMessages() []any {
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendLetters(nil, []seats.Letter{{}})},
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
+		&pdpb.GetStoreResponse{XXX_unrecognized: AppendCommonWitnesses(nil, []uint64{3})},
+		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendCommonWitnesses(nil, []uint64{3})},
 		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendFormatLevel(slices.Clip(holding), 1)},
 		PackAnswers(nil, 1, nil),
 		PackConfirmation(nil, nil),

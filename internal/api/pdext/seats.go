@@ -16,6 +16,7 @@ const (
 	consentField
 	unreachableField
 	lettersField
+	commonWitnessesField
 )
 
 // Seating is what the answer to a registration or a heartbeat says of the node's notaries. It is

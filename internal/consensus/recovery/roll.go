@@ -104,6 +104,8 @@ type rollCall struct {
 	// mayLackRebuild says that the silent keepers could be the only survivors of a rebuild. That
 	// they are switched off does not rule that out. Only giving up their disks does.
 	mayLackRebuild bool
+	// witnesses are the silent keepers whose disks have not been given up.
+	witnesses []uint64
 	// needsNames says that the silent keepers could be the only ones that a removal has left.
 	needsNames bool
 	// isVouchedFor says that both the keepers and the members show the log to be complete.
@@ -183,6 +185,8 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 		}
 		if isIgnored || s.givesUpDisk(id) {
 			givenUp = append(givenUp, id)
+		} else if !slices.Contains(answered, id) {
+			c.witnesses = append(c.witnesses, id)
 		}
 	}
 	c.mayLackRebuild = len(c.newest.Judge(answered, givenUp).Missing) > 0
@@ -264,6 +268,14 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		}
 		s.keepMusters(p)
 		c.newest.SinceID = p.ID // Earlier rebuilds are now left to the witnesses.
+		c.newest.AwaitsWitnesses = true
+	}
+	if c.mayLackRebuild {
+		records, err := placement.WithCommonWitnesses(p.State.Records, c.witnesses)
+		if err != nil {
+			return err
+		}
+		p.State.Records = records
 	}
 	if c.hasRoll() {
 		// A floor above the writes of every node makes up for an earlier guess.
@@ -276,8 +288,8 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 	}
 	if c.mayLackRebuild {
 		p.caveat("The storage nodes %s may be the only ones that know of a later `meridian range "+
-			"recover`, so their ranges will wait until they are back or removed. If their disks "+
-			"are gone for good, name them in --disk-lost.", list(texts(c.switchedOff)))
+			"recover`, so all ranges will wait until they are back or removed. If their disks "+
+			"are gone for good, name them in --disk-lost.", list(texts(c.witnesses)))
 	} else if len(c.switchedOff) > 0 {
 		p.caveat("The storage nodes %s are taken to be switched off. If only they know of a later "+
 			"`meridian range recover`, what was written to its keys since is lost, and they are "+

@@ -77,7 +77,7 @@ func AskToSwitchOff(missing, said []rangemap.NodeID) string {
 	all := slices.Concat(missing, said)
 	slices.Sort(all)
 	return fmt.Sprintf("too few nodes are left to stop the lost nodes %s, which may only be "+
-		"suspended: switch their machines off, and then add --switched-off %s",
+		"suspended: switch their machines off, keep them so, and add --switched-off %s",
 		joinIDs(missing), joinIDs(slices.Compact(all)))
 }
 

@@ -184,7 +184,7 @@ func (g *Gate) judge(check Check, region *metapb.Region) (_ lacking, ok bool) {
 		return lacking{round: round, coordinator: g.coordinator.whenRaised()}, false
 	case !isConfirmed && !g.haveAnswered(check, region):
 		return lacking{nil, g.anyPeer.whenRaised(), g.coordinator.whenRaised()}, false
-	case slices.ContainsFunc(region.Peers, isAwaited):
+	case slices.ContainsFunc(region.Peers, isAwaited), len(g.awaitedByAll()) > 0:
 		return lacking{peers: g.anyPeer.whenRaised()}, false
 	}
 	return lacking{}, true

@@ -23,6 +23,9 @@ import (
 //   - It was accounted for in the last generation, and this node's serving lease has outlasted that
 //     generation. A rebuild waits for the lease to end, so none can have been forgotten.
 //
+// If the recovery lacked keepers of the roll that may alone know of a rebuild, the coordinator
+// names them with every lease and confirmation. Every range waits for those, as for its own nodes.
+//
 // Reports wait too, or else a repair would take the witness out of the range. Only the witness's
 // return or `meridian node remove` ends the wait, and `meridian status` says so. See
 // journal/bugs/restore-before-rebuild.md.
@@ -37,6 +40,9 @@ type witnesses struct {
 	// carried is the nodes whose account passes on from the last generation. It counts only for
 	// those that the coordinator lists, since the operator must hear of one that it has forgotten.
 	carried map[uint64]bool
+	// common is the nodes for which every range waits, as the generation commonIn last named them.
+	common   []uint64
+	commonIn uint64
 }
 
 // EnterGeneration takes the generation of a fence. It must precede the renewal of the lease in that
@@ -106,4 +112,26 @@ func (g *Gate) Awaits(node uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return !g.isAccountedFor(node)
+}
+
+// NoteCommonWitnesses takes those that an answer of the coordinator names. It must precede any use
+// of that answer as a lease or a confirmation.
+func (g *Gate) NoteCommonWitnesses(generation uint64, nodes []uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if w := &g.witnesses; generation >= w.commonIn {
+		w.common = nodes
+		w.commonIn = generation
+	}
+}
+
+// AwaitedByAll returns the common witnesses that have yet to be accounted for.
+func (g *Gate) AwaitedByAll() []uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.awaitedByAll()
+}
+
+func (g *Gate) awaitedByAll() []uint64 {
+	return slices.DeleteFunc(slices.Clone(g.witnesses.common), g.isAccountedFor)
 }

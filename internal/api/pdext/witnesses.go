@@ -1,0 +1,25 @@
+package pdext
+
+import "encoding/binary"
+
+// AppendCommonWitnesses adds to the answer to StoreHeartbeat or GetStore the nodes for which every
+// range must wait, since only they may know of a rebuild.
+func AppendCommonWitnesses(unknown []byte, nodes []uint64) []byte {
+	if len(nodes) == 0 {
+		return unknown
+	}
+	return append(unknown, field(commonWitnessesField, nodes...)...)
+}
+
+// CommonWitnessesIn returns what AppendCommonWitnesses added.
+func CommonWitnessesIn(unknown []byte) (nodes []uint64) {
+	body, _ := find(unknown, commonWitnessesField)
+	for {
+		node, size := binary.Uvarint(body)
+		if size <= 0 {
+			return nodes
+		}
+		nodes = append(nodes, node)
+		body = body[size:]
+	}
+}
