@@ -39,6 +39,7 @@ var (
 			"internal/protolimit", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",
+			"internal/api/nodelist",
 			"internal/api/pdext", "internal/store", "internal/revocation"},
 		{"internal/api/pdapi", "internal/consensus/recovery", "internal/consensus/trialcall"},
 		{"internal/api/admin", "internal/api/adminclient", "internal/api/adminserver",

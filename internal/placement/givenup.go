@@ -40,7 +40,7 @@ type lastGiveUp struct {
 // A node that a restore has forgotten gets a record for this.
 func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) error {
 	// SinceID ends a block of IDs, and the rebuild's ballot must not pass for an earlier one.
-	ledger, _ := roll.LedgerIn(l.member.Records(roll.LedgerKey))
+	ledger, _ := roll.LedgerIn(l.record(roll.LedgerKey))
 	if err := l.term.RaiseIDs(ctx, ledger.Latest.SinceID); err != nil {
 		return l.asNotLeader(ctx, err)
 	}
@@ -82,7 +82,7 @@ func (l *Leader) GiveUpForGood(ctx context.Context, ids ...rangemap.NodeID) erro
 }
 
 func (l *Leader) lastGiveUp() (last lastGiveUp, inThisGeneration bool) {
-	err := decodeRecord(l.member.Records(giveUpKey), giveUpKey, &last)
+	err := decodeRecord(l.record(giveUpKey), giveUpKey, &last)
 	return last, err == nil && last.Generation == l.fence.Generation
 }
 
@@ -264,7 +264,7 @@ func (l *Leader) GiveUpUnknown(ctx context.Context, below rangemap.NodeID) error
 }
 
 func (l *Leader) unknownBelow() (below rangemap.NodeID, err error) {
-	err = decodeRecord(l.member.Records(unknownBelowKey), unknownBelowKey, &below)
+	err = decodeRecord(l.record(unknownBelowKey), unknownBelowKey, &below)
 	return below, err
 }
 

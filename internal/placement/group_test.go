@@ -341,6 +341,8 @@ func (g *group) LeaderAddr() string {
 	return g.current.addr
 }
 
+func (g *group) Record(key string) []byte { return g.Records(key)[key] }
+
 func (g *group) Records(prefix string) map[string][]byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()

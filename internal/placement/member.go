@@ -17,6 +17,8 @@ type Member interface {
 	LeaderAddr() string
 	// Records returns the log's records under a prefix, as applied here.
 	Records(prefix string) map[string][]byte
+	// Record returns one of them, or nil.
+	Record(key string) []byte
 	// FormatLevel is the log's active format level, as applied here.
 	FormatLevel() int
 	// OracleTime bounds the oracle's time, in Unix milliseconds. No timestamp so far is above the

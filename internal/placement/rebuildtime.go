@@ -57,6 +57,6 @@ func (l *Leader) raiseRebuildTime(to timestamp.Timestamp) (timestamp.Timestamp, 
 }
 
 func (l *Leader) loggedRebuildTime() (logged loggedRebuildTime, err error) {
-	err = decodeRecord(l.member.Records(rebuildTimeKey), rebuildTimeKey, &logged)
+	err = decodeRecord(l.record(rebuildTimeKey), rebuildTimeKey, &logged)
 	return logged, err
 }

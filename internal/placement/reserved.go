@@ -45,7 +45,7 @@ func WithReservedNodes(
 // a certificate's name ends its reservations.
 func (l *Leader) checkReserved(j Joiner) error {
 	var holders map[rangemap.NodeID]string
-	if err := decodeRecord(l.member.Records(reservedKey), reservedKey, &holders); err != nil {
+	if err := decodeRecord(l.record(reservedKey), reservedKey, &holders); err != nil {
 		return err
 	}
 	holder := holders[j.ID]

@@ -94,7 +94,7 @@ func (l *Leader) KnownRebuild() (ballot uint64, ok bool) {
 	if l.fromRoll == nil {
 		return 0, false
 	}
-	return knownRebuild(l.member.Records(unknownBelowKey), l.fromRoll.SinceID), true
+	return knownRebuild(l.record(unknownBelowKey), l.fromRoll.SinceID), true
 }
 
 func knownRebuild(records map[string][]byte, sinceID uint64) uint64 {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -17,9 +18,25 @@ import (
 // EvidenceLifetime is how long a heartbeat counts as evidence. It is four heartbeat intervals.
 const EvidenceLifetime = 2 * time.Second
 
-// maxListedOfHolder bounds the IDs that are kept from the heartbeats of one certificate's nodes, at
-// 64 MiB. All nodes may share a certificate, so it is four times the replicas of the design's size.
-const maxListedOfHolder = 1 << 23
+// These bound the IDs that are kept from the heartbeats of one certificate's nodes, at 160 MiB in
+// all. Every node may have the same certificate, and after a power cut each lists all its replicas.
+// So the first is above the 12 million replicas of the design's size.
+const (
+	maxRangesOfHolder = 1 << 24
+	maxPeersOfHolder  = 1 << 22
+)
+
+// listedIDs counts the IDs of ranges, and those of nodes, in some heartbeats' lists.
+type listedIDs struct{ ranges, peers int }
+
+func (c listedIDs) plus(lists *pdext.Serving, times int) listedIDs {
+	if lists != nil {
+		ranges := len(lists.Served) + len(lists.Waiting)
+		c.ranges += times * ranges
+		c.peers += times * (lists.Len() - ranges)
+	}
+	return c
+}
 
 // Evidence is what a storage node has lately said of whether its ranges are served.
 type Evidence struct {
@@ -40,6 +57,8 @@ type heardServing struct {
 	Evidence
 	digest uint64
 	at     time.Duration
+	// isCharged says that Leader.listed counts the lists, and lacksRanges that they were cut down.
+	isCharged, lacksRanges bool
 	// since is when the present unbroken run of heartbeats began.
 	since time.Duration
 	// stamp was the range map's when the heartbeat arrived.
@@ -58,18 +77,14 @@ func (l *Leader) HeartbeatServing(id rangemap.NodeID, lists *pdext.Serving, dige
 			return noSuchNode(id)
 		}
 		last := node.serving
-		growth := lists.Len() - last.Len()
-		holder := node.record.Holder
-		if growth > 0 && holder != "" && l.nodes.listedBy(holder)+growth > maxListedOfHolder {
-			// The heartbeat fails, so that no node gets a lease while its bans go unheard.
-			return fmt.Errorf("%w: the nodes of the certificate %q list over %d ranges and nodes: "+
-				"give each node a certificate with its own name",
-				ErrInvalid, holder, maxListedOfHolder)
-		}
 		heard := heardServing{digest: digest, at: l.now(), since: l.now(), stamp: m.Stamp()}
 		heard.Evidence = Evidence{Serving: lists, Stamp: m.Stamp(), Unsupported: digest == 0}
 		if lists == nil && digest == last.digest {
 			heard.Serving = last.Serving
+			heard.lacksRanges = last.lacksRanges
+		}
+		if err := l.makeRoomFor(&heard, node); err != nil {
+			return err
 		}
 		// A report can overtake a heartbeat that was made before it. So the lists are dated by the
 		// arrival of the previous heartbeat.
@@ -83,14 +98,38 @@ func (l *Leader) HeartbeatServing(id rangemap.NodeID, lists *pdext.Serving, dige
 	})
 }
 
-// listedBy counts the IDs that are kept from the heartbeats of a certificate's nodes.
-func (t nodeTable) listedBy(holder string) (ids int) {
-	for _, node := range t {
-		if node.record.Holder == holder {
-			ids += node.serving.Len()
+// makeRoomFor charges a node's certificate with new lists, in place of the node's last. Ranges that
+// do not fit are dropped, since they only inform status, and must not cost the node its lease.
+func (l *Leader) makeRoomFor(heard *heardServing, node *nodeState) error {
+	holder := node.record.Holder
+	if holder == "" {
+		return nil
+	}
+	others := l.listed[holder]
+	if node.serving.isCharged {
+		others = others.plus(node.serving.Serving, -1)
+	}
+	all := others.plus(heard.Serving, +1)
+	if all.peers > maxPeersOfHolder {
+		// The heartbeat fails, so that no node gets a lease while its bans go unheard.
+		return fmt.Errorf("%w: the nodes of the certificate %q list over %d other nodes: "+
+			"give each node a certificate with its own name", ErrInvalid, holder, maxPeersOfHolder)
+	}
+	if all.ranges > maxRangesOfHolder {
+		trimmed := *heard.Serving
+		trimmed.Served = nil
+		trimmed.Waiting = nil
+		heard.Serving = &trimmed
+		heard.lacksRanges = true
+		if !node.serving.lacksRanges {
+			slog.Warn("one certificate's nodes list too many ranges, so status does not know "+
+				"what this one serves: give it a certificate with its own name",
+				"node", node.record.ID, "limit", maxRangesOfHolder)
 		}
 	}
-	return ids
+	heard.isCharged = true
+	l.listed[holder] = others.plus(heard.Serving, +1)
+	return nil
 }
 
 // Evidence returns what a node has lately said. The caller must hold the map lock, as it does
@@ -102,7 +141,7 @@ func (l *Leader) Evidence(id rangemap.NodeID) Evidence {
 	}
 	heard := node.serving
 	hungUp := len(heard.sessions) > 0 && !slices.ContainsFunc(heard.sessions, (*Session).isOpen)
-	if hungUp || l.now()-heard.at >= EvidenceLifetime {
+	if hungUp || heard.lacksRanges || l.now()-heard.at >= EvidenceLifetime {
 		return Evidence{Unsupported: heard.Unsupported}
 	}
 	heard.JustBack = l.now()-heard.since < EvidenceLifetime

@@ -23,7 +23,7 @@ func (l *Leader) MustBeOffForRoll(lost, switchedOff []rangemap.NodeID) (unnamed 
 
 // mustBeOff needs the map lock.
 func (l *Leader) mustBeOff(lost, switchedOff []rangemap.NodeID) (unnamed []rangemap.NodeID) {
-	ledger, _ := roll.LedgerIn(l.member.Records(roll.LedgerKey))
+	ledger, _ := roll.LedgerIn(l.record(roll.LedgerKey))
 	latest := ledger.Latest
 	keepers := latest.Counted()
 	if !ledger.IsSettled {

@@ -63,9 +63,7 @@ type rebuiltLog struct {
 	ballot string
 }
 
-func (r rebuiltLog) Records(string) map[string][]byte {
-	return map[string][]byte{unknownBelowKey: []byte(r.ballot)}
-}
+func (r rebuiltLog) Record(string) []byte { return []byte(r.ballot) }
 
 // Node 2 has registered, although it is not on the muster of the rebuild with the ballot 9.
 func TestAMusterThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
@@ -92,7 +93,7 @@ func (s *server) noteCluster(cluster uint64) {
 
 func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *start) error {
 	who := &st.who
-	nodes, err := c.listNodes(ctx)
+	nodes, err := c.listNodesSince(ctx, nodelist.Copy{})
 	if err != nil {
 		return err
 	}

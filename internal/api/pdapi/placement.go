@@ -23,6 +23,7 @@ type Placement struct {
 	Identity *trust.Identity
 
 	clusterVersion cachedVersion
+	nodeList       cachedList
 }
 
 // answer runs one call at the leader, and returns its header or its gRPC error.

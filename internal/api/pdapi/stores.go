@@ -149,23 +149,22 @@ func (p *Placement) GetStore(
 	return out, err
 }
 
-// GetAllStores lists the stores.
+// GetAllStores lists the stores, or those that have changed since the caller's version.
 func (p *Placement) GetAllStores(
 	ctx context.Context, r *pdpb.GetAllStoresRequest,
 ) (out *pdpb.GetAllStoresResponse, err error) {
 	out = new(pdpb.GetAllStoresResponse)
-	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
+	header, err := p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
 		if err := checkMayListNodes(ctx, l); err != nil {
 			return err
 		}
-		nodes, err := l.Nodes(ctx)
-		for _, node := range nodes {
-			if node.State != rangemap.Removed || !r.ExcludeTombstoneStores {
-				out.Stores = append(out.Stores, storeOf(node))
-			}
+		list, err := p.nodeList.of(l)
+		if err == nil {
+			out = list.Answer(r)
 		}
-		return err
+		return l.Confirmed(ctx, err)
 	})
+	out.Header = header
 	return out, err
 }
 

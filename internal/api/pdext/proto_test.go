@@ -99,7 +99,11 @@ func extendedMessages() []any {
 	SetNotaryProbe(probe, notary.Probe{})
 	SetNotaryAnswer(notarized, notary.Answer{})
 	notarized.XXX_unrecognized = AppendKnownRebuild(notarized.XXX_unrecognized, 1)
+	changes := &pdpb.GetAllStoresResponse{XXX_unrecognized: AppendListVersion(nil, ListVersion{})}
+	MarkOnlyChanges(changes)
 	return []any{
+		changes,
+		&pdpb.GetAllStoresRequest{XXX_unrecognized: AppendListVersion(nil, ListVersion{})},
 		probe,
 		notarized,
 		lockReport,

@@ -453,6 +453,9 @@ func (m *Member) Records(prefix string) map[string][]byte {
 	return records
 }
 
+// Record returns one record, or nil. Unlike Records, it does not look at the others.
+func (m *Member) Record(key string) []byte { return slices.Clone(m.State().Records[key]) }
+
 // AwaitLeader returns the status once it names a leader, or as it is when the context ends.
 func (m *Member) AwaitLeader(ctx context.Context) Status {
 	status := m.Status()

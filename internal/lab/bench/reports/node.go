@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -30,6 +31,7 @@ type node struct {
 	halt func()
 
 	members *members
+	listed  nodelist.Copy
 	// digest is nil until the node has reported everything once. It describes digestEra.
 	digest    *rangemap.Digest
 	digestEra era

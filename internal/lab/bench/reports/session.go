@@ -115,8 +115,11 @@ func (s *session) readOracle(ctx context.Context) {
 }
 
 func (s *session) listNodesIfPeerIsSilent(ctx context.Context) {
-	if s.era().isDead(doomedZone) {
-		_, _ = s.pd.GetAllStores(ctx, &pdpb.GetAllStoresRequest{Header: s.node.header()})
+	if !s.era().isDead(doomedZone) {
+		return
+	}
+	if answer, err := s.pd.GetAllStores(ctx, s.listed.Request(s.node.header())); err == nil {
+		s.listed = s.listed.With(answer)
 	}
 }
 

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// After a power cut, each of 500 nodes of one certificate lists its 24,000 replicas as waiting. So
+// do 300 more, which are beyond the design's size.
+func TestListsOfRangesCostNoNodeItsLease(t *testing.T) {
+	l := &Leader{nodes: nodeTable{}, listed: map[string]listedIDs{}}
+	l.now = func() time.Duration { return 0 }
+	hear := func(id rangemap.NodeID, lists pdext.Serving) error {
+		if l.nodes[id] == nil {
+			l.nodes[id] = &nodeState{record: nodeRecord{Holder: "store"}}
+		}
+		heard := heardServing{Evidence: Evidence{Serving: &lists}}
+		err := l.makeRoomFor(&heard, l.nodes[id])
+		if err == nil {
+			l.nodes[id].serving = heard
+		}
+		return err
+	}
+	waiting := pdext.Serving{Waiting: make([]uint64, 24_000), Banned: []uint64{9999}}
+	for id := range rangemap.NodeID(800) {
+		if err := hear(id, waiting); err != nil || len(l.nodes[id].serving.Banned) != 1 {
+			t.Fatalf("node %d is refused, or its ban is dropped: %v", id, err)
+		}
+	}
+	if l.Evidence(499).Serving == nil || l.Evidence(799).Serving != nil {
+		t.Error("evidence must be kept within the limit, and unknown beyond it")
+	}
+	if hear(0, pdext.Serving{}) != nil || hear(799, waiting) != nil {
+		t.Error("a later heartbeat is refused")
+	}
+	if l.Evidence(799).Serving == nil {
+		t.Error("room that another node has freed is not used")
+	}
+	if hear(0, pdext.Serving{Banned: make([]uint64, maxPeersOfHolder)}) == nil {
+		t.Error("a node gets a lease, although its bans are not kept")
+	}
+}
