@@ -14,6 +14,8 @@ import (
 const (
 	// planEvery is the usual pause between two rounds of the planner.
 	planEvery = 100 * time.Millisecond
+	// planSlice is how long a round holds the map lock, before it leaves it to others for as long.
+	planSlice = 2 * time.Millisecond
 	// planAgain is the pause after a round that left some reports unreviewed.
 	planAgain = 10 * time.Millisecond
 	// When a copy ends, its share of the budgets is unused until the next round. So a round that
@@ -68,28 +70,52 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 // planLoop runs the planner's rounds and delivers their steps, until the term ends.
 func (l *Leader) planLoop() {
 	for pause := planSoon; machine.Sleep(l.ctx, pause); {
-		var commands []*Command
+		round := pacedRound{leader: l}
 		l.ranges.with(func(m *rangemap.Map) {
 			began := l.now()
-			for _, step := range l.planner.Plan(began) {
-				if c := l.commandFor(m, step); c != nil {
-					commands = append(commands, c)
-				}
-			}
+			round.ranges = m
+			round.sliceBegan = began
+			round.add(l.planner.PlanInSlices(began, &round))
 			switch {
 			case len(l.reporting) >= floodStreams && !m.AllFresh():
 				pause = planInFlood
 			case m.Backlog() > 0:
 				pause = planAgain
-			case len(commands) > 0, began-m.TermStart() < takeoverTime:
+			case len(round.commands) > 0, began-m.TermStart() < takeoverTime:
 				pause = min(max(planSoon, restPerRound*(l.now()-began)), planEvery)
 			default:
 				pause = planEvery
 			}
 		})
 		// The planner repeats a step that has no effect, so there is no need to retry here.
-		if err := l.deliver(commands); err != nil {
+		if err := l.deliver(round.commands); err != nil {
 			slog.Debug("dropped a round of commands", "error", err)
+		}
+	}
+}
+
+// pacedRound is the planner.Pacer of one round, and collects its commands.
+type pacedRound struct {
+	leader     *Leader
+	ranges     *rangemap.Map
+	sliceBegan time.Duration
+	commands   []*Command
+}
+
+func (r *pacedRound) IsSliceOver() bool { return r.leader.now()-r.sliceBegan >= planSlice }
+
+func (r *pacedRound) Pause(steps []planner.Step) {
+	r.add(steps)
+	r.leader.ranges.mu.Unlock()
+	time.Sleep(planSlice)
+	r.leader.ranges.mu.Lock()
+	r.sliceBegan = r.leader.now()
+}
+
+func (r *pacedRound) add(steps []planner.Step) {
+	for _, step := range steps {
+		if c := r.leader.commandFor(r.ranges, step); c != nil {
+			r.commands = append(r.commands, c)
 		}
 	}
 }

@@ -78,6 +78,9 @@ func (p *Planner) sample(n *node) rangemap.Range {
 // waits neither for all ranges to be fresh nor for repairs to end.
 func (p *Planner) relieveFullDisks() {
 	for _, from := range p.nodes.all {
+		if !p.mayGoOn() {
+			return
+		}
 		canShed := from.Fresh && !from.gone() && from.Totals.Replicas > 0
 		if !canShed || p.now < from.diskSearchAt || p.fullness(from) <= FullDisk {
 			continue
@@ -114,6 +117,9 @@ func (p *Planner) balanceDisks() {
 	busy := 0
 	for _, from := range slices.Backward(nodes) {
 		if !band.wantsMove(from.measure, nodes[0].measure) || busy >= maxBusyRanges {
+			return
+		}
+		if !p.mayGoOn() {
 			return
 		}
 		if p.now >= from.diskSearchAt && from.Totals.Replicas > 0 {
@@ -187,6 +193,9 @@ func (p *Planner) emptierNode(
 func (p *Planner) balanceLeaders() {
 	band := p.leaderBand()
 	for _, n := range p.nodes.all {
+		if !p.mayGoOn() {
+			return
+		}
 		searchable := n.fit() && n.Totals.Replicas > 0 && p.now >= n.leaderSearchAt
 		if !searchable || !band.excludes(n.leaders()) {
 			continue

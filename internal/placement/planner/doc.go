@@ -28,7 +28,8 @@
 // # One round
 //
 // [Planner.Plan] runs about ten times a second. A round's cost grows with the number of ranges that
-// changed and the number of nodes, but not with the number of ranges.
+// changed and the number of nodes, but not with the number of ranges. The caller may have it
+// release the lock every few milliseconds (pace.go).
 //
 //  1. If a survey is due, it judges each node's health (health.go), finds silent racks (node.go),
 //     sets the budgets' limits (budget.go) and adjusts the throttles (throttle.go).

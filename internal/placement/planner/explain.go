@@ -115,12 +115,9 @@ func (p *Planner) balanceHold() Reason {
 
 // Moves lists the moves under way, the oldest first.
 func (p *Planner) Moves() (moves []Move) {
-	p.tasks.parked.Scan(func(t *task) bool {
-		if t.move != nil {
-			moves = append(moves, t.move.Move)
-		}
-		return len(moves) < p.tasks.counts.Moves
-	})
+	for _, t := range p.tasks.moving.Items() {
+		moves = append(moves, t.move.Move)
+	}
 	slices.SortFunc(moves, func(a, b Move) int {
 		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Range, b.Range))
 	})
@@ -172,10 +169,16 @@ func (p *Planner) Explain() (shared []SharedReason) {
 		return p.whyWaiting(r, t)
 	}
 	byCause := map[Cause]SharedReason{}
-	for id, t := range p.tasks.byRange {
-		cause := reasonOf(new(rangemap.Range), t).Cause
+	for _, alike := range p.tasks.byState {
+		id, ok := alike.Min()
+		if !ok {
+			continue
+		}
+		cause := reasonOf(new(rangemap.Range), p.tasks.byRange[id]).Cause
 		s := byCause[cause]
-		byCause[cause] = SharedReason{Ranges: s.Ranges + 1, Example: min(cmp.Or(s.Example, id), id)}
+		s.Ranges += alike.Len()
+		s.Example = min(cmp.Or(s.Example, id), id)
+		byCause[cause] = s
 	}
 	for _, s := range byCause {
 		example, _ := p.ranges.Range(s.Example)

@@ -186,8 +186,8 @@ func (p *Planner) handOverTasks(h *Handoff) {
 		left--
 		return left > 0
 	}
-	// The moves under way are at the front of this queue, since they wake within seconds.
-	p.tasks.parked.Scan(add)
+	p.tasks.moving.Scan(add)
+	p.tasks.held.Scan(add)
 	for _, n := range p.nodes.all {
 		left = queuedHandedOver
 		n.copyQueue.Scan(add)

@@ -59,6 +59,9 @@ func (p *Planner) wouldHeat(n *node, w weight) bool {
 func (p *Planner) relieveHeat() {
 	relieved := 0
 	for _, n := range p.nodes.all {
+		if !p.mayGoOn() {
+			return
+		}
 		longHot := n.hotSince != 0 && p.now-n.hotSince >= hotFor
 		switch load := n.load(); {
 		case !n.fit() || load < p.loadAt(coolBelow):

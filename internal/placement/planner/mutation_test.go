@@ -16,6 +16,10 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 	}{
 		{"freshness gate", "safety.go", "return r.Fresh && r.Leader != 0", "return r.Leader != 0",
 			"TestScenarios/failover-flood", "stale commands"},
+		{"one stride wakes all", "task.go", "w.next = &task{wakeAt: t.wakeAt, id: t.id}",
+			"return false", "TestEveryRangeOfADeadZone", "not every range has been woken"},
+		{"nodes that join in a pause", "pace.go", "if p.hasNewNodes() {", "if false {",
+			"TestEveryRangeOfADeadZone", "nil pointer"},
 		{"digest of health", "../rangemap/digest.go", "b = append(b, replica.condition())",
 			"b = append(b, 0)",
 			"TestDigestsFindEveryChange", "false confirmations"},

@@ -13,8 +13,7 @@ import (
 const (
 	surveyEvery = 500 * time.Millisecond
 	// maxReviews is how many ranges one round reviews from each of its three sources: reports,
-	// changed nodes and timers. The range map is locked meanwhile, so the rest wait for the next
-	// round.
+	// changed nodes and timers. The rest wait for the next round, so that moves begin meanwhile.
 	maxReviews = 8 << 10
 	// longAgo stands for "never". It is half the lowest time, so subtracting it cannot overflow.
 	longAgo = time.Duration(math.MinInt64 / 2)
@@ -74,6 +73,8 @@ type Planner struct {
 
 	// steps collects what the current round will return.
 	steps []Step
+	// pacer is that of the current round, or nil.
+	pacer Pacer
 }
 
 // New returns the planner for a term that the range map has just begun. The policy must have passed
@@ -120,11 +121,14 @@ func (p *Planner) SetPolicy(policy Policy) {
 // Plan runs one round, and returns the steps to send now. It should be called about ten times a
 // second. A step that has no effect is returned again later, so the caller may drop one that it
 // cannot send.
-func (p *Planner) Plan(now time.Duration) []Step {
+func (p *Planner) Plan(now time.Duration) []Step { return p.PlanInSlices(now, nil) }
+
+// PlanInSlices is Plan with pauses. It returns only the steps that follow the last of them.
+func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
+	p.pacer = pacer
 	elapsed := now - p.now
 	p.now = now
-	hasNewNodes := len(p.nodes.all) != len(p.ranges.Nodes())
-	surveyed := now-p.surveyedAt >= surveyEvery || hasNewNodes
+	surveyed := now-p.surveyedAt >= surveyEvery || p.hasNewNodes()
 	if surveyed {
 		p.surveyedAt = now
 		p.survey()
@@ -155,10 +159,7 @@ func (p *Planner) Plan(now time.Duration) []Step {
 		}
 	}
 	p.retuneCopies(elapsed)
-
-	steps := p.steps
-	p.steps = nil
-	return steps
+	return p.takeSteps()
 }
 
 // survey brings everything that is derived from the nodes up to date.
@@ -199,6 +200,7 @@ func (p *Planner) globalHold() Reason {
 func (p *Planner) reviewReported() {
 	for _, id := range p.ranges.TakeChanged(maxReviews) {
 		p.review(id, true)
+		p.mayPause()
 	}
 }
 
@@ -213,20 +215,31 @@ func (p *Planner) reviewChangedNodes() {
 		for ; n.unreviewed > 0 && left > 0; left-- {
 			n.unreviewed--
 			p.review(p.ranges.RangeOn(n.Node, n.unreviewed).ID, false)
+			if p.mayPause() {
+				n.unreviewed = min(n.unreviewed, n.Totals.Replicas)
+			}
 		}
 	}
 }
 
-// reviewDue reviews the parked tasks whose timers have run out, and then the ranges that have been
-// small for long enough to be merged.
+// reviewDue reviews the tasks whose timers have run out, and then the ranges that have been small
+// for long enough to be merged.
 func (p *Planner) reviewDue() {
 	for range maxReviews {
-		if t, ok := p.tasks.parked.Min(); ok && t.wakeAt <= p.now {
+		if t := firstDue(p.now, p.tasks.moving, p.tasks.held); t != nil {
 			p.review(t.id, false)
 		} else if id, ok := p.small.nextDue(p.now); ok {
 			p.review(id, false)
-		} else {
+		} else if !p.tasks.continueWaking(p.now) {
 			return
+		}
+		p.mayPause()
+	}
+	// Millions of holds can end together, and the moves under way must not wait behind them.
+	for range p.tasks.moving.Len() {
+		if t := firstDue(p.now, p.tasks.moving); t != nil {
+			p.review(t.id, false)
+			p.mayPause()
 		}
 	}
 }

@@ -86,12 +86,12 @@ func (p *Planner) enqueue(r *rangemap.Range, t *task) {
 	switch {
 	case t.move != nil:
 		t.wakeAt = t.move.wakeAt
-		p.tasks.add(t, p.tasks.parked)
+		p.tasks.add(t, p.tasks.moving)
 	case !t.need.exists():
 		// The range needs nothing any more.
 	case t.need.hold.Cause != "":
 		t.wakeAt = p.now + t.need.retry
-		p.tasks.add(t, p.tasks.parked)
+		p.tasks.add(t, p.tasks.held)
 	case t.need.Kind == AddLearner:
 		p.tasks.add(t, p.node(r.Leader).copyQueue)
 	default:
@@ -114,6 +114,9 @@ func (p *Planner) serveQueues() {
 		if p.maySend(n) {
 			sources = append(sources, n)
 		}
+		if p.mayPause() {
+			sources = p.ableToSend(sources)
+		}
 	}
 	// Copies compete for shared budgets, so they are started in order of urgency across all nodes.
 	for searches := 0; len(sources) > 0 && searches < maxSearches; {
@@ -123,11 +126,18 @@ func (p *Planner) serveQueues() {
 			return p.mayServe(t) && p.serve(t)
 		})
 		if served {
-			sources = slices.DeleteFunc(sources, func(n *node) bool { return !p.maySend(n) })
+			sources = p.ableToSend(sources)
 		} else {
 			sources = slices.Delete(sources, i, i+1)
 		}
+		if p.mayPause() {
+			sources = p.ableToSend(sources)
+		}
 	}
+}
+
+func (p *Planner) ableToSend(sources []*node) []*node {
+	return slices.DeleteFunc(sources, func(n *node) bool { return !p.maySend(n) })
 }
 
 // shareBacklogs moves the leadership of ranges that wait for repair to nodes with shorter queues.
@@ -135,6 +145,9 @@ func (p *Planner) serveQueues() {
 // the nodes of the other surviving replicas were idle.
 func (p *Planner) shareBacklogs() {
 	for _, n := range p.nodes.all {
+		if !p.mayGoOn() {
+			return
+		}
 		queue := n.copyQueue
 		if first, ok := queue.Min(); !ok || !first.need.Reason.Cause.urgent() {
 			continue

@@ -112,6 +112,8 @@ type rule struct {
 	// leastPenalty is the penalty of the best placement that the present nodes allow. A range that
 	// has reached it needs no search for a better one.
 	leastPenalty int
+	// openDomains is as of the last change among the nodes. See Planner.openDomains.
+	openDomains []*node
 }
 
 // ruleSet is valid Rules, sorted for searching: the default, and then the overrides by key.

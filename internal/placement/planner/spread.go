@@ -84,7 +84,35 @@ func (p *Planner) surveyRules() {
 		if r.leastPenalty < was {
 			p.nodes.reviewAllRanges()
 		}
+		r.openDomains = p.openDomains(r)
 	}
+}
+
+// openDomains returns a node from each domain, at the level of a rule's Spread, that may have a
+// target for the rule. It stops at more than any range can occupy.
+func (p *Planner) openDomains(r *rule) (open []*node) {
+	for _, n := range p.nodes.all {
+		if r.level < 0 || len(open) > rangemap.MaxReplicas {
+			break
+		}
+		mayBeTarget := (n.fit() || n.sick() || n.trouble == Unheard) && r.allows(n)
+		if mayBeTarget && !n.sharesWithAny(r.level, open) {
+			open = append(open, n)
+		}
+	}
+	return open
+}
+
+func (n *node) sharesWithAny(level int, others []*node) bool {
+	return slices.ContainsFunc(others, func(other *node) bool { return n.shares(level, other) })
+}
+
+// lacksDomain says that the rule's Spread leaves no place for the new replica. That is so for every
+// range when one zone of three is dead, and none of them then needs a search of all nodes.
+func (v *vacancy) lacksDomain() bool {
+	return v.rule.level >= 0 && !slices.ContainsFunc(v.rule.openDomains, func(n *node) bool {
+		return !n.sharesWithAny(v.rule.level, v.staying)
+	})
 }
 
 // eligibleNodes lists the nodes that a rule allows, and that are present and are not leaving.

@@ -121,6 +121,9 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 // settling for a worse node would mean copying the range a second time later. exists is false if
 // there is no node to wait for.
 func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
+	if v.lacksDomain() {
+		return nil, false
+	}
 	source := p.node(v.Leader)
 	bestScore := math.MaxInt
 	lacksPreferred := !slices.ContainsFunc(v.staying, v.rule.prefers)

@@ -30,6 +30,10 @@ type task struct {
 	// taskTable.counts sums them, so they may change only while the task is in no queue.
 	queue    *taskQueue
 	queuedAt time.Duration
+	// number is taskTable.added as of when the task was queued.
+	number uint64
+	// alike is the set in taskTable.byState that has the task.
+	alike *btree.Set[rangemap.RangeID]
 	// wakeAt is when a parked task is reviewed again.
 	wakeAt time.Duration
 	// priority is the index of the need's cause in priorityOrder, or -1 if it is not listed there.
@@ -65,26 +69,59 @@ func compareUrgency(a, b *task) int {
 	return cmp.Compare(a.priority, b.priority)
 }
 
-// taskTable has every task. Each is in exactly one queue: either parked, or one of the two queues
-// of the node that leads its range. To change a task, remove it, change it, and enqueue it again.
+// taskTable has every task. Each is in exactly one queue: moving, held, or one of the two queues of
+// the node that leads its range. To change a task, remove it, change it, and enqueue it again.
+//
+// After the loss of a zone every range has a task, so nothing may visit them all at once.
 type taskTable struct {
 	byRange map[rangemap.RangeID]*task
-	// parked has the tasks that wait for a time and not for their turn: those with a move under
-	// way, and those whose need is on hold.
-	parked *taskQueue
-	counts counts
+	// The parked tasks wait for a time and not for their turn. Those in moving have a move under
+	// way, and those in held a need that is on hold.
+	moving, held *taskQueue
+	waking       waking
+	counts       counts
+	// added counts the calls of add.
+	added uint64
+	// byState has the tasks' ranges, for Explain.
+	byState map[taskState]*btree.Set[rangemap.RangeID]
+}
+
+// taskState is all of a task that decides the cause for which it moves or waits.
+type taskState struct {
+	cause                 Cause
+	isMoving, isRequested bool
+}
+
+func (t *task) state() taskState {
+	if t.move != nil {
+		return taskState{cause: t.move.Reason.Cause, isMoving: true}
+	}
+	return taskState{cause: t.need.hold.Cause, isRequested: t.request != nil}
 }
 
 func newTaskTable() taskTable {
-	return taskTable{byRange: map[rangemap.RangeID]*task{}, parked: newTaskQueue(wakesBefore)}
+	return taskTable{
+		byRange: map[rangemap.RangeID]*task{},
+		moving:  newTaskQueue(wakesBefore),
+		held:    newTaskQueue(wakesBefore),
+		byState: map[taskState]*btree.Set[rangemap.RangeID]{},
+	}
 }
 
 func (tt *taskTable) add(t *task, queue *taskQueue) {
 	assert(t.queue == nil, "a task was put into two queues")
+	tt.added++
+	t.number = tt.added
 	t.queue = queue
 	queue.Set(t)
 	tt.byRange[t.id] = t
 	tt.counts.add(t, +1)
+	state := t.state()
+	if tt.byState[state] == nil {
+		tt.byState[state] = new(btree.Set[rangemap.RangeID])
+	}
+	t.alike = tt.byState[state]
+	t.alike.Insert(t.id)
 }
 
 // remove does nothing if the task is not in the table.
@@ -96,17 +133,79 @@ func (tt *taskTable) remove(t *task) {
 	t.queue = nil
 	delete(tt.byRange, t.id)
 	tt.counts.add(t, -1)
+	t.alike.Delete(t.id)
+}
+
+// firstDue returns the parked task whose timer ran out first, or nil if none has.
+func firstDue(now time.Duration, queues ...*taskQueue) (first *task) {
+	for _, queue := range queues {
+		t, ok := queue.Min()
+		if ok && t.wakeAt <= now && (first == nil || wakesBefore(t, first)) {
+			first = t
+		}
+	}
+	return first
+}
+
+// wakeStride is how many held tasks are made due at a time. That takes about 2 ms.
+const wakeStride = 2048
+
+// waking is a pass over the held tasks that makes each of them due.
+type waking struct {
+	// next has the place in the queue from which the pass goes on. It is nil between passes.
+	next *task
+	// A task whose number is above through has been reviewed since the last call of wakeParked.
+	through uint64
+	// mustRepeat says that this call came during the pass, and so another pass must follow.
+	mustRepeat bool
 }
 
 // wakeParked makes every parked task due for review, except those that are backing off after a
-// stuck move.
+// stuck move. If many are held, it leaves most of them to continueWaking.
 func (tt *taskTable) wakeParked(now time.Duration) {
-	tasks := tt.parked.Items()
-	tt.parked.Clear()
-	for _, t := range tasks {
-		if t.need.hold.Cause != Stuck {
-			t.wakeAt = min(t.wakeAt, now)
+	makeDue(tt.moving, tt.moving.Items(), now)
+	w := &tt.waking
+	w.through = tt.added
+	w.mustRepeat = w.next != nil
+	if w.next == nil {
+		w.next = &task{wakeAt: now}
+		tt.continueWaking(now)
+	}
+}
+
+// continueWaking takes the pass one stride further. It returns false if none is under way.
+func (tt *taskTable) continueWaking(now time.Duration) bool {
+	w := &tt.waking
+	from := w.next
+	if from == nil {
+		return false
+	}
+	w.next = nil
+	var unreviewed []*task
+	left := wakeStride
+	tt.held.Ascend(from, func(t *task) bool {
+		if left == 0 {
+			w.next = &task{wakeAt: t.wakeAt, id: t.id}
+		} else if t.number <= w.through {
+			unreviewed = append(unreviewed, t)
 		}
-		tt.parked.Set(t)
+		left--
+		return w.next == nil
+	})
+	makeDue(tt.held, unreviewed, now)
+	if w.next == nil && w.mustRepeat {
+		w.mustRepeat = false
+		w.next = &task{wakeAt: now}
+	}
+	return true
+}
+
+func makeDue(queue *taskQueue, tasks []*task, now time.Duration) {
+	for _, t := range tasks {
+		if t.need.hold.Cause != Stuck && t.wakeAt > now {
+			queue.Delete(t)
+			t.wakeAt = now
+			queue.Set(t)
+		}
 	}
 }

@@ -1,0 +1,36 @@
+package planner
+
+// A round's work is bounded, but after the loss of a zone it still takes tens of milliseconds, and
+// heartbeats and reports need the same lock. So the caller may interrupt it at the places that call
+// mayPause. No Range or task is held across such a call, since anything can change during it.
+
+// A Pacer divides a round into slices.
+type Pacer interface {
+	// IsSliceOver is asked after each few microseconds of work.
+	IsSliceOver() bool
+	// Pause takes the slice's steps. It may release the lock, and must have it again to return.
+	Pause(steps []Step)
+}
+
+// mayPause reports whether it has paused.
+func (p *Planner) mayPause() bool {
+	if p.pacer == nil || !p.pacer.IsSliceOver() {
+		return false
+	}
+	p.pacer.Pause(p.takeSteps())
+	if p.hasNewNodes() {
+		p.survey()
+	}
+	return true
+}
+
+// mayGoOn is mayPause for optional moves. It is false if an operator has paused the planner since.
+func (p *Planner) mayGoOn() bool { return !p.mayPause() || p.globalHold().Cause == "" }
+
+func (p *Planner) hasNewNodes() bool { return len(p.nodes.all) != len(p.ranges.Nodes()) }
+
+func (p *Planner) takeSteps() []Step {
+	steps := p.steps
+	p.steps = nil
+	return steps
+}

@@ -1,0 +1,172 @@
+package planner
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// zones is a cluster of three zones, with one replica of each range in each. The nodes of the third
+// lead nothing, and send no heartbeat after the first round.
+type zones struct {
+	*Planner
+	tb            testing.TB
+	nodeCount     int
+	rangeCount    int
+	clock         time.Duration
+	thirdZoneRuns bool
+}
+
+func newZones(tb testing.TB, nodeCount, rangeCount int, spread string) *zones {
+	policy := DefaultPolicy()
+	policy.Rules[0].Spread = spread
+	z := &zones{Planner: New(rangemap.New(), policy, 1), tb: tb, rangeCount: rangeCount}
+	for range nodeCount / 3 * 3 {
+		z.addNode()
+	}
+	for i := range rangeCount {
+		z.report(i, i%(nodeCount/3), 1)
+	}
+	z.thirdZoneRuns = true
+	for z.ranges.Backlog() > 0 || z.clock < time.Second {
+		z.run(100*time.Millisecond, nil)
+	}
+	z.thirdZoneRuns = false
+	return z
+}
+
+func (z *zones) addNode() {
+	labels := map[string]string{
+		"zone": fmt.Sprint(z.nodeCount % 3), "rack": fmt.Sprint(z.nodeCount / 60),
+	}
+	z.nodeCount++
+	id := rangemap.NodeID(z.nodeCount)
+	z.ranges.PutNode(rangemap.NodeRecord{ID: id, Labels: labels, State: rangemap.Serving}, z.clock)
+}
+
+// report puts range i on the three nodes of a row.
+func (z *zones) report(i, row int, confVer uint64) {
+	bound := func(i int) []byte {
+		if i%z.rangeCount == 0 {
+			return nil
+		}
+		return binary.BigEndian.AppendUint32(nil, uint32(i))
+	}
+	r := rangemap.Range{
+		ID: rangemap.RangeID(i + 1), Start: bound(i), End: bound(i + 1), Bytes: 90e6, Fresh: true,
+		Epoch: rangemap.Epoch{Version: 1, ConfVer: confVer}, Leader: rangemap.NodeID(3*row + 1),
+	}
+	for zone := range rangemap.NodeID(3) {
+		node := r.Leader + zone
+		r.Replicas = append(r.Replicas, rangemap.Replica{ID: uint64(node), Node: node})
+	}
+	if err := z.ranges.Report(r); err != nil {
+		z.tb.Fatal(err)
+	}
+}
+
+func (z *zones) run(span time.Duration, pacer Pacer) {
+	for end := z.clock + span; z.clock < end; z.clock += 100 * time.Millisecond {
+		for _, n := range z.ranges.Nodes() {
+			if z.thirdZoneRuns || n.ID%3 != 0 {
+				stats := rangemap.NodeStats{CapacityBytes: 1 << 43, Inherited: []rangemap.Copy{}}
+				_ = z.ranges.Heartbeat(n.ID, stats, true, z.clock) // The node is known.
+			}
+		}
+		if timer, isTimed := pacer.(*sliceTimer); isTimed {
+			timer.time(func() { z.PlanInSlices(z.clock, pacer) })
+		} else {
+			z.PlanInSlices(z.clock, pacer)
+		}
+	}
+}
+
+// endWaits makes every repair due, which only waking the held tasks can show.
+func (z *zones) endWaits() {
+	policy := z.Policy()
+	policy.Settings.RepairWait = 10 * time.Second
+	policy.Settings.RackWait = 10 * time.Second
+	z.SetPolicy(policy)
+}
+
+// meddler pauses at every chance.
+type meddler func()
+
+func (meddler) IsSliceOver() bool { return true }
+func (m meddler) Pause([]Step)    { m() }
+
+// During the pauses nodes join, ranges move to them, and the operator wakes all tasks again.
+func TestEveryRangeOfADeadZoneIsReviewedWhateverHappensInThePauses(t *testing.T) {
+	const ranges = 10 * wakeStride
+	z := newZones(t, 9, ranges, "zone")
+	pauses := 0
+	pacer := meddler(func() {
+		pauses++
+		if pauses%5000 == 0 && pauses < 10*ranges {
+			for range 3 {
+				z.addNode()
+			}
+		}
+		if pauses%71 == 0 || pauses%5000 == 0 {
+			z.report(pauses%ranges, z.nodeCount/3-1, uint64(pauses))
+		}
+	})
+	z.run(20*time.Second, pacer)
+	z.run(time.Second, nil)
+	if got := z.Progress().Waiting; got < ranges/2 {
+		t.Fatalf("only %d ranges wait for the zone, so this shows nothing", got)
+	}
+	z.endWaits()
+	z.run(20*time.Second, pacer)
+	z.run(20*time.Second, nil)
+	progress := z.Progress()
+	if progress.Waiting != 0 || progress.Degraded != ranges {
+		t.Errorf("not every range has been woken: %+v", progress)
+	}
+	if why := z.Explain()[0]; why.Cause != NoTarget || why.Ranges != progress.Blocked {
+		t.Errorf("%d ranges are blocked, and %d wait because %v", progress.Blocked, why.Ranges, why)
+	}
+}
+
+// sliceTimer measures the longest round, and the longest slice if those are to take 2 ms.
+type sliceTimer struct {
+	began                      time.Time
+	longestSlice, longestRound time.Duration
+}
+
+func (s *sliceTimer) IsSliceOver() bool { return time.Since(s.began) >= 2*time.Millisecond }
+
+func (s *sliceTimer) Pause([]Step) {
+	s.longestSlice = max(s.longestSlice, time.Since(s.began))
+	s.began = time.Now()
+}
+
+func (s *sliceTimer) time(round func()) {
+	began := time.Now()
+	s.began = began
+	round()
+	s.Pause(nil)
+	s.longestRound = max(s.longestRound, time.Since(began))
+}
+
+func BenchmarkADeadZone(b *testing.B) {
+	for _, size := range []struct{ nodes, ranges int }{{501, 4e6}, {1002, 2e6}} {
+		for _, spread := range []string{"zone", ""} {
+			b.Run(fmt.Sprintf("nodes=%d/spread=%s", size.nodes, spread), func(b *testing.B) {
+				var timer sliceTimer
+				for b.Loop() {
+					z := newZones(b, size.nodes, size.ranges, spread)
+					z.run(70*time.Second, &timer)
+					timer.time(z.endWaits)
+					z.run(70*time.Second, &timer)
+					timer.time(func() { z.Explain() })
+				}
+				b.ReportMetric(timer.longestSlice.Seconds()*1e3, "ms/longest-slice")
+				b.ReportMetric(timer.longestRound.Seconds()*1e3, "ms/longest-round")
+			})
+		}
+	}
+}
