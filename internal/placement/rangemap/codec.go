@@ -36,7 +36,10 @@ func (r *Range) Append(b []byte) []byte {
 // Decode calls visit with each range in a sequence of encoded ones. The range's slices are valid
 // only during that call.
 func Decode(encoded []byte, visit func(Range)) error {
-	d := decoder{rest: encoded}
+	return (&decoder{rest: encoded}).each(visit)
+}
+
+func (d *decoder) each(visit func(Range)) error {
 	var replicas [MaxReplicas]Replica
 	for len(d.rest) > 0 {
 		r := Range{

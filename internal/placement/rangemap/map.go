@@ -8,7 +8,7 @@ import (
 
 const (
 	slotsPerPage = 1 << 10
-	// maxRanges is eight times the 2 million that Meridian is designed for. Beyond it, reports of
+	// maxRanges is four times the 4 million that Meridian is designed for. Beyond it, reports of
 	// new ranges are rejected.
 	maxRanges = 16 << 20
 )

@@ -128,6 +128,9 @@ func (t *tiling) assign(p position, start, end []byte, slot slotID) (startAt, en
 func (t *tiling) insertGap(p position, key []byte, floor uint64) position {
 	if l := t.leaves[p.leaf]; len(l.tiles) == leafLen {
 		half := leafLen / 2
+		if p.leaf == len(t.leaves)-1 && p.index == leafLen-1 {
+			half = leafLen - max(leafLen/8, 1) // Keys come in order, so few will join the left part.
+		}
 		right := &leaf{
 			heads: make([]uint64, 0, leafLen),
 			tiles: append(make([]tile, 0, leafLen), l.tiles[half:]...),

@@ -170,14 +170,29 @@ func (c *Copy) Import(page []byte) (Head, error) { return c.importPage(page, fal
 // Load is Import for a page of this member's own file.
 func (c *Copy) Load(page []byte) (Head, error) { return c.importPage(page, true) }
 
-func (c *Copy) importPage(page []byte, saved bool) (Head, error) {
-	var head Head
+// LoadRoutes is Load for a page that has been taken apart.
+func (c *Copy) LoadRoutes(head Head, routes []byte) error { return c.learn(head, routes, true) }
+
+// SplitPage returns a page's head, and its routes as they are encoded.
+func SplitPage(page []byte) (head Head, routes []byte, _ error) {
 	line, routes, _ := bytes.Cut(page, []byte{'\n'})
 	if err := json.Unmarshal(line, &head); err != nil {
-		return head, fmt.Errorf("a page of routes has no valid head: %w", err)
+		return head, nil, fmt.Errorf("a page of routes has no valid head: %w", err)
 	}
+	return head, routes, nil
+}
+
+func (c *Copy) importPage(page []byte, saved bool) (Head, error) {
+	head, routes, err := SplitPage(page)
+	if err != nil {
+		return head, err
+	}
+	return head, c.learn(head, routes, saved)
+}
+
+func (c *Copy) learn(head Head, routes []byte, saved bool) error {
 	if head.Purge.Number < c.purge.Number {
-		return head, ErrBeforePurge
+		return ErrBeforePurge
 	}
 	c.Apply(head.Purge)
 	// Epochs do not order health and sizes, so a follower takes those from the sources that are
@@ -188,7 +203,7 @@ func (c *Copy) importPage(page []byte, saved bool) (Head, error) {
 	}
 	changes := rangemap.StampSpan{After: c.Map.Stamp()}
 	if err := rangemap.Decode(routes, learn); err != nil {
-		return head, err
+		return err
 	}
 	changes.Through = c.Map.Stamp()
 	c.noteOrigin(changes, Version{head.Next.Incarnation, head.End})
@@ -200,7 +215,7 @@ func (c *Copy) importPage(page []byte, saved bool) (Head, error) {
 	if !slices.Equal(before, c.coverage) {
 		c.revision++
 	}
-	return head, nil
+	return nil
 }
 
 // Apply carries out a purge that the log holds, unless this copy already has.

@@ -54,12 +54,20 @@ func (f *routeFile) header() []byte {
 	return fmt.Appendf(nil, "meridian routes, format 2, cluster %x\n", f.clusterID)
 }
 
+// isLarge says that the file probably has manyRanges.
+func (f *routeFile) isLarge() bool {
+	const routeBytes = 64
+	info, err := f.fs.Stat(f.path())
+	return err == nil && info.Size() >= manyRanges*routeBytes
+}
+
 // load learns the pages up to the first that is damaged.
-func (f *routeFile) load(learn func(page []byte) error) {
+func (f *routeFile) load(loader *bulkLoader) {
 	file, err := f.fs.Open(f.path())
 	if err == nil {
 		defer file.Close()
-		err = readPages(bufio.NewReader(file), f.header(), learn)
+		err = readPages(bufio.NewReader(file), f.header(), loader.add)
+		err = errors.Join(err, loader.flush())
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("some saved routes are unreadable; "+

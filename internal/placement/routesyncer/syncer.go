@@ -101,13 +101,15 @@ func (s *Syncer) Run(ctx context.Context) {
 		}
 	}
 	file := routeFile{fs: s.dialer.Machine.FS, dir: s.dir, clusterID: group.ClusterID}
-	file.load(func(page []byte) (err error) {
+	isLarge := file.isLarge()
+	s.update(func() { s.warming = isLarge })
+	file.load(newBulkLoader(func(head routesync.Head, routes []byte) (err error) {
 		s.withMap(func(m *rangemap.Map) {
-			_, err = s.copy.Load(page)
-			s.warming = m.Len() >= manyRanges
+			err = s.copy.LoadRoutes(head, routes)
+			s.warming = isLarge || m.Len() >= manyRanges
 		})
 		return err
-	})
+	}))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.saveLoop(ctx, &file) })

@@ -1,0 +1,63 @@
+package rangemap
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/meridian/client/keycodec"
+)
+
+// savedRoutes encodes ranges on 500 nodes in a random order, as a member's file has them.
+func savedRoutes(count int) (pieces [][]byte) {
+	var encoded []byte
+	bound := func(i int) []byte {
+		if i%count == 0 {
+			return nil
+		}
+		return keycodec.Encode(fmt.Appendf(nil, "k%08d", i))
+	}
+	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
+		r := Range{
+			ID: RangeID(4*i + 1000), Start: bound(i), End: bound(i + 1), Epoch: Epoch{2, 3},
+			Term: 6, Leader: NodeID(i%500 + 1), Bytes: 96e6,
+		}
+		for k := range 3 {
+			node := NodeID((i+k*7)%500 + 1)
+			r.Replicas = append(r.Replicas, Replica{ID: uint64(r.ID) + uint64(k) + 1, Node: node})
+		}
+		encoded = r.Append(encoded)
+		if len(encoded) > 2<<20 {
+			pieces = append(pieces, encoded)
+			encoded = nil
+		}
+	}
+	return append(pieces, encoded)
+}
+
+// A member sorts on several cores, and merges on another than the one that learns.
+func BenchmarkLoadFourMillion(b *testing.B) {
+	pieces := savedRoutes(4_000_000)
+	learn := func(b *testing.B) {
+		for b.Loop() {
+			m := New()
+			for _, piece := range pieces {
+				_ = Decode(piece, m.LearnLatest)
+			}
+		}
+	}
+	b.Run("as saved", learn)
+	b.Run("sort and merge", func(b *testing.B) {
+		saved := pieces
+		for b.Loop() {
+			var runs []*SortedRun
+			for _, piece := range saved {
+				run, _ := SortRoutes(piece)
+				runs = append(runs, run)
+			}
+			pieces = slices.Collect(MergeRuns(runs, 64<<10))
+		}
+	})
+	b.Run("sorted", learn)
+}

@@ -1,0 +1,102 @@
+package rangemap
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"iter"
+	"slices"
+)
+
+// Learning 4 million routes in a random order takes three times as long as in the order of their
+// keys, because every search of the tiling misses the processor's caches. This file is a merge sort
+// for encoded routes. Runs are small enough for those caches, and can be sorted in parallel.
+
+// SortedRun is some encoded routes in the order of their first keys. Equal ones keep their order.
+type SortedRun struct {
+	encoded []byte
+	routes  []encodedRoute
+	// rank breaks ties between runs.
+	rank int
+}
+
+// encodedRoute locates a route, and its first key, in a run's bytes.
+type encodedRoute struct{ whole, start span }
+
+func (s span) of(b []byte) []byte { return b[s.at : s.at+s.len] }
+
+// SortRoutes copies a sequence of encoded routes, of under 4 GiB, into a run.
+func SortRoutes(encoded []byte) (*SortedRun, error) {
+	var routes []encodedRoute
+	d := decoder{rest: encoded}
+	var at uint32
+	err := d.each(func(r Range) {
+		end := uint32(len(encoded) - len(d.rest))
+		start := span{uint32(cap(encoded) - cap(r.Start)), uint32(len(r.Start))}
+		routes = append(routes, encodedRoute{span{at, end - at}, start})
+		at = end
+	})
+	slices.SortFunc(routes, func(a, b encodedRoute) int {
+		if order := bytes.Compare(a.start.of(encoded), b.start.of(encoded)); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.whole.at, b.whole.at)
+	})
+	run := &SortedRun{encoded: make([]byte, 0, len(encoded)), routes: routes}
+	for i, r := range routes {
+		routes[i].whole.at = uint32(len(run.encoded))
+		routes[i].start.at = routes[i].whole.at + (r.start.at - r.whole.at)
+		run.encoded = append(run.encoded, r.whole.of(encoded)...)
+	}
+	return run, err
+}
+
+// MergeRuns uses the runs up, and yields their routes in order, about pieceBytes at a time. Of two
+// routes with the same first key, that of the earlier run comes first.
+func MergeRuns(runs []*SortedRun, pieceBytes int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var left runHeap
+		for i, run := range runs {
+			run.rank = i
+			if len(run.routes) > 0 {
+				heap.Push(&left, run)
+			}
+		}
+		for len(left) > 0 {
+			piece := make([]byte, 0, pieceBytes+pieceBytes/16)
+			for len(left) > 0 && len(piece) < pieceBytes {
+				run := left[0]
+				piece = append(piece, run.routes[0].whole.of(run.encoded)...)
+				run.routes = run.routes[1:]
+				if len(run.routes) == 0 {
+					heap.Pop(&left)
+				} else {
+					heap.Fix(&left, 0)
+				}
+			}
+			if !yield(piece) {
+				return
+			}
+		}
+	}
+}
+
+// runHeap is a heap.Interface of runs, by their next routes.
+type runHeap []*SortedRun
+
+func (h runHeap) Len() int      { return len(h) }
+func (h runHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *runHeap) Push(run any) { *h = append(*h, run.(*SortedRun)) }
+
+func (h runHeap) Less(i, j int) bool {
+	order := bytes.Compare(h[i].nextKey(), h[j].nextKey())
+	return order < 0 || (order == 0 && h[i].rank < h[j].rank)
+}
+
+func (h *runHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func (r *SortedRun) nextKey() []byte { return r.routes[0].start.of(r.encoded) }
