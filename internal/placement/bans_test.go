@@ -16,6 +16,8 @@ type revoker struct {
 	reads int
 }
 
+func (*revoker) Record(string) []byte { return nil }
+
 func (r *revoker) Records(string) map[string][]byte {
 	r.reads++
 	return map[string][]byte{"revoked/store/" + r.name: {1}}
