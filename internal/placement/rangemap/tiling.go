@@ -129,7 +129,7 @@ func (t *tiling) insertGap(p position, key []byte, floor uint64) position {
 	if l := t.leaves[p.leaf]; len(l.tiles) == leafLen {
 		half := leafLen / 2
 		if p.leaf == len(t.leaves)-1 && p.index == leafLen-1 {
-			half = leafLen - max(leafLen/8, 1) // Keys come in order, so few will join the left part.
+			half = leafLen - max(leafLen/8, 1) // Keys come in order, so few will go left.
 		}
 		right := &leaf{
 			heads: make([]uint64, 0, leafLen),
