@@ -10,12 +10,14 @@ import (
 	"github.com/ledgerline/meridian/client"
 )
 
-// These only decide when the coordinator is asked instead, and were not tuned.
+// These only decide when the coordinator is asked too, and were not tuned.
 const (
-	// patience is how long a request that has its own answer waits for the other replicas.
+	// patience is how long a request that has its own answer waits for the other replicas alone.
+	// It has none with a node that has owed an answer for longer than silence.
 	patience = 50 * time.Millisecond
-	// Nobody waits for a node that has owed an answer for longer than silence.
-	silence = 250 * time.Millisecond
+	silence  = 250 * time.Millisecond
+	// While the coordinator does not answer either, a failed check is repeated after repeatAfter.
+	repeatAfter = 250 * time.Millisecond
 	// askTimeout ends a question, so that the next one can find out whether its node is back.
 	askTimeout = 5 * time.Second
 )
@@ -61,17 +63,22 @@ func NewChecker(ask Ask) *Checker { return &Checker{ask: ask, queues: map[node]*
 
 // Check is the check of one request's route. It can be abandoned at any time.
 type Check struct {
-	// verdicts has room for that of each replica which was asked.
-	verdicts chan verdict
-	asked    int
-	needed   int
+	checker *Checker
+	route   *client.Route
+	called  client.Replica
+	// verdicts has room for that of each replica. Of the awaited ones, needed must yet agree.
+	verdicts        chan verdict
+	awaited, needed int
+	// prompt is how many were asked whose nodes have not fallen silent.
+	prompt int
 }
 
 // Begin asks all replicas of a route but the one to which the request goes. It does not wait.
-func (c *Checker) Begin(route *client.Route, called client.Replica) Check {
+func (c *Checker) Begin(route *client.Route, called client.Replica) *Check {
 	claim := Claim{route.Range, route.Epoch.Version, route.Epoch.ConfVer,
 		uint64(len(route.Replicas))}
-	check := Check{
+	check := &Check{
+		checker: c, route: route, called: called,
 		verdicts: make(chan verdict, len(route.Replicas)),
 		needed:   (len(route.Replicas) + 1) / 2,
 	}
@@ -79,27 +86,30 @@ func (c *Checker) Begin(route *client.Route, called client.Replica) Check {
 	defer c.mu.Unlock()
 	for _, other := range route.Replicas {
 		to := node{route.Cluster, other.Node, other.Addr}
-		if other != called && c.enqueue(to, claim, check.verdicts) {
-			check.asked++
+		if other != called {
+			c.enqueue(to, claim, check)
 		}
 	}
 	return check
 }
 
 // enqueue needs c.mu to be held.
-func (c *Checker) enqueue(to node, claim Claim, verdicts chan<- verdict) (isQueued bool) {
+func (c *Checker) enqueue(to node, claim Claim, check *Check) {
 	q := c.queues[to]
 	if q == nil {
 		q = &queue{askedAt: time.Now(), waiting: map[Claim][]chan<- verdict{}}
 		c.queues[to] = q
 		go c.drain(to, q)
 	}
-	if time.Since(q.askedAt) > silence || len(q.waiting) >= MaxClaims || q.count >= maxWaiting {
-		return false
+	if len(q.waiting) >= MaxClaims || q.count >= maxWaiting {
+		return
 	}
-	q.waiting[claim] = append(q.waiting[claim], verdicts)
+	q.waiting[claim] = append(q.waiting[claim], check.verdicts)
 	q.count++
-	return true
+	check.awaited++
+	if time.Since(q.askedAt) < silence {
+		check.prompt++
+	}
 }
 
 // drain asks a node one question after another, until no check waits for it.
@@ -136,18 +146,45 @@ func (c *Checker) take(to node, q *queue) map[Claim][]chan<- verdict {
 	return waiting
 }
 
-// Holds says whether the route is shown to have held at some moment since Begin. answeredBy is the
-// certificate name of the node that has answered the request. False proves nothing.
-func (c Check) Holds(answeredBy string) bool {
-	late := time.NewTimer(patience)
-	defer late.Stop()
-	for ; c.needed > 0 && c.asked >= c.needed; c.asked-- {
+// Await returns nil once the route is shown to have held at some moment since Begin. answeredBy is
+// the certificate name of the node that has answered the request.
+//
+// Unless the replicas agree promptly, it also runs askCoordinator, and returns its result if that
+// comes first. The replicas still count meanwhile, since the coordinator may be down.
+func (c *Check) Await(
+	ctx context.Context, answeredBy string, askCoordinator func(context.Context) error,
+) error {
+	briefly, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	if c.prompt >= c.needed && c.holds(briefly, answeredBy) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	coordinatorsWord := make(chan error, 1)
+	go func() {
+		coordinatorsWord <- askCoordinator(ctx)
+		cancel()
+	}()
+	for ; !c.holds(ctx, answeredBy); c = c.checker.Begin(c.route, c.called) {
+		select {
+		case err := <-coordinatorsWord:
+			return err
+		case <-time.After(repeatAfter):
+		}
+	}
+	return nil
+}
+
+// holds counts verdicts until enough have agreed, too few are left, or the context ends.
+func (c *Check) holds(ctx context.Context, answeredBy string) bool {
+	for ; c.needed > 0 && c.awaited >= c.needed; c.awaited-- {
 		select {
 		case v := <-c.verdicts:
 			if v.agrees && v.name != answeredBy {
 				c.needed--
 			}
-		case <-late.C:
+		case <-ctx.Done():
 			return false
 		}
 	}

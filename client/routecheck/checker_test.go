@@ -35,6 +35,38 @@ func askByAddr(ctx context.Context, addr string, _ Question) ([]byte, string, er
 	return nil, "", errors.New("down")
 }
 
+// holds has the coordinator deny the route, if it is asked.
+func holds(check *Check) bool {
+	deny := func(context.Context) error { return errors.New("it has moved") }
+	return check.Await(context.Background(), "thief", deny) == nil
+}
+
+func TestALateReplicaStillCountsWhileTheCoordinatorIsSilent(t *testing.T) {
+	for _, failures := range []int{0, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			ask := func(context.Context, string, Question) ([]byte, string, error) {
+				time.Sleep(2 * silence)
+				failures--
+				if failures >= 0 {
+					return nil, "", errors.New("down")
+				}
+				return []byte{Agreed}, "honest", nil
+			}
+			hang := func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			route := routeVia("honest")
+			check := NewChecker(ask).Begin(route, route.Replicas[0])
+			if err := check.Await(ctx, "thief", hang); err != nil {
+				t.Errorf("the request waited for the coordinator: %v", err)
+			}
+		})
+	}
+}
+
 func TestARouteHoldsOnlyIfNoMajorityCanHaveChangedIt(t *testing.T) {
 	for _, c := range []struct {
 		others []string
@@ -55,10 +87,10 @@ func TestARouteHoldsOnlyIfNoMajorityCanHaveChangedIt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			route := routeVia(c.others...)
 			check := NewChecker(askByAddr).Begin(route, route.Replicas[0])
-			if got := check.Holds("thief"); got != c.holds {
+			if got := holds(check); got != c.holds {
 				t.Errorf("beside %q, the route holds: %v", c.others, got)
 			}
-			time.Sleep(askTimeout)
+			time.Sleep(2 * askTimeout)
 		})
 	}
 }
@@ -78,18 +110,18 @@ func TestChecksShareTheNextQuestionAndNeverOneThatHasLeft(t *testing.T) {
 		route := routeVia("honest")
 		first := checker.Begin(route, route.Replicas[0])
 		synctest.Wait()
-		var later []Check
+		var later []*Check
 		for i := range 100 {
 			route.Range = uint64(i % 10)
 			later = append(later, checker.Begin(route, route.Replicas[0]))
 		}
 		for _, check := range later {
-			if check.Holds("thief") {
+			if holds(check) {
 				t.Error("an answer from before the check has counted")
 			}
 		}
-		if holds := first.Holds("thief"); !holds || questions != 2 {
-			t.Errorf("the first route holds: %v, after %d questions", holds, questions)
+		if held := holds(first); !held || questions != 2 {
+			t.Errorf("the first route holds: %v, after %d questions", held, questions)
 		}
 	})
 }
@@ -101,10 +133,10 @@ func TestASilentNodeIsNotWaitedFor(t *testing.T) {
 		checker.Begin(route, route.Replicas[0])
 		time.Sleep(2 * silence)
 		began := time.Now()
-		if checker.Begin(route, route.Replicas[0]).Holds("thief") || time.Since(began) > 0 {
+		if holds(checker.Begin(route, route.Replicas[0])) || time.Since(began) > 0 {
 			t.Errorf("the check took %v", time.Since(began))
 		}
-		time.Sleep(askTimeout)
+		time.Sleep(2 * askTimeout)
 	})
 }
 

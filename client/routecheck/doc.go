@@ -14,8 +14,8 @@
 // serve a read, so that neither an old disk nor a node that was given up can agree.
 //
 // The route holds once half of its replicas, rounded up, have agreed. Those that have the same
-// certificate name as the node which answered the request do not count. If too few agree, the
-// caller must ask the coordinator.
+// certificate name as the node which answered the request do not count. If too few agree in
+// time, the coordinator is asked as well.
 //
 // # Why the rule is safe
 //

@@ -27,10 +27,7 @@ func (t target) beginRouteCheck() (_ grpc.CallOption, finish func(context.Contex
 	check := t.db.routeChecker.Begin(t.route, t.replica)
 	server := new(peer.Peer)
 	return grpc.Peer(server), func(ctx context.Context) error {
-		if check.Holds(nameOf(server)) {
-			return nil
-		}
-		return t.checkWithCoordinator(ctx)
+		return check.Await(ctx, nameOf(server), t.checkWithCoordinator)
 	}
 }
 

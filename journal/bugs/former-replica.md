@@ -16,6 +16,9 @@ That is in the one function that calls nodes, so it covers reads, scans, prewrit
 other replicas are asked beside the request, and the coordinator only if too few of them agree. Nothing is stored, so a change of leader costs nothing.
 A node of 0.1.1 lacks the method, and counts as one that does not agree.
 
+The first version gave the replicas up after 50 ms, and then waited only for the coordinator. The promise check found that one late replica thus stopped
+reads for a whole outage of the members. Now whichever answers first counts, and the replicas are asked again.
+
 The other options were only weighed on paper.
 
 | option | objection |

@@ -1,12 +1,10 @@
 package txntest
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
@@ -82,12 +80,7 @@ func TestARouteIsCheckedWithoutTheCoordinatorOrWithoutOneReplica(t *testing.T) {
 	for _, member := range c.Members {
 		member.Freeze()
 	}
-	// A replica that is late on a crowded machine sends that one try to the coordinator.
-	labtest.Await(t, func() error {
-		brief, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		return second(db.Snapshot(now).Get(brief, key))
-	})
+	labtest.Must(t, second(db.Snapshot(now).Get(labtest.Context(t), key)))
 	for _, member := range c.Members {
 		member.Thaw()
 	}
