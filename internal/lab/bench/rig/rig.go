@@ -213,7 +213,7 @@ func (r *Rig) underLoad(
 	if r.Nodes != nil {
 		// The storage nodes live in this process, and all report to each new leader at once. Keep
 		// some cores for them, so that they do not delay the gateways.
-		plan.SpareCores = max(plan.SpareCores, runtime.GOMAXPROCS(0)/11)
+		plan.SpareCores = max(plan.SpareCores, runtime.GOMAXPROCS(0)/11, 1)
 		if plan.RouteRate > 0 {
 			plan.Routes = r.Nodes.Layout
 		}
