@@ -268,16 +268,20 @@ func TestAPassedTimestampExposesAMachineServedFromThePast(t *testing.T) {
 
 func TestSharesAddUpToThePlan(t *testing.T) {
 	plan := Plan{Gateways: 2500, Rate: 1.5e6, Skew: 1}
+	ratesOf := func(worker int) []float64 {
+		rates, _ := share{Plan: plan, Index: worker, Of: 21}.gateways()
+		return rates
+	}
 	var gateways int
 	var total float64
 	for i := range 21 {
-		for _, rate := range (share{Plan: plan, Index: i, Of: 21}).rates() {
+		for _, rate := range ratesOf(i) {
 			gateways = gateways + 1
 			total = total + rate
 		}
 	}
-	first := share{Plan: plan, Index: 0, Of: 21}.rates()[0]
-	second := share{Plan: plan, Index: 1, Of: 21}.rates()[0]
+	first := ratesOf(0)[0]
+	second := ratesOf(1)[0]
 	if gateways != plan.Gateways || math.Abs(total-plan.Rate) > 1 || math.Abs(first-2*second) > 1 {
 		t.Fatalf("%d gateways, %f a second, the hottest %f and %f", gateways, total, first, second)
 	}

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/bench/reports"
@@ -133,27 +134,38 @@ type share struct {
 	Cores []int
 }
 
-// rates returns the requests a second of each of the share's gateways. Gateways are assigned to
-// workers round-robin, so that the busiest ones go to different workers.
-func (s share) rates() []float64 {
-	var rates []float64
+// gateways returns the requests a second of each of the share's gateways, in falling order, and how
+// many of them are in the busier half of all gateways.
+//
+// Each gateway in turn goes to the worker that has the least work so far. By Zipf's law the first
+// of 10,000 has a tenth of all requests, so with equal numbers its worker would decide the p99.
+func (s share) gateways() (rates []float64, busy int) {
+	const (
+		// A message costs a worker about 14 µs and a request about 1 µs. At the peak, pacing
+		// holds a gateway to a few hundred messages a second.
+		messageCost     = 14
+		maxMessagesPerS = 300
+	)
+	weight := func(n int) float64 { return math.Pow(float64(n+1), -s.Plan.Skew) }
 	var total float64
 	for n := range s.Plan.Gateways {
-		weight := math.Pow(float64(n+1), -s.Plan.Skew)
-		total += weight
-		if n%s.Of == s.Index {
-			rates = append(rates, weight)
+		total += weight(n)
+	}
+	work := make([]float64, s.Of)
+	for n := range s.Plan.Gateways {
+		rate := weight(n) * s.Plan.Rate / total
+		worker := slices.Index(work, slices.Min(work))
+		work[worker] += rate + messageCost*min(rate, maxMessagesPerS)
+		if worker != s.Index {
+			continue
+		}
+		rates = append(rates, rate)
+		if n < s.Plan.Gateways/2 {
+			busy++
 		}
 	}
-	for i := range rates {
-		rates[i] *= s.Plan.Rate / total
-	}
-	return rates
+	return rates, busy
 }
-
-// firstQuiet is the index, among the share's gateways, of the first that is in the quieter half of
-// all gateways. They are in order of falling rate.
-func (s share) firstQuiet() int { return (s.Plan.Gateways/2 - s.Index + s.Of - 1) / s.Of }
 
 // length is how long requests keep falling due, rounded up to whole ticks.
 func (p Plan) length() time.Duration {

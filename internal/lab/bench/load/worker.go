@@ -39,6 +39,7 @@ type worker struct {
 	share  share
 	dial   dialFunc
 	orders <-chan Order
+	rates  []float64 // The requests a second of each gateway.
 	// firstQuiet is the index of the first gateway whose waits count as QuietWaits.
 	firstQuiet int32
 	// life ends at close, which waits for the lookups and restarts in background.
@@ -95,15 +96,17 @@ const (
 
 // connect gives each of the share's gateways its client.
 func connect(ctx context.Context, s share, h *highest) (*worker, error) {
+	rates, busy := s.gateways()
 	w := &worker{
-		share:    s,
-		gateways: make([]gateway, len(s.rates())),
-		highest:  h,
-		current:  new(tick).reset(),
-		spare:    make(chan *tick, 2),
-		alarms:   stock.Alarms(),
+		rates:      rates,
+		firstQuiet: int32(busy),
+		share:      s,
+		gateways:   make([]gateway, len(rates)),
+		highest:    h,
+		current:    new(tick).reset(),
+		spare:      make(chan *tick, 2),
+		alarms:     stock.Alarms(),
 	}
-	w.firstQuiet = int32(s.firstQuiet())
 	w.dial = s.Plan.dial
 	if w.dial == nil {
 		var err error
@@ -157,7 +160,7 @@ func (w *worker) run(ctx context.Context, start time.Time, emit func(*tick)) err
 
 	w.scheduleMu.Lock()
 	defer w.scheduleMu.Unlock()
-	w.schedule = newSchedule(w.share.rates(), max(-WarmUp, time.Since(w.start)))
+	w.schedule = newSchedule(w.rates, max(-WarmUp, time.Since(w.start)))
 	w.end = w.share.Plan.length()
 	w.schedule.burst = w.share.Plan.Burst
 	defer func() { w.schedule = nil }()
