@@ -61,8 +61,15 @@ func makeCollectionsRare() (ballast []byte) {
 	heapBytes := min(1<<30, uint64(info.Totalram)*uint64(info.Unit)/4/uint64(runtime.NumCPU()))
 	debug.SetGCPercent(100 * (growth - 1))
 	ballast = make([]byte, heapBytes/growth)
+	useHugePages(heapBytes)
 	runtime.GC()
 	return ballast
+}
+
+// useHugePages marks the memory that the heap will grow into next, once a collection has freed it.
+// Each message touches another gateway's state, which with small pages misses the TLB every time.
+func useHugePages(bytes uint64) {
+	_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // Without them it is only slower.
 }
 
 // work leaves the gateways open unless closesGateways is set. A process that is about to exit would
@@ -107,6 +114,8 @@ func work(in io.Reader, out io.Writer, shared *highest, dial dialFunc, closesGat
 		defer w.close()
 	}
 	w.orders = orders
+	// The run then reuses the memory of the handshakes, and need not touch new pages.
+	runtime.GC()
 	if err := reports.Encode(&tick{}); err != nil {
 		return err
 	}
