@@ -28,6 +28,9 @@ type root struct {
 type benchCmd struct {
 	All benchAllCmd `cmd:"" help:"Measure gateways, routes and storage nodes at once, through events."`
 
+	Calls  benchCallsCmd  `cmd:"" help:"Time each thing that a user calls, one call at a time."`
+	Caller benchCallerCmd `cmd:"" help:"Time callers that block on timestamps in a busy gateway."`
+
 	Bank benchBankCmd `cmd:"" help:"Move money between accounts, and check the balances."`
 
 	Reports benchReportsCmd `cmd:"" help:"Have made-up storage nodes report all ranges at once."`

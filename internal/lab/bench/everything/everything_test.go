@@ -1,0 +1,50 @@
+package everything
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+)
+
+func TestTheCommandPlaysEventsOnARealGroup(t *testing.T) {
+	out, err := labtest.Run(t, "bench", "all", "--gateways", "10", "--rate", "500",
+		"--route-rate", "50", "--stores", "7", "--ranges", "300", "--duration", "2s",
+		"--hold", "1s", "--patience", "2m", "--events", "fleet-start,failover,dead-zone", "--json")
+	labtest.Must(t, err)
+	var report Report
+	labtest.Must(t, json.Unmarshal([]byte(out), &report))
+	if len(report.Rows) != 4 || report.Answered == 0 {
+		t.Fatalf("not everything was measured: %s", out)
+	}
+	var routesPerS float64
+	for _, row := range report.Rows[1:] {
+		routesPerS += row.RoutesPerS
+		if len(row.Figures) == 0 || (row.Event == "failover" && row.Elections == 0) {
+			t.Errorf("the event left no trace: %v", row)
+		}
+	}
+	if routesPerS == 0 || report.Rows[0].Servers[0].MemoryBytes == 0 {
+		t.Errorf("routes or memory were not measured: %s", out)
+	}
+}
+
+func TestAStormCountsWrongRoutesApart(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	answers := []error{nil, errWrongRoute, nil}
+	locate := func(context.Context, int) (uint64, error) {
+		err := answers[0]
+		answers = answers[1:]
+		if len(answers) == 0 {
+			cancel()
+		}
+		return 1, err
+	}
+	var tally stormTally
+	tally.keepAsking(ctx, caller{locate: locate}, 1)
+	if tally.right.Load() != 2 || tally.wrong.Load() != 1 {
+		t.Fatalf("%d right and %d wrong", tally.right.Load(), tally.wrong.Load())
+	}
+}
