@@ -53,7 +53,7 @@ func (l *Leader) probe(ctx context.Context, j Joiner) (found probes) {
 		for _, node := range l.nodes {
 			r := node.record
 			if r.ID != j.ID {
-				contested = contested || (r.Addr == j.Addr && !r.gone())
+				contested = contested || r.holds(j.Addr)
 				continue
 			}
 			found.incumbent = r.Incarnations.Incarnation

@@ -1,0 +1,25 @@
+package placement
+
+import (
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// Containers and DHCP clients can come back, with their own disks, at each other's addresses. A
+// known node that answers at the address of a silent one therefore takes it over. That is no sign
+// that the silent node's disk is lost, so its record is only marked: it keeps its replicas and its
+// votes, and whatever needs its word goes on waiting for it. Until it registers again, callers that
+// look for it at that address are refused, since every request names its node.
+
+// holds says whether an address is this node's.
+func (r nodeRecord) holds(addr string) bool { return r.Addr == addr && !r.AddrTaken && !r.gone() }
+
+// bringsItsDisk says that j has run as this node before.
+func (t nodeTable) bringsItsDisk(j Joiner) bool { return t[j.ID] != nil && j.mayHoldKeys() }
+
+// standsInFor says whether j, on an empty disk, replaces the holder of its address. A new node goes
+// by the list of nodes, and so may name one from which the holder has taken that address.
+func (t nodeTable) standsInFor(j Joiner, holder rangemap.NodeID) bool {
+	named := t[rangemap.NodeID(j.Replaces)]
+	namesFormerHolder := named != nil && named.record.AddrTaken && named.record.Addr == j.Addr
+	return uint64(holder) == j.Replaces || (namesFormerHolder && t[j.ID] == nil)
+}
