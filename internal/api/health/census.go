@@ -49,6 +49,8 @@ type Census struct {
 	Waits []NodeWait `json:"waits"`
 	// Apart are the nodes that reach the coordinator, but that one of their peers does not hear.
 	Apart []rangemap.NodeID `json:"apart,omitempty"`
+	// Unreachable has the address of each node that is heard, but does not answer there.
+	Unreachable map[rangemap.NodeID]string `json:"unreachable,omitempty"`
 	// Refused says, for each node, why another process was recently denied its ID or address.
 	Refused map[rangemap.NodeID]string `json:"refused,omitempty"`
 	// Banned has the nodes that some other says a rebuild gave up, though the log does not.
@@ -123,6 +125,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.RefusedGateway = leader.RefusedGateway()
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
+	c.Unreachable = ch.addresses.unreachable()
 	err = ch.recount(ctx, leader, nodes, began)
 	ch.findExpiring(&c, records, nodes)
 	c.Safety = ch.lastSafety.Safety

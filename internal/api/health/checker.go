@@ -26,6 +26,7 @@ type Checker struct {
 	keptFromRelays func() int
 	lastSafety     safetyCache
 	certificates   certificateCache
+	addresses      addressBook
 }
 
 // NewChecker returns a member's Checker. keptFromRelays supplies Status.KeptFromRelays.
