@@ -10,13 +10,16 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/words"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
 type backupCmd struct {
 	File string `arg:"" help:"Where to write the backup."`
+	Data string `placeholder:"DIR" help:"Read a stopped member's directory, and call nobody."`
 	operatorFlags
 	yesFlag
 }
@@ -24,7 +27,7 @@ type backupCmd struct {
 func (backupCmd) Help() string {
 	return `A backup holds the list of members and storage nodes, the rules and settings, and how far
 timestamps and IDs had got. It holds no ranges and no data: those stay on the storage nodes.
-'meridian restore' reads it.
+'meridian restore' reads it. If no member can start, as when all have new addresses, use --data.
 
     meridian backup /backups/meridian-$(date +%F)`
 }
@@ -36,14 +39,30 @@ type backupSummary struct {
 	Nodes   int       `json:"nodes"`
 }
 
-func (c backupCmd) Run(ctx context.Context) error {
+// AfterApply makes the API's client only if it is needed.
+func (c *backupCmd) AfterApply(m *machine.Machine) error {
+	if c.Data != "" {
+		return nil
+	}
+	return c.operatorFlags.AfterApply(m)
+}
+
+func (c backupCmd) read(ctx context.Context, m *machine.Machine) (s leadership.State, err error) {
+	if c.Data != "" {
+		return member.StoredState(m, c.Data)
+	}
+	err = c.api.Post(ctx, "/api/backup", nil, &s)
+	return s, err
+}
+
+func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 	if _, err := os.Stat(c.File); err == nil {
 		if err := c.confirm(ctx, "%s exists. Replace it?", c.File); err != nil {
 			return err
 		}
 	}
-	var state leadership.State
-	if err := c.api.Post(ctx, "/api/backup", nil, &state); err != nil {
+	state, err := c.read(ctx, m)
+	if err != nil {
 		return err
 	}
 	// The file is written from what this program has decoded, so it must have understood it all.

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"slices"
@@ -153,7 +155,7 @@ func halfDone(cause error, state string) error {
 
 func parseMember(text string) (leadership.Member, error) {
 	members, err := leadership.ParseMembers(text)
-	if err != nil {
+	if err := cmp.Or(err, CheckReachable(members)); err != nil {
 		return leadership.Member{}, BadInput(err)
 	}
 	if len(members) > 1 {
@@ -285,4 +287,15 @@ func serveCommand(m leadership.Member, dir string, peers leadership.Members, sec
 		command += " --insecure"
 	}
 	return command
+}
+
+// CheckReachable refuses a wildcard as a member's address, which clients and peers would dial.
+func CheckReachable(members leadership.Members) error {
+	for _, m := range members {
+		if host, _, _ := net.SplitHostPort(m.Addr); net.ParseIP(host).IsUnspecified() {
+			return fmt.Errorf("others cannot reach member %s at %s, and its address is for good: "+
+				"give a name or an IP address of its machine", m.Name, m.Addr)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -127,7 +128,7 @@ func (c restoreCmd) check(
 	peers = backup.Members.Intended()
 	if c.Peers != "" {
 		peers, err = leadership.ParseMembers(c.Peers)
-		if err != nil {
+		if err := cmp.Or(err, CheckReachable(peers)); err != nil {
 			return backup, nil, fmt.Errorf("--peers: %w", err)
 		}
 	}

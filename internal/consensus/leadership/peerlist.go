@@ -39,7 +39,9 @@ func checkAddrs(peers Members, state State) error {
 	for _, m := range peers {
 		addr, known := state.formerAddr(m.Name)
 		if known && addr != m.Addr {
-			return errListsDisagree(peers.String(), state)
+			return fmt.Errorf("%w; if most members have new addresses for good, "+
+				"begin with `meridian backup --data`, as docs/recovery.md says",
+				errListsDisagree(peers.String(), state))
 		}
 	}
 	return nil

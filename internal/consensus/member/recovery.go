@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -57,6 +58,29 @@ func CheckEmpty(m *machine.Machine, dir string) error {
 		}
 	}
 	return nil
+}
+
+// StoredState returns the state at the end of the log in a member's directory, and changes nothing
+// there. Its last entries may never have been committed, and the disk may be old. A restore allows
+// for both, as a recovery does with a survivor's log.
+func StoredState(m *machine.Machine, dir string) (leadership.State, error) {
+	file, err := m.FS.Open(m.FS.PathJoin(dir, logFile))
+	var data []byte
+	if err == nil {
+		defer file.Close()
+		data, err = io.ReadAll(file)
+	}
+	if err != nil {
+		return leadership.State{}, fmt.Errorf("no member's log can be read (%w): check --data", err)
+	}
+	first, err := parseLog(data)
+	if err == nil && first.Log.Empty() {
+		err = errors.New("has never joined a cluster: use another member's")
+	}
+	if err != nil {
+		return leadership.State{}, fmt.Errorf("data directory %s %w", dir, err)
+	}
+	return first.Log.Last(), nil
 }
 
 // Restore writes a founding log with this state into an empty directory. A group forms from it once
