@@ -216,6 +216,9 @@ func (c *Client) noteFailure(addr string, failure error) {
 		return // Dial has succeeded.
 	default:
 	}
+	if revoked.IsOwnCertificateRefused(failure) {
+		failure = fmt.Errorf("%w: %w", failure, revoked.ErrOwnCertificate)
+	}
 	// A disagreement about TLS says more than that another address is down, so it is kept.
 	// So is the lack of a second word.
 	kept := c.links.lastFailure

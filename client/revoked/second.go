@@ -51,11 +51,11 @@ func mayEndorse(signer, member *x509.Certificate) bool {
 	return hasDisk && entriesOf(signer).holder != entriesOf(member).holder
 }
 
-// CheckSecond returns ErrNoSecond until the process has a second word, or a cluster on its disk.
+// CheckSecond returns an error until the process has a second word, or a cluster on its disk.
 // It returns ErrLapsed while that word is too old.
 func (w *Watcher) CheckSecond() error {
 	if w.awaitsFirstWord() {
-		return ErrNoSecond
+		return w.whyNoWord()
 	}
 	if w.HasLapsed() {
 		return ErrLapsed
@@ -77,7 +77,7 @@ func (w *Watcher) AwaitSecond(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	if w.awaitsFirstWord() {
-		return ErrNoSecond
+		return w.whyNoWord()
 	}
 	return nil
 }

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"syscall"
 
+	"github.com/ledgerline/meridian/client/revoked"
 	"github.com/ledgerline/meridian/internal/port"
 )
 
@@ -78,6 +80,10 @@ func Unanswered(method, addr string, err error) error {
 			Status: http.StatusBadGateway, Code: CodeNotBegun, cause: err,
 			Message: "nothing listens on " + addr,
 		}
+	case revoked.IsOwnCertificateRefused(err):
+		err = fmt.Errorf("%w: %w", err, revoked.ErrOwnCertificate)
+	case errors.As(err, new(*net.DNSError)):
+		// Its own words name the cause, even if it is a timeout.
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		err = errors.New("gave up waiting")
 	}
