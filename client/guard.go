@@ -74,6 +74,9 @@ type guardedConn struct {
 	expiry *time.Timer
 }
 
+// NetConn lets a caller reach the socket.
+func (c *guardedConn) NetConn() net.Conn { return c.Conn }
+
 func newGuard(
 	life context.Context, seeds revoked.Seeds, home revoked.Home, config *tls.Config,
 ) *guard {

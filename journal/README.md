@@ -51,6 +51,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [lagging-leaders](lagging-leaders.md) | How a leader behind a full link is replaced, and what noisy members, blocked UDP and zones needed. |
 | [trial-calls](trial-calls.md) | How a leader that is heard, but cannot be called, loses the lead. |
 | [dialling-by-name](dialling-by-name.md) | Why no reconnection waits for DNS. |
+| [operating-assumptions](operating-assumptions.md) | What the servers assume of their hosts and libraries. |
 | [forwarding](forwarding.md) | How routes, IDs and heartbeats reach the leader through any member or relay. |
 
 ## Old disks, clones and recovery

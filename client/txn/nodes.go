@@ -24,6 +24,8 @@ const (
 	maxReplyBytes = 80 << 20
 	// windowBytes is fixed, because gRPC's probe for a better size adds a ping to most calls.
 	windowBytes = 4 << 20
+	// deadAfter is how long data, or a keep-alive, may go unanswered.
+	deadAfter = 5 * time.Second
 )
 
 // nodes holds one connection to each storage node that has been called.
@@ -82,7 +84,7 @@ func newConn(addr string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithConnectParams(
 			grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 5 * time.Second}),
 		grpc.WithKeepaliveParams(
-			keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+			keepalive.ClientParameters{Time: 10 * time.Second, Timeout: deadAfter}),
 		grpc.WithInitialWindowSize(windowBytes),
 		grpc.WithInitialConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
@@ -96,6 +98,7 @@ func throughRouter(router *client.Router, config *tls.Config) grpc.DialOption {
 		if err != nil {
 			return nil, err
 		}
+		dial.EndIfUnacknowledged(conn, deadAfter)
 		state := conn.(interface{ ConnectionState() tls.ConnectionState }).ConnectionState()
 		return namedConn{conn, state.PeerCertificates[0].Subject.CommonName}, nil
 	})

@@ -23,3 +23,9 @@ func (t nodeTable) standsInFor(j Joiner, holder rangemap.NodeID) bool {
 	namesFormerHolder := named != nil && named.record.AddrTaken && named.record.Addr == j.Addr
 	return uint64(holder) == j.Replaces || (namesFormerHolder && t[j.ID] == nil)
 }
+
+// OtherAddrs are the further addresses that TiKV registers. They are only kept and passed on.
+type OtherAddrs struct {
+	Status string `json:"status,omitempty"`
+	Peer   string `json:"peer,omitempty"`
+}

@@ -30,6 +30,7 @@ func (m *member) put(s *metapb.Store) *pdpb.Error {
 
 func (m *member) beat(h *pdpb.RequestHeader, node, capacity uint64) *pdpb.Error {
 	stats := &pdpb.StoreStats{StoreId: node, Capacity: capacity, UsedSize: 1e9}
+	stats.Available = capacity - min(stats.UsedSize, capacity)
 	return m.refusal(m.pd.StoreHeartbeat(m.ctx, &pdpb.StoreHeartbeatRequest{
 		Header: h,
 		Stats:  stats,
@@ -281,4 +282,25 @@ func TestANodeWhoseDescriptionIsNotUTF8IsRefused(t *testing.T) {
 			t.Errorf("%v got %v", node, refusal)
 		}
 	}
+}
+
+func TestTiKVsOtherAddressesAndItsFullDiskAreKnown(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	tikv := store(1)
+	tikv.StatusAddress = "status:1"
+	tikv.PeerAddress = "peer:1"
+	want(t, "the refusal", a.put(tikv).GetMessage(), "")
+	// Other files have filled the disk.
+	full := &pdpb.StoreStats{StoreId: 1, Capacity: 1e12, UsedSize: 1e9, Available: 0}
+	beat := &pdpb.StoreHeartbeatRequest{Header: header(), Stats: full}
+	g.accepted(a.pd.StoreHeartbeat(g.ctx, beat))
+	got, err := a.pd.GetStore(g.ctx, &pdpb.GetStoreRequest{Header: header(), StoreId: 1})
+	g.accepted(got, err)
+	want(t, "the status address", got.Store.StatusAddress, tikv.StatusAddress)
+	want(t, "the peer address", got.Store.PeerAddress, tikv.PeerAddress)
+	want(t, "the bytes in use", got.Stats.UsedSize, full.Capacity)
 }

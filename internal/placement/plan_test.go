@@ -24,6 +24,7 @@ func (m *member) heartbeatAll(term uint64) {
 	beat := func() {
 		for node := range uint64(6) {
 			stats := &pdpb.StoreStats{StoreId: node + 1, Capacity: 1e12, UsedSize: 1e9}
+			stats.Available = stats.Capacity - stats.UsedSize
 			m.pd.StoreHeartbeat(m.ctx, &pdpb.StoreHeartbeatRequest{
 				Header: knowing(term),
 				Stats:  stats,

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -97,14 +97,11 @@ type accountedConn struct {
 }
 
 func newConnTable(id *trust.Identity) *connTable {
-	limit := uint64(maxConns)
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		limit = min(limit, files.Cur-files.Cur/8) // The disk and the peers need descriptors too.
-	}
+	files := machine.MaxOpenFiles()
+	limit := min(maxConns, files-files/8) // The disk and the peers need descriptors too.
 	return &connTable{
 		limit:        int(limit),
-		limitBytes:   int64(machineBytes() / 2),
+		limitBytes:   int64(machine.MemoryBytes() / 2),
 		memory:       memoryLimitsOf(id.Self().Role),
 		id:           id,
 		open:         map[*accountedConn]struct{}{},

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/ledgerline/meridian/client/dial"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -107,10 +108,17 @@ func withRemedy(addr string, err error) error {
 // UserAgent begins the user agent of every gRPC call that Meridian itself makes.
 const UserAgent = "meridian"
 
+// deadAfter is how long data, or a keep-alive, may go unanswered on a gRPC connection.
+const deadAfter = 3 * time.Second
+
 // GRPC returns a client that connects when first used, and again soon after any failure.
 func (d Dialer) GRPC(addr string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
-		grpc.WithContextDialer(d.Dial),
+		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := d.Dial(ctx, addr)
+			dial.EndIfUnacknowledged(conn, deadAfter)
+			return conn, err
+		}),
 		grpc.WithUserAgent(UserAgent),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // Dial has done the TLS.
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
@@ -118,7 +126,7 @@ func (d Dialer) GRPC(addr string, options ...grpc.DialOption) (*grpc.ClientConn,
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(4 * maxMessageBytes)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{
 			Time:    10 * time.Second,
-			Timeout: 3 * time.Second,
+			Timeout: deadAfter,
 		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{

@@ -3,14 +3,9 @@ package port
 import (
 	"context"
 	"log/slog"
-	"math"
 	"net"
-	"os"
-	"strconv"
-	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/ledgerline/meridian/internal/trust"
@@ -204,18 +199,4 @@ func (c *accountedConn) closeForMemory(bytes int64) {
 			"who", owner.String(), "from", c.RemoteAddr().String(), "bytes", bytes)
 	})
 	c.Close()
-}
-
-// machineBytes is the memory of this machine, or of this container if that has less.
-func machineBytes() uint64 {
-	bytes := uint64(math.MaxUint64)
-	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) == nil && info.Totalram > 0 {
-		bytes = uint64(info.Totalram) * uint64(info.Unit)
-	}
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		bytes = min(bytes, limit)
-	}
-	return bytes
 }

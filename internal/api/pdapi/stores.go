@@ -89,6 +89,9 @@ func joinerOf(ctx context.Context, store *metapb.Store) (placement.Joiner, error
 		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
 		Corroborates: pdext.Corroborates(store), TakenIn: pdext.TakenIn(store),
 		Retired: pdext.IsRetired(store),
+		OtherAddrs: placement.OtherAddrs{
+			Status: store.GetStatusAddress(), Peer: store.GetPeerAddress(),
+		},
 	}
 	for _, label := range store.GetLabels() {
 		if j.Labels == nil {
@@ -188,6 +191,8 @@ func storeOf(node placement.Node) *metapb.Store {
 	store := &metapb.Store{
 		Id:                  uint64(node.ID),
 		Address:             node.Addr,
+		StatusAddress:       node.OtherAddrs.Status,
+		PeerAddress:         node.OtherAddrs.Peer,
 		Version:             node.Version,
 		PhysicallyDestroyed: node.Lost,
 		LastHeartbeat:       time.Now().Add(-node.Silence).UnixNano(),
@@ -269,7 +274,7 @@ func (p *Placement) StoreHeartbeat(
 func statsOf(s *pdpb.StoreStats, extras pdext.Node) rangemap.NodeStats {
 	signed := func(n uint64) int64 { return int64(min(n, math.MaxInt64)) }
 	used := s.GetUsedSize()
-	if free := s.GetAvailable(); free > 0 && free <= s.GetCapacity() {
+	if free := s.GetAvailable(); free <= s.GetCapacity() {
 		// Other files on the disk take space too, so go by what is free.
 		used = max(used, s.GetCapacity()-free)
 	}

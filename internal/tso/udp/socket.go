@@ -76,6 +76,7 @@ func OpenSocket(addr netip.AddrPort) (*Socket, error) {
 			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, plain, bufferBytes)
 		}
 	}
+	warnOfSmallBuffer(s.fd)
 	// With "don't fragment" set, the kernel need not draw an IP ID for each datagram from a counter
 	// that all cores share.
 	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)

@@ -35,6 +35,7 @@ func TakeThread() {
 	runtime.LockOSThread()
 	err := unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(timeSlice), Nice: nice}, 0)
 	if err != nil {
+		warnOfUsualPriority()
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(timeSlice)}, 0)
 	}
 }

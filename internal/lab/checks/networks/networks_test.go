@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
 	"github.com/ledgerline/meridian/client/txn"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/nameserver"
@@ -169,4 +171,24 @@ func TestAMemberThatCannotLookUpItsPeersSaysSo(t *testing.T) {
 	})
 	s.names.Set(nameserver.Fault{})
 	s.awaitStatus("HEALTHY")
+}
+
+// The kernel and gRPC's keep-alive give different errors, so this needs no clock.
+func TestTheKernelEndsACallOverADeadPathUnderTLS(t *testing.T) {
+	s := newSite(t, 0)
+	s.start()
+	dialer, err := s.DialerAs(trust.Caller{Role: trust.Admin, Name: "caller"})
+	labtest.Must(t, err)
+	conn, err := dialer.GRPC(s.Members[0].Addr)
+	labtest.Must(t, err)
+	defer conn.Close()
+	call := func() error {
+		_, err := pdpb.NewPDClient(conn).GetMembers(labtest.Context(t), &pdpb.GetMembersRequest{})
+		return err
+	}
+	labtest.Await(t, call)
+	s.impair(network.Cut, s.network.Home)
+	if err := call(); !strings.Contains(fmt.Sprint(err), "connection timed out") {
+		t.Errorf("the call ended with: %v", err)
+	}
 }
