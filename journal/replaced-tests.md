@@ -904,3 +904,8 @@ the third's tunnels lead to all members in turn.
 | `TestNoRollBindsUnlessItsKeepersHaveAnswered` | In its case "all are lost", the nodes are now also named as switched off. To drop the roll without that word was [a bug](bugs/removed-keepers.md). |
 | `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` | Three nodes of six stay away, and not two, since two [no longer cause a wait](double-failures.md). It now ends with two still away. |
 | Seven tests in `internal/seats` | They expect the log as a sixth seat beside five nodes, and count a node's seats instead of assuming five. Their limits are the same. |
+
+## Swapped addresses
+
+`TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne` expected a refusal where a known node moves to a silent one's address. That refusal was
+[the bug](bugs/swapped-address-advice.md). The case now demands what the refusal protected: that the silent node is not taken for lost. No second reader has seen this.

@@ -88,9 +88,10 @@ func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 	}
 }
 
-// The same, but the backup lists node 1 at the address that it had before it moved.
+// The same, but the backup lists node 1 at the address that it had before it moved. If this
+// generation has heard it there, it is only moving now, and the other node is not taken for lost.
 func TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
-	for heardIn, isAdmitted := range map[uint64]bool{0: true, 2: false} {
+	for heardIn, displaces := range map[uint64]bool{0: true, 2: false} {
 		l := accusing(new(revoker), 1)
 		l.now = func() time.Duration { return time.Minute }
 		l.nodes[1].record.Addr = "former:1"
@@ -104,7 +105,7 @@ func TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne(t *testing.
 		j.Claim.Incarnation.Run = 7
 		j.Claim.Above = 1
 		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7}})
-		if (err == nil) != isAdmitted || (err == nil && !changed[0].Displaced) {
+		if err != nil || changed[0].Displaced != displaces || changed[0].Lost != displaces {
 			t.Errorf("heard in %d, the changes are %+v, and the error is %v", heardIn, changed, err)
 		}
 	}
