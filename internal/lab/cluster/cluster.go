@@ -54,6 +54,9 @@ type Config struct {
 	// DistrustsRelays leaves out --trust-relays, which the lab otherwise gives without TLS.
 	DistrustsRelays bool
 
+	// PipesLogs passes each log through a pipe, for Node.BlockLog.
+	PipesLogs bool
+
 	// Network, if set, gives every node a host of its own, so that its links can be impaired.
 	Network *network.Network
 	// UsesNames has the nodes called by the names of those hosts. Package nameserver must run.
@@ -135,6 +138,7 @@ func (c *Cluster) layOut() error {
 // Add lays out one more node, and does not start it.
 func (c *Cluster) Add(role Role) (*Node, error) {
 	n := &Node{Role: role, binary: c.config.Binary, cpus: c.config.CPUs}
+	n.pipesLog = c.config.PipesLogs
 	list := &c.Members
 	switch role {
 	case Member:

@@ -55,6 +55,9 @@ type Config struct {
 	Progress func(Second)
 	// Commit, if set, is called with each transfer's wait, from many goroutines.
 	Commit func(wait time.Duration)
+	// Paid, if set, is called likewise with the teller's number. A teller repeats a transfer until
+	// it commits, so one that is stuck stops its teller.
+	Paid func(teller int)
 	// Until, once closed, ends the transfers as the end of Duration does.
 	Until <-chan struct{}
 }

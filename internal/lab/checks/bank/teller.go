@@ -34,6 +34,7 @@ type transfer struct {
 // number of the last attempt that committed.
 type teller struct {
 	*bank
+	number  int
 	journal []byte
 	random  *rand.Rand
 	busy    *rand.Zipf
@@ -50,7 +51,7 @@ type teller struct {
 func newTeller(b *bank, number int) *teller {
 	random := rand.New(rand.NewPCG(b.Seed, uint64(number)))
 	return &teller{
-		bank: b, journal: b.journals[number], random: random,
+		bank: b, number: number, journal: b.journals[number], random: random,
 		// Of 1,000 accounts, the busiest is in one transfer of 25, and 160 times as busy as the
 		// idlest.
 		busy:    rand.NewZipf(random, 1.1, 10, uint64(b.Accounts-1)),
@@ -72,6 +73,9 @@ func (t *teller) work(ctx context.Context, queue *queue) {
 				t.tally.commit(time.Since(due))
 				if t.Commit != nil {
 					t.Commit(time.Since(due))
+				}
+				if t.Paid != nil {
+					t.Paid(t.number)
 				}
 				break
 			}

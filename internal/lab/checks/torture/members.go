@@ -362,7 +362,7 @@ func (r *round) cloneMember() {
 	peers := r.shuffled(cluster.Except(r.cluster.Members, original))
 	misled := peers[:1+r.IntN(len(peers))]
 	for _, peer := range misled {
-		peer.Host.Divert(original.Addr, clone.Addr)
+		peer.Host.Divert(original.Addr, clone.Flag("--listen"))
 	}
 	r.onMend(func() {
 		for _, peer := range misled {

@@ -29,6 +29,8 @@ type fault struct {
 	needsHold bool
 	// needsStores and needsTLS keep the fault out of runs in which it would mean nothing.
 	needsStores, needsTLS bool
+	// needsNetwork is for an ordinary fault that acts on real packets, or on the name server.
+	needsNetwork bool
 }
 
 // nemesis attacks one part of the cluster in rounds. A round injects up to three overlapping

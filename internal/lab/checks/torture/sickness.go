@@ -33,7 +33,9 @@ var noises = []string{"loss-1-percent", "duplicated-reordered", "three-zones"}
 // Without that, a run that names no faults leaves them out.
 func (c Config) NeedsNetwork() bool {
 	drawn := func(f fault) bool { return c.draws(f.name) }
-	return slices.ContainsFunc(slices.Concat(sickFaults, c.namedSicknesses()), drawn)
+	needsIt := func(f fault) bool { return f.needsNetwork && drawn(f) }
+	return slices.ContainsFunc(slices.Concat(sickFaults, c.namedSicknesses()), drawn) ||
+		slices.ContainsFunc(ordinaryFaults, needsIt)
 }
 
 // namedSicknesses makes a fault of each name in Faults that stands for sicknesses.

@@ -48,6 +48,7 @@ type storage struct {
 	// keys writes and reads single keys at chosen replicas, with the timestamps of clock.
 	keys  *onekey.Client
 	clock laggingClock
+	paid  payments
 	// churnMu is held while a step is being forged, and by whoever needs no step to be forged.
 	churnMu sync.Mutex
 	// waitsAreShort is set once shortWaits hold.
@@ -89,11 +90,11 @@ func (s *storage) nemesis() *nemesis {
 		maxQuietTime: 3 * time.Second,
 		nodes:        s.cluster.Stores,
 		faults: slices.Concat(machineFaults, storageFaults, oldStateFaults,
-			storeFaults, verdictFaults,
+			storeFaults, verdictFaults, ordinaryFaults,
 			hostileFaults()),
 		victim: func(r *round) *cluster.Node { return r.oneOf(r.nodes) },
-		recovered: func(ctx context.Context, _ time.Duration) error {
-			return s.allRangesHealthy(ctx)
+		recovered: func(ctx context.Context, since time.Duration) error {
+			return errors.Join(s.allRangesHealthy(ctx), s.paid.madeSince(since, tellers/2))
 		},
 		// Any two nodes may share a range, so only one may lose its state in a round.
 		mayLose: func(_ *cluster.Node, lost []*cluster.Node) bool { return len(lost) == 0 },

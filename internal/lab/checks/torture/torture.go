@@ -25,6 +25,7 @@
 //   - operator.go, recovery.go: an operator who repeats and interrupts commands.
 //   - hostile.go: attackers with valid certificates.
 //   - sickness.go, reachability.go: gray failures, and who must still be served under them.
+//   - ordinary.go, payments.go: everyday faults, through which payments must go on.
 //   - longfaults.go, verdicts.go: faults that outlast the system's timers, and what `status` says
 //     meanwhile.
 //
@@ -52,6 +53,7 @@ import (
 	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/internal/lab/checks/history"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
+	"github.com/ledgerline/meridian/internal/lab/faults/nameserver"
 	"github.com/ledgerline/meridian/internal/lab/faults/network"
 	"github.com/ledgerline/meridian/internal/lab/stock"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -94,6 +96,11 @@ func (c Config) Check() error {
 			return fmt.Errorf("%s needs --tls, and storage nodes if it attacks those", f.name)
 		}
 	}
+	for _, f := range ordinaryFaults {
+		if slices.Contains(c.Faults, f.name) && c.Cluster.Stores == 0 {
+			return fmt.Errorf("%s needs storage nodes, since it is judged by payments", f.name)
+		}
+	}
 	if c.Duration <= 0 {
 		return errors.New("--duration must be positive, such as 10m")
 	}
@@ -107,6 +114,9 @@ func (c Config) draws(name string) bool {
 
 // suits says whether the cluster has what a fault needs.
 func (c Config) suits(f fault) bool {
+	if f.needsNetwork && c.Cluster.Network == nil {
+		return false
+	}
 	return (c.Cluster.TLS || !f.needsTLS) && (c.Cluster.Stores > 0 || !f.needsStores)
 }
 
@@ -119,6 +129,8 @@ type run struct {
 	frontends map[*cluster.Node]*frontend
 	storage   *storage // nil without storage nodes
 
+	// names is nil unless the run draws faults of DNS.
+	names *nameserver.Server
 	// timestampClients holds all of clients, and also the client of the spare member.
 	timestampClients []history.Client
 	// spares has one idle machine that can become a member and, if there are storage nodes, one
@@ -162,6 +174,16 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		}
 		defer config.Cluster.Network.Close()
 	}
+	var names *nameserver.Server
+	if config.Cluster.Network != nil && (config.draws("dead-dns") || config.draws("slow-dns")) {
+		names, err = nameserver.Start(config.Cluster.Network)
+		if err != nil {
+			return Report{}, err
+		}
+		defer names.Close()
+		config.Cluster.UsesNames = true
+	}
+	config.Cluster.PipesLogs = config.draws("blocked-logs")
 	c, err := cluster.New(config.Cluster)
 	if err != nil {
 		return Report{}, err
@@ -182,6 +204,7 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 	r := &run{
 		Config:    config,
 		cluster:   c,
+		names:     names,
 		history:   history.New(zipped),
 		frontends: map[*cluster.Node]*frontend{},
 	}

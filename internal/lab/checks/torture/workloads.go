@@ -89,6 +89,8 @@ func (s *storage) runBank(ctx context.Context, until <-chan struct{}, underWay f
 		Certs:    s.cluster.Certs(trust.Gateway),
 		Until:    until,
 		Seed:     s.Seed,
+		Workers:  tellers,
+		Paid:     func(teller int) { s.paid[teller].Store(int64(s.history.Now())) },
 		Accounts: 100,
 		Rate:     200,
 		Retain:   30 * time.Second,
