@@ -61,9 +61,7 @@ func readPromises() (promises []promise) {
 type signature struct{ bug, scenario, findings, text string }
 
 // signatures has only bugs that the README lists.
-var signatures = []signature{
-	{"early-repair", "slow-survivor", "P6/placed", "beside a slow one"},
-}
+var signatures []signature
 
 // blame names the known bug that a finding looks like, or else the finding itself.
 func blame(scenario string, f finding) string {

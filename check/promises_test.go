@@ -59,6 +59,8 @@ func TestThePromisesAndTheCheckNameEachOther(t *testing.T) {
 }
 
 func TestAPromiseHoldsOnlyIfOneOfItsScenariosEnded(t *testing.T) {
+	defer func(listed []signature) { signatures = listed }(signatures)
+	signatures = []signature{{"early-repair", "slow-survivor", "P6/placed", "beside a slow one"}}
 	p := promise{scenarios: []string{"slow-survivor"}, findings: []string{"P6/placed"}}
 	wrong := func(text string) result {
 		return result{Findings: []finding{{Promise: "P6/placed", Text: text}}}

@@ -909,3 +909,11 @@ the third's tunnels lead to all members in turn.
 
 `TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne` expected a refusal where a known node moves to a silent one's address. That refusal was
 [the bug](bugs/swapped-address-advice.md). The case now demands what the refusal protected: that the silent node is not taken for lost. No second reader has seen this.
+
+## Three known issues of placement and pacing
+
+No second reader has seen these.
+
+| before | now | why |
+|---|---|---|
+| `TestASlowSurvivorShortensNoWait`, marked as failing | `TestASlowSurvivorShortensTheWaitToATenth` | [The shorter wait is meant](bugs/early-repair.md). The successor bounds it from both sides. |

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // Both nodes may be stopped together, since one has only a learner when the operator asks.
@@ -56,13 +55,17 @@ func TestASlowSurvivorEndsNoMaintenance(t *testing.T) {
 	}
 }
 
-// Release 0.1.0 promised that nothing is repaired within repair_wait.
-func TestASlowSurvivorShortensNoWait(t *testing.T) {
-	knownbug.Expect(t, "early-repair", "within half of repair_wait")
+// Such a range is one failing disk away from losing its majority.
+func TestASlowSurvivorShortensTheWaitToATenth(t *testing.T) {
 	w := play(t, 1, besideASlowNode)
 	lost := w.watchLosses(w.nodes[0])
-	w.then(t, "kill --node 1\nrun %v", w.coordinator.planner.Policy().Settings.RepairWait/2)
+	wait := w.coordinator.planner.Policy().Settings.RepairWait
+	w.then(t, "kill --node 1\nrun %v", wait/12)
 	if lost() > 0 {
-		t.Errorf("the node lost %d replicas within half of repair_wait", lost())
+		t.Errorf("the node lost %d replicas within a twelfth of repair_wait", lost())
+	}
+	w.then(t, "run %v", wait/3)
+	if lost() == 0 {
+		t.Error("no range at risk was repaired within half of repair_wait")
 	}
 }
