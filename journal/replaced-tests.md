@@ -917,3 +917,5 @@ No second reader has seen these.
 | before | now | why |
 |---|---|---|
 | `TestASlowSurvivorShortensNoWait`, marked as failing | `TestASlowSurvivorShortensTheWaitToATenth` | [The shorter wait is meant](bugs/early-repair.md). The successor bounds it from both sides. |
+| `TestAnExtraVoterIsShownInAPauseAndDroppedAfterIt` got its extra voter from the bug. | It gets it from a lowered rule. | [A move leaves none now](bugs/extra-voter-in-pause.md). The assertions are the same. |
+| Six of the planner's transcripts | Regenerated | Moves take other steps. No `expect` line changed. `stand-ins` names two other ranges, which lie as the former two did, and gets the same two refusals. |

@@ -13,8 +13,8 @@ import (
 //
 //	AddLearner → (the copy runs) → Promote → Transfer, if the old replica leads → Remove
 //
-// Where the extra voter between Promote and Remove would be a risk, the two are made as one change.
-// See voterToSwapOut.
+// Where it can, the planner makes Promote and Remove as one change, after any Transfer. See
+// voterToSwapOut.
 
 const (
 	// A step that shows no effect is sent again after firstResend, by when its report should have
@@ -208,11 +208,15 @@ func (p *Planner) isOfUnknownKind(id rangemap.NodeID) bool {
 // voterToSwapOut returns the voter that must be removed in the same change as the learner is
 // promoted (joint consensus), or 0 if the two can be separate steps.
 //
-// Separate steps give the range an extra voter for a moment, which is a risk in two cases. If the
+// Separate steps give the range an extra voter for a moment, which is a risk in three ways. If the
 // old voter is dead, two live voters of three become three of four, and the loss of the new one
 // would then stop the range for good. If the move is within one rack, that rack has two voters of
-// four, and its loss would stop the range. The second case applies only to our own storage nodes,
-// because they leave the joint configuration by themselves.
+// four, and its loss would stop the range. And a successor that is paused would keep the extra
+// voter, since it cannot tell that one from the surplus of a lowered rule.
+//
+// Our own storage nodes leave the joint configuration by themselves, so they swap in every move,
+// with one exception. A leader must hand over before it is swapped out. Outside a pause, the last
+// risk alone is not worth sending the lead back to a node that has just been relieved of it.
 func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
 	c := p.countVoters(r)
 	c.voters++
@@ -222,13 +226,20 @@ func (p *Planner) voterToSwapOut(r *rangemap.Range, m *move) rangemap.NodeID {
 	// A move that was adopted without a handoff does not say whose replica it replaces.
 	leaver, _ := r.On(p.voterToRemoveBeside(r, m.From, m.To))
 	needsTheLearner := p.away(leaver) && !isMajority(c.healthy, c.voters)
+	isOurs := p.node(r.Leader).Stats.DetectsDownReplicas || p.isOfUnknownKind(r.Leader)
+	maySwap := isOurs && (leaver.Node == m.From || m.From == 0)
 	sharesDomain := p.node(m.To).crowding([]*node{p.node(leaver.Node)}) > 0
-	failTogether := (leaver.Node == m.From || m.From == 0) && sharesDomain &&
-		(p.node(r.Leader).Stats.DetectsDownReplicas || p.isOfUnknownKind(r.Leader))
-	if needsTheLearner || failTogether {
+	undoesMove := leaver.Node == r.Leader && p.leadWouldGoBack(r)
+	if needsTheLearner || (maySwap && (sharesDomain || p.policy.Paused || !undoesMove)) {
 		return leaver.Node
 	}
 	return 0
+}
+
+// leadWouldGoBack says that the best voter to take the lead is one that it was lately moved off.
+func (p *Planner) leadWouldGoBack(r *rangemap.Range) bool {
+	next := p.bestNextLeader(r)
+	return next != nil && p.pins.wasMovedOff(r.ID, next)
 }
 
 // dropStep is the last part of a move. It removes a voter if the range has one too many, after

@@ -119,6 +119,10 @@ func (w *World) noteMove(r *keyRange, step planner.Step) {
 		return
 	}
 	switch step.Kind {
+	case planner.Promote:
+		if step.Replaces != 0 {
+			w.judge.movedOffAt[position{r.id, w.nodes[step.Replaces-1], false}] = w.now
+		}
 	case planner.Remove:
 		w.judge.movedOffAt[position{r.id, w.nodes[step.Node-1], false}] = w.now
 	case planner.Transfer:

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
-// failOverAmidAMove pauses the planner, and moves a replica to a spare rack, which takes a
-// promotion and then a removal. The coordinator's leader is replaced once the new replica is a
-// learner, or else once it is a voter. The successor has no Handoff, as after a quick move.
+// failOverAmidAMove pauses the planner, and moves a replica to a spare rack. The members' leader
+// is replaced once the new replica is a learner, or else once it is a voter. The successor has no
+// Handoff, as after a quick move.
 func failOverAmidAMove(t *testing.T, asLearner bool) (w *World, target *node) {
 	w = play(t, 1, "cluster --nodes 10 --racks 5 --ranges 1 --uneven 0 --load 0\nrun 10s")
 	r := w.ranges[0]
@@ -39,7 +38,6 @@ func TestACopyIsFinishedInAPauseAfterAFailover(t *testing.T) {
 }
 
 func TestAMovesLastStepIsTakenInAPauseAfterAFailover(t *testing.T) {
-	knownbug.Expect(t, "extra-voter-in-pause", "the range has 4 replicas")
 	w, _ := failOverAmidAMove(t, false)
 	if count := len(w.ranges[0].replicas); count != 3 {
 		t.Errorf("the range has %d replicas", count)
@@ -47,7 +45,10 @@ func TestAMovesLastStepIsTakenInAPauseAfterAFailover(t *testing.T) {
 }
 
 func TestAnExtraVoterIsShownInAPauseAndDroppedAfterIt(t *testing.T) {
-	w, _ := failOverAmidAMove(t, false)
+	w := play(t, 1, "cluster --nodes 10 --racks 5 --ranges 1 --uneven 0 --load 0\nrun 10s")
+	w.then(t, "rule --name default --replicas 4\nrun 5m")
+	w.then(t, "set --paused\nrule --name default --replicas 3")
+	w.then(t, "coordinator stop\nrun 1s\ncoordinator start\nrun 5m")
 	progress := w.coordinator.planner.Progress()
 	if progress.Misplaced != 1 || progress.Hold.Cause != planner.Paused {
 		t.Errorf("%d ranges are misplaced, and the hold is %q", progress.Misplaced, progress.Hold)
