@@ -32,6 +32,8 @@ type choice struct {
 	// current is the frontend that gets the batches. Its session is up. It is nil if no session is.
 	current *Frontend
 	moves   uint64
+	// substitute takes the batches during a long pause of current (substitute.go).
+	substitute *Frontend
 
 	// misses counts the batches in a row for which current was overtaken, last by overtaker.
 	misses    int

@@ -29,6 +29,8 @@
 //     nobody to a slow frontend. A move for speed needs twice the difference that stops a move for
 //     load, so these two rules cannot undo each other.
 //
+// While the current frontend demands a long pause, a calmer one takes its batches (substitute.go).
+//
 // Roles are ranked in tiers (roster.go). Every frontend depends on the members for its quorum
 // checks, so where there are enough others, gateways spare the leader, and then all members.
 //

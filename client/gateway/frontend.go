@@ -77,6 +77,7 @@ type Frontend struct {
 	// frontend demanded any.
 	calmerThan *Frontend
 	pauses     pauses
+	demand     demand
 }
 
 type sentBatch struct {

@@ -139,6 +139,10 @@ func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 	g.stats.Batches++
 	g.choice.batches++
 	g.hedger.earn()
+	if substitute := g.choice.substituteAt(now); substitute != nil {
+		g.send(now, substitute, b)
+		return
+	}
 	g.send(now, g.choice.current, b)
 	rival := g.choice.startRace(now, b.Serial, g.hedger.tokens)
 	if rival != nil {
@@ -271,9 +275,9 @@ func (g *Gateway[T]) learn(
 }
 
 // Pace sets the least time from the last batch to the next. Call it after each answer from a
-// frontend that offers pacing. It is ignored for a standby, which gets only retries and races.
+// frontend that offers pacing. A standby sets the pace only while it is the substitute.
 func (g *Gateway[T]) Pace(by *Frontend, gap time.Duration) {
-	if by == g.choice.current {
+	if gap, setsPace := g.choice.obey(by, g.askedAt, gap); setsPace {
 		g.queue.Pace(gap)
 		g.queue.SetLeastHeld(g.choice.waits.held.least())
 	}

@@ -1,65 +1,55 @@
 package safety
 
 import (
-	"context"
-	"sync"
+	"errors"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/ledgerline/meridian/client"
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/faults/hostile"
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 )
 
-// The thief claims to be idle, and answers truly. One answer in 32 demands the longest pause.
-func TestNoGatewayKeepsComingBackToARelayThatPausesIt(t *testing.T) {
-	knownbug.Expect(t, "pausing-relay", "has come back to the thief")
+// The thief answers truly, and demands the longest pause each time. A gateway that is at the thief
+// must get timestamps from others meanwhile, at the first attempt.
+func TestAGatewayIsServedElsewhereWhileItsRelayPausesIt(t *testing.T) {
 	c := labtest.Start(t, cluster.Config{TLS: true})
 	awaitPasses(t, c)
-	answers := 0
+	var asked atomic.Int64
 	thief := startThief(t, c, func(r *hostile.Relay, claim proof.Claim) *fastlane.Reply {
+		asked.Add(1)
 		reply := hostile.Truth(r, claim)
-		answers++
-		if reply != nil && answers%32 == 0 {
+		if reply != nil {
 			reply.Interval = fastlane.MaxInterval
 		}
 		return reply
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer cancel()
-	var hasReturned atomic.Bool
-	config := guest(t, c, trust.Gateway, "honest").Identity.ClientTLS()
-	for range 6 {
-		gateway, err := client.Dial(labtest.Context(t), c.Addrs(), client.WithTLS(config))
-		labtest.Must(t, err)
-		asking.Go(func() {
-			defer gateway.Close()
-			visits := 0
-			for last := ""; visits < 2 && machine.Sleep(ctx, 5*time.Millisecond); {
-				_, _ = gateway.Timestamp(ctx)
-				current := gateway.Stats().Frontend
-				if current == thief.Addr && last != current {
-					visits++
-				}
-				last = current
+	// A gateway soon leaves such a relay altogether, so each try takes a new one.
+	labtest.Await(t, func() error {
+		gateway := dialOnly(t, c, append([]string{thief.Addr}, c.Addrs()...))
+		defer gateway.Close()
+		for range 2000 {
+			before := gateway.Stats()
+			askedBefore := asked.Load()
+			_, err := gateway.Timestamp(labtest.Context(t))
+			labtest.Must(t, err)
+			after := gateway.Stats()
+			stayed := before.Frontend == thief.Addr && after.Moves == before.Moves
+			sentOnce := after.Retries+after.Races == before.Retries+before.Races
+			if stayed && sentOnce && asked.Load() == askedBefore {
+				return nil
 			}
-			if visits == 2 {
-				hasReturned.Store(true)
-				cancel()
-			}
-		})
-	}
-	asking.Wait()
-	if hasReturned.Load() {
-		t.Error("a gateway has come back to the thief, whose pauses it had left")
-	}
+		}
+		return errors.New("a gateway at the thief waits for every pause to end")
+	})
+}
+
+func TestTheSubstituteForAPausingRelayIsMissedWhenRemoved(t *testing.T) {
+	mutant.Mutant{
+		File: "client/gateway/substitute.go",
+		Old:  "if pause < longPause {", New: "if true {", Says: "a request was held up",
+	}.CaughtBy(t, "github.com/ledgerline/meridian/client/gateway", "HoldUpNoRequest")
 }

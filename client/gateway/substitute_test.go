@@ -1,0 +1,31 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/client/gateway"
+)
+
+// The thief has two relays, so that a gateway's first substitute may be the thief's as well.
+func TestRelaysThatDemandLongPausesHoldUpNoRequest(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ every, more uint64 }{{1, 0}, {8, 0}, {32, 0}, {64, 3}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			f := newFleet(t, 5)
+			f.warmUp(peakPerS)
+			for _, liar := range f.relays()[:2] {
+				liar.lie = func(l *gateway.Listing) {
+					l.Cores = 255
+					l.Messages = 0
+				}
+				liar.pausesEvery = c.every
+				liar.morePauses = c.more
+			}
+			if worst := f.run(10 * time.Second).worst(); worst > 10*ms {
+				t.Errorf("a request was held up for %v", worst)
+			}
+		})
+	}
+}
