@@ -9,7 +9,8 @@ import (
 )
 
 func TestEveryNodeIsProbedInTurnThoughManyNeverAnswer(t *testing.T) {
-	const total, unreachable = 1000, 100
+	const total = 1000
+	const unreachable = 100
 	nodes := make([]placement.Node, total)
 	for i := range nodes {
 		nodes[i].ID = rangemap.NodeID(i + 1)
