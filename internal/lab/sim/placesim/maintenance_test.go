@@ -3,7 +3,6 @@ package placesim
 import (
 	"slices"
 	"testing"
-
 )
 
 // Both nodes may be stopped together, since one has only a learner when the operator asks.
