@@ -18,6 +18,8 @@ type replicaSet struct {
 	byStart  *btree.BTreeG[*replica]
 	// merging is the replicas that are the target of a merge.
 	merging map[*replica]bool
+	// withHugeBound is the replicas that hugebound.go has yet to mend.
+	withHugeBound map[*replica]bool
 	// highestID is the highest ID of any kind that the node has seen. A coordinator that is
 	// restored from a backup must allocate above it.
 	highestID uint64
@@ -28,6 +30,8 @@ func newReplicaSet() replicaSet {
 		replicas: map[uint64]*replica{},
 		byStart:  btree.NewBTreeGOptions(startsBefore, btree.Options{NoLocks: true}),
 		merging:  map[*replica]bool{},
+
+		withHugeBound: map[*replica]bool{},
 	}
 }
 
@@ -38,6 +42,9 @@ func (set *replicaSet) add(r *replica) {
 	for _, p := range r.Region.Peers {
 		set.highestID = max(set.highestID, p.Id, p.StoreId)
 	}
+	if r.HasHugeBound() {
+		set.withHugeBound[r] = true
+	}
 	if r.Expecting() {
 		set.merging[r] = true
 	}
@@ -46,6 +53,7 @@ func (set *replicaSet) add(r *replica) {
 func (set *replicaSet) remove(r *replica) {
 	delete(set.replicas, r.id())
 	delete(set.merging, r)
+	delete(set.withHugeBound, r)
 	set.byStart.Delete(r)
 }
 

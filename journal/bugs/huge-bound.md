@@ -1,6 +1,6 @@
 # huge-bound: a range that 0.1.0 split at a key of over 256 KiB has no route
 
-**Status:** open.
+**Status:** fixed.
 
 **How it showed.** The report of a range with a bound of 1 MiB was rejected. Such a range cannot be looked
 up, and is never repaired. Only version 0.1.0 can have made one, by splitting a hot range at a key that was
@@ -16,13 +16,13 @@ route. But reports with bounds at the new limit ended the whole stream of report
 only 16 MiB. So any limit leaves some such ranges out. Those that it let in could still not be repaired,
 since a copy's manifest has no room for them, and a stolen certificate's routes could be 64 times as large.
 
-**What may fix it.** Nodes could move such a bound down to its first 8 KiB, by a split there and a merge of
-the sliver. They would have to order that themselves, as the planner does not know these ranges.
-
 **Weighed on paper for format level 2.** `upgrade finalize` could name such a range. But no release has a command that mends one, so that
 would only keep the cluster from the other fixes of that level. Each replica could cut the bound as it loads it, since no stored key lies
 between the two. But replicas would do so at different moments, and disagree about a command that names such a key, and two huge bounds
 with one beginning would leave a range with no keys at all.
 
-**Tests.** `TestARangeWithAHugeBoundGetsARoute` in `internal/placement/huge_bound_test.go` is marked as
-expected to fail.
+**Fix.** Once the upgrade is finalized, each such range cuts its bounds to 256 KiB by an entry in its own log, so its replicas do not disagree
+(`store/hugebound.go`). Both neighbours arrive at the same bound without asking each other. A range that would be left with no keys is dropped by each of its nodes.
+A shorter cut would have passed bounds that already have routes.
+
+**Tests.** `TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired` in `internal/store`, with a mutant. It was not tried on real processes.

@@ -1,6 +1,6 @@
 # long-split-key: a split at a long key made ranges that the coordinator could never know
 
-**Status:** fixed. A range that an earlier version split at a key of over 256 KiB still has no route:
+**Status:** fixed. A range that an earlier version split at a key of over 256 KiB had no route for longer:
 see [huge-bound](huge-bound.md).
 
 **How it showed.** A gateway read absent keys of 15,000 bytes for 15 s, and the hot range was split at
