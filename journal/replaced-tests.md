@@ -920,4 +920,5 @@ No second reader has seen these.
 | `TestAnExtraVoterIsShownInAPauseAndDroppedAfterIt` got its extra voter from the bug. | It gets it from a lowered rule. | [A move leaves none now](bugs/extra-voter-in-pause.md). The assertions are the same. |
 | Six of the planner's transcripts | Regenerated | Moves take other steps. No `expect` line changed. `stand-ins` names two other ranges, which lie as the former two did, and gets the same two refusals. |
 | `TestNoGatewayKeepsComingBackToARelayThatPausesIt`, marked as failing | `TestRelaysThatDemandLongPausesHoldUpNoRequest` and `TestAGatewayIsServedElsewhereWhileItsRelayPausesIt` | The old test would still fail. It forbade a second visit, which a thief gets anyway with a new address, and allowed any pause in the first. The successors allow visits, and [no long wait in any](bugs/pausing-relay.md). |
+| `TestFiveStalledRangesLeaveAPlaceForAQuestion` | It tested the places of format level 1. `TestTwentyStalledRangesHoldUpNoQuestionAboutAnother` runs whole nodes at level 2, and allows 0.2 s for 1 s. |
 | `TestARangeWithAHugeBoundGetsARoute` | It asked the coordinator to take a bound of 1 MiB. [Nodes now shorten it](bugs/huge-bound.md), so its successor `TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired` runs on nodes, and also copies the ranges. |

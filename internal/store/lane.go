@@ -54,8 +54,9 @@ type lanes struct {
 type lane struct {
 	node *node
 	room *semaphore.Weighted
-	// questions bounds the sender's questions about transactions that are being answered.
-	questions *semaphore.Weighted
+	// questionRoom bounds the bytes of the sender's questions about transactions that are being
+	// answered, and questions the number of those that came on connections of their own.
+	questionRoom, questions *semaphore.Weighted
 	// expiries paces those of them that can leave a rollback record.
 	expiries *rate.Limiter
 
@@ -94,10 +95,11 @@ func (n *node) laneOf(from sender) *lane {
 	found, known := n.lanes.bySender.Load(from)
 	if !known {
 		fresh := &lane{
-			node:      n,
-			room:      semaphore.NewWeighted(laneBytes),
-			questions: semaphore.NewWeighted(maxQuestions),
-			expiries:  rate.NewLimiter(maxExpiriesPerS, maxExpiriesPerS),
+			node:         n,
+			room:         semaphore.NewWeighted(laneBytes),
+			questionRoom: semaphore.NewWeighted(questionRoomBytes),
+			questions:    semaphore.NewWeighted(maxQuestions),
+			expiries:     rate.NewLimiter(maxExpiriesPerS, maxExpiriesPerS),
 		}
 		found, _ = n.lanes.bySender.LoadOrStore(from, fresh)
 	}

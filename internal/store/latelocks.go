@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
@@ -18,9 +17,8 @@ import (
 // other questions about a transaction travel in the same way.
 
 // maxQuestions bounds a node's questions that are being routed, which takes two calls to the
-// coordinator. It also bounds those under way to any one node, each of which takes a connection, so
-// a node that does not answer holds up no question to another. A node also answers only so many at
-// once for one certificate.
+// coordinator. It also bounds those under way about any one range, or at format level 1 to any one
+// node.
 const maxQuestions = 16
 
 var (
@@ -80,20 +78,15 @@ func (n *node) askDirectly(ctx context.Context, to uint64, q txnQuestion) ([]byt
 	if to == n.id {
 		return n.lookUpTxn(ctx, q), nil
 	}
-	stored, _ := n.questionsTo.LoadOrStore(to, new(questionPlaces))
-	places := stored.(*questionPlaces)
 	position := keycodec.Encode([]byte(q.Primary))
-	place, err := places.take(ctx, position, func() *metapb.Region {
-		return n.regionAt(ctx, position)
-	})
-	if err != nil {
-		return nil, err
-	}
 	question := append(appendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
 	if q.isPassedOn {
 		question = append([]byte{askYourLeader}, question...)
 	}
-	return n.askInPlace(ctx, to, question, func() { places.release(place) })
+	if n.formatLevel() < askByMessageLevel {
+		return n.askByConnection(ctx, to, position, question)
+	}
+	return n.askByMessage(ctx, to, position, question)
 }
 
 // findLeader asks the coordinator which node leads a key's range, and tells the mesh its address.
@@ -125,13 +118,7 @@ func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
 func (n *node) answerAboutTxn(
 	ctx context.Context, from uint64, kind byte, question []byte,
 ) ([]byte, error) {
-	// Until its turn, a question holds only its frame, which counts against its certificate.
-	asker := n.peerLane(ctx, from)
-	if err := asker.acquire(ctx, asker.questions, 1); err != nil {
-		return nil, err
-	}
-	defer asker.questions.Release(1)
-	if kind == askExpire && !asker.expiries.Allow() {
+	if kind == askExpire && !n.peerLane(ctx, from).expiries.Allow() {
 		return answerNo, nil
 	}
 	q := txnQuestion{kind: kind, isPassedOn: kind == askYourLeader}

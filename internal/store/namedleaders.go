@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -59,4 +60,20 @@ func (l *namedLeaders) forget(position []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.named = slices.DeleteFunc(l.named, func(old namedLeader) bool { return old.holds(position) })
+}
+
+// regionAt returns the range of a position, or nil if it is unknown. A question goes to a leader
+// that either the coordinator or a replica here has named, so one of them has given the bounds.
+func (n *node) regionAt(ctx context.Context, position []byte) *metapb.Region {
+	if region := n.namedLeaders.latestAt(position).region; region != nil {
+		return region
+	}
+	region, _ := await(ctx, n, func(finish func(*metapb.Region)) {
+		if r := n.replicaAt(position); r != nil {
+			finish(r.Region)
+		} else {
+			finish(nil)
+		}
+	})
+	return region
 }

@@ -23,6 +23,12 @@ func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte)
 	}
 	switch question[0] {
 	case askIsForgotten, askOutcome, askRaise, askExpire, askYourLeader:
+		// Until its turn, a question holds only its frame, which counts against its certificate.
+		asker := n.peerLane(ctx, from)
+		if err := asker.acquire(ctx, asker.questions, 1); err != nil {
+			return nil, err
+		}
+		defer asker.questions.Release(1)
 		return n.answerAboutTxn(ctx, from, question[0], question[1:])
 	case askStampCheck:
 		return n.answerStampCheck(ctx, from, question[1:])

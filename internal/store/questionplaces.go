@@ -12,6 +12,8 @@ import (
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
+// This file is for format level 1, where each question takes a connection. asking.go succeeds it.
+//
 // A node has at most maxQuestions questions about transactions under way to any other. One about a
 // range that has just lost its majority keeps its place for a whole quorum check. If the places
 // were simply given out in order, a busy range in that state would take them all, and hold up the
@@ -21,14 +23,9 @@ import (
 // order in which questions are sent. None is refused, and a wrong idea of a range's bounds can cost
 // only time.
 
-const (
-	// sharedPlaces is how many places any question may take. With the other four, a sound range is
-	// still asked about beside four stalled ones.
-	sharedPlaces = maxQuestions - 4
-	// answerPatience is how long a question keeps its place even if its caller has given up. The
-	// other node goes on with the quorum check in any case, and has only maxQuestions places too.
-	answerPatience = time.Duration(quorumCheckTicks)*tickInterval + 500*time.Millisecond
-)
+// sharedPlaces is how many places any question may take. With the other four, a sound range is
+// still asked about beside four stalled ones.
+const sharedPlaces = maxQuestions - 4
 
 // questionPlaces bounds the questions to one node. It is safe to use outside the loop.
 type questionPlaces struct {
@@ -160,27 +157,19 @@ func (p *questionPlaces) tryGrant(place *questionPlace) bool {
 	return true
 }
 
-// regionAt returns the range of a position, or nil if it is unknown. A question goes to a leader
-// that either the coordinator or a replica here has named, so one of them has given the bounds.
-func (n *node) regionAt(ctx context.Context, position []byte) *metapb.Region {
-	if region := n.namedLeaders.latestAt(position).region; region != nil {
-		return region
-	}
-	region, _ := await(ctx, n, func(finish func(*metapb.Region)) {
-		if r := n.replicaAt(position); r != nil {
-			finish(r.Region)
-		} else {
-			finish(nil)
-		}
-	})
-	return region
-}
-
-// askInPlace sends a question, and calls release once it is no longer under way. That can be after
-// it has returned: see answerPatience.
-func (n *node) askInPlace(
-	ctx context.Context, to uint64, question []byte, release func(),
+// askByConnection keeps the question's place until it is no longer under way. That can be after it
+// has returned: see answerPatience.
+func (n *node) askByConnection(
+	ctx context.Context, to uint64, position, question []byte,
 ) ([]byte, error) {
+	stored, _ := n.questionsTo.LoadOrStore(to, new(questionPlaces))
+	places := stored.(*questionPlaces)
+	place, err := places.take(ctx, position, func() *metapb.Region {
+		return n.regionAt(ctx, position)
+	})
+	if err != nil {
+		return nil, err
+	}
 	type reply struct {
 		answer []byte
 		err    error
@@ -189,7 +178,7 @@ func (n *node) askInPlace(
 	asking, hangUp := context.WithCancel(n.backgroundCtx)
 	hangUpAt := time.Now().Add(answerPatience)
 	n.background.Go(func() {
-		defer release()
+		defer places.release(place)
 		defer hangUp()
 		answer, err := n.mesh.AskOften(asking, to, question)
 		replies <- reply{answer, err}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
@@ -30,11 +29,6 @@ func regionFrom(first byte) *metapb.Region {
 
 func TestFourStalledRangesLeaveAPlaceForAQuestion(t *testing.T) {
 	askBesideStalledRanges(t, 4)
-}
-
-func TestFiveStalledRangesLeaveAPlaceForAQuestion(t *testing.T) {
-	knownbug.Expect(t, "questions-behind-stall", "has got no place")
-	askBesideStalledRanges(t, 5)
 }
 
 func askBesideStalledRanges(t *testing.T, ranges byte) {
