@@ -4,9 +4,11 @@
    may begin to run at any later time. The original may have died, which is an old disk, or may
    go on, which is a clone. With MEMORY the copy has the process's memory too, and makes no start.
 
-   SEATS is 3 or 5. With CHANGE there are three, of which one is replaced. With OLD_NOTARY the
+   SEATS is 3, 5 or 6. With CHANGE there are three, of which one is replaced. With OLD_NOTARY the
    disk of notary 0 is put back once. A probe, its sync and its answer are one step, and the
-   answer may be lost. A probe may be late, and so lack the last mark. */
+   answer may be lost. A probe may be late, and so lack the last mark. With LETTERS, one probe
+   also goes through the coordinator. It and its answer take any time, no fence stops them, and
+   the answer goes to whichever branch sends the next heartbeat. */
 
 #ifndef SEATS
 #define SEATS 5
@@ -27,7 +29,8 @@
 #endif
 
 #define has(set, n) ((set) >> (n) & 1)
-#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + \
+	has(set, 5))
 
 typedef Branch {
 	bit exists, isUnverified;
@@ -54,6 +57,9 @@ bit isGranted;
 byte oldPhase, oldHeld;
 bit oldHeldOf, oldFenced;
 byte i, n, upTo, set;
+/* The letter is unsent (0), a probe (1), an answer (2) or gone (3). */
+byte letter, letterTo, letterUpTo, letterCountersigned;
+bit letterOf;
 
 #define me b[i]
 #define hasGoneOn(j) (b[1].exists && b[j].countersigned > fork)
@@ -70,13 +76,14 @@ byte i, n, upTo, set;
 #define isQuorum(s) ((me.phase == 2 || count((s) & FIRST) >= MAJORITY) && \
 	(me.phase == 0 || count((s) & NEXT) >= MAJORITY))
 #endif
-#if SEATS == 5 && !defined(CHANGE) && !defined(NO_SPARE_NOTARY)
+#if SEATS >= 5 && !defined(CHANGE) && !defined(NO_SPARE_NOTARY)
 #define spare (has(me.accepted, 0) && !me.knowsEra)
 #else
 #define spare 0
 #endif
-#define verifies (count(me.accepted & (me.phase == 2 -> NEXT : FIRST)) >= MAJORITY + spare)
-#define trusted(s) (me.doubts -> (s) & 30 : (s))
+#define verifies (count(me.accepted & (me.phase == 2 -> NEXT : FIRST)) >= \
+	MAJORITY - (NOTARIES == 6) + spare)
+#define trusted(s) (me.doubts -> (s) & 62 : (s))
 
 inline probe() {
 	select (n : 0 .. NOTARIES - 1);
@@ -128,6 +135,32 @@ inline countersign() {
 		assert(oneHistory)
 	:: else
 	fi
+}
+
+inline takeLetter() {
+	i = letterOf; n = letterTo; upTo = letterUpTo;
+	if
+	:: held[n] <= letterCountersigned || isOwn(n) || (!b[1].exists && held[n] <= upTo) ->
+		letter = 2;
+		if
+		:: upTo > letterCountersigned -> held[n] = upTo; heldOf[n] = (i && upTo > fork)
+		:: else
+		fi
+	:: else -> letter = 3
+	fi
+}
+
+/* Only a branch that has the memory of the other also has its probes' numbers. */
+inline hearLetter() {
+	n = letterTo; upTo = letterUpTo; letter = 3;
+	if
+	:: upTo > me.synced[n] && (i == letterOf || upTo <= fork) -> me.synced[n] = upTo
+	:: else
+	fi;
+#ifdef OLD_LETTERS_FOR_READS
+	me.accepted = me.accepted | me.isReading << n;
+#endif
+	letterTo = 0; letterUpTo = 0; letterCountersigned = 0; letterOf = 0
 }
 
 inline copyDisk() {
@@ -185,11 +218,18 @@ end:
 			me.phase = 1; me.last++; me.changedAt = me.last
 		:: me.phase == 1 && me.countersigned >= me.changedAt -> me.phase = 2
 #endif
+#ifdef LETTERS
+		:: takesPart && isHolder && me.phase == 1 && letter == 0 ->
+			select (letterTo : 0 .. 1);
+			letter = 1; letterOf = i; letterUpTo = me.last; letterCountersigned = me.countersigned
+		:: letter == 1 -> takeLetter()
+		:: letter == 2 && takesPart && isHolder -> hearLetter()
+#endif
 #ifdef OLD_NOTARY
 		:: oldPhase == 0 ->
 			oldPhase = 1; oldHeld = held[0]; oldHeldOf = heldOf[0]; oldFenced = has(fenced, 0)
 		:: oldPhase == 1 ->
-			oldPhase = 2; held[0] = oldHeld; heldOf[0] = oldHeldOf; fenced = fenced & 30 | oldFenced;
+			oldPhase = 2; held[0] = oldHeld; heldOf[0] = oldHeldOf; fenced = fenced & 62 | oldFenced;
 			oldHeld = 0; oldHeldOf = 0; oldFenced = 0; b[0].knowsEra = 0; b[1].knowsEra = 0
 #endif
 		:: else

@@ -163,6 +163,23 @@ func TestAReadNeedsALaterProbe(t *testing.T) {
 	}
 }
 
+// The answer waits at the coordinator while the first branch goes on, and is then put back.
+func TestALetterForAnotherBranchPassesNoRead(t *testing.T) {
+	first := newBranch(five)
+	second := first.restored()
+	second.first = first.first // It has the same memory.
+	second.last = first.last
+	letter, _ := first.at(3).Take(owner, first.Probe(true))
+	letter.Era = first.at(3).era
+	first.promise(1)
+	first.ask(1, 2, 3)
+	ticket := second.AfterNow()
+	second.ask(4, 5)
+	if err := second.HearLetter(3, letter); err != nil || second.Passed(ticket) {
+		t.Fatalf("a stale branch may answer a read (%v)", err)
+	}
+}
+
 func TestAMarkIsNotShownBeforeItIsOnTheDisk(t *testing.T) {
 	b := newBranch(five)
 	b.Promise(1)
@@ -463,6 +480,10 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 		},
 		"TestAReadNeeds": {
 			File: "round.go", Old: "Ticket{probe: r.last + 1}", New: "Ticket{probe: r.last}",
+			Says: "a stale branch may answer",
+		},
+		"TestALetterForAnother": {
+			File: "round.go", Old: "a, !r.IsVerified())", New: "a, true)",
 			Says: "a stale branch may answer",
 		},
 		"TestAMarkIsNotShown": {

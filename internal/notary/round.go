@@ -226,7 +226,14 @@ func (r *Rounds) hasSyncedChange(list seats.Seats) bool {
 
 // Hear takes an answer. It fails with incarnation.ErrOldDisk if that proves that another branch of
 // this node's history has gone on without this one.
-func (r *Rounds) Hear(from uint64, a Answer) error {
+func (r *Rounds) Hear(from uint64, a Answer) error { return r.take(from, a, true) }
+
+// HearLetter is Hear for an answer that has waited at the coordinator. It may have been meant for
+// another branch, whose probes have the same numbers if it shares this one's memory. So it counts
+// for the mark that it names, but does not speak of the present.
+func (r *Rounds) HearLetter(from uint64, a Answer) error { return r.take(from, a, !r.IsVerified()) }
+
+func (r *Rounds) take(from uint64, a Answer, isPresent bool) error {
 	if a.Number <= r.first || a.Number > r.last || !r.notaries.Has(from) {
 		return nil
 	}
@@ -251,10 +258,12 @@ func (r *Rounds) Hear(from uint64, a Answer) error {
 	if a.Era != p.era && a.Era != r.standing.Eras[from] {
 		r.doubtedFrom = r.last
 	}
-	p.accepted = max(p.accepted, a.Number)
+	if isPresent {
+		p.accepted = max(p.accepted, a.Number)
+	}
 	p.era = a.Era
 	p.unbrokenSince = a.UnbrokenSince
-	if !a.MayMissBans {
+	if isPresent && !a.MayMissBans {
 		p.vouched = max(p.vouched, a.Number)
 	}
 	if a.Held.Serial <= r.synced && slices.Contains(r.chain.Pending, a.Held) {

@@ -63,7 +63,7 @@ func (n *node) takeLetters(received []seats.Letter) {
 		if !letter.IsAnswer {
 			n.notaries.answerLetter(letter)
 		} else if answer, err := notary.ReadAnswer(letter.Body); err == nil {
-			n.notaries.hear(letter.Peer, answer)
+			n.notaries.hearBy(n.notaries.rounds.HearLetter, letter.Peer, answer)
 		}
 	}
 }

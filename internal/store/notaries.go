@@ -385,13 +385,17 @@ func (s *notaries) takeAnswer(from uint64, body []byte) error {
 	return err
 }
 
-func (s *notaries) hear(from uint64, answer notary.Answer) {
+func (s *notaries) hear(from uint64, answer notary.Answer) { s.hearBy(s.rounds.Hear, from, answer) }
+
+func (s *notaries) hearBy(
+	take func(uint64, notary.Answer) error, from uint64, answer notary.Answer,
+) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if from == seats.Log && answer.Era < s.log.generation {
 		return // That group was replaced before this process started.
 	}
-	if err := s.rounds.Hear(from, answer); err != nil {
+	if err := take(from, answer); err != nil {
 		s.expose(fmt.Errorf("notary %d has proof that %w", from, err))
 		return
 	}

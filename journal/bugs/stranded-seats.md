@@ -39,4 +39,8 @@ checked it with the wrong secret.
 of five nodes in different racks die at once. P8 assumes that away.
 
 **Tests.** `TestTheLastTwoNodesOfFiveServeTheirRanges`, `TestFourNodesServeBesideADeadOneAndACutLink`, `TestFourNodesServeWhenTheyArePartedInTwo` and
-`TestANodeThatWasPutBackDoesNotLeaveTheNotariesThatKnowIt` in `internal/store`, with five mutants. The models are unchanged, since they already delay and lose probes.
+`TestANodeThatWasPutBackDoesNotLeaveTheNotariesThatKnowIt` in `internal/store`, with five mutants.
+
+**What the model found later.** We had thought that the models already covered letters, as late probes. But an answer can wait at the coordinator while its node goes on and is put
+back with its memory. The restored process uses the same numbers again, and could count that answer for a stale read (`notary/old-letters-for-reads`). A letter now counts only for
+the mark that it names, unless it helps to verify a start. `TestALetterForAnotherBranchPassesNoRead` has that in package `notary`. It was not staged on whole nodes.
