@@ -129,14 +129,15 @@ func (c choice) judge(notaries []*Node, size int) (f flaws) {
 
 // best returns the present seats, unless it finds better ones.
 //
-// Five storage nodes get the log for a sixth. A start needs four notaries either way, so it can
-// then do without any two, as after a power cut from which one zone of two nodes does not return.
+// Five storage nodes get the log for a sixth if another zone has two of them. A start needs four
+// notaries either way, so it can then do without that zone. The price is that a write needs four
+// too, so two dead notaries stop the node while the coordinator is down.
 func (c choice) best() Seats {
 	if len(c.present) > Spread {
 		c.present = c.present.Nodes()
 	}
 	best := c.bestSpread()
-	if len(best.Nodes()) == Spread {
+	if len(best.Nodes()) == Spread && c.flawsOf(best)[otherTwiceFlaw+byZone] > 0 {
 		return slices.Concat(Seats{Log}, best)
 	}
 	return best
@@ -258,8 +259,8 @@ func (c choice) flawsOf(s Seats) flaws {
 	if s.Has(Log) {
 		f[logFlaw] = 1
 		// Five nodes that cannot avoid such a pair either would outlast it, by their sixth seat.
-		for at := byZone; at < levels && len(s) == Spread; at++ {
-			f[otherTwiceFlaw+at] *= 2
+		if len(s) == Spread {
+			f[otherTwiceFlaw+byZone] *= 2
 		}
 	}
 	return f

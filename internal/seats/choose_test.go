@@ -94,8 +94,7 @@ func (w *world) highestLoad() int {
 
 func TestSmallClustersHaveFewerSeatsAndTheLogFillsOne(t *testing.T) {
 	for nodes, want := range map[int]Seats{
-		1: {Log}, 2: {Log}, 3: {Log, 2, 3}, 4: {2, 3, 4}, 5: {Log, 2, 3, 4, 5},
-		6: {Log, 2, 3, 4, 5, 6},
+		1: {Log}, 2: {Log}, 3: {Log, 2, 3}, 4: {2, 3, 4}, 5: {Log, 2, 3, 4, 5}, 6: {2, 3, 4, 5, 6},
 	} {
 		got := newWorld(t, 1, nodes).settle().Of(1)
 		if !slices.Equal(got.Seats, want) || !got.Seated || got.IsChanging() {
@@ -136,6 +135,14 @@ func TestFourOfFiveOutlastAnyOtherZone(t *testing.T) {
 						zones, owner.ID, left, zone)
 				}
 			}
+		}
+	}
+}
+
+func TestWithoutZonesThreeOfFiveNodesSufficeInAnOutage(t *testing.T) {
+	for _, w := range []*world{newWorld(t, 1, 7), newWorld(t, 2, 6)} {
+		if s := w.settle().Of(1).Seats; !s.Majority(Seats(s.Nodes()[2:]).Has) {
+			t.Errorf("the seats %v need the coordinator beside two dead nodes", s)
 		}
 	}
 }

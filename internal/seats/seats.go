@@ -8,7 +8,7 @@ const (
 	// Max is the most seats that a node has.
 	Max = 6
 	// Spread is the most seats that are spread over failure domains. If storage nodes fill them
-	// all, the log gets one more.
+	// all, the log may get one more.
 	Spread = 5
 )
 

@@ -14,7 +14,7 @@ func changing(t *testing.T) (w *world, before Record) {
 	w.add(Node{})
 	w.node(2).Health = Leaving
 	w.review(true)
-	if r := w.Of(1); !slices.Equal(r.Next, Seats{Log, 3, 4, 5, 6, 7}) {
+	if r := w.Of(1); !slices.Equal(r.Next, Seats{3, 4, 5, 6, 7}) {
 		t.Fatalf("node 1 has %+v", r)
 	}
 	return w, before
@@ -74,7 +74,7 @@ func TestAnAmendedChangeNeedsANewConsent(t *testing.T) {
 
 func TestThePresentSeatsAreExcusedOnlyIfMostAreDead(t *testing.T) {
 	w := newWorld(t, 1, 12).settle()
-	for i, notary := range w.Of(1).Seats.Nodes()[:3] {
+	for i, notary := range w.Of(1).Seats[:3] {
 		w.node(notary).Health = Dead
 		w.review(true)
 		w.consent(1, false)

@@ -31,8 +31,8 @@ func TestAnUnreachableNomineeIsNeverSeatedAndIsTriedAgainLater(t *testing.T) {
 	if r := w.Of(1); r.IsChanging() || !slices.Equal(r.Seats, Seats{2, 3, 4}) {
 		t.Fatalf("node 1 is still offered %+v", r)
 	}
-	run(unreachableFor, Seats{Log, 2, 3, 4, 5, 6})
-	if r := w.Of(1); !slices.Equal(r.Seats, Seats{Log, 2, 3, 4, 5, 6}) {
+	run(unreachableFor, Seats{2, 3, 4, 5, 6})
+	if r := w.Of(1); !slices.Equal(r.Seats, Seats{2, 3, 4, 5, 6}) {
 		t.Errorf("node 1 is left with %+v", r)
 	}
 }

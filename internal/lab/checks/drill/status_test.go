@@ -295,27 +295,27 @@ func TestStatusNamesTheWaitAfterAPowerCutAndTheCommandThatEndsIt(t *testing.T) {
 	})
 }
 
-// Each node that returns has only three of its six notaries. Nodes 1 and 4 share a rack, so every
-// range has a majority once node 2 is back.
+// Nodes 1 and 4 share a rack, so every range has a majority. But each other node has only three of
+// its five notaries, and all of those have rebooted too.
 func TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor(t *testing.T) {
 	d := startStatusDrill(t, 6, 12)
 	for _, n := range d.Stores {
 		labtest.Must(t, n.Reboot())
 	}
-	for _, n := range cluster.Except(d.Stores, d.Stores[0], d.Stores[1], d.Stores[3]) {
+	for _, n := range cluster.Except(d.Stores, d.Stores[0], d.Stores[3]) {
 		labtest.Must(t, n.Start())
 	}
-	const command = "meridian node remove 1 2 4"
-	d.await("waiting for nodes 1, 2 and 4", func(s statusJSON) bool {
+	const command = "meridian node remove 1 4"
+	d.await("waiting for nodes 1 and 4", func(s statusJSON) bool {
 		for _, wait := range s.Waits {
-			if fmt.Sprint(wait.For) != "[node 1 node 2 node 4]" || wait.Command != command {
+			if fmt.Sprint(wait.For) != "[node 1 node 4]" || wait.Command != command {
 				return false
 			}
 		}
 		return len(s.Waits) > 0
 	})
 	d.checkClaims(0)
-	labtest.Must(t, d.Stores[1].Start())
+	labtest.Must(t, d.Stores[3].Start())
 	d.awaitWritable(12)
 	d.await("served", func(s statusJSON) bool { return s.Keys == "served" && len(s.Waits) == 0 })
 }
