@@ -45,6 +45,10 @@ type Plan struct {
 	Routes    reports.Layout
 	RouteRate float64
 
+	// Transit is the time that a request may spend crossing the network. It does not count towards
+	// being overdue.
+	Transit time.Duration
+
 	// StartAt is when measuring begins, the same on every machine of a run. Zero means once
 	// connected.
 	StartAt time.Time

@@ -380,6 +380,22 @@ func (w *worker) abandon(schedule *schedule, end, now time.Duration) {
 	}
 }
 
+// overdue counts the requests that have waited through the whole tick, and for Plan.Transit before
+// it. The caller holds mu.
+func (w *worker) overdue() int64 {
+	count := int64(len(w.requests) - len(w.free) - w.recent)
+	if count == 0 || w.share.Plan.Transit == 0 {
+		return count
+	}
+	count = 0
+	for _, r := range w.requests {
+		if r.state != unused && r.due < w.tickBeganAt-w.share.Plan.Transit {
+			count++
+		}
+	}
+	return count
+}
+
 // endTick returns the current tick, which began at the given time, and starts the next one.
 func (w *worker) endTick(at time.Time, draining bool) *tick {
 	w.mu.Lock()
@@ -396,7 +412,7 @@ func (w *worker) endTick(at time.Time, draining bool) *tick {
 	w.current.reset()
 	t.At = at
 	t.Draining = draining
-	t.Overdue = int64(len(w.requests) - len(w.free) - w.recent)
+	t.Overdue = w.overdue()
 	w.recent = 0
 	w.tickBeganAt = time.Since(w.start)
 	return t

@@ -56,6 +56,10 @@ func (r *Rig) buildNetwork(config *Config) (err error) {
 	if !config.delaysPackets() {
 		return nil
 	}
+	if len(config.Sites) > 0 {
+		// A request may wait for the batch before it. Each goes to a frontend, which polls.
+		config.Load.Transit = 4 * slices.Max(config.Sites)
+	}
 	// Each host's delayed packets pass through one thread, so a heavy load needs more gateway
 	// hosts. Both numbers divide evenly into three sites.
 	machines := sites
