@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,8 +68,9 @@ type worker struct {
 	// or listed in failed.
 	requests []request
 	free     []uint32
-	failed   []uint32
-	current  *tick // The tick that is being filled.
+	failed   map[int32][]uint32 // By gateway.
+	failures int                // The attempts that have failed since the last retry.
+	current  *tick              // The tick that is being filled.
 	// recent counts the waiting requests that fell due since the current tick began, at
 	// tickBeganAt. All other waiting requests have waited through the whole tick.
 	recent      int
@@ -98,6 +101,7 @@ const (
 func connect(ctx context.Context, s share, h *highest) (*worker, error) {
 	rates, busy := s.gateways()
 	w := &worker{
+		failed:     map[int32][]uint32{},
 		rates:      rates,
 		firstQuiet: int32(busy),
 		share:      s,
@@ -301,29 +305,55 @@ func (w *worker) addRequest(due time.Duration, gateway int) (tag uint32) {
 	return tag
 }
 
-func (w *worker) send(tag uint32) {
+// send hands a request to its client, and says whether that took it.
+func (w *worker) send(tag uint32) bool {
 	w.mu.Lock()
 	r := &w.requests[tag]
 	r.floor = w.highest.Load()
 	r.state = inFlight
 	g := w.gateways[r.gateway]
 	w.mu.Unlock()
-	if g == nil {
-		w.answer(uint64(tag), 0, errRestarting)
-	} else if err := g.request(uint64(tag)); err != nil {
+	err := errRestarting
+	if g != nil {
+		err = g.request(uint64(tag))
+	}
+	if err != nil {
 		w.answer(uint64(tag), 0, err)
 	}
+	return err == nil
 }
 
-func (w *worker) retry() int {
+// retry sends failed requests again, until their client refuses one. It returns how many attempts
+// have failed since its last call.
+func (w *worker) retry() (failures int) {
 	w.mu.Lock()
-	failed := w.failed
-	w.failed = nil
+	gateways := slices.Collect(maps.Keys(w.failed))
 	w.mu.Unlock()
-	for _, tag := range failed {
-		w.send(tag)
+	for _, gateway := range gateways {
+		for range maxSendsInARow {
+			tag, found := w.takeFailed(gateway)
+			if !found || !w.send(tag) {
+				break
+			}
+		}
 	}
-	return len(failed)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	failures = w.failures
+	w.failures = 0
+	return failures
+}
+
+func (w *worker) takeFailed(gateway int32) (tag uint32, found bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	queue := w.failed[gateway]
+	if len(queue) == 0 {
+		delete(w.failed, gateway)
+		return 0, false
+	}
+	w.failed[gateway] = queue[1:]
+	return queue[0], true
 }
 
 // answer takes a client's answer to the request with this tag.
@@ -338,7 +368,8 @@ func (w *worker) answer(tag, ts uint64, err error) {
 	if err != nil {
 		w.current.fail(err)
 		r.state = toRetry
-		w.failed = append(w.failed, uint32(tag))
+		w.failures++
+		w.failed[r.gateway] = append(w.failed[r.gateway], uint32(tag))
 		return
 	}
 	if ts <= r.floor {
