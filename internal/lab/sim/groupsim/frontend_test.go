@@ -39,6 +39,8 @@ type service struct {
 	frontends []*frontend
 	// cutAt is when the links were cut.
 	cutAt time.Duration
+	// sharesPolls gives the failure detectors the evidence of these frontends' polls too.
+	sharesPolls bool
 }
 
 // newHost makes a machine that runs no member.
@@ -134,6 +136,9 @@ func (f *frontend) tick() {
 			Hops:   quorum.MaxHops,
 		}
 		f.poller.Start(now, check, f.own(q.Count))
+		if f.service.sharesPolls && f.member != nil {
+			f.member.frontend.notePoll(now)
+		}
 	}
 	f.wake(f.queue.WakeAt())
 	f.wake(f.poller.WakeAt())
@@ -240,6 +245,10 @@ func (f *frontend) Send(member string, m quorum.Message) {
 		}
 		reply := to.own(m.Count)
 		w.send(to.host, f.host, func() {
+			if f.service.sharesPolls && f.member != nil && reply.Granted {
+				sentAt := f.poller.SentAt(m.Serial)
+				f.member.frontend.watch.NoteGrant(f.monotonic(), sentAt, reply.Fence)
+			}
 			newLeader := f.poller.Reply(f.monotonic(), member, m.Serial, reply)
 			if newLeader {
 				f.queue.Restart()

@@ -31,6 +31,8 @@ type World struct {
 	// the chance that a copy of it arrives up to 2 s late.
 	Latency time.Duration
 	Loss    float64
+	// Apart, if set, adds to Latency the time that a message takes between two hosts, by name.
+	Apart func(from, to string) time.Duration
 	// BitsPerSecond, if set, gives the members' messages a cost by their size (wire.go).
 	BitsPerSecond float64
 	// BlocksUDP makes small messages wait behind large ones. It needs BitsPerSecond.
@@ -203,8 +205,12 @@ func (w *World) send(from, to *host, deliver func()) {
 		return
 	}
 	arrive := func() { to.run(from, deliver) }
+	least := from.Lag + w.Latency
+	if w.Apart != nil {
+		least += w.Apart(from.name, to.name)
+	}
 	if w.random.Float64() >= w.Loss {
-		w.after(from.Lag+w.Latency+w.jitter(w.Latency, from, to), arrive)
+		w.after(least+w.jitter(w.Latency, from, to), arrive)
 	}
 	if w.random.Float64() < w.Loss {
 		w.after(w.upTo(2*time.Second), arrive)
