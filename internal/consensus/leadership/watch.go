@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A frontend wakes its member once a poll has been unanswered for overdueAfter. The member
-	// decides whether that is long, since it knows how far away the leader is.
+	// A frontend wakes its member once a poll has been unanswered for overdueAfter longer than the
+	// last one took. The member decides whether that is long.
 	overdueAfter = time.Millisecond
 	// A follower whose own frontend has no requests, but that answers other frontends' polls, polls
 	// the leader itself every checkEvery, so that it notices a failure as soon as they do. While
@@ -26,8 +26,7 @@ type Polls struct {
 	// Fence is that of the last grant, and Took is the round trip of the newest answered poll.
 	Fence Fence
 	Took  time.Duration
-	// UnansweredSince is when the first poll since the leader's last answer left, or zero if none
-	// has.
+	// UnansweredSince is when the first poll after that one left, or zero if none has.
 	UnansweredSince time.Duration
 	// LastSent is when the latest poll left.
 	LastSent time.Duration
@@ -43,6 +42,8 @@ type PollWatch struct {
 	checksPaidUntil atomic.Int64
 	// answeredUpTo is when the newest poll that the leader has answered left.
 	answeredUpTo atomic.Int64
+	// sentIn is a ring with a slot for each millisecond, which has when its last poll left.
+	sentIn [256]atomic.Int64
 }
 
 // Polls is the evidence for Node.ObservePolls.
@@ -62,12 +63,30 @@ func (w *PollWatch) Polls() Polls {
 // overdue, in which case the node should observe the polls at once.
 func (w *PollWatch) NotePoll(now time.Duration) (overdue bool) {
 	w.lastSent.Store(int64(now))
+	w.slot(now.Milliseconds()).Store(int64(now))
 	since := time.Duration(w.unansweredSince.Load())
 	if since == 0 {
 		w.unansweredSince.CompareAndSwap(0, int64(now))
 		return false
 	}
-	return now-since >= overdueAfter
+	return now-since >= overdueAfter+time.Duration(w.took.Load())
+}
+
+func (w *PollWatch) slot(millis int64) *atomic.Int64 {
+	return &w.sentIn[millis%int64(len(w.sentIn))]
+}
+
+// firstSentAfter returns zero if no poll has left since a moment. On a long path many polls are in
+// flight, so the wait for the next answer began a round trip before the last one came.
+func (w *PollWatch) firstSentAfter(moment time.Duration) time.Duration {
+	last := time.Duration(w.lastSent.Load()).Milliseconds()
+	first := max(moment.Milliseconds(), last-int64(len(w.sentIn))+1)
+	for millis := first; millis <= last; millis++ {
+		if sent := time.Duration(w.slot(millis).Load()); sent > moment {
+			return sent
+		}
+	}
+	return 0
 }
 
 // NoteGrant records that a leader has answered a poll that left at sentAt.
@@ -85,7 +104,7 @@ func (w *PollWatch) NoteGrant(now, sentAt time.Duration, fence Fence) {
 	if known == nil || *known != fence {
 		w.fence.Store(new(fence))
 	}
-	w.unansweredSince.Store(0)
+	w.unansweredSince.Store(int64(w.firstSentAfter(time.Duration(w.answeredUpTo.Load()))))
 }
 
 // StartCheck says whether a follower that has just answered another frontend's poll should poll the
