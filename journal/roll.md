@@ -55,7 +55,7 @@ What the roll costs a leader at the peak, or with 1,000 real nodes, has not been
 ## What went wrong on the way
 
 - **Quorum checks shared their fate with timestamps.** They travel in the same poll, so a leader at its horizon would have refused heartbeats and `range recover` too,
-  for as long as any gateway asked. This was found by reading. Such a leader now confirms itself by an empty entry.
+  for as long as any gateway asked. This was found by reading. Such a leader confirmed itself by an empty entry, until that check got [a poll of its own](timestamp-lease.md).
 - **The first roll binds before it is settled.** A recovery may find it on one keeper, and would otherwise take for a bound what had bounded nothing.
 - **A new generation needs both lists of the roll that it found.** It cannot tell whether that was settled. `roll/no-inherited-lists` shows the repeat.
 - **The reserve needs every member that any published roll names,** and not only those of the settled one (`roll/no-members-at-publishing`).

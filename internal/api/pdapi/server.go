@@ -99,7 +99,7 @@ func (s *Server) GetMembers(
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
 	// The caller may have seen the leader die before this member has, so make a new quorum check.
-	fence, err := s.Member.Frontend().ConfirmLeader(ctx)
+	fence, err := s.Member.ConfirmLeader(ctx)
 	group := s.Member.AwaitLeader(ctx)
 	if group.Cluster == 0 {
 		return nil, status.Errorf(codes.Unavailable, "no leader: %s has not joined a group: %s",

@@ -155,11 +155,6 @@ func (n *Node) horizonState() HorizonState {
 	return ""
 }
 
-// AwaitsHorizon says that the member leads, but grants no timestamp until the horizon is renewed.
-func (s *ServingState) AwaitsHorizon(now time.Duration) bool {
-	return s.oracle != nil && now >= s.timestampsEnd
-}
-
 // allHeardUntil counts from when this member sent the messages that the others have answered.
 func (n *Node) allHeardUntil(voters []ID) time.Duration {
 	if len(voters) < leastForReserve {

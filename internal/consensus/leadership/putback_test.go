@@ -38,16 +38,16 @@ func TestAReplyFromTheLeadersFutureSupportsNoGrant(t *testing.T) {
 }
 
 func leaderAndFollower() (leader, follower *ServingState) {
-	leader = &ServingState{
-		reply:         PollReply{From: 1, Voters: Voters{1, 2, 3}},
-		oracle:        oracle.New(0, 1<<62),
-		leaseEnd:      time.Hour,
-		timestampsEnd: time.Hour,
+	leader = &ServingState{oracle: oracle.New(0, 1<<62), timestampsEnd: time.Hour}
+	leader.timestamps = standing{
+		reply:    PollReply{From: 1, Voters: Voters{1, 2, 3}},
+		serves:   true,
+		leaseEnd: time.Hour,
 	}
-	follower = &ServingState{
+	follower = &ServingState{timestamps: standing{
 		reply:      PollReply{From: 2, LeaderClock: time.Second},
 		supportEnd: time.Hour,
-	}
+	}}
 	return leader, follower
 }
 

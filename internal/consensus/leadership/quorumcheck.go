@@ -83,17 +83,36 @@ type PollReply struct {
 	Voters Voters
 }
 
+// TermCheck stands in a poll for the count of timestamps. It asks who leads Raft, which routes, IDs
+// and commands depend on, and not who grants timestamps. Release 0.1.1 takes it for too large a
+// count, and so replies with its term and no grant.
+const TermCheck = 1 << 23
+
+// standing is a member's part in one of the two kinds of quorum check.
+type standing struct {
+	reply PollReply
+	// serves says that the member makes the grants, which it does until leaseEnd.
+	serves   bool
+	leaseEnd time.Duration
+	// supportEnd, unless it is zero, is when the reply stops counting (timekeeping.go).
+	supportEnd time.Duration
+}
+
+func (s *standing) grants(now time.Duration) bool { return s.serves && now < s.leaseEnd }
+
+func (s *standing) hasLapsed(now time.Duration) bool {
+	return s.supportEnd != 0 && now >= s.supportEnd
+}
+
 // ServingState is all that is needed to answer polls. It is immutable, and the Node makes a new one
 // at each change, so any thread may use it without waiting for the Node.
 type ServingState struct {
-	reply PollReply
-	// oracle is nil unless the member leads, and has committed its term's first ceiling.
-	oracle   *oracle.Oracle
-	clock    oracle.Clock
-	leaseEnd time.Duration
-	idFloor  uint64
-	// supportEnd, unless it is zero, is when the reply stops counting (timekeeping.go).
-	supportEnd time.Duration
+	// term is for a TermCheck, and timestamps for every other poll.
+	term, timestamps standing
+	// oracle is nil unless the member serves timestamps.
+	oracle  *oracle.Oracle
+	clock   oracle.Clock
+	idFloor uint64
 	// timestampsEnd is when the horizon runs out (horizon.go).
 	timestampsEnd time.Duration
 }
@@ -102,28 +121,31 @@ type ServingState struct {
 func (s *ServingState) IDFloor() uint64 { return s.idFloor }
 
 // Fence is the highest generation and term that the member knows.
-func (s *ServingState) Fence() Fence { return s.reply.Fence }
+func (s *ServingState) Fence() Fence { return s.term.reply.Fence }
 
 // Leads says whether the member has begun to serve as leader. Its lease may have lapsed since.
-func (s *ServingState) Leads() bool { return s.oracle != nil }
+func (s *ServingState) Leads() bool { return s.term.serves }
 
 // HoldsLease says whether the member leads, as far as it can tell without asking the others. A
 // leader that was paused can be wrong about that, so the answer is only good as a hint.
-func (s *ServingState) HoldsLease(now time.Duration) bool {
-	return s.oracle != nil && now < s.leaseEnd
-}
+func (s *ServingState) HoldsLease(now time.Duration) bool { return s.term.grants(now) }
 
-// ReplyToPoll answers a frontend that asks for count timestamps. With a count of zero, the frontend
-// only wants to confirm who leads.
+// ReplyToPoll answers a frontend that asks for count timestamps, or makes a TermCheck. With a count
+// of zero, the frontend only wants to confirm who grants timestamps.
 //
 // Both the ServingState and now must have been read after the poll arrived. A term that was read
 // earlier could predate an election that the poll must reveal.
 func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
-	v := s.reply
-	if s.supportEnd != 0 && now >= s.supportEnd {
+	asked := &s.timestamps
+	if count == TermCheck {
+		asked = &s.term
+		count = 0
+	}
+	v := asked.reply
+	if asked.hasLapsed(now) {
 		v.From = 0
 	}
-	v.Granted = s.HoldsLease(now) && count <= timestamp.MaxCount
+	v.Granted = asked.grants(now) && count <= timestamp.MaxCount
 	v.Granted = v.Granted && (count == 0 || now < s.timestampsEnd)
 	if v.Granted && count > 0 {
 		v.Last, v.Granted = s.oracle.Take(count, s.clock.Millis(now))
@@ -139,35 +161,50 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 func (n *Node) currentServingState() *ServingState {
 	var s ServingState
 	if n.diskState == Verified && n.ready.Err == nil {
-		s.reply = PollReply{
-			From:    n.hardState.Voter,
-			Cluster: n.state.Cluster,
-			Fence:   Fence{n.state.Generation, n.hardState.Term},
-		}
-		if n.lastLed.fence == s.reply.Fence {
-			s.reply.LeaderClock = n.lastLed.sent
-		}
+		s.term = n.standingInTerm()
+		s.timestamps = s.term
 	}
-	if n.clock.Running() {
-		s.supportEnd = max(n.supportEnd, 1)
-	}
-	if n.serving() && n.ready.Err == nil {
+	if s.term.serves {
 		s.idFloor = n.leading.idFloor
 		s.oracle = n.leading.oracle
 		s.clock = n.clock
-		s.leaseEnd = n.leaseEnd()
 		s.timestampsEnd = n.timestampsEnd()
-		s.reply.Voters[0] = n.hardState.Voter
-		for _, m := range n.confirmingMembers() {
-			if !m.Learner && m.Voter != n.hardState.Voter {
-				s.reply.Voters[s.reply.Voters.Len()] = m.Voter
-			}
-		}
 	}
 	if n.servingState == nil || *n.servingState != s {
 		n.servingState = new(s)
 	}
 	return n.servingState
+}
+
+func (n *Node) standingInTerm() (s standing) {
+	s.reply = PollReply{
+		From:    n.hardState.Voter,
+		Cluster: n.state.Cluster,
+		Fence:   Fence{n.state.Generation, n.hardState.Term},
+	}
+	if n.lastLed.fence == s.reply.Fence {
+		s.reply.LeaderClock = n.lastLed.sent
+	}
+	if n.clock.Running() {
+		s.supportEnd = max(n.supportEnd, 1)
+	}
+	if n.serving() {
+		s.serves = true
+		s.leaseEnd = n.leaseEnd()
+		s.reply.Voters = n.votersOfGrant(n.confirmingMembers())
+	}
+	return s
+}
+
+// votersOfGrant lists this member, and then the other voters.
+func (n *Node) votersOfGrant(members Members) (voters Voters) {
+	voters[0] = n.hardState.Voter
+	for _, m := range members {
+		if !m.Learner && m.Voter != n.hardState.Voter {
+			voters[voters.Len()] = m.Voter
+		}
+	}
+	return voters
 }
 
 // confirmingMembers is the list whose voters a grant names.

@@ -38,8 +38,6 @@ type Term struct {
 	// can end the wait for it.
 	idLock             chan struct{}
 	lastID, reservedID uint64
-
-	emptyCommits emptyCommits
 }
 
 func newTerm(m *Member, fence leadership.Fence, reservedID uint64) *Term {
@@ -50,8 +48,6 @@ func newTerm(m *Member, fence leadership.Fence, reservedID uint64) *Term {
 		idLock:     make(chan struct{}, 1),
 		lastID:     reservedID,
 		reservedID: reservedID,
-
-		emptyCommits: emptyCommits{lock: make(chan struct{}, 1)},
 	}
 }
 
@@ -121,17 +117,23 @@ func (t *Term) Fence() leadership.Fence { return t.fence }
 func (t *Term) Done() <-chan struct{} { return t.done }
 
 // Confirm answers "am I still the leader?". It returns nil only if no later term had begun when it
-// was called, which it shows by a quorum check, just as for a timestamp. Call it after reading the
+// was called, which it shows by a quorum check of Raft's term. Call it after reading the
 // leader's state and before acting on what was read.
 func (t *Term) Confirm(ctx context.Context) error {
 	if t.member.published.Load().term != t {
 		return ErrNotLeader
 	}
-	if t.member.ServingState().AwaitsHorizon(t.member.config.Machine.Now()) {
-		return t.confirmByCommit(ctx)
-	}
-	fence, err := t.member.frontend.ConfirmLeader(ctx)
+	fence, err := t.member.frontend.ConfirmTerm(ctx)
 	return confirmation(ctx, t.fence, fence, err)
+}
+
+// ConfirmLeader returns the fence of the member that leads now, by a quorum check. Until an upgrade
+// is finalized, that member may run release 0.1.1, and is also the one that grants timestamps.
+func (m *Member) ConfirmLeader(ctx context.Context) (leadership.Fence, error) {
+	if m.State().ActiveFormatLevel() == 1 {
+		return m.frontend.ConfirmLeader(ctx)
+	}
+	return m.frontend.ConfirmTerm(ctx)
 }
 
 // confirmation judges the outcome of a quorum check. Only a grant under this term's own fence
@@ -248,4 +250,15 @@ func (t *Term) advanceIDs(ctx context.Context, floor, n uint64) (last uint64, er
 	}
 	t.lastID = last
 	return last, nil
+}
+
+// IsOnEveryMember says whether every member has stored the log up to an index. It is false too if
+// the term or the context has ended.
+func (t *Term) IsOnEveryMember(ctx context.Context, index uint64) bool {
+	return t.member.call(ctx, func(leadership.Time) error {
+		if t.member.published.Load().term != t || !t.member.node.IsOnEveryMember(index) {
+			return ErrNotLeader
+		}
+		return nil
+	}) == nil
 }

@@ -34,6 +34,8 @@ type event struct {
 
 	// kind is zero for an Ask.
 	kind fastlane.Kind
+	// isTermCheck marks a call of ConfirmTerm.
+	isTermCheck bool
 
 	link   *fastlane.Link
 	serial uint64

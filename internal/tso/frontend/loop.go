@@ -62,6 +62,7 @@ type loop struct {
 	// member's reply to a poll must be based on a time after the poll arrived.
 	now     time.Duration
 	queue   *batch.Queue[requester]
+	terms   termQueue
 	prover  *prover
 	checker checker
 	// grant is the last one that was split among requests.
@@ -97,6 +98,7 @@ func (l *loop) run() {
 		}
 		if events && !l.readInbox() {
 			l.queue.Expire(1<<62, l.refuse)
+			l.terms.Expire(1<<62, l.refuse)
 			return
 		}
 		l.now = l.frontend.config.Machine.Now()
@@ -107,6 +109,7 @@ func (l *loop) run() {
 			l.poll(due)
 		}
 		l.pollForClaims()
+		l.pollForTerms()
 		l.tickChecks()
 		l.pollSocket.Flush()
 		l.requestSocket.Flush()
@@ -152,7 +155,7 @@ func (l *loop) wait() {
 // wakeAt is when the loop has something to do even if nothing arrives. limited is false if there is
 // no such time.
 func (l *loop) wakeAt() (at time.Duration, limited bool) {
-	at, limited = l.checksDueAt(l.claimsDueAt(l.queue.WakeAt()))
+	at, limited = l.checksDueAt(l.claimsDueAt(l.terms.dueAt(l.queue.WakeAt())))
 	if earlyAt, waiting := l.earlyDueAt(); waiting && (!limited || earlyAt < at) {
 		return earlyAt, true
 	}
@@ -282,6 +285,8 @@ func (l *loop) readInbox() (open bool) {
 	for i := range events {
 		if in := &events[i]; in.link != nil {
 			l.takeReply(in.link, in.kind, in.serial, in.reply, in.tags)
+		} else if in.isTermCheck {
+			l.addTermCheck(in.requester)
 		} else if in.kind == fastlane.Detour {
 			l.serveDetour(in.count, &in.requester, in.claims)
 		} else {

@@ -26,6 +26,8 @@ type origin struct {
 	// claims came with the detour. claimBatch is set if the batch is from the prover's queue.
 	claims     []byte
 	claimBatch *claimBatch
+	// isTermCheck is set if the batch is from the termQueue.
+	isTermCheck bool
 }
 
 // checker is a loop's part in quorum checks.
@@ -82,7 +84,7 @@ func (l *loop) check(check quorum.Check[origin]) {
 		return
 	}
 	own := member.ServingState().ReplyToPoll(l.now, check.Count)
-	if !own.Granted && l.frontend.watch.NotePoll(l.now) {
+	if !own.Granted && !check.Origin.isTermCheck && l.frontend.watch.NotePoll(l.now) {
 		member.PollsOverdue()
 	}
 	if !l.frontend.isCurrentGeneration(&own) {
@@ -158,6 +160,7 @@ func (l *loop) followLeader() {
 	}
 	l.checker.leader = newest
 	l.queue.Restart()
+	l.terms.Restart()
 	if l.prover != nil {
 		l.prover.queue.Restart()
 	}
@@ -255,6 +258,9 @@ func (l *loop) Wanted(o *origin) bool {
 	if o.claimBatch != nil {
 		return l.prover.queue.IsOpen(o.serial)
 	}
+	if o.isTermCheck {
+		return l.terms.IsOpen(o.serial)
+	}
 	return o.session != nil || l.queue.IsOpen(o.serial)
 }
 
@@ -262,6 +268,10 @@ func (l *loop) Wanted(o *origin) bool {
 func (l *loop) Settle(o *origin, grant *leadership.PollReply) {
 	if o.claimBatch != nil {
 		l.settleClaims(o.claimBatch, grant)
+		return
+	}
+	if o.isTermCheck {
+		l.terms.settle(l.now, o.serial, grant.Fence)
 		return
 	}
 	if o.session == nil {

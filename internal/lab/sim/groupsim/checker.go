@@ -137,7 +137,7 @@ func (w *World) receive(
 func (w *World) observe(m *Member, applied []uint64) {
 	c := &w.checker
 	state := m.node.State()
-	if m.serving.ReplyToPoll(0, 0).From == 0 {
+	if m.termReply().From == 0 {
 		return
 	}
 	m.damaged = false
@@ -168,6 +168,7 @@ func (w *World) observe(m *Member, applied []uint64) {
 	for _, commandID := range applied {
 		c.confirmedIDs = max(c.confirmedIDs, commandID)
 	}
+	w.checkTerms()
 	if !m.serving.Leads() {
 		return
 	}
@@ -185,6 +186,32 @@ func (w *World) observe(m *Member, applied []uint64) {
 		if state.IDs < c.confirmedIDs {
 			w.violatef("P7: %s leads with IDs up to %d, after %d were confirmed",
 				m.name, state.IDs, c.confirmedIDs)
+		}
+	}
+}
+
+// checkTerms makes the quorum check of Term.Confirm for a leader that has been deposed, as if every
+// member's reply reached it at once. That draws no random number, and misses no moment.
+func (w *World) checkTerms() {
+	for _, leader := range w.machines() {
+		if leader.node == nil || leader.frozen || !leader.serving.Leads() {
+			continue
+		}
+		fence := leader.serving.Fence()
+		if fence.Generation != w.checker.newest.Generation || !fence.Before(w.checker.newest) {
+			continue
+		}
+		var tally leadership.QuorumTally
+		for _, m := range w.machines() {
+			if m.node == nil || m.frozen {
+				continue
+			}
+			reply := m.serving.ReplyToPoll(m.monotonic(), leadership.TermCheck)
+			reply.Granted = reply.Granted && m == leader
+			if _, confirmed := tally.Add(&reply, 0); confirmed {
+				w.violatef("P2: %s is confirmed in term %d after term %d has begun",
+					leader.name, fence.Term, w.checker.newest.Term)
+			}
 		}
 	}
 }

@@ -228,8 +228,8 @@ func (s *hardStorm) keepReserving() {
 // and then takes a backup.
 func (s *hardStorm) tidy() {
 	for m, was := range s.suspects {
-		if m.node != nil && m.serving.ReplyToPoll(0, 0).From != 0 &&
-			m.serving.ReplyToPoll(0, 0).From != was {
+		if m.node != nil && m.termReply().From != 0 &&
+			m.termReply().From != was {
 			delete(s.suspects, m)
 		}
 	}
@@ -626,7 +626,7 @@ func (s *hardStorm) settles() bool {
 		lagging := s.count(func(m *Member) bool {
 			listed, member := s.checker.members.Find(m.listed().ID())
 			voting := m.node != nil && !listed.Learner &&
-				m.serving.ReplyToPoll(0, 0).From == listed.Voter
+				m.termReply().From == listed.Voter
 			return member && !m.barred && !voting
 		})
 		if lagging == 0 && s.Leader() != nil && s.Serves(time.Second) && s.awaited == 0 {

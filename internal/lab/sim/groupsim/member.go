@@ -83,6 +83,11 @@ func (m *Member) Status() leadership.Status {
 	return m.node.Status()
 }
 
+// termReply is the member's reply to a check of Raft's term, at a time when nothing has lapsed.
+func (m *Member) termReply() leadership.PollReply {
+	return m.serving.ReplyToPoll(0, leadership.TermCheck)
+}
+
 // Start starts the process, unless it runs.
 func (m *Member) Start() {
 	if m.node != nil || m.barred {

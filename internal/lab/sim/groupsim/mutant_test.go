@@ -96,8 +96,8 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 				},
 				{
 					File: leadership + "quorumcheck.go",
-					Old:  "Voters[0] = n.hardState.Voter",
-					New:  "Voters[0] = n.id",
+					Old:  "voters[0] = n.hardState.Voter",
+					New:  "voters[0] = n.id",
 				},
 				{
 					File: leadership + "quorumcheck.go",

@@ -101,7 +101,7 @@ func (r rare) observeWrite(m *Member) {
 	}
 	twin := m.twin()
 	if twin != nil && twin.node != nil {
-		both := m.serving.ReplyToPoll(0, 0).From != 0 && twin.serving.ReplyToPoll(0, 0).From != 0
+		both := m.termReply().From != 0 && twin.termReply().From != 0
 		r.noteIf(both, bothCopiesCurrent)
 	}
 	if !m.serving.Leads() {

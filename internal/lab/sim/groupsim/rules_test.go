@@ -86,7 +86,7 @@ func checkGrantsVoters(m *Member, sent *pb.Message) {
 	if !m.serving.Leads() || !slices.ContainsFunc(sent.GetEntries(), isChange) {
 		return
 	}
-	voters := m.serving.ReplyToPoll(0, 0).Voters
+	voters := m.termReply().Voters
 	named := voters[:voters.Len()]
 	log := m.node.RecoveryInfo(m.node.Time).Log
 	for _, list := range []leadership.Members{log.Base.Members, log.Last().Members} {

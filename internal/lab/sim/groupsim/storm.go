@@ -218,7 +218,7 @@ func (s *storm) recover() {
 	allAdmitted := func() bool {
 		return s.count(func(m *Member) bool {
 			return s.isMember(m) &&
-				(m.node == nil || m.frozen || m.serving.ReplyToPoll(0, 0).From == 0)
+				(m.node == nil || m.frozen || m.termReply().From == 0)
 		}) == 0
 	}
 	recovers := func() bool {
@@ -299,7 +299,7 @@ func (s *storm) awaitedOutsiders() (awaited []*Member) {
 		if m.node == nil {
 			return nil
 		}
-		if !listed.Learner && m.serving.ReplyToPoll(0, 0).From == listed.Voter {
+		if !listed.Learner && m.termReply().From == listed.Voter {
 			verified++
 		}
 		if !m.disk.Empty() {
