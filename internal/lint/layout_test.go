@@ -29,6 +29,7 @@ var (
 		"client/timestamp", "client/keycodec", "internal/notary",
 		"internal/roll",
 		"internal/seats",
+		"internal/consensus/lease",
 	}
 
 	// layers go from the inside out. A package may import its own layer and those before it.

@@ -74,11 +74,6 @@ func (m running) HandOverTo(ctx context.Context, addr string) error {
 	return ErrNotFound
 }
 
-func (m running) OracleTime() (clockMillis, ceilingMillis int64) {
-	state := m.State()
-	return state.ClockMillis, state.Ceiling.Millis()
-}
-
 func (m running) FormatLevel() int { return m.State().ActiveFormatLevel() }
 
 func (m running) Timestamp(ctx context.Context) (timestamp.Timestamp, error) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/planner"
@@ -141,7 +142,8 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 // nodesAhead lists the nodes that hold a timestamp above the ceiling. That happens if a node did
 // not answer during a recovery, and had later writes than any node that did.
 func (ch *Checker) nodesAhead(nodes []placement.Node) (ahead []rangemap.NodeID) {
-	ceiling := uint64(ch.member.State().Ceiling)
+	_, ceilingMillis := ch.member.OracleTime()
+	ceiling := uint64(timestamp.At(ceilingMillis))
 	for _, n := range nodes {
 		if n.Seen.Timestamp > ceiling {
 			ahead = append(ahead, n.ID)

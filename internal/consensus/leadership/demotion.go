@@ -83,8 +83,12 @@ func (n *Node) Retire(t Time) {
 }
 
 // lingers says whether a retiring voter of three has something left to do for the others: to be
-// heard saying that it stops, or to help one of them demote the other.
+// heard saying that it stops, or to help one of them demote the other. Any member also stays until
+// the leader has taken the timestamp lease from it.
 func (n *Node) lingers() bool {
+	if n.retiring && n.holdsApart() && n.leaderPeer() != nil {
+		return true
+	}
 	self, _ := n.state.Members.Find(n.id)
 	if !n.retiring || n.raft == nil || self.Learner || !n.canDemote() {
 		return false

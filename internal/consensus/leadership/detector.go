@@ -12,6 +12,10 @@ import "time"
 // it backs off when elections do not help. lag.go adds a rule for a leader that does answer, but
 // far too late.
 //
+// From format level 2, the polls wait for the holder of the timestamp lease, and a silent holder
+// loses only that (takeover.go). This is cheap, so the detector is less patient. If the holder was
+// Raft's leader, it has until leaderPatience to come back before it loses that office too.
+//
 // Suspecting a healthy leader can cost time, but never causes a wrong answer. It does not even cost
 // time unless a majority agrees, because an election begins with Raft's pre-vote.
 
@@ -58,7 +62,33 @@ const (
 	maxAlarms = 3 * time.Second
 	// alarmMemory bounds the bucket, and so how long the backoff outlasts the noise.
 	alarmMemory = 8 * time.Second
+
+	// These take the place of minSlack, maxSlack and alarmCost for the holder of the lease.
+	minHolderSlack  = 6 * time.Millisecond
+	maxHolderSlack  = 12 * time.Millisecond
+	holderAlarmCost = 200 * time.Millisecond
+	// leaderPatience outlasts the hiccups of a busy machine, which should not move placement.
+	leaderPatience = 100 * time.Millisecond
 )
+
+// verdict is what the polls say about the member that grants timestamps.
+type verdict uint8
+
+const (
+	answering verdict = iota
+	// silent means that it has answered neither polls nor probes for too long.
+	silent
+	// lagging means that it answers far too late (lag.go).
+	lagging
+)
+
+// doubt is about a leader that was found silent as the holder, and has not answered since.
+type doubt struct {
+	// term is that leader's, or zero if there is no doubt.
+	term uint64
+	// Its silence began at since. This process has itself been paused for paused of it.
+	since, paused time.Duration
+}
 
 // detector times how long the leader has left this member's polls unanswered.
 type detector struct {
@@ -81,6 +111,11 @@ type detector struct {
 	noisyUntil                   time.Duration
 
 	lag lag
+
+	// watchesHolder says that the group uses the timestamp lease.
+	watchesHolder bool
+	verdict       verdict
+	doubt         doubt
 }
 
 func newDetector(now time.Duration) detector {
@@ -101,6 +136,9 @@ func (d *detector) isTiming() bool { return d.since != 0 || d.lag.isTiming() }
 func (d *detector) noisy() bool { return d.lookedAt < d.noisyUntil }
 
 func (d *detector) slack() time.Duration {
+	if d.watchesHolder {
+		return min(max(2*d.longestDelay, minHolderSlack), maxHolderSlack)
+	}
 	if d.noisy() {
 		return noisySlack
 	}
@@ -161,9 +199,13 @@ func (d *detector) look(now, unansweredSince, roundTrip time.Duration) {
 }
 
 func (d *detector) alarm() {
+	cost := alarmCost
+	if d.watchesHolder {
+		cost = holderAlarmCost
+	}
 	if !d.alarmed {
 		d.alarmed = true
-		d.alarms = min(d.alarms+alarmCost, alarmMemory)
+		d.alarms = min(d.alarms+cost, alarmMemory)
 	}
 }
 
@@ -172,7 +214,7 @@ func (d *detector) alarm() {
 // have with hindsight, whether the leader comes back or not.
 func (d *detector) failed(roundTrip, diskWrite time.Duration) bool {
 	electionTime := roundTripsToElect*roundTrip + writesToElect*diskWrite
-	return d.alarmed && d.alarms <= maxAlarms && d.waited > electionTime
+	return d.alarmed && d.alarms <= maxAlarms && (d.watchesHolder || d.waited > electionTime)
 }
 
 // tooSoonToElect says whether to ignore a pre-vote that this member has been given, judging by the
@@ -185,22 +227,66 @@ func (n *Node) tooSoonToElect(voter *peer) bool {
 	silence := max(n.Now-n.election.heardLeader, n.silence(n.peer(n.election.leader)))
 	// A leader that cannot hear, or that lags, is never silent. It is judged by how late its
 	// answers are.
-	lateBy := max(n.detector.waited, n.detector.lag.excess)
+	lateBy := max(n.detector.waited, n.detector.lag.excess, n.doubtedFor())
 	return silence < min(electionTime, minLeaderTimeout) && lateBy < electionTime
 }
 
-// leaderIgnoresPolls says whether the leader has answered neither polls nor probes for too long,
-// or answers them far too late.
+// leaderIgnoresPolls says whether the polls are a reason to replace Raft's leader.
 func (n *Node) leaderIgnoresPolls() bool {
 	d := &n.detector
 	leader := n.peer(n.election.leader)
-	if leader == nil ||
-		d.polls.Fence != (Fence{Generation: n.state.Generation, Term: n.hardState.Term}) {
+	if !d.watchesHolder || leader == nil {
+		return leader != nil && d.verdict != answering
+	}
+	patience := leader.minRoundTrip() + max(leaderPatience, roundTripsToElect*leader.minRoundTrip())
+	return (d.verdict == lagging && n.holderPeer() == leader) || n.doubtedFor() > patience
+}
+
+func (n *Node) doubtedFor() time.Duration {
+	d := n.detector.doubt
+	if d.term == 0 {
+		return 0
+	}
+	return n.Now - d.since - d.paused
+}
+
+// suspectsGranter says that the member which grants timestamps is being replaced already.
+func (n *Node) suspectsGranter() bool {
+	if n.detector.watchesHolder {
+		return n.takeover.suspecting
+	}
+	return n.election.suspecting
+}
+
+// judgePolls reaches a verdict on the member that grants timestamps.
+func (n *Node) judgePolls() {
+	d := &n.detector
+	n.noteFalseAlarm()
+	leader := n.peer(n.election.leader)
+	d.watchesHolder = n.state.Era.IsOpen
+	if !d.watchesHolder {
+		d.verdict = n.judge(leader, n.hardState.Term)
+		return
+	}
+	holder := n.holderPeer()
+	d.verdict = n.judge(holder, uint64(n.lease.Report(n.Now).Epoch))
+	if leader == nil || d.doubt.term != n.hardState.Term || leader.confirmed > d.doubt.since {
+		d.doubt = doubt{}
+	}
+	if d.verdict == silent && holder == leader && d.doubt.term == 0 {
+		d.doubt = doubt{term: n.hardState.Term, since: d.since, paused: n.Now - d.since - d.waited}
+	}
+}
+
+// judge times the polls of the leader, or holder, whose grants carry this term.
+func (n *Node) judge(leader *peer, term uint64) verdict {
+	d := &n.detector
+	if leader == nil || d.polls.Fence != (Fence{Generation: n.state.Generation, Term: term}) {
 		d.waited = 0 // The wait has ended with the term, and not with an answer.
 		d.look(n.Now, 0, 0)
 		d.lag.excess = 0
 		d.lag.lasted = 0
-		return false
+		return answering
 	}
 	// A message that the leader made after hearing from us shows that it was well at that time.
 	var since time.Duration
@@ -216,18 +302,21 @@ func (n *Node) leaderIgnoresPolls() bool {
 	}
 	d.noteOverdue(leader)
 	if d.lag.look(n.Now, d.polls) {
-		return true
+		return lagging
 	}
 	late := d.waited > leader.minRoundTrip()+d.slack()/4
-	if late && !n.election.suspecting && n.Now-d.probedAt >= max(probeEvery, d.waited/2) {
-		if d.probedAt < d.since {
+	if late && !n.suspectsGranter() && n.Now-d.probedAt >= max(probeEvery, d.waited/2) {
+		if d.probedAt < d.since && !d.watchesHolder {
 			n.writes.schedule() // An empty write shows whether the disk is as quick as it last was.
 		}
 		d.probedAt = n.Now
 		n.send(leader, Message{WantsReply: true})
 	}
 	if n.silence(leader) < d.slack() && d.waited < deafTimeout+leader.minRoundTrip() {
-		return false
+		return answering
 	}
-	return d.failed(leader.minRoundTrip(), max(n.writes.lastTook, n.writes.stuckFor(n.Now)))
+	if d.failed(leader.minRoundTrip(), max(n.writes.lastTook, n.writes.stuckFor(n.Now))) {
+		return silent
+	}
+	return answering
 }

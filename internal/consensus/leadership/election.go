@@ -183,7 +183,6 @@ func (n *Node) LinkDown(t Time, last Header) {
 // turn.
 func (n *Node) watchLeader() {
 	e := &n.election
-	n.noteFalseAlarm()
 	if n.leading != nil {
 		return
 	}
@@ -266,8 +265,12 @@ func (n *Node) turn() time.Duration {
 	return turnLength + min(2*slowest, maxLeaderTimeout)
 }
 
-// standsBefore says whether a peer comes before this member in the line of candidates.
+// standsBefore says whether a peer comes before this member in the line of candidates. Among
+// equally fit ones the holder of the lease is first, since it would otherwise have to hand over.
 func (n *Node) standsBefore(p *peer) bool {
+	if p.last.Fitness == n.fitness() && (n.holdsApart() || n.holderPeer() == p) {
+		return !n.holdsApart()
+	}
 	return cmp.Or(cmp.Compare(p.last.Fitness, n.fitness()), cmp.Compare(p.Name, n.self.Name)) < 0
 }
 

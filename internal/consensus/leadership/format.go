@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
 // This file lets members of different releases run in one group.
@@ -132,16 +134,24 @@ func (n *Node) RaiseFormatLevel(t Time, commandID uint64) error {
 		return ErrNotLeader
 	}
 	defer n.react()
-	if n.changingMembers() {
+	if n.changingMembers() || n.changingEra() {
 		return ErrBusy
 	}
 	level, err := n.levelThatAllRead()
 	if err != nil {
 		return err
 	}
-	if n.raft.Propose(encode(Command{ID: commandID, FormatLevel: level})) != nil {
+	command := Command{ID: commandID, FormatLevel: level}
+	if level >= leaseLevel && !n.state.Era.IsOpen {
+		command.Era = n.nextEra()
+		command.Floor = max(n.state.Ceiling, n.leading.proposedCeiling)
+		command.ClockMillis = n.clock.Millis(n.Now)
+		command.Ceiling = oracle.FirstCeiling(command.Floor, n.ceilingClock(command.ClockMillis))
+	}
+	if n.raft.Propose(encode(command)) != nil {
 		return ErrBusy
 	}
+	n.noteProposed(command)
 	return nil
 }
 

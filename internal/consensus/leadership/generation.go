@@ -91,6 +91,7 @@ func (n *Node) Recover(t Time, s State, aboveTerm uint64) error {
 	s.IndexTerm = max(aboveTerm, foundingTerm) + 1
 	s.RegroupTerm = s.IndexTerm
 	s.Participants = nil
+	s.Era.IsOpen = false
 	// Without this, the only voter would be a majority of the wall clocks, and believe its own.
 	n.clock.Follow(n.Now, s.ClockMillis, 0)
 	n.regrouped = false

@@ -56,7 +56,7 @@ func HorizonIn(records map[string][]byte) (h Horizon, found bool) {
 	return h, encoded != nil
 }
 
-// horizonWatch is a leader's decoded copy of the horizon.
+// horizonWatch is a member's decoded copy of the horizon.
 type horizonWatch struct {
 	Horizon
 	encoded []byte
@@ -65,9 +65,9 @@ type horizonWatch struct {
 	lateSince time.Duration
 }
 
-// horizon returns nil if there is no limit. Only a leader may call it.
+// horizon returns nil if there is no limit.
 func (n *Node) horizon() *horizonWatch {
-	w := &n.leading.horizon
+	w := &n.horizonWatch
 	encoded := n.state.Records[HorizonKey]
 	if encoded == nil {
 		return nil

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/lease"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
 
@@ -97,11 +98,20 @@ type Node struct {
 	calls    callability
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
+	// lease is this voter ID's part in the timestamp lease. It does nothing while rejoining.
+	lease    *lease.Member
+	eras     eraEntries
+	takeover takeover
+	// passedMillis is a time that no later timestamp is below (notePassedTime).
+	passedMillis int64
+	horizonWatch horizonWatch
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
 	// supportEnd is when this member's poll replies stop counting for another member's grants, if
 	// it has kept the time (timekeeping.go).
 	supportEnd time.Duration
+	// servedSupportEnd is the same, but goes only by leaders that had begun to serve.
+	servedSupportEnd time.Duration
 	// lastLed is the latest message that this member has heard from a leader (putback.go).
 	lastLed leadersMessage
 	// floor is a timestamp above which this process starts as leader, whatever the log says.
@@ -194,6 +204,7 @@ func New(t Time, config Config, log Log, diskState DiskState) (*Node, error) {
 		n.state = State{Cluster: log.Base.Cluster, Generation: log.Promised, Members: n.members()}
 	}
 	if diskState == Verified {
+		n.lease = lease.New(lease.VoterID(log.Voter), log.Last().Era.Number)
 		n.startRaft(log)
 	} else {
 		n.startRejoin(log)
@@ -213,6 +224,7 @@ func (n *Node) Tick(t Time) {
 		if n.idle() {
 			n.nextTick = n.Now + idleTickEvery
 		}
+		n.raiseLimit()
 		if n.leading != nil {
 			n.raft.Tick() // Followers are never ticked: election.go keeps their timers.
 			n.leaderTick()
@@ -231,16 +243,16 @@ func (n *Node) idle() bool {
 		return n.leading.idle
 	}
 	leader := n.leaderPeer()
-	return leader != nil && leader.last.Idle
+	return leader != nil && leader.last.Idle && !n.holdsApart()
 }
 
 // Wake is the time on the monotonic clock at which Tick is next needed.
 func (n *Node) Wake() time.Duration {
-	wake := n.nextTick
+	wake := min(n.nextTick, n.leaseWake())
 	if e := n.election; e.suspecting && e.campaignAt > n.Now {
 		wake = min(wake, e.campaignAt)
 	}
-	if n.detector.isTiming() && !n.election.suspecting && n.raft != nil && n.leading == nil {
+	if n.raft != nil && n.detector.isTiming() && !n.suspectsGranter() {
 		wake = min(wake, n.detector.lookedAt+probeEvery)
 	}
 	return wake
@@ -251,6 +263,11 @@ func (n *Node) Wake() time.Duration {
 func (n *Node) advanceTime(t Time) {
 	if pause := t.Now - max(n.Now, n.nextTick); pause > tickEvery {
 		n.election.heardLeader += pause
+		n.detector.doubt.paused += pause
+		n.takeover.heardAt += pause
+		if n.takeover.returnAt != 0 {
+			n.takeover.returnAt = t.Now + returnAfter
+		}
 		for _, p := range n.peers {
 			p.excused += pause
 		}
@@ -276,12 +293,14 @@ func (n *Node) react() {
 		return
 	}
 	n.drainRaft()
+	n.judgePolls()
 	n.watchLeader()
 	n.openTerm()
 	n.continueRemoval()
 	n.confirmChanges()
 	n.drainRaft()
 	n.renewOwnSupport()
+	n.tendLease()
 }
 
 // Ready returns what the events since the last call ask of the shell.

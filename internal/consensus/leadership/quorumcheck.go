@@ -66,7 +66,8 @@ type PollReply struct {
 	// member is rejoining, or has not checked a leader's clock lately.
 	From    ID
 	Cluster uint64
-	Fence   Fence
+	// Fence has the lease's epoch for its term, except below format level 2 and in a TermCheck.
+	Fence Fence
 	// LeaderClock is a reading of the monotonic clock of the member that leads under Fence. In a
 	// grant it is the present one, and from a follower the latest that it has heard. It is zero if
 	// there is none, or if either end runs release 0.1.1.
@@ -126,6 +127,12 @@ func (s *ServingState) Fence() Fence { return s.term.reply.Fence }
 // Leads says whether the member has begun to serve as leader. Its lease may have lapsed since.
 func (s *ServingState) Leads() bool { return s.term.serves }
 
+// Grants says whether the member has begun to grant timestamps, and the fence that its grants carry.
+// From format level 2, the Term of that fence is a lease.Epoch.
+func (s *ServingState) Grants() (Fence, bool) {
+	return s.timestamps.reply.Fence, s.timestamps.serves
+}
+
 // HoldsLease says whether the member leads, as far as it can tell without asking the others. A
 // leader that was paused can be wrong about that, so the answer is only good as a hint.
 func (s *ServingState) HoldsLease(now time.Duration) bool { return s.term.grants(now) }
@@ -163,12 +170,17 @@ func (n *Node) currentServingState() *ServingState {
 	if n.diskState == Verified && n.ready.Err == nil {
 		s.term = n.standingInTerm()
 		s.timestamps = s.term
+		if n.usesLease() {
+			s.timestamps = n.standingInEpoch(s.term)
+		}
 	}
 	if s.term.serves {
 		s.idFloor = n.leading.idFloor
-		s.oracle = n.leading.oracle
+	}
+	if s.timestamps.serves {
+		s.oracle = n.oracle()
 		s.clock = n.clock
-		s.timestampsEnd = n.timestampsEnd()
+		s.timestampsEnd = n.grantsEnd()
 	}
 	if n.servingState == nil || *n.servingState != s {
 		n.servingState = new(s)

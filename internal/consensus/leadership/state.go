@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/consensus/lease"
 )
 
 // MaxMembers allows a group of five to add a successor before it removes a member, with one to
@@ -173,6 +174,8 @@ type State struct {
 	IDs     uint64              `json:"ids"`
 	// ClockMillis is the group's clock, in Unix milliseconds, when the ceiling was last raised.
 	ClockMillis int64 `json:"clock_ms"`
+	// Era is that of the timestamp lease. It is zero below format level 2.
+	Era lease.Era `json:"era,omitzero"`
 
 	// Records are what other packages keep in the log, such as storage nodes, rules and settings.
 	Records map[string][]byte `json:"records,omitempty"`
@@ -222,6 +225,9 @@ type Command struct {
 
 	Ceiling     timestamp.Timestamp `json:"ceiling,omitempty"`
 	ClockMillis int64               `json:"clock_ms,omitempty"`
+	// Era is the number of an era that the command begins. That era starts above Floor.
+	Era   uint64              `json:"era,omitempty"`
+	Floor timestamp.Timestamp `json:"floor,omitempty"`
 
 	IDs uint64 `json:"ids,omitempty"`
 	// Records are stored, or deleted where the value is nil.
@@ -242,6 +248,9 @@ func (s State) after(index, term uint64, c Command) State {
 	s.IDs = max(s.IDs, c.IDs)
 	s.FormatLevel = max(s.FormatLevel, c.FormatLevel)
 	s.unreadable = cmp.Or(s.unreadable, c.unreadable)
+	if c.Era != 0 {
+		s = s.withEra(term, c)
+	}
 	if c.Ceiling != 0 {
 		s.Ceiling = max(s.Ceiling, c.Ceiling)
 		s.ClockMillis = c.ClockMillis

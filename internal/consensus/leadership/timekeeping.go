@@ -86,6 +86,7 @@ func (n *Node) hearLeadersClock(m Message) {
 	}
 	n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 	if m.ClockMillis != 0 {
+		n.servedSupportEnd = max(n.servedSupportEnd, m.Echo+supportFor)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 	}
 }
@@ -95,6 +96,7 @@ func (n *Node) hearLeadersClock(m Message) {
 func (n *Node) renewOwnSupport() {
 	if n.serving() {
 		n.supportEnd = max(n.supportEnd, n.followedAt()+supportFor)
+		n.servedSupportEnd = n.supportEnd
 	}
 }
 

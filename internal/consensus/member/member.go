@@ -94,6 +94,8 @@ type published struct {
 	state  leadership.State
 	status Status
 	term   *Term
+	// These are from Node.OracleTime.
+	clockMillis, ceilingMillis int64
 	// next is closed when the leader, the term, the disk state or the list of members changes, and
 	// at each step of stopping.
 	next chan struct{}
@@ -277,6 +279,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	old := m.published.Load()
 	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
 	v.status.Waiting = whyWaiting(v.status)
+	v.clockMillis, v.ceilingMillis = m.node.OracleTime()
 	if v.term != nil && (!serving.Leads() || serving.Fence() != v.term.fence) {
 		v.term = nil
 	}
@@ -433,6 +436,12 @@ func (m *Member) ClusterID() uint64 { return m.published.Load().state.Cluster }
 // State is the log as applied here, which on a follower may lag. It must not be changed by the
 // caller.
 func (m *Member) State() leadership.State { return m.published.Load().state }
+
+// OracleTime is that of leadership.Node.
+func (m *Member) OracleTime() (clockMillis, ceilingMillis int64) {
+	v := m.published.Load()
+	return v.clockMillis, v.ceilingMillis
+}
 
 // Addrs are those of all members.
 func (m *Member) Addrs() []string { return m.Status().Peers().Addrs() }

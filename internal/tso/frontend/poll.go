@@ -150,8 +150,8 @@ func (fe *Frontend) noteLeader(fence leadership.Fence) {
 // have stretched those to over 100 ms.
 func (l *loop) followLeader() {
 	if member := l.frontend.config.Member; member != nil {
-		if state := member.ServingState(); state.Leads() {
-			l.frontend.noteLeader(state.Fence())
+		if fence, grants := member.ServingState().Grants(); grants {
+			l.frontend.noteLeader(fence)
 		}
 	}
 	newest := l.frontend.newestLeader.Load()

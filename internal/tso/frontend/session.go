@@ -169,10 +169,11 @@ func (fe *Frontend) answerPoll(
 		return nil
 	}
 	state := fe.config.Member.ServingState()
-	if !state.Leads() && fe.watch.StartCheck(now) {
+	_, grants := state.Grants()
+	if !grants && fe.watch.StartCheck(now) {
 		fe.probeLeader()
 	}
-	if state.Leads() && !s.tenant.mayPoll(now, count, 1) {
+	if grants && !s.tenant.mayPoll(now, count, 1) {
 		s.loop.counters.refused.Add(1)
 		return nil
 	}

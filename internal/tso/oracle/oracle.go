@@ -21,14 +21,14 @@ const (
 	// that long while its disks are slow. It is also the most that timestamps jump ahead at a
 	// failover.
 	windowMillis = 3000
-	// After a failover, timestamps are ahead of the clock. The ceiling then stays only marginMillis
+	// After a failover, timestamps are ahead of the clock. The ceiling then stays only MarginMillis
 	// above the last timestamp, which is room for 2.6 million more. So another failover adds no
 	// more than that to their lead.
-	marginMillis = 10
-	// If the next ceiling is late, the physical part stops following the clock reserveMillis below
+	MarginMillis = 10
+	// If the next ceiling is late, the physical part stops following the clock ReserveMillis below
 	// the present one. Those milliseconds hold 13 million timestamps, which last for over 8 s at
 	// the peak.
-	reserveMillis = 50
+	ReserveMillis = 50
 
 	// raiseEvery is how often the leader proposes a new ceiling.
 	raiseEvery = 250 * time.Millisecond
@@ -57,7 +57,7 @@ func (o *Oracle) Take(count uint32, clockMillis int64) (timestamp.Timestamp, boo
 	for {
 		issued := timestamp.Timestamp(o.issued.Load())
 		ceiling := timestamp.Timestamp(o.ceiling.Load())
-		base := max(issued, timestamp.At(min(clockMillis, ceiling.Millis()-reserveMillis)))
+		base := max(issued, timestamp.At(min(clockMillis, ceiling.Millis()-ReserveMillis)))
 		if base.Counter()+int64(count) > timestamp.MaxCount {
 			base = timestamp.At(base.Millis() + 1)
 		}
@@ -79,14 +79,13 @@ func (o *Oracle) Raise(ceiling timestamp.Timestamp) { o.ceiling.Store(uint64(cei
 
 // Wanted returns the ceiling to propose, and whether a proposal is due. One is due every
 // raiseEvery. It is due sooner if the load has used up half of the margin, but at most once in
-// marginMillis. The ceiling therefore rises no faster than real time, and no client can push
+// MarginMillis. The ceiling therefore rises no faster than real time, and no client can push
 // timestamps into the future.
-func (o *Oracle) Wanted(
-	clockMillis int64, sinceProposed time.Duration,
+func Wanted(
+	issued, ceiling timestamp.Timestamp, clockMillis int64, sinceProposed time.Duration,
 ) (timestamp.Timestamp, bool) {
-	issued := timestamp.Timestamp(o.issued.Load())
-	short := timestamp.Timestamp(o.ceiling.Load())-issued < timestamp.At(marginMillis/2)
-	due := sinceProposed >= raiseEvery || (short && sinceProposed >= marginMillis*time.Millisecond)
+	short := issued+timestamp.At(MarginMillis/2) > ceiling
+	due := sinceProposed >= raiseEvery || (short && sinceProposed >= MarginMillis*time.Millisecond)
 	return CeilingAbove(issued, clockMillis), due
 }
 
@@ -101,5 +100,5 @@ func FirstCeiling(floor timestamp.Timestamp, clockMillis int64) timestamp.Timest
 // CeilingAbove is the ceiling that the clock and the last timestamp call for. It is anchored to the
 // clock and not to the old ceiling, or each failover would push timestamps another window ahead.
 func CeilingAbove(issued timestamp.Timestamp, clockMillis int64) timestamp.Timestamp {
-	return timestamp.At(max(clockMillis+windowMillis, issued.Millis()+marginMillis))
+	return timestamp.At(max(clockMillis+windowMillis, issued.Millis()+MarginMillis))
 }

@@ -57,13 +57,14 @@ func TestAGreedyClientCannotPushTimeAway(t *testing.T) {
 		); ok; ts, ok = o.Take(timestamp.MaxCount, now.Milliseconds()) {
 			last = ts
 		}
-		if ceiling, due := o.Wanted(now.Milliseconds(), now-proposedAt); due {
+		if ceiling, due := Wanted(o.Issued(), timestamp.Timestamp(o.ceiling.Load()),
+			now.Milliseconds(), now-proposedAt); due {
 			o.Raise(ceiling)
 			proposedAt = now
 		}
 	}
 	ahead := last.Millis() - time.Minute.Milliseconds()
-	if ahead > windowMillis+marginMillis || ahead < 0 {
+	if ahead > windowMillis+MarginMillis || ahead < 0 {
 		t.Fatalf("timestamps are %d ms ahead", ahead)
 	}
 }

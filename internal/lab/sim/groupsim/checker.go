@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/consensus/lease"
 )
 
 const (
@@ -31,6 +32,9 @@ type checker struct {
 	cluster uint64
 	formed  uint64
 	leaders map[leadership.Fence]process
+	// newestGrant and granters are the same for the fences that grants of timestamps carry.
+	newestGrant leadership.Fence
+	granters    map[leadership.Fence]process
 	// log has the state after each index, as the first member to apply it had it. ceiling is the
 	// highest in any of them.
 	log     map[position]summary
@@ -81,6 +85,7 @@ func newChecker() checker {
 		answeredAt: map[string]time.Duration{},
 		given:      map[timestamp.Timestamp]bool{},
 		leaders:    map[leadership.Fence]process{},
+		granters:   map[leadership.Fence]process{},
 		log:        map[position]summary{},
 	}
 }
@@ -98,7 +103,7 @@ func (w *World) newRequest() request {
 		count:   1 + w.random.Uint32N(3),
 		sent:    w.now,
 		highest: w.checker.highest,
-		newest:  w.checker.newest,
+		newest:  w.checker.newestGrant,
 	}
 }
 
@@ -168,6 +173,7 @@ func (w *World) observe(m *Member, applied []uint64) {
 	for _, commandID := range applied {
 		c.confirmedIDs = max(c.confirmedIDs, commandID)
 	}
+	w.observeGranter(m)
 	w.checkTerms()
 	if !m.serving.Leads() {
 		return
@@ -187,6 +193,26 @@ func (w *World) observe(m *Member, applied []uint64) {
 			w.violatef("P7: %s leads with IDs up to %d, after %d were confirmed",
 				m.name, state.IDs, c.confirmedIDs)
 		}
+	}
+}
+
+// observeGranter checks that only one process grants timestamps under each fence.
+func (w *World) observeGranter(m *Member) {
+	c := &w.checker
+	fence, grants := m.serving.Grants()
+	if !grants {
+		return
+	}
+	self := process{m.name, m.life}
+	if other, known := c.granters[fence]; known && other != self {
+		w.violatef("P7: %v and %v both grant in term %d", other, self, fence.Term)
+	}
+	c.granters[fence] = self
+	if c.newestGrant.Before(fence) && fence != m.serving.Fence() {
+		w.tracef("%s holds the lease in epoch %v", m.name, lease.Epoch(fence.Term))
+	}
+	if c.newestGrant.Before(fence) {
+		c.newestGrant = fence
 	}
 }
 

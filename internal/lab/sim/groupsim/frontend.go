@@ -85,7 +85,8 @@ func (f *plainFrontend) ask() {
 
 // watchesLeader says whether the frontend gathers evidence for its member's failure detector.
 func (f *plainFrontend) watchesLeader() bool {
-	return !f.member.serving.Leads() && !f.world.HeartbeatsOnly
+	_, grants := f.member.serving.Grants()
+	return !grants && !f.world.HeartbeatsOnly
 }
 
 func (f *plainFrontend) notePoll(now time.Duration) {

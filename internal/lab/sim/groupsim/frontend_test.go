@@ -104,6 +104,8 @@ type frontend struct {
 	queue  *batch.Queue[reply]
 	poller *quorum.Poller[origin]
 	wakeAt time.Duration
+	// granted is the last fence under which the own member was seen to grant.
+	granted leadership.Fence
 	// links is used only in a member. answered counts the timestamps since reportedAt.
 	links      linkmap.Map
 	answered   uint32
@@ -122,6 +124,12 @@ func (f *frontend) own(count uint32) *leadership.PollReply {
 
 func (f *frontend) tick() {
 	now := f.monotonic()
+	if f.member != nil && f.service.sharesPolls {
+		if fence, grants := f.member.serving.Grants(); grants && fence != f.granted {
+			f.granted = fence
+			f.queue.Restart()
+		}
+	}
 	f.queue.Expire(now-holdTimeout, func(*reply) {})
 	f.poller.Tick(now)
 	for {

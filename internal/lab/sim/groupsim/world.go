@@ -268,6 +268,19 @@ func (w *World) Leader() *Member {
 	return nil
 }
 
+// Holder is the member that grants timestamps under the highest fence so far, or nil.
+func (w *World) Holder() *Member {
+	for _, m := range w.machines() {
+		if m.node == nil {
+			continue
+		}
+		if fence, grants := m.serving.Grants(); grants && fence == w.checker.newestGrant {
+			return m
+		}
+	}
+	return nil
+}
+
 func (w *World) tracef(format string, args ...any) {
 	if w.Trace != nil {
 		fmt.Fprintf(w.Trace, "%9.4fs %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))

@@ -1,0 +1,188 @@
+package leadership
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/internal/tso/oracle"
+)
+
+// This file is the work of the member that holds the timestamp lease. That is Raft's leader, except
+// for about a second after a takeover. Any other holder depends on the leader:
+//
+//   - It follows the leader's clock, and stays below the leader's ceilings.
+//   - Its grants are confirmed only by members that have lately checked the clock of a leader that
+//     serves. That leader has taken any floor that was due, so timekeeping.go covers the lease too.
+//   - It never uses the horizon's reserve, since it may not know of the latest roll.
+
+const (
+	// leadMillis is how far the limit runs ahead of the clock, and so how far a takeover moves time.
+	// It covers an idle group's tick, and a round trip between regions.
+	leadMillis = 200
+	// maxLimitLagMillis is how far behind the clock a limit may be, as after a pause of the whole
+	// group. Beyond that, timestamps wait for the next raise (see behindAfterPause).
+	maxLimitLagMillis = 1000
+)
+
+// oracle is nil unless this member grants timestamps.
+func (n *Node) oracle() *oracle.Oracle {
+	if tenure := n.lease.Tenure(); tenure != nil {
+		return tenure.Oracle
+	}
+	if n.serving() && !n.usesLease() {
+		return n.leading.oracle
+	}
+	return nil
+}
+
+// holdsApart says that this member holds the lease, and does not serve as Raft's leader.
+func (n *Node) holdsApart() bool { return n.lease.Tenure() != nil && !n.serving() }
+
+// belowReserve is the timestamp for a reading of the clock, unless that is too near the ceiling.
+// Bounds that followed the clock up to the ceiling would look like load, and raise it further.
+func (n *Node) belowReserve(millis int64) timestamp.Timestamp {
+	return timestamp.At(max(min(millis, n.usableCeiling().Millis()-oracle.ReserveMillis), 0))
+}
+
+// wantedLimit is anchored to the clock and not to the last limit, or each takeover would push
+// timestamps further ahead. It is at least needed, as far as the ceiling allows.
+func (n *Node) wantedLimit(needed timestamp.Timestamp) timestamp.Timestamp {
+	return max(n.belowReserve(n.clock.Millis(n.Now)+leadMillis), min(needed, n.usableCeiling()))
+}
+
+// raiseLimit runs at each tick. The leader's heartbeats carry its request.
+func (n *Node) raiseLimit() {
+	tenure := n.lease.Tenure()
+	if tenure == nil {
+		return
+	}
+	n.lease.Raise(n.wantedLimit(tenure.Oracle.Issued() + n.margin()))
+	if n.holdsApart() {
+		n.askVoters(Message{WantsReply: true})
+	}
+}
+
+// margin is the room to ask for where timestamps are ahead of the clock. It grows with the time
+// since the lease last moved, so that moves in quick succession add less time than they take.
+func (n *Node) margin() timestamp.Timestamp {
+	return timestamp.At(min((n.Now-n.takeover.movedAt).Milliseconds()/2, oracle.MarginMillis))
+}
+
+func (n *Node) askVoters(m Message) {
+	for _, p := range n.otherVoters() {
+		n.send(p, m)
+	}
+}
+
+// used is the timestamp above which the ceiling must leave room.
+func (n *Node) used() timestamp.Timestamp {
+	if n.state.ActiveFormatLevel() < leaseLevel {
+		return n.leading.oracle.Issued()
+	}
+	return n.lease.Report(n.Now).Bound
+}
+
+// standingInEpoch is this member's part in the quorum checks for timestamps, under the lease.
+func (n *Node) standingInEpoch(inTerm standing) (s standing) {
+	shown, counts := n.lease.Shown()
+	s.reply = PollReply{Cluster: n.state.Cluster, Fence: Fence{n.state.Generation, uint64(shown)}}
+	if counts {
+		s.reply.From = n.hardState.Voter
+	}
+	if n.state.ActiveFormatLevel() < leaseLevel {
+		// The first era may never be committed, so a deposed leader must still be refused.
+		s.reply.Fence.Term = max(uint64(shown), n.hardState.Term)
+	}
+	if report := n.lease.Report(n.Now); report.Epoch == shown && n.lease.Tenure() == nil {
+		s.reply.LeaderClock = report.HolderClock
+	}
+	if n.clock.Running() {
+		s.supportEnd = max(n.leaseSupportEnd(), 1)
+	}
+	if n.lease.Tenure() == nil {
+		return s
+	}
+	s.serves = true
+	s.reply.Voters = n.votersOfGrant(n.state.Members)
+	s.leaseEnd = inTerm.leaseEnd
+	if n.holdsApart() {
+		s.leaseEnd = n.heardByMajorityAt() + leaseDuration
+	}
+	return s
+}
+
+// leaseSupportEnd is when this member's replies stop counting for a holder's grants.
+func (n *Node) leaseSupportEnd() time.Duration { return min(n.supportEnd, n.servedSupportEnd) }
+
+// heardByMajorityAt is like followedAt, whatever the others' terms are.
+func (n *Node) heardByMajorityAt() time.Duration {
+	moments := []time.Duration{n.Now}
+	for _, p := range n.otherVoters() {
+		moments = append(moments, p.confirmed)
+	}
+	slices.Sort(moments)
+	return moments[len(moments)-n.majority()]
+}
+
+// grantsEnd is the moment of steady time from which this member grants no timestamps.
+func (n *Node) grantsEnd() time.Duration {
+	if n.holdsApart() {
+		return min(n.endApart(), n.limitEnd())
+	}
+	return min(n.timestampsEnd(), n.limitEnd())
+}
+
+// endApart is when a holder that does not lead must stop, because the clock has reached its ceiling
+// or the horizon's reserve. Only the leader can tell whether timestamps may go on from there.
+func (n *Node) endApart() time.Duration {
+	endMillis := n.usableCeiling().Millis()
+	if h := n.horizon(); h != nil {
+		endMillis = min(endMillis, h.Millis-ReserveMillis)
+	}
+	return n.reaches(endMillis)
+}
+
+// reaches is when the group's clock shows a time, if all that it has left out has really passed.
+func (n *Node) reaches(millis int64) time.Duration {
+	return time.Duration(millis-n.clock.Millis(0)-n.clock.SkippedMillis()) * time.Millisecond
+}
+
+// limitEnd is when the limit is too far behind the clock, although the ceiling allows more.
+func (n *Node) limitEnd() time.Duration {
+	tenure := n.lease.Tenure()
+	if tenure == nil {
+		return math.MaxInt64
+	}
+	endMillis := tenure.Limit.Millis() + maxLimitLagMillis
+	if endMillis >= n.usableCeiling().Millis() {
+		return math.MaxInt64
+	}
+	return time.Duration(endMillis-n.clock.Millis(0)) * time.Millisecond
+}
+
+// OracleTime bounds the timestamps, in Unix milliseconds. On a leader, none so far is above the
+// ceiling. No later one is below the clock, unless the ceiling has stopped following that.
+func (n *Node) OracleTime() (clockMillis, ceilingMillis int64) {
+	ceiling := n.state.Ceiling
+	if n.leading != nil {
+		// Another holder can apply a ceiling before the leader does.
+		ceiling = max(ceiling, n.leading.proposedCeiling)
+	}
+	if n.state.ActiveFormatLevel() < leaseLevel {
+		return n.state.ClockMillis, ceiling.Millis()
+	}
+	passedMillis := max(n.passedMillis, n.state.Era.Floor.Millis())
+	return min(n.state.ClockMillis, passedMillis), ceiling.Millis()
+}
+
+// notePassedTime keeps a time that neither this holder's timestamps nor any successor's are below.
+func (n *Node) notePassedTime() {
+	limit := n.lease.Tenure().Limit
+	millis := n.state.ClockMillis
+	if limit < n.belowReserve(math.MaxInt64) {
+		millis = min(millis, limit.Millis()-oracle.ReserveMillis)
+	}
+	n.passedMillis = max(n.passedMillis, millis)
+}
