@@ -103,6 +103,7 @@ func (n *Node) noteProposed(c Command) {
 	n.leading.proposedCeiling = max(n.leading.proposedCeiling, c.Ceiling)
 	if c.Era != 0 {
 		n.lease.Propose(lease.Entry{Number: c.Era, Term: n.hardState.Term}, c.Floor != 0)
+		n.leaseMoves++
 		n.drainRaft()
 	}
 }

@@ -99,9 +99,10 @@ type Node struct {
 	// leading is nil unless Raft has made this member the leader.
 	leading *leaderState
 	// lease is this voter ID's part in the timestamp lease. It does nothing while rejoining.
-	lease    *lease.Member
-	eras     eraEntries
-	takeover takeover
+	lease      *lease.Member
+	eras       eraEntries
+	takeover   takeover
+	leaseMoves uint64
 	// passedMillis is a time that no later timestamp is below (notePassedTime).
 	passedMillis int64
 	horizonWatch horizonWatch

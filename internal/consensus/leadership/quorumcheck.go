@@ -116,6 +116,8 @@ type ServingState struct {
 	idFloor uint64
 	// timestampsEnd is when the horizon runs out (horizon.go).
 	timestampsEnd time.Duration
+	leaseMoves    uint64
+	expectsLease  bool
 }
 
 // IDFloor is an ID above which a leader must begin, besides State.LastID.
@@ -132,6 +134,14 @@ func (s *ServingState) Leads() bool { return s.term.serves }
 func (s *ServingState) Grants() (Fence, bool) {
 	return s.timestamps.reply.Fence, s.timestamps.serves
 }
+
+// LeaseMoves counts the times that this process has claimed, promised or won the timestamp lease,
+// or proposed an era.
+func (s *ServingState) LeaseMoves() uint64 { return s.leaseMoves }
+
+// ExpectsLease says that the member may win the timestamp lease in a moment. Polls that it answers
+// now are worth answering again then.
+func (s *ServingState) ExpectsLease() bool { return s.expectsLease }
 
 // HoldsLease says whether the member leads, as far as it can tell without asking the others. A
 // leader that was paused can be wrong about that, so the answer is only good as a hint.
@@ -166,12 +176,13 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 // currentServingState returns the same pointer as before if nothing has changed. A member that is
 // rejoining, or must stop, gets the zero value, whose replies count for nothing.
 func (n *Node) currentServingState() *ServingState {
-	var s ServingState
+	s := ServingState{leaseMoves: n.leaseMoves}
 	if n.diskState == Verified && n.ready.Err == nil {
 		s.term = n.standingInTerm()
 		s.timestamps = s.term
 		if n.usesLease() {
 			s.timestamps = n.standingInEpoch(s.term)
+			s.expectsLease = n.expectsLease()
 		}
 	}
 	if s.term.serves {

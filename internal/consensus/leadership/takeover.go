@@ -95,6 +95,7 @@ func (n *Node) promise(to *peer, c Claim) {
 	if isMade {
 		n.takeover.claimAt = n.Now + n.claimTime() + n.jitter(claimSlack)
 		n.takeover.claimed = 0
+		n.leaseMoves++
 		n.send(to, Message{Promise: &promise})
 	}
 }
@@ -175,6 +176,7 @@ func (n *Node) followHolder() {
 		t.returnAt = n.Now + returnAfter
 	}
 	if hasMoved {
+		n.leaseMoves++
 		n.lease.Raise(n.wantedLimit(0))
 		n.askVoters(Message{WantsReply: true})
 	}
@@ -236,10 +238,17 @@ func (n *Node) claimLease(insists bool) {
 	t.claimed = claim.Epoch
 	t.claimAt = n.Now + n.claimTime()<<min(t.tries, maxClaimDoublings) + n.jitter(claimSlack)
 	t.tries++
+	n.leaseMoves++
 	if insists && n.serving() {
 		t.insisted++
 	}
 	n.askVoters(Message{Claim: &Claim{claim, insists}})
+}
+
+func (n *Node) expectsLease() bool {
+	t := &n.takeover
+	isClaiming := t.claimed > t.known.Epoch && n.Now < t.claimAt
+	return isClaiming || t.firstTurnAt != 0 || (n.leading != nil && n.changingEra())
 }
 
 // rank prefers the fittest member. Among equals it prefers the one nearest to the holder, which

@@ -275,7 +275,10 @@ func (m *Member) store(ctx context.Context) {
 // publish shows the node's state to other goroutines. It begins or ends the Term if leadership has
 // changed, and wakes those that wait for a command or for a change.
 func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
-	m.servingState.Store(serving)
+	before := m.servingState.Swap(serving)
+	if serving.LeaseMoves() > before.LeaseMoves() {
+		m.frontend.LeaseMoved()
+	}
 	old := m.published.Load()
 	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
 	v.status.Waiting = whyWaiting(v.status)

@@ -19,6 +19,8 @@ const (
 	// A poll counts as lost when it has had no reply for lostAfter plus twice the round trip of the
 	// slowest link.
 	lostAfter = 100 * time.Millisecond
+	// Nobody waits any more for a check that began staleAfter ago, even at another frontend.
+	staleAfter = 500 * time.Millisecond
 
 	// A check is sent again after the smoothed time that checks take plus four deviations, like
 	// TCP's retransmission timeout (RFC 6298). The addition is at least minSlack, where TCP has a
@@ -111,6 +113,8 @@ type Poller[T any] struct {
 	grant   leadership.PollReply
 	// newestFence is that of the latest leader that has answered a check or a probe.
 	newestFence leadership.Fence
+	// newestShown is the latest in any reply, with a grant or without.
+	newestShown leadership.Fence
 	// took and deviation are EWMAs of how long checks took to settle, and of how much that varied.
 	took, deviation time.Duration
 
@@ -213,7 +217,7 @@ func (p *Poller[T]) Start(now time.Duration, check Check[T], own *leadership.Pol
 	if own != nil {
 		p.count(now, c, "", own)
 		onlyLeader = !check.Late && p.granter != "" && own.Fence == p.grant.Fence &&
-			p.grant.Voters.NeedsOnly(p.grant.From, own.From)
+			!own.Fence.Before(p.newestShown) && p.grant.Voters.NeedsOnly(p.grant.From, own.From)
 	}
 	if c.settled {
 		return
@@ -249,9 +253,9 @@ func (p *Poller[T]) sendDetour(now time.Duration, c *poll[T], late bool) {
 	p.host.Send(helper, m)
 }
 
-// Reply takes a member's reply to a poll, and says whether that is the first sign of a new leader.
-// Open checks should then be made again at once, since a slow old leader may have stretched their
-// timeouts.
+// Reply takes a member's reply to a poll, and says whether that is the first sign of a new leader,
+// or its first grant. Open checks should then be made again at once, since a slow old leader may
+// have stretched their timeouts.
 func (p *Poller[T]) Reply(
 	now time.Duration, member string, serial uint64, v *leadership.PollReply,
 ) (newLeader bool) {
@@ -264,6 +268,10 @@ func (p *Poller[T]) Reply(
 		newLeader = true
 		p.newestFence = v.Fence
 	}
+	if p.newestShown.Before(v.Fence) {
+		newLeader = true
+		p.newestShown = v.Fence
+	}
 	if poll.awaited&(1<<index) != 0 {
 		poll.awaited &^= 1 << index
 		l.noteReply(now, serial, now-poll.sentAt, time.Duration(poll.weights[index]))
@@ -272,6 +280,24 @@ func (p *Poller[T]) Reply(
 		p.count(now, c, member, v)
 	}
 	return newLeader
+}
+
+// LeaseMoved says that the frontend's own member has claimed, promised or won the timestamp lease.
+// The next checks poll everyone. own makes that member's reply, which open checks take once more if
+// it is now a grant.
+func (p *Poller[T]) LeaseMoved(now time.Duration, own func(count uint32) leadership.PollReply) {
+	p.granter = ""
+	for serial := max(p.serial, window) - window + 1; serial <= p.serial; serial++ {
+		c := p.lookUp(serial)
+		isOpen := c.check == serial && !c.settled && now-c.sentAt < staleAfter
+		if !isOpen || !p.host.Wanted(&c.Origin) {
+			continue
+		}
+		reply := own(c.Count)
+		if reply.Granted {
+			p.count(now, c, "", &reply)
+		}
+	}
 }
 
 // count adds a reply to a check's tally, and settles the check if that completes a majority. If a

@@ -36,6 +36,8 @@ type event struct {
 	kind fastlane.Kind
 	// isTermCheck marks a call of ConfirmTerm.
 	isTermCheck bool
+	// onlyWakes marks an event that is there to start a pass, and has nothing else.
+	onlyWakes bool
 
 	link   *fastlane.Link
 	serial uint64

@@ -272,7 +272,7 @@ func (l *loop) serve(m *message) {
 		l.serveDetour(m.count, &m.requester, m.claims)
 		return
 	}
-	body := l.frontend.answerPoll(m.session, l.now, m.count, m.claims, l.scratch[:0])
+	body := l.frontend.answerPoll(m.session, l.now, m.serial, m.count, m.claims, l.scratch[:0])
 	if body != nil {
 		f := fastlane.Frame{Kind: fastlane.PollReply, Serial: m.serial, Body: body}
 		l.requestSocket.Send(m.session.Session, f, m.session.answersFrom, &m.from)
@@ -289,7 +289,7 @@ func (l *loop) readInbox() (open bool) {
 			l.addTermCheck(in.requester)
 		} else if in.kind == fastlane.Detour {
 			l.serveDetour(in.count, &in.requester, in.claims)
-		} else {
+		} else if !in.onlyWakes {
 			if s := in.requester.session; s != nil {
 				s.tenant.handedOff.Add(-1)
 			}

@@ -37,6 +37,8 @@ type checker struct {
 	known *[]*fastlane.Link
 	// leader is the frontend's newestLeader, as the loop last saw it.
 	leader *leadership.Fence
+	// leaseMoves is that of the member's ServingState, as the loop last saw it.
+	leaseMoves uint64
 	// probedAt and measuredAt are used by the first loop alone, which measures for the whole
 	// frontend.
 	probedAt, measuredAt time.Duration
@@ -132,8 +134,10 @@ func (l *loop) takeReply(
 		return
 	}
 	newLeader := l.checker.Reply(l.now, link.Addr, serial, v)
-	if newLeader {
+	if newLeader && v.Granted {
 		l.frontend.noteLeader(v.Fence)
+	} else if newLeader {
+		l.restartChecks()
 	}
 }
 
@@ -150,7 +154,9 @@ func (fe *Frontend) noteLeader(fence leadership.Fence) {
 // have stretched those to over 100 ms.
 func (l *loop) followLeader() {
 	if member := l.frontend.config.Member; member != nil {
-		if fence, grants := member.ServingState().Grants(); grants {
+		state := member.ServingState()
+		l.followLease(state)
+		if fence, grants := state.Grants(); grants {
 			l.frontend.noteLeader(fence)
 		}
 	}
@@ -159,6 +165,10 @@ func (l *loop) followLeader() {
 		return
 	}
 	l.checker.leader = newest
+	l.restartChecks()
+}
+
+func (l *loop) restartChecks() {
 	l.queue.Restart()
 	l.terms.Restart()
 	if l.prover != nil {

@@ -163,7 +163,7 @@ func (s *session) aheadBy(now, interval time.Duration) time.Duration {
 // answerPoll returns the body of this member's reply to another frontend's poll, or nil if it sends
 // none. The poll must have arrived before now.
 func (fe *Frontend) answerPoll(
-	s *session, now time.Duration, count uint32, claims, body []byte,
+	s *session, now time.Duration, serial uint64, count uint32, claims, body []byte,
 ) []byte {
 	if fe.config.Member == nil || !fe.config.Machine.Hears(s.frontend) {
 		return nil
@@ -176,6 +176,9 @@ func (fe *Frontend) answerPoll(
 	if grants && !s.tenant.mayPoll(now, count, 1) {
 		s.loop.counters.refused.Add(1)
 		return nil
+	}
+	if state.ExpectsLease() {
+		fe.kept.keep(keptPoll{s, serial, count, claims})
 	}
 	reply := state.ReplyToPoll(now, count)
 	body = fe.appendReply(body, s, proof.Polled, &reply, claims)
@@ -305,7 +308,8 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			detour := event{kind: f.Kind, requester: who, count: count, claims: request.Claims}
 			fe.loops[len(fe.loops)-1].inbox.post(detour)
 		default:
-			if body := fe.answerPoll(s, now, count, request.Claims, scratch[:0]); body != nil {
+			body := fe.answerPoll(s, now, f.Serial, count, request.Claims, scratch[:0])
+			if body != nil {
 				s.Send(fastlane.Frame{Kind: fastlane.PollReply, Serial: f.Serial, Body: body})
 			}
 		}

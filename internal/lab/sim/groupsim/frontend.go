@@ -58,29 +58,38 @@ func (f *plainFrontend) ask() {
 		f.askedAt[q.Serial%batch.Window] = now
 		for _, m := range w.machines() {
 			if m == f.member {
-				f.hear(q.Serial, m.serving.ReplyToPoll(now, q.Count))
+				m.answerPoll(q.Count, func(v leadership.PollReply) { f.hear(q.Serial, v) })
 				f.notePoll(now)
-				continue
+			} else {
+				f.poll(m, q)
 			}
-			w.send(f.host, &m.host, func() {
-				v := m.serving.ReplyToPoll(m.monotonic(), q.Count)
-				m.frontend.checkLeader()
-				w.send(&m.host, f.host, func() {
-					if f.host.frontend == f {
-						if v.Granted {
-							f.watch.NoteGrant(f.monotonic(), now, v.Fence)
-						}
-						f.hear(q.Serial, v)
-						f.ask()
-					}
-				})
-			})
 		}
 	}
 	if at, ok := f.queue.RetryAt(); ok && (f.retryAt <= now || at < f.retryAt) {
 		f.retryAt = at
 		f.after(at-now+100*time.Microsecond, f.ask)
 	}
+}
+
+func (f *plainFrontend) poll(m *Member, q batch.Batch) {
+	w := f.world
+	sentAt := f.monotonic()
+	arrive := func(v leadership.PollReply) {
+		if f.host.frontend != f {
+			return
+		}
+		if v.Granted {
+			f.watch.NoteGrant(f.monotonic(), sentAt, v.Fence)
+		}
+		f.hear(q.Serial, v)
+		f.ask()
+	}
+	w.send(f.host, &m.host, func() {
+		m.frontend.checkLeader()
+		m.answerPoll(q.Count, func(v leadership.PollReply) {
+			w.send(&m.host, f.host, func() { arrive(v) })
+		})
+	})
 }
 
 // watchesLeader says whether the frontend gathers evidence for its member's failure detector.

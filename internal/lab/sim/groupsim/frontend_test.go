@@ -69,6 +69,9 @@ func newService(seed uint64, relays ...string) *service {
 			}
 		}
 		f.poller.SetMembers(others)
+		if f.member != nil {
+			f.member.leaseMoved = f.followLease
+		}
 		f.reportedAt = f.monotonic()
 		f.after(s.upTo(linkmap.BusyEvery), f.probe)
 	}
@@ -104,8 +107,6 @@ type frontend struct {
 	queue  *batch.Queue[reply]
 	poller *quorum.Poller[origin]
 	wakeAt time.Duration
-	// granted is the last fence under which the own member was seen to grant.
-	granted leadership.Fence
 	// links is used only in a member. answered counts the timestamps since reportedAt.
 	links      linkmap.Map
 	answered   uint32
@@ -122,14 +123,17 @@ func (f *frontend) own(count uint32) *leadership.PollReply {
 	return new(f.member.serving.ReplyToPoll(f.monotonic(), count))
 }
 
+func (f *frontend) followLease() {
+	now := f.monotonic()
+	f.poller.LeaseMoved(now, func(count uint32) leadership.PollReply {
+		return f.member.serving.ReplyToPoll(now, count)
+	})
+	f.queue.Restart()
+	f.tick()
+}
+
 func (f *frontend) tick() {
 	now := f.monotonic()
-	if f.member != nil && f.service.sharesPolls {
-		if fence, grants := f.member.serving.Grants(); grants && fence != f.granted {
-			f.granted = fence
-			f.queue.Restart()
-		}
-	}
 	f.queue.Expire(now-holdTimeout, func(*reply) {})
 	f.poller.Tick(now)
 	for {
@@ -251,19 +255,22 @@ func (f *frontend) Send(member string, m quorum.Message) {
 			to.tick()
 			return
 		}
-		reply := to.own(m.Count)
-		w.send(to.host, f.host, func() {
-			if f.service.sharesPolls && f.member != nil && reply.Granted {
-				sentAt := f.poller.SentAt(m.Serial)
-				f.member.frontend.watch.NoteGrant(f.monotonic(), sentAt, reply.Fence)
-			}
-			newLeader := f.poller.Reply(f.monotonic(), member, m.Serial, reply)
-			if newLeader {
-				f.queue.Restart()
-			}
-			f.tick()
+		to.member.frontend.checkLeader()
+		to.member.answerPoll(m.Count, func(reply leadership.PollReply) {
+			w.send(to.host, f.host, func() { f.takeReply(member, m.Serial, &reply) })
 		})
 	})
+}
+
+func (f *frontend) takeReply(member string, serial uint64, reply *leadership.PollReply) {
+	if f.service.sharesPolls && f.member != nil && reply.Granted {
+		f.member.frontend.watch.NoteGrant(f.monotonic(), f.poller.SentAt(serial), reply.Fence)
+	}
+	newLeader := f.poller.Reply(f.monotonic(), member, serial, reply)
+	if newLeader {
+		f.queue.Restart()
+	}
+	f.tick()
 }
 
 func (f *frontend) Wanted(o *origin) bool { return o.from != nil || f.queue.IsOpen(o.serial) }

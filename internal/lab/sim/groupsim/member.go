@@ -26,6 +26,10 @@ type Member struct {
 	node    *leadership.Node
 	serving *leadership.ServingState
 	wakeAt  time.Duration
+	// kept are the second replies that are due if the member wins the lease. leaseMoved, if set,
+	// is told of each move.
+	kept       []func()
+	leaseMoved func()
 	// lastHeader is what a peer knows the process by when its connection closes.
 	lastHeader leadership.Header
 	// checksum is that of the records in the state that checksumAt names.
@@ -124,8 +128,12 @@ func (m *Member) Start() {
 func (m *Member) act() {
 	w := m.world
 	ready := m.node.Ready()
+	hasMoved := ready.ServingState.LeaseMoves() != m.serving.LeaseMoves()
 	m.serving = ready.ServingState
 	w.observe(m, ready.Applied)
+	if hasMoved {
+		m.followLease()
+	}
 	if w.watch != nil {
 		w.watch(m, ready)
 	}
@@ -160,6 +168,28 @@ func (m *Member) act() {
 				m.act()
 			}
 		})
+	}
+}
+
+// answerPoll replies at once, and again if the member then wins the lease, like a real frontend.
+func (m *Member) answerPoll(count uint32, send func(leadership.PollReply)) {
+	reply := func() { send(m.serving.ReplyToPoll(m.monotonic(), count)) }
+	if m.serving.ExpectsLease() {
+		m.kept = append(m.kept, reply)
+	}
+	reply()
+}
+
+func (m *Member) followLease() {
+	kept := m.kept
+	m.kept = nil
+	if _, grants := m.serving.Grants(); grants {
+		for _, reply := range kept {
+			reply()
+		}
+	}
+	if m.leaseMoved != nil {
+		m.after(0, m.leaseMoved)
 	}
 }
 
@@ -200,6 +230,7 @@ func (m *Member) Kill() {
 	}
 	m.node = nil
 	m.frontend = nil
+	m.kept = nil
 	m.writing = nil
 	m.frozen = false
 	m.deferred = nil
