@@ -114,6 +114,7 @@ type detector struct {
 
 	// watchesHolder says that the group uses the timestamp lease.
 	watchesHolder bool
+	roundTrip     time.Duration
 	verdict       verdict
 	doubt         doubt
 }
@@ -137,12 +138,21 @@ func (d *detector) noisy() bool { return d.lookedAt < d.noisyUntil }
 
 func (d *detector) slack() time.Duration {
 	if d.watchesHolder {
-		return min(max(2*d.longestDelay, minHolderSlack), maxHolderSlack)
+		return d.holderSlack()
 	}
 	if d.noisy() {
 		return noisySlack
 	}
 	return min(max(2*d.longestDelay, minSlack), maxSlack)
+}
+
+// holderSlack may grow with the round trip, since a needless takeover costs two of those.
+func (d *detector) holderSlack() time.Duration {
+	if d.noisy() {
+		return max(maxHolderSlack, min(2*d.roundTrip, vacantAfter))
+	}
+	most := max(maxHolderSlack, min(2*d.roundTrip-maxSlack, vacantAfter))
+	return min(max(2*d.longestDelay, minHolderSlack), most)
 }
 
 // noteOverdue remembers a wait that may turn out to be a false alarm. While the network counts as
@@ -162,7 +172,11 @@ func (d *detector) noteOverdue(leader *peer) {
 func (n *Node) noteFalseAlarm() {
 	d := &n.detector
 	overdue := n.peer(d.overdue)
-	if overdue == nil || n.Now-d.overdueHeardAt > noisySlack {
+	backWithin := noisySlack
+	if d.watchesHolder && overdue != nil {
+		backWithin = leaderPatience + overdue.minRoundTrip()
+	}
+	if overdue == nil || n.Now-d.overdueHeardAt > backWithin {
 		d.overdue = 0
 	} else if overdue.confirmed > d.overdueSince {
 		d.overdue = 0
@@ -174,6 +188,7 @@ func (n *Node) noteFalseAlarm() {
 func (d *detector) look(now, unansweredSince, roundTrip time.Duration) {
 	step := now - d.lookedAt
 	d.lookedAt = now
+	d.roundTrip = roundTrip
 	d.alarms = max(d.alarms-step, 0)
 	d.longestDelay = max(d.longestDelay-step/forgetDelay, 0)
 	if unansweredSince != d.since {
@@ -221,7 +236,7 @@ func (d *detector) failed(roundTrip, diskWrite time.Duration) bool {
 // round trip that it has just taken. If the whole network has suddenly become slow, the leader may
 // only be late, and an election would take longer than waiting for it.
 func (n *Node) tooSoonToElect(voter *peer) bool {
-	electionTime := roundTripsToElect * voter.samples[(voter.sampled-1)%len(voter.samples)]
+	electionTime := roundTripsToElect * voter.lastRoundTrip()
 	// The leader's process may have been replaced by one that is heard but does not lead, so the
 	// time since its last heartbeat counts too.
 	silence := max(n.Now-n.election.heardLeader, n.silence(n.peer(n.election.leader)))
@@ -238,7 +253,13 @@ func (n *Node) leaderIgnoresPolls() bool {
 	if !d.watchesHolder || leader == nil {
 		return leader != nil && d.verdict != answering
 	}
-	patience := leader.minRoundTrip() + max(leaderPatience, roundTripsToElect*leader.minRoundTrip())
+	patience := max(leaderPatience, roundTripsToElect*leader.minRoundTrip())
+	// It is no hiccup if the leader's heartbeats arrive, or another member has given up on it.
+	isDeaf := n.silence(leader) < maxSlack
+	if isDeaf || n.election.earlyAt > d.doubt.since {
+		patience = patience * 2 / 3
+	}
+	patience += leader.minRoundTrip()
 	return (d.verdict == lagging && n.holderPeer() == leader) || n.doubtedFor() > patience
 }
 

@@ -29,8 +29,13 @@
 // of the replies would name the later term, and the grant would be dropped. This is Raft's
 // ReadIndex, run by the frontend so that it costs one round trip.
 //
-// There is a lease as well, but only so that a leader which is cut off soon stops calling itself
-// the leader. Nobody waits for it to run out.
+// The leader has a timed lease as well, but only so that one which is cut off soon stops calling
+// itself the leader. Nobody waits for it to run out.
+//
+// That is the whole rule for routes and IDs, and for timestamps at format level 1. From level 2,
+// timestamps need the timestamp lease of package lease, which moves without an election. Its epoch
+// takes the place of the term, and its limit that of the ceiling. eras.go ties it to the log,
+// holder.go is the holder's work, and takeover.go decides when it moves.
 //
 // # Why an old disk cannot vote
 //

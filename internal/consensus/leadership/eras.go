@@ -46,19 +46,13 @@ func (e *eraEntries) append(entries []*pb.Entry) {
 	}
 }
 
-// eraAt is the last era up to an index, which must not be below the applied one.
-func (n *Node) eraAt(index uint64) lease.Entry {
-	era := n.state.Era.Entry
-	for _, p := range n.eras.unapplied {
-		if p.index > n.state.Index && p.index <= index {
-			era = p.Entry
-		}
-	}
-	return era
-}
-
 // lastEra is the last in this member's log, stored or not.
-func (n *Node) lastEra() lease.Entry { return n.eraAt(n.log.lastIndex()) }
+func (n *Node) lastEra() lease.Entry {
+	if all := n.eras.unapplied; len(all) > 0 {
+		return all[len(all)-1].Entry
+	}
+	return n.state.Era.Entry
+}
 
 // changingEra says that an era has been proposed, and not yet applied. Eras begin one at a time.
 func (n *Node) changingEra() bool { return n.lastEra() != n.state.Era.Entry }
@@ -79,11 +73,10 @@ func (n *Node) showLogToLease() {
 		e.voters = n.state.Members.voterIDs()
 	}
 	n.lease.Observe(lease.Log{
-		Era:       n.state.Era,
-		Voters:    e.voters,
-		Ceiling:   n.usableCeiling(),
-		Stored:    e.stored,
-		Committed: n.eraAt(n.hardState.Commit).Number,
+		Era:     n.state.Era,
+		Voters:  e.voters,
+		Ceiling: n.usableCeiling(),
+		Stored:  e.stored,
 	})
 }
 
@@ -108,7 +101,7 @@ func (n *Node) noteProposed(c Command) {
 	}
 }
 
-// withEraIfDue makes a command for a ceiling begin an era too, if the present one is of no more use.
+// withEraIfDue makes a command for a ceiling begin an era too, if the present one is spent.
 func (n *Node) withEraIfDue(c Command) Command {
 	if !n.eraIsDue() {
 		return c

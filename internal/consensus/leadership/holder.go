@@ -18,8 +18,8 @@ import (
 //   - It never uses the horizon's reserve, since it may not know of the latest roll.
 
 const (
-	// leadMillis is how far the limit runs ahead of the clock, and so how far a takeover moves time.
-	// It covers an idle group's tick, and a round trip between regions.
+	// leadMillis is how far the limit runs ahead of the clock, and so how far a takeover moves
+	// time. It covers an idle group's tick, and a round trip between regions.
 	leadMillis = 200
 	// maxLimitLagMillis is how far behind the clock a limit may be, as after a pause of the whole
 	// group. Beyond that, timestamps wait for the next raise (see behindAfterPause).

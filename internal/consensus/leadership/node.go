@@ -205,8 +205,8 @@ func New(t Time, config Config, log Log, diskState DiskState) (*Node, error) {
 		n.state = State{Cluster: log.Base.Cluster, Generation: log.Promised, Members: n.members()}
 	}
 	if diskState == Verified {
-		n.lease = lease.New(lease.VoterID(log.Voter), log.Last().Era.Number)
 		n.startRaft(log)
+		n.lease.Abstain()
 	} else {
 		n.startRejoin(log)
 	}

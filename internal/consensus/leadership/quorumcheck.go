@@ -114,6 +114,8 @@ type ServingState struct {
 	oracle  *oracle.Oracle
 	clock   oracle.Clock
 	idFloor uint64
+	// passedMillis is a time that OracleTime may have called past, even if the clock is behind it.
+	passedMillis int64
 	// timestampsEnd is when the horizon runs out (horizon.go).
 	timestampsEnd time.Duration
 	leaseMoves    uint64
@@ -129,7 +131,7 @@ func (s *ServingState) Fence() Fence { return s.term.reply.Fence }
 // Leads says whether the member has begun to serve as leader. Its lease may have lapsed since.
 func (s *ServingState) Leads() bool { return s.term.serves }
 
-// Grants says whether the member has begun to grant timestamps, and the fence that its grants carry.
+// Grants says whether the member has begun to grant timestamps, and under which fence.
 // From format level 2, the Term of that fence is a lease.Epoch.
 func (s *ServingState) Grants() (Fence, bool) {
 	return s.timestamps.reply.Fence, s.timestamps.serves
@@ -165,7 +167,7 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 	v.Granted = asked.grants(now) && count <= timestamp.MaxCount
 	v.Granted = v.Granted && (count == 0 || now < s.timestampsEnd)
 	if v.Granted && count > 0 {
-		v.Last, v.Granted = s.oracle.Take(count, s.clock.Millis(now))
+		v.Last, v.Granted = s.oracle.Take(count, max(s.clock.Millis(now), s.passedMillis))
 	}
 	if v.Granted {
 		v.LeaderClock = now
@@ -191,6 +193,7 @@ func (n *Node) currentServingState() *ServingState {
 	if s.timestamps.serves {
 		s.oracle = n.oracle()
 		s.clock = n.clock
+		s.passedMillis = n.passedMillis
 		s.timestampsEnd = n.grantsEnd()
 	}
 	if n.servingState == nil || *n.servingState != s {

@@ -42,8 +42,8 @@ type Claim struct {
 
 // takeover is a member's view of the holder, and its part in replacing that.
 type takeover struct {
-	// known is the member's own report as of the last event. Its epoch or its holder last changed at
-	// movedAt, and the holder was last heard of at heardAt.
+	// known is the member's own report as of the last event. Its epoch or its holder last changed
+	// at movedAt, and the holder was last heard of at heardAt.
 	known            lease.Report
 	movedAt, heardAt time.Duration
 	suspecting       bool
@@ -61,7 +61,7 @@ type takeover struct {
 	// The holder has been outbid since outbidAt, and the first turn been due since firstTurnAt.
 	// Each is zero at all other times.
 	outbidAt, firstTurnAt time.Duration
-	// returnAt is when Raft's leader takes the lease back. It is zero until that leader has held it.
+	// returnAt is when Raft's leader takes the lease back. It is zero until it has held it.
 	returnAt time.Duration
 }
 
@@ -81,11 +81,22 @@ func (n *Node) stepLease(p *peer, m Message) {
 	t := &n.takeover
 	if m.Claim.Insists && m.Term >= n.hardState.Term {
 		n.promise(p, *m.Claim)
-	} else if m.Claim.Epoch >= t.early.Epoch || n.Now-t.earlyAt > n.claimTime() {
+		return
+	}
+	isBest := m.Claim.Epoch >= t.early.Epoch || n.Now-t.earlyAt > n.claimTime()
+	if isBest && !n.tooSoonToPromise(p) {
 		t.early = *m.Claim
 		t.earlyFrom = p.ID()
 		t.earlyAt = n.Now
 	}
+}
+
+// tooSoonToPromise is like tooSoonToElect. If the claim has itself taken far longer than usual, the
+// whole network has become slow, and the holder may only be late.
+func (n *Node) tooSoonToPromise(claimant *peer) bool {
+	took := claimant.lastRoundTrip()
+	isLate := took > 2*claimant.minRoundTrip()+maxSlack
+	return isLate && n.silence(n.holderPeer()) < min(2*took, vacantAfter)
 }
 
 // promise has the claimant start above the time that this member has kept. The bounds of both may
@@ -204,7 +215,7 @@ func (n *Node) suspectsHolder() bool {
 }
 
 // shouldInsist is true for a leader whose time has come to take the lease back. It is also true for
-// a holder that some voter no longer supports, because it has promised a claim that came to nothing.
+// a holder that some voter no longer supports, because it has promised a claim that failed.
 func (n *Node) shouldInsist() bool {
 	t := &n.takeover
 	if n.lease.Tenure() == nil || !n.lease.IsOutbid() {
@@ -231,7 +242,13 @@ func (n *Node) claimLease(insists bool) {
 	if !n.serving() && (n.retiring || !n.mayHoldApart()) {
 		return
 	}
-	claim, isMade := n.lease.Claim(n.rank(), n.wantedLimit(t.known.Bound+n.margin()))
+	needed := t.known.Bound + n.margin()
+	if insists {
+		// The holder goes on raising the bounds until it has promised.
+		tookMillis := (n.claimTime()/2 + claimSlack).Milliseconds()
+		needed = max(needed, n.belowReserve(n.clock.Millis(n.Now)+leadMillis+tookMillis))
+	}
+	claim, isMade := n.lease.Claim(n.rank(), n.wantedLimit(needed))
 	if !isMade {
 		return
 	}

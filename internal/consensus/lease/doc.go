@@ -25,7 +25,7 @@
 //  4. Eras. Each change of voters begins an era, and so does the first ceiling after a founding, a
 //     regrouping, a recovery or a floor. A member that has noted no bound in an era reports one
 //     just above the last ceiling before it, which is said to be sealed.
-//  5. Closing. A member shows a new era before it acknowledges the entry, or reveals its commit.
+//  5. Closing. A member shows a new era before it acknowledges the entry, even to itself.
 //     From then on it promises and notes nothing in the old one.
 //  6. First turn. The entry's proposer holds turn 0 without a claim. It starts above the final
 //     bounds of a majority of the old voters, or else above the sealed ceiling.

@@ -21,10 +21,8 @@ type Log struct {
 	Era     Era
 	Voters  []VoterID
 	Ceiling timestamp.Timestamp
-	// Stored is the last era on the member's disk, committed or not. Committed is the number of the
-	// last that it knows to be committed, stored or not.
-	Stored    Entry
-	Committed uint64
+	// Stored is the last era on the member's disk, committed or not.
+	Stored Entry
 }
 
 // Report is what a member says about the lease in every message.
@@ -75,11 +73,11 @@ type Tenure struct {
 	noted map[VoterID]timestamp.Timestamp
 }
 
-// New begins the part of a process. If it has inherited its voter ID, lastStored is the number of
-// the last era on its disk, and otherwise zero.
-func New(self VoterID, lastStored uint64) *Member {
-	return &Member{self: self, abstainsThrough: lastStored}
-}
+// New begins the part of a process.
+func New(self VoterID) *Member { return &Member{self: self} }
+
+// Abstain must follow the first Observe if the process has inherited its voter ID.
+func (m *Member) Abstain() { m.abstainsThrough = m.log.Stored.Number }
 
 // Observe takes the state of the log. Call it after each change, and before any message that
 // follows from the change is made.
@@ -95,9 +93,7 @@ func (m *Member) Observe(log Log) {
 	m.applyLimit()
 }
 
-func (m *Member) shownEra() uint64 {
-	return max(m.log.Era.Number, m.log.Stored.Number, m.log.Committed)
-}
+func (m *Member) shownEra() uint64 { return max(m.log.Era.Number, m.log.Stored.Number) }
 
 // Shown is the epoch in this member's replies to polls. They must not be counted if it abstains.
 func (m *Member) Shown() (epoch Epoch, counts bool) {

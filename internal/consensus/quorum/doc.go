@@ -24,6 +24,10 @@
 // grant's. This is Raft's ReadIndex, made by the frontend instead of the leader, so that the grant
 // and its confirmation share one round trip. leadership.QuorumTally does the counting.
 //
+// From format level 2, that is so only in a check of Raft's term. In a check for timestamps, the
+// leader is the holder of the timestamp lease, and the term is its epoch. Package lease shows that
+// the argument below holds for those too.
+//
 // # Why a paused leader cannot repeat a timestamp, or go back
 //
 // Two separate mechanisms are at work.

@@ -58,7 +58,8 @@ func (fe *Frontend) LeaseMoved() {
 	}
 }
 
-// answerAgain uses the sessions' connections, since the loops own the sockets.
+// answerAgain uses the sessions' connections. A second datagram with the same kind and serial would
+// be sealed under the same nonce.
 func (fe *Frontend) answerAgain(polls []keptPoll) {
 	var scratch [fastlane.MaxDatagram]byte
 	for _, p := range polls {

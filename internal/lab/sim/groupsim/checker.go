@@ -34,11 +34,13 @@ type checker struct {
 	leaders map[leadership.Fence]process
 	// newestGrant and granters are the same for the fences that grants of timestamps carry.
 	newestGrant leadership.Fence
-	granters    map[leadership.Fence]process
+	granters    map[tenure]process
 	// log has the state after each index, as the first member to apply it had it. ceiling is the
 	// highest in any of them.
 	log     map[position]summary
 	ceiling timestamp.Timestamp
+	// passedMillis is the latest time that a leader has said no further timestamp is below.
+	passedMillis int64
 	// confirmedIDs is the highest reservation of IDs that a leader has confirmed. Each reservation
 	// uses its own value as its command ID.
 	confirmedIDs uint64
@@ -52,6 +54,12 @@ type checker struct {
 type process struct {
 	name string
 	life int
+}
+
+// tenure has the era as well, since a log that has lost commits may number another one alike.
+type tenure struct {
+	fence leadership.Fence
+	era   lease.Era
 }
 
 type position struct{ generation, index uint64 }
@@ -85,25 +93,27 @@ func newChecker() checker {
 		answeredAt: map[string]time.Duration{},
 		given:      map[timestamp.Timestamp]bool{},
 		leaders:    map[leadership.Fence]process{},
-		granters:   map[leadership.Fence]process{},
+		granters:   map[tenure]process{},
 		log:        map[position]summary{},
 	}
 }
 
 // request remembers what was true when it was sent.
 type request struct {
-	count   uint32
-	sent    time.Duration
-	highest timestamp.Timestamp
-	newest  leadership.Fence
+	count        uint32
+	sent         time.Duration
+	highest      timestamp.Timestamp
+	newest       leadership.Fence
+	passedMillis int64
 }
 
 func (w *World) newRequest() request {
 	return request{
-		count:   1 + w.random.Uint32N(3),
-		sent:    w.now,
-		highest: w.checker.highest,
-		newest:  w.checker.newestGrant,
+		count:        1 + w.random.Uint32N(3),
+		sent:         w.now,
+		highest:      w.checker.highest,
+		newest:       w.checker.newestGrant,
+		passedMillis: w.checker.passedMillis,
 	}
 }
 
@@ -125,6 +135,10 @@ func (w *World) receive(
 	if fence.Compare(r.newest) < 0 {
 		w.violatef("P2: frontend %s answered from term %d after term %d had begun",
 			frontend, fence.Term, r.newest.Term)
+	}
+	if late := r.passedMillis - first.Millis(); late > 1 {
+		w.violatef("P4: frontend %s gave a timestamp %d ms before a time that had passed",
+			frontend, late)
 	}
 	if last >= c.ceiling {
 		w.violatef("frontend %s gave %d, above the committed ceiling %d", frontend, last, c.ceiling)
@@ -185,6 +199,9 @@ func (w *World) observe(m *Member, applied []uint64) {
 	}
 	c.leaders[fence] = self
 	c.cluster = state.Cluster
+	if passedMillis, _ := m.node.OracleTime(); len(w.keepers) == 0 {
+		c.passedMillis = max(c.passedMillis, passedMillis) // A horizon may hold timestamps back.
+	}
 	if fence.Compare(c.newest) > 0 {
 		w.tracef("%s leads in term %d", m.name, fence.Term)
 		c.formed = state.RegroupTerm
@@ -204,10 +221,11 @@ func (w *World) observeGranter(m *Member) {
 		return
 	}
 	self := process{m.name, m.life}
-	if other, known := c.granters[fence]; known && other != self {
+	held := tenure{fence, m.node.State().Era}
+	if other, known := c.granters[held]; known && other != self {
 		w.violatef("P7: %v and %v both grant in term %d", other, self, fence.Term)
 	}
-	c.granters[fence] = self
+	c.granters[held] = self
 	if c.newestGrant.Before(fence) && fence != m.serving.Fence() {
 		w.tracef("%s holds the lease in epoch %v", m.name, lease.Epoch(fence.Term))
 	}

@@ -109,13 +109,19 @@ func TestLossAndDistanceCauseNoElection(t *testing.T) {
 func TestAFrozenLeaderIsReplacedInAFewRoundTripsEvenInAnIdleGroup(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		for _, idleFor := range []time.Duration{0, 5 * time.Second} {
-			play(t, size, func(s scene) {
+			playAtEachLevel(t, size, func(s scene) {
 				before := s.checker.newest
+				tenures := len(s.checker.granters)
 				s.Quiet = true
 				s.Run(idleFor)
 				s.Quiet = false
 				s.Leader().Freeze(time.Second, false)
 				s.mustServe(30 * time.Millisecond)
+				s.mustLead(150 * time.Millisecond)
+				s.Run(100 * time.Millisecond)
+				if moves := len(s.checker.granters) - tenures; moves != 1 {
+					t.Errorf("timestamps have moved %d times", moves)
+				}
 				if s.checker.newest.Term != before.Term+1 {
 					t.Errorf("term %d became %d", before.Term, s.checker.newest.Term)
 				}

@@ -28,8 +28,17 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 				Old:  "oracle.New(max(before.Ceiling,",
 				New:  "oracle.New(0*max(before.Ceiling,",
 			}},
-			"TestStorms",
+			"TestUpgradeStorms",
 			"P1",
+		},
+		"holding the lease above the durable ceiling": {
+			[]mutant.Edit{{
+				File: leadership + "horizon.go",
+				Old:  "	return n.state.Ceiling\n",
+				New:  "return n.state.Ceiling + timestamp.At(10_000)\n",
+			}},
+			"TestSlowOrHungFollowerDisks",
+			"above the committed ceiling",
 		},
 		"serving above the durable ceiling": {
 			[]mutant.Edit{{
@@ -103,6 +112,11 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 					File: leadership + "quorumcheck.go",
 					Old:  "Len()] = m.Voter",
 					New:  "Len()] = m.ID()",
+				},
+				{
+					File: leadership + "holder.go",
+					Old:  "From = n.hardState.Voter",
+					New:  "From = n.id",
 				},
 				// A running clock would make up for all that.
 				{

@@ -99,9 +99,9 @@ func TestMembersThatAreAllPutBackRepeatNothing(t *testing.T) {
 }
 
 // Member c has been cut off, and has kept the group's time. The other two give timestamps that are
-// 3 s ahead, as after any change of leader, and are then put back. Any of the three may lead next.
+// ahead, as after any change of leader, and are then put back. Any of the three may lead next.
 func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
-	play(t, 3, func(s scene) {
+	playAtEachLevel(t, 3, func(s scene) {
 		a, b, c := s.three()
 		s.handOver(b)
 		s.Run(time.Second)
@@ -114,6 +114,7 @@ func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
 		c.PutBackDisk(disks[1])
 		clear(s.checker.log)
 		s.powerCut(b, c)
+		s.letOnlyStand(a)
 		s.Heal()
 		s.mustServe(2 * time.Second)
 		if s.Leader() != a {
@@ -179,7 +180,7 @@ func TestTheLastVoteIsGivenOnceEveryOutgrownMemberHasRestarted(t *testing.T) {
 // The same, but the member was paused, so the time that it kept is far behind.
 func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
 	for _, stopClocks := range []bool{false, true} {
-		play(t, 3, func(s scene) {
+		playAtEachLevel(t, 3, func(s scene) {
 			a, b, c := s.three()
 			s.handOver(b)
 			s.Run(time.Second)
@@ -193,6 +194,7 @@ func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
 			c.PutBackDisk(disks[1])
 			clear(s.checker.log)
 			s.powerCut(b, c)
+			s.letOnlyStand(a)
 			s.Heal()
 			s.mustServe(2 * time.Second)
 			if s.Leader() != a {

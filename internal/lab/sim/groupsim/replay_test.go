@@ -1,25 +1,37 @@
 package groupsim
 
 import (
+	"iter"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 // A process cannot be copied, but a seed can be replayed. So a snapshot of a machine with its
 // memory is that machine in a second world, which has been run only up to the snapshot.
 
 // replayedTwice returns a world at the end of a script, and the same world once more.
-func replayedTwice(seed uint64, script func(*World)) (w, snapshot *World) {
+func replayedTwice(seed uint64, level int, script func(*World)) (w, snapshot *World) {
 	run := func() *World {
-		w := New(seed, 3)
+		w := NewAtLevel(seed, 3, level)
 		w.Serves(time.Second)
 		script(w)
 		return w
 	}
 	return run(), run()
+}
+
+func seedsAtEachLevel(seeds uint64) iter.Seq2[uint64, int] {
+	return func(yield func(uint64, int) bool) {
+		for i := range seeds * version.MaxFormatLevel {
+			if !yield(i%seeds, 1+int(i/seeds)) {
+				return
+			}
+		}
+	}
 }
 
 // putBackTo stops a machine for a pause, and then resumes its snapshot, with both of its clocks.
@@ -49,8 +61,8 @@ func (m *Member) putBackTo(snapshot *Member, pause time.Duration) {
 
 // putLeaderBack takes the leader of two voters back by 5 s, which stops it for a pause.
 func putLeaderBack(t *testing.T, pause time.Duration) {
-	for seed := range uint64(3) {
-		w, snapshot := replayedTwice(seed, func(w *World) {
+	for seed, level := range seedsAtEachLevel(3) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) {
 			w.keepRoll(3)
 			scene{w, t}.followers()[0].Kill()
 			w.Run(11 * time.Second)
@@ -78,8 +90,8 @@ func TestALeaderThatIsPutBackWithinASecondKeepsTheOrder(t *testing.T) {
 func TestALeaderThatIsPutBackWithoutAStopKeepsTheOrder(t *testing.T) {
 	ages := []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second}
 	for _, age := range ages {
-		for seed := range uint64(5) {
-			w, snapshot := replayedTwice(seed, func(w *World) { w.Run(time.Second) })
+		for seed, level := range seedsAtEachLevel(5) {
+			w, snapshot := replayedTwice(seed, level, func(w *World) { w.Run(time.Second) })
 			w.Run(age)
 			w.Leader().putBackTo(snapshot.Leader(), 0)
 			w.Run(2 * time.Second)
@@ -95,8 +107,8 @@ func TestALeaderThatIsPutBackWithoutAStopKeepsTheOrder(t *testing.T) {
 // term that is earlier than its successor's. They must not support that successor's past.
 func TestAPausedLeaderDoesNotSupportASuccessorThatIsPutBack(t *testing.T) {
 	const age = 3 * time.Second
-	for seed := range uint64(5) {
-		w, snapshot := replayedTwice(seed, func(w *World) {
+	for seed, level := range seedsAtEachLevel(5) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) {
 			w.Run(time.Second)
 			w.Leader().Freeze(time.Second+age, false)
 			w.Run(time.Second)

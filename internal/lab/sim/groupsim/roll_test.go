@@ -238,7 +238,8 @@ func TestAFailoverWaitsForNoStorageNode(t *testing.T) {
 		a, _, _ := s.three()
 		setDown(true, s.keepers...)
 		a.Crash()
-		s.mustServe(200 * time.Millisecond)
+		s.mustLead(100 * time.Millisecond)
+		s.mustServe(100 * time.Millisecond)
 		s.keepsServing(20*time.Second, func() {})
 	})
 }

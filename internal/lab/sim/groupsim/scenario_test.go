@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/version"
 )
@@ -56,6 +58,14 @@ func (s scene) mustServe(within time.Duration) {
 	}
 }
 
+// mustLead waits for Raft's leader, since timestamps can be back before there is one.
+func (s scene) mustLead(within time.Duration) {
+	s.t.Helper()
+	if !s.RunUntil(within, func() bool { return s.Leader() != nil && !s.Leader().frozen }) {
+		s.t.Fatalf("at %v, no leader within %v", s.Now(), within)
+	}
+}
+
 func (s scene) mustNotServe() {
 	s.t.Helper()
 	s.Run(time.Second)
@@ -93,6 +103,13 @@ func (s scene) handOver(to *Member) {
 	})
 	if !s.RunUntil(20*time.Millisecond, func() bool { return s.Leader() == to }) {
 		s.t.Fatalf("%s did not take over", to.name)
+	}
+}
+
+// letOnlyStand loses the other members' requests for pre-votes.
+func (s scene) letOnlyStand(m *Member) {
+	s.loses = func(from, _ *Member, message leadership.Message) bool {
+		return from != m && message.Raft.GetType() == pb.MsgPreVote
 	}
 }
 
@@ -263,7 +280,7 @@ func TestALeaderWhoseDiskHangsLosesItsLeaseEvenWithNoSuccessor(t *testing.T) {
 }
 
 func TestSlowOrHungFollowerDisksDoNotSlowATimestamp(t *testing.T) {
-	play(t, 3, func(s scene) {
+	playAtEachLevel(t, 3, func(s scene) {
 		for _, m := range s.followers() {
 			m.DiskTime = time.Second
 		}

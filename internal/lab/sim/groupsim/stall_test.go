@@ -24,11 +24,13 @@ func (r sites) stall(seed uint64, fault func(*World, *Member)) (longest time.Dur
 	for i, m := range (scene{World: s.World}).followers() {
 		siteOf[m.name] = i + 1
 	}
+	// The sites drift apart slowly, since the detector would learn a sudden step as noise.
+	const drift = 4 * time.Second
 	s.Apart = func(from, to string) time.Duration {
 		if siteOf[from] == siteOf[to] {
 			return 0
 		}
-		return r[siteOf[from]+siteOf[to]-1] * time.Millisecond / 2
+		return r[siteOf[from]+siteOf[to]-1] * time.Millisecond / 2 * min(s.now, drift) / drift
 	}
 	s.Run(5 * time.Second)
 	var request func(*frontend)

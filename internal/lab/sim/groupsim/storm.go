@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/version"
 )
 
 const (
@@ -30,11 +31,21 @@ type storm struct {
 }
 
 // Storm runs one seed: a few seconds of faults, and then a recovery.
-func Storm(seed uint64, trace io.Writer) *World {
+func Storm(seed uint64, trace io.Writer) *World { return runStorm(seed, trace, false) }
+
+// UpgradeStorm is a Storm on a group that has just been upgraded from format level 1. In half of
+// the seeds, the operator tries to finalize among the faults.
+func UpgradeStorm(seed uint64, trace io.Writer) *World { return runStorm(seed, trace, true) }
+
+func runStorm(seed uint64, trace io.Writer, isUpgraded bool) *World {
+	level := version.MaxFormatLevel
+	if isUpgraded {
+		level = 1
+	}
 	size := []int{3, 5, 3, 5, 3, 5, 1}[seed%7]
 	mode := seed / 7 % 4
 	s := &storm{
-		World:      New(seed, size),
+		World:      NewAtLevel(seed, size, level),
 		stopClocks: mode > 1,
 		mayLose:    size / 2,
 		saved:      map[*Member][]leadership.Log{},
@@ -56,6 +67,12 @@ func Storm(seed uint64, trace io.Writer) *World {
 	if s.random.IntN(8) > 0 { // Otherwise the faults meet a group that is still forming.
 		s.Serves(recoveryTime)
 	}
+	if isUpgraded {
+		s.upgrade()
+	}
+	if isUpgraded && s.random.IntN(2) == 0 {
+		faults = append(faults, s.finalize, s.finalize)
+	}
 	gap := pick(s.World, 60*time.Millisecond, 250*time.Millisecond, 600*time.Millisecond)
 	for end := s.now + stormTime; s.now < end; s.Run(s.upTo(gap)) {
 		victim := pick(s.World, s.Members...)
@@ -70,6 +87,29 @@ func Storm(seed uint64, trace io.Writer) *World {
 }
 
 func pick[T any](w *World, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func (s *storm) upgrade() {
+	s.Serves(recoveryTime)
+	s.firstLevel = version.MaxFormatLevel
+	for _, m := range s.Members {
+		m.MaxFormatLevel = version.MaxFormatLevel
+		m.Crash()
+		m.Start()
+		s.Serves(recoveryTime)
+	}
+}
+
+// finalize is often followed at once by a fault, since the switch takes only a moment.
+func (s *storm) finalize(*Member) {
+	leader := s.Leader()
+	if leader == nil || leader.node.State().ActiveFormatLevel() > 1 {
+		return
+	}
+	s.tracef("finalize")
+	leader.Do(func(n *leadership.Node, t leadership.Time) { _ = n.RaiseFormatLevel(t, 0) })
+	s.Run(s.upTo(4*s.Latency + 2*time.Millisecond))
+	pick(s.World, s.crash, s.freeze, s.partition, s.reserveIDs)(leader)
+}
 
 // lasting draws how long a fault lasts: often less than an election, and sometimes longer than the
 // 3 s by which the ceiling runs ahead.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"strings"
@@ -22,9 +23,13 @@ var (
 
 const maxShown = 5
 
-func TestStorms(t *testing.T) {
+func TestStorms(t *testing.T) { runStorms(t, Storm, *seeds) }
+
+func TestUpgradeStorms(t *testing.T) { runStorms(t, UpgradeStorm, *seeds/2) }
+
+func runStorms(t *testing.T, run func(uint64, io.Writer) *World, seeds uint64) {
 	if *seed >= 0 {
-		if v := Storm(uint64(*seed), os.Stdout).Violations(); v != nil {
+		if v := run(uint64(*seed), os.Stdout).Violations(); v != nil {
 			t.Fatal(strings.Join(v, "\n"))
 		}
 		return
@@ -33,9 +38,9 @@ func TestStorms(t *testing.T) {
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds &&
+			for i := next.Add(1) - 1; i < seeds &&
 				failures.Load() < maxShown; i = next.Add(1) - 1 {
-				w, violations := survive(*first + i)
+				w, violations := surviveIn(run, *first+i)
 				if violations != nil {
 					// Panics do not end the search, or they could hide a broken promise in a later
 					// seed.
@@ -56,9 +61,9 @@ func TestStorms(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d answers from %d leaderships", *seeds, answers.Load(), terms.Load())
+	t.Logf("%d seeds, %d answers from %d leaderships", seeds, answers.Load(), terms.Load())
 	t.Logf("%d groups waited for an operator, as their status said", advised.Load())
-	if !t.Failed() && (answers.Load() < 100**seeds || terms.Load() < 2**seeds) {
+	if !t.Failed() && (answers.Load() < 100*seeds || terms.Load() < 2*seeds) {
 		t.Error(
 			"the storms leave too little service, or cause too few failovers, to prove anything")
 	}
@@ -79,14 +84,16 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 // survive returns no world after a panic.
-func survive(seed uint64) (w *World, violations []string) {
+func survive(seed uint64) (*World, []string) { return surviveIn(Storm, seed) }
+
+func surviveIn(run func(uint64, io.Writer) *World, seed uint64) (w *World, violations []string) {
 	defer func() {
 		if why := recover(); why != nil {
 			w = nil
 			violations = []string{fmt.Sprint("panic: ", why)}
 		}
 	}()
-	w = Storm(seed, nil)
+	w = run(seed, nil)
 	return w, w.Violations()
 }
 

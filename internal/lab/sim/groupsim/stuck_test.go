@@ -329,7 +329,7 @@ func (s scene) mustCommit() {
 // The two members that can write are a majority, and stay one, whichever of the others is full.
 func TestAFullDiskCostsNoHealthyMemberItsVote(t *testing.T) {
 	for _, leaderIsFull := range []bool{false, true} {
-		play(t, 3, func(s scene) {
+		playAtEachLevel(t, 3, func(s scene) {
 			a, b, full := s.three()
 			if leaderIsFull {
 				full = a
@@ -420,7 +420,7 @@ func TestARemovalWaitsForASlowDiskAndIsRefusedForAFullOne(t *testing.T) {
 }
 
 func removeBesideAFullDisk(t *testing.T, fullFor time.Duration) {
-	play(t, 3, func(s scene) {
+	playAtEachLevel(t, 3, func(s scene) {
 		a, b, full := s.three()
 		b.Kill()
 		full.HangDisk(true)

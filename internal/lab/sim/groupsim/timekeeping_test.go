@@ -121,7 +121,8 @@ func TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack(t *testing.T) {
 		s.Isolate(b, c)
 		givenID := a.lastID() + 10_000
 		a.Kill()
-		s.mustServe(time.Second)
+		s.mustServe(time.Second / 2)
+		s.mustLead(time.Second / 2)
 		if id := s.Leader().lastID(); id < givenID {
 			t.Fatalf("IDs up to %d were given, and they go on at %d", givenID, id)
 		}
