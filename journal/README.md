@@ -44,6 +44,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 | entry | what it decides |
 |---|---|
+| [timestamp-lease](timestamp-lease.md) | Why timestamps move to another member without an election, and what each step gained. |
 | [failure-detection](failure-detection.md) | Why unanswered polls, and not heartbeats, show that the leader is gone. |
 | [takeover](takeover.md) | How a new leader learns of 640,000 ranges without having them all report. |
 | [after-the-election](after-the-election.md) | How three bursts of work, which cost more than the election itself, were avoided. |

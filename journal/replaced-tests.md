@@ -922,3 +922,15 @@ No second reader has seen these.
 | `TestNoGatewayKeepsComingBackToARelayThatPausesIt`, marked as failing | `TestRelaysThatDemandLongPausesHoldUpNoRequest` and `TestAGatewayIsServedElsewhereWhileItsRelayPausesIt` | The old test would still fail. It forbade a second visit, which a thief gets anyway with a new address, and allowed any pause in the first. The successors allow visits, and [no long wait in any](bugs/pausing-relay.md). |
 | `TestFiveStalledRangesLeaveAPlaceForAQuestion` | It tested the places of format level 1. `TestTwentyStalledRangesHoldUpNoQuestionAboutAnother` runs whole nodes at level 2, and allows 0.2 s for 1 s. |
 | `TestARangeWithAHugeBoundGetsARoute` | It asked the coordinator to take a bound of 1 MiB. [Nodes now shorten it](bugs/huge-bound.md), so its successor `TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired` runs on nodes, and also copies the ranges. |
+## The timestamp lease
+
+Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All these tests are in `groupsim`. No second reader has seen this.
+
+| test | what changed, and why |
+|---|---|
+| `TestAFrozenLeaderIsReplacedInAFewRoundTripsEvenInAnIdleGroup` | Timestamps have the same limit. Raft's one new term may come 150 ms later, by design. It now also forbids a second move of the lease, and runs at both levels. |
+| `TestAFailoverWaitsForNoStorageNode`, `TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack` | They took an answer to mean that Raft has a leader. They now wait for both, within the same total time. |
+| `TestAMemberThatKeptTheTimeStartsAboveTheFloorToo`, `TestAMemberThatWasPausedStartsAboveTheFloorToo` | They need one member to be elected, which happened in 18 seeds of 20 at either level. The others' pre-votes are now lost. They run at both levels. |
+| The tests in `replay_test.go`, two of full disks, and `TestSlowOrHungFollowerDisksDoNotSlowATimestamp` | They run at both levels, since each level has code and mutants of its own. |
+| The mutant "starting below the old ceiling" | Its line runs only at level 1, so `TestUpgradeStorms` catches it. `no-default-bound` is its counterpart. |
+| The checker's P2 | A grant is compared with the newest lease epoch. A deposed leader's check of its term is now tried at every event too. |

@@ -1,0 +1,68 @@
+# A lease for timestamps, apart from Raft
+
+A failover cost about ten round trips and several disk writes in a row, moved placement, and made time jump by 3 s. From format level 2, any voter
+can take the right to grant timestamps in one round trip, with no disk write and no clock. In the simulator, the longest wait for a frozen leader
+fell from 203 to 72 ms with sites 20 ms apart.
+
+[lease/doc.go](../internal/consensus/lease/doc.go) has the rules, and [lease.pml](../spec/lease.pml) checks them.
+
+## Options
+
+| option | built | verdict |
+|---|---|---|
+| A shorter Raft election, with a block of timestamps reserved for the next term | no | It needs 2.5 round trips and a write. Each false alarm still moves placement and time, so the detector must stay slow. |
+| A lease whose bounds travel in poll replies | no | Uniqueness would depend on every tally, also in deployed gateways. A restarted member cannot catch up with a promise in flight (`lease/catch-up`). |
+| **A lease within eras that the log begins** | yes | Frontends and proofs keep their rule, with the epoch in place of the term. |
+
+## What each step gains in the simulator
+
+`BenchmarkStall` in `groupsim` runs the shipped cores with no CPU delays, and writes of about 1 ms. Each figure is the longest wait in milliseconds at the
+followers' frontends and at a relay in the leader's site, as the median of 9 seeds. The sites are 2, 20 or 60 ms apart, or the leader is 10 and 70 ms from followers that
+are 60 ms apart. Each row adds one step.
+
+| frozen leader | 2 | 20 | 60 | 10, 70, 60 |
+|---|---|---|---|---|
+| before | 35 | 203 | 549 | 820 |
+| the detector counts from the oldest unanswered poll | 35 | 183 | 548 | 821 |
+| eras, limits and claims, with a slack of at most 12 ms | 19 | 89 | 234 | 216 |
+| second replies, and polling everyone at a claim | 19 | 72 | 173 | 151 |
+
+| killed leader | 2 | 20 | 60 | 10, 70, 60 |
+|---|---|---|---|---|
+| before | 19 | 183 | 402 | 333 |
+| eras, limits and claims | 10 | 77 | 219 | 199 |
+| second replies | 5 | 51 | 153 | 131 |
+
+| leader that hands over to stop | 2 | 20 | 60 | 10, 70, 60 |
+|---|---|---|---|---|
+| before | 10 | 102 | 308 | 161 |
+| eras, limits and claims | 5 | 53 | 364 | 137 |
+| second replies | 2 | 32 | 390 | 122 |
+| a claim on a live holder asks for more room | 2 | 31 | 94 | 122 |
+
+The first step gains a round trip, which retries after four round trips hid in most columns. The check of Raft's term gains no time. It lets the two roles part,
+and it replaced the empty entries by which a leader at the horizon confirmed itself.
+
+## Where the code goes beyond the first model
+
+- **Raises have no messages of their own.** Every header has the member's epoch and bound, and members copy them from each other. That also carries the holder's clock to
+  a member that cannot hear it, for [the check against a rollback](bugs/leader-put-back-quickly.md). The model has this as `COPYING`.
+- **An era's proposer waits 10 ms for final bounds.** In a group of three, the restarted member may be the one that commits the entry, and it has no bound. The model has this as `LATE_BOUNDS`.
+- **An era's number is at least Raft's term,** in 46 bits, so a term that is a floor from the time lifts epochs too.
+- **Support comes only from a leader that serves.** A member's replies count for a holder for 1 s after it has checked such a leader's clock. A leader that needs [a floor](members-time-floor.md) first begins
+  an era above it. So the lease outlasts Raft's leader by at most 1 s.
+- **A voter has the claimant start above its own kept time.** Otherwise a claimant that was put back could start at a bound that the voter had last heard 0.6 s before.
+- **Only the leader uses [the reserve](roll.md).** There, a failover still takes an election.
+- **Placement's bounds on time** use the last proposed ceiling, and a time that the limit has passed. The simulator checks the second with every answer.
+
+## Wrong guesses
+
+- A claim on a live holder asked for the clock plus 200 ms. The holder raised the bounds past that before it promised, so the winner had no room for a round trip, and frontends then waited out their retries.
+- A bound that follows the clock up to the ceiling looks like load, and would have used up the reserve in real time. It now stops 50 ms below.
+- The leader seemed to need a rule to show an era before it reveals the commit. A majority has stored the entry by then, and shows it already.
+- A slack of 12 ms on links with 40 ms of jitter made the worst wait 699 ms, against 177 ms for waiting hiccups out. The slack may now grow with the round trip.
+
+## What is still slow
+
+A failure within a round trip of an era's entry, or while another member of three has just restarted, costs an election and a jump to the ceiling.
+An era stops timestamps for about a round trip, and for as much longer as the leader's disk is slower than its followers', up to 0.1 s.
