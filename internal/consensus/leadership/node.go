@@ -222,7 +222,7 @@ func (n *Node) Tick(t Time) {
 		if n.leading != nil {
 			n.updateIdleness()
 		}
-		if n.idle() {
+		if n.idle() && !n.holdsApart() {
 			n.nextTick = n.Now + idleTickEvery
 		}
 		n.raiseLimit()
@@ -244,7 +244,7 @@ func (n *Node) idle() bool {
 		return n.leading.idle
 	}
 	leader := n.leaderPeer()
-	return leader != nil && leader.last.Idle && !n.holdsApart()
+	return leader != nil && leader.last.Idle
 }
 
 // Wake is the time on the monotonic clock at which Tick is next needed.
