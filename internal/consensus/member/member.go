@@ -45,6 +45,8 @@ type Config struct {
 	// Listen is the address of the member's open port.
 	Listen net.Addr
 	Peers  leadership.Members
+	// XDPDevice is for the member's frontend.
+	XDPDevice string
 }
 
 const (
@@ -149,6 +151,7 @@ func Start(config Config) (_ *Member, err error) {
 		Identity:     config.Identity,
 		Listen:       config.Listen,
 		Addr:         m.Status().Addr,
+		XDPDevice:    config.XDPDevice,
 		Member:       m,
 		Hold:         holdTimeout,
 		Issuer:       m.issuer,

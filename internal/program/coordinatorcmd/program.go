@@ -58,3 +58,10 @@ type stockFlags struct {
 	// journal/relay-proofs.md and journal/stock-steering.md.
 	TrustRelays bool `help:"Send stock PD clients to relays too. They must reach every relay, and cannot detect one that lies."`
 }
+
+type xdpFlag struct {
+	// XDP GAIN. It is off because it needs privileges, and
+	// bypasses the host's firewall, and has been tried only on veth devices. Turn it on if
+	// meridian_frontend_interval_seconds is often above 0. See journal/af-xdp.md.
+	XDP string `name:"xdp" placeholder:"DEVICE" help:"Serve gateways through AF_XDP on this network device, bypassing its firewall. It needs --certs and privileges."`
+}

@@ -32,6 +32,7 @@ type relayCmd struct {
 	cli.AddrFlag
 	cli.LoneMemberFlag
 	stockFlags
+	xdpFlag
 	program.ServerFlags
 }
 
@@ -65,12 +66,13 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 	revoked.FollowMembers(ctx)
 	revoked.AwaitSurvey(ctx)
 	d, err := frontend.Open(frontend.Config{
-		Machine:  m,
-		Identity: id,
-		Listen:   p.Addr(),
-		Addr:     addr,
-		Seeds:    c.Addr,
-		Hold:     relayHold,
+		Machine:   m,
+		Identity:  id,
+		Listen:    p.Addr(),
+		Addr:      addr,
+		Seeds:     c.Addr,
+		XDPDevice: c.XDP,
+		Hold:      relayHold,
 	})
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/tso/udp"
+	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
 
 // policy is how a loop polls. It retries soon and often, because a poll is cheap and the next one
@@ -36,6 +37,8 @@ type requester struct {
 // apart from reading requestSocket to steal work, and sending single datagrams through ping.
 type loop struct {
 	frontend *Frontend
+	// number is the loop's place among the frontend's.
+	number int
 	// onlyPolls marks the loop that a member keeps for other frontends' polls.
 	onlyPolls bool
 	// requestSocket is on the frontend's port, and takes batches and other frontends' polls.
@@ -90,6 +93,9 @@ func (l *loop) run() {
 		read := 0
 		if requests {
 			read = l.readRequests(l)
+		}
+		read += l.readXDP(requests)
+		if requests || read > 0 {
 			l.noteRead(read)
 		}
 		read += l.stealWork(read)
@@ -147,7 +153,7 @@ func (l *loop) wait() {
 	default:
 		l.progress.Sleeps()
 		wakeAt, limited := l.wakeAt()
-		l.waiter.Sleep(wakeAt-l.now, limited)
+		l.waiter.Sleep(wakeAt-l.now, limited, l.xdpQueues())
 	}
 	l.progress.Looked(l.waiter.WokeAt())
 }
@@ -206,6 +212,35 @@ func (l *loop) readRequests(of *loop) int {
 		inSocket = of.requestSocket.LastWaited()
 	}
 	of.progress.SetSocketDelay(inSocket)
+	l.takeBurst(n, inSocket)
+	return n
+}
+
+// xdpQueues returns those that the loop should read. All the loops that are in use share them.
+func (l *loop) xdpQueues() []*xdp.Queue {
+	if !l.frontend.steering.TakesRequests(l.number) {
+		return nil
+	}
+	return l.frontend.xdp.Queues()
+}
+
+// readXDP is readRequests for AF_XDP. During a nap it reads only if the socket has been read too.
+func (l *loop) readXDP(hasReadSocket bool) int {
+	if len(l.xdpQueues()) == 0 || (l.moderation.NapUntil() > l.now && !hasReadSocket) {
+		return 0
+	}
+	n, waited := l.requestSocket.ReceiveXDP()
+	l.now = l.frontend.config.Machine.Now()
+	if n < udp.Burst {
+		waited = 0 // The queues are empty now, so none is standing.
+	}
+	l.counters.throughXDP.Add(uint64(n))
+	l.takeBurst(n, waited)
+	return n
+}
+
+// takeBurst deals with the n datagrams that have just been received, after waiting for inSocket.
+func (l *loop) takeBurst(n int, inSocket time.Duration) {
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
 		s := l.frontend.sessions.find(f.Session)
@@ -240,7 +275,6 @@ func (l *loop) readRequests(of *loop) int {
 			l.counters.refused.Add(1)
 		}
 	}
-	return n
 }
 
 // triage serves a message, sets it aside for later, or drops it and returns false. A message is set

@@ -11,7 +11,7 @@ import (
 
 // counters are a loop's totals. They are updated once for a batch, not for each request.
 type counters struct {
-	answers, timestamps, refused atomic.Uint64
+	answers, timestamps, refused, throughXDP atomic.Uint64
 	// polled says that the loop has polled since the last announcement.
 	polled atomic.Bool
 	// worstWait is the longest that a request has waited since the last announcement, in
@@ -34,6 +34,8 @@ type Stats struct {
 	// held for too long.
 	Refused  uint64
 	Sessions int64
+	// ThroughXDP is the requests that were read through AF_XDP.
+	ThroughXDP uint64
 	// Interval is how long gateways are now told to pause between batches.
 	Interval time.Duration
 }
@@ -45,6 +47,7 @@ func (fe *Frontend) Stats() Stats {
 		s.Answers += l.counters.answers.Load()
 		s.Timestamps += l.counters.timestamps.Load()
 		s.Refused += l.counters.refused.Load()
+		s.ThroughXDP += l.counters.throughXDP.Load()
 	}
 	return s
 }

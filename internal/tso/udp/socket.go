@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
 
 const (
@@ -23,7 +24,11 @@ const (
 
 // Addr is a peer's address as the kernel writes it, with room for IPv4 or IPv6. Its Family is zero
 // if it is not set.
-type Addr = unix.RawSockaddrInet6
+type Addr struct {
+	unix.RawSockaddrInet6
+	// path is set if the peer's datagram came through AF_XDP.
+	path xdp.Path
+}
 
 // Socket is a non-blocking UDP socket that moves datagrams in bursts. It is not registered with
 // Go's network poller, which would cost a wake-up for each datagram. Only one loop may call its
@@ -32,8 +37,7 @@ type Socket struct {
 	fd      int
 	ipv6    bool
 	in, out datagrams
-	// queued is how many datagrams in out wait for the next Flush.
-	queued int
+	direct  direct
 }
 
 // datagrams is the arguments of one recvmmsg or sendmmsg. Each header is a struct mmsghdr, and
@@ -46,6 +50,8 @@ type datagrams struct {
 	vectors [Burst]unix.Iovec
 	addrs   [Burst]Addr
 	packets [Burst]fastlane.Packet
+	// queued is how many wait for the next Flush.
+	queued int
 }
 
 // OpenSocket binds to an address that other sockets of this process may share (SO_REUSEPORT).
@@ -94,19 +100,23 @@ func OpenSocket(addr netip.AddrPort) (*Socket, error) {
 				"listen udp %s: %w: a frontend needs its port for both TCP and UDP", addr, errno)
 		}
 	}
-	for _, d := range []*datagrams{&s.in, &s.out} {
-		for i := range Burst {
-			d.vectors[i] = unix.Iovec{Base: &d.packets[i].Bytes[0]}
-			d.vectors[i].SetLen(fastlane.MaxDatagram)
-			d.headers[i].Msghdr = unix.Msghdr{
-				Name:    (*byte)(unsafe.Pointer(&d.addrs[i])),
-				Namelen: unix.SizeofSockaddrInet6,
-				Iov:     &d.vectors[i],
-				Iovlen:  1,
-			}
+	s.in.link()
+	s.out.link()
+	return s, nil
+}
+
+// link points each header to its vector, address and packet.
+func (d *datagrams) link() {
+	for i := range Burst {
+		d.vectors[i] = unix.Iovec{Base: &d.packets[i].Bytes[0]}
+		d.vectors[i].SetLen(fastlane.MaxDatagram)
+		d.headers[i].Msghdr = unix.Msghdr{
+			Name:    (*byte)(unsafe.Pointer(&d.addrs[i])),
+			Namelen: unix.SizeofSockaddrInet6,
+			Iov:     &d.vectors[i],
+			Iovlen:  1,
 		}
 	}
-	return s, nil
 }
 
 // Close releases the socket.
@@ -134,6 +144,9 @@ func (s *Socket) Receive(from *Socket) int {
 		uintptr(unsafe.Pointer(&s.in.headers)), Burst, 0, 0, 0)
 	if errno != 0 {
 		return 0
+	}
+	for i := range n {
+		s.in.addrs[i].path = xdp.Path{}
 	}
 	return int(n)
 }
@@ -164,29 +177,44 @@ func (s *Socket) Sender(i int) *Addr { return &s.in.addrs[i] }
 
 // Send seals a frame, and queues it until the next Flush or until a burst is full.
 func (s *Socket) Send(session *fastlane.Session, f fastlane.Frame, from Source, to *Addr) {
-	i := s.queued
-	s.out.vectors[i].SetLen(len(session.Seal(&s.out.packets[i], f)))
-	s.out.addrs[i] = *to
-	s.out.headers[i].Control = unsafe.SliceData(from)
-	s.out.headers[i].SetControllen(len(from))
-	s.queued++
-	if s.queued == Burst {
+	out := &s.out
+	if !to.path.IsZero() {
+		out = s.direct.out
+	}
+	i := out.queued
+	out.vectors[i].SetLen(len(session.Seal(&out.packets[i], f)))
+	out.addrs[i] = *to
+	out.headers[i].Control = unsafe.SliceData(from)
+	out.headers[i].SetControllen(len(from))
+	out.queued++
+	if out.queued == Burst {
 		s.Flush()
 	}
 }
 
-// Flush sends what is queued. It skips a datagram that the kernel refuses, as if the network had
-// lost it. Whoever waits for that one will retry.
+// Flush sends what is queued.
 func (s *Socket) Flush() {
-	for sent := 0; sent < s.queued; {
+	s.sendAll(&s.out)
+	if out := s.direct.out; out != nil && out.queued > 0 {
+		if !s.direct.send() {
+			s.sendAll(out)
+		}
+		out.queued = 0
+	}
+}
+
+// sendAll skips a datagram that the kernel refuses, as if the network had lost it. Whoever waits
+// for that one will retry.
+func (s *Socket) sendAll(out *datagrams) {
+	for sent := 0; sent < out.queued; {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
-			uintptr(unsafe.Pointer(&s.out.headers[sent])), uintptr(s.queued-sent), 0, 0, 0)
+			uintptr(unsafe.Pointer(&out.headers[sent])), uintptr(out.queued-sent), 0, 0, 0)
 		if errno != 0 {
 			n = 1
 		}
 		sent += int(n)
 	}
-	s.queued = 0
+	out.queued = 0
 }
 
 // SendOne sends one datagram at once. Any goroutine may call it.

@@ -41,6 +41,9 @@ type Steering struct {
 	// askBacklog and pollBacklog say that a loop has had a backlog since the last review.
 	askBacklog, pollBacklog atomic.Bool
 	offPeak                 atomic.Bool
+	// askLoops is a copy of asks for the loops to read, and widened is called when it rises.
+	askLoops atomic.Int32
+	widened  func()
 
 	mu sync.Mutex
 	// asks and polls are the numbers of loops in use for each kind. refused says that the kernel
@@ -50,8 +53,10 @@ type Steering struct {
 }
 
 // Start takes any of the sockets that share a port, their number, and how many of them serve
-// gateways. It steers for an idle frontend, and must be called before the other methods.
-func (s *Steering) Start(one *Socket, sockets, gatewayLoops int) {
+// gateways. It steers for an idle frontend, and must be called before the other methods. widened
+// is called whenever more loops come to take requests.
+func (s *Steering) Start(one *Socket, sockets, gatewayLoops int, widened func()) {
+	s.widened = widened
 	s.socket = one.fd
 	s.sockets = sockets
 	s.gatewayLoops = gatewayLoops
@@ -60,6 +65,9 @@ func (s *Steering) Start(one *Socket, sockets, gatewayLoops int) {
 
 // OffPeak says that the frontend should save processor time, at the price of a little latency.
 func (s *Steering) OffPeak() bool { return s.offPeak.Load() }
+
+// TakesRequests says whether the loop with this number is in use for gateways.
+func (s *Steering) TakesRequests(loop int) bool { return loop < int(s.askLoops.Load()) }
 
 // Widen brings in every loop at once, for polls or for gateways. A loop calls it when it has a
 // backlog, because a surge cannot wait for the next Review.
@@ -103,6 +111,9 @@ func (s *Steering) Review(cores float64, busy bool) {
 // use attaches a classic BPF program that returns the number of a socket for each datagram. It
 // sends a Poll or a Detour to one of the last sockets, and all else to one of the first.
 func (s *Steering) use(asks, polls int) {
+	if before := s.askLoops.Swap(int32(asks)); int(before) < asks {
+		s.widened()
+	}
 	if s.refused || (asks == s.asks && polls == s.polls) {
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
 
 const (
@@ -45,7 +47,7 @@ const (
 //
 // All its times are readings of Elapsed. It is not safe for concurrent use.
 type Waiter struct {
-	fds [3]unix.PollFd
+	fds []unix.PollFd
 	// wokeAt is when the last wait ended, and longYieldAt when the last long yield did.
 	wokeAt, longYieldAt  time.Duration
 	spinUntil, restUntil time.Duration
@@ -56,7 +58,7 @@ type Waiter struct {
 // NewWaiter returns a Waiter for the socket on which the members' replies arrive, the socket on
 // which requests arrive, and the EventFD that other goroutines signal.
 func NewWaiter(replies, requests *Socket, events EventFD) Waiter {
-	return Waiter{fds: [...]unix.PollFd{
+	return Waiter{fds: []unix.PollFd{
 		repliesFD:  {Fd: int32(replies.fd), Events: unix.POLLIN},
 		requestsFD: {Fd: int32(requests.fd), Events: unix.POLLIN},
 		eventsFD:   {Fd: int32(events.fd), Events: unix.POLLIN},
@@ -92,7 +94,7 @@ func (w *Waiter) MaySpin() bool { return w.wokeAt < w.spinUntil && w.wokeAt >= w
 func (w *Waiter) Spin() {
 	began := Elapsed()
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	rawPoll(w.fds[:], 0)
+	rawPoll(w.fds, 0)
 	w.wokeAt = Elapsed()
 	if w.wokeAt-began > longYield {
 		if began-w.longYieldAt < crowdedWithin {
@@ -103,16 +105,20 @@ func (w *Waiter) Spin() {
 }
 
 // Sleep returns when something is ready, or after the timeout if limited is set. It may overrun a
-// short timeout by up to holdFor.
-func (w *Waiter) Sleep(timeout time.Duration, limited bool) {
+// short timeout by up to holdFor. A request in one of the queues ends it too.
+func (w *Waiter) Sleep(timeout time.Duration, limited bool, queues []*xdp.Queue) {
 	began := Elapsed()
-	if w.idle || rawPoll(w.fds[:], holdFor) {
+	for _, q := range queues {
+		w.fds = append(w.fds, unix.PollFd{Fd: int32(q.FD()), Events: unix.POLLIN})
+	}
+	if w.idle || rawPoll(w.fds, holdFor) {
 		left := time.Hour
 		if limited {
 			left = max(timeout-(Elapsed()-began), 0)
 		}
-		blockingPoll(w.fds[:], unix.NsecToTimespec(int64(left)))
+		blockingPoll(w.fds, unix.NsecToTimespec(int64(left)))
 	}
+	w.fds = w.fds[:eventsFD+1]
 	w.wokeAt = Elapsed()
 	w.idle = w.wokeAt-began > idleAfter
 }
@@ -122,7 +128,7 @@ func (w *Waiter) Sleep(timeout time.Duration, limited bool) {
 func (w *Waiter) Nap(length time.Duration) {
 	requests := &w.fds[requestsFD]
 	requests.Events = 0
-	timedOut := rawPoll(w.fds[:], length)
+	timedOut := rawPoll(w.fds, length)
 	requests.Events = unix.POLLIN
 	if timedOut {
 		requests.Revents = unix.POLLIN
