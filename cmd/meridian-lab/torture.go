@@ -29,6 +29,7 @@ type tortureCmd struct {
 	// Once saves time, by an amount that was not measured. It is off because more draws find more.
 	// Turn it on, with a long duration, to be sure of every fault. See journal/runs/torture.md.
 	Once bool `help:"End when each fault has been drawn once, if that is sooner."`
+	XDP  bool `name:"xdp" help:"Run members and relays with --xdp, on veth devices. It needs root."`
 	cli.JSONFlag
 }
 
@@ -66,6 +67,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 		Progress: os.Stderr,
 	}
 	config.Once = c.Once
+	config.XDP = c.XDP
 	config.Longest = torture.DefaultLongest(c.Duration)
 	if c.Longest != nil {
 		config.Longest = *c.Longest
@@ -78,7 +80,7 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 	}
 	if config.NeedsNetwork() {
 		err := network.Isolate()
-		if err != nil && len(c.Faults) > 0 {
+		if err != nil && (len(c.Faults) > 0 || c.XDP) {
 			return err
 		}
 		if err != nil {

@@ -25,6 +25,10 @@ const (
 	checkEvery = 500 * time.Millisecond
 )
 
+// ErrNoPrivilege says that the kernel has refused the process.
+var ErrNoPrivilege = errors.New(
+	"it needs the capabilities CAP_BPF, CAP_IPC_LOCK, CAP_NET_ADMIN and CAP_NET_RAW")
+
 // device is what the program depends on. If any of it changes, the program must be replaced.
 type device struct {
 	index int
@@ -79,8 +83,7 @@ func Open(name string, listen netip.AddrPort) (*Port, error) {
 	case err == nil || errors.Is(err, unix.EBUSY):
 		return p, nil
 	case errors.Is(err, os.ErrPermission) || errors.Is(err, unix.ENOBUFS):
-		return nil, fmt.Errorf("--xdp %s: %w: it needs the capabilities CAP_BPF, CAP_IPC_LOCK, "+
-			"CAP_NET_ADMIN and CAP_NET_RAW", name, err)
+		return nil, fmt.Errorf("--xdp %s: %w: %w", name, err, ErrNoPrivilege)
 	}
 	return nil, fmt.Errorf("--xdp %s: %w", name, err)
 }

@@ -235,7 +235,8 @@ func (q *Queue) Send(count int, answer func(i int) (to *Path, payload []byte)) b
 // device leaves goes with the next answers, at the latest with those to the gateways' retries.
 func (q *Queue) kick() {
 	for taken := q.unsent.consumer.Load(); taken != q.unsent.producer.Load(); {
-		_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(q.sender), 0, 0, unix.MSG_DONTWAIT, 0, 0)
+		_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO,
+			uintptr(q.sender), 0, 0, unix.MSG_DONTWAIT, 0, 0)
 		before := taken
 		taken = q.unsent.consumer.Load()
 		if taken == before {

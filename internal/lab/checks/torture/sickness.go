@@ -32,6 +32,9 @@ var noises = []string{"loss-1-percent", "duplicated-reordered", "three-zones"}
 // NeedsNetwork says whether the run draws faults for which the process must call network.Isolate.
 // Without that, a run that names no faults leaves them out.
 func (c Config) NeedsNetwork() bool {
+	if c.XDP {
+		return true
+	}
 	drawn := func(f fault) bool { return c.draws(f.name) }
 	needsIt := func(f fault) bool { return f.needsNetwork && drawn(f) }
 	return slices.ContainsFunc(slices.Concat(sickFaults, c.namedSicknesses()), drawn) ||

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"os"
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/lab/cluster"
@@ -17,6 +18,20 @@ func TestSicknessesShowNoViolation(t *testing.T) {
 		"--faults sickness,sickness-pair,noisy-network,kill"
 	report := runCommand(t, labtest.Binary(t), flags)
 	if report.Violations > 0 || report.ByWorkload["P8"] == 0 {
+		t.Fatalf("rerun with: meridian-lab torture %s", flags)
+	}
+}
+
+//suite:quiet
+func TestServingThroughXDPShowsNoViolation(t *testing.T) {
+	t.Parallel()
+	labtest.NeedNamespaces(t)
+	if os.Geteuid() != 0 {
+		t.Skip("only root may load an XDP program")
+	}
+	const flags = "--seed 1 --tls --xdp --relays 1 --stores 0 --once --duration 10m --longest 0s " +
+		"--faults sickness,noisy-network,kill,freeze"
+	if runCommand(t, labtest.Binary(t), flags).Violations > 0 {
 		t.Fatalf("rerun with: meridian-lab torture %s", flags)
 	}
 }

@@ -72,6 +72,7 @@ type Config struct {
 	// only where they need to be, and then for 16 s.
 	Longest  time.Duration
 	Once     bool // ends the run when each fault has been drawn once, if that is sooner
+	XDP      bool // has members and relays serve through AF_XDP
 	Seed     uint64
 	Faults   []string  // the only faults to draw, by name; by default, all
 	Progress io.Writer // gets a line for each fault
@@ -100,6 +101,9 @@ func (c Config) Check() error {
 		if slices.Contains(c.Faults, f.name) && c.Cluster.Stores == 0 {
 			return fmt.Errorf("%s needs storage nodes, since it is judged by payments", f.name)
 		}
+	}
+	if c.XDP && !c.Cluster.TLS {
+		return errors.New("--xdp needs --tls")
 	}
 	if c.Duration <= 0 {
 		return errors.New("--duration must be positive, such as 10m")
@@ -167,8 +171,15 @@ func Run(ctx context.Context, config Config) (report Report, err error) {
 		cluster.Member: {"--log-level", "debug"},
 		cluster.Store:  append([]string{"--log-level", "debug"}, storeFlags...),
 	}
-	if config.NeedsNetwork() && (network.Isolated() || len(config.Faults) > 0) {
-		config.Cluster.Network, err = network.New()
+	newNetwork := network.New
+	if config.XDP {
+		newNetwork = network.NewBridged
+		for _, role := range []cluster.Role{cluster.Member, cluster.Relay} {
+			config.Cluster.Flags[role] = append(config.Cluster.Flags[role], "--xdp", "eth0")
+		}
+	}
+	if config.NeedsNetwork() && (network.Isolated() || len(config.Faults) > 0 || config.XDP) {
+		config.Cluster.Network, err = newNetwork()
 		if err != nil {
 			return Report{}, err
 		}
