@@ -30,6 +30,9 @@ func (n *Network) buildBridge() error {
 	if err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: attrs}); err != nil {
 		return fmt.Errorf("adding a bridge: %w", err)
 	}
+	// A kernel that has br_netfilter passes every bridged packet through the firewall's hooks, at
+	// its sender's cost. No real switch does. Other kernels lack the setting.
+	_ = setKernel("bridge/bridge-nf-call-iptables", "0")
 	if err := n.Observer.plugIntoBridge(); err != nil {
 		return err
 	}
