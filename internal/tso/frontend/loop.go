@@ -57,6 +57,7 @@ type loop struct {
 	// reports gathers the delays that gateways report. The pacer last took them at reportedAt.
 	reports    reports
 	reportedAt time.Duration
+	pauses     pauseWatch
 	moderation udp.Moderation
 	// answered counts the datagrams that the present pass has sent to gateways.
 	answered int
@@ -241,10 +242,15 @@ func (l *loop) readXDP(hasReadSocket bool) int {
 
 // takeBurst deals with the n datagrams that have just been received, after waiting for inSocket.
 func (l *loop) takeBurst(n int, inSocket time.Duration) {
+	if n == 0 {
+		return
+	}
+	isAfterPause := l.pauses.sawPause(l.now, inSocket)
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
+		isStale := f.Kind == fastlane.Ask && inSocket > staleAfter
 		s := l.frontend.sessions.find(f.Session)
-		if !ok || s == nil || !s.Open(packet, &f) {
+		if !ok || isStale || s == nil || !s.Open(packet, &f) {
 			l.counters.refused.Add(1)
 			continue
 		}
@@ -270,7 +276,10 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 		who := requester{session: s, serial: f.Serial, from: *from, arrivedAt: l.now}
 		who.paced = request.Paced
 		m := message{who, f.Kind, request.Count, request.Claims}
-		kept := l.triage(&m, request.Delay, inSocket)
+		if f.Kind == fastlane.Ask && !isAfterPause {
+			l.frontend.pacer.note(&l.reports, s.tenant, request.Delay, inSocket)
+		}
+		kept := l.triage(&m)
 		if !kept {
 			l.counters.refused.Add(1)
 		}
@@ -278,12 +287,10 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 }
 
 // triage serves a message, sets it aside for later, or drops it and returns false. A message is set
-// aside if its gateway ignores pacing, or if its identity floods the loop. reported is the queueing
-// delay that the gateway reported, and inSocket how long the burst had waited in the socket.
-func (l *loop) triage(m *message, reported, inSocket time.Duration) (kept bool) {
+// aside if its gateway ignores pacing, or if its identity floods the loop.
+func (l *loop) triage(m *message) (kept bool) {
 	from := m.session.tenant
 	if m.kind == fastlane.Ask {
-		l.frontend.pacer.note(&l.reports, from, reported, inSocket)
 		interval := l.frontend.pacer.intervalFor(from)
 		if ahead := m.session.aheadBy(l.now, interval); ahead > 0 {
 			return ahead < earlyIntervals*interval && l.early.push(*m)

@@ -276,7 +276,7 @@ func TestAGatewayThatIgnoresItsIntervalGetsNoMoreAnswers(t *testing.T) {
 		for ; l.now < length; l.now += every {
 			m := message{requester{session: s, arrivedAt: l.now}, fastlane.Ask, 1, nil}
 			held := l.early.waiting
-			if l.triage(&m, 0, 0) {
+			if l.triage(&m) {
 				inAll++
 				atOnce += 1 - (l.early.waiting - held)
 			}
