@@ -219,7 +219,7 @@ func (l *loop) readRequests(of *loop) int {
 
 // xdpQueues returns those that the loop should read. All the loops that are in use share them.
 func (l *loop) xdpQueues() []*xdp.Queue {
-	if !l.frontend.steering.TakesRequests(l.number) {
+	if l.number >= l.frontend.steering.LoopsInUse() {
 		return nil
 	}
 	return l.frontend.xdp.Queues()
@@ -385,6 +385,7 @@ func (l *loop) settle(serial uint64, grant *leadership.PollReply) {
 			answers++
 			l.answer(who, last)
 		})
+	l.queue.Pace(l.frontend.pollGap())
 	l.counters.record(answers, uint64(l.queue.Count(serial)), waited)
 	l.frontend.waits.Observe(waited.Seconds())
 }

@@ -190,6 +190,7 @@ func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
 			answers++
 			l.answerGateway(&who.requester, last, p.proof)
 		})
+	p.queue.Pace(l.frontend.pollGap())
 	l.counters.record(answers, uint64(p.queue.Count(b.serial)), waited)
 	l.frontend.waits.Observe(waited.Seconds())
 }

@@ -221,6 +221,9 @@ func (fe *Frontend) announce(ctx context.Context) {
 			fe.roster.compile(self, members, now)
 		}
 		listed := fe.roster.listed()
+		if fe.config.Member == nil {
+			fe.relayPollGap.Store(int64(relayPollGap(listed, fe.steering.LoopsInUse())))
+		}
 		fe.tenants.review(now, listed)
 		fe.reporter.noteLoad(self, listed)
 		polledByBusyFrontend := fe.config.Member != nil && slices.ContainsFunc(listed, isBusy)

@@ -66,8 +66,8 @@ func (s *Steering) Start(one *Socket, sockets, gatewayLoops int, widened func())
 // OffPeak says that the frontend should save processor time, at the price of a little latency.
 func (s *Steering) OffPeak() bool { return s.offPeak.Load() }
 
-// TakesRequests says whether the loop with this number is in use for gateways.
-func (s *Steering) TakesRequests(loop int) bool { return loop < int(s.askLoops.Load()) }
+// LoopsInUse is how many loops, from the first, now take gateways' requests.
+func (s *Steering) LoopsInUse() int { return int(s.askLoops.Load()) }
 
 // Widen brings in every loop at once, for polls or for gateways. A loop calls it when it has a
 // backlog, because a surge cannot wait for the next Review.

@@ -104,14 +104,16 @@ func (w *Waiter) Spin() {
 	}
 }
 
-// Sleep returns when something is ready, or after the timeout if limited is set. It may overrun a
-// short timeout by up to holdFor. A request in one of the queues ends it too.
+// Sleep returns when something is ready, or after the timeout if limited is set. A request in
+// one of the queues ends it too.
 func (w *Waiter) Sleep(timeout time.Duration, limited bool, queues []*xdp.Queue) {
 	began := Elapsed()
 	for _, q := range queues {
 		w.fds = append(w.fds, unix.PollFd{Fd: int32(q.FD()), Events: unix.POLLIN})
 	}
-	if w.idle || rawPoll(w.fds, holdFor) {
+	if limited && timeout < holdFor {
+		rawPoll(w.fds, max(timeout, 1))
+	} else if w.idle || rawPoll(w.fds, holdFor) {
 		left := time.Hour
 		if limited {
 			left = max(timeout-(Elapsed()-began), 0)
