@@ -15,12 +15,17 @@ const (
 
 	// A frontend counts as saturated once it demands this interval. Its rate of messages then says
 	// nothing about its load, because it answers no more of them than one that just keeps up.
-	saturated = time.Millisecond
+	saturated = 500 * time.Microsecond
 	// usualGap is the time between two requests of a typical gateway at peak.
 	usualGap = time.Second / 600
-	// The interval of a member that is being spared counts as this much longer, so it gets only the
-	// load that the others cannot carry.
+	// The interval of a member that is spared for the sake of relays counts as this much longer, so
+	// it gets only the load that they cannot carry.
 	sparedHandicap = 2 * time.Millisecond
+	// A frontend that answers busyMessages a second for each core is half full on an EPYC VM, so it
+	// may have no room for all the gateways of a leader that is to be spared. Only returnShare of
+	// those move to it in each review, or they would saturate it, and swing back.
+	busyMessages = 50_000
+	returnShare  = 0.1
 
 	// maxTrial is how long a proposal lasts if there are too few batches to decide its trial.
 	maxTrial = 10 * time.Second
@@ -44,7 +49,7 @@ func (c *choice) balance(now time.Duration) {
 	// If the only candidate drawn is the current frontend, and that is saturated, the spared leader
 	// may take some of its load.
 	leader := c.roster.overflow
-	mayOverflow := c.madeFirstChoice && leader != nil && c.current.listing.Interval > sparedHandicap
+	mayOverflow := c.madeFirstChoice && leader != nil && c.current.listing.Interval >= saturated
 	if drawn == c.current && mayOverflow && eligible(leader) {
 		drawn = leader
 	}
@@ -65,7 +70,9 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 	listed := current.tier >= sparedLeader
 	switch {
 	case listed && max(current.listing.Interval, other.listing.Interval) >= saturated:
-		return c.evensOut(pressure(current, other), pressure(other, current))
+		return c.evensOut(r.pressure(current, other), r.pressure(other, current))
+	case current == r.overflow && other.listing.Messages > busyMessages*other.listing.Cores:
+		return c.random.Float64() < returnShare
 	case other.tier != current.tier:
 		return other.tier > current.tier
 	case current.listing.Messages < quietMessages:
@@ -79,8 +86,8 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 // pressure is proportional to the rate at which a saturated frontend's gateways would like to send,
 // divided by the rate that it can answer. Unlike a count of messages, it can be compared between
 // machines of different speeds.
-func pressure(f, comparedWith *Frontend) float64 {
-	if f.tier < comparedWith.tier {
+func (r *roster) pressure(f, comparedWith *Frontend) float64 {
+	if f.tier < comparedWith.tier && f != r.overflow {
 		return float64(usualGap + f.listing.Interval + sparedHandicap)
 	}
 	return float64(usualGap + f.listing.Interval)
