@@ -2,7 +2,7 @@
 
 A model that had written none of this code read the fixes of [stranded-seats](../bugs/stranded-seats.md) and
 [named-survivor](../bugs/named-survivor.md), and played each scene once on real processes, at the commit "docs: state the last check of the promises,
-and move the older ones". The letters held. The fix of named-survivor did not: three scenes read an old value after a newer one had been acknowledged.
+and move the older ones". It found nothing in the letters, and was wrong about one case. The fix of named-survivor did not: three scenes read an old value after a newer one had been acknowledged.
 
 ## A restore from before a rebuild
 
@@ -26,5 +26,5 @@ Torture gives `--disk-lost` for every node that it names, so it never meets the 
 | attempt | how | result |
 |---|---|---|
 | Four nodes are parted two and two, and change seats by letter. One is put back to before that, with a reboot of the member, and meets the replica that lagged. | real processes | held |
-| An answer waits in a mailbox, and reaches a process that was put back with its memory and has reused the probe's number. | reading | It counts only for the present seats. The next seats must agree too, and they are asked directly. |
+| An answer waits in a mailbox, and reaches a process that was put back with its memory and has reused the probe's number. | reading | **Wrongly judged safe,** since the next seats must agree too. Spin later found a stale read here, which `Rounds.HearLetter` mends. |
 | A banned node, or the original of a clone, sends a letter. | reading | The notary drops the first, and the coordinator refuses the second's heartbeat. |

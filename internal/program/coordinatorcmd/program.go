@@ -60,8 +60,9 @@ type stockFlags struct {
 }
 
 type xdpFlag struct {
-	// XDP GAIN. It is off because it needs privileges, and
-	// bypasses the host's firewall, and has been tried only on veth devices. Turn it on if
-	// meridian_frontend_interval_seconds is often above 0. See journal/af-xdp.md.
+	// XDP cut the kernel's sending and receiving from 39% of a saturated frontend's time to 17%. It
+	// is off because it needs privileges, bypasses the host's firewall, and has been tried only on
+	// veth devices. Turn it on if meridian_frontend_interval_seconds is often above 0. See
+	// journal/af-xdp.md.
 	XDP string `name:"xdp" placeholder:"DEVICE" help:"Serve gateways through AF_XDP on this network device, bypassing its firewall. It needs --certs and privileges."`
 }

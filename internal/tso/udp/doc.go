@@ -1,5 +1,5 @@
-// Package udp is the part of a frontend's event loop that talks to Linux. Every raw system call of
-// the frontend is here, and so is every number that was tuned to a processor or a kernel. Nothing
+// Package udp is the part of a frontend's event loop that talks to Linux. Its raw system calls are
+// here or in package xdp, as is every number that was tuned to a processor or a kernel. Nothing
 // in this package affects which timestamp anyone gets: a mistake here costs only time.
 //
 // # The problem
@@ -12,7 +12,7 @@
 //
 // Package frontend runs a few loops, each on a thread of its own, and builds them from these:
 //
-//   - [Socket] moves datagrams in bursts, with recvmmsg and sendmmsg.
+//   - [Socket] moves datagrams in bursts, with recvmmsg and sendmmsg, or through package xdp.
 //   - [Steering] tells the kernel which loop gets each datagram (SO_REUSEPORT with a BPF program),
 //     and uses no more loops than the load needs.
 //   - [Waiter] decides how a loop waits: it spins near the peak, and otherwise sleeps in ppoll.
