@@ -9,7 +9,7 @@ func TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer(t *testing.T) {
 	var w pauseWatch
 	for _, burst := range []struct {
 		what           string
-		atMs, waitedMs time.Duration
+		atMs, waitedMs int
 		want           bool
 	}{
 		{"the first after an idle second", 1000, 1, false},
@@ -19,7 +19,8 @@ func TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer(t *testing.T) {
 		{"one that arrived late in that pause", 1104, 6, true},
 		{"one that arrived after it", 1105, 4, false},
 	} {
-		got := w.sawPause(burst.atMs*time.Millisecond, burst.waitedMs*time.Millisecond)
+		got := w.sawPause(time.Duration(burst.atMs)*time.Millisecond,
+			time.Duration(burst.waitedMs)*time.Millisecond)
 		if got != burst.want {
 			t.Errorf("%s: %v", burst.what, got)
 		}

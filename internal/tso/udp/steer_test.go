@@ -58,7 +58,7 @@ func spread(t *testing.T, sockets []*Socket, addr netip.AddrPort, kind fastlane.
 func TestDatagramsGoToAsFewLoopsAsTheLoadNeeds(t *testing.T) {
 	sockets, addr := sharePort(t)
 	s := new(Steering)
-	s.Start(sockets[0], len(sockets), gatewayLoops)
+	s.Start(sockets[0], len(sockets), gatewayLoops, func() {})
 	for _, step := range []struct {
 		name        string
 		do          func()
@@ -88,7 +88,7 @@ func TestDatagramsGoToAsFewLoopsAsTheLoadNeeds(t *testing.T) {
 func TestASocketSaysHowLongItsLastDatagramWaited(t *testing.T) {
 	const pause = 20 * time.Millisecond
 	sockets, addr := sharePort(t)
-	new(Steering).Start(sockets[0], len(sockets), gatewayLoops)
+	new(Steering).Start(sockets[0], len(sockets), gatewayLoops, func() {})
 	s := sockets[0]
 	// The kernel begins to stamp datagrams a moment after it is first asked.
 	for range 500 {

@@ -61,7 +61,11 @@ func instructions(d device, port uint16, sockets *ebpf.Map) asm.Instructions {
 		queueAt     = 16
 		verdictPass = 2
 	)
-	const context, frame, value = asm.R6, asm.R7, asm.R2
+	const (
+		context = asm.R6
+		frame   = asm.R7
+		value   = asm.R2
+	)
 	native := binary.NativeEndian
 	asLoaded := func(v uint16) int32 { return int32(native.Uint16(be.AppendUint16(nil, v))) }
 	code := asm.Instructions{
