@@ -15,7 +15,7 @@ const (
 
 	// A frontend counts as saturated once it demands this interval. Its rate of messages then says
 	// nothing about its load, because it answers no more of them than one that just keeps up.
-	saturated = 500 * time.Microsecond
+	saturated = time.Millisecond
 	// usualGap is the time between two requests of a typical gateway at peak.
 	usualGap = time.Second / 600
 	// The interval of a member that is spared for the sake of relays counts as this much longer, so
@@ -49,7 +49,7 @@ func (c *choice) balance(now time.Duration) {
 	// If the only candidate drawn is the current frontend, and that is saturated, the spared leader
 	// may take some of its load.
 	leader := c.roster.overflow
-	mayOverflow := c.madeFirstChoice && leader != nil && c.current.listing.Interval >= saturated
+	mayOverflow := c.madeFirstChoice && leader != nil && c.current.listing.Interval > 0
 	if drawn == c.current && mayOverflow && eligible(leader) {
 		drawn = leader
 	}
@@ -68,8 +68,10 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 	current := c.current
 	r := &c.roster
 	listed := current.tier >= sparedLeader
+	interval := max(current.listing.Interval, other.listing.Interval)
+	overflows := interval > 0 && (current == r.overflow || other == r.overflow)
 	switch {
-	case listed && max(current.listing.Interval, other.listing.Interval) >= saturated:
+	case listed && (interval >= saturated || overflows):
 		return c.evensOut(r.pressure(current, other), r.pressure(other, current))
 	case current == r.overflow && other.listing.Messages > busyMessages*other.listing.Cores:
 		return c.random.Float64() < returnShare
