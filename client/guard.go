@@ -110,7 +110,7 @@ func (g *guard) dial(ctx context.Context, addr string, config *tls.Config) (net.
 	conn := tls.Client(guarded, config)
 	briefly, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	err = conn.HandshakeContext(briefly)
+	err = fastlane.ExplainHandshake(conn.HandshakeContext(briefly))
 	if err == nil {
 		err = g.admit(ctx, addr, guarded, conn.ConnectionState())
 	}

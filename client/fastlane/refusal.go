@@ -2,14 +2,42 @@ package fastlane
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"time"
 )
 
 // ErrTLSRequired means that a caller without TLS has reached a port that demands it.
 var ErrTLSRequired = errors.New(
 	"the cluster uses mutual TLS, and this caller does not: give it a certificate directory")
+
+// ErrBusy is wrapped in the refusal of a server whose queue is full.
+var ErrBusy = errors.New("refused for now")
+
+// RetryAfter is how long such a server wants its callers to stay away.
+const RetryAfter = time.Second
+
+// Busy returns ErrBusy with the server's reason.
+func Busy(why []byte) error { return fmt.Errorf("%w: %.500s", ErrBusy, bytes.TrimSpace(why)) }
+
+// BusyAlert is the TLS record with which a port refuses a handshake that it has no time for. It is
+// the fatal alert user_canceled. TLS has no room for a reason, and a port uses that for no other.
+const BusyAlert = "\x15\x03\x03\x00\x02\x02\x5a"
+
+// ExplainHandshake turns BusyAlert into ErrBusy, and returns any other failure as it is.
+func ExplainHandshake(failure error) error {
+	// crypto/tls does not export the type of the alerts that it receives.
+	busy := tls.AlertError(BusyAlert[len(BusyAlert)-1]).Error()
+	var remote *net.OpError
+	if !errors.As(failure, &remote) || remote.Err.Error() != busy {
+		return failure
+	}
+	return fmt.Errorf("%w: the server's queue of TLS handshakes is full: try again in %v",
+		ErrBusy, RetryAfter)
+}
 
 const (
 	// A port that cannot serve a caller refuses it in plaintext HTTP, whatever the caller spoke.

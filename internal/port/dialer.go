@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/ledgerline/meridian/client/dial"
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -51,7 +52,7 @@ func (d Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
-		return nil, withRemedy(addr, err)
+		return nil, withRemedy(addr, fastlane.ExplainHandshake(err))
 	}
 	cert := trust.CertificateOf(secured)
 	if d.IsRevoked != nil && d.IsRevoked(cert) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // memberHint is offered as an application protocol (ALPN) by a member that dials, so that its
@@ -19,9 +21,10 @@ const memberHint = "meridian-member"
 // errCallerLeft wraps io.EOF, so that it is not logged.
 var errCallerLeft = fmt.Errorf("the caller left before its turn: %w", io.EOF)
 
-// maxHandshakes is how many handshakes may compute at once. One for each processor loses no
-// throughput. There are at least two, because one may hang while it reads the certificate's files.
-func maxHandshakes() int { return max(runtime.GOMAXPROCS(0), 2) }
+// maxHandshakes is how many handshakes may compute at once. Go polls the network only every 10 ms
+// while all its processors are busy, which is enough to depose a leader, so most are left free.
+// There are at least two, because one may hang while it reads the certificate's files.
+func maxHandshakes() int { return max(runtime.GOMAXPROCS(0)/4, 2) }
 
 // handshakeConn makes a TLS handshake wait for a turn before it computes.
 //
@@ -78,6 +81,8 @@ func (p *Port) secure(tcp *accountedConn, deadline time.Time) (net.Conn, error) 
 func (c *handshakeConn) begin(isMember bool) error {
 	c.claim.isMember = isMember
 	if err := c.takeTurn(); err != nil {
+		// crypto/tls would only tell the caller of an internal error. The caller may have left.
+		_, _ = io.WriteString(c.accountedConn, fastlane.BusyAlert)
 		return err
 	}
 	c.claim.hasBegun = true

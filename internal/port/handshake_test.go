@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
@@ -112,5 +113,20 @@ func TestAQueuedCallerThatHasLeftGetsNoHandshake(t *testing.T) {
 		if err := <-result; !errors.Is(err, errCallerLeft) {
 			t.Errorf("a caller that had left was served, until %v", err)
 		}
+	}
+}
+
+func TestACallerThatFindsTheQueueFullIsToldSo(t *testing.T) {
+	ca := trusttest.New(t)
+	p, err := Listen("127.0.0.1:0", ca.Identity(trust.Member, "a"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	p.handshakes = newTurns(0)
+	go p.Serve()
+	dialer := Dialer{Machine: machine.Real(), Identity: ca.Identity(trust.Gateway, "g")}
+	if _, err := dialer.Dial(t.Context(), p.Addr().String()); !errors.Is(err, fastlane.ErrBusy) {
+		t.Errorf("the caller was only told %v", err)
 	}
 }

@@ -25,6 +25,8 @@ func TestFaultsInTheQueueOfHandshakesAreCaught(t *testing.T) {
 	caught("TestTurnsGoTo", "in the order", "turns.go", "if t.wasMembers {", "if false {")
 	caught("TestAFullQueueRefuses", "ended with", "turns.go",
 		"if !queue.hasRoom(c.host, t.places) {", "if false {")
+	caught("TestACallerThatFinds", "was only told", "handshake.go",
+		"fastlane.BusyAlert)", "fastlane.BusyAlert[:0])")
 	caught("TestAQueuedCaller", "had left was served", "handshake.go",
 		"if c.hasHungUp() {", "if false {")
 	caught("TestAQueuedCaller", "wrong queue", "handshake.go",
