@@ -52,7 +52,7 @@ func TestARouterOutlivesSeedsOfAnEarlierBuild(t *testing.T) {
 		t.Fatalf("got the route %+v, and the error %v", route, err)
 	}
 	_, stranger := fakeMember(t, "8", "")
-	if _, _, err := r.ask(ctx, stranger, []byte("k")); err == nil {
+	if _, _, err := r.ask(ctx, stranger, routeQuery{key: []byte("k")}); err == nil {
 		t.Error("a route was taken from another cluster")
 	}
 }
@@ -82,7 +82,7 @@ func TestARouterOutlivesWhateverTakesItsSeedsAddress(t *testing.T) {
 		})}
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		if _, err := r.fetch(ctx, []byte("k")); err != nil {
+		if _, err := r.fetch(ctx, routeQuery{key: []byte("k")}); err != nil {
 			t.Errorf("with %s there, a lookup fails: %v", name, err)
 		}
 	}

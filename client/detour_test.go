@@ -37,7 +37,7 @@ func TestARouterUsesADetourOnlyWhileTheMembersAreOutOfReach(t *testing.T) {
 		r.detours.hear("m2%3A1,m3%3A1,m4%3A1,m0%3A1%2Fpath")
 		for time.Since(healed) < 5*time.Second {
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-			_, err := r.fetch(ctx, []byte("k"))
+			_, err := r.fetch(ctx, routeQuery{key: []byte("k")})
 			cancel()
 			if err != nil && time.Since(cut) > 3*time.Second {
 				t.Fatalf("%v after the cut: %v", time.Since(cut), err)
@@ -84,7 +84,7 @@ func TestARouterThatHasLostTheMembersHearsOfANewRelay(t *testing.T) {
 		go r.watchMembers(ctx)
 		go r.watchRelays(ctx)
 		time.Sleep(3 * time.Minute)
-		if _, err := r.fetch(ctx, []byte("k")); err != nil {
+		if _, err := r.fetch(ctx, routeQuery{key: []byte("k")}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -125,7 +125,8 @@ func TestARouterThatHasNeverReachedAMemberHearsOfANewRelay(t *testing.T) {
 			go r.watchMembers(ctx)
 			go r.watchRelays(ctx)
 			time.Sleep(2 * time.Minute)
-			if _, err := r.fetch(ctx, []byte("k")); (err == nil) != (clusterOfNew == "7") {
+			_, err := r.fetch(ctx, routeQuery{key: []byte("k")})
+			if (err == nil) != (clusterOfNew == "7") {
 				t.Errorf("with a new relay of cluster %s, the error is %v", clusterOfNew, err)
 			}
 		})
@@ -155,7 +156,7 @@ func TestAListThatCameThroughARelayDropsNoRelayThatTheMembersNamed(t *testing.T)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := r.fetch(ctx, []byte("k")); err != nil {
+		if _, err := r.fetch(ctx, routeQuery{key: []byte("k")}); err != nil {
 			t.Error(err)
 		}
 	})

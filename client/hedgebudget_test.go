@@ -34,7 +34,7 @@ func TestColdRoutersDoNotMultiplyTheirLoad(t *testing.T) {
 			r := routerThrough(3, serve)
 			gateways.Go(func() {
 				for ctx.Err() == nil {
-					if _, err := r.fetch(ctx, []byte("k")); err == nil {
+					if _, err := r.fetch(ctx, routeQuery{key: []byte("k")}); err == nil {
 						routes.Add(1)
 					}
 				}
@@ -71,7 +71,7 @@ func silentFirst(t *testing.T) *Router {
 
 func timeLookup(t *testing.T, r *Router) time.Duration {
 	began := time.Now()
-	if _, err := r.fetch(t.Context(), []byte("k")); err != nil {
+	if _, err := r.fetch(t.Context(), routeQuery{key: []byte("k")}); err != nil {
 		t.Error(err)
 	}
 	return time.Since(began)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
 )
 
 // Any member or relay answers a lookup of a route. It passes the lookup to the leader, and holds it
@@ -47,6 +49,8 @@ type lookupOrder struct {
 	// leader is where first passed that lookup on to. It is empty if first is the leader.
 	leader        string
 	leaderTriedAt time.Time
+	// listedLeader is the last argument of hearLeader.
+	listedLeader string
 	// distrustedAt is when a relay's route last proved stale.
 	distrustedAt time.Time
 	// usualWait is an EWMA of how long answers take. Hedges wait twice as long.
@@ -83,6 +87,18 @@ func (p *lookupOrder) learn(answer lookupResult) {
 	p.usualWait += (sample - p.usualWait) / 16
 }
 
+// hearLeader takes the leader that a member's roster names. A new one is asked first, until a
+// lookup shows a better way.
+func (p *lookupOrder) hearLeader(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if addr != p.listedLeader {
+		p.listedLeader = addr
+		p.first = addr
+		p.leader = ""
+	}
+}
+
 func (p *lookupOrder) distrustRelays() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -115,10 +131,10 @@ type lookupResult struct {
 // fetch asks one address after another, without giving up on the earlier ones, and returns the
 // first route that comes. It moves on when a lookup fails, or when the hedge delay has passed and
 // the budget allows it.
-func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
+func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	key = slices.Clone(key) // The losing lookups outlive this call.
+	query.key = slices.Clone(query.key) // The losing lookups outlive this call.
 	order, hedgeDelay := r.lookupOrder.plan(r.addrs())
 	results := make(chan lookupResult)
 	pending := map[string]int{}
@@ -126,6 +142,7 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 	defer next.Stop()
 	var pause time.Duration
 	var lastErr error
+	var sentAt time.Time
 	trustedSeeds := slices.Clone(r.seeds)
 	mismatches := mismatches{seeds: r.seeds}
 	send := func(addr string) (sent bool) {
@@ -133,7 +150,7 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 			return false
 		}
 		pending[addr]++
-		go r.lookUp(ctx, addr, key, results)
+		go r.lookUp(ctx, addr, query, results)
 		return true
 	}
 	turn := 0
@@ -152,11 +169,16 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 	for isHedge := false; ; {
 		select {
 		case <-next.C:
+			if isHedge && r.mayBeQueued(pending, time.Since(sentAt)) {
+				next.Reset(max(hedgeDelay, time.Since(sentAt)/4))
+				continue
+			}
 			order = r.detours.addTo(order)
 			if isHedge {
 				hedges.try(sendNext)
 			} else {
 				isHedge = sendNext()
+				sentAt = time.Now()
 			}
 			if detour, isDue := r.detours.search(); isDue {
 				send(detour)
@@ -192,6 +214,13 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 					order = append(order, addr)
 				}
 			}
+			if errors.Is(result.err, fastlane.ErrBusy) {
+				// Every way ends at the same leader, and the first is the cheapest for it.
+				pause = fastlane.RetryAfter
+				if result.addr == r.lookupOrder.namedLeader() {
+					turn = max(slices.Index(order, result.addr), 0)
+				}
+			}
 			next.Reset(jitter(pause))
 			pause = nextPause(pause)
 		case <-ctx.Done():
@@ -200,15 +229,25 @@ func (r *Router) fetch(ctx context.Context, key []byte) (*Route, error) {
 	}
 }
 
+// mayBeQueued says that the leader's own word explains why a lookup has waited so long there. The
+// leader sends a new notice only once its backlog has doubled.
+func (r *Router) mayBeQueued(pending map[string]int, waited time.Duration) bool {
+	leader := r.lookupOrder.namedLeader()
+	backlog := r.batches.backlogAt(leader)
+	return pending[leader] > 0 && backlog > 0 && waited < 3*backlog+maxHedgeDelay
+}
+
 // hasWorked says that the cluster has answered before, which proves the TLS settings right. What
 // answers at an address that a member has left may be anything.
 func (r *Router) hasWorked() bool { return r.everAnswered.Load() || len(*r.members.Load()) > 0 }
 
 // lookUp makes one of fetch's lookups, and reports its result.
-func (r *Router) lookUp(ctx context.Context, addr string, key []byte, results chan<- lookupResult) {
+func (r *Router) lookUp(
+	ctx context.Context, addr string, query routeQuery, results chan<- lookupResult,
+) {
 	began := time.Now()
 	result := lookupResult{addr: addr}
-	result.route, result.leader, result.err = r.ask(ctx, addr, key)
+	result.route, result.leader, result.err = r.ask(ctx, addr, query)
 	r.lines.leave(addr, result.err == nil)
 	result.took = time.Since(began)
 	isRelayed := result.err == nil && result.route.relayed

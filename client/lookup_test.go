@@ -73,7 +73,7 @@ func longestLookup(r *Router) (longest time.Duration) {
 			ctx, cancel := context.WithTimeout(context.Background(), patience)
 			defer cancel()
 			began := time.Now()
-			_, _ = r.fetch(ctx, []byte("k")) // A failure shows as a long wait.
+			_, _ = r.fetch(ctx, routeQuery{key: []byte("k")}) // A failure shows as a long wait.
 			mu.Lock()
 			defer mu.Unlock()
 			longest = max(longest, time.Since(began))
@@ -118,7 +118,7 @@ func TestALookupLeavesADeadAddressForABusyOne(t *testing.T) {
 			callers.Go(func() {
 				for time.Since(began) < 2*time.Second {
 					asked := time.Now()
-					_, err := r.fetch(t.Context(), []byte("k"))
+					_, err := r.fetch(t.Context(), routeQuery{key: []byte("k")})
 					if took := time.Since(asked); err != nil || took > time.Second {
 						t.Errorf("a lookup took %v, and gave the error %v", took, err)
 					}

@@ -6,6 +6,7 @@ package client
 // that it has made. Those Routers learn the members and the relays from the session's rosters.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -20,8 +21,9 @@ import (
 // sharing is what a Client keeps for its Routers. Its lock guards this.
 type sharing struct {
 	routers []*Router
-	// members and relays are from the latest roster of a member that knows a leader.
+	// These are from the latest roster of a member that knows a leader.
 	members, relays []string
+	leader          string
 }
 
 // NewRouter returns a Router that uses the client's connections, its options, and its list of
@@ -32,7 +34,10 @@ func (c *Client) NewRouter() *Router {
 	if c.tls != nil {
 		r.secure(life, sharedGuard(life, c.revoked, c.watcher), c.tls)
 	}
-	r.http.Transport = &overSessions{client: c, guard: r.guard, own: r.http.Transport}
+	sessions := &overSessions{client: c, guard: r.guard, own: r.http.Transport}
+	r.http.Transport = sessions
+	r.batches.sessionWith = sessions.forLookups
+	r.batches.waiting = map[lookupSession][]*wantedRoute{}
 	context.AfterFunc(life, func() {
 		r.http.CloseIdleConnections()
 		c.mu.Lock()
@@ -64,6 +69,9 @@ func (c *Client) noteMembersRoster(from *fastlane.CallerSession) {
 	s.members = s.members[:0]
 	s.relays = s.relays[:0]
 	for _, listing := range c.links.listings {
+		if listing.Leader {
+			s.leader = listing.Addr
+		}
 		if listing.Member {
 			s.members = append(s.members, listing.Addr)
 		} else {
@@ -84,6 +92,7 @@ func (s *sharing) tell(r *Router) {
 		members := slices.Clone(s.members)
 		r.members.Store(&members)
 	}
+	r.lookupOrder.hearLeader(s.leader)
 	r.detours.hearListed(s.relays)
 	now := time.Now()
 	r.polledAt.Store(&now)
@@ -167,15 +176,51 @@ func (o *overSessions) RoundTrip(request *http.Request) (*http.Response, error) 
 		return o.own.RoundTrip(request)
 	}
 	response, err := session.Calls.RoundTripInTurn(request)
-	if err != nil || o.guard == nil {
-		return response, err
+	if err == nil {
+		err = o.checkBelieved(session.Calls)
 	}
-	// The session stays open through a lapse, and takes a moment to end after a revocation.
-	if err := o.guard.check(response.TLS.PeerCertificates[0]); err != nil {
-		o.guard.watcher.Hurry()
+	if err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// checkBelieved is for each answer. A session stays open through a lapse, and takes a moment to end
+// after a revocation.
+func (o *overSessions) checkBelieved(calls *fastlane.Calls) error {
+	if o.guard == nil {
+		return nil
+	}
+	err := o.guard.check(calls.TLS().PeerCertificates[0])
+	if err != nil {
+		o.guard.watcher.Hurry()
+	}
+	return err
+}
+
+// forLookups is for lookupBatches.sessionWith.
+func (o *overSessions) forLookups(addr string) lookupSession {
+	o.client.mu.Lock()
+	link := o.client.links.linkTo(addr)
+	o.client.mu.Unlock()
+	if link == nil {
+		return nil
+	}
+	s := link.Session()
+	if s == nil || s.Calls == nil || s.MustProve || s.Features&fastlane.FeatureLookups == 0 {
+		return nil
+	}
+	return guardedLookups{s.Calls, o}
+}
+
+type guardedLookups struct {
+	*fastlane.Calls
+	sessions *overSessions
+}
+
+func (g guardedLookups) LookUp(ctx context.Context, keys []byte) ([]byte, error) {
+	routes, err := g.Calls.LookUp(ctx, keys)
+	return routes, cmp.Or(g.sessions.checkBelieved(g.Calls), err)
 }
 
 func (o *overSessions) CloseIdleConnections() { o.own.(*http.Transport).CloseIdleConnections() }

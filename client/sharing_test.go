@@ -36,9 +36,13 @@ func dialCallTaker(ctx context.Context, _ string) (net.Conn, error) {
 		member := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{pair}})
 		_, _ = io.ReadFull(member, make([]byte, len(fastlane.Magic)))
 		s, _, _ := fastlane.Accept(member)
-		s.Features = fastlane.FeatureCalls
+		s.Features = fastlane.FeatureCalls | fastlane.FeatureLookups
 		s.Welcome(1)
 		for f, err := s.Read(); err == nil; f, err = s.Read() {
+			if f.Kind == fastlane.Lookup {
+				s.WriteResult(f.Serial, []byte{fastlane.LookupAnswered})
+				continue
+			}
 			s.WriteResult(f.Serial, fastlane.AppendResult(nil, http.StatusOK, nil, nil))
 		}
 	}()
@@ -66,7 +70,14 @@ func TestNoRouteComesOverTheSessionOfARevokedMember(t *testing.T) {
 		if _, err := lookups.RoundTrip(request); err != nil {
 			t.Fatal(err)
 		}
+		frames := lookups.forLookups(link.Addr)
+		if _, err := frames.LookUp(t.Context(), nil); err != nil {
+			t.Fatal(err)
+		}
 		tally.Confirm([]string{"serial/1"})
+		if _, err := frames.LookUp(t.Context(), nil); err == nil {
+			t.Error("a revoked member's answer to a Lookup is taken")
+		}
 		if _, err := lookups.RoundTrip(request); err == nil {
 			t.Error("a revoked member's answer is taken")
 		}

@@ -119,6 +119,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [sharing-by-identity](sharing-by-identity.md) | Why one certificate cannot take all the timestamps, connections or memory. |
 | [relay-proofs](relay-proofs.md) | How a gateway checks each answer from a relay. |
 | [storms](storms.md) | How a fleet's handshakes and hedges are kept from feeding themselves. |
+| [work-gate](work-gate.md) | How lookups, reports and handshakes are kept from taking the processors from timestamps. |
 | [one-connection](one-connection.md) | Why a gateway's routes and revocations travel over its fast lane sessions. |
 | [own-secrets](own-secrets.md) | Why each member has its own secret for proofs, and how a gateway gets the keys. |
 | [corroboration](corroboration.md) | Why no route changes on one certificate's word. |

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 )
 
 // FeatureCalls is offered by a frontend that takes calls, if the Hello's serial has this bit too.
@@ -55,6 +56,9 @@ type Calls struct {
 	serial uint64
 	// open is nil once the session has ended.
 	open map[uint64]*openCall
+	// backlog is from the last notice, which came at backlogAt.
+	backlog   time.Duration
+	backlogAt time.Time
 }
 
 type openCall struct {
@@ -88,6 +92,21 @@ func (c *Calls) RoundTrip(request *http.Request) (*http.Response, error) {
 	if len(body) > MaxCall {
 		return nil, fmt.Errorf("a call has at most %d bytes, not %d", MaxCall, len(body))
 	}
+	result, err := c.exchange(request.Context(), Call, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := parseResult(result)
+	if err != nil {
+		return nil, err
+	}
+	response.Request = request
+	response.TLS = c.tls
+	return response, nil
+}
+
+// exchange sends a Call or a Lookup, and returns its whole answer.
+func (c *Calls) exchange(ctx context.Context, kind Kind, body []byte) ([]byte, error) {
 	call := &openCall{done: make(chan struct{})}
 	c.mu.Lock()
 	if c.open == nil {
@@ -98,24 +117,15 @@ func (c *Calls) RoundTrip(request *http.Request) (*http.Response, error) {
 	serial := c.serial
 	c.open[serial] = call
 	c.mu.Unlock()
-	c.session.Send(Frame{Kind: Call, Serial: serial, Body: body})
+	c.session.Send(Frame{Kind: kind, Serial: serial, Body: body})
 	select {
 	case <-call.done:
-	case <-request.Context().Done():
+		return call.result, call.err
+	case <-ctx.Done():
 		c.forget(serial)
 		c.session.Send(Frame{Kind: Cancel, Serial: serial})
-		return nil, request.Context().Err()
+		return nil, ctx.Err()
 	}
-	if call.err != nil {
-		return nil, call.err
-	}
-	response, err := parseResult(call.result)
-	if err != nil {
-		return nil, err
-	}
-	response.Request = request
-	response.TLS = c.tls
-	return response, nil
 }
 
 // RoundTripInTurn is RoundTrip for requests that may be many. Only maxCallsInTurn of them are open
@@ -144,6 +154,10 @@ func (c *Calls) forget(serial uint64) {
 func (c *Calls) receive(f Frame) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if f.Serial == 0 && len(f.Body) == 2 {
+		c.backlog = time.Duration(le.Uint16(f.Body)) * time.Millisecond
+		c.backlogAt = time.Now()
+	}
 	call := c.open[f.Serial]
 	if call == nil || len(f.Body) == 0 {
 		return

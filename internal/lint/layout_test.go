@@ -35,7 +35,7 @@ var (
 	// layers go from the inside out. A package may import its own layer and those before it.
 	layers = [][]string{
 		cores,
-		{"internal/logqueue",
+		{"internal/logqueue", "internal/workgate",
 			"internal/version", "internal/machine", "internal/trust", "internal/port",
 			"internal/protolimit", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp",

@@ -14,9 +14,14 @@ import (
 // "The map lock" in this package's comments is this lock. It also guards the state that must change
 // in step with the map: the planner, the leader's table of nodes and its pending claims, and route
 // sync's record of how new the map is.
+//
+// Lookups do not take it. They take routesMu for reading, which only a holder of the map lock takes
+// for writing. So they run side by side, never queue with heartbeats and reports, and do not wait
+// at all for the planner or the dashboard, whose holds are the long ones.
 type lockedMap struct {
-	mu     sync.Mutex
-	ranges *rangemap.Map
+	mu       sync.Mutex
+	routesMu sync.RWMutex
+	ranges   *rangemap.Map
 	// onRouteChange is called, with mu held, after a call of with has changed any route.
 	onRouteChange func()
 }
@@ -25,16 +30,43 @@ type lockedMap struct {
 // members and to a file in dir. The syncer borrows the map and the lock.
 func newSyncedMap(m Member, dialer port.Dialer, dir string) (*lockedMap, *routesyncer.Syncer) {
 	locked := &lockedMap{ranges: rangemap.New()}
-	syncer := routesyncer.New(locked.ranges, &locked.mu, dialer, dir, m.Group)
+	syncer := routesyncer.New(locked.ranges, locked, dialer, dir, m.Group)
 	locked.onRouteChange = syncer.RoutesChanged
 	return locked, syncer
+}
+
+// Lock takes the map lock, and keeps lookups out.
+func (m *lockedMap) Lock() {
+	m.mu.Lock()
+	m.routesMu.Lock()
+}
+
+// Unlock undoes Lock.
+func (m *lockedMap) Unlock() {
+	m.routesMu.Unlock()
+	m.mu.Unlock()
+}
+
+// besideLookups is with for a use that changes nothing which readRoutes may read.
+func (m *lockedMap) besideLookups(use func(*rangemap.Map)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	use(m.ranges)
+}
+
+// readRoutes calls read without the map lock. It may use only the map's At, Before, Range and Scan,
+// and the ID and address of a Node.
+func (m *lockedMap) readRoutes(read func(*rangemap.Map)) {
+	m.routesMu.RLock()
+	defer m.routesMu.RUnlock()
+	read(m.ranges)
 }
 
 // with calls use with the map locked. Route lookups and reports wait meanwhile, so use must not
 // block, and must return within a few milliseconds.
 func (m *lockedMap) with(use func(*rangemap.Map)) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.Lock()
+	defer m.Unlock()
 	before := m.ranges.Stamp()
 	use(m.ranges)
 	if m.ranges.Stamp() != before {

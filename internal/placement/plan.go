@@ -71,7 +71,7 @@ func (l *Leader) loadPlanner(m *rangemap.Map, records map[string][]byte) error {
 func (l *Leader) planLoop() {
 	for pause := planSoon; machine.Sleep(l.ctx, pause); {
 		round := pacedRound{leader: l}
-		l.ranges.with(func(m *rangemap.Map) {
+		l.ranges.besideLookups(func(m *rangemap.Map) {
 			began := l.now()
 			round.ranges = m
 			round.sliceBegan = began

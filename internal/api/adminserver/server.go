@@ -14,10 +14,13 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 // Server is the HTTP API of one member.
 type Server struct {
+	// Gate, if set before Handle, admits the reads that only the leader can answer.
+	Gate *workgate.Gate
 	// Buttons is the URL at which `meridian-lab dev` serves the dashboard's kill, freeze and revive
 	// buttons. If it is empty, the dashboard has no buttons.
 	Buttons string
@@ -58,6 +61,7 @@ func (s *Server) keptFromRelays() int {
 
 // Handle adds the API to a member's HTTP server.
 func (s *Server) Handle(mux *http.ServeMux) {
+	s.router.Gate = s.Gate
 	for _, r := range s.routes() {
 		mux.Handle(r.Pattern, s.router.Guard(r))
 	}

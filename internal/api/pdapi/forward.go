@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const (
@@ -77,6 +78,9 @@ type Group struct {
 // forwards a call on behalf of its caller. A relay is not trusted to do that, so its forwarded
 // calls have only a relay's rights.
 type Forwarder struct {
+	// Gate, if it is set before any call, admits the lookups of Routes, and all calls to a Relay.
+	Gate *workgate.Gate
+
 	dialer port.Dialer
 	group  Group
 	paths  pathFinder
@@ -99,7 +103,8 @@ func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	f.paths.members = group.Members
 	f.paths.probe = f.probe
 	f.http = dialer.HTTP()
-	f.http.MaxIdleConnsPerHost = maxIdleRouteConns
+	f.http.MaxIdleConnsPerHost = maxRouteConns
+	f.http.MaxConnsPerHost = maxRouteConns
 	return f
 }
 

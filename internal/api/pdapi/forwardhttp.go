@@ -4,19 +4,25 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 const (
 	// leaderHeader tells client.Router the leader's address, so that its next lookup saves a hop.
 	leaderHeader = "Meridian-Leader"
-	// maxIdleRouteConns is how many idle connections to each member are kept. It is large because
-	// an HTTP/1 connection carries only one lookup at a time.
-	maxIdleRouteConns = 256
-	maxRouteBytes     = 1 << 20
+	// maxRouteConns bounds the connections to each member, or a storm of lookups would become one
+	// of handshakes. It is large because an HTTP/1 connection carries only one lookup at a time.
+	maxRouteConns = 256
+	// abandonedTime is above the longest wait in the leader's work gate.
+	abandonedTime = 3 * time.Second
+	maxRouteBytes = 1 << 20
 )
 
 // Routes serves route lookups at placement.RoutePattern, by forwarding them to the leader. A member
@@ -26,6 +32,9 @@ func (f *Forwarder) Routes(local func(http.ResponseWriter, *http.Request) bool) 
 		w.Header().Set(placement.ClusterHeader, f.clusterText())
 		if r.Method == http.MethodHead {
 			return // The caller only asks which cluster this is.
+		}
+		if isAdmitted := f.Gate.AdmitRequest(w, r, workgate.Lookups, callCost); !isAdmitted {
+			return
 		}
 		if local != nil && local(w, r) {
 			return
@@ -53,7 +62,40 @@ func (f *Forwarder) Routes(local func(http.ResponseWriter, *http.Request) bool) 
 	})
 }
 
+// get returns as soon as ctx ends, but lets a request that has a connection run on for
+// abandonedTime. HTTP/1 can cancel only by closing the connection, so every hedge that lost its
+// race would otherwise cost the leader a TLS handshake.
 func (f *Forwarder) get(ctx context.Context, url string, hops int) (*http.Response, []byte, error) {
+	var hasConn atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConn.Store(true) }}
+	running, stop := context.WithCancel(httptrace.WithClientTrace(context.Background(), trace))
+	type outcome struct {
+		answer *http.Response
+		body   []byte
+		err    error
+	}
+	ended := make(chan outcome, 1)
+	go func() {
+		defer stop()
+		answer, body, err := f.roundTrip(running, url, hops)
+		ended <- outcome{answer, body, err}
+	}()
+	select {
+	case o := <-ended:
+		return o.answer, o.body, o.err
+	case <-ctx.Done():
+	}
+	if hasConn.Load() {
+		time.AfterFunc(abandonedTime, stop)
+	} else {
+		stop()
+	}
+	return nil, nil, ctx.Err()
+}
+
+func (f *Forwarder) roundTrip(
+	ctx context.Context, url string, hops int,
+) (*http.Response, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, nil, err

@@ -179,9 +179,7 @@ func answerQuery(
 		}
 		return id
 	}
-	for i, key := range query.Keys {
-		out.KeyIdMap[i] = add(routes.At(key))
-	}
+	routes.AtEach(query.Keys, func(i int, found *rangemap.Range) { out.KeyIdMap[i] = add(found) })
 	for i, key := range query.PrevKeys {
 		out.PrevKeyIdMap[i] = add(routes.Before(key))
 	}

@@ -50,7 +50,8 @@ func GroupOfRelay(d *frontend.Frontend, seeds []string) Group {
 
 // Server returns the relay's gRPC server.
 func (r *Relay) Server() *grpc.Server {
-	server := port.NewGRPCServer(r.Dialer.Identity, grpc.UnknownServiceHandler(r.handle))
+	options := append(Gated(r.Forwarder.Gate), grpc.UnknownServiceHandler(r.handle))
+	server := port.NewGRPCServer(r.Dialer.Identity, options...)
 	grpc_health_v1.RegisterHealthServer(server,
 		health{serving: func() bool { return r.Ready(context.Background()) }})
 	return server

@@ -10,13 +10,20 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
+
+// readCost is a guess at the processor time of a read. A sweep of all ranges paces itself besides.
+const readCost = time.Millisecond
 
 // AtLeader runs handler if this member leads. Otherwise it forwards the request to the leader, on
 // behalf of the caller. A request is forwarded at most once, so it cannot loop between two members
 // that each think that the other leads.
 func (rt *Router) AtLeader(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !IsAction(r) && !rt.Gate.AdmitRequest(w, r, workgate.Dashboard, readCost) {
+			return
+		}
 		_, _, forwarded := originalCaller(r)
 		for began := time.Now(); time.Since(began) < httpjson.LeaderTimeout &&
 			r.Context().Err() == nil; time.Sleep(httpjson.LeaderPoll) {

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 // The sets of roles that routes are opened to. Without TLS, every caller has every role.
@@ -26,6 +27,9 @@ var (
 
 // Router makes the handlers of one member's routes.
 type Router struct {
+	// Gate, if set, admits the reads that only the leader can answer. Actions never wait.
+	Gate *workgate.Gate
+
 	member    *member.Member
 	placement *placement.Service
 	dialer    port.Dialer

@@ -32,9 +32,11 @@ type bucketID uint32
 type bucket struct {
 	sum   uint64
 	slots []slotID
-	// confirmedAt is the map's stamp at the bucket's last confirmation in this term, or 0.
+	// confirmedAt is the map's stamp at the bucket's last confirmation, and confirmedIn its term.
+	// Lookups read these while the planner runs, so Map.bucket must not clear them.
 	confirmedAt Stamp
-	// localTerm is the term to which confirmedAt and fresh refer.
+	confirmedIn uint32
+	// localTerm is the term to which fresh refers.
 	localTerm uint32
 	// fresh counts its fresh ranges, and toReview those for which needsReview is true.
 	fresh, toReview int32
@@ -46,7 +48,6 @@ func (m *Map) bucket(id bucketID) *bucket {
 	b := &m.buckets[id/Buckets][id%Buckets]
 	if b.localTerm != m.localTerm {
 		b.localTerm = m.localTerm
-		b.confirmedAt = 0
 		b.fresh = 0
 	}
 	return b
@@ -73,7 +74,7 @@ func (m *Map) isFresh(s *slot) bool {
 		return true
 	}
 	b := &m.buckets[s.bucket/Buckets][s.bucket%Buckets]
-	return b.localTerm == m.localTerm && s.stamp != 0 && s.stamp <= b.confirmedAt
+	return b.confirmedIn == m.localTerm && s.stamp != 0 && s.stamp <= b.confirmedAt
 }
 
 // needsReview says whether a range should be passed to the planner when a digest confirms it. That
@@ -167,6 +168,7 @@ func (m *Map) confirmBucket(b *bucket, d *Digest) {
 	m.freshLen += len(b.slots) - int(b.fresh)
 	b.fresh = int32(len(b.slots))
 	b.confirmedAt = m.Stamp()
+	b.confirmedIn = m.localTerm
 }
 
 // namesUnknownNodes says whether some range has a replica on a node of which the consensus log has

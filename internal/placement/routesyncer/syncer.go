@@ -50,7 +50,7 @@ type Syncer struct {
 	currentGroup func() Group
 
 	// mu is the range map's lock, which package placement owns. It guards every field below.
-	mu   *sync.Mutex
+	mu   sync.Locker
 	copy *routesync.Copy
 	// group and peers are empty until the routes have been loaded from the file.
 	group Group
@@ -73,7 +73,7 @@ type Syncer struct {
 // New returns a syncer for a range map that is still empty, and that mu guards. It keeps its file
 // in dir, and calls currentGroup to learn who the members are.
 func New(
-	ranges *rangemap.Map, mu *sync.Mutex, dialer port.Dialer, dir string, currentGroup func() Group,
+	ranges *rangemap.Map, mu sync.Locker, dialer port.Dialer, dir string, currentGroup func() Group,
 ) *Syncer {
 	transport := dialer.HTTP()
 	// A cancelled pull can leave an idle connection on which nothing was ever sent. Close it before

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
@@ -26,6 +27,10 @@ type Term struct {
 	syncer *Syncer
 	// opened is closed once the leader is up to date, or has given up waiting for that.
 	opened chan struct{}
+	// These spare lookups the lock. Within a term, a map that is up to date stays so, and so does a
+	// stamp that is allowed.
+	isUpToDate atomic.Bool
+	allowed    atomic.Uint64
 
 	// The range map's lock guards the rest.
 	core *routesync.Term
@@ -99,19 +104,34 @@ func (t *Term) Open(ctx context.Context) (upToDate bool, err error) {
 
 // UpToDate says whether the map has every route that an earlier leader gave out.
 func (t *Term) UpToDate() bool {
+	if t.isUpToDate.Load() {
+		return true
+	}
 	t.syncer.mu.Lock()
 	defer t.syncer.mu.Unlock()
-	return t.core.UpToDate()
+	t.isUpToDate.Store(t.core.UpToDate())
+	return t.isUpToDate.Load()
+}
+
+// IsKnownAllowed says that AwaitAllowed would neither wait nor take the lock.
+func (t *Term) IsKnownAllowed(stamp rangemap.Stamp) bool {
+	return uint64(stamp) <= t.allowed.Load()
 }
 
 // AwaitAllowed returns once the routes that last changed at or before stamp may be given out.
 func (t *Term) AwaitAllowed(ctx context.Context, stamp rangemap.Stamp) error {
+	if t.IsKnownAllowed(stamp) {
+		return nil
+	}
 	return t.syncer.await(ctx, func() bool {
 		if stamp > t.wanted {
 			t.wanted = stamp
 			t.syncer.broadcast()
 		}
-		return t.core.Allows(stamp)
+		if t.core.Allows(stamp) {
+			t.allowed.Store(max(t.allowed.Load(), uint64(stamp)))
+		}
+		return t.IsKnownAllowed(stamp)
 	})
 }
 

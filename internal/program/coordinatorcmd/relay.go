@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/tso/frontend"
+	"github.com/ledgerline/meridian/internal/workgate"
 )
 
 // relayHold is how long a relay keeps a request while no member leads. It is just under a stock
@@ -82,14 +83,16 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
 	group := pdapi.GroupOfRelay(d, c.Addr)
+	gate := workgate.ForProcess()
 	forwarder := pdapi.NewForwarder(dialer, group)
 	defer forwarder.Close()
+	forwarder.Gate = gate
 	relay := &pdapi.Relay{Frontend: d, Dialer: dialer, Forwarder: forwarder}
 	relay.Steering = pdapi.NewSteering(pdapi.SteeringConfig{
 		Frontend: d, Dialer: dialer, Members: group.Members, IsRelay: true, Off: c.NoSteering,
 		Addr: func() string { return addr }, TrustsRelays: c.TrustRelays,
 	})
-	mux := metrics.NewMux(id, metrics.Frontend(d))
+	mux := metrics.NewMux(id, metrics.Frontend(d), metrics.Gate(gate))
 	revoked.HandleCount(mux)
 	mux.Handle(pdapi.ConditionPattern, relay.Condition())
 	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)

@@ -49,6 +49,8 @@ type session struct {
 	answersFrom udp.Source
 	// calls is nil unless the caller may make any.
 	calls *calls
+	// lookups is nil unless the caller may send any.
+	lookups *lookups
 	// frontend is the caller's address if the caller is a frontend, which may poll. For a gateway
 	// it is empty.
 	frontend string
@@ -242,6 +244,11 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			s.calls = &calls{handler: fe.handler, session: s, conn: conn, life: life}
 			s.calls.open = map[uint64]openCall{}
 		}
+		if s.calls != nil && fe.lookups != nil {
+			s.Features |= fastlane.FeatureLookups
+			s.lookups = &lookups{lookupService: fe.lookups, session: lane, owner: owner}
+			defer s.lookups.cancel(func(uint64) bool { return true })
+		}
 		s.Welcome(cluster)
 		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded()})
 		err = fe.readSession(s, conn)
@@ -267,6 +274,11 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 		now := fe.config.Machine.Now()
 		if f.Kind == fastlane.Report && s.frontend != "" {
 			fe.takeReport(s, now, f)
+			continue
+		}
+		if f.Kind == fastlane.Lookup && s.lookups != nil {
+			paidUntil += lookupCost
+			s.lookups.take(f)
 			continue
 		}
 		if (f.Kind == fastlane.Call || f.Kind == fastlane.Cancel) && s.calls != nil {

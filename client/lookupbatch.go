@@ -1,0 +1,216 @@
+package client
+
+// A Router that shares a Client's sessions asks the leader with fastlane.Lookup frames. It has one
+// under way at a time, and the keys that are wanted meanwhile share the next. So the busier the
+// leader is, the more routes it gives for each frame.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// maxBatchedKeyBytes leaves room in a frame for the key's length.
+const maxBatchedKeyBytes = fastlane.MaxCall - 2
+
+// lookupBatches is safe for concurrent use.
+type lookupBatches struct {
+	// sessionWith returns nil unless addr is a member whose session takes Lookups. It is nil itself
+	// in a Router that has no Client.
+	sessionWith func(addr string) lookupSession
+
+	mu sync.Mutex
+	// waiting has an entry, which may be empty, for each session whose frames are being sent.
+	waiting map[lookupSession][]*wantedRoute
+}
+
+// lookupSession is a session whose answers are believed.
+type lookupSession interface {
+	LookUp(ctx context.Context, keys []byte) (routes []byte, _ error)
+	Backlog() time.Duration
+}
+
+// routeQuery is what a caller wants to know.
+type routeQuery struct {
+	key []byte
+	// takesCached says that a route which was asked for before this query will do. A query without
+	// it needs the coordinator's word from after it began, on which package txn's safety rests.
+	takesCached bool
+}
+
+type wantedRoute struct {
+	routeQuery
+	// The lock of lookupBatches guards these. frame is nil until the key has been sent.
+	hasLeft bool
+	frame   *lookupFrame
+	// index is the place of the key in the frame.
+	index int
+
+	// These are set before done is closed.
+	route *Route
+	err   error
+	done  chan struct{}
+}
+
+type lookupFrame struct {
+	body   []byte
+	keys   [][]byte
+	wanted []*wantedRoute
+	// cancel is called when the last of those has left, so that the leader drops the frame.
+	left   int
+	cancel context.CancelFunc
+}
+
+// backlogAt is for how long the member at addr has said that lookups wait there.
+func (b *lookupBatches) backlogAt(addr string) time.Duration {
+	if session := b.session(addr); session != nil {
+		return session.Backlog()
+	}
+	return 0
+}
+
+func (b *lookupBatches) session(addr string) lookupSession {
+	if b.sessionWith == nil {
+		return nil
+	}
+	return b.sessionWith(addr)
+}
+
+// askInBatch returns neither a route nor an error if the key must be asked for with a call.
+func (r *Router) askInBatch(ctx context.Context, addr string, query routeQuery) (*Route, error) {
+	b := &r.batches
+	session := b.session(addr)
+	if session == nil || len(query.key) > maxBatchedKeyBytes {
+		return nil, nil
+	}
+	w := &wantedRoute{routeQuery: query, done: make(chan struct{})}
+	b.mu.Lock()
+	others, isSending := b.waiting[session]
+	b.waiting[session] = append(others, w)
+	b.mu.Unlock()
+	if !isSending {
+		go r.sendBatches(session)
+	}
+	select {
+	case <-w.done:
+		return w.route, w.err
+	case <-ctx.Done():
+		b.leave(w)
+		return nil, ctx.Err()
+	}
+}
+
+func (b *lookupBatches) leave(w *wantedRoute) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w.hasLeft = true
+	if frame := w.frame; frame != nil {
+		frame.left++
+		if frame.left == len(frame.wanted) {
+			frame.cancel()
+		}
+	}
+}
+
+// sendBatches sends one frame after another, until no key waits for the session.
+func (r *Router) sendBatches(session lookupSession) {
+	for {
+		ctx, cancel := context.WithCancel(context.Background())
+		frame := &lookupFrame{cancel: cancel}
+		if hasKeys := r.fillFrame(session, frame); !hasKeys {
+			cancel()
+			return
+		}
+		answer, err := session.LookUp(ctx, frame.body)
+		cancel()
+		routes := make([]*Route, len(frame.keys))
+		if err == nil {
+			err = r.rememberAnswer(answer, frame.keys, routes)
+		}
+		for _, w := range frame.wanted {
+			w.route = routes[w.index]
+			w.err = err
+			close(w.done)
+		}
+	}
+}
+
+// fillFrame merges misses: it sends a key once, and not at all if an earlier frame has brought a
+// route that will do. If no key is left to send, it ends the session's turn.
+func (r *Router) fillFrame(session lookupSession, frame *lookupFrame) (hasKeys bool) {
+	b := &r.batches
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	waiting := b.waiting[session]
+	for ; len(waiting) > 0; waiting = waiting[1:] {
+		w := waiting[0]
+		if w.takesCached {
+			w.route = r.fromCache(w.key)
+		}
+		if w.hasLeft || w.route != nil {
+			close(w.done)
+		} else if hasRoom := frame.add(w); !hasRoom {
+			break
+		}
+	}
+	b.waiting[session] = waiting
+	if len(frame.keys) == 0 {
+		delete(b.waiting, session)
+	}
+	return len(frame.keys) > 0
+}
+
+func (f *lookupFrame) add(w *wantedRoute) (hasRoom bool) {
+	w.index = slices.IndexFunc(f.keys, func(key []byte) bool { return slices.Equal(key, w.key) })
+	if w.index < 0 {
+		if len(f.keys) == fastlane.MaxLookupKeys || len(f.body)+len(w.key) > maxBatchedKeyBytes {
+			return false
+		}
+		w.index = len(f.keys)
+		f.keys = append(f.keys, w.key)
+		f.body = fastlane.AppendKey(f.body, w.key)
+	}
+	w.frame = f
+	f.wanted = append(f.wanted, w)
+	return true
+}
+
+// rememberAnswer caches the routes of an answer, and puts each at the index of its key.
+func (r *Router) rememberAnswer(answer []byte, keys [][]byte, routes []*Route) error {
+	in := fastlane.RouteReader{Rest: answer}
+	for i := 0; i < len(keys) && len(in.Rest) > 0; i++ {
+		route := readRoute(&in)
+		if route == nil {
+			continue
+		}
+		if in.HasFailed || !route.leadsTo(keys[i]) {
+			return errors.New("the answer to a lookup is malformed")
+		}
+		route.Cluster = r.cluster.Chosen()
+		r.remember(route)
+		routes[i] = route
+	}
+	return nil
+}
+
+// readRoute reads what fastlane.AppendRoute and AppendReplica wrote, or returns nil for NoRoute.
+func readRoute(in *fastlane.RouteReader) *Route {
+	id := in.Number()
+	if id == fastlane.NoRoute {
+		return nil
+	}
+	route := &Route{Range: id, isRemembered: true}
+	route.Epoch.Version = in.Number()
+	route.Epoch.ConfVer = in.Number()
+	route.Start = slices.Clone(in.Bytes())
+	route.End = slices.Clone(in.Bytes())
+	route.Replicas = make([]Replica, min(in.Number(), uint64(len(in.Rest))))
+	for i := range route.Replicas {
+		route.Replicas[i] = Replica{ID: in.Number(), Node: in.Number(), Addr: string(in.Bytes())}
+	}
+	return route
+}

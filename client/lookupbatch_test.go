@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// slowLeader has a range for each first byte of a key. A route's version is its frame's number.
+type slowLeader struct {
+	wait, backlog time.Duration
+	// The frames up to refusals are refused.
+	refusals                       uint64
+	frames, keys, cancelled, calls atomic.Uint64
+}
+
+func (l *slowLeader) Backlog() time.Duration { return l.backlog }
+
+func (l *slowLeader) LookUp(ctx context.Context, keys []byte) (routes []byte, _ error) {
+	frame := l.frames.Add(1)
+	if frame <= l.refusals {
+		return nil, fastlane.Busy(nil)
+	}
+	select {
+	case <-time.After(l.wait):
+	case <-ctx.Done():
+		l.cancelled.Add(1)
+		return nil, ctx.Err()
+	}
+	for key := range fastlane.Keys(keys) {
+		l.keys.Add(1)
+		routes = fastlane.AppendRoute(routes, 1, frame, 1, key[:1], []byte{key[0] + 1}, 1)
+		routes = fastlane.AppendReplica(routes, 2, 3, "node:1")
+	}
+	return routes, nil
+}
+
+// router also reaches two followers, which answer at once.
+func (l *slowLeader) router() *Router {
+	r := routerThrough(3, func(q *http.Request) (*http.Response, error) {
+		l.calls.Add(1)
+		return answerAfter(q, 0, anyRoute)
+	})
+	empty, _ := newRouter(context.Background(), r.seeds, r.cluster)
+	r.routes = empty.routes
+	r.batches.waiting = map[lookupSession][]*wantedRoute{}
+	r.batches.sessionWith = func(string) lookupSession { return l }
+	return r
+}
+
+func TestMissesAreMergedButARefreshGetsAFrameOfItsOwnTime(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		leader := &slowLeader{wait: 2 * time.Millisecond}
+		r := leader.router()
+		var callers sync.WaitGroup
+		type method = func(context.Context, []byte) (*Route, error)
+		expect := func(ask method, key string, frame uint64) {
+			callers.Go(func() {
+				route, err := ask(t.Context(), []byte(key))
+				if err != nil || route.Epoch.Version != frame || !route.leadsTo([]byte(key)) {
+					t.Errorf("the key %s has got %+v, %v", key, route, err)
+				}
+			})
+		}
+		expect(r.Locate, "a", 1)
+		time.Sleep(time.Millisecond)
+		expect(r.Refresh, "a", 2)
+		for i := range 100 {
+			expect(r.Locate, fmt.Sprint("a", i), 1)
+			expect(r.Locate, "b", 2)
+		}
+		callers.Wait()
+		if got := leader.keys.Load(); got != 3 {
+			t.Errorf("%d keys were sent", got)
+		}
+	})
+}
+
+func TestALookupIsHedgedOnlyOnceTheLeadersBacklogNoLongerExplainsIt(t *testing.T) {
+	for wait, hedges := range map[time.Duration]uint64{200 * time.Millisecond: 0, time.Hour: 1} {
+		simulate(t, func(t *testing.T) {
+			leader := &slowLeader{wait: wait, backlog: 100 * time.Millisecond}
+			took := timeLookup(t, leader.router())
+			time.Sleep(time.Millisecond)
+			if took > time.Second/2 || leader.calls.Load() != hedges {
+				t.Errorf("a lookup took %v, with %d hedges", took, leader.calls.Load())
+			}
+			if leader.cancelled.Load() != hedges {
+				t.Error("the leader was not told that the caller has left")
+			}
+		})
+	}
+}
+
+func TestARefusedLookupStaysAwayFromEveryFrontend(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		leader := &slowLeader{refusals: 2}
+		took := timeLookup(t, leader.router())
+		if took < fastlane.RetryAfter || leader.calls.Load() > 0 {
+			t.Errorf("two refusals took %v, and caused %d calls", took, leader.calls.Load())
+		}
+	})
+}
+
+func FuzzAnswerToALookup(f *testing.F) {
+	route := fastlane.AppendRoute(nil, 1, 2, 3, []byte("a"), nil, 1)
+	f.Add(fastlane.AppendReplica(route, 4, 5, "node:1"), []byte("k"))
+	f.Fuzz(func(t *testing.T, answer, key []byte) {
+		r := new(slowLeader).router()
+		routes := make([]*Route, 1)
+		_ = r.rememberAnswer(answer, [][]byte{key}, routes)
+		if r.fromCache(key) != routes[0] || (routes[0] == nil && r.routes.Len() > 0) {
+			t.Fatalf("%+v is not the route to %q", routes[0], key)
+		}
+	})
+}

@@ -1,0 +1,189 @@
+package placement
+
+// This file answers the fast lane's Lookup frames. A few workers each take all that are waiting,
+// read their routes under one hold of the lock, and make one quorum check for them all.
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+const (
+	// lookupWorkers mostly wait for their quorum checks. With several, a lookup seldom waits for
+	// the round trip of an earlier batch.
+	lookupWorkers = 4
+	// maxBatchKeyBytes bounds a batch, so that it holds the lock for under a millisecond.
+	maxBatchKeyBytes = 8 << 10
+)
+
+// Lookup is a fastlane.Lookup that has passed the work gate.
+type Lookup interface {
+	Keys() []byte
+	// Answer must be called once. It does not block, and keeps none of the answer.
+	Answer(answer []byte)
+}
+
+// lookupQueue is bounded by the number of sessions, each of which has only a few lookups open.
+type lookupQueue struct {
+	// wake holds one signal at most.
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []Lookup
+}
+
+// LookUp has a lookup answered soon. If this member does not lead, the answer has no routes.
+func (s *Service) LookUp(lookup Lookup) {
+	s.lookups.mu.Lock()
+	defer s.lookups.mu.Unlock()
+	s.lookups.waiting = append(s.lookups.waiting, lookup)
+	s.lookups.wakeWorker()
+}
+
+func (q *lookupQueue) wakeWorker() {
+	select {
+	case q.wake <- struct{}{}:
+	default: // A signal is pending already.
+	}
+}
+
+// draft is the answer to a lookup, before it may be given.
+type draft struct {
+	Lookup
+	answer []byte
+	// newest is the latest change of route in the answer.
+	newest rangemap.Stamp
+}
+
+func (q *lookupQueue) takeBatch(batch []draft) []draft {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for keyBytes := 0; len(batch) < len(q.waiting) && keyBytes < maxBatchKeyBytes; {
+		next := q.waiting[len(batch)]
+		keyBytes += len(next.Keys())
+		batch = append(batch, draft{Lookup: next})
+	}
+	q.waiting = slices.Delete(q.waiting, 0, len(batch))
+	if len(q.waiting) > 0 {
+		q.wakeWorker()
+	}
+	return batch
+}
+
+// serveLookups is one worker. It reuses its buffers, since garbage collections delay timestamps.
+func (s *Service) serveLookups(ctx context.Context) {
+	var batch []draft
+	var answers []byte
+	for {
+		select {
+		case <-s.lookups.wake:
+		case <-ctx.Done():
+			return
+		}
+		batch = s.lookups.takeBatch(batch[:0])
+		if len(batch) == 0 {
+			continue
+		}
+		l, err := s.Leader(ctx)
+		if err == nil {
+			answers, err = l.draftAnswers(batch, answers[:0])
+		}
+		if err == nil {
+			l.giveAnswers(batch)
+		} else {
+			declineLookups(batch)
+		}
+		clear(batch)
+	}
+}
+
+// draftAnswers appends the answers of a batch to a buffer, and returns that.
+func (l *Leader) draftAnswers(batch []draft, buffer []byte) ([]byte, error) {
+	upToDate, err := l.routes.Open(l.ctx)
+	if err != nil {
+		return buffer, err
+	}
+	l.ranges.readRoutes(func(m *rangemap.Map) {
+		for i := range batch {
+			buffer = batch[i].fill(m, upToDate, buffer)
+		}
+	})
+	return buffer, nil
+}
+
+// fill follows the rules of Leader.Route.
+func (d *draft) fill(m *rangemap.Map, upToDate bool, buffer []byte) []byte {
+	start := len(buffer)
+	buffer = fastlane.BeginLookupAnswer(buffer, fastlane.LookupAnswered)
+	for key := range fastlane.Keys(d.Keys()) {
+		r, isKnown := m.At(key)
+		if !isKnown || (!upToDate && !r.Fresh) {
+			buffer = append(buffer, fastlane.NoRoute)
+			continue
+		}
+		longer := appendRoute(buffer, m, &r)
+		if len(longer)-start > fastlane.MaxLookupAnswer {
+			break
+		}
+		buffer = longer
+		d.newest = max(d.newest, r.Stamp)
+	}
+	d.answer = buffer[start:]
+	return buffer
+}
+
+// appendRoute is answerFor in the fast lane's encoding.
+func appendRoute(b []byte, m *rangemap.Map, r *rangemap.Range) []byte {
+	var room [8]routeReplica
+	replicas := appendReplicas(room[:0], m, r)
+	b = fastlane.AppendRoute(b,
+		uint64(r.ID), r.Epoch.Version, r.Epoch.ConfVer, r.Start, r.End, len(replicas))
+	for _, replica := range replicas {
+		b = fastlane.AppendReplica(b, uint64(replica.ID), uint64(replica.Node), replica.Addr)
+	}
+	return b
+}
+
+// giveAnswers sets aside the drafts with a route that has only just changed. They must wait for a
+// write to the log, and the others should not.
+func (l *Leader) giveAnswers(batch []draft) {
+	var late []draft
+	prompt := slices.DeleteFunc(batch, func(d draft) bool {
+		mustWait := !l.routes.IsKnownAllowed(d.newest)
+		if mustWait {
+			late = append(late, draft{d.Lookup, slices.Clone(d.answer), d.newest})
+		}
+		return mustWait
+	})
+	if len(late) > 0 {
+		go l.giveWhenAllowed(late)
+	}
+	if len(prompt) > 0 {
+		l.giveWhenAllowed(prompt)
+	}
+}
+
+func (l *Leader) giveWhenAllowed(batch []draft) {
+	var newest rangemap.Stamp
+	for _, d := range batch {
+		newest = max(newest, d.newest)
+	}
+	if l.awaitMayGiveOut(l.ctx, newest) != nil {
+		declineLookups(batch)
+		return
+	}
+	for _, d := range batch {
+		d.Answer(d.answer)
+	}
+}
+
+// declineLookups makes the callers ask again by a call, which can be forwarded.
+func declineLookups(batch []draft) {
+	for _, d := range batch {
+		d.Answer(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered))
+	}
+}

@@ -1,0 +1,127 @@
+package placement_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// frame is a placement.Lookup. Its answer has each key's range and version, or "none".
+type frame struct {
+	keys     []byte
+	answered chan string
+}
+
+func (f frame) Keys() []byte { return f.keys }
+
+func (f frame) Answer(answer []byte) {
+	routes := []string{}
+	for in := (fastlane.RouteReader{Rest: answer[2:]}); len(in.Rest) > 0; {
+		id := in.Number()
+		if id == fastlane.NoRoute {
+			routes = append(routes, "none")
+			continue
+		}
+		routes = append(routes, fmt.Sprintf("%d/%d", id, in.Number()))
+		in.Number()
+		in.Bytes()
+		in.Bytes()
+		for range in.Number() {
+			in.Number()
+			in.Number()
+			in.Bytes()
+		}
+	}
+	f.answered <- fmt.Sprint(routes)
+}
+
+func (m *member) lookUp(keys ...string) <-chan string {
+	f := frame{answered: make(chan string, 1)}
+	for _, key := range keys {
+		f.keys = fastlane.AppendKey(f.keys, []byte(key))
+	}
+	m.service.LookUp(f)
+	return f.answered
+}
+
+func TestAFrameGetsOnlyWhatAMajorityHasAndOnlyFromTheLeader(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	a.tell(three()...)
+	want(t, "routes", <-a.lookUp("q", "", "h"), "[300/3 100/3 200/3]")
+	want(t, "a follower's routes", <-g.members[1].lookUp("h"), "[]")
+	a.deafen()
+	_, err := a.send(report(200, "g", "k", 4, 1), report(400, "g", "p", 2, 1)).Recv()
+	labtest.Must(t, err)
+	held := a.lookUp("a", "h", "l")
+	want(t, "a route that a majority has", <-a.lookUp("a"), "[100/3]")
+	g.clock.sleep(500 * time.Millisecond)
+	want(t, "answers with a route that only the leader has", len(held), 0)
+	a.deaf.Store(false)
+	want(t, "routes after the split", <-held, "[100/3 200/4 none]")
+	g.members[1].lead()
+	want(t, "a deposed leader's routes", <-a.lookUp("a"), "[]")
+}
+
+// Only a and b have the split. Then b loses its disk, and a dies.
+func TestAFrameGetsNoRouteThatMayHaveGoneBack(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	b := g.members[1]
+	c := g.members[2]
+	c.leadThenFallBehind()
+	a.lead()
+	a.tell(report(200, "g", "k", 4, 1))
+	a.stop()
+	b.stop()
+	b.disk = vfs.NewCrashableMem()
+	b.start()
+	c.deaf.Store(false)
+	c.lead()
+	c.leader()
+	want(t, "a stale route", <-c.lookUp("h"), "[none]")
+}
+
+func TestLookupsDoNotWaitForTheDashboard(t *testing.T) {
+	a := newGroup(t).members[0]
+	a.tell(three()...)
+	look := func(*rangemap.Map, *planner.Planner, time.Duration) error {
+		select {
+		case <-a.lookUp(slices.Repeat([]string{"h"}, fastlane.MaxLookupKeys)...):
+			return nil
+		case <-time.After(time.Minute):
+			return errors.New("a lookup waits for the map lock")
+		}
+	}
+	labtest.Must(t, a.leader().Inspect(a.ctx, look))
+}
+
+func TestMutantsOfTheFramesLookupsAreCaught(t *testing.T) {
+	for _, m := range []struct{ old, new, says string }{
+		{"max(d.newest, r.Stamp)", "0", "that only the leader has"},
+		{"(!upToDate && !r.Fresh)", "false", "a stale route"},
+		{"l.awaitMayGiveOut(", "l.routes.AwaitAllowed(", "a deposed leader's routes"},
+	} {
+		t.Run(m.says, func(t *testing.T) {
+			edit := mutant.Edit{File: "internal/placement/lookups.go", Old: m.old, New: m.new}
+			mutant.Caught(t, "./internal/placement", "TestAFrameGets", m.says, edit)
+		})
+	}
+}

@@ -1,0 +1,130 @@
+package frontend
+
+// This file passes a session's Lookup frames through the work gate, and on to placement. A lookup
+// has no goroutine, since thousands of those would stand between Raft and the processors.
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/workgate"
+)
+
+const (
+	// These estimate a member's processor time under TLS (journal/work-gate.md).
+	lookupCost    = 18 * time.Microsecond
+	lookupKeyCost = 2 * time.Microsecond
+	// A caller is told of a wait from noticeableWait on, which is well before it would hedge.
+	noticeableWait = 4 * time.Millisecond
+)
+
+// TakeLookups lets the sessions that make calls send Lookups too. serve must not block, and must
+// see to it that each lookup is answered. Call it before Serve.
+func (fe *Frontend) TakeLookups(gate *workgate.Gate, serve func(*Lookup)) {
+	fe.lookups = &lookupService{gate, serve}
+}
+
+type lookupService struct {
+	gate  *workgate.Gate
+	serve func(*Lookup)
+}
+
+// lookups are the open lookups of one session.
+type lookups struct {
+	*lookupService
+	session *fastlane.Session
+	owner   trust.Owner
+	// Only the session's reader uses these, which are from the last notice of a backlog.
+	toldWait time.Duration
+	toldAt   time.Time
+
+	mu   sync.Mutex
+	open [fastlane.MaxOpenLookups]*Lookup
+}
+
+// Lookup is one frame's request for routes.
+type Lookup struct {
+	of      *lookups
+	serial  uint64
+	keys    []byte
+	hasLeft atomic.Bool
+}
+
+// take acts on a Lookup frame.
+func (s *lookups) take(f fastlane.Frame) {
+	l := &Lookup{of: s, serial: f.Serial, keys: slices.Clone(f.Body)}
+	if hasRoom := s.replace(nil, l); !hasRoom {
+		l.Answer(fastlane.BeginLookupAnswer(nil, fastlane.LookupAnswered))
+		return
+	}
+	work := workgate.Work{Class: workgate.Lookups, Owner: s.owner, Cost: lookupCost}
+	for range fastlane.Keys(l.keys) {
+		work.Cost += lookupKeyCost
+	}
+	wait, err := s.gate.Submit(work, l)
+	if err != nil {
+		l.refuse(err)
+	} else if wait >= noticeableWait {
+		s.tellOfBacklog(wait)
+	}
+}
+
+// tellOfBacklog keeps the caller from hedging, which would bring the same lookup back at several
+// times the cost. A notice is repeated only if it is outdated.
+func (s *lookups) tellOfBacklog(wait time.Duration) {
+	if wait > 2*s.toldWait || time.Since(s.toldAt) > fastlane.BacklogNoticeTime/2 {
+		s.toldWait = wait
+		s.toldAt = time.Now()
+		s.session.SendBacklog(wait)
+	}
+}
+
+func (s *lookups) replace(old, next *Lookup) (hasFound bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.Index(s.open[:], old)
+	if i >= 0 {
+		s.open[i] = next
+	}
+	return i >= 0
+}
+
+// cancel marks the lookups whose serials match as left by their caller.
+func (s *lookups) cancel(matches func(serial uint64) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.open {
+		if l != nil && matches(l.serial) {
+			l.hasLeft.Store(true)
+		}
+	}
+}
+
+// Keys is the frame's body.
+func (l *Lookup) Keys() []byte { return l.keys }
+
+// HasLeft implements workgate.Job.
+func (l *Lookup) HasLeft() bool { return l.hasLeft.Load() }
+
+// Start implements workgate.Job.
+func (l *Lookup) Start() {
+	if l.HasLeft() {
+		l.of.replace(l, nil)
+	} else {
+		l.of.serve(l)
+	}
+}
+
+// Answer takes what began with fastlane.BeginLookupAnswer. It never blocks, and keeps none of it.
+func (l *Lookup) Answer(answer []byte) {
+	l.of.replace(l, nil)
+	l.of.session.Send(fastlane.Frame{Kind: fastlane.Result, Serial: l.serial, Body: answer})
+}
+
+func (l *Lookup) refuse(why error) {
+	l.Answer(append(fastlane.BeginLookupAnswer(nil, fastlane.LookupRefused), why.Error()...))
+}

@@ -1,0 +1,25 @@
+// Package workgate keeps placement's work from taking the processors from timestamps and Raft.
+//
+// # The problem
+//
+// Go's scheduler has no priorities. If 2,500 callers each have a lookup ready, a step of Raft waits
+// behind all of them, and the followers replace a leader that is late by 20 ms. A limit on the
+// handlers that run at once does not help. Most of a lookup's time goes to TLS, HTTP/2 and system
+// calls, which are outside the handler, and most of the handler's time is a wait for the quorum.
+//
+// # The rule
+//
+// All work names its estimated processor time, and starts only as fast as a token bucket of such
+// time allows. The rest is parked, and its callers send nothing more meanwhile. The bucket holds
+// little, and is refilled by an ordinary goroutine. So if the estimates are too low, or the machine
+// is busy, that goroutine runs late, and less work starts.
+//
+// Parked work is ordered by self-clocked fair queueing. Classes share the budget by weight, and the
+// identities within a class equally. Strict priorities would let one stolen certificate of a
+// storage node stop all lookups.
+//
+// Work whose caller has left is dropped when its turn comes, at no cost. Work that would make a
+// queue too long is refused at once.
+//
+// journal/work-gate.md has the measurements.
+package workgate

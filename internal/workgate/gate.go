@@ -1,0 +1,226 @@
+package workgate
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/trust"
+)
+
+// Class is a kind of work.
+type Class int
+
+// The classes go from the most urgent to the least.
+const (
+	// Heartbeats are the calls by which storage nodes keep their leases.
+	Heartbeats Class = iota
+	Reports
+	Lookups
+	Dashboard
+	classCount
+)
+
+// weights says how classes that all have work waiting share the budget.
+var weights = [classCount]int{Heartbeats: 64, Reports: 8, Lookups: 4, Dashboard: 1}
+
+func (c Class) String() string {
+	return [...]string{"heartbeats", "reports", "lookups", "dashboard"}[c]
+}
+
+const (
+	// RetryAfter is how long a caller that was refused should stay away.
+	RetryAfter = time.Second
+	// One identity's waiting work in one class may take maxOwnBacklog of the budget. Once all of a
+	// class's takes maxClassBacklog, only identities that have none may add to it. A caller thus
+	// waits for less than the 3 s or 4 s after which clients give up.
+	maxOwnBacklog   = time.Second
+	maxClassBacklog = 2 * time.Second
+	// maxCost bounds the time for which one piece of work can shut out all others.
+	maxCost = 2 * time.Millisecond
+	// The bucket is refilled every refillEvery, and holds the budget of burstTime. An idle Go
+	// process rounds a sleep up to a millisecond, which must fit in.
+	refillEvery = 200 * time.Microsecond
+	burstTime   = 1500 * time.Microsecond
+)
+
+// Work describes what a caller wants done.
+type Work struct {
+	Class Class
+	Owner trust.Owner
+	// Cost estimates all its processor time, from reading the request to writing the answer.
+	Cost time.Duration
+}
+
+// Job is work that needs no goroutine while it waits. Its methods must not block or call the gate.
+type Job interface {
+	// HasLeft says that nobody waits for the job any more.
+	HasLeft() bool
+	// Start is called exactly once, even if the caller has left, so that the job can end.
+	Start()
+}
+
+// BusyError refuses work whose queue is full. Nothing of it has been done.
+type BusyError struct{ Class Class }
+
+func (e BusyError) Error() string {
+	return fmt.Sprintf("the server is busy, and its queue for %s is full: try again in %v",
+		e.Class, RetryAfter)
+}
+
+// Gate is one process's budget. It is safe for concurrent use. A nil Gate lets all work start.
+type Gate struct {
+	// cores is the budget, in seconds of processor time for each second.
+	cores float64
+
+	mu sync.Mutex
+	// tokens is negative after work that cost more than was left.
+	tokens     time.Duration
+	refilledAt time.Time
+	queue      queue
+	isDraining bool
+	// lastWait is for how long each class's latest work had waited when it started.
+	lastWait [classCount]time.Duration
+	counts   [classCount]Counts
+}
+
+// Counts says what has become of one class's work since the process started.
+type Counts struct{ Started, Refused, Abandoned uint64 }
+
+// processors is read before any frontend adds some for its loops.
+var processors = runtime.GOMAXPROCS(0)
+
+// ForProcess returns a gate that leaves half of the processors to other work.
+func ForProcess() *Gate { return New(float64(processors) / 2) }
+
+// New returns a gate whose work may keep so many cores busy.
+func New(cores float64) *Gate { return &Gate{cores: cores} }
+
+// Submit starts a job now or later, unless it returns a BusyError. It estimates the wait.
+func (g *Gate) Submit(work Work, job Job) (wait time.Duration, err error) {
+	mayStart := true
+	if g != nil {
+		work.Cost = min(work.Cost, maxCost)
+		mayStart, wait, err = g.payOrPark(work, job)
+	}
+	if mayStart {
+		job.Start()
+	}
+	return wait, err
+}
+
+func (g *Gate) payOrPark(work Work, job Job) (isPaid bool, wait time.Duration, _ error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if !g.isDraining {
+		g.refill(now)
+		if g.tokens > 0 {
+			g.pay(work, 0)
+			return true, 0, nil
+		}
+	}
+	own, all := g.queue.backlog(work)
+	if own > g.budgetOf(maxOwnBacklog) || (own > 0 && all > g.budgetOf(maxClassBacklog)) {
+		g.counts[work.Class].Refused++
+		return false, 0, BusyError{work.Class}
+	}
+	g.queue.add(parked{Work: work, job: job, since: now})
+	if !g.isDraining {
+		g.isDraining = true
+		go g.drain()
+	}
+	return false, max(time.Duration(float64(own)/g.cores), g.lastWait[work.Class]), nil
+}
+
+func (g *Gate) budgetOf(span time.Duration) time.Duration {
+	return time.Duration(float64(span) * g.cores)
+}
+
+// refill needs g.mu to be held, and so does pay.
+func (g *Gate) refill(now time.Time) {
+	earned := g.budgetOf(min(now.Sub(g.refilledAt), time.Hour))
+	g.tokens = min(g.tokens+earned, g.budgetOf(burstTime))
+	g.refilledAt = now
+}
+
+func (g *Gate) pay(work Work, waited time.Duration) {
+	g.tokens -= work.Cost
+	g.lastWait[work.Class] = waited
+	g.counts[work.Class].Started++
+}
+
+// drain runs for as long as any work is parked.
+func (g *Gate) drain() {
+	var due []Job
+	for hasMore := true; hasMore; {
+		time.Sleep(refillEvery)
+		due, hasMore = g.takeDue(due[:0])
+		for _, job := range due {
+			job.Start()
+		}
+	}
+}
+
+func (g *Gate) takeDue(due []Job) (_ []Job, hasMore bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	g.refill(now)
+	for g.tokens > 0 && !g.queue.isEmpty() {
+		next := g.queue.take()
+		due = append(due, next.job)
+		if next.job.HasLeft() {
+			g.counts[next.Class].Abandoned++
+		} else {
+			g.pay(next.Work, now.Sub(next.since))
+		}
+	}
+	g.isDraining = !g.queue.isEmpty()
+	return due, g.isDraining
+}
+
+// Admit returns nil once the calling goroutine may do its work. Otherwise it returns a BusyError at
+// once, or the context's error.
+func (g *Gate) Admit(ctx context.Context, work Work) error {
+	caller := &waitingCaller{ctx, make(chan struct{})}
+	if _, err := g.Submit(work, caller); err != nil {
+		return err
+	}
+	select {
+	case <-caller.started:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// Await is Admit for a message on a stream, which is never refused. Its sender is held back by the
+// stream's flow control instead.
+func (g *Gate) Await(ctx context.Context, work Work) error {
+	for g.Admit(ctx, work) != nil {
+		select {
+		case <-time.After(RetryAfter):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+type waitingCaller struct {
+	ctx     context.Context
+	started chan struct{}
+}
+
+func (w *waitingCaller) HasLeft() bool { return w.ctx.Err() != nil }
+
+func (w *waitingCaller) Start() { close(w.started) }
+
+// Counts is indexed by Class.
+func (g *Gate) Counts() [classCount]Counts {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.counts
+}
