@@ -21,10 +21,9 @@ const memberHint = "meridian-member"
 // errCallerLeft wraps io.EOF, so that it is not logged.
 var errCallerLeft = fmt.Errorf("the caller left before its turn: %w", io.EOF)
 
-// maxHandshakes is how many handshakes may compute at once. Go polls the network only every 10 ms
-// while all its processors are busy, which is enough to depose a leader, so most are left free.
-// There are at least two, because one may hang while it reads the certificate's files.
-func maxHandshakes() int { return max(runtime.GOMAXPROCS(0)/4, 2) }
+// maxHandshakes is how many handshakes may compute at once. One for each processor loses no
+// throughput. There are at least two, because one may hang while it reads the certificate's files.
+func maxHandshakes() int { return max(runtime.GOMAXPROCS(0), 2) }
 
 // handshakeConn makes a TLS handshake wait for a turn before it computes.
 //

@@ -18,8 +18,8 @@ var (
 	errQueueFull = errors.New("the queue of TLS handshakes is full: " + tooManyRemedy)
 )
 
-// placesPerTurn is how many new handshakes may wait for each turn. It is 4 s to 8 s of work.
-const placesPerTurn = 8192
+// placesPerTurn is how many new handshakes may wait for each turn. It is about two seconds of work.
+const placesPerTurn = 2048
 
 // turns decides which TLS handshakes may compute. It is safe for concurrent use.
 //
