@@ -229,12 +229,10 @@ func (r *Router) fetch(ctx context.Context, query routeQuery) (*Route, error) {
 	}
 }
 
-// mayBeQueued says that the leader's own word explains why a lookup has waited so long there. The
-// leader sends a new notice only once its backlog has doubled.
+// mayBeQueued says that a lookup waits in a frame to the leader, which may only be busy.
 func (r *Router) mayBeQueued(pending map[string]int, waited time.Duration) bool {
 	leader := r.lookupOrder.namedLeader()
-	backlog := r.batches.backlogAt(leader)
-	return pending[leader] > 0 && backlog > 0 && waited < 3*backlog+maxHedgeDelay
+	return pending[leader] > 0 && waited < r.batches.patienceWith(leader)
 }
 
 // hasWorked says that the cluster has answered before, which proves the TLS settings right. What

@@ -17,6 +17,11 @@ import (
 // maxBatchedKeyBytes leaves room in a frame for the key's length.
 const maxBatchedKeyBytes = fastlane.MaxCall - 2
 
+// framePatience is about as long as an election takes, before which no other way could answer
+// either. A hedge is forwarded, at many times a frame's cost, so those of a fleet would overload
+// members that are merely busy.
+const framePatience = 100 * time.Millisecond
+
 // lookupBatches is safe for concurrent use.
 type lookupBatches struct {
 	// sessionWith returns nil unless addr is a member whose session takes Lookups. It is nil itself
@@ -65,10 +70,11 @@ type lookupFrame struct {
 	cancel context.CancelFunc
 }
 
-// backlogAt is for how long the member at addr has said that lookups wait there.
-func (b *lookupBatches) backlogAt(addr string) time.Duration {
+// patienceWith is for how long a lookup in a frame to addr is not hedged. A member sends a new
+// notice only once its backlog has doubled.
+func (b *lookupBatches) patienceWith(addr string) time.Duration {
 	if session := b.session(addr); session != nil {
-		return session.Backlog()
+		return framePatience + 3*session.Backlog()
 	}
 	return 0
 }

@@ -10,9 +10,9 @@
 // # The rule
 //
 // All work names its estimated processor time, and starts only as fast as a token bucket of such
-// time allows. The rest is parked, and its callers send nothing more meanwhile. The bucket holds
-// little, and is refilled by an ordinary goroutine. So if the estimates are too low, or the machine
-// is busy, that goroutine runs late, and less work starts.
+// time allows. The rest is parked, and its callers send nothing more meanwhile. The rate falls
+// whenever an ordinary goroutine is found to run late, so the estimates need only be right in
+// relation to each other.
 //
 // Parked work is ordered by self-clocked fair queueing. Classes share the budget by weight, and the
 // identities within a class equally. Strict priorities would let one stolen certificate of a

@@ -3,7 +3,6 @@ package workgate
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -44,6 +43,8 @@ const (
 	// process rounds a sleep up to a millisecond, which must fit in.
 	refillEvery = 200 * time.Microsecond
 	burstTime   = 1500 * time.Microsecond
+	// minBurst lets a few calls that come together pass even under the least budget.
+	minBurst = maxCost
 )
 
 // Work describes what a caller wants done.
@@ -72,10 +73,11 @@ func (e BusyError) Error() string {
 
 // Gate is one process's budget. It is safe for concurrent use. A nil Gate lets all work start.
 type Gate struct {
-	// cores is the budget, in seconds of processor time for each second.
-	cores float64
-
 	mu sync.Mutex
+	// cores is the budget, in seconds of processor time for each second. hasParked says that it has
+	// run out since it was last adapted.
+	cores     float64
+	hasParked bool
 	// tokens is negative after work that cost more than was left.
 	tokens     time.Duration
 	refilledAt time.Time
@@ -88,12 +90,6 @@ type Gate struct {
 
 // Counts says what has become of one class's work since the process started.
 type Counts struct{ Started, Refused, Abandoned uint64 }
-
-// processors is read before any frontend adds some for its loops.
-var processors = runtime.GOMAXPROCS(0)
-
-// ForProcess returns a gate that leaves half of the processors to other work.
-func ForProcess() *Gate { return New(float64(processors) / 2) }
 
 // New returns a gate whose work may keep so many cores busy.
 func New(cores float64) *Gate { return &Gate{cores: cores} }
@@ -128,6 +124,7 @@ func (g *Gate) payOrPark(work Work, job Job) (isPaid bool, wait time.Duration, _
 		return false, 0, BusyError{work.Class}
 	}
 	g.queue.add(parked{Work: work, job: job, since: now})
+	g.hasParked = true
 	if !g.isDraining {
 		g.isDraining = true
 		go g.drain()
@@ -142,7 +139,7 @@ func (g *Gate) budgetOf(span time.Duration) time.Duration {
 // refill needs g.mu to be held, and so does pay.
 func (g *Gate) refill(now time.Time) {
 	earned := g.budgetOf(min(now.Sub(g.refilledAt), time.Hour))
-	g.tokens = min(g.tokens+earned, g.budgetOf(burstTime))
+	g.tokens = min(g.tokens+earned, max(g.budgetOf(burstTime), minBurst))
 	g.refilledAt = now
 }
 

@@ -125,3 +125,21 @@ func TestWorkWhoseCallerHasLeftCostsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestTheBudgetGrowsOnlyWhileItIsUsedUpAndTheProcessIsOnTime(t *testing.T) {
+	bounds := budgetBounds{least: 1, most: 6}
+	g := New(bounds.least)
+	expect := func(what string, samples int, isUsedUp bool, lateBy time.Duration, want float64) {
+		for range samples {
+			g.hasParked = isUsedUp
+			g.adapt(bounds, lateBy)
+		}
+		if g.cores != want {
+			t.Errorf("after %s, the budget is %v cores", what, g.cores)
+		}
+	}
+	expect("a storm on an idle machine", growthSamples, true, 0, bounds.most)
+	expect("a few late samples", 3, true, 10*time.Millisecond, bounds.least)
+	expect("the load has gone", growthSamples, true, 0, bounds.most)
+	expect("the storm", 4*growthSamples, false, 0, bounds.least)
+}

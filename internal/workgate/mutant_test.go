@@ -9,6 +9,8 @@ import (
 func TestMutantsOfTheGateAreCaught(t *testing.T) {
 	for name, m := range map[string]struct{ run, file, old, new, says string }{
 		"no budget": {"TestTheBudget", "gate.go", "g.tokens -= work.Cost", "", "the shares are"},
+		"a late process keeps its budget": {"TestTheBudgetGrows", "budget.go",
+			"case lateBy > tooLate:", "case false:", "after a few late samples"},
 		"no weights": {"TestTheBudget", "queue.go",
 			"weights[work.Class])", "weights[0])", "the shares are"},
 		"identities multiply a class's share": {"TestTheBudget", "queue.go",

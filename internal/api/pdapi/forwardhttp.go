@@ -33,7 +33,11 @@ func (f *Forwarder) Routes(local func(http.ResponseWriter, *http.Request) bool) 
 		if r.Method == http.MethodHead {
 			return // The caller only asks which cluster this is.
 		}
-		if isAdmitted := f.Gate.AdmitRequest(w, r, workgate.Lookups, callCost); !isAdmitted {
+		cost := callCost
+		if local == nil || !f.group.Leads() {
+			cost *= 2 // It is also a call to the leader.
+		}
+		if isAdmitted := f.Gate.AdmitRequest(w, r, workgate.Lookups, cost); !isAdmitted {
 			return
 		}
 		if local != nil && local(w, r) {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc"
@@ -14,14 +15,15 @@ import (
 	"github.com/ledgerline/meridian/internal/workgate"
 )
 
-// The gate's budget is so small that the first work uses up that of half an hour.
+// The gate's budget is so small that the first work uses up that of many minutes.
 func TestAFullGateRefusesLookupsAndHoldsUpNoSearchForTheLeader(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	gate := workgate.New(1e-6)
-	_ = gate.Admit(t.Context(), workgate.Work{Cost: workgate.RetryAfter})
+	_ = gate.Admit(t.Context(), workgate.Work{Cost: time.Millisecond})
+	_ = gate.Admit(t.Context(), workgate.Work{Cost: time.Second})
 	server := grpc.NewServer(Gated(gate)...)
 	pdpb.RegisterPDServer(server, new(pdpb.UnimplementedPDServer))
 	go server.Serve(listener)

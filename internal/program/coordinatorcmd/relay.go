@@ -83,7 +83,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 
 	dialer := port.Dialer{Machine: m, Identity: id, Expect: []trust.Role{trust.Member}}
 	group := pdapi.GroupOfRelay(d, c.Addr)
-	gate := workgate.ForProcess()
+	gate := workgate.ForProcess(ctx)
 	forwarder := pdapi.NewForwarder(dialer, group)
 	defer forwarder.Close()
 	forwarder.Gate = gate

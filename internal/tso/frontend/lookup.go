@@ -19,7 +19,7 @@ const (
 	lookupCost    = 18 * time.Microsecond
 	lookupKeyCost = 2 * time.Microsecond
 	// A caller is told of a wait from noticeableWait on, which is well before it would hedge.
-	noticeableWait = 4 * time.Millisecond
+	noticeableWait = 25 * time.Millisecond
 )
 
 // TakeLookups lets the sessions that make calls send Lookups too. serve must not block, and must

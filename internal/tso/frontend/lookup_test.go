@@ -13,7 +13,9 @@ func TestASessionsLookupsAreBoundedAndDroppedWhenCancelled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newHeldCalls(t, new(tenant))
 		served := make(chan *Lookup, 100)
-		service := &lookupService{workgate.New(0.001), func(l *Lookup) { served <- l }}
+		gate := workgate.New(0.01)
+		_ = gate.Admit(t.Context(), workgate.Work{Cost: time.Second})
+		service := &lookupService{gate, func(l *Lookup) { served <- l }}
 		open := &lookups{lookupService: service, session: c.session.Session}
 		c.session.lookups = open
 		send := func(first uint64) {

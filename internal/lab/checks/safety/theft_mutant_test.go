@@ -75,7 +75,7 @@ func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
 			"client/fastlane/admission.go", "	if isOpen {", "if isOpen || true {",
 			"believed before it has been admitted"},
 		{"a revoked member's session gives routes", client, "TestNoRouteComesOver",
-			"client/sharing.go", "err != nil || o.guard == nil", "true", "answer is taken"},
+			"client/sharing.go", "o.guard == nil", "true", "answer is taken"},
 		{"a relay names the members", client, "TestARouterTakesItsMembers", "client/sharing.go",
 			"from.MustProve || ", "", "it asks .thief"},
 		{"a member without a session is never polled", revoked, "TestAPollMakesItsOwn",
