@@ -14,15 +14,12 @@ import (
 // scheduler need not be told of them. And when no other answer is expected, the reader goes back to
 // sleep without a second recvfrom to find the socket empty.
 type socket struct {
-	*net.UDPConn
-	raw syscall.RawConn
+	// mu keeps fd from being closed, and so from naming another file, during a system call.
+	mu sync.Mutex
+	fd uintptr
 
-	// mu guards pending and to, which are the arguments of sendPending. That closure is made once,
-	// so that sending allocates nothing.
-	mu          sync.Mutex
-	pending     []byte
-	to          syscall.RawSockaddrInet6
-	sendPending func(fd uintptr)
+	conn *net.UDPConn
+	raw  syscall.RawConn
 }
 
 func newSocket(conn *net.UDPConn) (*socket, error) {
@@ -30,33 +27,32 @@ func newSocket(conn *net.UDPConn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{UDPConn: conn, raw: raw}
-	s.sendPending = func(fd uintptr) {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_SENDTO, fd,
-			uintptr(unsafe.Pointer(&s.pending[0])), uintptr(len(s.pending)), 0,
-			uintptr(unsafe.Pointer(&s.to)), syscall.SizeofSockaddrInet6)
-	}
-	// Set the "don't fragment" bit. Linux gives each datagram that may be fragmented an IP ID from
-	// a shared counter, and cores contend for that.
-	return s, raw.Control(func(fd uintptr) {
-		_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_MTU_DISCOVER,
-			syscall.IP_PMTUDISC_DO)
-	})
+	s := &socket{conn: conn, raw: raw}
+	return s, raw.Control(s.adopt)
+}
+
+// adopt also sets the "don't fragment" bit. Linux gives each datagram that may be fragmented an IP
+// ID from a shared counter, and cores contend for that.
+func (s *socket) adopt(fd uintptr) {
+	s.fd = fd
+	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, syscall.IP_MTU_DISCOVER,
+		syscall.IP_PMTUDISC_DO)
 }
 
 // send may lose the datagram, as the network may.
 func (s *socket) send(datagram []byte, to netip.AddrPort) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pending = datagram
-	s.to = syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Addr: to.Addr().As16()}
+	addr := syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Addr: to.Addr().As16()}
 	if to.Addr().Is4() {
 		// An IPv4 address is smaller, and has its port at the same offset.
-		to4 := (*syscall.RawSockaddrInet4)(unsafe.Pointer(&s.to))
-		*to4 = syscall.RawSockaddrInet4{Family: syscall.AF_INET, Addr: to.Addr().As4()}
+		addr4 := (*syscall.RawSockaddrInet4)(unsafe.Pointer(&addr))
+		*addr4 = syscall.RawSockaddrInet4{Family: syscall.AF_INET, Addr: to.Addr().As4()}
 	}
-	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&s.to.Port))[:], to.Port())
-	_ = s.raw.Control(s.sendPending)
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&addr.Port))[:], to.Port())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_SENDTO, s.fd,
+		uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)), 0,
+		uintptr(unsafe.Pointer(&addr)), syscall.SizeofSockaddrInet6)
 }
 
 // receive reads datagrams into buffer, and calls take for each, until the socket is closed. take
@@ -71,4 +67,24 @@ func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
 			}
 		}
 	})
+}
+
+// tryReceive reads a datagram if one has arrived. It may be called while receive runs.
+func (s *socket) tryReceive(buffer []byte) (n int, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, s.fd,
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	return int(size), errno == 0
+}
+
+// noDescriptor is -1, with which every system call fails.
+const noDescriptor = ^uintptr(0)
+
+// Close waits for receive to return.
+func (s *socket) Close() {
+	s.mu.Lock()
+	s.fd = noDescriptor
+	s.mu.Unlock()
+	s.conn.Close()
 }

@@ -28,3 +28,6 @@ func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
 		take(n)
 	}
 }
+
+// tryReceive finds nothing, since package net cannot read without waiting.
+func (s *socket) tryReceive([]byte) (n int, ok bool) { return 0, false }

@@ -211,6 +211,9 @@ type Outcome struct {
 // Awaits says whether an answer to a batch would serve any request.
 func (g *Gateway[T]) Awaits(serial uint64) bool { return g.queue.IsOpen(serial) }
 
+// AnswerDueAt is the earliest that an awaited answer can arrive. It returns false if there is none.
+func (g *Gateway[T]) AnswerDueAt() (time.Duration, bool) { return g.queue.AnswerDueAt() }
+
 // Answer takes an answer, and calls give for each of its requests that still waits. The owner must
 // check Outcome.WentBack before it lets anyone use those timestamps.
 func (g *Gateway[T]) Answer(
