@@ -26,7 +26,6 @@ type links struct {
 	life   context.Context
 	caller *fastlane.Caller
 	socket *socket
-	hold   *hold
 
 	// frontends are those that package gateway wants a session with. The Session field of each
 	// holds its *fastlane.Link.
@@ -98,7 +97,7 @@ func (l *links) Ask(to *gateway.Frontend, b batch.Batch) {
 		session.Send(f) // This comes first, because Seal encrypts the body in place.
 	}
 	if datagram {
-		l.hold.socketFor(l.socket).send(session.Seal(&l.packet, f), session.To)
+		l.socket.send(session.Seal(&l.packet, f), session.To)
 	}
 }
 
@@ -163,7 +162,6 @@ func (c *Client) start() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.links = links{life: c.life, caller: &c.caller, socket: c.socket, keys: &c.keys}
-	c.links.hold = &c.hold
 	c.links.verifier = newVerifier()
 	c.links.conns = map[string]watchedConn{}
 	if c.tls != nil {

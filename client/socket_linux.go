@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 )
 
@@ -18,7 +17,7 @@ type socket struct {
 	// mu keeps fd from being closed, and so from naming another file, during a system call.
 	mu sync.Mutex
 	fd uintptr
-	// These are nil in the result of unpolledTwin.
+
 	conn *net.UDPConn
 	raw  syscall.RawConn
 }
@@ -82,52 +81,10 @@ func (s *socket) tryReceive(buffer []byte) (n int, ok bool) {
 // noDescriptor is -1, with which every system call fails.
 const noDescriptor = ^uintptr(0)
 
-// Close waits for receive to return. It must not be called during awaitDatagram.
+// Close waits for receive to return.
 func (s *socket) Close() {
 	s.mu.Lock()
-	fd := s.fd
 	s.fd = noDescriptor
 	s.mu.Unlock()
-	if s.conn != nil {
-		s.conn.Close()
-	} else {
-		syscall.Close(int(fd))
-	}
-}
-
-// unpolledTwin opens another socket of the same family, of which Go's network poller knows nothing.
-// Its datagrams therefore wake no thread but the one in awaitDatagram.
-func (s *socket) unpolledTwin() (*socket, error) {
-	family := syscall.AF_INET6
-	if s.conn.LocalAddr().(*net.UDPAddr).IP.To4() != nil {
-		family = syscall.AF_INET
-	}
-	const kind = syscall.SOCK_DGRAM | syscall.SOCK_NONBLOCK | syscall.SOCK_CLOEXEC
-	fd, err := syscall.Socket(family, kind, 0)
-	if err != nil {
-		return nil, err
-	}
-	_ = syscall.SetsockoptInt(fd, syscall.IPPROTO_IPV6, syscall.IPV6_V6ONLY, 0)
-	twin := new(socket)
-	twin.adopt(uintptr(fd))
-	return twin, nil
-}
-
-// awaitDatagram waits in ppoll until a datagram or a signal has come, or the limit has passed. With
-// keepsProcessor, Go's scheduler is not told. It preempts a goroutine by a signal, so the wait
-// cannot hold up a garbage collection.
-func (s *socket) awaitDatagram(limit time.Duration, keepsProcessor bool) {
-	const pollIn = 1
-	wanted := struct {
-		fd              int32
-		events, revents int16
-	}{fd: int32(s.fd), events: pollIn}
-	timeout := syscall.NsecToTimespec(int64(limit))
-	if keepsProcessor {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_PPOLL,
-			uintptr(unsafe.Pointer(&wanted)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-	} else {
-		_, _, _ = syscall.Syscall6(syscall.SYS_PPOLL,
-			uintptr(unsafe.Pointer(&wanted)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-	}
+	s.conn.Close()
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"time"
 )
 
 // socket is the portable form of the one in socket_linux.go.
@@ -32,7 +31,3 @@ func (s *socket) receive(buffer []byte, take func(n int) (more bool)) {
 
 // tryReceive finds nothing, since package net cannot read without waiting.
 func (s *socket) tryReceive([]byte) (n int, ok bool) { return 0, false }
-
-func (s *socket) unpolledTwin() (*socket, error) { return nil, errors.ErrUnsupported }
-
-func (s *socket) awaitDatagram(time.Duration, bool) {}

@@ -214,9 +214,6 @@ func (g *Gateway[T]) Awaits(serial uint64) bool { return g.queue.IsOpen(serial) 
 // AnswerDueAt is the earliest that an awaited answer can arrive. It returns false if there is none.
 func (g *Gateway[T]) AnswerDueAt() (time.Duration, bool) { return g.queue.AnswerDueAt() }
 
-// LeastWait is the shortest that a new request could wait. It returns false if others are waiting.
-func (g *Gateway[T]) LeastWait() (time.Duration, bool) { return g.queue.LeastWait() }
-
 // Answer takes an answer, and calls give for each of its requests that still waits. The owner must
 // check Outcome.WentBack before it lets anyone use those timestamps.
 func (g *Gateway[T]) Answer(
