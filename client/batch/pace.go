@@ -36,7 +36,7 @@ func (q *Queue[T]) sendAt() (time.Duration, bool) {
 		return last + q.interval, true
 	}
 	if q.isFull(q.unsent, q.tail) {
-		return last, q.retries == 0 && inFlight < len(q.batches)/2
+		return last, !q.isProbing && inFlight < len(q.batches)/2
 	}
 	limit := q.inFlightLimit()
 	gap := max(q.interval, q.roundTrip/time.Duration(limit))

@@ -17,7 +17,7 @@ import (
 // (journal/fast-lane.md, journal/pacing.md).
 var policy = batch.Policy{
 	Capacity: 1 << 16, InFlight: 2, Stride: 2 * time.Millisecond, FineStride: time.Millisecond,
-	MinRetry: time.Millisecond, MaxRetry: batch.MaxRetryGap, Backoff: 32,
+	MinRetry: time.Millisecond, MaxRetry: batch.MaxRetryGap, Backoff: 32, Window: 64,
 }
 
 // requester is where an answer goes: to a Waiter in this process, or to a gateway's session.

@@ -24,6 +24,7 @@ var frontendPolicy = batch.Policy{
 	MinRetry:   time.Millisecond,
 	MaxRetry:   250 * time.Millisecond,
 	Backoff:    32,
+	Window:     64,
 }
 
 const (
