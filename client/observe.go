@@ -21,7 +21,7 @@ type Observation struct {
 }
 
 // WithObserver has a function called after each answer, for the gateway's own metrics. Like a
-// Receiver, it runs on the client's goroutines, perhaps on several at once, and must not block.
+// Receiver, it runs wherever an answer is read, perhaps on several goroutines, and must not block.
 //
 // It is off because only the caller has somewhere to put the figures, and its cost was not
 // measured. Turn it on in production, to hear of a relay that lies. See journal/relay-proofs.md.

@@ -247,4 +247,28 @@ func TestFullBatchesDoNotWaitForAnswersUnlessTheyAreRetries(t *testing.T) {
 	if first != 32 || again != 1 {
 		t.Errorf("%d batches were sent at first, and %d when they were late", first, again)
 	}
+	q.Restart()
+	if restarted := drain(time.Second); restarted != 32 {
+		t.Errorf("%d batches were sent on news of a leader", restarted)
+	}
+}
+
+func TestALateBatchOnALongPathIsRetriedAtTheUsualRate(t *testing.T) {
+	const ms = time.Millisecond
+	q := New[int](Policy{
+		Capacity: 64, InFlight: 2, Stride: 2 * ms, MinRetry: ms, MaxRetry: 250 * ms, Backoff: 32,
+	})
+	for i := range time.Duration(100) {
+		exchange(t, q, i*100*ms, 64*ms)
+	}
+	const began = time.Minute
+	q.Add(began, 1, 0)
+	var sent []time.Duration
+	for now := began; now < began+10*time.Second; now, _ = q.WakeAt() {
+		q.Next(now)
+		sent = append(sent, (now - began).Round(ms))
+	}
+	if sent[1] != 76*ms || sent[2] != 84*ms || len(sent) > 160 {
+		t.Errorf("%d batches left in 10 s, the first after %v", len(sent), sent[:3])
+	}
 }

@@ -1,0 +1,120 @@
+package client_test
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/client/fastlane"
+)
+
+// datagramFrontend is a scripted frontend that answers nothing over TCP.
+type datagramFrontend struct {
+	// toDrop is how many of the next Asks are lost.
+	toDrop atomic.Int32
+	// answered gets a value after each answer has been sent.
+	answered chan struct{}
+}
+
+// dialDatagramFrontend returns a client whose session is known to use datagrams.
+func dialDatagramFrontend(
+	t *testing.T, options ...client.Option,
+) (*client.Client, *datagramFrontend) {
+	var socket net.PacketConn
+	for socket == nil { // The port may be taken for UDP.
+		listener := startScriptedFrontend(func(*fastlane.Session, fastlane.Frame) {})
+		t.Cleanup(func() { listener.Close() })
+		socket, _ = net.ListenPacket("udp", listener.Addr().String())
+	}
+	t.Cleanup(func() { socket.Close() })
+	frontend := &datagramFrontend{answered: make(chan struct{}, 1000)}
+	go frontend.serve(socket)
+	c, err := client.Dial(t.Context(), []string{socket.LocalAddr().String()}, options...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	for !c.UsesDatagrams() {
+		time.Sleep(time.Millisecond)
+	}
+	return c, frontend
+}
+
+func (d *datagramFrontend) serve(socket net.PacketConn) {
+	var session fastlane.Session
+	var in, out fastlane.Packet
+	var issued uint64
+	for {
+		n, from, err := socket.ReadFrom(in.Bytes[:])
+		if err != nil {
+			return
+		}
+		f, _ := fastlane.Parse(in.Bytes[:n])
+		if f.Kind == fastlane.Ping {
+			socket.WriteTo(session.Seal(&out, fastlane.Frame{Kind: fastlane.Pong}), from)
+		} else if d.toDrop.Add(-1) < 0 {
+			issued += uint64(binary.LittleEndian.Uint32(f.Body))
+			socket.WriteTo(session.Seal(&out, answerFrame(f.Serial, issued)), from)
+			d.answered <- struct{}{}
+		}
+	}
+}
+
+type receiverFunc func()
+
+func (r receiverFunc) Receive(uint64, client.Timestamp, error) { r() }
+
+// occupyReader keeps the client's reading goroutine from running, as a busy process does.
+func occupyReader(t *testing.T, c *client.Client) {
+	isOccupied := make(chan struct{})
+	c.Request(receiverFunc(func() {
+		close(isOccupied)
+		<-t.Context().Done()
+	}), 0)
+	<-isOccupied
+}
+
+func TestACallerReadsTheAnswerThatAnotherAwaits(t *testing.T) {
+	c, frontend := dialDatagramFrontend(t, client.NeverRetry())
+	occupyReader(t, c)
+	var isAnswered atomic.Bool
+	c.Request(receiverFunc(func() { isAnswered.Store(true) }), 0)
+	<-frontend.answered
+	<-frontend.answered
+	for began := time.Now(); !isAnswered.Load(); {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("the answer lies unread")
+		}
+		briefly, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		c.Timestamp(briefly)
+		cancel()
+	}
+}
+
+func mustGetTimestamp(t *testing.T, c *client.Client) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := c.Timestamp(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheTimerReadsAnAnswerThatIsOverdue(t *testing.T) {
+	c, _ := dialDatagramFrontend(t)
+	occupyReader(t, c)
+	mustGetTimestamp(t, c)
+}
+
+// The first retry of each call is timed by the alarm, and the later ones by the Go timer.
+func TestALoneCallersLostBatchesAreSentAgain(t *testing.T) {
+	c, frontend := dialDatagramFrontend(t)
+	for lost := range int32(4) {
+		frontend.toDrop.Store(lost)
+		mustGetTimestamp(t, c)
+	}
+}
