@@ -39,6 +39,10 @@ type choice struct {
 	misses    int
 	overtaker *Frontend
 	strikes   float64
+	// isSilent says that current has sent nothing since overtakenAt, when it was overtaken after
+	// several retries.
+	isSilent    bool
+	overtakenAt time.Duration
 	// missRate is a slow EWMA of the share of batches that were overtaken.
 	missRate float64
 	// failedOverFrom is set during a failover that may be undone. That frontend was current until
@@ -74,6 +78,7 @@ func (c *choice) moveTo(f *Frontend) {
 	c.current = f
 	c.misses = 0
 	c.strikes = 0
+	c.isSilent = false
 	c.overtaker = nil
 	c.failedOverFrom = nil
 	c.race = race{}

@@ -129,7 +129,8 @@ func (g *Gateway[T]) Tick(now time.Duration) (wakeAt time.Duration, mustWake boo
 	}
 }
 
-// ask sends a first attempt to the current frontend, and perhaps races another against it.
+// ask sends a first attempt to the current frontend, and perhaps races another against it. While
+// that frontend is silent, the hedge leaves at once.
 func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 	g.askedAt = now
 	g.triedConnection = false
@@ -144,6 +145,11 @@ func (g *Gateway[T]) ask(now time.Duration, b batch.Batch) {
 		return
 	}
 	g.send(now, g.choice.current, b)
+	if c := &g.choice; c.isSilent && isUp(c.overtaker) {
+		b.Retries = 1
+		g.sendRetry(now, c.overtaker, b)
+		return
+	}
 	rival := g.choice.startRace(now, b.Serial, g.hedger.tokens)
 	if rival != nil {
 		g.stats.Races++
@@ -168,12 +174,34 @@ func (g *Gateway[T]) retry(now time.Duration, b batch.Batch) {
 	} else {
 		standby = g.choice.standby(b.Retries)
 	}
-	if standby != nil {
-		g.stats.Retries++
-		g.extraSentAt = now
-		g.hedger.spend()
-		g.send(now, standby, b)
+	if standby == nil {
+		return
 	}
+	g.sendRetry(now, standby, b)
+	if !g.areMembersFar(now) {
+		return
+	}
+	// Whichever member comes to lead can answer a long round trip before the others.
+	for _, f := range g.choice.sessions.open {
+		isOther := f != standby && f != g.choice.current
+		if isOther && f.member && isUp(f) && g.hedger.tokens >= routineReserve/2 {
+			g.sendRetry(now, f, b)
+		}
+	}
+}
+
+// areMembersFar says whether quorum checks take long, and neither loss nor overload would explain a
+// late batch. A member has then probably failed.
+func (g *Gateway[T]) areMembersFar(now time.Duration) bool {
+	isExplained := now < g.hedger.pacedUntil || now < g.hedger.lossyUntil
+	return g.choice.waits.held.least() > farPath && !isExplained
+}
+
+func (g *Gateway[T]) sendRetry(now time.Duration, to *Frontend, b batch.Batch) {
+	g.stats.Retries++
+	g.extraSentAt = now
+	g.hedger.spend()
+	g.send(now, to, b)
 }
 
 func (g *Gateway[T]) send(now time.Duration, to *Frontend, b batch.Batch) {
@@ -257,7 +285,7 @@ func (g *Gateway[T]) learn(
 		// A hedge was needless if this answer came first after all. It also counts as needless if
 		// the frontend is saturated, because it then only moved load to another that probably is
 		// too.
-		g.hedger.measure(roundTrip, useful || answer.Interval > 0)
+		g.hedger.measure(roundTrip, c.waits.recent, useful || answer.Interval > 0)
 		if answer.Interval > 0 {
 			g.hedger.pacedUntil = now + pacedMemory
 		}
@@ -267,12 +295,22 @@ func (g *Gateway[T]) learn(
 	from.pauses.note(now, answer.Interval)
 	c.race.record(from, sent.serial, cost)
 	c.settleRace(now)
+	if from == c.current {
+		c.isSilent = false
+	}
+	isEarlyHedge := c.isSilent && sent.at >= c.overtakenAt
+	isHedge := sent.retry && (g.retries > 0 || isEarlyHedge)
 	switch {
 	case from == c.current && useful:
 		c.answeredInTime()
 	case from == c.failedOverFrom && sent.at <= c.failedOverAt:
-		c.failBack()
-	case from != c.current && useful && sent.retry && g.retries > 0:
+		// After a longer pause it has a backlog, and must not get all its gateways back at once.
+		if roundTrip < stalledAfter {
+			c.failBack()
+		}
+	case from != c.current && useful && (isHedge || g.retries > 1):
+		c.isSilent = g.retries > 1
+		c.overtakenAt = now
 		c.overtakenBy(now, from)
 	}
 }

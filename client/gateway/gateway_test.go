@@ -209,6 +209,29 @@ func TestAnElectionCausesNoStorm(t *testing.T) {
 	})
 }
 
+func TestGatewaysDoNotRushBackToAFrontendThatHasWoken(t *testing.T) {
+	onEachNetwork(t, 0, func(t *testing.T, f *fleet) {
+		f.warmUp(peakPerS)
+		f.frontends[1].frozenUntil = f.now + 500*ms
+		f.run(500 * ms)
+		f.wantBetween("moves for each gateway", float64(f.run(15*ms).moves)/gateways, 0, 0.05)
+		f.run(8 * time.Second)
+		f.wantSpread(f.frontends[1:]...)
+	})
+}
+
+// A hedge to another zone takes two round trips, after a wait of one and a quarter. No request
+// should pay that wait a second time.
+func TestAFrozenFrontendInAFarZoneCostsOneHedge(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 0)
+	f.zoneGap = 60 * ms
+	f.warmUp(peakPerS)
+	f.run(20 * time.Second)
+	f.frontends[1].frozenUntil = f.now + time.Minute
+	f.wantAtMost("the stall", f.run(time.Second).worst(), f.zoneGap*7/2)
+}
+
 // The followers can answer a tenth of what the gateways would ask, and are too old to say so.
 // Every gateway sees long waits, and the leader looks idle.
 func TestRetriesDoNotFeedAnOverloadAndNobodyStampedes(t *testing.T) {

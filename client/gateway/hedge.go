@@ -81,7 +81,7 @@ func (h *hedger) spend() { h.tokens = max(h.tokens-1, 0) }
 // measure takes the round trip of a first attempt. If that was late and its hedge was needless, the
 // delay rises. If the hedge helped, the delay stays as it is, unless tokens are running out. A lost
 // batch is never measured, so loss does not delay the hedges that make up for it.
-func (h *hedger) measure(roundTrip time.Duration, needless bool) {
+func (h *hedger) measure(roundTrip, recent time.Duration, needless bool) {
 	switch {
 	case h.delay == 0:
 		h.delay = 2 * roundTrip
@@ -97,7 +97,8 @@ func (h *hedger) measure(roundTrip time.Duration, needless bool) {
 		// jumps.
 		h.delay = max(h.delay, roundTrip+roundTrip/4)
 	}
-	h.delay = min(max(h.delay, minHedgeDelay), maxRetryGap)
+	// On a steady path the delay would otherwise sink to the round trip, and then rise by half.
+	h.delay = min(max(h.delay, minHedgeDelay, recent+recent/4), maxRetryGap)
 }
 
 // notePause undoes the rise in the delay that a pause of the frontend has caused. Hedges must stay
