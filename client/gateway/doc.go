@@ -20,7 +20,7 @@
 //     token bucket that ordinary batches fill. Hedges wait longer while the frontend is saturated.
 //  2. Fail over (choice.go). A standby overtakes the current frontend when it answers a hedge
 //     first. If that happens twice in a row, the gateway moves to the standby. A late answer from
-//     the old frontend brings the gateway back, unless that keeps happening.
+//     the old frontend brings the gateway back, unless the pause was long or keeps happening.
 //  3. Race (race.go). Now and then one batch goes to two frontends at once. Whatever delays both,
 //     such as a slow leader, cancels out. A series of races against one frontend is a trial, and a
 //     frontend that clearly wins its trial becomes the current one.
