@@ -120,7 +120,10 @@ func (r Row) String() string {
 		most.MemoryBytes = max(most.MemoryBytes, server.MemoryBytes)
 		most.OpenFiles = max(most.OpenFiles, server.OpenFiles)
 	}
-	fmt.Fprintf(&out, "\n  %s msg/s; ", short(r.MessagesPerS))
+	out.WriteString("\n  ")
+	if r.MessagesPerS > 0 {
+		fmt.Fprintf(&out, "%s msg/s; ", short(r.MessagesPerS))
+	}
 	if r.RoutesPerS > 0 {
 		fmt.Fprintf(&out, "routes %s/s, p99 %s, worst %s; ",
 			short(r.RoutesPerS), short(r.RouteP99Ms), short(r.RouteWorstMs))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/client"
+	"github.com/ledgerline/meridian/internal/lab/bench/load"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
@@ -106,6 +108,7 @@ func storm(dial dialFunc) func(*run, context.Context, *Row) error {
 		row.to = row.from.Add(r.config.Hold)
 		storming, cancel := context.WithDeadline(ctx, row.to)
 		defer cancel()
+		cpuBefore, _ := load.OwnUsage()
 		var tally stormTally
 		var calling sync.WaitGroup
 		for _, c := range callers {
@@ -115,6 +118,10 @@ func storm(dial dialFunc) func(*run, context.Context, *Row) error {
 		r.wrongRoutes += tally.wrong.Load()
 		row.add("storm got", float64(tally.right.Load())/r.config.Hold.Seconds(), "routes/s")
 		row.add("failed", float64(tally.failed.Load()), "lookups")
+		// Near 100%, the rate of routes is the callers' limit and not the cluster's.
+		cpu, _ := load.OwnUsage()
+		cores := float64(cpu-cpuBefore) / float64(time.Since(row.from))
+		row.add("callers", 100*cores/float64(runtime.GOMAXPROCS(0)), "% busy")
 		return r.awaitCalm(ctx, row, "usual p99 after", row.to, r.isUsual)
 	}
 }

@@ -60,7 +60,7 @@ func RunBlocking(ctx context.Context, plan BlockingPlan) (BlockingResult, error)
 	callers := blockingCallers{ask: plan.Ask, start: time.Now().Add(WarmUp)}
 	var running errgroup.Group
 	running.SetLimit(maxBlocked)
-	cpuBefore, sleepsBefore := ownUsage()
+	cpuBefore, sleepsBefore := OwnUsage()
 	var requests float64
 	for s := newSchedule([]float64{plan.Rate}, -WarmUp); s.next() < plan.Duration; requests++ {
 		due, _ := s.take()
@@ -77,7 +77,7 @@ func RunBlocking(ctx context.Context, plan BlockingPlan) (BlockingResult, error)
 		})
 	}
 	_ = running.Wait()
-	cpu, sleeps := ownUsage()
+	cpu, sleeps := OwnUsage()
 	result := callers.result()
 	result.Busy = plan.Busy
 	result.CPUMicros = float64((cpu - cpuBefore).Microseconds()) / max(requests, 1)
@@ -93,7 +93,8 @@ func compute(d time.Duration) {
 	}
 }
 
-func ownUsage() (cpu time.Duration, sleeps int64) {
+// OwnUsage returns the processor time of this process so far, and how often its threads have slept.
+func OwnUsage() (cpu time.Duration, sleeps int64) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail with these arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Nvcsw
