@@ -32,6 +32,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [choosing-a-frontend](choosing-a-frontend.md) | Why gateways race frontends instead of believing them, and how they hedge. |
 | [cheaper-client](cheaper-client.md) | Why callers read each other's answers, and why a retry is timed by the kernel. |
 | [retries-in-a-failover](retries-in-a-failover.md) | When frontends and gateways ask again while the leader is replaced. |
+| [everything-at-once](everything-at-once.md) | How gateways, routes and storage nodes are measured together, and where each figure started. |
 | [tuning-numbers](tuning-numbers.md) | Which tuning numbers lie between a gateway and its answer, and why deriving them lost. |
 
 ## PD's stock client

@@ -934,3 +934,9 @@ Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All t
 | The tests in `replay_test.go`, two of full disks, and `TestSlowOrHungFollowerDisksDoNotSlowATimestamp` | They run at both levels, since each level has code and mutants of its own. |
 | The mutant "starting below the old ceiling" | Its line runs only at level 1, so `TestUpgradeStorms` catches it. `no-default-bound` is its counterpart. |
 | The checker's P2 | A grant is compared with the newest lease epoch. A deposed leader's check of its term is now tried at every event too. |
+
+## The benchmark of everything at once
+
+`TestTheCommandPlaysEventsOnARealGroup` waited after each event for half a second without a long wait. So it judged speed, and five
+copies whose members shared one core ran for minutes. Its successor, `TestTheCommandMeasuresEverythingOnARealGroup`, is **less
+strict**: it covers the set-up and the steady state, and no test now plays an event on real processes. This has had no second reading.
