@@ -147,7 +147,11 @@ func (d *detector) slack() time.Duration {
 }
 
 // holderSlack may grow with the round trip, since a needless takeover costs two of those.
+// Alarms that keep coming lengthen it, but never switch the detector off.
 func (d *detector) holderSlack() time.Duration {
+	if d.alarms > maxAlarms && !d.alarmed {
+		return max(noisySlack, min(2*d.roundTrip, vacantAfter))
+	}
 	if d.noisy() {
 		return max(maxHolderSlack, min(2*d.roundTrip, vacantAfter))
 	}
@@ -228,8 +232,11 @@ func (d *detector) alarm() {
 // would take. As in the ski-rental problem, gateways then wait at most twice as long as they would
 // have with hindsight, whether the leader comes back or not.
 func (d *detector) failed(roundTrip, diskWrite time.Duration) bool {
+	if d.watchesHolder {
+		return d.alarmed
+	}
 	electionTime := roundTripsToElect*roundTrip + writesToElect*diskWrite
-	return d.alarmed && d.alarms <= maxAlarms && (d.watchesHolder || d.waited > electionTime)
+	return d.alarmed && d.alarms <= maxAlarms && d.waited > electionTime
 }
 
 // tooSoonToElect says whether to ignore a pre-vote that this member has been given, judging by the

@@ -281,6 +281,7 @@ func (m *Member) publish(serving *leadership.ServingState, applied []uint64) {
 	before := m.servingState.Swap(serving)
 	if serving.LeaseMoves() > before.LeaseMoves() {
 		m.frontend.LeaseMoved()
+		logTakeover(before, serving)
 	}
 	old := m.published.Load()
 	v := &published{state: m.node.State(), status: m.node.Status(), term: old.term, next: old.next}
@@ -334,6 +335,14 @@ func logDelayedVote(last string, s Status) string {
 			"or remove any that is lost with `meridian member remove`", "members", delaying)
 	}
 	return delaying
+}
+
+func logTakeover(before, after *leadership.ServingState) {
+	_, granted := before.Grants()
+	_, grants := after.Grants()
+	if grants && !granted && !after.Leads() {
+		slog.Warn("this member has taken over the timestamps, since their server did not answer")
+	}
 }
 
 // logVotes reports each member that has lost or gained its vote.
