@@ -932,6 +932,7 @@ Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All t
 | `TestAFailoverWaitsForNoStorageNode`, `TestEveryLeaderStartsAboveTheIDsThatItsLogMayLack` | They took an answer to mean that Raft has a leader. They now wait for both, within the same total time. |
 | `TestAMemberThatKeptTheTimeStartsAboveTheFloorToo`, `TestAMemberThatWasPausedStartsAboveTheFloorToo` | They need one member to be elected, which happened in 18 seeds of 20 at either level. The others' pre-votes are now lost. They run at both levels. |
 | The tests in `replay_test.go`, two of full disks, and `TestSlowOrHungFollowerDisksDoNotSlowATimestamp` | They run at both levels, since each level has code and mutants of its own. |
+| The tests of rollbacks in `timekeeping_test.go`, `old_disks_test.go` and `TestARollbackIntoTheReserveKeepsTheOrder` | They put timestamps 3 s ahead by a handover, which no longer does so, and a mutant survived. `runAhead` now restarts the followers first, and checks the lead. `safety.TestMemberMovedAndMovedBack` restarts a member for the same reason. |
 | The mutant "starting below the old ceiling" | Its line runs only at level 1, so `TestUpgradeStorms` catches it. `no-default-bound` is its counterpart. |
 | The checker's P2 | A grant is compared with the newest lease epoch. A deposed leader's check of its term is now tried at every event too. |
 

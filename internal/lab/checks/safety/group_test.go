@@ -383,7 +383,10 @@ func TestMemberMovedAndMovedBack(t *testing.T) {
 
 	stale.Kill()
 	time.Sleep(5 * time.Second)
-	// A change of leader puts timestamps 3 s ahead of the clock.
+	// A restart beside a dead member puts timestamps 3 s ahead of the clock.
+	b.Kill()
+	labtest.Must(t, b.Start())
+	idFromLeader(t, c)
 	for _, to := range []string{"a", "b", "a"} {
 		_, _ = labtest.Run(t, "member", "handover", to, "--addr", a.Addr+","+b.Addr)
 	}

@@ -39,6 +39,8 @@ type checker struct {
 	// highest in any of them.
 	log     map[position]summary
 	ceiling timestamp.Timestamp
+	// wronglyConfirmed is the last deposed leader that was reported, which needs no second report.
+	wronglyConfirmed leadership.Fence
 	// passedMillis is the latest time that a leader has said no further timestamp is below.
 	passedMillis int64
 	// confirmedIDs is the highest reservation of IDs that a leader has confirmed. Each reservation
@@ -252,7 +254,9 @@ func (w *World) checkTerms() {
 			}
 			reply := m.serving.ReplyToPoll(m.monotonic(), leadership.TermCheck)
 			reply.Granted = reply.Granted && m == leader
-			if _, confirmed := tally.Add(&reply, 0); confirmed {
+			_, confirmed := tally.Add(&reply, 0)
+			if confirmed && fence != w.checker.wronglyConfirmed {
+				w.checker.wronglyConfirmed = fence
 				w.violatef("P2: %s is confirmed in term %d after term %d has begun",
 					leader.name, fence.Term, w.checker.newest.Term)
 			}

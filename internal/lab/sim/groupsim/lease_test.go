@@ -111,17 +111,13 @@ func TestTheLeadersBoundOnTimestampsCoversTheCeilingsOfItsFollowers(t *testing.T
 	})
 }
 
-// The era that starts above the floor takes long to commit, and b holds an old one meanwhile.
+// The log is old enough to need a floor, but the clock has yet to reach its ceiling. The era with
+// that floor takes long to store, and nobody may hold the old one meanwhile.
 func TestAHolderThatWasPutBackIsNotSupportedWhileTheFloorIsStored(t *testing.T) {
 	play(t, 3, func(s scene) {
-		s.putBackWithMemory(rollback{age: 8 * time.Second, led: true})
-		s.watch = func(m *Member, ready leadership.Ready) {
-			clear(s.checker.log)
-			if ready.SteppedMillis != 0 {
-				for _, each := range s.Members {
-					each.DiskTime = 50 * time.Millisecond
-				}
-			}
+		s.putBackWithMemory(rollback{age: 2100 * time.Millisecond, led: true})
+		for _, m := range s.Members {
+			m.DiskTime = 20 * time.Millisecond
 		}
 		s.mustServe(5 * time.Second)
 	})

@@ -70,6 +70,7 @@ func TestMembersThatAreAllPutBackRepeatNothing(t *testing.T) {
 			}
 			s.Run(time.Second)
 			for range 3 {
+				s.runAhead()
 				for range 4 {
 					s.handOver(s.followers()[0])
 					s.Run(20 * time.Millisecond)
@@ -99,7 +100,7 @@ func TestMembersThatAreAllPutBackRepeatNothing(t *testing.T) {
 }
 
 // Member c has been cut off, and has kept the group's time. The other two give timestamps that are
-// ahead, as after any change of leader, and are then put back. Any of the three may lead next.
+// 3 s ahead, and are then put back. Any of the three may lead next.
 func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
 	playAtEachLevel(t, 3, func(s scene) {
 		a, b, c := s.three()
@@ -108,6 +109,7 @@ func TestAMemberThatKeptTheTimeStartsAboveTheFloorToo(t *testing.T) {
 		s.Isolate(a)
 		disks := []leadership.Log{b.SaveDisk(), c.SaveDisk()}
 		s.Run(6 * time.Second)
+		s.runAhead()
 		s.handOver(c)
 		s.Run(100 * time.Millisecond)
 		b.PutBackDisk(disks[0])
@@ -188,6 +190,7 @@ func TestAMemberThatWasPausedStartsAboveTheFloorToo(t *testing.T) {
 			a.Freeze(8*time.Second, stopClocks)
 			disks := []leadership.Log{b.SaveDisk(), c.SaveDisk()}
 			s.Run(9 * time.Second)
+			s.runAhead()
 			s.handOver(c)
 			s.Run(100 * time.Millisecond)
 			b.PutBackDisk(disks[0])

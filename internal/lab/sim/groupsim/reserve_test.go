@@ -172,7 +172,7 @@ func TestTheReserveOutlastsSecondsWithoutALeader(t *testing.T) {
 	})
 }
 
-// Members a and b renew the roll while c is cut off, and a handover puts timestamps 3 s ahead. Then
+// Members a and b renew the roll while c is cut off, and their timestamps get 3 s ahead. Then
 // a dies, and b is put back with its marker to a time in the reserve.
 func TestARollbackIntoTheReserveKeepsTheOrder(t *testing.T) {
 	playWithRoll(t, 3, 3, func(s scene) {
@@ -184,6 +184,7 @@ func TestARollbackIntoTheReserveKeepsTheOrder(t *testing.T) {
 		s.Isolate(c)
 		setDown(false, s.keepers...)
 		s.Run(8 * time.Second)
+		s.runAhead()
 		s.handOver(b)
 		s.mustServe(time.Second)
 		s.putBackWithMarker(b, old, a)

@@ -106,6 +106,23 @@ func (s scene) handOver(to *Member) {
 	}
 }
 
+// runAhead takes 100 ms, and puts timestamps 3 s ahead, as a handover does without the lease. The
+// followers within reach restart together, so that no majority knows its bounds.
+func (s scene) runAhead() {
+	s.t.Helper()
+	leader := s.Leader()
+	for _, m := range s.followers() {
+		if !s.cuts[[2]*host{&leader.host, &m.host}] {
+			m.Kill()
+			m.Start()
+		}
+	}
+	s.Run(100 * time.Millisecond)
+	if leader.Status().FormatLevel > 1 && s.Drift() < 2*time.Second {
+		s.t.Fatalf("timestamps are only %v ahead", s.Drift())
+	}
+}
+
 // letOnlyStand loses the other members' requests for pre-votes.
 func (s scene) letOnlyStand(m *Member) {
 	s.loses = func(from, _ *Member, message leadership.Message) bool {

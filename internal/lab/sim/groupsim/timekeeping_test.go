@@ -19,7 +19,7 @@ type rollback struct {
 
 // putBackWithMemory takes a snapshot of b while c is cut off, and puts b back once a has died. The
 // frozen process is the snapshot, and its twin is the future that the rollback erases. That future
-// ends with changes of leader, so its timestamps are 3 s ahead, and its term is later.
+// ends with its timestamps 3 s ahead, and in a later term.
 //
 // It returns an ID that the last leader of that future may have given.
 func (s scene) putBackWithMemory(r rollback) (givenID uint64) {
@@ -45,7 +45,8 @@ func (s scene) putBackWithMemory(r rollback) (givenID uint64) {
 	twin.TakeAddress()
 	twin.Start()
 	s.Isolate(c)
-	s.Run(r.age - 300*time.Millisecond)
+	s.Run(r.age - 400*time.Millisecond)
+	s.runAhead()
 	for range 3 {
 		s.Leader().Do(func(n *leadership.Node, now leadership.Time) { _ = n.Handover(now, "") })
 		s.Run(80 * time.Millisecond)
