@@ -232,4 +232,4 @@ Outages:
 
 - [Storms](storms.md) of handshakes and of lookups still caused an election in two runs of six.
 
-Costs that have not been measured: notaries on real disks, where a write takes 16 syncs in place of 4, and the roll at the peak.
+Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quiet machines, and the roll at the peak.

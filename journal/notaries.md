@@ -52,8 +52,25 @@ its log (three nodes, dead or far) would take one round of consensus more for ea
 
 So a write takes three round trips and four syncs in a row, where it took one and three: the leader's sync at the commit has gone. A read takes two round
 trips for one. A far replica costs 7 ms at level 1, which is the ban check's wait for it. It did at level 2 as well, for 17 ms and 11 ms,
-until the ban check used the notaries' round. The syncs are those of all storage nodes. Under load a notary's
-records join the batch of its turn, so their number should not grow in the same way. Neither throughput nor real processes were timed.
+until the ban check used the notaries' round. The syncs are those of all storage nodes.
+
+Under load a notary's records join the batch of its turn, so the extra syncs mostly vanish. These are transactions of one key, each of which makes two writes, on six real
+nodes. The levels were run alternately, three times for 5 s. The whole cluster and its client shared three cores of a crowded machine, so only the counts of syncs are steady.
+
+| writers | syncs for each, level 1 | syncs for each, level 2 | a second, level 1 | a second, level 2 |
+|---|---|---|---|---|
+| 1 | 8.0 | 35.8 | 118 to 164 | 74 to 129 |
+| 16 | 4.4 | 9.1 | 459 to 473 | 273 to 424 |
+| 128 | 0.8 | 1.5 | 1,042 to 1,938 | 1,078 to 1,439 |
+
+Four ways to cut the cost were weighed on paper, and none was built.
+
+| option | why not |
+|---|---|
+| Only three chosen notaries sync at once, and the others within a tick | It saves syncs only while disks are idle, and a write then waits for the slowest of three, and not the third of five. |
+| A mark leaves beside the node's own sync | A crash could then make a sound disk look old, and a power cut all of them. To allow for that would hide a disk that is one promise old. |
+| Followers skip their round for a read if all of them answer | Two followers that are put back could then pass a stale read, which today they cannot. |
+| A follower's notaries answer the leader | It saves half a round trip of three, and each leader must know every follower's seats and eras. |
 
 ## Wrong guesses, and what they changed
 

@@ -93,6 +93,9 @@ inline probe() {
 	fi;
 	if
 	:: i == 0 && has(fenced, n)
+#ifdef LOST_ZONE
+	:: i == 1 && n >= NOTARIES - 2 /* The copy never reaches two notaries. */
+#endif
 	:: else ->
 #if !defined(MEMORY) && !defined(NO_FENCE)
 		fenced = fenced | i << n;

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +12,9 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/seats"
 )
 
@@ -89,6 +92,52 @@ func TestSeatsAreLoggedAndADeadNotaryIsReplaced(t *testing.T) {
 	g.accepted(answer, err)
 	atStart := pdext.SeatingIn(answer.XXX_unrecognized)
 	want(t, "the seats at a start", fmt.Sprint(atStart.Seats), "[0 2 3]")
+}
+
+// The node holds no replica, so nothing else keeps it. Node 1 is slow to agree to other seats.
+func TestADrainedNodeStaysUntilItIsNobodysNotary(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	g := newGroup(t)
+	a := g.members[0]
+	nodes := a.startSeatedNodes(1, 2, 3, 4)
+	nodes.await(a, 2, 3, 4)
+	a.tell(report(100, "", "", 3, 1))
+	for node := uint64(5); node <= 6; node++ {
+		a.beatConsenting(node, incarnation.Incarnation{}, seats.Consent{})
+	}
+	_, err := a.leader().Drain(g.ctx, 4)
+	labtest.Must(t, err)
+	isRemoved := func() bool {
+		node, err := a.leader().Node(g.ctx, 4)
+		labtest.Must(t, err)
+		return node.State == rangemap.Removed
+	}
+	for range 8 {
+		g.clock.sleep(500 * time.Millisecond)
+		if isRemoved() {
+			t.Fatal("it was removed while it was still a notary")
+		}
+		for node, from := range nodes.running {
+			a.beatConsenting(node, from, seats.Consent{})
+		}
+	}
+	delete(nodes.running, 4)
+	nodes.await(a, seats.Log, 2, 3)
+	labtest.Await(t, func() error {
+		if !isRemoved() {
+			return errors.New("it has not been removed")
+		}
+		return nil
+	})
+}
+
+func TestTheWaitOfADrainIsMissedWhenRemoved(t *testing.T) {
+	mutant.Mutant{
+		File: "internal/placement/nodes.go", Old: " && !l.isNeededAsNotary(n.ID)", New: "",
+		Says: "still a notary",
+	}.CaughtBy(t, "./internal/placement", "^TestADrainedNodeStays")
 }
 
 func TestNoSeatsAreGivenOrLoggedUntilAnUpgradeIsFinalized(t *testing.T) {

@@ -103,10 +103,7 @@ func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 			for _, n := range s.zone(2) {
 				n.Kill()
 			}
-			old.Freeze()
-			image, err := old.Snapshot()
-			s.must(err)
-			old.Thaw()
+			putBack := s.saveRunningDisk(old)
 			s.findLeader()
 			for _, key := range keys {
 				s.write(key, "old", "new")
@@ -116,7 +113,7 @@ func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 			for _, n := range s.Nodes() {
 				n.Kill()
 			}
-			s.must(old.Reboot(), old.Mount(image))
+			putBack()
 			s.cutPowerAndLoseAll(s.zone(0))
 			if slices.Contains(s.Members, old) {
 				s.mustNotRecoverByItself()
@@ -187,4 +184,79 @@ func (s *storage) runWhatStatusSays() {
 		_, err := labtest.Run(s.t, append(strings.Fields(command[1]), "--yes")...)
 		return err
 	})
+}
+
+// Three members of five confirm a rule. One of them dies, and the other two reboot.
+func TestOldDisksAmongTwoMembersOfFiveThatRebootLoseNoRule(t *testing.T) {
+	t.Parallel()
+	for old := 1; old <= 2; old++ {
+		t.Run(fmt.Sprint(old, " old"), func(t *testing.T) {
+			s := startKept(t, 5, false)
+			dead := s.Members[0]
+			rebooted := s.Members[1:3]
+			s.mustRun("member", "handover", dead.Name)
+			cluster.Partition(s.Members[:3], s.Members[3:])
+			var putBack []func()
+			for _, m := range rebooted[:old] {
+				putBack = append(putBack, s.saveRunningDisk(m))
+			}
+			s.mustRun("rule", "set", "kept", "--start", "y", "--end", "z", "--replicas", "3")
+			for _, m := range s.Members[:3] {
+				m.Kill()
+			}
+			for _, mount := range putBack {
+				mount()
+			}
+			s.reboot(rebooted...)
+			s.Heal()
+			if old == len(rebooted) {
+				s.mustNotRecoverByItself()
+				s.must(dead.Start())
+			}
+			s.findLeader()
+			s.mustHaveRule("kept")
+			s.write("x", "before", "after")
+		})
+	}
+}
+
+// saveRunningDisk returns the function that cuts a machine's power and puts its disk back.
+func (s *storage) saveRunningDisk(n *cluster.Node) (putBack func()) {
+	n.Freeze()
+	image, err := n.Snapshot()
+	s.must(err)
+	n.Thaw()
+	return func() { s.must(n.Reboot(), n.Mount(image)) }
+}
+
+// The last writes are only in the zone that dies, and in that of the node which is put back.
+func TestANodeThatRebootsOnAnOldDiskBesideADeadZoneGivesNoOldValue(t *testing.T) {
+	keys := keysOfRanges(6)
+	s := startSettledZones(t, 6, len(keys))
+	for _, key := range keys {
+		s.write(key, "", "old")
+	}
+	dead := s.zone(0)[1:]
+	old := s.zone(1)[1]
+	lagging := s.zone(2)[1:]
+	for _, n := range lagging {
+		n.Kill()
+	}
+	putBack := s.saveRunningDisk(old)
+	for _, key := range keys {
+		s.write(key, "old", "new")
+	}
+	for _, n := range dead {
+		n.Kill()
+	}
+	putBack()
+	s.must(lagging[0].Start(), lagging[1].Start(), old.Start())
+	for _, key := range keys {
+		s.watchFor(2*time.Second, key, "new")
+	}
+	s.awaitLog(old, "joining again as a new, empty node", 1)
+	s.reboot(dead...)
+	for _, key := range keys {
+		s.write(key, "new", "last")
+	}
 }
