@@ -63,6 +63,9 @@ In the simulator, reboots of 0 to 3.3 s took at most 0.71 s. So we found no time
 
 ## What is open
 
+- If one zone has been down for over 10 s, the other two have half of the keepers each. A power cut that then takes one of those needs an operator, even if the first zone returns.
+  A starved run of a test met that by accident. The cause is inferred from its logs.
+- With twelve clusters and the simulator on three cores, the scenes above took up to 58 s.
 - A power cut that loses two nodes of different zones, or of a cluster without zones, leaves each node that has both for notaries waiting.
 - Five nodes in three zones have only five seats, so a power cut that takes a zone of two still needs `node remove`. Three seats would serve, and allow for no old notary.
 - Two nodes of four that die within about 5 s of each other still stop the others for about 11 s.

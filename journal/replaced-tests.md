@@ -902,6 +902,7 @@ the third's tunnels lead to all members in turn.
 | test | what changed, and why |
 |---|---|
 | `TestNoRollBindsUnlessItsKeepersHaveAnswered` | In its case "all are lost", the nodes are now also named as switched off. To drop the roll without that word was [a bug](bugs/removed-keepers.md). |
+| `TestAnOldDiskBesideALostZoneGivesNoWrongAnswer` | It failed twice on starved cores, where its third zone was down for over 10 s. Its rule of three replicas was refused, and now has one. And with six nodes that is [a triple failure](double-failures.md#what-is-open), so it then demands no recovery before the lost zone returns. **Nobody else has read this change yet.** |
 | `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` | Three nodes of six stay away, and not two, since two [no longer cause a wait](double-failures.md). It now ends with two still away. |
 | Seven tests in `internal/seats` | They expect the log as a sixth seat beside five nodes, and count a node's seats instead of assuming five. Their limits are the same. |
 

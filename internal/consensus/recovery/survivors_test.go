@@ -51,6 +51,8 @@ func TestANamedKeeperDoesNotShowThatTheOldGroupStops(t *testing.T) {
 }
 
 func TestWhichSurvivorsRecoverBesideASilentKeeper(t *testing.T) {
+	twoVoters := slices.Clone(members)
+	twoVoters[2].Learner = true
 	oneVoter := slices.Clone(members)
 	oneVoter[1].Learner = true
 	oneVoter[2].Learner = true
@@ -59,8 +61,9 @@ func TestWhichSurvivorsRecoverBesideASilentKeeper(t *testing.T) {
 		prepare  func(*keepers)
 		recovers bool
 	}{
-		"two voters":   {members, func(*keepers) {}, true},
-		"two learners": {oneVoter, func(*keepers) {}, false},
+		"two voters":            {members, func(*keepers) {}, true},
+		"a voter and a learner": {twoVoters, func(*keepers) {}, true},
+		"two learners":          {oneVoter, func(*keepers) {}, false},
 		"a voter and an empty disk": {members, func(k *keepers) {
 			k.Members["b:1"].Log = leadership.Log{}
 		}, false},

@@ -100,6 +100,7 @@ func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 			}
 			s.mustRun("member", "handover", s.Members[0].Name)
 			old := s.zone(1)[c.old]
+			wentDown := time.Now()
 			for _, n := range s.zone(2) {
 				n.Kill()
 			}
@@ -108,24 +109,32 @@ func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 			for _, key := range keys {
 				s.write(key, "old", "new")
 			}
-			s.mustRun("rule", "set", "kept", "--start", "y", "--end", "z", "--replicas", "3")
+			s.mustRun("rule", "set", "kept", "--start", "y", "--end", "z",
+				"--replicas", "1", "--yes")
 			before := s.assumedTimestamp()
 			for _, n := range s.Nodes() {
 				n.Kill()
 			}
+			// After 10 s the third zone's keepers may have been dropped, and the first has half.
+			mayLackKeepers := c.stores > 3 && time.Since(wentDown) >= 10*time.Second
 			putBack()
 			s.cutPowerAndLoseAll(s.zone(0))
-			if slices.Contains(s.Members, old) {
+			const isSetAside = "joining again as a new, empty node"
+			isMember := slices.Contains(s.Members, old)
+			if isMember {
 				s.mustNotRecoverByItself()
-			} else {
+			} else if !mayLackKeepers {
 				s.findLeader()
-				s.awaitLog(old, "joining again as a new, empty node", 1)
+				s.awaitLog(old, isSetAside, 1)
 				for _, key := range keys {
 					s.watchFor(2*time.Second, key, "new")
 				}
 			}
 			s.reboot(s.zone(0)...)
 			s.findLeader()
+			if !isMember {
+				s.awaitLog(old, isSetAside, 1)
+			}
 			if after := s.assumedTimestamp(); after <= before {
 				t.Fatalf("the timestamp %d follows %d", after, before)
 			}
@@ -181,7 +190,7 @@ func (s *storage) runWhatStatusSays() {
 		if command == nil {
 			return fmt.Errorf("status gives no command: %s", status)
 		}
-		_, err := labtest.Run(s.t, append(strings.Fields(command[1]), "--yes")...)
+		_, err := labtest.RunNaming(s.t, append(strings.Fields(command[1]), "--yes")...)
 		return err
 	})
 }
