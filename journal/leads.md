@@ -131,6 +131,17 @@ command took 2 s to run.
 [lookups-feed-overload](bugs/lookups-feed-overload.md). In one run before that fix was complete, timestamps too were still
 waiting after 70 s. The frontends' probes may have caused that, and the stall of 108 s, but this was not shown.
 
+**Five members under TLS once had gaps of 4 to 7 s in their timestamps, where 8581d2a had about 2 s.** Packets were delayed, doubled and lost, by a program
+that was itself overloaded. It did not recur on the lab's network, with every packet delayed by 5 to 35 ms and a fifth of them doubled, for 40 s. The first run's
+settings are not known, and these runs shared three busy cores. The figures are the longest stall of each run, in seconds.
+
+| loss | 8581d2a | release 0.1.1 | f2a6cc6f |
+|---|---|---|---|
+| 10% | 0.86 | 1.19 | 0.83 |
+| 10% | 1.40 | 1.00 | 1.51 |
+| 25% | 1.76 | 1.64 | 1.97 |
+| 25% | 1.58 | 1.57 | 1.73 |
+
 ## Leads from the readers of the fixes
 
 The first two were reproduced on storage nodes in one process, and are fixed.

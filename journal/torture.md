@@ -175,6 +175,21 @@ The check of a revocation has none.
 - **A hostile gateway wrote among the bank's keys,** which any gateway may do. It now keeps out of
   them.
 
+## Payments must go on
+
+One cut link and one wrong MTU each stopped every payment, and torture would have passed both, since a bank that pays nothing passes every audit.
+
+| option | verdict |
+|---|---|
+| Demand some rate of commits. | Rejected on paper. It judges speed, so it fails on a crowded machine. |
+| Demand one commit after each fault. | Rejected on paper. It misses a single stuck account. |
+| **Count the tellers that pay.** | A teller repeats its transfer until that commits, so one stuck account soon stops several. |
+
+After each round of the storage nodes, half of the 16 tellers must pay. During each fault in `ordinary.go`, all of them must, and so must a new gateway,
+both before and after the fault is held. The limit is the usual minute. In a first run of all eight faults on three crowded cores, a check took 2 to 17 s.
+
+Storage nodes reach the members through the wiretap, which no fault touches. So only `checks/networks` puts their heartbeats behind a wrong MTU.
+
 ## What it cannot show
 
 - The faults stay within the assumptions. One storage node loses its disk at a time, and members
