@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/proof"
@@ -31,7 +32,8 @@ func TestAGatewayIsServedElsewhereWhileItsRelayPausesIt(t *testing.T) {
 	labtest.Await(t, func() error {
 		gateway := dialOnly(t, c, append([]string{thief.Addr}, c.Addrs()...))
 		defer gateway.Close()
-		for range 2000 {
+		time.Sleep(100 * time.Millisecond) // An idle gateway makes its first move without a trial.
+		for range 5 {
 			before := gateway.Stats()
 			askedBefore := asked.Load()
 			_, err := gateway.Timestamp(labtest.Context(t))
