@@ -77,7 +77,7 @@ func (l *Leader) planLoop() {
 			round.sliceBegan = began
 			round.add(l.planner.PlanInSlices(began, &round))
 			switch {
-			case len(l.reporting) >= floodStreams && !m.AllFresh():
+			case l.isFlooded() && !m.AllFresh():
 				pause = planInFlood
 			case m.Backlog() > 0:
 				pause = planAgain

@@ -147,10 +147,14 @@ func (l *Leader) absorbReports() {
 			began := time.Now()
 			s.inbox.empty(func(reports []rangemap.Range) {
 				l.ranges.with(func(m *rangemap.Map) {
+					claims := &l.corroboration.claims
+					claims.isBatching = l.isFlooded()
 					for i := range reports {
 						l.absorb(m, &reports[i], s)
 					}
-					l.corroboration.claims.sendQuestions()
+					if !claims.isBatching {
+						claims.sendQuestions()
+					}
 					rest = restInFlood
 					if m.AllFresh() {
 						rest = usualRest
@@ -166,6 +170,9 @@ func (l *Leader) absorbReports() {
 		runtime.Gosched()
 	}
 }
+
+// isFlooded says that many streams have reports waiting.
+func (l *Leader) isFlooded() bool { return len(l.reporting) >= floodStreams }
 
 // absorb applies one report, or rejects it. If a report named an unknown node and the rejection
 // could not be sent, the session is asked to report again once that node has registered.

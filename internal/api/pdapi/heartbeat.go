@@ -53,10 +53,12 @@ func (p *Placement) receiveReports(
 	stream pdpb.PD_RegionHeartbeatServer, l *placement.Leader, session *placement.Session,
 ) error {
 	signatures := rate.NewLimiter(maxSignaturesPerS, maxSignaturesPerS)
+	ahead := newReadAhead(&p.readAheadBytes)
+	defer ahead.close()
 	for first := true; ; first = false {
 		message, err := stream.Recv()
 		if err == io.EOF {
-			time.Sleep(linger)
+			ahead.now(func() { time.Sleep(linger) })
 			return nil
 		} else if err != nil {
 			return err
@@ -85,26 +87,47 @@ func (p *Placement) receiveReports(
 				slog.Debug("ignored a confirmation", "why", err)
 			}
 		}
-		node, digest, err := pdext.DigestOf(message)
-		// A digest counts only if the node made it after storing this leader's fence (promise P5).
-		known, _ := pdext.KnownFence(message.Header)
-		var needsChecks bool
-		if isFresh && pdext.IsUnchecked(message.Header) {
-			needsChecks = !session.TakesUnchecked()
+		packedBytes, isPack := pdext.PackedBytes(message)
+		_, digest, err := pdext.DigestOf(message)
+		if !isPack || digest != nil || err != nil {
+			ahead.now(func() { takeReports(l, session, message) })
+		} else if packedBytes > 0 {
+			// Any other field means nothing in a pack, and could take more memory than its size.
+			pack := &pdpb.RegionHeartbeatRequest{
+				Header: message.Header, XXX_unrecognized: message.XXX_unrecognized,
+			}
+			ahead.later(int64(pack.Size()), func() { takeReports(l, session, pack) })
 		}
-		if digest != nil && known == l.Fence() && !needsChecks {
-			err = session.ConfirmDigest(node, digest)
-		}
-		if err != nil {
-			session.Reject(0, err)
-		}
-		err = pdext.Unpack(message, func(r rangemap.Range) {
-			r.Fresh = isFresh && !needsChecks
-			session.Report(r)
-		})
-		if err != nil {
-			session.Reject(0, err)
-		}
+	}
+}
+
+// takeReports gives the session a message's digest and reports. It waits for room in the inbox.
+func takeReports(
+	l *placement.Leader, session *placement.Session, message *pdpb.RegionHeartbeatRequest,
+) {
+	if session.Err() != nil {
+		return // The node reports everything again on its next stream.
+	}
+	isFresh := knewFence(l, message.Header)
+	node, digest, err := pdext.DigestOf(message)
+	// A digest counts only if the node made it after storing this leader's fence (promise P5).
+	known, _ := pdext.KnownFence(message.Header)
+	var needsChecks bool
+	if isFresh && pdext.IsUnchecked(message.Header) {
+		needsChecks = !session.TakesUnchecked()
+	}
+	if digest != nil && known == l.Fence() && !needsChecks {
+		err = session.ConfirmDigest(node, digest)
+	}
+	if err != nil {
+		session.Reject(0, err)
+	}
+	err = pdext.Unpack(message, func(r rangemap.Range) {
+		r.Fresh = isFresh && !needsChecks
+		session.Report(r)
+	})
+	if err != nil {
+		session.Reject(0, err)
 	}
 }
 

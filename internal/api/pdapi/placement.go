@@ -3,6 +3,7 @@ package pdapi
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,7 @@ type Placement struct {
 	Identity *trust.Identity
 
 	clusterVersion cachedVersion
+	readAheadBytes atomic.Int64
 	nodeList       cachedList
 }
 

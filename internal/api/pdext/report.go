@@ -28,6 +28,12 @@ func Pack(
 	return &pdpb.RegionHeartbeatRequest{Header: header, XXX_unrecognized: packed}
 }
 
+// PackedBytes is the size of the reports in a pack. It is 0 in one that carries something else.
+func PackedBytes(message *pdpb.RegionHeartbeatRequest) (bytes int, isPack bool) {
+	body, isPack := find(message.XXX_unrecognized, packField)
+	return len(body), isPack
+}
+
 // Unpack calls visit for each report in a message, packed or plain. The range's slices are valid
 // only during that call.
 func Unpack(message *pdpb.RegionHeartbeatRequest, visit func(rangemap.Range)) error {
