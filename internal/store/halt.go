@@ -55,6 +55,7 @@ func (n *node) haltIfForged(r *replica) {
 // guard runs work that calls r's Raft state machine, and halts r if that panics. A lie may do its
 // harm long after its message was stepped, so every call into Raft must be under a guard.
 func (n *node) guard(r *replica, work func()) (finished bool) {
+	n.resting.stir(r)
 	err := n.catchPanic(func() error {
 		work()
 		return nil

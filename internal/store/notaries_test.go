@@ -428,7 +428,7 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			File: "node.go", Old: "n.failWritesIfStalled()", New: "", Says: "still waits",
 		}},
 		"a mute leader": {"TestRangesLeaveALeaderWhose", mutant.Mutant{
-			File: "serving.go", Old: "isMute := n.notaries.isStalled()", New: "isMute := false",
+			File: "following.go", Old: "isMute := n.notaries.isStalled()", New: "isMute := false",
 			Says: "it is not so that another node leads",
 		}},
 		"forwarding": {"TestACutOffLeaderOfThreeNodes", mutant.Mutant{

@@ -28,7 +28,7 @@ func (n *node) leftovers() pdext.Leftovers {
 	}
 	found := pdext.Leftovers{HasOldTombstones: n.hasOldTombstones}
 	now := n.Machine.Now()
-	for _, r := range n.replicas {
+	for _, r := range n.askRestless(now) {
 		isUnled := r.ledAt == 0 || n.now-r.ledAt > orphanTicks
 		if isUnled && n.mayBeLeftOver(r, now) {
 			found.Range = max(found.Range, r.id())

@@ -148,11 +148,8 @@ func (n *node) checkNodes() {
 			n.send(node, message{Kind: kindPresumedDead})
 		}
 	}
-	if len(changed) == 0 {
-		return
-	}
-	for _, r := range n.replicas {
-		if !r.All(func(p *metapb.Peer) bool { return !changed[p.StoreId] }) {
+	for node := range changed {
+		for r := range n.resting.sharedWith(node) {
 			n.reviewQuiescence(r)
 		}
 	}

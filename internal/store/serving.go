@@ -1,8 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -26,33 +24,45 @@ import (
 type ack struct {
 	node, term uint64
 	at         time.Duration
+	// listedIn is that node's list, if it has the range. The ack is then as recent as the list.
+	listedIn *heardFollowing
 }
 
-// noteAck keeps the latest ack from each node.
-func (r *replica) noteAck(node uint64, at time.Duration) {
+func (a ack) latest() time.Duration {
+	if a.listedIn != nil {
+		return max(a.at, a.listedIn.at)
+	}
+	return a.at
+}
+
+// noteAck keeps the latest ack from each node, and returns it.
+func (r *replica) noteAck(node uint64, at time.Duration) *ack {
 	for i, old := range r.acks {
 		if old.node == node && old.term == r.Term {
 			r.acks[i].at = max(old.at, at)
-			return
+			return &r.acks[i]
 		}
 	}
 	r.acks = slices.DeleteFunc(r.acks, func(old ack) bool {
 		return old.term != r.Term || r.PeerOn(old.node) == nil
 	})
-	r.acks = append(r.acks, ack{node, r.Term, at})
+	r.acks = append(r.acks, ack{node: node, term: r.Term, at: at})
+	return &r.acks[len(r.acks)-1]
 }
 
-// location is the node of a replica, which never changes.
-type location struct{ replica, node uint64 }
-
-// leaderNode is 0 if no leader is known. It is cached because every replica is asked three times a
-// second, and walking their descriptors was a quarter of an idle node's CPU profile.
-func (r *replica) leaderNode() uint64 {
-	if r.leaderAt.replica != r.Leader || r.leaderAt.node == 0 {
-		r.leaderAt = location{r.Leader, r.Peer(r.Leader).GetStoreId()}
+// unlistAck keeps a node's later lists from renewing its ack.
+func (r *replica) unlistAck(node uint64) (wasListed bool) {
+	for i, a := range r.acks {
+		if a.node == node && a.listedIn != nil {
+			r.acks[i] = ack{node: node, term: a.term, at: a.latest()}
+			wasListed = true
+		}
 	}
-	return r.leaderAt.node
+	return wasListed
 }
+
+// leaderNode is 0 if no leader is known.
+func (r *replica) leaderNode() uint64 { return r.Peer(r.Leader).GetStoreId() }
 
 // followedSince says whether a live majority that can store writes has followed r since a time.
 func (n *node) followedSince(r *replica, since time.Duration) bool {
@@ -68,7 +78,7 @@ func (n *node) follows(r *replica, p *metapb.Peer, since time.Duration) bool {
 
 func (r *replica) ackedSince(p *metapb.Peer, since time.Duration) bool {
 	return slices.ContainsFunc(r.acks, func(a ack) bool {
-		return a.node == p.StoreId && a.term == r.Term && a.at >= since
+		return a.node == p.StoreId && a.term == r.Term && a.latest() >= since
 	})
 }
 
@@ -84,77 +94,9 @@ func (n *node) heardByMajority(r *replica) bool {
 	})
 }
 
-// announceFollowing queues this node's lists, for the pings that are about to leave.
-func (n *node) announceFollowing() {
-	lists := make(map[uint64][]byte, len(n.peers.shared))
-	for id, r := range n.replicas {
-		leader := r.leaderNode()
-		// Maps are visited in random order, so a range that does not fit is in a later list.
-		fits := len(lists[leader]) <= maxBodyBytes-2*binary.MaxVarintLen64
-		if leader != 0 && leader != n.id && fits && !n.mustAbstain(r) {
-			lists[leader] = appendNumbers(lists[leader], &id, &r.Term)
-		}
-	}
-	now := uint64(n.Machine.Now())
-	for node := range n.peers.shared {
-		m := message{
-			Kind:  kindFollowing,
-			Index: now,
-			Floor: n.peers.echoes[node],
-			Body:  lists[node],
-		}
-		n.mesh.SendWithPing(node, m.encode())
-	}
-}
-
-// maxNotLedBytes bounds the answer to a list, so that a huge false list costs no memory. It is room
-// for thousands of ranges, and any others are answered after a later list.
-const maxNotLedBytes = 64 << 10
-
-// noteFollowing takes a peer's list, and answers if the peer is mistaken about any range.
-func (n *node) noteFollowing(from uint64, m message) {
-	n.peers.echoes[from] = m.Index
-	n.peers.heardAt[from] = n.Machine.Now()
-	if n.peers.isDeaf(from, m.Floor) {
-		n.wakeFollowersOf(from)
-	}
-	echoed := time.Duration(m.Floor)
-	// The list has no date if the peer has not heard from this node, or only before this machine
-	// rebooted.
-	isDated := echoed > 0 && echoed <= n.Machine.Now()
-	if isDated {
-		n.peers.echoedAt[from] = max(n.peers.echoedAt[from], echoed)
-	}
-	// A leader whose notaries do not answer sends nothing, which quiesced followers would not miss.
-	isMute := n.notaries.isStalled()
-	var notLed []byte
-	for id, term := range rangesAndTerms(m.Body) {
-		r := n.replicas[id]
-		if isMute || r == nil || r.leaderNode() != n.id || r.Term != term || r.PeerOn(from) == nil {
-			if len(notLed) < maxNotLedBytes {
-				notLed = appendNumbers(notLed, &id, &term)
-			}
-		} else if isDated {
-			r.noteAck(from, echoed)
-		}
-	}
-	if len(notLed) > 0 {
-		n.send(from, message{Kind: kindNotLeading, Body: notLed})
-	}
-}
-
-// rangesAndTerms reads a list of range IDs with their terms, as far as it is well formed.
-func rangesAndTerms(list []byte) iter.Seq2[uint64, uint64] {
-	return func(yield func(id, term uint64) bool) {
-		for rest := list; len(rest) > 0; {
-			var id, term uint64
-			var err error
-			rest, err = readNumbers(rest, &id, &term)
-			if err != nil || !yield(id, term) {
-				return
-			}
-		}
-	}
+func (n *node) isServed(r *replica, now time.Duration) bool {
+	takesRequests := r.serves() && !n.mustAbstain(r) && !r.Frozen() && !n.awaitsWitness(r)
+	return takesRequests && n.followedSince(r, now-pdext.QuorumWindow)
 }
 
 // serving is the evidence for the next heartbeat.
@@ -163,16 +105,12 @@ func (n *node) serving() pdext.Serving {
 	s := pdext.Serving{WaitsFor: n.awaitedNodes(), Banned: slices.Collect(maps.Keys(n.banned))}
 	s.Muster = slices.Clone(n.muster)
 	s.Witnesses = n.commonWitnesses()
-	for id, r := range n.replicas {
-		if n.mustAbstain(r) {
-			s.Waiting = append(s.Waiting, id)
-			continue
-		}
-		takesRequests := r.leaderNode() == n.id && r.serves() && !r.Frozen() && !n.awaitsWitness(r)
-		if takesRequests && n.followedSince(r, now-pdext.QuorumWindow) {
-			s.Served = append(s.Served, id)
+	for _, r := range n.askRestless(now) {
+		if !r.role.takesPart {
+			s.Waiting = append(s.Waiting, r.id())
 		}
 	}
+	s.Served = n.resting.servedRanges()
 	for node := range n.peers.shared {
 		if _, silent := n.mesh.Silence(node, now); silent {
 			s.Unheard = append(s.Unheard, node)

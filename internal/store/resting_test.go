@@ -1,0 +1,67 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+)
+
+// checkResting compares what the node remembers of its replicas with a look at each of them.
+func (n *node) checkResting() error {
+	now := n.Machine.Now()
+	n.askRestless(now)
+	followed := map[uint64]map[uint64]uint64{}
+	served := map[uint64]bool{}
+	for id, r := range n.replicas {
+		if r.role != n.roleOf(r) || (!r.isRestless && !n.mayRest(r, now)) {
+			return fmt.Errorf("range %d has changed in its rest on node %d", id, n.id)
+		}
+		if n.isServed(r, now) {
+			served[id] = true
+		}
+		if followed[r.leaderNode()] == nil {
+			followed[r.leaderNode()] = map[uint64]uint64{}
+		}
+		if r.role.takesPart {
+			followed[r.leaderNode()][id] = r.Term
+		}
+	}
+	if !maps.Equal(served, n.resting.served) {
+		return fmt.Errorf("the ranges that node %d serves have changed in its rest", n.id)
+	}
+	for node, p := range n.resting.pairings {
+		listed := maps.Collect(rangesAndTerms(p.sent.list))
+		if p.sent.isCurrent && !maps.Equal(listed, followed[node]) {
+			return fmt.Errorf("the ranges that node %d follows have changed in its rest", n.id)
+		}
+	}
+	return nil
+}
+
+func TestAnIdleNodeAsksNoReplicaAndSendsNoList(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	const ranges = 30
+	c := newCluster(t, 3, ranges)
+	isIdleAndServed := func() bool {
+		served := 0
+		isIdle := true
+		for _, h := range c.hosts {
+			h.inspect(func(n *node) {
+				served += len(n.serving().Served)
+				isIdle = isIdle && len(n.resting.restless) == 0
+				for _, p := range n.resting.pairings {
+					isIdle = isIdle && p.sent.isHeld()
+				}
+			})
+		}
+		return isIdle && served == ranges
+	}
+	c.await("every replica rests", isIdleAndServed)
+	c.hosts[1].stop()
+	c.hosts[1].start()
+	c.await("the restarted node has been sent the lists again", isIdleAndServed)
+}
