@@ -58,7 +58,6 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 	if n.Stats.Slow {
 		h.slowUntil = now + slowLasts
 	}
-	returnedTwiceLately := now-h.returnedAt[0] < 2*repairWait
 	switch {
 	case n.State == rangemap.Removed:
 		h.trouble = Removed
@@ -75,11 +74,16 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 		h.trouble = InMaintenance
 	case now < h.slowUntil:
 		h.trouble = Slow
-	case returnedTwiceLately:
-		h.trouble = Flapping
 	default:
-		h.trouble = ""
+		h.trouble = h.troubleBesideSlowness(now, repairWait)
 	}
+}
+
+func (h *health) troubleBesideSlowness(now, repairWait time.Duration) Cause {
+	if returnedTwiceLately := now-h.returnedAt[0] < 2*repairWait; returnedTwiceLately {
+		return Flapping
+	}
+	return ""
 }
 
 func (h *health) noteReturn(at time.Duration) {

@@ -99,6 +99,9 @@ type nodeTable struct {
 	// mostlySilentUntil is when that was last so. Waits before repair start again from there,
 	// because the nodes do not all come back in the same second.
 	mostlySilentUntil time.Duration
+	// manyAreSlow means that slowness is the whole cluster's, as after a power cut. No node then
+	// counts as Slow, since moving leaders about would only add to the load.
+	manyAreSlow bool
 }
 
 func newNodeTable() nodeTable {
@@ -134,11 +137,28 @@ func (p *Planner) reason(n *node) Reason {
 // could affect what a range needs, or which nodes can take it.
 func (t *nodeTable) survey(ranges *rangemap.Map, now, repairWait time.Duration) (changed bool) {
 	changed = t.addNewNodes(ranges.Nodes())
+	t.manyAreSlow = t.findManySlow(now)
 	for _, n := range t.all {
 		changed = t.surveyNode(n, now, ranges.TermStart(), repairWait) || changed
 	}
 	changed = t.findStandIns() || changed
 	return t.countSilence(now) || changed
+}
+
+// findManySlow is true of over two fifths of the nodes that are heard, which is more than one zone
+// of three.
+func (t *nodeTable) findManySlow(now time.Duration) bool {
+	var heard, slow int
+	for _, n := range t.all {
+		if !n.Fresh || n.gone() {
+			continue
+		}
+		heard++
+		if n.Stats.Slow || now < n.slowUntil {
+			slow++
+		}
+	}
+	return slow > 2 && 5*slow > 2*heard
 }
 
 // addNewNodes can go by the number of nodes, because none leaves the range map during a term.
@@ -161,6 +181,9 @@ func (t *nodeTable) addNewNodes(known []*rangemap.Node) (changed bool) {
 func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration) (changed bool) {
 	oldTrouble := n.trouble
 	n.health.update(n.Node, now, termStart, repairWait)
+	if n.trouble == Slow && t.manyAreSlow {
+		n.trouble = n.troubleBesideSlowness(now, repairWait)
+	}
 	if n.State == rangemap.Draining && n.surveyedState != rangemap.Draining {
 		n.drainingSince = now
 	}

@@ -170,3 +170,17 @@ func BenchmarkADeadZone(b *testing.B) {
 		}
 	}
 }
+
+func TestANodeCountsAsSlowOnlyWhileFewAre(t *testing.T) {
+	for slowNodes, counts := range map[rangemap.NodeID]bool{4: true, 7: false} {
+		z := newZones(t, 12, 40, "")
+		for id := range slowNodes {
+			stats := rangemap.NodeStats{CapacityBytes: 1 << 43, Slow: true}
+			_ = z.ranges.Heartbeat(id+1, stats, true, z.clock)
+		}
+		z.Plan(z.clock + surveyEvery)
+		if isSlow := z.Trouble(1).Cause == Slow; isSlow != counts {
+			t.Errorf("with %d slow nodes of 12, one counts as slow: %v", slowNodes, isSlow)
+		}
+	}
+}
