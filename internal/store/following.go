@@ -73,7 +73,7 @@ func (p *pairing) followed(leader uint64) []byte {
 	}
 	s.list = s.list[:0]
 	s.isCurrent = true
-	for r := range p.replicas {
+	for _, r := range p.replicas {
 		if len(s.list) > maxBodyBytes-maxListedBytes {
 			// Maps are visited in random order, so a range that does not fit is in a later list.
 			s.isCurrent = false
@@ -137,7 +137,7 @@ func (p *pairing) listIn(m message) (list []byte, isKnown bool) {
 
 // applyFollowing looks at each range of a list. The date is 0 if the list has none.
 func (n *node) applyFollowing(from uint64, p *pairing, list []byte, date time.Duration) {
-	for r := range p.replicas {
+	for _, r := range p.replicas {
 		if wasListed := r.unlistAck(from); wasListed {
 			n.resting.stir(r)
 		}

@@ -149,7 +149,7 @@ func (n *node) checkNodes() {
 		}
 	}
 	for node := range changed {
-		for r := range n.resting.sharedWith(node) {
+		for _, r := range n.resting.sharedWith(node) {
 			n.reviewQuiescence(r)
 		}
 	}

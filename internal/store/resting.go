@@ -36,7 +36,7 @@ func newRestingSet() restingSet {
 
 // pairing is what this node has in common with one peer.
 type pairing struct {
-	replicas map[*replica]bool
+	replicas map[uint64]*replica
 	outlook  peerOutlook
 	sent     sentFollowing
 	heard    heardFollowing
@@ -67,7 +67,7 @@ func (s *restingSet) stir(r *replica) {
 }
 
 // sharedWith returns the replicas whose ranges are also on a node. The map is the set's own.
-func (s *restingSet) sharedWith(node uint64) map[*replica]bool {
+func (s *restingSet) sharedWith(node uint64) map[uint64]*replica {
 	if p := s.pairings[node]; p != nil {
 		return p.replicas
 	}
@@ -80,9 +80,9 @@ func (s *restingSet) add(r *replica) {
 			continue
 		}
 		if s.pairings[peer.StoreId] == nil {
-			s.pairings[peer.StoreId] = &pairing{replicas: map[*replica]bool{}}
+			s.pairings[peer.StoreId] = &pairing{replicas: map[uint64]*replica{}}
 		}
-		s.pairings[peer.StoreId].replicas[r] = true
+		s.pairings[peer.StoreId].replicas[r.id()] = r
 	}
 	s.stir(r)
 }
@@ -92,7 +92,7 @@ func (s *restingSet) remove(r *replica) {
 	s.setServed(r, false)
 	for _, peer := range r.Region.Peers {
 		if p := s.pairings[peer.StoreId]; p != nil {
-			delete(p.replicas, r)
+			delete(p.replicas, r.id())
 			r.unlistAck(peer.StoreId)
 			p.heard.isApplied = false
 		}
@@ -174,7 +174,7 @@ func (n *node) compareOutlooks(now time.Duration) {
 			delete(s.pairings, node)
 		} else if outlook != p.outlook {
 			p.outlook = outlook
-			for r := range p.replicas {
+			for _, r := range p.replicas {
 				s.stir(r)
 			}
 		}

@@ -61,6 +61,20 @@ func TestAnIdleNodeAsksNoReplicaAndSendsNoList(t *testing.T) {
 		return isIdle && served == ranges
 	}
 	c.await("every replica rests", isIdleAndServed)
+	c.hosts[0].inspect(func(n *node) {
+		for _, p := range n.resting.pairings {
+			p.heard.at -= 2 * desertedAfter
+		}
+		for _, r := range n.replicas {
+			r.acks = nil
+		}
+		if err := n.checkResting(); err != nil || len(n.resting.served) > 0 {
+			t.Errorf("old lists still count: %v", err)
+		}
+		for _, p := range n.resting.pairings {
+			p.heard.isApplied = false
+		}
+	})
 	c.hosts[1].stop()
 	c.hosts[1].start()
 	c.await("the restarted node has been sent the lists again", isIdleAndServed)

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+)
+
+var simSlowWakes = flag.Bool("sim.slow-wakes", false, "for TestSimulatorWithSlowWakes alone")
+
+func TestRangesThatWaitTheirTurnAfterAPowerCutNeedNoNewEntry(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	const waiting = 300
+	ranges := maxAwakeToWake + waiting
+	c := newCluster(t, 3, ranges)
+	c.write(testKey(0), "", "a")
+	c.awaitQuiescence()
+	for _, h := range c.hosts {
+		h.cutPower()
+	}
+	for _, h := range c.hosts {
+		h.start()
+	}
+	for _, h := range c.hosts {
+		c.await("the node is ready", h.isReady)
+	}
+	c.write(testKey(0), "a", "b")
+	isUntouched := func(r *replica) bool { return r.Last == initialIndex }
+	if c.hosts[0].count(isUntouched) == 0 {
+		t.Error("every range was woken")
+	}
+}
+
+func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T) {
+	if seeded.Replayed(t) {
+		return
+	}
+	c := newCluster(t, 3, 1)
+	c.write(testKey(0), "", "a")
+	c.awaitSeats()
+	c.awaitQuiescence()
+	c.hostOf(c.routeTo(testKey(0)).leader).inspect(func(n *node) {
+		r := n.replicaAt(testKey(0))
+		var followers []uint64
+		for _, p := range r.Region.Peers {
+			if p != r.self {
+				followers = append(followers, p.StoreId)
+			}
+		}
+		servesAfter := func(end logEnd, questionsAgo uint64, from ...uint64) bool {
+			n.scheduleWake(r)
+			n.askIfUnchanged()
+			m := message{Kind: kindUnchanged, Index: n.lastID - questionsAgo, Body: end.append(nil)}
+			m.IsCountersigned = true
+			for _, node := range from {
+				n.deliver(&metapb.Peer{StoreId: node}, m, nil)
+			}
+			return r.serves()
+		}
+		own := r.logEnd()
+		wrongly := map[string]bool{
+			"one follower":  servesAfter(own, 0, followers[0]),
+			"old answers":   servesAfter(own, 1, followers...),
+			"a later term":  servesAfter(logEnd{own.id, own.term + 1, own.last}, 0, followers...),
+			"a shorter log": servesAfter(logEnd{own.id, own.term, own.last - 1}, 0, followers...),
+		}
+		r.Last++
+		servesAfter(r.logEnd(), 0, followers...)
+		wrongly["an entry that is not applied"] = r.mayStayQuiesced
+		r.Last--
+		for what, stays := range wrongly {
+			if stays {
+				t.Errorf("the leader stays quiesced after %s", what)
+			}
+		}
+		if !servesAfter(own, 0, followers...) {
+			t.Error("true answers do not count")
+		}
+	})
+}
+
+func TestRemovedRulesOfRestAreCaught(t *testing.T) {
+	const staying = "TestALeaderStaysQuiescedOnly"
+	for _, m := range []struct{ by, says, file, old, new string }{
+		{staying, "after one follower", "unchanged.go", "|| !n.alive(p) }", "|| true }"},
+		{staying, "after old answers", "unchanged.go", "m.Index < check.id", "false"},
+		{staying, "after a later term", "unchanged.go", "r.logEnd() != theirs", "false"},
+		{staying, "is not applied", "unchanged.go", "r.Applied == r.Last", "true"},
+		{"TestAnIdleNodeAsksNoReplica", "has changed in its rest", "resting.go",
+			"outlook != p.outlook {", "false {"},
+	} {
+		t.Run(m.says, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{File: "internal/store/" + m.file, Old: m.old, New: m.new}
+			mutant.Caught(t, "./internal/store", m.by, m.says, edit)
+		})
+	}
+}
+
+// A simulated node has too few replicas for any to wait for its turn, unless it wakes them slowly.
+//
+//suite:long
+func TestSimulatorWithSlowWakes(t *testing.T) {
+	seeds := *simSeeds
+	if seeds == ciSeeds {
+		seeds = ciStrainedSeeds
+	}
+	b := seeded.Build(t, "./internal/store")
+	if simulate(t, b, seeds, "-sim.slow-wakes")["a range needs no waking"] == 0 {
+		t.Error("no replica stayed quiesced")
+	}
+}
