@@ -110,11 +110,18 @@ func (n *node) noteFollowing(from uint64, m message) {
 	list, isKnown := p.listIn(m)
 	switch {
 	case !isKnown:
-		// This node's next message shows the peer that it must send the list.
+		// This node may share no range with the peer any more, and then sends it nothing else.
+		n.send(from, message{Kind: kindListUnknown})
 	case p.heard.isApplied && echoed != 0 && !n.notaries.isStalled():
 		p.heard.at = max(p.heard.at, echoed)
 	default:
 		n.applyFollowing(from, p, list, echoed)
+	}
+}
+
+func (n *node) noteListUnknown(peer uint64) {
+	if p := n.resting.pairings[peer]; p != nil {
+		p.sent.peerHolds = 0
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // replica names a leader: that name may come from the disk, and the range may have gone on since.
 //
 // So a follower must have heard from its leader in this process, and have applied what that leader
-// said was committed. The check sends nothing and wakes nothing. A restart wakes every replica once
-// in any case (node.load), and what a replica hears then is kept while it is quiesced.
+// said was committed. The check sends nothing and wakes nothing. After a restart every replica is woken,
+// or asks its peers (unchanged.go), and what it hears then is kept while it is quiesced.
 
 // leaderNews is what this process has heard from a replica's leader. It is not on the disk.
 type leaderNews struct {
@@ -59,7 +59,7 @@ func (n *node) hasCurrentLeader(r *replica) bool {
 	case leader == 0 || n.peers.silent[leader]:
 		return false
 	case r.leads():
-		// After a restart, a leader serves only once a majority has stored a new entry of its own.
+		// After a restart, a leader serves only once a majority has shown that it still follows.
 		return r.serves()
 	case r.mayStayQuiesced:
 		// Either the leader has said that this replica has its whole log, or the range was laid out
