@@ -11,7 +11,7 @@
 //   - Requests and peers' messages wait for the loop in lane.go, which shares it among senders.
 //   - deferral.go shares the time for applying committed entries among ranges.
 //   - group.go drives Raft. quiesce.go stops it for idle ranges, and peerhealth.go notices dead
-//     nodes for all ranges at once.
+//     nodes for all ranges at once. resting.go keeps periodic work off idle replicas.
 //   - session.go and report.go talk to the coordinator. Its commands go through command.go and
 //     step.go, to copy.go, install.go, merge.go, shrink.go and removal.go. pendingsplit.go says
 //     when a replica that is behind may be deleted.

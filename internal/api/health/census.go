@@ -19,6 +19,10 @@ import (
 // core, while a small cluster is in effect counted afresh each time.
 const censusReuseFactor = 20
 
+// unsureReuseFactor is for a count that left ranges unknown, as during a start. That changes within
+// seconds with no change in any node's state, and on busy machines the count itself takes seconds.
+const unsureReuseFactor = 3
+
 // Census is the leader's count of the storage nodes and the data. It looks at every range itself,
 // using the storage nodes' reports, so it is still right if the planner is behind or wrong.
 type Census struct {
@@ -222,6 +226,9 @@ func (ch *Checker) recount(
 	// Dialling a silent node may have taken its whole timeout, while other callers waited for the
 	// lock. So reuse the count for that long too.
 	memo.until = now() + censusReuseFactor*took + (began - at)
+	if counted.Unknown > counted.Unchecked {
+		memo.until = now() + unsureReuseFactor*took + (began - at)
+	}
 	return nil
 }
 
