@@ -72,7 +72,7 @@ func TestEachRuleIsMissedWhenTakenOut(t *testing.T) {
 			Says: goesBack,
 		},
 		"purged routes return": {
-			File: copies, Old: "return head, ErrBeforePurge", New: "",
+			File: copies, Old: "return ErrBeforePurge", New: "",
 			Says: refusesHonest,
 		},
 		"a missed purge is ignored": {
