@@ -131,7 +131,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	c.Waits = nodeWaits(nodes)
 	c.Apart = nodes.Apart()
 	c.Unreachable = ch.addresses.unreachable()
-	err = ch.recount(ctx, leader, nodes, began)
+	err = ch.recount(ctx, leader, nodes, began, c.Gaps > 0)
 	ch.findExpiring(&c, records, nodes)
 	c.Safety = ch.lastSafety.Safety
 	c.Ranges = c.Served + c.Unavailable + c.Unknown
@@ -201,6 +201,7 @@ func (c *Census) count(n *rangemap.Node, state planner.Cause) {
 // the time at.
 func (ch *Checker) recount(
 	ctx context.Context, leader *placement.Leader, nodes availability.Nodes, at time.Duration,
+	hasGaps bool,
 ) error {
 	memo := &ch.lastSafety
 	now := ch.dialer.Machine.Now
@@ -226,7 +227,7 @@ func (ch *Checker) recount(
 	// Dialling a silent node may have taken its whole timeout, while other callers waited for the
 	// lock. So reuse the count for that long too.
 	memo.until = now() + censusReuseFactor*took + (began - at)
-	if counted.Unknown > counted.Unchecked {
+	if hasGaps || counted.Unknown > counted.Unchecked {
 		memo.until = now() + unsureReuseFactor*took + (began - at)
 	}
 	return nil
