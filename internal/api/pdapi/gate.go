@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/workgate"
 )
@@ -98,7 +99,9 @@ func workOf(ctx context.Context, request any) workgate.Work {
 		work.Class = workgate.Reports
 		work.Cost = reportCost + time.Duration(request.Size())*reportByteCost
 	case *pdpb.GetAllStoresRequest:
-		work.Cost = nodeListCost
+		if pdext.ListVersionIn(request.XXX_unrecognized) == (pdext.ListVersion{}) {
+			work.Cost = nodeListCost
+		}
 	case *pdpb.QueryRegionRequest:
 		routes := len(request.Keys) + len(request.PrevKeys) + len(request.Ids)
 		work.Cost += time.Duration(routes) * routeCost

@@ -11,6 +11,7 @@ package routesyncer
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -101,6 +102,7 @@ func (s *Syncer) Run(ctx context.Context) {
 		}
 	}
 	file := routeFile{fs: s.dialer.Machine.FS, dir: s.dir, clusterID: group.ClusterID}
+	began := time.Now()
 	isLarge := file.isLarge()
 	s.update(func() { s.warming = isLarge })
 	file.load(newBulkLoader(func(head routesync.Head, routes []byte) (err error) {
@@ -110,6 +112,9 @@ func (s *Syncer) Run(ctx context.Context) {
 		})
 		return err
 	}))
+	if isLarge {
+		slog.Info("loaded the saved routes", "took", time.Since(began).Round(time.Millisecond))
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.saveLoop(ctx, &file) })
