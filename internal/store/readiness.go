@@ -16,8 +16,8 @@ import (
 // replica names a leader: that name may come from the disk, and the range may have gone on since.
 //
 // So a follower must have heard from its leader in this process, and have applied what that leader
-// said was committed. The check sends nothing and wakes nothing. After a restart every replica is woken,
-// or asks its peers (unchanged.go), and what it hears then is kept while it is quiesced.
+// said was committed. The check sends nothing and wakes nothing. After a restart every replica is
+// woken, or asks its peers (unchanged.go), and what it hears then is kept while it is quiesced.
 
 // leaderNews is what this process has heard from a replica's leader. It is not on the disk.
 type leaderNews struct {

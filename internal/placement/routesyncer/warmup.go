@@ -127,6 +127,22 @@ func (t *Term) AwaitRoutes(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case <-time.After(digestGrace):
-		return t.syncer.await(ctx, func() bool { return t.syncer.group.ClusterID != 0 })
+		return t.syncer.awaitLoaded(ctx)
+	}
+}
+
+// awaitLoaded is not woken by changes of routes. Every storage node's stream waits here, and waking
+// them all for each page of the file would take far longer than loading it.
+func (s *Syncer) awaitLoaded(ctx context.Context) error {
+	for {
+		addrs, changed := s.Members()
+		if len(addrs) > 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
 }
