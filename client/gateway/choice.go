@@ -149,6 +149,15 @@ func (c *choice) failBack() {
 	standby.raceAt = 0
 }
 
+// noteWaking is failBack for a long pause. The old frontend then has a backlog, and must not get
+// all its gateways back at once. So it gets a new trial, having lost the first in its sleep.
+func (c *choice) noteWaking(now time.Duration) {
+	woken := c.failedOverFrom
+	c.failedOverFrom = nil
+	c.propose(now, woken)
+	woken.raceAt = now + c.randomBetween(minTrialGap, maxTrialGap)
+}
+
 // sessionEnded forgets any role that a frontend had, and moves to a standby if it was the current
 // one.
 func (c *choice) sessionEnded(now time.Duration, f *Frontend) {

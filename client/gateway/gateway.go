@@ -250,6 +250,9 @@ func (g *Gateway[T]) Answer(
 	outcome := Outcome{Retries: g.retries, More: true}
 	useful := g.queue.IsOpen(answer.Serial)
 	sent, known := from.sent.take(answer.Serial)
+	if from == g.choice.failedOverFrom && (!known || now-sent.at >= stalledAfter) {
+		g.choice.noteWaking(now)
+	}
 	if known {
 		outcome.RoundTrip = max(now-sent.at, 1)
 		g.learn(now, from, sent, answer, useful)
@@ -304,10 +307,7 @@ func (g *Gateway[T]) learn(
 	case from == c.current && useful:
 		c.answeredInTime()
 	case from == c.failedOverFrom && sent.at <= c.failedOverAt:
-		// After a longer pause it has a backlog, and must not get all its gateways back at once.
-		if roundTrip < stalledAfter {
-			c.failBack()
-		}
+		c.failBack()
 	case from != c.current && useful && (isHedge || g.retries > 1):
 		c.isSilent = g.retries > 1
 		c.overtakenAt = now

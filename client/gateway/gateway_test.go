@@ -228,8 +228,10 @@ func TestAFrozenFrontendInAFarZoneCostsOneHedge(t *testing.T) {
 	f.zoneGap = 60 * ms
 	f.warmUp(peakPerS)
 	f.run(20 * time.Second)
-	f.frontends[1].frozenUntil = f.now + time.Minute
+	f.frontends[1].frozenUntil = f.now + time.Second
 	f.wantAtMost("the stall", f.run(time.Second).worst(), f.zoneGap*7/2)
+	f.run(time.Second)
+	f.wantAtHome()
 }
 
 // The followers can answer a tenth of what the gateways would ask, and are too old to say so.
