@@ -383,7 +383,7 @@ func statement(by proof.Issuer, basis proof.Basis, member, term uint64, voters .
 		fields = slices.Concat(fields, []uint64{vectorGrantEnd}, voters)
 	}
 	if basis == proof.Clocked {
-		fields = append(fields, vectorLeaderClock[member])
+		fields = append(fields, 1_800_000_000_000, vectorLeaderClock[member])
 	}
 	var body []byte
 	for _, field := range fields {

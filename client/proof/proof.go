@@ -52,8 +52,8 @@ const (
 	Polled Basis = iota + 1
 	// Confirmed is a grant for which the member has made the whole quorum check.
 	Confirmed
-	// Clocked is a member's reply to a poll, followed by a reading of the leader's clock in 8
-	// bytes. It counts as one vote in a quorum check.
+	// Clocked is a member's reply to a poll, followed by readings of the group's clock and of the
+	// leader's, in 8 bytes each. It counts as one vote in a quorum check.
 	Clocked
 )
 
@@ -194,17 +194,22 @@ type statement struct {
 func (s statement) voters() []byte {
 	end := len(s.body)
 	if s.basis == Clocked {
-		end -= 8
+		end -= 2 * 8
 	}
 	return s.body[min(votersAt, end):end]
 }
 
+func (s statement) clockMillis() int64 { return int64(s.number(len(s.body) - 2*8)) }
+
 func (s statement) leaderClock() time.Duration { return time.Duration(s.number(len(s.body) - 8)) }
 
 // supports says whether another member's statement shows neither a later term than the grant's, nor
-// anything from its leader's future.
+// that either of the two members has been put back.
 func (s statement) supports(grant statement, age time.Duration, needsClocks bool) bool {
 	if needsClocks && (s.basis != Clocked || grant.basis != Clocked) {
+		return false
+	}
+	if needsClocks && timestamp.IsFromThePast(s.clockMillis(), grant.clockMillis()) {
 		return false
 	}
 	if needsClocks && s.number(termAt) == grant.number(termAt) {

@@ -41,7 +41,7 @@ func saysAt(
 ) []byte {
 	body := append(numbers(member, by.Cluster, by.Generation, term), numbers(grant...)...)
 	if basis == Clocked {
-		body = le.AppendUint64(body, uint64(clock))
+		body = append(body, numbers(uint64(clock.Milliseconds()), uint64(clock))...)
 	}
 	first := gateway.Claim([NonceSize]byte{}, 3)
 	body, tags := SplitTags(by.AppendTags(body, basis, slices.Concat(first[:], claim[:])))
@@ -102,6 +102,7 @@ func TestAGatewayTakesNoGrantFromTheLeadersPast(t *testing.T) {
 		"heard during the check":    {grant, heard(2*ms, 8), ms, nil},
 		"an earlier leader's clock": {grant, heard(time.Hour, 7), 0, nil},
 		"heard in the future":       {grant, heard(3*ms, 8), ms, ErrNoQuorum},
+		"a voter from the past":     {grant, heard(-2*time.Second, 7), 0, ErrNoQuorum},
 		"an answer held back":       {grant, heard(501*ms, 8), time.Hour, ErrNoQuorum},
 		"a reply without the clock": {grant, says(member(2), Polled, 2, 8), 0, ErrNoQuorum},
 		"a grant without the clock": {bareGrant, heard(0, 8), 0, ErrNoQuorum},

@@ -58,6 +58,7 @@ func (n *Node) takeFloors(restarted bool) {
 	millis := n.clock.Millis(n.Now)
 	n.leading.idFloor = IDFloorAt(millis)
 	if restarted || n.logIsOld() || n.termIsFloor() {
+		n.leading.tookFloorsAt = n.Now
 		crept := n.state.Ceiling.Millis() + (millis-n.state.ClockMillis)/creepDivisor
 		n.leading.idFloor = IDFloorAt(millis + FloorMarginMillis)
 		if !restarted && n.floorEndsReserve() && n.everyMemberFollows() {

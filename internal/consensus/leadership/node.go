@@ -296,6 +296,7 @@ func (n *Node) react() {
 	n.drainRaft()
 	n.judgePolls()
 	n.watchLeader()
+	n.judgeReturns()
 	n.openTerm()
 	n.continueRemoval()
 	n.confirmChanges()

@@ -46,3 +46,9 @@ func leaderReached(v *PollReply, age time.Duration) time.Duration {
 func (w *reportedFence) heardFutureOf(grant *PollReply) bool {
 	return w.leaderReached > grant.LeaderClock && grant.LeaderClock > 0 && w.fence == grant.Fence
 }
+
+// showsRollback says whether either the grant or the reply comes from a member that was put back.
+// A follower that was may have forgotten the vote with which it deposed the grant's leader.
+func (w *reportedFence) showsRollback(grant *PollReply) bool {
+	return w.heardFutureOf(grant) || timestamp.IsFromThePast(w.clockMillis, grant.ClockMillis)
+}

@@ -72,7 +72,9 @@ type PollReply struct {
 	// grant it is the present one, and from a follower the latest that it has heard. It is zero if
 	// there is none, or if either end runs release 0.1.1.
 	LeaderClock time.Duration
-	// ClockIsTagged says that the tags which came with the reply cover LeaderClock (package proof).
+	// ClockMillis is the group's clock as the member has it, or zero if that is not known.
+	ClockMillis int64
+	// ClockIsTagged says that the tags which came with the reply cover both clocks (package proof).
 	ClockIsTagged bool
 
 	// Granted says that the member leads, and has set the timestamps aside. Last and Voters mean
@@ -161,6 +163,9 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 		count = 0
 	}
 	v := asked.reply
+	if s.clock.Running() {
+		v.ClockMillis = s.clock.Millis(now)
+	}
 	if asked.hasLapsed(now) {
 		v.From = 0
 	}
@@ -178,7 +183,7 @@ func (s *ServingState) ReplyToPoll(now time.Duration, count uint32) PollReply {
 // currentServingState returns the same pointer as before if nothing has changed. A member that is
 // rejoining, or must stop, gets the zero value, whose replies count for nothing.
 func (n *Node) currentServingState() *ServingState {
-	s := ServingState{leaseMoves: n.leaseMoves}
+	s := ServingState{leaseMoves: n.leaseMoves, clock: n.clock}
 	if n.diskState == Verified && n.ready.Err == nil {
 		s.term = n.standingInTerm()
 		s.timestamps = s.term
@@ -192,7 +197,6 @@ func (n *Node) currentServingState() *ServingState {
 	}
 	if s.timestamps.serves {
 		s.oracle = n.oracle()
-		s.clock = n.clock
 		s.passedMillis = n.passedMillis
 		s.timestampsEnd = n.grantsEnd()
 	}
@@ -226,9 +230,13 @@ func (n *Node) standingInTerm() (s standing) {
 func (n *Node) votersOfGrant(members Members) (voters Voters) {
 	voters[0] = n.hardState.Voter
 	for _, m := range members {
-		if !m.Learner && m.Voter != n.hardState.Voter {
-			voters[voters.Len()] = m.Voter
+		if m.Learner || m.Voter == n.hardState.Voter {
+			continue
 		}
+		if n.isInDoubt(n.peer(m.ID())) {
+			m.Voter |= uncounted
+		}
+		voters[voters.Len()] = m.Voter
 	}
 	return voters
 }
@@ -264,6 +272,7 @@ type reportedFence struct {
 	// leaderReached is a reading that the clock of that fence's leader had reached when the check
 	// began, or zero.
 	leaderReached time.Duration
+	clockMillis   int64
 }
 
 // Reset forgets the replies, to count those to another poll.
@@ -279,7 +288,9 @@ func (t *QuorumTally) Add(v *PollReply, age time.Duration) (*PollReply, bool) {
 	if v.From == 0 || t.count == len(t.heard) {
 		return nil, false
 	}
-	t.heard[t.count] = reportedFence{v.From, v.Cluster, v.Fence, leaderReached(v, age)}
+	t.heard[t.count] = reportedFence{
+		v.From, v.Cluster, v.Fence, leaderReached(v, age), v.ClockMillis,
+	}
 	t.count++
 	if v.Granted && (!t.grant.Granted || v.Fence.Compare(t.grant.Fence) > 0) {
 		t.grant = *v
@@ -292,7 +303,7 @@ func (t *QuorumTally) Add(v *PollReply, age time.Duration) (*PollReply, bool) {
 	for _, id := range t.grant.Voters[:voters] {
 		for i := range t.count {
 			w := &t.heard[i]
-			if w.from == id && w.supports(&t.grant) && !w.heardFutureOf(&t.grant) {
+			if w.from == id && w.supports(&t.grant) && !w.showsRollback(&t.grant) {
 				supporters++
 				break
 			}

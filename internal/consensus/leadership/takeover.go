@@ -71,6 +71,9 @@ func (n *Node) stepLease(p *peer, m Message) {
 		return
 	}
 	n.lease.Hear(lease.VoterID(m.Voter), m.Lease)
+	if n.isInDoubt(p) {
+		return
+	}
 	if m.Promise != nil {
 		n.lease.Count(lease.VoterID(m.Voter), *m.Promise)
 	}

@@ -25,6 +25,7 @@ import (
 // by as much as both of its clocks have gained by running fast while it was cut off.
 //
 // Rule 1 leaves out a follower that has heard b lead within the last second. putback.go covers it.
+// Rule 3 leaves out a member that was cut off only a moment ago. absence.go covers that.
 //
 // These rules only add refusals and floors, so the argument in doc.go still uses no clock.
 // journal/members-time-floor.md has the designs that were weighed.
@@ -86,6 +87,7 @@ func (n *Node) hearLeadersClock(m Message) {
 	}
 	n.supportEnd = max(n.supportEnd, m.Echo+supportFor)
 	if m.ClockMillis != 0 {
+		n.hearPresent(m)
 		n.servedSupportEnd = max(n.servedSupportEnd, m.Echo+supportFor)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 	}

@@ -58,6 +58,7 @@ func parsePollReply(b []byte) (v leadership.PollReply, ok bool) {
 func appendStatement(b []byte, v *leadership.PollReply) []byte {
 	b = appendPollReply(b, v)
 	if v.ClockIsTagged {
+		b = le.AppendUint64(b, uint64(v.ClockMillis))
 		b = le.AppendUint64(b, uint64(v.LeaderClock))
 	}
 	return b
@@ -66,11 +67,15 @@ func appendStatement(b []byte, v *leadership.PollReply) []byte {
 // clockIsTagged is the top bit of the reading that ends a PollReply frame.
 const clockIsTagged = 1 << 63
 
+// clocksSize is that of the readings of the group's clock and of the leader's.
+const clocksSize = 2 * 8
+
 // appendLeaderClock ends a PollReply frame, for a session with these features.
 func appendLeaderClock(b []byte, v *leadership.PollReply, features fastlane.Features) []byte {
 	if features&fastlane.FeatureLeaderClock == 0 {
 		return b
 	}
+	b = le.AppendUint64(b, uint64(v.ClockMillis))
 	if v.ClockIsTagged {
 		return le.AppendUint64(b, uint64(v.LeaderClock)|clockIsTagged)
 	}
@@ -82,22 +87,24 @@ func parseReplyFrame(
 	f fastlane.Frame, features fastlane.Features,
 ) (v leadership.PollReply, tags []byte, ok bool) {
 	body := f.Body
-	var reading uint64
+	var clockMillis, reading uint64
 	if f.Kind == fastlane.PollReply && features&fastlane.FeatureLeaderClock != 0 {
-		end := len(body) - 8
+		end := len(body) - clocksSize
 		if end < 0 {
 			return v, nil, false
 		}
-		reading = le.Uint64(body[end:])
+		clockMillis = le.Uint64(body[end:])
+		reading = le.Uint64(body[end+8:])
 		body = body[:end]
 	}
 	statement, tags := proof.SplitTags(body)
 	isTagged := reading&clockIsTagged != 0
 	if isTagged {
-		statement = statement[:max(len(statement)-8, 0)] // It ends with the same reading.
+		statement = statement[:max(len(statement)-clocksSize, 0)] // It ends with the same two.
 	}
 	v, ok = parsePollReply(statement)
 	v.LeaderClock = time.Duration(reading &^ clockIsTagged)
+	v.ClockMillis = int64(clockMillis)
 	v.ClockIsTagged = isTagged
 	return v, tags, ok && isReply(f.Kind)
 }

@@ -12,7 +12,7 @@ import (
 func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
 	grant := leadership.PollReply{From: 1, Granted: true, Last: 5, Voters: leadership.Voters{1, 2}}
 	grant.LeaderClock = time.Minute + 1
-	follower := leadership.PollReply{From: 2, LeaderClock: time.Hour}
+	follower := leadership.PollReply{From: 2, LeaderClock: time.Hour, ClockMillis: 7}
 	issuer := proof.NewIssuer([proof.SecretSize]byte{}, 0, 0)
 	for _, sent := range []leadership.PollReply{grant, follower} {
 		for _, features := range []fastlane.Features{0, fastlane.FeatureLeaderClock} {

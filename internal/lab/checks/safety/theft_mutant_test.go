@@ -61,6 +61,8 @@ func TestMutantsOfTheGuardsAgainstOneStolenKey(t *testing.T) {
 			" && !isGrant:", " && (!isGrant || true):", "an unknown (leader|detour): got <nil>"},
 		{"a gateway compares no clocks", proof, "TestAGatewayTakesNo", "client/proof/proof.go",
 			"age, last, proof, true)", "age, last, proof, false)", "the future: got <nil>"},
+		{"a gateway counts an old voter", proof, "TestAGatewayTakesNo", "client/proof/proof.go",
+			"needsClocks && timestamp.", "false && timestamp.", "from the past: got <nil>"},
 		{"a relay can leave the clock out", proof, "TestAGatewayTakesNo", "client/proof/proof.go",
 			"needsClocks && (s.basis", "false && (s.basis", "without the clock: got <nil>"},
 		{"all gateways have one key", proof, "TestNobodyGetsAnother", "client/proof/recipient.go",

@@ -96,7 +96,7 @@ func withCount(claim proof.Claim, count uint32) proof.Claim {
 }
 
 // lastTimestampOffset is the offset in bytes of the last timestamp in the leader's grant. The
-// statement of any other member has only the leader's clock there, or nothing.
+// statement of any other member has only two clocks there, or nothing.
 const lastTimestampOffset = 32
 
 type taggedReply struct {
@@ -224,7 +224,7 @@ func (r *Relay) poll(count uint32, claims ...proof.Claim) (rs pollReplies) {
 		select {
 		case f := <-r.heard:
 			clockAt := len(f.Body) - 8
-			statement, tags := proof.SplitTags(f.Body[:clockAt])
+			statement, tags := proof.SplitTags(f.Body[:clockAt-8]) // The group's clock is there.
 			basis := proof.Polled
 			if clockIsTagged := le.Uint64(f.Body[clockAt:])>>63 == 1; clockIsTagged {
 				basis = proof.Clocked
@@ -237,7 +237,7 @@ func (r *Relay) poll(count uint32, claims ...proof.Claim) (rs pollReplies) {
 		}
 	}
 	slices.SortFunc(rs, func(a, b taggedReply) int { return len(b.statement) - len(a.statement) })
-	if len(rs[0].statement) <= lastTimestampOffset+8 {
+	if len(rs[0].statement) <= lastTimestampOffset+2*8 {
 		return nil
 	}
 	return rs

@@ -1,0 +1,89 @@
+package groupsim
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// In these tests a member is put back with its memory by 3 s or more. The member that has kept the
+// time has been cut off for under a second, so neither its log nor its support is old.
+
+// The leader is cut off from the members, but not from the relay. The voter that has helped to
+// replace it is then put back to when it still followed that leader.
+func TestAVoterThatIsPutBackDoesNotSupportTheLeaderThatItDeposed(t *testing.T) {
+	for seed, level := range seedsAtEachLevel(5) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) { w.Run(6 * time.Second) })
+		w.Run(5 * time.Second)
+		deposed := w.Leader()
+		w.Isolate(deposed)
+		w.Run(200 * time.Millisecond)
+		successor := w.Leader()
+		if successor == deposed {
+			t.Fatal("the leader has not been replaced")
+		}
+		successor.Kill()
+		for i, m := range w.Members {
+			if m != deposed && m != successor {
+				m.putBackTo(snapshot.Members[i], 0)
+			}
+		}
+		w.Run(time.Second)
+		if v := w.Violations(); v != nil {
+			t.Fatalf("level %d, seed %d: %s", level, seed, strings.Join(v, "\n"))
+		}
+	}
+}
+
+// Member c has not heard b since the snapshot, and has missed a handover, which put timestamps
+// ahead of the time.
+func TestAMemberThatIsPutBackJustAfterAHandoverKeepsTheOrder(t *testing.T) {
+	for seed, level := range seedsAtEachLevel(5) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) {
+			_, b, c := scene{w, t}.three()
+			w.Cut(b, c)
+			w.Run(6 * time.Second)
+		})
+		s := scene{w, t}
+		a, b, c := s.three()
+		w.Run(2500 * time.Millisecond)
+		w.Isolate(c)
+		w.Run(500 * time.Millisecond)
+		s.handOver(b)
+		w.Run(20 * time.Millisecond)
+		a.Kill()
+		b.putBackTo(snapshot.Members[1], time.Millisecond)
+		w.Heal()
+		w.Run(2 * time.Second)
+		if v := w.Violations(); v != nil {
+			t.Fatalf("level %d, seed %d: %s", level, seed, strings.Join(v, "\n"))
+		}
+		s.mustServe(time.Second)
+	}
+}
+
+// The same as the first, but the leader has not heard that voter since the snapshot, and reaches it
+// again afterwards. So the voter takes the leader's time, and nothing shows it its own future.
+func TestALeaderDoesNotGoOnWithOnlyAVoterThatHasBeenAway(t *testing.T) {
+	for seed, level := range seedsAtEachLevel(5) {
+		w, snapshot := replayedTwice(seed, level, func(w *World) {
+			a, b, _ := scene{w, t}.three()
+			w.Cut(b, a)
+			w.Run(3 * time.Second)
+		})
+		s := scene{w, t}
+		a, b, c := s.three()
+		w.Run(3 * time.Second)
+		w.Isolate(a)
+		s.RunUntil(time.Second, func() bool { return s.Leader() != a })
+		w.Run(30 * time.Millisecond)
+		c.Kill()
+		b.putBackTo(snapshot.Members[1], time.Millisecond)
+		w.Heal()
+		w.Run(2 * time.Second)
+		if v := w.Violations(); v != nil {
+			t.Fatalf("level %d, seed %d: %s", level, seed, strings.Join(v, "\n"))
+		}
+		s.mustServe(time.Second)
+	}
+}

@@ -1,0 +1,28 @@
+# put-back-voter: a voter that is put back forgets what happened during another member's short cut
+
+**Status:** fixed.
+
+**How it showed.** In the simulator, at both format levels, timestamps went back in three scenes. In each, b is put back with its memory by 3 s or more, and the member
+that has kept the time has been cut off for only a moment.
+
+1. The leader is cut off and replaced. Then b is put back, and its replies support the deposed leader.
+2. Member c has not heard b since the snapshot, and misses a handover. Its log is not old, so it goes on with b, below the timestamps of that handover.
+3. As the first, but the leader has not heard b since the snapshot, and reaches it again. So b takes the leader's time.
+
+**Found by** a model's second reading of the timestamp lease. The third came up while the first was being mended.
+
+**Cause.** The tally looked only for a leader that was put back, and not for a follower. And floors were taken only if the log was 2 s old.
+
+**Fix.** Every poll reply tells the group's clock, and supports no grant that is over 1.5 s ahead of it. Gateways check that in proofs too.
+A voter that a member has not heard for 1.5 s is in doubt (`leadership/absence.go`). It counts for none of that member's grants, and the two exchange no promises, until others
+have shown the group's present. A leader that needs it for a majority takes floors.
+
+| other option | why not |
+|---|---|
+| Count only replies from the grant's own term | Second replies rest on earlier ones, and would cost a round trip more. |
+| Doubt only a voter whose clock is behind | It may take the leader's time before it is heard. |
+
+**What it costs.** 8 bytes in each reply. If one member returns just as another fails, timestamps wait 0.3 s and an election, and jump by 3 s. A member that hears the leader, but is
+not heard by it, supports no grants, so frontends that need it take detours.
+
+**Tests.** The three scenes are in `groupsim`'s `short_cut_test.go`, with four mutants. `proof.TestAGatewayTakesNoGrantFromTheLeadersPast` has a fifth.
