@@ -935,6 +935,8 @@ Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All t
 | The tests in `replay_test.go`, two of full disks, and `TestSlowOrHungFollowerDisksDoNotSlowATimestamp` | They run at both levels, since each level has code and mutants of its own. |
 | The tests of rollbacks in `timekeeping_test.go`, `old_disks_test.go` and `TestARollbackIntoTheReserveKeepsTheOrder` | They put timestamps 3 s ahead by a handover, which no longer does so, and a mutant survived. `runAhead` now restarts the followers first, and checks the lead. `safety.TestMemberMovedAndMovedBack` restarts a member for the same reason. |
 | The mutant "starting below the old ceiling" | Its line runs only at level 1, so `TestUpgradeStorms` catches it. `no-default-bound` is its counterpart. |
+| The storms' rule on the voters of a grant | It now counts a voter that is [in doubt](bugs/put-back-voter.md) as if it were not, which is the list that it judged before. |
+| The mutants of rollbacks | They also lack the comparison of the group's clock, which would mask them. |
 | The checker's P2 | A grant is compared with the newest lease epoch. A deposed leader's check of its term is now tried at every event too. |
 
 ## The benchmark of everything at once

@@ -47,7 +47,7 @@ and it replaced the empty entries by which a leader at the horizon confirmed its
 
 - **Raises have no messages of their own.** Every header has the member's epoch and bound, and members copy them from each other. That also carries the holder's clock to
   a member that cannot hear it, for [the check against a rollback](bugs/leader-put-back-quickly.md). The model has this as `COPYING`.
-- **An era's proposer waits 10 ms for final bounds.** In a group of three, the restarted member may be the one that commits the entry, and it has no bound. The model has this as `LATE_BOUNDS`.
+- **An era's proposer waits for final bounds,** for up to 50 ms and two round trips. In a group of three, the restarted member may be the one that commits the entry, and it has no bound. The model has this as `LATE_BOUNDS`.
 - **An era's number is at least Raft's term,** in 46 bits, so a term that is a floor from the time lifts epochs too.
 - **Support comes only from a leader that serves.** A member's replies count for a holder for 1 s after it has checked such a leader's clock. A leader that needs [a floor](members-time-floor.md) first begins
   an era above it. So the lease outlasts Raft's leader by at most 1 s.

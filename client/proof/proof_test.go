@@ -98,14 +98,15 @@ func TestAGatewayTakesNoGrantFromTheLeadersPast(t *testing.T) {
 		age          time.Duration
 		want         error
 	}{
-		"heard before the grant":    {grant, heard(-ms, 8), 0, nil},
-		"heard during the check":    {grant, heard(2*ms, 8), ms, nil},
-		"an earlier leader's clock": {grant, heard(time.Hour, 7), 0, nil},
-		"heard in the future":       {grant, heard(3*ms, 8), ms, ErrNoQuorum},
-		"a voter from the past":     {grant, heard(-2*time.Second, 7), 0, ErrNoQuorum},
-		"an answer held back":       {grant, heard(501*ms, 8), time.Hour, ErrNoQuorum},
-		"a reply without the clock": {grant, says(member(2), Polled, 2, 8), 0, ErrNoQuorum},
-		"a grant without the clock": {bareGrant, heard(0, 8), 0, ErrNoQuorum},
+		"heard before the grant":     {grant, heard(-ms, 8), 0, nil},
+		"heard during the check":     {grant, heard(2*ms, 8), ms, nil},
+		"an earlier leader's clock":  {grant, heard(time.Second, 7), 0, nil},
+		"an earlier era, much later": {grant, heard(2*time.Second, 7), 0, ErrNoQuorum},
+		"heard in the future":        {grant, heard(3*ms, 8), ms, ErrNoQuorum},
+		"a voter from the past":      {grant, heard(-2*time.Second, 7), 0, ErrNoQuorum},
+		"an answer held back":        {grant, heard(501*ms, 8), time.Hour, ErrNoQuorum},
+		"a reply without the clock":  {grant, says(member(2), Polled, 2, 8), 0, ErrNoQuorum},
+		"a grant without the clock":  {bareGrant, heard(0, 8), 0, ErrNoQuorum},
 	} {
 		err := Verify(keys, &claim, test.age, 997, slices.Concat(test.grant, test.reply))
 		if err != test.want {

@@ -11,12 +11,13 @@ const maxAllowance = 500 * time.Millisecond
 // twice the age, since the clock that measures that may be slower than the leader's.
 func ClockAllowance(age time.Duration) time.Duration { return min(2*age, maxAllowance) }
 
-// maxReplyLagMillis is above the second for which a follower's replies count after it has set its
+// maxApartMillis is above the second for which a follower's replies count after it has set its
 // clock, and below the 2 s of the youngest snapshot that the promises cover.
-const maxReplyLagMillis = 1500
+const maxApartMillis = 1500
 
-// IsFromThePast says whether a follower's reply is too far behind a grant, by the group's clock, to
-// support it. That follower may have been put back with its memory. Zero stands for no reading.
-func IsFromThePast(replyMillis, grantMillis int64) bool {
-	return replyMillis != 0 && grantMillis-replyMillis > maxReplyLagMillis
+// AreFarApart says whether a reply is too far from a grant, by the group's clock, to support it.
+// Either member may then have been put back with its memory. Zero stands for no reading.
+func AreFarApart(replyMillis, grantMillis int64) bool {
+	apartMillis := max(replyMillis, grantMillis) - min(replyMillis, grantMillis)
+	return replyMillis != 0 && grantMillis != 0 && apartMillis > maxApartMillis
 }

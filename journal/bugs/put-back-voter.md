@@ -9,11 +9,13 @@ that has kept the time has been cut off for only a moment.
 2. Member c has not heard b since the snapshot, and misses a handover. Its log is not old, so it goes on with b, below the timestamps of that handover.
 3. As the first, but the leader has not heard b since the snapshot, and reaches it again. So b takes the leader's time.
 
+At level 2 there was a fourth: a follower with a hung disk stayed in an old era, and so supported a leader that was put back, with no reading of its clock.
+
 **Found by** a model's second reading of the timestamp lease. The third came up while the first was being mended.
 
 **Cause.** The tally looked only for a leader that was put back, and not for a follower. And floors were taken only if the log was 2 s old.
 
-**Fix.** Every poll reply tells the group's clock, and supports no grant that is over 1.5 s ahead of it. Gateways check that in proofs too.
+**Fix.** Every poll reply tells the group's clock, and supports no grant that is over 1.5 s away from it. Gateways check that in proofs too.
 A voter that a member has not heard for 1.5 s is in doubt (`leadership/absence.go`). It counts for none of that member's grants, and the two exchange no promises, until others
 have shown the group's present. A leader that needs it for a majority takes floors.
 
@@ -25,4 +27,4 @@ have shown the group's present. A leader that needs it for a majority takes floo
 **What it costs.** 8 bytes in each reply. If one member returns just as another fails, timestamps wait 0.3 s and an election, and jump by 3 s. A member that hears the leader, but is
 not heard by it, supports no grants, so frontends that need it take detours.
 
-**Tests.** The three scenes are in `groupsim`'s `short_cut_test.go`, with four mutants. `proof.TestAGatewayTakesNoGrantFromTheLeadersPast` has a fifth.
+**Tests.** The scenes are in `groupsim`'s `short_cut_test.go` and `stuck_era_test.go`, with four mutants. `proof.TestAGatewayTakesNoGrantFromTheLeadersPast` has a fifth.

@@ -18,9 +18,9 @@ import (
 // absentAfter and the leader's lease add up to 2 s, the youngest snapshot that is promised for.
 const absentAfter = 2*time.Second - leaseDuration
 
-// uncounted marks a voter in a grant. No process has such an ID, so its replies count for nothing,
+// Uncounted marks a voter in a grant. No process has such an ID, so its replies count for nothing,
 // even in the tallies of release 0.1.1, and the majority stays as large.
-const uncounted ID = 1 << 62
+const Uncounted ID = 1 << 62
 
 func (n *Node) isInDoubt(p *peer) bool {
 	return p != nil && (p.returnedAt != 0 || (p.last.Voter != 0 && n.silence(p) > absentAfter))

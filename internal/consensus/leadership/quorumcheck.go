@@ -234,7 +234,7 @@ func (n *Node) votersOfGrant(members Members) (voters Voters) {
 			continue
 		}
 		if n.isInDoubt(n.peer(m.ID())) {
-			m.Voter |= uncounted
+			m.Voter |= Uncounted
 		}
 		voters[voters.Len()] = m.Voter
 	}

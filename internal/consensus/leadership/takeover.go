@@ -28,9 +28,9 @@ const (
 	returnAfter = time.Second
 	// After maxInsisted claims in vain, the leader begins an era, whose first turn needs no claim.
 	maxInsisted = 4
-	// finalBoundsWait is how long an era's proposer waits for the old voters' bounds. Nobody grants
-	// meanwhile, but without them time jumps to the ceiling.
-	finalBoundsWait = 10 * time.Millisecond
+	// An era's proposer waits for the old voters' bounds for finalBoundsWait beyond their round
+	// trips. Nobody grants meanwhile, but without them time jumps to the ceiling.
+	finalBoundsWait = 40 * time.Millisecond
 )
 
 // Claim is a lease.Claim as it travels.
@@ -58,7 +58,7 @@ type takeover struct {
 	early     Claim
 	earlyFrom ID
 	earlyAt   time.Duration
-	// The holder has been outbid since outbidAt, and the first turn been due since firstTurnAt.
+	// The holder has been outbid since outbidAt, and the first turn waits until firstTurnAt.
 	// Each is zero at all other times.
 	outbidAt, firstTurnAt time.Duration
 	// returnAt is when Raft's leader takes the lease back. It is zero until it has held it.
@@ -152,13 +152,26 @@ func (n *Node) takeFirstTurn() {
 		return
 	}
 	if t.firstTurnAt == 0 {
-		t.firstTurnAt = n.Now
+		t.firstTurnAt = n.Now + n.waitForFinalBounds()
 	}
 	hasFloor := n.state.Era.Floor == n.state.Era.Sealed
-	if isComplete || hasFloor || n.Now-t.firstTurnAt >= finalBoundsWait {
+	if isComplete || hasFloor || n.Now >= t.firstTurnAt {
 		n.lease.HoldFirstTurn()
 		t.firstTurnAt = 0
 	}
+}
+
+// waitForFinalBounds is zero unless some voter that has a bound has yet to close the old era.
+func (n *Node) waitForFinalBounds() time.Duration {
+	isAwaited := func(p *peer) bool {
+		r := p.last.Lease
+		isOpen := r.Epoch.Era() < n.state.Era.Number && r.ClosedBy != n.state.Era.Entry
+		return n.up(p) && p.last.Fitness != Sick && r.Bound != 0 && isOpen
+	}
+	if slices.ContainsFunc(n.peers, isAwaited) {
+		return finalBoundsWait + n.claimTime()
+	}
+	return 0
 }
 
 // followHolder notes what has changed about the holder, which may be this member.
@@ -299,7 +312,7 @@ func (n *Node) leaseWake() time.Duration {
 	t := &n.takeover
 	switch {
 	case t.firstTurnAt != 0:
-		return t.firstTurnAt + finalBoundsWait
+		return t.firstTurnAt
 	case t.suspecting && t.claimAt > n.Now:
 		return t.claimAt
 	}

@@ -35,6 +35,16 @@ func TestNoSingleFaultMovesTimeByMoreThanAQuarterSecond(t *testing.T) {
 	}
 }
 
+// The restarted member commits the new era, and the only other bound is behind a slow disk.
+func TestARestartBesideASlowDiskMovesTimeLittle(t *testing.T) {
+	play(t, 3, func(s scene) {
+		_, b, c := s.three()
+		c.DiskTime = 15 * time.Millisecond
+		b.Crash()
+		s.movesTimeLittle(b.Start)
+	})
+}
+
 func TestAHiccupMovesTheLeaseAndBackButNotTheLeader(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		play(t, size, func(s scene) {

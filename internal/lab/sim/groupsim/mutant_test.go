@@ -124,6 +124,11 @@ func TestEachMissingSafeguardIsCaught(t *testing.T) {
 					Old:  "now >= s.supportEnd",
 					New:  "false",
 				},
+				{
+					File: leadership + "putback.go",
+					Old:  "timestamp.AreFarApart(",
+					New:  "false && timestamp.AreFarApart(",
+				},
 			},
 			"TestARemovedMemberCannotAnswerPolls", "P1",
 		},
