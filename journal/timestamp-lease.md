@@ -43,6 +43,29 @@ are 60 ms apart. Each row adds one step.
 The first step gains a round trip, which retries after four round trips hid in most columns. The check of Raft's term gains no time. It lets the two roles part,
 and it replaced the empty entries by which a leader at the horizon confirmed itself.
 
+The last row of the first table had a fixed slack. The shipped one grows with the round trip, and a first version of that gave 19, 78, 192 and 155 ms. The sites
+then parted at once, which the detector took for noise. The benchmark now lets them drift apart.
+
+## On real processes
+
+`meridian-lab bench failover --tls --server-cores 2 --sites X --gateways 30 --rate 3000 --kinds leader-frozen --faults 4` ran once for each figure, on three or four
+cores of a busy machine, and the builds did not alternate. Each figure is the longest wait of the four faults in milliseconds, with gateways at the frozen member too.
+
+| frozen leader | 2 | 20 | 60 | 10, 70, 60 |
+|---|---|---|---|---|
+| before | 49 | 212 | 632 | 688 |
+| the lease by itself | 31 | 111 | 346 | 270 |
+| with [quicker retries and hedges](retries-in-a-failover.md) | 25 | 96 | 362 | 192 |
+| target | 25 | 90 | 250 | 170 |
+
+A trace at 60 ms showed the lease won 62 ms after each claim, and a second run there gave 304 ms. The rest is the gateways' way to another frontend.
+
+On one machine at 4,000 requests a second, a frozen leader cost 16 ms, a killed one 19 ms, and SIGTERM 8 ms. A killed process closed its connections only after 18 to 33 ms, so
+the detector usually came first. Five members with a relay were measured only on an overloaded machine: 27 ms frozen, 60 ms killed, and 53 ms cut off. A hung disk
+cost at most 65 ms in twelve faults, and 878 ms in one, which is not explained.
+
+**The slack is not tuned.** Its 6 to 12 ms pass the simulator's hiccups, but were not compared with other values at the peak, and ten minutes of hiccups there were not run.
+
 ## Where the code goes beyond the first model
 
 - **Raises have no messages of their own.** Every header has the member's epoch and bound, and members copy them from each other. That also carries the holder's clock to

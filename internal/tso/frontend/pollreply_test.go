@@ -26,6 +26,7 @@ func TestTheLeadersClockTravelsBesideTheStatement(t *testing.T) {
 				want := sent
 				if features == 0 {
 					want.LeaderClock = 0
+					want.ClockMillis = 0
 				}
 				frame := fastlane.Frame{Kind: fastlane.PollReply, Body: body}
 				got, tags, ok := parseReplyFrame(frame, features)
