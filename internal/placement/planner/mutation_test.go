@@ -16,10 +16,6 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 	}{
 		{"freshness gate", "safety.go", "return r.Fresh && r.Leader != 0", "return r.Leader != 0",
 			"TestScenarios/failover-flood", "stale commands"},
-		{"one stride wakes all", "task.go", "w.next = &task{wakeAt: t.wakeAt, id: t.id}",
-			"return false", "TestEveryRangeOfADeadZone", "not every range has been woken"},
-		{"nodes that join in a pause", "pace.go", "if p.hasNewNodes() {", "if false {",
-			"TestEveryRangeOfADeadZone", "nil pointer"},
 		{"digest of health", "../rangemap/digest.go", "b = append(b, replica.condition())",
 			"b = append(b, 0)",
 			"TestDigestsFindEveryChange", "false confirmations"},
@@ -81,6 +77,22 @@ func TestRemovedSafeguardsAreCaught(t *testing.T) {
 				New:  c.new,
 			}
 			mutant.Caught(t, "./internal/lab/sim/placesim", c.test, c.harm, edit)
+		})
+	}
+}
+
+func TestRemovedRulesOfSlicesAreCaught(t *testing.T) {
+	for _, c := range []struct{ name, file, old, new, says string }{
+		{"one stride wakes all", "task.go", "w.next = &task{wakeAt: t.wakeAt, id: t.id}",
+			"return false", "not every range has been woken"},
+		{"nodes that join in a pause", "pace.go", "if p.hasNewNodes() {", "if false {",
+			"nil pointer"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			const dir = "internal/placement/planner"
+			edit := mutant.Edit{File: dir + "/" + c.file, Old: c.old, New: c.new}
+			mutant.Caught(t, "./"+dir, "TestEveryRangeOfADeadZone", c.says, edit)
 		})
 	}
 }

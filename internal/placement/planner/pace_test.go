@@ -98,6 +98,17 @@ type meddler func()
 func (meddler) IsSliceOver() bool { return true }
 func (m meddler) Pause([]Step)    { m() }
 
+func TestEveryRangeOfADeadZoneIsWokenByOneChangeOfPolicy(t *testing.T) {
+	const ranges = 3 * wakeStride
+	z := newZones(t, 9, ranges, "zone")
+	z.run(20*time.Second, nil)
+	z.endWaits()
+	z.run(5*time.Second, nil)
+	if progress := z.Progress(); progress.Blocked+progress.Moves != ranges {
+		t.Errorf("not every range has been woken: %+v", progress)
+	}
+}
+
 // During the pauses nodes join, ranges move to them, and the operator wakes all tasks again.
 func TestEveryRangeOfADeadZoneIsReviewedWhateverHappensInThePauses(t *testing.T) {
 	const ranges = 10 * wakeStride
