@@ -84,6 +84,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 
 | entry | what it decides |
 |---|---|
+| [millions-of-ranges](millions-of-ranges.md) | What stopped the coordinator at 1,000 nodes and 4 million ranges. |
 | [range-map](range-map.md) | How the leader holds 640,000 ranges without pointers, and absorbs their reports. |
 | [what-the-log-holds](what-the-log-holds.md) | Why routes are not in the Raft log. Partly replaced. |
 | [route-sync](route-sync.md) | How a watermark in the log keeps routes from going back. |
@@ -108,6 +109,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | entry | what it decides |
 |---|---|
 | [epochs-and-fencing](epochs-and-fencing.md) | How the node refuses late, repeated and deposed commands, and how ranges merge. |
+| [resting-replicas](resting-replicas.md) | Why an idle node looks at no replica, and a restarted one wakes few. |
 | [quiescing-ranges](quiescing-ranges.md) | How idle ranges cost no messages. |
 | [keys-and-versions](keys-and-versions.md) | How raw and transactional keys share one range. |
 | [every-write-has-a-timestamp](every-write-has-a-timestamp.md) | Why raw writes and `DeleteRange` are refused, and how stored raw keys are converted. |
