@@ -67,7 +67,7 @@ func (c *Cluster) begin(ctx context.Context, how Conversion, tell Progress) (*re
 	if err != nil {
 		return nil, err
 	}
-	if r != nil && (!how.StartOver || r.Stage == dropping) {
+	if how.isBoundBy(r) {
 		return r, how.continues(r)
 	}
 	fresh := &record{Stage: copying, Prefix: how.Prefix}
@@ -89,18 +89,23 @@ func (c *Cluster) begin(ctx context.Context, how Conversion, tell Progress) (*re
 		return nil, err
 	}
 	return c.changeRecord(ctx, func(_ *txn.Txn, r *record) (*record, error) {
-		if r != nil && (!how.StartOver || r.Stage == dropping) {
+		if how.isBoundBy(r) {
 			return r, how.continues(r) // Another run has begun meanwhile.
 		}
 		return fresh, nil
 	})
 }
 
+// isBoundBy says whether a record keeps this conversion from beginning afresh.
+func (how Conversion) isBoundBy(r *record) bool {
+	return r != nil && r.Stage != dropped && (!how.StartOver || r.Stage == dropping)
+}
+
 var errAnotherRun = errors.New("another run has changed the conversion meanwhile: run this again")
 
 func (how Conversion) continues(r *record) error {
 	switch {
-	case r == nil:
+	case r == nil || r.Stage == dropped:
 		return errAnotherRun
 	case r.Stage == dropping:
 		return refuse("the raw keys are being dropped: finish that with `meridian raw drop`")
@@ -189,7 +194,7 @@ func (c *Cluster) advance(ctx context.Context, known *record, to stage) error {
 		if r == nil || r.Read != known.Read || !bytes.Equal(r.Prefix, known.Prefix) {
 			return nil, errAnotherRun
 		}
-		if r.Stage != dropping {
+		if r.Stage != dropping && r.Stage != dropped {
 			r.Stage = to
 		}
 		return r, nil

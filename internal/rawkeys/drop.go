@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
-// Drop deletes the raw keys whose copies exist after a finished conversion, and then its record.
+// Drop deletes the raw keys whose copies exist after a finished conversion.
 func (c *Cluster) Drop(ctx context.Context, tell Progress) (Report, error) {
 	if err := c.checkWritesHaveEnded(ctx); err != nil {
 		return Report{}, err
@@ -121,9 +121,16 @@ func (c *Cluster) dropAll(
 		}
 		return c.deleteKeys(ctx, keys[0], keys, pdext.RawDropSource)
 	})
-	if err == nil {
-		_, err = c.changeRecord(ctx, func(*txn.Txn, *record) (*record, error) { return nil, nil })
+	if err != nil {
+		return report, err
 	}
+	_, err = c.changeRecord(ctx, func(_ *txn.Txn, r *record) (*record, error) {
+		if r == nil || report.Left+report.Uncopied == 0 {
+			return nil, nil
+		}
+		r.Stage = dropped
+		return r, nil
+	})
 	return report, err
 }
 

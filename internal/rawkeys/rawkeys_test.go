@@ -159,6 +159,10 @@ func TestAConversionAndADropGoOnAfterEveryCrash(t *testing.T) {
 		return err
 	})
 	s.expectCopies(1)
+	// The last run may have died after its last write, and is then repeated.
+	if again, err := s.open().Drop(s.ctx, quietly); err != nil || again.Uncopied != 1 {
+		t.Errorf("a repeated drop gives %+v, %v", again, err)
+	}
 	left, err := s.open().Discard(s.ctx, quietly)
 	record, _ := s.db.Get(s.ctx, []byte(rawkeys.RecordKey))
 	// The raw key of the deleted copy has stayed.

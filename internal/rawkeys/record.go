@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/meridian/client/txn"
 )
 
-// RecordKey is the transactional key that holds a conversion's progress, from its start until the
+// RecordKey is the transactional key that holds a conversion's progress, from its start until all
 // raw keys have been dropped. It sorts after all keys that are text.
 const RecordKey = "\xff\xffmeridian/raw-conversion"
 
@@ -26,6 +26,8 @@ const (
 	copying  stage = "copying"
 	checked  stage = "checked"
 	dropping stage = "dropping"
+	// dropped ends a drop that has left some raw keys, so that a repeat of it is not refused.
+	dropped stage = "dropped"
 )
 
 // record is the value of RecordKey.
@@ -72,7 +74,7 @@ func decodeRecord(value []byte, err error) (*record, error) {
 	}
 	r := new(record)
 	err = json.Unmarshal(value, r)
-	if err != nil || !slices.Contains([]stage{copying, checked, dropping}, r.Stage) {
+	if err != nil || !slices.Contains([]stage{copying, checked, dropping, dropped}, r.Stage) {
 		return nil, refuse("the key %q is not a record of a conversion: move its value elsewhere",
 			RecordKey)
 	}
