@@ -40,6 +40,7 @@
 //
 //   - pacer.go is congestion control: it tells gateways how often they may ask. pause.go keeps
 //     a pause from misleading it, and pollgap.go paces the frontend's own polls.
+//   - neighbours.go divides the cores among frontends that share a machine.
 //   - share.go and backlog.go keep one identity from starving the others.
 //   - roster.go keeps the roster, the list of frontends and their loads that gateways choose from.
 //   - report.go tells the members how good this frontend's links to them are (package linkmap).

@@ -37,8 +37,9 @@ type requester struct {
 // apart from reading requestSocket to steal work, and sending single datagrams through ping.
 type loop struct {
 	frontend *Frontend
-	// number is the loop's place among the frontend's.
+	// number is the loop's place among the frontend's, and thread is the ID of its thread.
 	number int
+	thread atomic.Int64
 	// onlyPolls marks the loop that a member keeps for other frontends' polls.
 	onlyPolls bool
 	// requestSocket is on the frontend's port, and takes batches and other frontends' polls.
@@ -82,7 +83,7 @@ type loop struct {
 // run makes passes until the inbox is closed. A pass waits, reads whatever is ready, starts the
 // polls that are due, and sends all that it has queued with one system call for each socket.
 func (l *loop) run() {
-	udp.TakeThread()
+	l.thread.Store(int64(udp.TakeThread()))
 	l.waiter = udp.NewWaiter(l.pollSocket, l.requestSocket, l.inbox.wakeup)
 	for {
 		l.wait()
@@ -190,7 +191,7 @@ func (l *loop) noteRead(read int) {
 // stealWork reads one burst for a loop that has fallen behind or lost its core, and returns its
 // size. own is how many datagrams this loop has just read for itself.
 func (l *loop) stealWork(own int) (read int) {
-	if l.onlyPolls {
+	if l.number >= l.frontend.steering.LoopsInUse() {
 		return 0
 	}
 	for _, other := range l.frontend.loops[:loopCount] {

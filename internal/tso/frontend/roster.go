@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -208,9 +209,12 @@ func (fe *Frontend) announce(ctx context.Context) {
 	ticker := time.NewTicker(announceEvery)
 	defer ticker.Stop()
 	var meter meter
+	neighbours := neighbours{cores: runtime.NumCPU(), loops: loopCount}
 	for turn := 0; ; turn++ {
 		now := fe.config.Machine.Now()
 		self := meter.read(fe, now)
+		self.Loops = uint8(neighbours.review(self, fe.roster.listed(), fe.waitedForCores))
+		fe.steering.Limit(int(self.Loops))
 		fe.steering.Review(float64(self.Messages)*fe.cost.PerMessage().Seconds(), isBusy(self))
 		members := fe.members()
 		if member := fe.config.Member; member != nil {

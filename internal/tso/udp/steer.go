@@ -36,7 +36,7 @@ type Steering struct {
 	// socket is the descriptor of any socket on the port, and sockets is how many there are. The
 	// kernel numbers them in the order in which they were opened.
 	socket, sockets int
-	// gatewayLoops is how many of the sockets, from the first, may be given requests.
+	// gatewayLoops is how many of the sockets, from the first, may be given requests. mu guards it.
 	gatewayLoops int
 	// askBacklog and pollBacklog say that a loop has had a backlog since the last review.
 	askBacklog, pollBacklog atomic.Bool
@@ -87,6 +87,13 @@ func (s *Steering) Widen(polls bool) {
 		s.offPeak.Store(false)
 		s.use(s.gatewayLoops, s.polls)
 	}
+}
+
+// Limit changes how many loops may be given requests, from the next Review or Widen on.
+func (s *Steering) Limit(gatewayLoops int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gatewayLoops = gatewayLoops
 }
 
 // Review takes the cores' worth of work that gateways bring, and gives up the loops that are not

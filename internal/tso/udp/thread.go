@@ -1,6 +1,8 @@
 package udp
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -30,14 +32,24 @@ func LoopsFor(cores int) int {
 }
 
 // TakeThread gives the calling loop a thread of its own, with a short time slice. It also raises
-// the thread's priority if the process has the privilege.
-func TakeThread() {
+// the thread's priority if the process has the privilege. It returns the thread's ID.
+func TakeThread() int {
 	runtime.LockOSThread()
 	err := unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(timeSlice), Nice: nice}, 0)
 	if err != nil {
 		warnOfUsualPriority()
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(timeSlice)}, 0)
 	}
+	return unix.Gettid()
+}
+
+// WaitedForCore is how long a thread of this process has spent on a run queue, or zero if the
+// kernel does not say.
+func WaitedForCore(thread int) time.Duration {
+	stats, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/schedstat", thread))
+	var ranNanos, waitedNanos int64
+	_, _ = fmt.Sscan(string(stats), &ranNanos, &waitedNanos)
+	return time.Duration(waitedNanos)
 }
 
 // ShortenTimeSlices gives the process's other threads a short time slice too, and new threads
