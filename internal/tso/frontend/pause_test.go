@@ -1,8 +1,15 @@
 package frontend
 
 import (
+	"net"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/internal/tso/udp"
 )
 
 func TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer(t *testing.T) {
@@ -24,5 +31,47 @@ func TestOnlyAQueueThatAPauseHasLeftIsKeptFromThePacer(t *testing.T) {
 		if got != burst.want {
 			t.Errorf("%s: %v", burst.what, got)
 		}
+	}
+}
+
+// A thawed member must still answer the polls and pings in its socket.
+func TestOnlyStaleRequestsAreDropped(t *testing.T) {
+	caller, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Close()
+	l := &loop{frontend: new(Frontend), queue: batch.New[requester](policy), now: time.Hour}
+	l.requestSocket, err = udp.OpenSocket(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.requestSocket.Close()
+	l.requestSocket.SendOne([]byte{0}, caller.LocalAddr().(*net.UDPAddr).AddrPort())
+	_, frontend, _ := caller.ReadFromUDP(make([]byte, 1))
+	s := &session{Session: new(fastlane.Session), tenant: new(tenant), revoked: new(atomic.Bool)}
+	l.frontend.sessions.add(s)
+	for i, c := range []struct {
+		kind    fastlane.Kind
+		waited  time.Duration
+		dropped uint64
+	}{
+		{fastlane.Ask, staleAfter, 0}, {fastlane.Ask, time.Second, 1},
+		{fastlane.Ping, time.Second, 0},
+	} {
+		f := fastlane.Frame{Kind: c.kind, Serial: uint64(i + 1), Body: le.AppendUint32(nil, 1)}
+		if _, err := caller.WriteToUDP(s.Seal(new(fastlane.Packet), f), frontend); err != nil {
+			t.Fatal(err)
+		}
+		for l.requestSocket.Receive(l.requestSocket) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		l.takeBurst(1, c.waited)
+		if got := l.counters.refused.Swap(0); got != c.dropped {
+			t.Errorf("of kind %d after %v, %d were dropped", c.kind, c.waited, got)
+		}
+	}
+	if l.reports != (reports{}) {
+		t.Error("the pacer was told of a pause's queue")
 	}
 }

@@ -1,0 +1,44 @@
+package frontend
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/meridian/internal/lab/mutant"
+)
+
+// Nothing else would notice a request whose count was damaged on its way.
+func TestXDPIsRefusedWithoutTLS(t *testing.T) {
+	fe := &Frontend{config: Config{XDPDevice: "no-such-device", Listen: new(net.TCPAddr)}}
+	if err := fe.openXDP(); !strings.Contains(fmt.Sprint(err), "needs --certs") {
+		t.Errorf("it was not refused for that: %v", err)
+	}
+}
+
+func TestEachGuardOfTheLoopsIsMissedWhenRemoved(t *testing.T) {
+	const dir = "internal/tso/frontend/"
+	for test, m := range map[string]mutant.Mutant{
+		"TestXDPIsRefused": {
+			File: dir + "frontend.go", Old: "if fe.config.Identity == nil {", New: "if false {",
+			Says: "not refused",
+		},
+		"TestOnlyStaleRequests": {
+			File: dir + "loop.go", Old: "&& !isAfterPause {", New: "&& (true || isAfterPause) {",
+			Says: "a pause's queue",
+		},
+		"TestRelaysShareABudget": {
+			File: dir + "loop.go", Old: "l.queue.Pace(l.frontend.pollGap())", New: "",
+			Says: "a loop polled",
+		},
+		"TestFrontendsGiveUpLoops": {
+			File: dir + "neighbours.go", Old: "(n.loops+1)/2", New: "1", Says: "a liar's",
+		},
+	} {
+		t.Run(test, func(t *testing.T) {
+			t.Parallel()
+			m.CaughtBy(t, "./"+dir, "^"+test)
+		})
+	}
+}
