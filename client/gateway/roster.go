@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/meridian/client/trial"
 )
 
 const (
@@ -25,6 +27,10 @@ const (
 	// spared.
 	relaysToJudgeList = 3
 )
+
+var tOver = trial.Int("OVER", 1)
+var tSpare = trial.Int("SPARE", 1)
+var tHalf = trial.Int("HALF", 1)
 
 // tier ranks frontends by their role, worst first. Members come low, because every frontend needs
 // their processors and links for its quorum checks.
@@ -154,7 +160,7 @@ func (r *roster) rank() {
 			f.tier = unlisted
 		case f.isDown():
 			f.tier = down
-		case f.listing.Leader && census.others >= enoughFrontends:
+		case f.listing.Leader && census.others >= enoughFrontends && tSpare == 1:
 			f.tier = sparedLeader
 			if !census.relaysSuffice() {
 				r.overflow = f
@@ -238,7 +244,7 @@ func (r *roster) demand(f *Frontend, more int) float64 {
 // capacity is in cores. A member's count for half, because it also answers every relay's polls.
 func (r *roster) capacity(f *Frontend) float64 {
 	cores := float64(min(max(f.listing.Cores, 1), r.maxCores))
-	if f.listing.Member {
+	if f.listing.Member && tHalf == 1 {
 		return cores / 2
 	}
 	return cores
