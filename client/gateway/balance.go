@@ -49,7 +49,7 @@ func (c *choice) balance(now time.Duration) {
 	// If the only candidate drawn is the current frontend, and that is saturated, the spared leader
 	// may take some of its load.
 	leader := c.roster.overflow
-	mayOverflow := (tOver == 1 || c.current.listing.Interval > sparedHandicap) && c.madeFirstChoice && leader != nil && c.current.listing.Interval > 0
+	mayOverflow := c.madeFirstChoice && leader != nil && c.current.listing.Interval > 0
 	if drawn == c.current && mayOverflow && eligible(leader) {
 		drawn = leader
 	}
@@ -69,7 +69,7 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 	r := &c.roster
 	listed := current.tier >= sparedLeader
 	interval := max(current.listing.Interval, other.listing.Interval)
-	overflows := tOver == 1 && interval > 0 && (current == r.overflow || other == r.overflow)
+	overflows := interval > 0 && (current == r.overflow || other == r.overflow)
 	switch {
 	case listed && (interval >= saturated || overflows):
 		return c.evensOut(r.pressure(current, other), r.pressure(other, current))
@@ -89,7 +89,7 @@ func (c *choice) shouldMoveTo(other *Frontend) bool {
 // divided by the rate that it can answer. Unlike a count of messages, it can be compared between
 // machines of different speeds.
 func (r *roster) pressure(f, comparedWith *Frontend) float64 {
-	if f.tier < comparedWith.tier && (f != r.overflow || tOver == 0) {
+	if f.tier < comparedWith.tier && f != r.overflow {
 		return float64(usualGap + f.listing.Interval + sparedHandicap)
 	}
 	return float64(usualGap + f.listing.Interval)

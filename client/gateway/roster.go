@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/ledgerline/meridian/client/trial"
 )
 
 const (
@@ -27,10 +25,6 @@ const (
 	// spared.
 	relaysToJudgeList = 3
 )
-
-var tOver = trial.Int("OVER", 1)
-var tSpare = trial.Int("SPARE", 1)
-var tHalf = trial.Int("HALF", 1)
 
 // tier ranks frontends by their role, worst first. Members come low, because every frontend needs
 // their processors and links for its quorum checks.
@@ -160,7 +154,7 @@ func (r *roster) rank() {
 			f.tier = unlisted
 		case f.isDown():
 			f.tier = down
-		case f.listing.Leader && census.others >= enoughFrontends && tSpare == 1:
+		case f.listing.Leader && census.others >= enoughFrontends:
 			f.tier = sparedLeader
 			if !census.relaysSuffice() {
 				r.overflow = f
@@ -244,7 +238,7 @@ func (r *roster) demand(f *Frontend, more int) float64 {
 // capacity is in cores. A member's count for half, because it also answers every relay's polls.
 func (r *roster) capacity(f *Frontend) float64 {
 	cores := float64(min(max(f.listing.Cores, 1), r.maxCores))
-	if f.listing.Member && tHalf == 1 {
+	if f.listing.Member {
 		return cores / 2
 	}
 	return cores

@@ -75,7 +75,6 @@ type loop struct {
 	scratch [fastlane.MaxDatagram]byte
 
 	inbox    inbox
-	trial    trialCounts
 	counters counters
 	// progress lets other loops steal from this one.
 	progress udp.Progress
@@ -124,9 +123,6 @@ func (l *loop) run() {
 		l.requestSocket.Flush()
 		if replies || read > 0 {
 			l.waiter.Worked()
-			l.trial.passes.Add(1)
-		} else {
-			l.trial.idle.Add(1)
 		}
 		l.report(read)
 	}
@@ -154,10 +150,8 @@ func (l *loop) wait() {
 	case napLeft > 0:
 		l.progress.Sleeps()
 		l.waiter.Nap(napLeft)
-	case (tSpin == 1 || (tSpin == 2 && (!l.onlyPolls || l.frontend.steering.OffPeak()))) && l.waiter.MaySpin() && l.frontend.nearPeak.Load():
-		if lost := l.waiter.Spin(); lost > 20*time.Microsecond && !l.onlyPolls {
-			udp.Lost.Add(int64(lost))
-		}
+	case l.waiter.MaySpin() && l.frontend.nearPeak.Load():
+		l.waiter.Spin()
 	default:
 		l.progress.Sleeps()
 		wakeAt, limited := l.wakeAt()
@@ -199,9 +193,6 @@ func (l *loop) noteRead(read int) {
 func (l *loop) stealWork(own int) (read int) {
 	if l.number >= l.frontend.steering.LoopsInUse() {
 		return 0
-	}
-	if last := l.frontend.loops[len(l.frontend.loops)-1]; tStealPoll == 1 && last.onlyPolls && l.frontend.config.Member.ServingState().Leads() {
-		l.readRequests(last)
 	}
 	for _, other := range l.frontend.loops[:loopCount] {
 		if l.progress.ShouldStealFrom(&other.progress, l.waiter.WokeAt(), own) {
@@ -256,25 +247,6 @@ func (l *loop) takeBurst(n int, inSocket time.Duration) {
 		return
 	}
 	isAfterPause := l.pauses.sawPause(l.now, inSocket)
-	for end := udp.Elapsed() + time.Duration(n)*tBurn; tBurn > 0 && !l.onlyPolls && udp.Elapsed() < end; {
-	}
-	if tTouch == 1 {
-		var ss [udp.Burst]*session
-		for i := range n {
-			_, f, _ := l.requestSocket.Received(i)
-			ss[i] = l.frontend.sessions.find(f.Session)
-		}
-		var sum uint64
-		for _, s := range ss[:n] {
-			if s != nil {
-				sum += s.ID + uint64(s.pacedUntil.Load()) + s.Touch()
-				if s.revoked.Load() {
-					sum++
-				}
-			}
-		}
-		l.trial.sink = sum
-	}
 	for i := range n {
 		packet, f, ok := l.requestSocket.Received(i)
 		isStale := f.Kind == fastlane.Ask && inSocket > staleAfter
@@ -415,7 +387,6 @@ func (l *loop) settle(serial uint64, grant *leadership.PollReply) {
 			l.answer(who, last)
 		})
 	l.queue.Pace(l.frontend.pollGap())
-	l.trial.polls.Add(1)
 	l.counters.record(answers, uint64(l.queue.Count(serial)), waited)
 	l.frontend.waits.Observe(waited.Seconds())
 }

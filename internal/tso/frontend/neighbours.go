@@ -37,7 +37,7 @@ func (n *neighbours) review(
 	// One core is left for polls and all else, and the share is rounded to the nearest. A relay may
 	// lie about its address, so at most half of the loops are given up.
 	share := max((n.cores-1+sharers/2)/sharers, (n.loops+1)/2)
-	if share >= n.loops || tNeigh == 0 {
+	if share >= n.loops {
 		n.shareCores = false
 		n.waited = 0
 		return n.loops

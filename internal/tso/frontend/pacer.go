@@ -26,6 +26,7 @@ import (
 const (
 	// The target for the queueing delay is (minRound + the interval) / targetPart. With three
 	// members on 4 cores, the p99 was 14 ms with a twelfth, and 11 ms with this.
+	targetPart = 24
 	// Each round adds the delay beyond the target, divided by gainPart. A new interval shows in the
 	// reports two rounds later, so a higher gain overshoots (pacer_test.go simulates this).
 	gainPart = 5
@@ -122,7 +123,7 @@ func (p *pacer) collect(now time.Duration, own *reports, napping bool) {
 		return
 	}
 	total := p.updateShares(length)
-	delay := p.commonDelay(p.nearCapacity() && tNet == 1)
+	delay := p.commonDelay(p.nearCapacity())
 	if float64(total) < minPacedPerS*length.Seconds() {
 		delay = 0
 	}

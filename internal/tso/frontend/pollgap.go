@@ -22,9 +22,6 @@ const (
 
 // pollGap is the least time from one of a loop's polls to its next. It does not apply to retries.
 func (fe *Frontend) pollGap() time.Duration {
-	if tGap >= 0 {
-		return tGap
-	}
 	return max(saturatedPollGap(fe.pacer.current()), time.Duration(fe.relayPollGap.Load()))
 }
 

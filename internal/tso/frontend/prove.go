@@ -191,7 +191,6 @@ func (l *loop) settleClaims(b *claimBatch, grant *leadership.PollReply) {
 			l.answerGateway(&who.requester, last, p.proof)
 		})
 	p.queue.Pace(l.frontend.pollGap())
-	l.trial.polls.Add(1)
 	l.counters.record(answers, uint64(p.queue.Count(b.serial)), waited)
 	l.frontend.waits.Observe(waited.Seconds())
 }

@@ -96,7 +96,6 @@ func (m *meter) read(fe *Frontend, now time.Duration) fastlane.Frontend {
 		self.WorstWaitMicros = max(self.WorstWaitMicros, uint32(l.counters.worstWait.Swap(0)/1000))
 	}
 	m.noteInterval(interval)
-	fe.trialLog(self, interval)
 	if m.overloaded {
 		self.Flags |= fastlane.IsOverloaded
 	}

@@ -3,14 +3,12 @@ package udp
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/ledgerline/meridian/client/trial"
 )
 
 // NapLength is how long a loop leaves its socket alone after reading it, off peak. It is latency
 // that we pay to save processor time: at 150,000 timestamps a second on an EPYC VM, the median wait
 // rose from 0.3 to 0.8 ms. Longer naps saved little more (journal/pacing.md).
-var NapLength = time.Duration(trial.Int("NAP", 500)) * time.Microsecond
+const NapLength = 500 * time.Microsecond
 
 const (
 	// Naps begin when each would gather over minPerNap messages, judged over the time of
@@ -21,8 +19,6 @@ const (
 	// frontend naps only if it has more than MinSessionsToNap sessions.
 	MinSessionsToNap = 256
 )
-
-var minPer = trial.Int("PERNAP", 30)
 
 // Moderation does for a loop what interrupt moderation does for a network card. Off peak, most of
 // the work is not in the messages, but in waking up and polling the leader for each one. So the
@@ -43,7 +39,7 @@ func (m *Moderation) NapUntil() time.Duration { return m.napUntil }
 func (m *Moderation) NoteRead(now time.Duration, read int, allowed bool) {
 	m.count += read
 	if passed := now - m.windowAt; passed > napsPerWindow*NapLength {
-		m.worthIt = time.Duration(m.count)*NapLength > time.Duration(minPer)*passed/10
+		m.worthIt = time.Duration(m.count)*NapLength > minPerNap*passed
 		m.count = 0
 		m.windowAt = now
 	}

@@ -63,12 +63,6 @@ func (s *Steering) Start(one *Socket, sockets, gatewayLoops int, widened func())
 	s.Review(0, false)
 }
 
-var (
-	Lost        atomic.Int64
-	LostPercent int64
-	givenUp     int
-)
-
 // OffPeak says that the frontend should save processor time, at the price of a little latency.
 func (s *Steering) OffPeak() bool { return s.offPeak.Load() }
 
@@ -91,7 +85,7 @@ func (s *Steering) Widen(polls bool) {
 		s.use(s.asks, s.sockets)
 	} else {
 		s.offPeak.Store(false)
-		s.use(s.gatewayLoops-givenUp, s.polls)
+		s.use(s.gatewayLoops, s.polls)
 	}
 }
 
@@ -109,15 +103,11 @@ func (s *Steering) Review(cores float64, busy bool) {
 	defer s.mu.Unlock()
 	asks := min(1+int(cores/coresPerLoop), s.gatewayLoops)
 	polls := 1
-	LostPercent = Lost.Swap(0) / 2_500_000
-	if LostPercent > tShrink && givenUp < s.gatewayLoops/2 {
-		givenUp++
-	}
 	backlogged := s.askBacklog.Swap(false)
 	offPeak := !backlogged && !busy
 	s.offPeak.Store(offPeak)
 	if !offPeak {
-		asks = s.gatewayLoops - givenUp
+		asks = s.gatewayLoops
 	}
 	if s.pollBacklog.Swap(false) {
 		polls = s.sockets

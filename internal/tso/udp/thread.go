@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ledgerline/meridian/client/trial"
-
 	"github.com/ledgerline/meridian/internal/machine"
 )
 
@@ -27,9 +25,6 @@ const (
 // 10 cores, five loops each were no better than four (journal/busy-loops.md). We expect eight to be
 // more than a network card can feed, and have not measured more.
 func LoopsFor(cores int) int {
-	if n := trial.Int("LOOPS", 0); n > 0 {
-		return n
-	}
 	if cores < 4 {
 		return 1
 	}

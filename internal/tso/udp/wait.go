@@ -7,8 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ledgerline/meridian/client/trial"
-
 	"github.com/ledgerline/meridian/internal/tso/xdp"
 )
 
@@ -22,6 +20,7 @@ const (
 	// holdFor is how long a sleeping loop keeps its Go processor (the runtime's P), by not telling
 	// the runtime that it sleeps. Winning a processor back would put timestamps behind the garbage
 	// collector, and behind every goroutine that absorbs range reports.
+	holdFor = 500 * time.Microsecond
 	// After a sleep of over idleAfter, the next is unlikely to be short, so the loop gives its
 	// processor back at once. The value was chosen, not measured.
 	idleAfter = 10 * time.Millisecond
@@ -66,10 +65,6 @@ func NewWaiter(replies, requests *Socket, events EventFD) Waiter {
 	}}
 }
 
-var tRest = trial.Int("REST", 1)
-var tShrink = int64(trial.Int("SHRINK", 9999))
-var tYield = trial.Int("YIELD", 1)
-var holdFor = time.Duration(trial.Int("HOLD", 500)) * time.Microsecond
 var started = time.Now()
 
 // Elapsed is the time since the process started. It is cheaper to read than the clock of package
@@ -96,20 +91,17 @@ func (w *Waiter) MaySpin() bool { return w.wokeAt < w.spinUntil && w.wokeAt >= w
 // Spin is one turn of spinning: it offers the core to other threads, and then sees what is ready
 // without blocking. Without the offer, spinning loops starved the Go runtime's own threads, and the
 // p99 was 9 to 13 ms (journal/busy-loops.md).
-func (w *Waiter) Spin() time.Duration {
+func (w *Waiter) Spin() {
 	began := Elapsed()
-	if tYield == 1 || rawPoll(w.fds, 0) {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		rawPoll(w.fds, 0)
-	}
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	rawPoll(w.fds, 0)
 	w.wokeAt = Elapsed()
 	if w.wokeAt-began > longYield {
-		if began-w.longYieldAt < crowdedWithin && tRest == 1 {
+		if began-w.longYieldAt < crowdedWithin {
 			w.restUntil = w.wokeAt + restFor
 		}
 		w.longYieldAt = w.wokeAt
 	}
-	return w.wokeAt - began
 }
 
 // Sleep returns when something is ready, or after the timeout if limited is set. A request in
