@@ -944,3 +944,7 @@ Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All t
 `TestTheCommandPlaysEventsOnARealGroup` waited after each event for half a second without a long wait. So it judged speed, and five
 copies whose members shared one core ran for minutes. Its successor, `TestTheCommandMeasuresEverythingOnARealGroup`, is **less
 strict**: it covers the set-up and the steady state, and no test now plays an event on real processes. This has had no second reading.
+
+## Paced polls
+
+`TestASaturatedFrontendPollsLessOften` went with the rule that it tested, which [did not pay](every-core.md). No release had either.

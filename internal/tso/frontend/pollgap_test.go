@@ -42,15 +42,3 @@ func TestRelaysShareABudgetOfPolls(t *testing.T) {
 		}
 	}
 }
-
-func TestASaturatedFrontendPollsLessOften(t *testing.T) {
-	for interval, want := range map[time.Duration]int{
-		1600 * time.Microsecond: 5000, fastlane.MaxInterval: 2000,
-	} {
-		fe := new(Frontend)
-		fe.pacer.interval.Store(int64(interval))
-		if got := pollsInASecond(t, fe); got < want || got > want+1 {
-			t.Errorf("at the interval %v, it polled %d times, and not %d", interval, got, want)
-		}
-	}
-}
