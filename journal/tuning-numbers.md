@@ -9,6 +9,9 @@ be as good as the constant that it replaced.
 The fixed spin of 500 µs, which the tables below call kept, was later [taken back](runs/after-the-rewrite.md)
 in bd09fdc. That restores two fitted numbers, so the counts are now 158 and 51.
 
+[every-core](every-core.md) and [af-xdp](af-xdp.md) later added ten, and removed none: `pollCost`, `maxRelayPollGap` and `leastPause` in `frontend`,
+`busyMessages` and `returnShare` in `gateway`, and five sizes and periods in `xdp`.
+
 **So this part of issue 15 is not met.** The numbers are now listed here, and those that depend on a
 processor or a kernel are together in `internal/tso/udp`.
 

@@ -60,7 +60,7 @@ type stockFlags struct {
 }
 
 type xdpFlag struct {
-	// XDP cut the kernel's sending and receiving from 39% of a saturated frontend's time to 17%. It
+	// XDP let saturated members answer about 30% more messages than UDP sockets did. It
 	// is off because it needs privileges, bypasses the host's firewall, and has been tried only on
 	// veth devices. Turn it on if meridian_frontend_interval_seconds is often above 0. See
 	// journal/af-xdp.md.
