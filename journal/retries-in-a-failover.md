@@ -2,7 +2,7 @@
 
 **Summary.** Between sites, frontends and gateways each added up to a round trip or more to a failover, by asking again too late or in the wrong place.
 A frontend now repeats a late poll sooner and keeps polling, and a gateway hedges to every member and does not wait twice for a silent frontend.
-With sites 20 ms apart, the longest wait through a frozen leader fell from about 110 ms to about 95 ms.
+With sites 20 ms apart, the longest wait through a frozen leader fell from between 102 and 121 ms to between 79 and 84 ms.
 
 ## A frontend's polls
 
@@ -47,3 +47,28 @@ The longest wait in the simulated fleet of `client/gateway`, with a frozen follo
 An answer that took over 200 ms no longer brings a gateway back. We also stopped gateways from reporting such a delay to the pacer, and took that back: in
 `TestACrowdThatStartsAtOnceDoesNotDrownInItsOwnRetries` the long delays are real. With the rules that were kept, that crowd's p99 in its fourth second is 1.2 to 1.4 rounds
 over nine seeds, where it was 1.5 to 3.9.
+
+That rule alone left gateways at another site for seconds, since the frontend had lost its trial while it was frozen. A second fault then cost them one more round trip.
+So an old answer now starts a new trial.
+
+## Real processes
+
+`bench failover --tls --kinds leader-frozen --gateways 12 --rate 3000`, with the lease, on three cores of a busy VM. Each row is one run of five to seven faults.
+
+| sites apart, ms | rules of this entry | least stall, ms | longest stall, ms |
+|---|---|---|---|
+| 2 | all | 24 | 27 |
+| 20 | none | 102 | 121 |
+| 20 | all | 79 | 84 |
+| 60 | none | 302 | 362 |
+| 60 | only hedges to every member | 316 | 378 |
+| 60 | only the hedge that leaves at once | 305 | 376 |
+| 60 | all but the new trial | 282 | 332 |
+| 60 | all | 216 | 246 |
+| 10, 70, 60 | all | 168 | 246 |
+
+The first four rows at 60 ms ran two at a time, and all had the steadier delay and no return on an old answer. Two at a time, all but the new trial gave 113 to 133 ms at 20 ms.
+**Hedging to every member showed no gain by itself.** In the last row, the frozen leader was probably not always the one with the near neighbour.
+
+At the peak, before any of this and before the lease, a thaw stalled gateways for 17 to 65 ms. The longest of those waits had round trips of 1 to 4 ms, and were
+paced at 15 to 31 ms, so the pacer was the main cause.

@@ -163,3 +163,17 @@ stay**. [A later timing](runs/after-the-rewrite.md) found the cores used on 10 c
   act during faults, which these runs did not have, so we did not try to replace them.
 
 None of them can cause a wrong answer.
+
+## A second try, in the gateway
+
+Eleven of the gateway's special cases were each taken out, and the simulated fleets of `client/gateway` were run. **None was removed,** since none was shown to be free.
+The mean p99 over all 513 periods moved by under 1% each time.
+
+| taken out | result |
+|---|---|
+| `notePause`, the jump of the hedge's delay, `missedTrouble`, `sparedFactor`, `missRate`, `minTolerance` | Without each, a test fails. |
+| `searchBackoff` | 3% more extra messages. |
+| `winsToMoveDown`, `failedTrials` | 1% and 5% fewer extra messages, but without each a test fails on one seed of four. They are the best candidates. |
+| `doubleAfter`, `unpaidRetryGap` | No change. They bound retries in overloads that are larger than these fleets make. |
+
+On seed 4, `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with nothing taken out: 27.3 ms against a limit of 25.3. Release 0.1.1 passes there. We did not find which change did that.
