@@ -245,3 +245,11 @@ Outages:
 - [Storms](storms.md) of handshakes and of lookups still caused an election in two runs of six.
 
 Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quiet machines, and the roll at the peak.
+
+## Leads from the work on scale
+
+[millions-of-ranges](millions-of-ranges.md#what-is-open) and [resting-replicas](resting-replicas.md#figures) have the figures.
+
+- One run of the first reports of 4 million ranges had three elections, on a starved host.
+- After a dead zone at that size, the new leaders did not all have routes within a minute.
+- A cold start at that size, 10 million ranges, and a power cycle of 320 nodes with 6,000 replicas each still need a run that meets their targets.

@@ -40,7 +40,8 @@ A member's file is in the order of changes, which is random by key. A sorted sna
 loader sorts runs of 2 MiB on all cores but one, and merges them. The file's format is unchanged.
 
 Sorting was not enough. Routes took 19 s at both sizes below, and nodes times pages is the same in both: every node's stream was woken, and took the lock, after each page.
-They now wait for the end of the load. That cause was found by reading, after the runs.
+They now wait for the end of the load. That cause was found by reading, and is unconfirmed: with 900,000 ranges on 300 nodes and two crowded cores, a cold start
+went only from 8.4 to 7.4 s, and that build also prefetched.
 
 ## Figures
 
@@ -69,3 +70,13 @@ The rest are from three cores of a crowded machine, and show each change by itse
 | Sorting | The sort and the merge, which other cores do, s | 0 | 2.7 to 3.0 |
 | Reading ahead, and batched questions | Routes to the new leaders of 480,000 ranges after a dead zone, s | 21.1 | 9.2 |
 | The same | Routes after that zone's return, s | 12.5 | 18.0 |
+| The cached list | Answering for 1,000 nodes, µs: building it, and then an unchanged version | 545 | 0.3 |
+| Slices | The planner's longest hold of the lock after a dead zone of 4 million ranges, ms: the round, and then a slice | 93 | 21 |
+| Slices | The same for 2 million ranges on 1,002 nodes | 130 | 10 |
+
+## What is open
+
+- **A cold start has not been seen within 5 s** at the target. Reading the IDs and buckets of 64 routes ahead took the sorted load from 7.6 and 6.6 s to 6.3 and 5.3 s, and is not merged.
+- **Whole rounds of the planner are over 20 ms,** and one slice was.
+- **10 million ranges have not been seen to finish.** One run with three members on two crowded cores ended when none of them answered for its status.
+- After a dead zone each range has a task of about 300 bytes with pointers, which the collector must scan.
