@@ -3,6 +3,8 @@ package leadership
 import (
 	"slices"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A machine that is put back with its memory, as from a snapshot of a running VM, has its rollback
@@ -191,5 +193,12 @@ func (n *Node) mayHaveForgottenTerms(restarted bool) bool {
 // clock never goes back, so the process has been put back with its memory, and a peer has heard its
 // forgotten future. That is proof, and not a suspicion, so the member rejoins with a stale disk.
 func (n *Node) wasPutBack(m Message) bool {
-	return m.ToIncarnation == n.incarnation && m.Echo > n.Now
+	return m.ToIncarnation == n.incarnation && (m.Echo > n.Now || n.lacksAcknowledged(m.Raft))
+}
+
+// lacksAcknowledged is the same proof, where that future belonged to a later process. The commit
+// index in a heartbeat is never beyond what its recipient has acknowledged. Raft would panic.
+func (n *Node) lacksAcknowledged(m *pb.Message) bool {
+	isOwnHeartbeat := m.GetType() == pb.MsgHeartbeat && ID(m.GetTo()) == n.hardState.Voter
+	return isOwnHeartbeat && n.raft != nil && m.GetCommit() > n.log.lastIndex()
 }
