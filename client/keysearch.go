@@ -52,6 +52,7 @@ func (c *Client) gatherKeys(relay string) {
 // refused, and its ban is the pause before the next search. The lock must be held.
 func (c *Client) seekKeyFor(
 	from *gateway.Frontend, session *fastlane.CallerSession, serial uint64, reply fastlane.Reply,
+	why error,
 ) {
 	if slices.Contains(c.searches.at, from.Addr) {
 		return
@@ -75,7 +76,7 @@ func (c *Client) seekKeyFor(
 			c.mu.Unlock()
 			return
 		}
-		c.refuseAndUnlock(from, session, proof.ErrUnknownKey)
+		c.refuseAndUnlock(from, session, why)
 	}()
 }
 

@@ -84,11 +84,18 @@ func (c *Client) verifyUnderPass(sent *sentClaim, reply fastlane.Reply) error {
 	if errors.Is(err, proof.ErrForged) && proof.HasMarkOf(c.keys.usable, reply.Proof) {
 		return proof.ErrUnknownKey
 	}
+	if errors.Is(err, proof.ErrForged) && len(c.keys.usable) < c.keys.groupSize {
+		return errForgedUnlessFinalized
+	}
 	if err == nil && c.lacksVouchers() {
 		return errUnvouched
 	}
 	return err
 }
+
+// errForgedUnlessFinalized is for a client that could not recognize tags under the members' own
+// secrets, as when it last heard them on release 0.1.1. It asks them before it blames the relay.
+var errForgedUnlessFinalized = fmt.Errorf("%w", proof.ErrForged)
 
 // errUnvouched does not call the relay a liar, since an honest one can cause it too.
 var errUnvouched = fmt.Errorf("%w: too few members have said lately that their upgrade is yet "+
