@@ -74,6 +74,7 @@ var harms = map[string][]string{
 	},
 	"has not stored the growth": {"fifth-vote-at-once"},
 	"they go on at":             {"no-floor-for-ids"},
+	"tocommit":                  {"lost-entries-overlooked"},
 	"has kept its voter ID":     {"own-future-overlooked"},
 	"say what is wrong": {
 		"lists-always-compared", "lists-never-compared",
