@@ -180,6 +180,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [threat-model](runs/threat-model.md) | Each thing that the threat model says a thief cannot do, how it was tried, and the result. |
 | [independent-check](runs/independent-check.md) | The check from outside, written from the documents alone. |
 | [notaries-second-reading](runs/notaries-second-reading.md) | Notaries, seats, the ban check and the time of a rebuild, read for holes and tried under payments. |
+| [second-reading-of-the-lease](runs/second-reading-of-the-lease.md) | Trials of the timestamp lease: restarts, changes of members, finalizing and rollbacks. |
 | [second-reading-of-letters](runs/second-reading-of-letters.md) | Trials of the letters between notaries, and of restores that name nodes as switched off. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
 | [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |

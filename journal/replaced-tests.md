@@ -925,7 +925,11 @@ No second reader has seen these.
 | `TestARangeWithAHugeBoundGetsARoute` | It asked the coordinator to take a bound of 1 MiB. [Nodes now shorten it](bugs/huge-bound.md), so its successor `TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired` runs on nodes, and also copies the ranges. |
 ## The timestamp lease
 
-Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All these tests are in `groupsim`. No second reader has seen this.
+Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All these tests are in `groupsim`.
+
+A model that wrote none of this has read the changes up to "leadership: refuse a grant from the past of a voter in an old era", and has not run their mutants. The successors are as strict, with two exceptions.
+The first row is **less strict** for routes and IDs: Raft's new leader had 30 ms, and now has 180 ms, even at level 1. And the older mutants of rollbacks now
+remove two rules at once, so they no longer show that their own rule is needed.
 
 | test | what changed, and why |
 |---|---|
