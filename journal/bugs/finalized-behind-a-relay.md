@@ -13,4 +13,4 @@ are minutes apart, and each refusal made the ban four times as long.
 **Fix.** A gateway that has a pass, and lacks some member's key, searches for keys before it blames the relay. It drops the answers meanwhile. If the group has not been finalized,
 the relay is refused as a liar, as before.
 
-**Tests.** `takeover.TestFinalizingAmidFailoversKeepsTheOrder`.
+**Tests.** `takeover.TestFinalizingAmidFailoversKeepsTheOrder` failed before.

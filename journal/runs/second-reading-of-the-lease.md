@@ -31,7 +31,7 @@ A hiccup is a freeze, with or without the clocks, or a cut in one or both direct
 | Three members freeze in turn for 40 ms, 200 times | 185 | 0 |
 | The same with five | 213 | 1 |
 
-So a move of the lease alone leaves Raft's term, which is the storage nodes' fence. The package `takeover` keeps the first and the third scene.
+So a move of the lease alone leaves Raft's term, which is the storage nodes' fence. The package `takeover` keeps the first and the third scene. After the fixes, both held under TLS too.
 
 ## What was not tried
 

@@ -8,6 +8,11 @@ import (
 
 // The follower has restarted since the snapshot, so no peer echoes the old process's future.
 func TestAFollowerThatIsPutBackToAnEarlierProcessRejoins(t *testing.T) {
+	defer func() {
+		if why := recover(); why != nil {
+			t.Fatalf("a member has stopped: %v", why)
+		}
+	}()
 	for seed, level := range seedsAtEachLevel(3) {
 		w, snapshot := replayedTwice(seed, level, func(w *World) { w.Run(time.Second) })
 		s := scene{w, t}
