@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -13,12 +15,23 @@ import (
 // holds says whether an address is this node's.
 func (r nodeRecord) holds(addr string) bool { return r.Addr == addr && !r.AddrTaken && !r.gone() }
 
-// bringsItsDisk says that j has run as this node before.
-func (t nodeTable) bringsItsDisk(j Joiner) bool { return t[j.ID] != nil && j.mayHoldKeys() }
+// mayTakeAddr says that j has run as this node before. If a restore has forgotten it, the occupant
+// must be a newer node, such as one that its machine has started on an empty disk since.
+func (l *Leader) mayTakeAddr(j Joiner, occupant nodeRecord) bool {
+	known := l.nodes[j.ID]
+	if known == nil {
+		cameLater := occupant.HeardIn == l.fence.Generation && occupant.ID > j.ID
+		return cameLater && j.mayHoldKeys()
+	}
+	return j.mayHoldKeys() || slices.Contains(known.record.PastAddrs, j.Addr)
+}
 
 // standsInFor says whether j, on an empty disk, replaces the holder of its address. A new node goes
 // by the list of nodes, and so may name one from which the holder has taken that address.
 func (t nodeTable) standsInFor(j Joiner, holder rangemap.NodeID) bool {
+	if known := t[j.ID]; known != nil && j.mayHoldKeys() && known.record.Addr != j.Addr {
+		return false // It goes on naming the node that it once replaced, at another address.
+	}
 	named := t[rangemap.NodeID(j.Replaces)]
 	namesFormerHolder := named != nil && named.record.AddrTaken && named.record.Addr == j.Addr
 	return uint64(holder) == j.Replaces || (namesFormerHolder && t[j.ID] == nil)

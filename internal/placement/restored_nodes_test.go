@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -82,16 +83,15 @@ func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 		j.Claim.Incarnation.Run = 7
 		j.Claim.Above = c.lastIncarnation
 		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: c.answers}})
-		if (err == nil) != c.isAdmitted || (err == nil && !changed[0].Displaced) {
+		if (err == nil) != c.isAdmitted || (err == nil && !isOnlyMoved(changed[0])) {
 			t.Errorf("%s, the changes are %+v, and the error is %v", name, changed, err)
 		}
 	}
 }
 
-// The same, but the backup lists node 1 at the address that it had before it moved. If this
-// generation has heard it there, it is only moving now, and the other node is not taken for lost.
+// The same, but the backup lists node 1 at the address that it had before it moved.
 func TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
-	for heardIn, displaces := range map[uint64]bool{0: true, 2: false} {
+	for _, heardIn := range []uint64{0, 2} {
 		l := accusing(new(revoker), 1)
 		l.now = func() time.Duration { return time.Minute }
 		l.nodes[1].record.Addr = "former:1"
@@ -105,9 +105,63 @@ func TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne(t *testing.
 		j.Claim.Incarnation.Run = 7
 		j.Claim.Above = 1
 		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7}})
-		if err != nil || changed[0].Displaced != displaces || changed[0].Lost != displaces {
+		if err != nil || !isOnlyMoved(changed[0]) {
 			t.Errorf("heard in %d, the changes are %+v, and the error is %v", heardIn, changed, err)
 		}
+	}
+}
+
+func isOnlyMoved(r nodeRecord) bool { return r.AddrTaken && !r.Lost && !r.Displaced }
+
+// Node 1 comes with its disk to the address of node 2, which is silent.
+func TestOnlyAStandInAndItsOriginalDisplaceEachOther(t *testing.T) {
+	for name, prepare := range map[string]func(j *Joiner, own, occupant *nodeRecord){
+		"it has been there before": func(_ *Joiner, own, _ *nodeRecord) {
+			own.PastAddrs = []string{"a:1"}
+		},
+		"it once stood in for node 2 elsewhere": func(j *Joiner, _, _ *nodeRecord) {
+			j.Replaces = 2
+		},
+		"node 2 took the address from its stand-in": func(_ *Joiner, own, occupant *nodeRecord) {
+			own.Addr = "a:1"
+			own.Lost = true
+			own.Displaced = true
+			occupant.PastAddrs = []string{"b:1"}
+		},
+	} {
+		l := accusing(new(revoker), 1)
+		l.now = func() time.Duration { return time.Minute }
+		own := &l.nodes[1].record
+		own.Addr = "former:1"
+		own.HeardIn = 2
+		occupant := &l.nodes[2].record
+		occupant.Addr = "a:1"
+		j := Joiner{ID: 1, Addr: "a:1"}
+		j.Claim.Incarnation.Run = 7
+		j.Claim.Above = 1
+		prepare(&j, own, occupant)
+		m := rangemap.New()
+		m.PutNode(own.NodeRecord, 0)
+		m.PutNode(occupant.NodeRecord, 0)
+		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7}})
+		if err != nil || !isOnlyMoved(changed[0]) {
+			t.Errorf("if %s, the changes are %+v, and the error is %v", name, changed, err)
+		}
+	}
+}
+
+func TestEachLimitOnDisplacingIsMissedWhenRemoved(t *testing.T) {
+	for name, m := range map[string]mutant.Mutant{
+		"any occupant is a stand-in": {
+			File: "internal/placement/nodes.go", Says: "from its stand-in",
+			Old: "len(occupant.PastAddrs) == 0", New: "true",
+		},
+		"a stand-in displaces anywhere": {
+			File: "internal/placement/addresses.go", Says: "elsewhere",
+			Old: "known.record.Addr != j.Addr", New: "false",
+		},
+	} {
+		t.Run(name, func(t *testing.T) { m.CaughtBy(t, "./internal/placement", "^TestOnlyAStand") })
 	}
 }
 

@@ -18,7 +18,7 @@ node's certificate, and that node must be silent. At first the rule covered only
 had moved since the backup was still refused for good, on real processes.
 
 **Cost.** If such a node is started at a stopped, later node's address by mistake, that one counts as lost
-until it returns.
+until it returns. That [could lose a write](displaced-notary.md), so the later node now only gives up the address.
 
 **Tests.** `TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne` in `internal/placement`. On real
 processes all keys are now served within seconds, with and without TLS. For the node that moved,
