@@ -39,6 +39,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			switchedOffGo, "!c.needsNames &&", ""},
 		{"learners vouch for a log", inRecovery, "TestWhichSurvivors", "with two learners",
 			unattendedGo, "missing > len(voters)/2", "missing < 0"},
+		{"a stale disk vouches for a log", inRecovery, "TestWhichSurvivors", "known to be old",
+			unattendedGo, "info.Log.Promised != 0", "true"},
 		{"any log is vouched for", inRecovery, "TestWhichSurvivors", "with logs that are behind",
 			surveyGo, "s.checkLosesNothing(*state, c) == nil &&", ""},
 		{"excused keepers show the roll", inRoll, "TestExcusedKeepersDoNot", "miscounted",

@@ -67,6 +67,13 @@ func TestWhichSurvivorsRecoverBesideASilentKeeper(t *testing.T) {
 		"a voter and an empty disk": {members, func(k *keepers) {
 			k.Members["b:1"].Log = leadership.Log{}
 		}, false},
+		"a voter and a disk that is known to be old": {members, func(k *keepers) {
+			k.Members["b:1"].Status.DiskState = leadership.Stale
+		}, false},
+		"a promise to a recovery that was interrupted": {members, func(k *keepers) {
+			k.Members["b:1"].Status.DiskState = leadership.Stale
+			k.Members["b:1"].Log.Promised = backup.Generation + 1
+		}, true},
 		"logs that are behind the roll": {members, func(k *keepers) {
 			k.Members["b:1"].Log.Base.Index -= 2
 			k.Members["c:1"].Log.Base.Index -= 2

@@ -14,6 +14,7 @@ package recovery
 // enough, and is misled only by old disks of both kinds at once (journal/double-failures.md).
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -40,7 +41,7 @@ func (s Survey) survivorsHoldEveryEntry(last leadership.State) bool {
 	for _, voters := range []leadership.Members{committed.Members.Voters(), last.Members.Voters()} {
 		missing := 0
 		for _, m := range voters {
-			if info := s.survivor(m, last.Cluster); info == nil || info.Log.Empty() {
+			if !s.mayHaveItsLog(m, last.Cluster) {
 				missing++
 			}
 		}
@@ -49,6 +50,17 @@ func (s Survey) survivorsHoldEveryEntry(last leadership.State) bool {
 		}
 	}
 	return true
+}
+
+// mayHaveItsLog says that a member has answered, and does not know its disk to be empty or old.
+func (s Survey) mayHaveItsLog(m leadership.Member, cluster uint64) bool {
+	info := s.survivor(m, cluster)
+	if info == nil || info.Log.Empty() {
+		return false
+	}
+	// A promise marks every disk as stale, so only an answer from before it can tell.
+	info = cmp.Or(s.beforePromise[m.Addr], info)
+	return info.Status.DiskState != leadership.Stale || info.Log.Promised != 0
 }
 
 // checkLosesNothing fails unless the state, which is that of the best log, is complete.

@@ -269,3 +269,59 @@ func TestANodeThatRebootsOnAnOldDiskBesideADeadZoneGivesNoOldValue(t *testing.T)
 		s.write(key, "new", "last")
 	}
 }
+
+// Both disks of the second zone are put back, but its member's machine has not rebooted, and so
+// still has the rollback marker.
+func TestAMemberThatKnowsItsDiskIsOldVouchesForNoKeeper(t *testing.T) {
+	s := startSettledZones(t, 3, 1)
+	s.write("x", "", "old")
+	s.mustRun("member", "handover", s.Members[0].Name)
+	for _, n := range s.zone(2) {
+		n.Kill()
+	}
+	member := s.Members[1]
+	oldDisk, err := member.Snapshot()
+	s.must(err)
+	putNodeBack := s.saveRunningDisk(s.Stores[1])
+	s.findLeader()
+	s.write("x", "old", "new")
+	s.mustRun("rule", "set", "kept", "--start", "y", "--end", "z", "--replicas", "1", "--yes")
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	putNodeBack()
+	s.must(member.Mount(oldDisk), member.Start(), s.Stores[1].Start())
+	s.reboot(s.zone(2)...)
+	s.mustNotRecoverByItself()
+	s.reboot(s.zone(0)...)
+	s.findLeader()
+	s.mustHaveRule("kept")
+	s.write("x", "new", "last")
+}
+
+// The zone that has both leaders runs on behind a cut, while the others recover without it.
+func TestAZoneThatIsOnlyCutOffAnswersNothingOnceTheOthersHaveRecovered(t *testing.T) {
+	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, Faulty: true})
+	s.write("x", "", "old")
+	s.awaitKeepers(3)
+	s.mustRun("member", "handover", s.Members[0].Name)
+	s.findLeader()
+	s.leadOn("x", s.Stores[0])
+	cached := s.routesTo("x", s.Stores[:1])
+	before := s.assumedTimestamp()
+	others := cluster.Except(s.Nodes(), s.zone(0)...)
+	cluster.Partition(s.zone(0), others)
+	s.reboot(others...)
+	s.findLeader()
+	s.write("x", "old", "new")
+	if after := s.assumedTimestamp(); after <= before {
+		t.Fatalf("the timestamp %d follows %d", after, before)
+	}
+	if late, err := s.timestampAt(s.Members[0]); err == nil {
+		t.Fatalf("the member that is cut off gives the timestamp %d", late)
+	}
+	s.mustNotTakeFirstWrite(cached, "x", time.Second)
+	s.Heal()
+	s.watchFor(5*time.Second, "x", "new")
+	s.write("x", "new", "last")
+}
