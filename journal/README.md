@@ -76,7 +76,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [reboot-after-recovery](reboot-after-recovery.md) | How a storage node reboots beside a dead one, after a recovery. |
 | [range-recover](range-recover.md) | How ranges that have lost a majority are rebuilt, without ever having two groups. |
 | [notary-seats](notary-seats.md) | Who a storage node's notaries are, why the log takes a seat in three zones, and how seats change. |
-| [double-failures](double-failures.md) | How a cluster comes back by itself when a power cut takes a whole zone, and which old disks it then finds out. |
+| [double-failures](double-failures.md) | Which double failures a cluster comes back from by itself, and why a lost zone is not among them. |
 | [ban-check](ban-check.md) | Why the lease covers only requests with timestamps, why notaries replaced the outsiders, and when a rebuild asks the operator. |
 | [serving-lease](serving-lease.md) | How a range stops whose replicas are all cut off together, and what that costs in an outage. |
 
@@ -182,6 +182,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [notaries-second-reading](runs/notaries-second-reading.md) | Notaries, seats, the ban check and the time of a rebuild, read for holes and tried under payments. |
 | [second-reading-of-the-lease](runs/second-reading-of-the-lease.md) | Trials of the timestamp lease: restarts, changes of members, finalizing and rollbacks. |
 | [second-reading-of-letters](runs/second-reading-of-letters.md) | Trials of the letters between notaries, and of restores that name nodes as switched off. |
+| [second-reading-of-recovery](runs/second-reading-of-recovery.md) | Trials of a lost zone, of swapped addresses, and of ranges that stay quiesced after a restart. |
 | [independent-review](runs/independent-review.md) | The new protocols, read as an attacker would read them. |
 | [independent-reader](runs/independent-reader.md) | What a newcomer could explain from the repository alone, and where they stumbled. |
 | [torture](runs/torture.md) | Every long run of torture, of both its versions. |

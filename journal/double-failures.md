@@ -1,8 +1,8 @@
 # Double failures without an operator
 
-**Summary.** The defences against old disks made a cluster wait for a person when a power cut took a whole zone, or a member and a storage node. Now a majority of
-the members and a majority of the keepers vouch for each other, the log stays a notary through such a recovery, and small zones get it for a sixth. Those
-scenes serve again by themselves, and one old disk among the survivors is still found out.
+**Summary.** The defences against old disks made a cluster wait for a person when a power cut took a whole zone, or a member and a storage node. We let a majority of
+the members and a majority of the keepers vouch for each other, and kept the log as a notary through such a recovery. Both were [taken back](#taken-back), because they weakened a promise about old disks.
+The sixth seat for small zones, the quicker change of seats and the wait of a drain remain.
 
 ## The problem
 
@@ -18,7 +18,16 @@ scenes serve again by themselves, and one old disk among the survivors is still 
 
 Take three zones, each with a member and a node. In one execution the power fails, and zone A stays away. In the other, only zone C fails then. A and B go on, A is lost,
 and **both** of B's disks are put back to that moment. B and C hold the same bytes. So whatever serves in the first execution is misled in the second. With only one of B's
-disks put back, the other one knows better. That is the line that we drew: one old disk is always found out.
+disks put back, the other one knows better. That is the line that we drew at first: one old disk is always found out.
+
+## Taken back
+
+A second reader played the second execution on real processes. The members recovered by themselves, and a confirmed key had its old value. Before, one old member and one old keeper
+at once had been within the promises, and where the two share a machine, they are one snapshot. The rule was even misled [where a marker showed the old disk](bugs/stale-voucher.md).
+
+So a recovery again needs all of up to six keepers, and every recovered log counts as an old notary. The second follows by reading: a member's disk that is a few seconds old passes the roll, and may lack marks.
+A power cut that takes a member and a keeper needs `recover`, and then `node remove`. The rules were added by "recovery: serve without an operator when a power cut takes a whole zone",
+and the options and figures below are of that version.
 
 ## The options
 
@@ -63,9 +72,6 @@ In the simulator, reboots of 0 to 3.3 s took at most 0.71 s. So we found no time
 
 ## What is open
 
-- If one zone has been down for over 10 s, the other two have half of the keepers each. A power cut that then takes one of those needs an operator, even if the first zone returns.
-  A starved run of a test met that by accident. The cause is inferred from its logs.
-- With twelve clusters and the simulator on three cores, the scenes above took up to 58 s.
 - A power cut that loses two nodes of different zones, or of a cluster without zones, leaves each node that has both for notaries waiting.
 - Five nodes in three zones have only five seats, so a power cut that takes a zone of two still needs `node remove`. Three seats would serve, and allow for no old notary.
 - Two nodes of four that die within about 5 s of each other still stop the others for about 11 s.

@@ -888,32 +888,51 @@ These went with raw writes, `DeleteRange` and the guards for them. The test of f
 
 Torture's mutant "reads skip the quorum check" survived at format level 2: a leader that is cut off from every node also misses its notaries' round and
 its ban check, so no stale read came. The mutant now lacks those two waits as well. The fault, the seed and the verdict are unchanged, and the mutant of
-`TestDeposedLeaderServesNoRead` still removes the quorum check alone. No second reader has seen this.
+`TestDeposedLeaderServesNoRead` still removes the quorum check alone. A second reader, a model, has read the mutant, and finds that it tests the judge as before.
 
 ## A mutant that the vouchers had masked
 
 `TestTheRefusalToEndorseAStaleMemberIsMissedWhenRemoved` waited for a gateway to take a forgery. Gateways now [count the members](bugs/missed-finalizing.md), so none does
-even without that refusal. The mutant is the same, and is now caught by the endorsement itself. `TestAMemberThatMissedFinalizingLeadsNoGatewayToTheSharedSecret` forbids both. No second reader has seen this.
+even without that refusal. The mutant is the same, and is now caught by the endorsement itself. `TestAMemberThatMissedFinalizingLeadsNoGatewayToTheSharedSecret` forbids both. A second reader, a model, has read the commit, and finds this and the next change as strict.
 
 Three scenes in `stolen_secret_test.go` let a gateway hear only one member, so it would now refuse their forgeries for that reason alone. Two now fail on that reason, and
 the third's tunnels lead to all members in turn.
+
 ## Double failures
 
 | test | what changed, and why |
 |---|---|
 | `TestNoRollBindsUnlessItsKeepersHaveAnswered` | In its case "all are lost", the nodes are now also named as switched off. To drop the roll without that word was [a bug](bugs/removed-keepers.md). |
-| `TestAnOldDiskBesideALostZoneGivesNoWrongAnswer` | It failed twice on starved cores, where its third zone was down for over 10 s. Its rule of three replicas was refused, and now has one. And with six nodes that is [a triple failure](double-failures.md#what-is-open), so it then demands no recovery before the lost zone returns. **Nobody else has read this change yet.** |
-| `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` | Three nodes of six stay away, and not two, since two [no longer cause a wait](double-failures.md). It now ends with two still away. |
-| Seven tests in `internal/seats` | They expect the log as a sixth seat beside five nodes, and count a node's seats instead of assuming five. Their limits are the same. |
+| `TestAnOldDiskBesideALostZoneGivesNoWrongAnswer` | It failed twice on starved cores, where its third zone was down for over 10 s. Its rule of three replicas was refused, and now has one. With six nodes it then demanded no recovery before the lost zone returned. A second reader, a model, found that it skipped its reads on a slow machine, but kept its last checks. The next section replaces that branch. |
+| `TestStatusNamesTheNotariesThatAPowerCutLeavesNodesWaitingFor` | It had three nodes stay away for a while, and is now as it was. |
+| Two tests in `internal/seats` | They count a node's seats instead of assuming five. Their limits are the same, as that reader confirms. |
+
+## The lost zone, taken back
+
+The reader of the section above made these changes, and no other has checked them.
+
+| test | what changed, and why |
+|---|---|
+| `TestAZoneWithItsMemberDoesNotReturnFromAPowerCut`, `TestAZoneLosesPowerJustAfterAnotherHasFallenSilent` | They run `recover` and `node remove`, since service without those [could lose a write](double-failures.md#taken-back). Their checks are the same. |
+| `TestAnOldDiskBesideALostZoneGivesNoWrongAnswer` | It now forbids a recovery in every case, and has a new one with both disks old. |
+| `TestWhichSurvivorsRecoverBesideASilentKeeper`, `TestExcusedKeepersDoNotShowTheRoll`, and their mutants | They went with their rule. `TestAMajorityOfTheMembersWaitsForASilentKeeper` refuses even the best of those survivors. |
+| `TestARecoveredLogCountsOnlyIfItIsUnbrokenSinceTheDiskKnewIt`, and its mutant | Likewise. Its successor is `TestAfterAPowerCutAStartNeedsFourOfSix`. |
+| `no-majority-of-members`, `both-kinds-old` and `no-wait-for-members` in `spec/keepers.checks` | Every search now allows old disks of both kinds, and `old-most-keepers` replaces the first two. The third now holds, so the publisher's wait for every member may be surplus. |
+| `TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne`, `TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne` | They demanded that the silent node is taken for lost, which was [a bug](bugs/displaced-notary.md). They now forbid it, and admit the same nodes. |
 
 ## Swapped addresses
 
 `TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne` expected a refusal where a known node moves to a silent one's address. That refusal was
-[the bug](bugs/swapped-address-advice.md). The case now demands what the refusal protected: that the silent node is not taken for lost. No second reader has seen this.
+[the bug](bugs/swapped-address-advice.md). The case now demands what the refusal protected: that the silent node is not taken for lost. A second reader, a model, finds that case as strict. The other case [demanded a bug](bugs/displaced-notary.md).
 
 ## Three known issues of placement and pacing
 
-No second reader has seen these.
+A second reader, a model, has compared each row with its commit.
+
+- The first test is stricter than the old one, but of a weaker promise. The second has the same assertions.
+- The transcripts show the joint step, and otherwise differ by a few replicas or seconds. None hides a worse result.
+- The pausing relay's test on real processes fails without the fix. But it needs only one good call, so it bounds no wait. The simulated one does, but only for pauses of 250 ms. Pauses of under 20 ms get no substitute, and nothing forbids returning to those.
+- The last two are stricter at level 2. No marked test shows any longer that both bugs remain at level 1.
 
 | before | now | why |
 |---|---|---|
@@ -923,6 +942,7 @@ No second reader has seen these.
 | `TestNoGatewayKeepsComingBackToARelayThatPausesIt`, marked as failing | `TestRelaysThatDemandLongPausesHoldUpNoRequest` and `TestAGatewayIsServedElsewhereWhileItsRelayPausesIt` | The old test would still fail. It forbade a second visit, which a thief gets anyway with a new address, and allowed any pause in the first. The successors allow visits, and [no long wait in any](bugs/pausing-relay.md). |
 | `TestFiveStalledRangesLeaveAPlaceForAQuestion` | It tested the places of format level 1. `TestTwentyStalledRangesHoldUpNoQuestionAboutAnother` runs whole nodes at level 2, and allows 0.2 s for 1 s. |
 | `TestARangeWithAHugeBoundGetsARoute` | It asked the coordinator to take a bound of 1 MiB. [Nodes now shorten it](bugs/huge-bound.md), so its successor `TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired` runs on nodes, and also copies the ranges. |
+
 ## The timestamp lease
 
 Timestamps can now be back [before Raft has a leader](timestamp-lease.md). All these tests are in `groupsim`.
@@ -952,3 +972,5 @@ strict**: it covers the set-up and the steady state, and no test now plays an ev
 ## Paced polls
 
 `TestASaturatedFrontendPollsLessOften` went with the rule that it tested, which [did not pay](every-core.md). No release had either.
+strict**: it covers the set-up and the steady state, and no test now plays an event on real processes. A second reader, a model, agrees that the old test judged speed, and finds
+two more losses: the successor passes if no timestamp is answered, and if no route is looked up. Neither test guards a promise of the product.

@@ -65,15 +65,14 @@ inline tryRecovery() {
 	for (n : 0 .. N - 1) { knowing = knowing | (holds[n] > newest) << n };
 	unheard = COUNTED(newest, r[newest].former | r[newest].keepers) & ~answered;
 	if
-	:: BOTH(newest, SUFFICE, answered) ||
-#ifdef NO_MAJORITY_OF_MEMBERS
-		BOTH(newest, SHOW, answered) ->
+#ifdef OLD_MOST_KEEPERS
+	:: BOTH(newest, SUFFICE, answered) || (COUNT(survivors) >= 2 && BOTH(newest, SHOW, answered)) ->
 #else
-		(COUNT(survivors) >= 2 && BOTH(newest, SHOW, answered)) ->
+	:: BOTH(newest, SUFFICE, answered) ->
 #endif
-		/* A recovery without the members outlasts an old keeper only if none is given up. */
-		REQUIRE(nothingIsMissed,
-			newest >= settled || (hasOldKeeper && gone != 0 && COUNT(survivors) < 2))
+		/* A recovery without sound members outlasts an old keeper only if none is given up. */
+		REQUIRE(nothingIsMissed, newest >= settled ||
+			(hasOldKeeper && gone != 0 && (COUNT(survivors) < 2 || hasOldMember)))
 	:: else -> /* The operator names the silent keepers, and every range waits for them. */
 		REQUIRE(someWitnessKnows, newest >= settled || hasOldKeeper || (unheard & knowing) != 0)
 	fi
@@ -83,11 +82,6 @@ inline tryRecovery() {
 #define MEMBERS_KNOW true
 #else
 #define MEMBERS_KNOW (ackedBy == 7 || !IS_MAJORITY(LATEST.excused & ~off, LATEST.former))
-#endif
-#ifdef BOTH_KINDS_OLD
-#define MAY_BE_OLD(other) true
-#else
-#define MAY_BE_OLD(other) !other
 #endif
 
 #define PUBLISH(m) d_step { published < ROLLS -> publish(m) }
@@ -99,7 +93,7 @@ inline tryRecovery() {
 #define GIVE_UP d_step { COUNT(gone) < N - 1 -> gone = gone << 1 | 1 }
 #define SWITCH_OFF(k) d_step { HAS(gone & ~off, k) -> off = off | BIT(k) }
 #define PUT_BACK(k) d_step { \
-	!hasOldKeeper && MAY_BE_OLD(hasOldMember) && holds[k] > 1 -> hasOldKeeper = true; holds[k] = 1 }
+	!hasOldKeeper && holds[k] > 1 -> hasOldKeeper = true; holds[k] = 1 }
 
 active proctype world() {
 	d_step {
@@ -116,7 +110,7 @@ active proctype world() {
 	:: GIVE_UP
 	FOR_ANY(SWITCH_OFF)
 	FOR_ANY(PUT_BACK)
-	:: d_step { MAY_BE_OLD(hasOldKeeper) && logged[0] > 1 -> hasOldMember = true; logged[0]-- }
+	:: d_step { logged[0] > 1 -> hasOldMember = true; logged[0]-- }
 	:: d_step { settled < published && BOTH(published, SETTLES, storedBy) && MEMBERS_KNOW ->
 		settled = published }
 	:: d_step {

@@ -44,8 +44,7 @@
 // After such a start of its own, it needs a majority of notaries whose eras it knows, or else one
 // more than a majority. Four of five meet any three in two, of which one may then be old. So do
 // any two majorities of six. Three seats leave no room for that, so there a majority does. A log
-// that has been restored counts as one more old notary, however many seats there are. One that a
-// majority of the members has recovered without loss is like any notary that has rebooted.
+// that has been restored or recovered counts as one more old notary, however many seats there are.
 //
 // A running process may be the original of a clone, whose marks and fence (package link) an old
 // notary has forgotten. So it does not count a notary with a new era until the same stricter

@@ -102,7 +102,7 @@ func ReadProbe(data []byte) (Probe, error) {
 // Append encodes an answer.
 func (a Answer) Append(to []byte) []byte {
 	to = a.Held.Append(appendNumbers(to, a.Number, bit(a.IsAccepted), a.Era))
-	return appendNumbers(to, bit(a.MayMissBans), a.UnbrokenSince)
+	return appendNumbers(to, bit(a.MayMissBans))
 }
 
 // ReadAnswer decodes an answer.
@@ -110,6 +110,5 @@ func ReadAnswer(data []byte) (Answer, error) {
 	r := reader{rest: data}
 	a := Answer{Number: r.number(), IsAccepted: r.flag(), Era: r.number(), Held: r.mark()}
 	a.MayMissBans = r.flag()
-	a.UnbrokenSince = r.number()
 	return a, r.err
 }

@@ -84,9 +84,6 @@ type Answer struct {
 	Held Mark
 	// Era changes whenever the notary may have forgotten a mark.
 	Era uint64
-	// UnbrokenSince is only the log's. It is the era since which that has been neither restored nor
-	// recovered at a loss, and so can have forgotten a mark only by a member's old disk.
-	UnbrokenSince uint64
 	// MayMissBans says that the notary cannot vouch that the node has not been given up. It has
 	// been long out of touch with the coordinator, or its own disk may be old.
 	MayMissBans bool

@@ -25,18 +25,18 @@ type office map[uint64]*desk
 
 type desk struct {
 	*Book
-	era, unbrokenSince uint64
+	era uint64
 }
 
 func (o office) at(id uint64) *desk {
 	if o[id] == nil {
-		o[id] = &desk{Book: NewBook(nil), era: 1}
+		o[id] = &desk{NewBook(nil), 1}
 	}
 	return o[id]
 }
 
 // putBack leaves a notary with an empty disk, and so with a new era.
-func (o office) putBack(id uint64) { o[id] = &desk{Book: NewBook(nil), era: o.at(id).era + 1} }
+func (o office) putBack(id uint64) { o[id] = &desk{NewBook(nil), o.at(id).era + 1} }
 
 // branch is a process, and what it has on its disk.
 type branch struct {
@@ -87,7 +87,6 @@ func (b *branch) ask(reached ...uint64) {
 
 func (b *branch) hear(from uint64, a Answer) {
 	a.Era = b.at(from).era
-	a.UnbrokenSince = b.at(from).unbrokenSince
 	a, _ = ReadAnswer(a.Append(nil))
 	b.exposed = errors.Is(b.Hear(from, a), incarnation.ErrOldDisk) || b.exposed
 }
@@ -238,31 +237,6 @@ func TestWhomAnUnverifiedStartNeeds(t *testing.T) {
 		}
 		if b.restored().IsVerified() {
 			t.Errorf("%s: a crash ended the wait", name)
-		}
-	}
-}
-
-func TestARecoveredLogCountsOnlyIfItIsUnbrokenSinceTheDiskKnewIt(t *testing.T) {
-	three := seats.Seats{seats.Log, 1, 2}
-	six := seats.Seats{seats.Log, 1, 2, 3, 4, 5}
-	for name, c := range map[string]struct {
-		own, reached  seats.Seats
-		unbrokenSince uint64
-		isVerified    bool
-	}{
-		"two of three":          {three, three[:2], 1, true},
-		"a restore before that": {three, three[:2], 2, false},
-		"four of six":           {six, six[:4], 1, true},
-		"three of six":          {six, six[:3], 1, false},
-		"three of five":         {six[:5], six[:3], 1, false},
-	} {
-		b := newBranch(c.own)
-		b.at(seats.Log).era = 3
-		b.at(seats.Log).unbrokenSince = c.unbrokenSince
-		b = b.rebooted()
-		b.ask(c.reached...)
-		if b.IsVerified() != c.isVerified {
-			t.Errorf("%s: the disk is verified: %t", name, b.IsVerified())
 		}
 	}
 }
@@ -502,10 +476,6 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			File: "standing.go", Old: "isSuspect(seats.Log)", New: "false",
 			Says: "after a restore: the disk is verified: true",
 		},
-		"TestARecoveredLog": {
-			File: "round.go", Old: "unbrokenSince > max(s.Eras[seats.Log], firstGeneration)",
-			New: "false", Says: "a restore before that: the disk is verified: true",
-		},
 		"TestAnUnverifiedDiskLeaves": {
 			File: "round.go", Old: "r.chain.IsOwed && r.IsVerified()", New: "r.chain.IsOwed",
 			Says: "has condemned its original",
@@ -536,5 +506,29 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			m.File = "internal/notary/" + m.File
 			m.CaughtBy(t, "./internal/notary", "^"+test)
 		})
+	}
+}
+
+func TestAfterAPowerCutAStartNeedsFourOfSix(t *testing.T) {
+	six := seats.Seats{seats.Log, 1, 2, 3, 4, 5}
+	for name, c := range map[string]struct {
+		reached    seats.Seats
+		generation uint64
+		isVerified bool
+	}{
+		"four":                      {six[:4], 1, true},
+		"three":                     {six[:3], 1, false},
+		"four with a recovered log": {six[:4], 2, false},
+		"five with a recovered log": {six[:5], 2, true},
+	} {
+		b := newBranch(six)
+		b.ask(six...)
+		b.at(1).era++
+		b.at(seats.Log).era = c.generation
+		b = b.rebooted()
+		b.ask(c.reached...)
+		if b.IsVerified() != c.isVerified {
+			t.Errorf("%s: the disk is verified: %t", name, b.IsVerified())
+		}
 	}
 }

@@ -48,7 +48,7 @@ type Rounds struct {
 type progress struct {
 	// accepted and vouched are numbers of probes, and synced is the serial of a mark.
 	accepted, vouched, synced uint64
-	era, unbrokenSince        uint64
+	era                       uint64
 }
 
 // NewRounds takes what is on the node's disk. first is random, so that an answer which was meant
@@ -262,7 +262,6 @@ func (r *Rounds) take(from uint64, a Answer, isPresent bool) error {
 		p.accepted = max(p.accepted, a.Number)
 	}
 	p.era = a.Era
-	p.unbrokenSince = a.UnbrokenSince
 	if isPresent && !a.MayMissBans {
 		p.vouched = max(p.vouched, a.Number)
 	}
@@ -367,8 +366,6 @@ func (r *Rounds) isBranchAccepted() bool {
 	}
 	accepts := func(notary uint64) bool { return r.heard[notary].accepted > since }
 	isSound := func(notary uint64) bool { return !r.isInDoubt(notary) }
-	unbrokenSince := r.heard[seats.Log].unbrokenSince
-	isLogRestored := unbrokenSince == 0 || unbrokenSince > max(s.Eras[seats.Log], firstGeneration)
-	return verifies(s.Assignment.Seats, accepts, isSound, r.isGone, isLogRestored) &&
-		verifies(s.Former, accepts, isSound, r.isGone, isLogRestored)
+	return verifies(s.Assignment.Seats, accepts, isSound, r.isGone) &&
+		verifies(s.Former, accepts, isSound, r.isGone)
 }

@@ -10,9 +10,6 @@ import (
 // that would make it wait for every one of them.
 const minSeatsForOldNotary = 4
 
-// firstGeneration is the era of a log that has never been restored or recovered.
-const firstGeneration = 1
-
 // Standing is what a node stores about its notaries. It changes rarely.
 type Standing struct {
 	Assignment seats.Assignment
@@ -53,16 +50,16 @@ func (s *Standing) isQuorum(agrees, isGone test) bool {
 
 // verifies says whether the notaries that accept an unverified disk are enough to rule out that a
 // majority has countersigned a later mark. isSound picks those whose era the disk knows. They
-// have forgotten nothing since it was written. Of the others one may have, and a log that has been
-// restored since then may have too.
-func verifies(list seats.Seats, accepts, isSound, isGone test, isLogRestored bool) bool {
+// have forgotten nothing since it was written. Of the other nodes one may have, and so may the log,
+// whose era changes only when it is restored.
+func verifies(list seats.Seats, accepts, isSound, isGone test) bool {
 	unheard := len(list) - list.Count(accepts)
 	isSuspect := func(notary uint64) bool { return accepts(notary) && !isSound(notary) }
 	forgetful := 0
-	if isLogRestored && list.Has(seats.Log) && isSuspect(seats.Log) {
+	if len(list) >= minSeatsForOldNotary && slices.ContainsFunc(list.Nodes(), isSuspect) {
 		forgetful++
 	}
-	if len(list) >= minSeatsForOldNotary && list.Count(isSuspect) > forgetful {
+	if list.Has(seats.Log) && isSuspect(seats.Log) {
 		forgetful++
 	}
 	return unheard+forgetful <= len(list)/2 || allThatAreLeft(list, accepts, isGone)

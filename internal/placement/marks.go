@@ -2,9 +2,7 @@ package placement
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"maps"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,42 +16,11 @@ import (
 // Package notary has the rules. A node asks the log only while its other notaries are too few or
 // too slow, and with one call at a time.
 
-const (
-	markPrefix = recordPrefix + "mark/"
-	// continuityKey holds a continuity.
-	continuityKey = recordPrefix + "continuity"
-)
-
-// continuity says that a generation began from a complete log, as did every one after Since.
-type continuity struct {
-	Generation uint64 `json:"generation"`
-	Since      uint64 `json:"since"`
-}
-
-// unbrokenSince is the earliest generation of which this one's log has all entries.
-func unbrokenSince(records map[string][]byte, generation uint64) uint64 {
-	var c continuity
-	if decodeRecord(records, continuityKey, &c) != nil || c.Generation != generation {
-		return generation
-	}
-	return c.Since
-}
-
-// Continuing returns a copy of a complete log's records, for the generation that follows it.
-func Continuing(records map[string][]byte, from, to uint64) map[string][]byte {
-	changed := maps.Clone(records)
-	next := continuity{Generation: to, Since: unbrokenSince(records, from)}
-	changed[continuityKey], _ = json.Marshal(next) // It is a plain struct.
-	return changed
-}
+const markPrefix = recordPrefix + "mark/"
 
 // markTable maps a rangemap.NodeID to a *loggedMark. Each has a lock of its own, so that the marks
 // of many nodes can share a round of consensus, and hold up no other change of the records.
-type markTable struct {
-	byNode sync.Map
-	// unbrokenSince is set when the term is loaded.
-	unbrokenSince uint64
-}
+type markTable struct{ byNode sync.Map }
 
 // loggedMark is what the log holds for a node. mu is held until a change has been committed.
 type loggedMark struct {
@@ -66,8 +33,7 @@ func (t *markTable) of(id rangemap.NodeID) *loggedMark {
 	return found.(*loggedMark)
 }
 
-func (t *markTable) load(records map[string][]byte, generation uint64) error {
-	t.unbrokenSince = unbrokenSince(records, generation)
+func (t *markTable) load(records map[string][]byte) error {
 	for key := range records {
 		name, isMark := strings.CutPrefix(key, markPrefix)
 		id, err := strconv.ParseUint(name, 10, 64)
@@ -124,6 +90,5 @@ func (l *Leader) Notarize(
 	// Only a restore or a recovery can make the log forget, and each begins a generation.
 	return notary.Answer{
 		Number: probe.Number, IsAccepted: isAccepted, Held: next, Era: l.fence.Generation,
-		UnbrokenSince: l.marks.unbrokenSince,
 	}, nil
 }

@@ -23,9 +23,8 @@
 //     that the keepers' rolls give it, and those are at least three (leadership/horizon.go).
 //  4. A recovery takes the newest roll that it finds, and needs a promise from so many of that
 //     roll's keepers that the rest, even with two old disks, are under half. With up to six keepers
-//     it needs all, and three or four outlast only one old disk. If a majority of the members
-//     vouches for the log, over half are enough. A keeper that has promised stores no roll of an
-//     earlier generation.
+//     it needs all, and three or four outlast only one old disk. A keeper that has promised stores
+//     no roll of an earlier generation.
 //  5. The new generation starts above the horizon, once the old one must have stopped. It gives no
 //     timestamp until the same keepers have settled a roll of its own.
 //  6. A keeper stores no roll from a log that has lost a rebuild, a removal or a revocation, as

@@ -62,9 +62,8 @@ func (c Contents) goneAmong(nodes []uint64) (off, mayRun []uint64) {
 
 // maySettle says whether the latest roll, which is this leader's, has been stored widely enough.
 //
-// A majority of the members recovers with the answers of just most keepers ([Roll.IsShownByMost]).
-// If the excused ones could give those, every member must have the roll that says not to count
-// them.
+// If the excused keepers are most of a list, every member must also have the roll that says not to
+// count them.
 func (p *Publisher) maySettle(latest Roll, state leadership.State, contents Contents) bool {
 	if p.publishedBy == 0 {
 		p.publishedBy = state.Index

@@ -39,13 +39,6 @@ func TestARecoveryWaitsForTheFewKeepersThatAreNotExcused(t *testing.T) {
 	}
 }
 
-func TestExcusedKeepersDoNotShowTheRoll(t *testing.T) {
-	r := Roll{Former: upTo(5), Keepers: upTo(5), Excused: upTo(2)}
-	if r.IsShownByMost(upTo(4)) || !r.IsShownByMost(upTo(5)) {
-		t.Error("excused keepers are miscounted")
-	}
-}
-
 func TestNoneOfThreeZonesHasHalfOfTheKeepers(t *testing.T) {
 	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}, {ID: 4, Zone: "c"}}
 	if chosen := choose(nodes, nil); len(chosen) != 3 {

@@ -164,14 +164,6 @@ func (r Roll) Judge(answered, switchedOff []uint64) Verdict {
 	return v
 }
 
-// IsShownByMost says whether the keepers that have answered a recovery, for which r is the newest
-// roll, are over half of each list. One of them has then stored any later roll that was settled.
-// That leaves no room for an old disk, so the members must vouch for their log as well.
-func (r Roll) IsShownByMost(answered []uint64) bool {
-	answered = r.counted(answered)
-	return areMostOf(r.Former, answered) && areMostOf(r.Keepers, answered)
-}
-
 // RunsOutIn is how much longer a group that cannot renew the roll may go on, if a keeper stored it
 // at least that long ago. It needs no wall clock. It allows for a group's clock that is being
 // slowed by a tenth, and for the second in which a member still counts as heard.

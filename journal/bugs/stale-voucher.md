@@ -7,11 +7,8 @@ so its rollback marker showed that its disk was stale. B and C recovered by them
 
 **Found by** a second reader of [the argument](../double-failures.md#what-cannot-be-had) that this looks like a power cut. It does so only without the marker.
 
-**Cause.** A majority of the members needs only most of the keepers. An empty disk did not count for that majority, but one that was known to be old did.
+**Cause.** A majority of the members needed only most of the keepers. An empty disk did not count for that majority, but one that was known to be old did.
 
-**Fix.** Neither counts (`mayHaveItsLog` in `recovery/unattended.go`). Such survivors need as many keepers as a restore does.
+**Fix.** At first neither counted. Then the whole rule was [taken back](../double-failures.md#taken-back), since the same write was lost if the member had rebooted too.
 
-**What is left.** A promise to a recovery marks any disk as stale, so a member that has made one counts again. Otherwise an interrupted recovery could not be repeated.
-By reading, the fault could therefore recur if a recovery with enough keepers is interrupted after its promises, and the one sound keeper is then lost.
-
-**Tests.** `TestAMemberThatKnowsItsDiskIsOldVouchesForNoKeeper` in `internal/lab/checks/safety`, and `TestWhichSurvivorsRecoverBesideASilentKeeper`, with a mutant.
+**Tests.** `TestAMemberThatKnowsItsDiskIsOldVouchesForNoKeeper` and `TestAnOldDiskBesideALostZoneGivesNoWrongAnswer` in `internal/lab/checks/safety`, and `TestAMajorityOfTheMembersWaitsForASilentKeeper`.

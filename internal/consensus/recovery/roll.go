@@ -108,10 +108,6 @@ type rollCall struct {
 	witnesses []uint64
 	// needsNames says that the silent keepers could be the only ones that a removal has left.
 	needsNames bool
-	// isVouchedFor says that both the keepers and the members show the log to be complete.
-	isVouchedFor bool
-	// loggedGeneration is that of the log or the backup.
-	loggedGeneration uint64
 	// unpromised are the addresses of keepers that have answered, but have yet to promise.
 	unpromised []string
 	// runsOutIn is how much longer the old group may hand out timestamps.
@@ -128,7 +124,6 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	rolls := s.keptRolls(state.Cluster)
 	ledger, _ := roll.LedgerIn(state.Records)
 	c.newest = ledger.Latest
-	c.loggedGeneration = state.Generation
 	kept := newestOf(rolls)
 	if c.hasRoll() && c.newest.Version.Before(kept.Version) {
 		c.newest = kept.Roll
@@ -194,13 +189,6 @@ func (s Survey) callRoll(p *Plan, state *leadership.State) (c rollCall, err erro
 	c.Verdict = c.newest.Judge(answered, c.switchedOff)
 	// A first roll that only a log shows may never have been committed, and then bound nobody.
 	c.IsConclusive = c.IsConclusive && len(rolls) > 0
-	c.isVouchedFor = s.checkLosesNothing(*state, c) == nil && s.survivorsHoldEveryEntry(*state)
-	isLargeEnough := min(len(state.Members), len(c.newest.Members)) >= leastToVouch
-	if c.isVouchedFor && isLargeEnough && c.newest.IsShownByMost(answered) {
-		c.Missing = nil
-		c.mayLackRebuild = false
-		c.needsNames = false
-	}
 	return c, nil
 }
 
@@ -282,9 +270,6 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		hasHeardAll := c.IsConclusive && s.hasHeardEveryNode(p.State)
 		c.newest.FloorWasGuessed = !c.boundsTime() && !hasHeardAll
 		p.State.Records = roll.Inherit(p.State, c.newest, c.switchedOff)
-	}
-	if c.isVouchedFor && len(c.switchedOff) == 0 {
-		p.State.Records = placement.Continuing(p.State.Records, c.loggedGeneration, p.Generation)
 	}
 	if c.mayLackRebuild {
 		p.caveat("The storage nodes %s may be the only ones that know of a later `meridian range "+

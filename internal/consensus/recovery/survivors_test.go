@@ -50,44 +50,13 @@ func TestANamedKeeperDoesNotShowThatTheOldGroupStops(t *testing.T) {
 	}
 }
 
-func TestWhichSurvivorsRecoverBesideASilentKeeper(t *testing.T) {
-	twoVoters := slices.Clone(members)
-	twoVoters[2].Learner = true
-	oneVoter := slices.Clone(members)
-	oneVoter[1].Learner = true
-	oneVoter[2].Learner = true
-	for name, c := range map[string]struct {
-		group    leadership.Members
-		prepare  func(*keepers)
-		recovers bool
-	}{
-		"two voters":            {members, func(*keepers) {}, true},
-		"a voter and a learner": {twoVoters, func(*keepers) {}, true},
-		"two learners":          {oneVoter, func(*keepers) {}, false},
-		"a voter and an empty disk": {members, func(k *keepers) {
-			k.Members["b:1"].Log = leadership.Log{}
-		}, false},
-		"a voter and a disk that is known to be old": {members, func(k *keepers) {
-			k.Members["b:1"].Status.DiskState = leadership.Stale
-		}, false},
-		"a promise to a recovery that was interrupted": {members, func(k *keepers) {
-			k.Members["b:1"].Status.DiskState = leadership.Stale
-			k.Members["b:1"].Log.Promised = backup.Generation + 1
-		}, true},
-		"logs that are behind the roll": {members, func(k *keepers) {
-			k.Members["b:1"].Log.Base.Index -= 2
-			k.Members["c:1"].Log.Base.Index -= 2
-		}, false},
-		"one keeper": {members, func(k *keepers) {
-			k.Nodes["2"] = nil
-			delete(k.Holders, "2")
-		}, false},
-	} {
-		k := newKeepers(t)
-		k.survive(c.group, "b", "c")
-		c.prepare(k)
-		if _, err := k.Recovery(); (err == nil) != c.recovers {
-			t.Errorf("with %s, the outcome is %v", name, err)
-		}
+// A member and a keeper may have been put back together, and only the silent ones know better.
+func TestAMajorityOfTheMembersWaitsForASilentKeeper(t *testing.T) {
+	k := newKeepers(t)
+	k.survive(members, "b", "c")
+	_, err := k.Recovery()
+	doubt, ok := errors.AsType[*MayStillRunError](err)
+	if !ok || !slices.Contains(doubt.Names, "3") {
+		t.Errorf("the keeper is not asked for: %v", err)
 	}
 }

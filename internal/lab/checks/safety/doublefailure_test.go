@@ -56,13 +56,25 @@ func (s *storage) cutPowerAndLoseAll(lost []*cluster.Node) {
 	s.reboot(cluster.Except(s.Nodes(), lost...)...)
 }
 
+// giveUpZone is the operator's part. Only the lost zone could show that a member and a storage node
+// among the survivors have both been put back.
+func (s *storage) giveUpZone(nodeIDs string) {
+	s.runWhatStatusSays()
+	s.findLeader()
+	s.mustRun(append([]string{"node", "remove", "--yes"}, strings.Split(nodeIDs, ",")...)...)
+}
+
 func TestAZoneWithItsMemberDoesNotReturnFromAPowerCut(t *testing.T) {
 	t.Parallel()
 	for _, stores := range []int{3, 4, 6, 9} {
 		t.Run(fmt.Sprint(stores, " nodes"), func(t *testing.T) {
 			keys := keysOfRanges(2 * stores)
 			s := startSettledZones(t, stores, len(keys))
-			s.mustServeEveryRange(keys, func() { s.cutPowerAndLoseAll(s.zone(0)) })
+			lost := s.idsOf(s.zone(0)[1:])
+			s.mustServeEveryRange(keys, func() {
+				s.cutPowerAndLoseAll(s.zone(0))
+				s.giveUpZone(lost)
+			})
 		})
 	}
 }
@@ -77,20 +89,26 @@ func TestTwoStorageNodesOfSixDoNotReturnFromAPowerCut(t *testing.T) {
 func TestAZoneLosesPowerJustAfterAnotherHasFallenSilent(t *testing.T) {
 	keys := keysOfRanges(12)
 	s := startSettledZones(t, 6, len(keys))
+	lost := s.idsOf(s.zone(0)[1:])
 	s.mustServeEveryRange(keys, func() {
 		for _, n := range s.zone(0) {
 			n.Freeze()
 		}
 		s.reboot(s.zone(1)...)
+		s.giveUpZone(lost)
 	})
 }
 
 // Two zones confirm a write and a rule while the third is down. The power then fails. The first
-// zone stays away, and one disk of the second is put back to when the third went down.
+// zone stays away, and disks of the second are put back to when the third went down.
 func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ stores, old int }{
-		"a member's": {3, 0}, "a node's of three": {3, 1}, "a node's of six": {6, 1},
+	for name, c := range map[string]struct {
+		stores int
+		old    []int
+	}{
+		"a member's": {3, []int{0}}, "a member's and a node's": {3, []int{0, 1}},
+		"a node's of three": {3, []int{1}}, "a node's of six": {6, []int{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			keys := keysOfRanges(c.stores)
@@ -99,12 +117,13 @@ func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 				s.write(key, "", "old")
 			}
 			s.mustRun("member", "handover", s.Members[0].Name)
-			old := s.zone(1)[c.old]
-			wentDown := time.Now()
 			for _, n := range s.zone(2) {
 				n.Kill()
 			}
-			putBack := s.saveRunningDisk(old)
+			var putBack []func()
+			for _, i := range c.old {
+				putBack = append(putBack, s.saveRunningDisk(s.zone(1)[i]))
+			}
 			s.findLeader()
 			for _, key := range keys {
 				s.write(key, "old", "new")
@@ -115,25 +134,15 @@ func TestAnOldDiskBesideALostZoneGivesNoWrongAnswer(t *testing.T) {
 			for _, n := range s.Nodes() {
 				n.Kill()
 			}
-			// After 10 s the third zone's keepers may have been dropped, and the first has half.
-			mayLackKeepers := c.stores > 3 && time.Since(wentDown) >= 10*time.Second
-			putBack()
-			s.cutPowerAndLoseAll(s.zone(0))
-			const isSetAside = "joining again as a new, empty node"
-			isMember := slices.Contains(s.Members, old)
-			if isMember {
-				s.mustNotRecoverByItself()
-			} else if !mayLackKeepers {
-				s.findLeader()
-				s.awaitLog(old, isSetAside, 1)
-				for _, key := range keys {
-					s.watchFor(2*time.Second, key, "new")
-				}
+			for _, mount := range putBack {
+				mount()
 			}
+			s.cutPowerAndLoseAll(s.zone(0))
+			s.mustNotRecoverByItself()
 			s.reboot(s.zone(0)...)
 			s.findLeader()
-			if !isMember {
-				s.awaitLog(old, isSetAside, 1)
+			if slices.Contains(c.old, 1) {
+				s.awaitLog(s.zone(1)[1], "joining again as a new, empty node", 1)
 			}
 			if after := s.assumedTimestamp(); after <= before {
 				t.Fatalf("the timestamp %d follows %d", after, before)
@@ -296,32 +305,5 @@ func TestAMemberThatKnowsItsDiskIsOldVouchesForNoKeeper(t *testing.T) {
 	s.reboot(s.zone(0)...)
 	s.findLeader()
 	s.mustHaveRule("kept")
-	s.write("x", "new", "last")
-}
-
-// The zone that has both leaders runs on behind a cut, while the others recover without it.
-func TestAZoneThatIsOnlyCutOffAnswersNothingOnceTheOthersHaveRecovered(t *testing.T) {
-	s := startStorage(t, cluster.Config{Stores: 3, Ranges: 1, Faulty: true})
-	s.write("x", "", "old")
-	s.awaitKeepers(3)
-	s.mustRun("member", "handover", s.Members[0].Name)
-	s.findLeader()
-	s.leadOn("x", s.Stores[0])
-	cached := s.routesTo("x", s.Stores[:1])
-	before := s.assumedTimestamp()
-	others := cluster.Except(s.Nodes(), s.zone(0)...)
-	cluster.Partition(s.zone(0), others)
-	s.reboot(others...)
-	s.findLeader()
-	s.write("x", "old", "new")
-	if after := s.assumedTimestamp(); after <= before {
-		t.Fatalf("the timestamp %d follows %d", after, before)
-	}
-	if late, err := s.timestampAt(s.Members[0]); err == nil {
-		t.Fatalf("the member that is cut off gives the timestamp %d", late)
-	}
-	s.mustNotTakeFirstWrite(cached, "x", time.Second)
-	s.Heal()
-	s.watchFor(5*time.Second, "x", "new")
 	s.write("x", "new", "last")
 }
