@@ -237,7 +237,6 @@ Towards a wrong answer, all by reading:
 
 - `node remove` excuses a keeper with no check.
 - Spin's models lack the roll's voter IDs, a recovered log as a notary, an only voter's commits, and the switch of levels.
-- A member that is put back with its marker and restarted within 1.5 s shows no peer its future, and is not [in doubt](bugs/put-back-voter.md). Beside a short cut, it could support a deposed leader's term, or help to elect a stale one.
 - A notary's answer that waits in its link's queue could reach a node that has been put back with its memory, as [a letter](bugs/stranded-seats.md) could.
 
 Outages:

@@ -11,7 +11,8 @@ import (
 // recent, because it lost touch with the others only a moment ago. In that moment they may have
 // chosen a successor, or put timestamps far ahead.
 //
-// So a voter that has been unheard for absentAfter is in doubt, and stays so when it returns. It
+// So a voter that has been unheard for absentAfter is in doubt, and stays so when it returns. The
+// same goes for one that may have restarted on an older log, which no message can show it. It
 // supports none of this member's grants, and the two exchange no promises. The doubt ends once this
 // member has learnt the group's present from others. A leader that cannot do so takes floors.
 
@@ -30,9 +31,26 @@ func (n *Node) isInDoubt(p *peer) bool {
 func (n *Node) noteReturn(p *peer, h Header) {
 	if h.Voter != p.last.Voter || h.DiskState != Verified {
 		p.returnedAt = 0 // A fresh voter ID has nothing to forget.
-	} else if n.silence(p) > absentAfter {
+	} else if n.silence(p) > absentAfter || n.mayHaveRestartedEarlier(p, h) {
 		p.returnedAt = n.Now
 	}
+}
+
+// mayHaveRestartedEarlier is true for a new process whose log lacks entries that the old one had
+// applied. After a longer silence, a snapshot could have all of those and still be 2 s old.
+func (n *Node) mayHaveRestartedEarlier(p *peer, h Header) bool {
+	lacksEntries := h.LastIndex != 0 && h.LastIndex < p.last.Applied.Index
+	wasLongAway := n.Now-p.heardAt > idleRaiseEvery-2*idleTickEvery
+	return h.Incarnation != p.last.Incarnation && (lacksEntries || wasLongAway)
+}
+
+// greet asks a process that is new to this member for a reply. It tells no leader's time, by which
+// that process would begin to support grants before it is in doubt.
+func (n *Node) greet(stranger *peer) {
+	n.send(stranger, Message{WantsReply: true})
+	greeting := &n.ready.Messages[len(n.ready.Messages)-1]
+	greeting.LeaderMillis = 0
+	greeting.ClockMillis = 0
 }
 
 // lastReturn is zero unless a member that has returned is still in doubt.
@@ -75,7 +93,9 @@ func (n *Node) judgeReturns() {
 	})
 	sure := slices.DeleteFunc(slices.Clone(following), n.isInDoubt)
 	hasFloors := n.serving() && n.leading.tookFloorsAt >= since
-	hasWaited := n.Now-since > upWithin && 1+len(following) >= n.majority()
+	mayYetFollow := func(p *peer) bool { return n.up(p) && !slices.Contains(following, p) }
+	hasWaited := n.Now-since > upWithin || !slices.ContainsFunc(others, mayYetFollow)
+	hasWaited = hasWaited && 1+len(following) >= n.majority()
 	switch {
 	case 1+len(sure) >= n.majority() || len(following) == len(others) || hasFloors:
 		n.endDoubts()

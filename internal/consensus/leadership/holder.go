@@ -98,9 +98,7 @@ func (n *Node) standingInEpoch(inTerm standing) (s standing) {
 	if report := n.lease.Report(n.Now); report.Epoch == shown && n.lease.Tenure() == nil {
 		s.reply.LeaderClock = report.HolderClock
 	}
-	if n.clock.Running() {
-		s.supportEnd = max(n.leaseSupportEnd(), 1)
-	}
+	s.supportEnd = max(n.leaseSupportEnd(), 1)
 	if n.lease.Tenure() == nil {
 		return s
 	}

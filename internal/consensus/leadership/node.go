@@ -108,8 +108,8 @@ type Node struct {
 	horizonWatch horizonWatch
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
-	// supportEnd is when this member's poll replies stop counting for another member's grants, if
-	// it has kept the time (timekeeping.go).
+	// supportEnd is when this member's poll replies stop counting for another member's grants
+	// (timekeeping.go). They do not count before this process has heard a leader.
 	supportEnd time.Duration
 	// servedSupportEnd is the same, but goes only by leaders that had begun to serve.
 	servedSupportEnd time.Duration

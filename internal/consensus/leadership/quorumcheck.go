@@ -215,9 +215,7 @@ func (n *Node) standingInTerm() (s standing) {
 	if n.lastLed.fence == s.reply.Fence {
 		s.reply.LeaderClock = n.lastLed.sent
 	}
-	if n.clock.Running() {
-		s.supportEnd = max(n.supportEnd, 1)
-	}
+	s.supportEnd = max(n.supportEnd, 1)
 	if n.serving() {
 		s.serves = true
 		s.leaseEnd = n.leaseEnd()

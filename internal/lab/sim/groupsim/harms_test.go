@@ -25,6 +25,7 @@ var harms = map[string][]string{
 		"support-before-the-floor", "promise-below-the-time", "time-passes-the-limit",
 		"terms-confirmed-by-epochs", "promise-to-the-absent", "voters-past-overlooked",
 		"absent-voter-counts", "absent-voter-elects", "return-not-noted",
+		"restart-raises-no-doubt", "support-from-the-start",
 		"confirm-by-the-old-list", "empty-need-not-promise", "few-voters-regroup",
 		"floor-by-a-paused-clock", "id-floor-adds-up", "keep-old-evidence",
 		"no-floor-if-time-was-kept", "not-highest-term", "promise-not-durable",

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
 // In these tests a member is put back with its memory by 3 s or more. The member that has kept the
@@ -85,5 +87,26 @@ func TestALeaderDoesNotGoOnWithOnlyAVoterThatHasBeenAway(t *testing.T) {
 			t.Fatalf("level %d, seed %d: %s", level, seed, strings.Join(v, "\n"))
 		}
 		s.mustServe(time.Second)
+	}
+}
+
+// The same as the first, but the voter's process restarts too, so that it has no time at all, and
+// no message can show it its future. The deposed leader may or may not reach it.
+func TestAVoterThatIsPutBackAndRestartedDoesNotSupportTheLeaderThatItDeposed(t *testing.T) {
+	for _, isReached := range []bool{false, true} {
+		playAtEachLevel(t, 3, func(s scene) {
+			a, b, c := s.three()
+			old := map[*Member]leadership.Log{b: b.SaveDisk(), c: c.SaveDisk()}
+			s.Run(3 * time.Second)
+			s.Isolate(a)
+			s.Run(200 * time.Millisecond)
+			successor := s.Leader()
+			voter := map[*Member]*Member{b: c, c: b}[successor]
+			s.putBackWithMarker(voter, old[voter], successor)
+			if !isReached {
+				s.Isolate(a)
+			}
+			s.Run(2 * time.Second)
+		})
 	}
 }
