@@ -39,7 +39,8 @@ func (n *Node) noteReturn(p *peer, h Header) {
 // mayHaveRestartedEarlier is true for a new process whose log lacks entries that the old one had
 // applied. After a longer silence, a snapshot could have all of those and still be 2 s old.
 func (n *Node) mayHaveRestartedEarlier(p *peer, h Header) bool {
-	lacksEntries := h.LastIndex != 0 && h.LastIndex < p.last.Applied.Index
+	isTold := h.LastIndex != 0 || h.Leads
+	lacksEntries := isTold && max(h.LastIndex, h.Applied.Index) < p.last.Applied.Index
 	wasLongAway := n.Now-p.heardAt > idleRaiseEvery-2*idleTickEvery
 	return h.Incarnation != p.last.Incarnation && (lacksEntries || wasLongAway)
 }

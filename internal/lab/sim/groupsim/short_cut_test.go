@@ -110,3 +110,35 @@ func TestAVoterThatIsPutBackAndRestartedDoesNotSupportTheLeaderThatItDeposed(t *
 		})
 	}
 }
+
+// No disk can store a floor, so the lease must stay where it was.
+func TestAVoterThatHasBeenAwayIsPromisedNothing(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		s.Cut(b, c)
+		s.Run(3 * time.Second)
+		a.Kill()
+		b.HangDisk(true)
+		c.HangDisk(true)
+		s.Run(time.Millisecond)
+		s.Heal()
+		if s.RunUntil(time.Second, func() bool { return s.Holder() != nil }) {
+			t.Fatal("the lease has moved on the word of a voter that may have been put back")
+		}
+	})
+}
+
+// A heartbeat would make the voter rejoin, so only the leader's pings reach it.
+func TestAVoterThatRestartsOnAShorterLogIsInDoubt(t *testing.T) {
+	play(t, 3, func(s scene) {
+		a, b, c := s.three()
+		old := b.SaveDisk()
+		s.Run(3 * time.Second)
+		s.loses = func(_, _ *Member, m leadership.Message) bool { return m.Raft != nil }
+		s.putBackWithMarker(b, old, c)
+		s.Run(20 * time.Millisecond)
+		if voters := a.termReply().Voters; voters[1] != old.Voter|leadership.Uncounted {
+			t.Fatalf("it is not in doubt, and the voters are %v", voters)
+		}
+	})
+}
