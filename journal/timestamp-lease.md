@@ -89,3 +89,6 @@ cost at most 65 ms in twelve faults, and 878 ms in one, which is not explained.
 
 A failure within a round trip of an era's entry, or while another member of three has just restarted, costs an election and a jump to the ceiling.
 An era stops timestamps for about a round trip, and for as much longer as the leader's disk is slower than its followers', up to 0.1 s.
+
+The simulator has run about 14,000 fresh seeds of the 100,000 that were planned, with no violation: 9,000 storms, 4,500 upgrade storms and 750 hard storms.
+None of them had the last fix of [put-back-voter](bugs/put-back-voter.md). The model's `long` lines have not been run since it gained its two options, except for `three-copying` and `three-slow-check`.
