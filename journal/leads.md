@@ -235,7 +235,6 @@ These were left when notaries, the roll and `client/txn` had had their second re
 
 Towards a wrong answer, all by reading:
 
-- `node remove` excuses a keeper with no check.
 - Spin's models lack the roll's voter IDs, a recovered log as a notary, an only voter's commits, and the switch of levels.
 - A notary's answer that waits in its link's queue could reach a node that has been put back with its memory, as [a letter](bugs/stranded-seats.md) could.
 
