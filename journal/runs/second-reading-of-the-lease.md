@@ -12,6 +12,9 @@ A model that wrote none of [the lease](../timestamp-lease.md) tried to get a wro
 | Finalizing soon after 0.1.1, with a gateway that reaches only a relay | real processes, TLS | [No timestamps for minutes](../bugs/finalized-behind-a-relay.md) |
 | One follower of three members restarts, and the other's disk takes 20 ms | real processes | Time jumped by 2.8 s. The proposer now waits longer for final bounds. |
 
+After the first fixes, the simulator put a random member back by 2 to 4 s, amid random cuts, freezes, handovers and restarts. In 1 seed of 250 a deposed leader's term was confirmed,
+by a voter that was put back to an earlier process. With "leadership: doubt a voter that restarts on an older log", that seed and the next 199 held.
+
 ## What held on real processes
 
 Each frontend had its own gateway, and each member was asked for IDs and for the confirmed fence. No timestamp or ID repeated, and no timestamp or fence went back.
