@@ -974,3 +974,7 @@ strict**: it covers the set-up and the steady state, and no test now plays an ev
 `TestASaturatedFrontendPollsLessOften` went with the rule that it tested, which [did not pay](every-core.md). No release had either.
 strict**: it covers the set-up and the steady state, and no test now plays an event on real processes. A second reader, a model, agrees that the old test judged speed, and finds
 two more losses: the successor passes if no timestamp is answered, and if no route is looked up. Neither test guards a promise of the product.
+
+## Voters that were put back
+
+In `groupsim`, the mutant `promise-to-the-absent` got a test of its own, and `absent-voter-elects` now removes the floor instead of the wait. No second reader has seen this.

@@ -146,7 +146,7 @@ func (t *nodeTable) survey(ranges *rangemap.Map, now, repairWait time.Duration) 
 }
 
 // findManySlow is true of over two fifths of the nodes that are heard, which is more than one zone
-// of three.
+// of three. Up to three nodes are never many, since moving their leaders costs little.
 func (t *nodeTable) findManySlow(now time.Duration) bool {
 	var heard, slow int
 	for _, n := range t.all {
@@ -158,7 +158,7 @@ func (t *nodeTable) findManySlow(now time.Duration) bool {
 			slow++
 		}
 	}
-	return slow > 2 && 5*slow > 2*heard
+	return slow > 3 && 5*slow > 2*heard
 }
 
 // addNewNodes can go by the number of nodes, because none leaves the range map during a term.
