@@ -13,7 +13,7 @@ A model that wrote none of [the lease](../timestamp-lease.md) tried to get a wro
 | One follower of three members restarts, and the other's disk takes 20 ms | real processes | Time jumped by 2.8 s. The proposer now waits longer for final bounds. |
 
 After the first fixes, the simulator put a random member back by 2 to 4 s, amid random cuts, freezes, handovers and restarts. In 1 seed of 250 a deposed leader's term was confirmed,
-by a voter that was put back to an earlier process. With "leadership: doubt a voter that restarts on an older log", that seed and the next 199 held.
+by a voter that was put back to an earlier process. With "leadership: doubt a voter that restarts on an older log", that seed held. But 2 seeds of 750 showed [another fault](../bugs/put-back-successors-clock.md).
 
 ## What held on real processes
 
