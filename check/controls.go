@@ -21,6 +21,11 @@ var controls = map[string]func(r *record){
 		r.Windows = nil
 		r.plant(o)
 	},
+	"P1/jump": func(r *record) {
+		ahead := r.Began.Add(r.end() + longestJump + 3*time.Millisecond)
+		o := r.plant(op{Kind: kindTimestamp, Value: uint64(ahead.UnixMilli()) << 18})
+		r.declare(takenOver, o.Sent, o.Got)
+	},
 	"P2/silence": func(r *record) {
 		o := r.last(kindID)
 		r.declare(noMajority, o.Sent, o.Got)

@@ -42,6 +42,7 @@ var judges = []judge{
 	{"P1/order", judgeOrder},
 	{"P1/ids", judgeUnique(kindID)},
 	{"P1/clock", judgeClock},
+	{"P1/jump", judgeJumps},
 	{"P2/silence", judgeSilence},
 	{"P3/epochs", judgeEpochs},
 	{"P4/registers", judgeRegisters(kindRead, kindWrite)},

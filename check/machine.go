@@ -84,6 +84,14 @@ func (m *machine) rack() string {
 	return fmt.Sprint(slices.Index(m.lab.stores, m) / 2)
 }
 
+// labels name a zone only in the scenario that puts two storage nodes in each.
+func (m *machine) labels() string {
+	if m.lab.name != threeZones {
+		return "rack=r" + m.rack()
+	}
+	return fmt.Sprintf("zone=z%d,rack=r%s", slices.Index(m.lab.stores, m)/2, m.rack())
+}
+
 func (m *machine) logPath() string { return filepath.Join(m.lab.dir, m.name+".log") }
 
 // start runs the server, with the members of the moment unless its flags name others.
@@ -98,7 +106,7 @@ func (m *machine) start() {
 		}
 	case "store":
 		args = append(args[:1], m.storeProgram()...)
-		args = append(args, "--data", m.disk, "--labels", "rack=r"+m.rack())
+		args = append(args, "--data", m.disk, "--labels", m.labels())
 		args = append(args, "--addr", cmp.Or(m.seeds, l.memberAddrs()))
 	case "relay":
 		args = append(args, "relay", "--addr", l.memberAddrs())

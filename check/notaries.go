@@ -1,5 +1,7 @@
 package main
 
+import "fmt"
+
 // The scenarios in this file hold storage nodes to what their notaries promise: an old disk is
 // found out beside a dead node, and a sound one need not wait for that node.
 
@@ -58,4 +60,49 @@ func cutPowerAndMissNode(l *lab) {
 	l.hold(10*second, "the others go on", keysServed)
 	away.start()
 	l.settle()
+}
+
+// cutPowerAndMissZone drops every unsynced write, and the leader's zone does not return. If the
+// members do not recover by themselves, the operator follows docs/recovery.md.
+func cutPowerAndMissZone(l *lab) {
+	l.awaitOneReplicaPerZone()
+	zone := l.stores[2*l.rand.IntN(3):][:2]
+	nodes := []uint64{l.nodeID(zone[0]), l.nodeID(zone[1])}
+	member := l.leaderFirst()[0]
+	servers := l.cutAllPower()
+	l.noteRecovery()
+	each(l.shuffled(without(servers, member, zone[0], zone[1])), (*machine).start)
+	l.hold(selfRecovery, "a zone stays away after a power cut")
+	if !l.operate(10*second, "timestamp") {
+		l.noteRecovery()
+		l.insist("recover --yes --switched-off %s,%d,%d", member, nodes[0], nodes[1])
+		for _, id := range nodes {
+			l.insist("node remove --yes %d", id)
+		}
+	}
+	l.hold(15*second, "the other zones have recovered", mustServe)
+	l.hold(10*second, "they go on", keysServed)
+}
+
+func (l *lab) awaitOneReplicaPerZone() {
+	zoneOf := map[uint64]int{}
+	for i, m := range l.stores {
+		zoneOf[l.nodeID(m)] = i / 2
+	}
+	l.await("spreading the replicas", func() string {
+		var ranges []rangeInfo
+		if !l.query(&ranges, "range list") || len(ranges) == 0 {
+			return "no ranges are listed"
+		}
+		for _, r := range ranges {
+			zones := map[int]bool{}
+			for _, replica := range r.Replicas {
+				zones[zoneOf[replica.Node]] = true
+			}
+			if len(zones) != 3 || len(r.Replicas) != 3 {
+				return fmt.Sprintf("the range %+v is not spread", r)
+			}
+		}
+		return ""
+	})
 }

@@ -99,6 +99,7 @@ const (
 	keepersAway   fact = "keepers away"    // Over half of the storage nodes are out of reach.
 	keysStopped   fact = "keys stopped"    // Nobody may serve Keys, or the node Via may not.
 	clientServed  fact = "client served"   // Every range must keep serving the client Via.
+	takenOver     fact = "taken over"      // One takeover is all that can move time ahead.
 	rebuiltAway   fact = "rebuilt away"    // The ranges of the node Via were rebuilt elsewhere.
 )
 

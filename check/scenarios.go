@@ -28,6 +28,7 @@ const (
 	liveControl = "control"
 
 	sharedRacks = "racks"
+	threeZones  = "power-cut-zone"
 
 	// firstHeavy and the scenarios after it need several cores each, so they wait for the others,
 	// unless the flag -first sets the order.
@@ -61,6 +62,7 @@ var scenarios = []scenario{
 	{"old-disk-six", 3, 6, true, false, 5 * second, steps(oldDiskBesideDeadNode(true),
 		cutPowerBesideDeadNode, oldDiskBesideDeadNode(false), finish)},
 	{"power-cut-missing", 3, 5, true, true, never, steps(once(useRealDisks), cutPowerAndMissNode)},
+	{threeZones, 3, 6, true, false, never, steps(useRealDisks, cutPowerAndMissZone, finish)},
 	{"roll-restore", 3, 3, false, false, never, steps(restoreAnHourSlow, finish)},
 	{"roll-recover", 3, 5, false, false, never, steps(recoverAnHourSlow, finish)},
 	{"roll-majority", 3, 3, false, false, never, steps(recoverBesideCutOffMajority, finish)},
@@ -112,6 +114,10 @@ var scenarios = []scenario{
 	{"restore", 3, 4, true, true, 10 * second, steps(restoreTwice, recoverAndReturn)},
 	{"reboots", 3, 3, false, false, never, steps(rebootBesideDeadMember, rebootBesideDeadStore)},
 	{"hiccups", 3, 3, false, false, never, steps(rebootAfterHiccups)},
+	{"takeovers", 3, 3, true, false, never, steps(takeOver((*machine).pause, (*machine).resume, 0),
+		takeOver((*machine).pause, (*machine).resume, 2*second),
+		takeOver((*machine).unplug, (*machine).plugIn, 2*second),
+		takeOver((*machine).kill, (*machine).start, 2*second))},
 	{"member-disks", 3, 3, false, true, never, steps(damageMembers, cloneMember, lonelyMember)},
 	{"member-disks-five", 5, 3, true, false, never, steps(damageMembers, hardCase(2*second))},
 	{"moved-member", 3, 3, true, false, never, steps(moveAndMoveBack, revoke, damageMembers)},
