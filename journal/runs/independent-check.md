@@ -414,3 +414,23 @@ above were reported broken, and 11 were not checked: 35, 37, 39, 53, 56, 66, 82,
 All of those but `padded-range` had passed on an earlier commit. The new scenarios have not been tried on a build that has their bugs, apart from `restore-no-witness`.
 
 `meridian-lab dev` at 22aefb4 served timestamps and the bank at its first start, after SIGTERM, and after SIGKILL.
+
+## The runs with the timestamp lease
+
+A model that wrote none of the product added seven promises, of which five have no scenario, and the scenarios `takeovers` and `power-cut-zone`.
+No scenario assumed an election or a jump of 3 s at a failover, so none was replaced. Disks were again in memory, and steps repeated for 30 s.
+
+**Run 4** played the 51 scenarios that bear most on the lease and on recovery, on 523c656f with seed 11386155. Six ran at a time on nine shared
+cores, at a load of 130 to 260. It found no wrong answer in 1,484,797 timestamps and 286,097 acknowledged writes, with 845 faults, and caught
+1,962 controls. 49 scenarios passed, and `long-keys` was among them. The table has the other two, and the trials beside that run, with the same seed.
+
+| scenario | programs | finding | whose fault |
+|---|---|---|---|
+| `reboots` | 523c656f | Service resumed 2.77 s after a clean reboot beside a dead storage node. The limit is 2 s. | Probably starvation. The node's first log line came after 1.7 s, and an ordinary write then took 0.23 s. |
+| `many-ranges` | 523c656f | It was not done in 10 minutes. Splitting took 450 s. | Probably starvation |
+| `takeovers` | 523c656f | Nothing | |
+| `takeovers` | 0.1.1, as a control | Time jumped at all four failovers, by about 2.5 s. | Expected |
+| `power-cut-zone` | about 523c656f | It never got to its fault, since it asked for a move that would have put two replicas in one zone. | The check's. It now lets the planner spread them, and then passed. |
+
+On those programs the two zones recovered by themselves. That promise was then withdrawn, since the rule behind it could lose writes
+beside old disks. The scenario now accepts `recover` and `node remove`.
