@@ -105,7 +105,6 @@ func NewForwarder(dialer port.Dialer, group Group) *Forwarder {
 	f.http = dialer.HTTP()
 	f.http.MaxIdleConnsPerHost = maxRouteConns
 	f.http.MaxConnsPerHost = maxRouteConns
-	f.http.DialContext = pacedDials(f.http.DialContext)
 	return f
 }
 
