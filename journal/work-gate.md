@@ -39,3 +39,38 @@ schedulers instead. The budget now follows how late a goroutine runs. And a look
 
 Handshakes on a quarter of the processors lost too ("port: tell a caller that the queue of handshakes is full"). After 24 s, 4,707 of 10,000 gateways were still starting, where all processors
 had needed 8.6 s and 10.7 s. Those two runs had no routes, so the limit may not be the only cause.
+
+## What each change gains
+
+The budget that follows the load was measured only here. Three members shared one core of a machine whose load average was 100 to 200, beside 400 callers for 3 s and 2,000 timestamps
+a second. The builds alternated, and all had the new client and forwarder. The steady p99 was 2 ms to 36 ms, and no answer was wrong.
+
+| the servers have | Routers: routes a second | timestamps' p99, ms | elections | gRPC: routes a second | timestamps' p99, ms | elections |
+|---|---|---|---|---|---|---|
+| neither | 1,860 | 162 | 3 | 1,477 | 19.6 | 1 |
+| neither | 1,445 | 124 | 3 | 5,975 | 15.2 | 0 |
+| neither | 508 | 121 | 6 | 1,210 | 62 | 3 |
+| only frames | 4,225 | 85.5 | 3 | 1,108 | 51.7 | 1 |
+| only frames | 7,118 | 86.5 | 3 | 1,401 | 46.8 | 1 |
+| only frames | 4,626 | 128 | 0 | 1,084 | 40.7 | 1 |
+| only the gate | 1,319 | 122 | 2 | 1,736 | 72.7 | 1 |
+| only the gate | 1,817 | 77.8 | 3 | 1,199 | 79.9 | 2 |
+| only the gate | 1,744 | 62 | 1 | 1,505 | 35.6 | 1 |
+| both | 7,432 | 16.6 | 1 | 1,224 | 103 | 1 |
+| both | 2,470 | 143 | 6 | 2,927 | 11.5 | 0 |
+| both | 5,416 | 124 | 4 | 2,990 | 22.5 | 0 |
+| both, with dials not paced (today) | 5,275 | 88.1 | 0 | 1,386 | 44 | 1 |
+| both, with dials not paced (today) | 5,075 | 126 | 2 | 2,917 | 25.7 | 1 |
+| both, with dials not paced (today) | 8,752 | 91.1 | 0 | 1,529 | 43.8 | 1 |
+
+Frames give about three times the routes. **The gate shows no gain in these runs, and no build prevents elections.** Its least budget, a quarter of a core, is nearly all that a member had.
+
+A profile of one bad run had a quarter of the members' time in handshakes with each other, as the forwarders' pools grew. Pacing those dials ("pdapi: grow the pool for forwarded lookups slowly")
+is in all rows but the last three. It did no better, and was reverted.
+
+## What is still open
+
+- No target is shown to be met: no election, at most twice the usual p99, 200,000 routes a second, twice PD's by gRPC, or a fleet with routes served 10 s after its start or a freeze.
+- The estimates of cost are guesses. The runs above suggest two or three times as much for a busy member, and a quiet profile about 25 µs for a frame.
+- Handshakes and polls for revocations do not pass the gate. Lookups that an election has held are all released at once.
+- With a zone dead, [each request of a transaction needs a lookup](bugs/former-replica.md). Each gateway has one frame of up to 64 keys under way for those, but the leader is not shown to carry a fleet's.
