@@ -978,3 +978,8 @@ two more losses: the successor passes if no timestamp is answered, and if no rou
 ## Voters that were put back
 
 In `groupsim`, the mutant `promise-to-the-absent` got a test of its own, and `absent-voter-elects` now removes the floor instead of the wait. No second reader has seen this.
+
+## Nonces for probes
+
+No test was removed for [late-answers](bugs/late-answers.md). `TestALetterForAnotherBranchPassesNoRead` gave both branches the same counter, and now gives them the same nonces.
+The mutant of `TestAnAnswerToAnotherProcessDoesNotCount` now removes the lookup that replaced the bounds on numbers. Neither change has had a second reading.

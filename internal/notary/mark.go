@@ -55,7 +55,7 @@ type Chain struct {
 
 // Probe asks a notary to accept the sender's branch.
 type Probe struct {
-	// Number rises with each probe of a process.
+	// Number is a nonce, which the answer repeats.
 	Number uint64
 	// IsUrgent asks for an answer at once, and not only after the sync.
 	IsUrgent bool

@@ -48,7 +48,7 @@ type branch struct {
 
 // newBranch returns a node whose first mark all its notaries have synced.
 func newBranch(own seats.Seats) *branch {
-	b := &branch{Rounds: NewRounds(secret, Standing{}, Chain{}, 1000), office: office{}}
+	b := &branch{Rounds: NewRounds(secret, Standing{}, Chain{}, rand.Uint64), office: office{}}
 	b.Adopt(seats.Assignment{Version: 1, Seats: own})
 	b.sync()
 	b.ask(own...)
@@ -97,14 +97,14 @@ func (b *branch) restored() *branch {
 	_ = json.Unmarshal(b.standing, &standing)
 	chain, _ := ReadChain(b.chain)
 	return &branch{
-		Rounds: NewRounds(secret, standing, chain, b.last+1000), office: b.office,
+		Rounds: NewRounds(secret, standing, chain, rand.Uint64), office: b.office,
 		chain: b.chain, standing: b.standing,
 	}
 }
 
 func (b *branch) rebooted() *branch {
 	next := b.restored()
-	next.Doubt(next.last)
+	next.Doubt(rand.Uint64())
 	next.sync()
 	return next
 }
@@ -166,8 +166,8 @@ func TestAReadNeedsALaterProbe(t *testing.T) {
 func TestALetterForAnotherBranchPassesNoRead(t *testing.T) {
 	first := newBranch(five)
 	second := first.restored()
-	second.first = first.first // It has the same memory.
-	second.last = first.last
+	first.nonce = rand.NewPCG(1, 1).Uint64 // Even their nonces are the same.
+	second.nonce = rand.NewPCG(1, 1).Uint64
 	letter, _ := first.at(3).Take(owner, first.Probe(true))
 	letter.Era = first.at(3).era
 	first.promise(1)
@@ -176,6 +176,45 @@ func TestALetterForAnotherBranchPassesNoRead(t *testing.T) {
 	second.ask(4, 5)
 	if err := second.HearLetter(3, letter); err != nil || second.Passed(ticket) {
 		t.Fatalf("a stale branch may answer a read (%v)", err)
+	}
+}
+
+// The answer waits in a link's queue while the first branch goes on, and is then put back.
+func TestALateAnswerToAnotherBranchPassesNoRead(t *testing.T) {
+	for _, slow := range []uint64{seats.Log, 2} {
+		original := newBranch(seats.Seats{seats.Log, 1, 2})
+		first := original.restored()
+		second := original.restored() // It has the same memory.
+		late, _ := first.at(slow).Take(owner, first.Probe(true))
+		written := first.promise(1)
+		first.ask(seats.Log, 2)
+		if !first.Passed(written) {
+			t.Fatal("the first branch has not gone on")
+		}
+		ticket := second.AfterNow()
+		second.ask(1)
+		second.hear(slow, late)
+		if second.Passed(ticket) {
+			t.Errorf("a stale branch may answer a read, on the late word of notary %d", slow)
+		}
+	}
+}
+
+func TestOnlyTheLatestProbesAreRemembered(t *testing.T) {
+	b := newBranch(seats.Seats{1})
+	ticket := b.AfterNow()
+	forgotten, _ := b.at(1).Take(owner, b.Probe(true))
+	oldest, _ := b.at(1).Take(owner, b.Probe(true))
+	for range maxAsked - 1 {
+		b.Probe(true)
+	}
+	b.hear(1, forgotten)
+	if b.Passed(ticket) {
+		t.Error("the probes that are remembered have no bound")
+	}
+	b.hear(1, oldest)
+	if !b.Passed(ticket) {
+		t.Error("a slow answer does not count")
 	}
 }
 
@@ -460,6 +499,10 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			File: "round.go", Old: "a, !r.IsVerified())", New: "a, true)",
 			Says: "a stale branch may answer",
 		},
+		"TestALateAnswerToAnother": {
+			File: "round.go", Old: "number := r.nonce()", New: "number := r.last",
+			Says: "on the late word of notary",
+		},
 		"TestAMarkIsNotShown": {
 			File: "round.go", Old: "c.Pending[:r.synced-c.Countersigned]", New: "c.Pending",
 			Says: "a crash made the disk look old",
@@ -497,7 +540,7 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			Says: "it is exposed: true",
 		},
 		"TestAnAnswerToAnother": {
-			File: "round.go", Old: " || a.Number > r.last", New: "",
+			File: "round.go", Old: "r.asked.rounds[a.Number]", New: "a.Number, true",
 			Says: "a probe that it never made",
 		},
 	} {

@@ -13,7 +13,7 @@ import (
 // Ticket is a condition that the notaries' answers fulfil sooner or later. Once the disk is
 // verified, its zero value has passed.
 type Ticket struct {
-	// mark is the serial that must be countersigned, and probe the number from which a majority
+	// mark is the serial that must be countersigned, and probe the round from which a majority
 	// must have accepted one.
 	mark, probe uint64
 }
@@ -30,11 +30,13 @@ type Rounds struct {
 	// synced is the serial of the last mark on this node's disk. No later one may be shown, or a
 	// crash would make the disk look old.
 	synced uint64
-	// The probes of this process have numbers above first, up to last.
-	first, last uint64
-	// accepted is the highest number at or above which a majority has accepted a probe.
+	// Each probe begins a round. Rounds count up to last, and only this process knows that count.
+	last  uint64
+	asked asked
+	nonce func() uint64
+	// accepted is the highest round at or above which a majority has accepted a probe.
 	accepted uint64
-	// doubtedFrom is the number of the last probe when a notary last showed a new era.
+	// doubtedFrom is the last round when a notary last showed a new era.
 	doubtedFrom uint64
 	// vouched is the same, but leaves out the answers of notaries that may miss a ban.
 	vouched uint64
@@ -46,20 +48,23 @@ type Rounds struct {
 
 // progress is how far one notary has answered this process.
 type progress struct {
-	// accepted and vouched are numbers of probes, and synced is the serial of a mark.
+	// accepted and vouched are rounds, and synced is the serial of a mark.
 	accepted, vouched, synced uint64
 	era                       uint64
 }
 
-// NewRounds takes what is on the node's disk. first is random, so that an answer which was meant
-// for an earlier process does not count.
-func NewRounds(secret incarnation.Secret, standing Standing, chain Chain, first uint64) *Rounds {
+// NewRounds takes what is on the node's disk. nonce draws the number of each probe. It must not
+// repeat in another process, or in a branch that shares this one's memory.
+func NewRounds(
+	secret incarnation.Secret, standing Standing, chain Chain, nonce func() uint64,
+) *Rounds {
 	if standing.Eras == nil {
 		standing.Eras = map[uint64]uint64{}
 	}
 	return &Rounds{
 		secret: secret, standing: standing, notaries: standing.Notaries(), chain: chain,
-		synced: chain.lastSerial(), first: first, last: first,
+		synced: chain.lastSerial(), nonce: nonce, asked: asked{rounds: map[uint64]uint64{}},
+		last:  1, // A doubtedFrom of 0 thus lies before the start.
 		heard: map[uint64]progress{}, gone: map[uint64]bool{},
 	}
 }
@@ -164,9 +169,11 @@ func (r *Rounds) Synced() { r.synced = r.chain.lastSerial() }
 // Probe begins a round.
 func (r *Rounds) Probe(isUrgent bool) Probe {
 	r.last++
+	number := r.nonce()
+	r.asked.add(number, r.last)
 	c := r.chain
 	onDisk := slices.Clone(c.Pending[:r.synced-c.Countersigned])
-	return Probe{r.last, isUrgent, r.forged, Window{c.Countersigned, onDisk}}
+	return Probe{number, isUrgent, r.forged, Window{c.Countersigned, onDisk}}
 }
 
 // AfterPromises passes once every promise so far is countersigned.
@@ -228,13 +235,14 @@ func (r *Rounds) hasSyncedChange(list seats.Seats) bool {
 // this node's history has gone on without this one.
 func (r *Rounds) Hear(from uint64, a Answer) error { return r.take(from, a, true) }
 
-// HearLetter is Hear for an answer that has waited at the coordinator. It may have been meant for
-// another branch, whose probes have the same numbers if it shares this one's memory. So it counts
-// for the mark that it names, but does not speak of the present.
+// HearLetter is Hear for an answer that has waited at the coordinator. That hands it to whichever
+// branch calls next, and no read needs it. So it counts for the mark that it names, but does not
+// speak of the present, even if a nonce has repeated.
 func (r *Rounds) HearLetter(from uint64, a Answer) error { return r.take(from, a, !r.IsVerified()) }
 
 func (r *Rounds) take(from uint64, a Answer, isPresent bool) error {
-	if a.Number <= r.first || a.Number > r.last || !r.notaries.Has(from) {
+	round, wasAsked := r.asked.rounds[a.Number]
+	if !wasAsked || !r.notaries.Has(from) {
 		return nil
 	}
 	if from == seats.Log && a.Era < r.standing.Eras[seats.Log] {
@@ -252,18 +260,18 @@ func (r *Rounds) take(from uint64, a Answer, isPresent bool) error {
 		return nil // The probe was overtaken by a later one, or the notary lies.
 	}
 	p := r.heard[from]
-	if a.Number < p.accepted && a.Era != p.era {
+	if round < p.accepted && a.Era != p.era {
 		return nil // It is a late answer from before the notary's restart.
 	}
 	if a.Era != p.era && a.Era != r.standing.Eras[from] {
 		r.doubtedFrom = r.last
 	}
 	if isPresent {
-		p.accepted = max(p.accepted, a.Number)
+		p.accepted = max(p.accepted, round)
 	}
 	p.era = a.Era
 	if isPresent && !a.MayMissBans {
-		p.vouched = max(p.vouched, a.Number)
+		p.vouched = max(p.vouched, round)
 	}
 	if a.Held.Serial <= r.synced && slices.Contains(r.chain.Pending, a.Held) {
 		p.synced = max(p.synced, a.Held.Serial)
@@ -362,7 +370,7 @@ func (r *Rounds) isBranchAccepted() bool {
 	s := &r.standing
 	since := r.doubtedFrom
 	if s.IsUnverified {
-		since = r.first
+		since = 0
 	}
 	accepts := func(notary uint64) bool { return r.heard[notary].accepted > since }
 	isSound := func(notary uint64) bool { return !r.isInDoubt(notary) }

@@ -216,7 +216,7 @@ func TestANotaryVouchesOnlyWithALeaseAndAVerifiedDisk(t *testing.T) {
 	} {
 		var answer notary.Answer
 		s := notaries{
-			rounds:     notary.NewRounds(nil, notary.Standing{}, notary.Chain{}, 1),
+			rounds:     notary.NewRounds(nil, notary.Standing{}, notary.Chain{}, nil),
 			holdsLease: func() bool { return c.holdsLease },
 			send: func(_ uint64, data []byte) {
 				m, _ := decodeMessage(data)

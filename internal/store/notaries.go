@@ -83,10 +83,8 @@ func hasNotaries(d *disk) bool {
 	return d.get(key(keyStanding), func([]byte) error { return nil })
 }
 
-// loadNotaries leaves any failure in the disk. The numbers of its probes lie above first.
-func loadNotaries(
-	d *disk, history incarnation.History, first uint64, now func() time.Duration,
-) *notaries {
+// loadNotaries leaves any failure in the disk.
+func loadNotaries(d *disk, history incarnation.History, now func() time.Duration) *notaries {
 	standing := notary.Standing{Era: history.Current.Run}
 	d.get(key(keyStanding), func(value []byte) error { return json.Unmarshal(value, &standing) })
 	var chain notary.Chain
@@ -99,10 +97,11 @@ func loadNotaries(
 		marks[node], err = notary.ReadMark(value)
 		return err
 	})
+	nonce := func() uint64 { return newNonce(now()) }
 	return &notaries{
 		now:    now,
 		wake:   make(chan struct{}, 1),
-		rounds: notary.NewRounds(history.Secret, standing, chain, first),
+		rounds: notary.NewRounds(history.Secret, standing, chain, nonce),
 		book:   notary.NewBook(marks),
 		log:    newLogSeat(history.Current.Generation),
 	}
