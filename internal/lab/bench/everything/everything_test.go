@@ -15,7 +15,7 @@ func TestTheCommandMeasuresEverythingOnARealGroup(t *testing.T) {
 	labtest.Must(t, err)
 	var report Report
 	labtest.Must(t, json.Unmarshal([]byte(out), &report))
-	if len(report.Rows) != 1 || report.Answered+report.Unanswered == 0 ||
+	if len(report.Rows) != 1 || report.Answered == 0 ||
 		report.SetUp.ReportSeconds == 0 || report.Rows[0].Servers[0].MemoryBytes == 0 {
 		t.Fatalf("not everything was measured: %s", out)
 	}
