@@ -199,6 +199,9 @@ func (n *Node) wasPutBack(m Message) bool {
 // lacksAcknowledged is the same proof, where that future belonged to a later process. The commit
 // index in a heartbeat is never beyond what its recipient has acknowledged. Raft would panic.
 func (n *Node) lacksAcknowledged(m *pb.Message) bool {
+	if m.GetTerm() < n.hardState.Term {
+		return false // The group has gone on without those entries, so the sender will resign.
+	}
 	isOwnHeartbeat := m.GetType() == pb.MsgHeartbeat && ID(m.GetTo()) == n.hardState.Voter
 	return isOwnHeartbeat && n.raft != nil && m.GetCommit() > n.log.lastIndex()
 }
