@@ -79,6 +79,9 @@ func (n *Node) hearLeadersClock(m Message) {
 	if !fromLeader || !recent || n.leading != nil {
 		return
 	}
+	if n.mustCatchUpFirst(m) {
+		return
+	}
 	// Without the round trip, this is the same figure as the leader works out for us.
 	roundTrip := max(n.Now-m.Echo-m.EchoAge, 0)
 	lagMillis := n.keptMillis() - m.LeaderMillis - roundTrip.Milliseconds()
@@ -93,6 +96,19 @@ func (n *Node) hearLeadersClock(m Message) {
 		n.servedSupportEnd = max(n.servedSupportEnd, m.Echo+supportFor)
 		n.clock.Follow(n.Now, m.ClockMillis, m.SkippedMillis)
 	}
+}
+
+// mustCatchUpFirst says that this follower's clock is far behind the leader's, and that it lacks
+// the leader's term, log or era. It may have been put back, and have forgotten whom it helped to
+// depose. Only its old clock shows that to frontends, so it keeps that until it has the rest.
+func (n *Node) mustCatchUpFirst(m Message) bool {
+	isFarBehind := n.clock.Running() && m.ClockMillis-n.clock.Millis(n.Now) > maxClockLagMillis
+	if !isFarBehind || n.raft == nil {
+		return false
+	}
+	shown, _ := n.lease.Shown()
+	lacksEra := shown.Era() < m.Lease.Epoch.Era()
+	return n.hardState.Term < m.Term || n.log.lastIndex() < m.Applied.Index || lacksEra
 }
 
 // renewOwnSupport applies rule 1 to a leader. Its replies support any later leader's grants, so

@@ -4,14 +4,11 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
 // The voter has restarted since the snapshot. It is put back, and takes the time from the leader's
 // successor, which dies before its next heartbeat.
 func TestAVoterThatIsPutBackDoesNotLendTheSuccessorsTimeToTheDeposedLeader(t *testing.T) {
-	knownbug.Expect(t, "put-back-successors-clock", "is confirmed in term")
 	for seed, level := range seedsAtEachLevel(10) {
 		w, snapshot := replayedTwice(seed, level, func(w *World) { w.Run(time.Second) })
 		a, b, c := scene{w, t}.three()

@@ -1,0 +1,101 @@
+package groupsim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+)
+
+func millisBelow(random *rand.Rand, limit int) time.Duration {
+	return time.Duration(random.IntN(limit)) * time.Millisecond
+}
+
+// disturb makes short faults. Only the victim restarts, so the others keep the time.
+func (w *World) disturb(random *rand.Rand, victim *Member, span time.Duration) {
+	for end := w.Now() + span; w.Now() < end; {
+		m := w.Members[random.IntN(len(w.Members))]
+		other := w.Members[random.IntN(len(w.Members))]
+		switch fault := random.IntN(10); {
+		case fault < 2:
+			w.Isolate(m)
+		case fault == 2 && m != other:
+			w.Cut(m, other)
+		case fault == 3 || fault == 4:
+			w.Heal()
+		case fault == 5 && w.Leader() != nil:
+			w.Leader().Do(func(n *leadership.Node, now leadership.Time) { _ = n.Handover(now, "") })
+		case fault == 6 && m != victim && !m.frozen:
+			m.Freeze(millisBelow(random, 300), false)
+		case fault == 7 && end-w.Now() > 50*time.Millisecond:
+			victim.Kill()
+			victim.Start()
+		}
+		w.Run(min(millisBelow(random, 600), end-w.Now()))
+	}
+}
+
+// takeForSame tells the checker that a process has been resumed as another.
+func (c *checker) takeForSame(earlier, resumed process) {
+	for held, p := range c.granters {
+		if p == earlier {
+			c.granters[held] = resumed
+		}
+	}
+	for fence, p := range c.leaders {
+		if p == earlier {
+			c.leaders[fence] = resumed
+		}
+	}
+}
+
+// rollbackStorm puts one member back with its memory by 2 to 4 s, amid other faults.
+func rollbackStorm(seed uint64) *World {
+	random := rand.New(rand.NewPCG(seed, 1))
+	size := 3 + 2*random.IntN(2)
+	level := 1 + min(random.IntN(4), 1)
+	place := random.IntN(size)
+	prelude := random.Uint64()
+	runPrelude := func() *World {
+		w := NewAtLevel(seed, size, level)
+		w.Serves(time.Second)
+		w.Run(4 * time.Second)
+		span := time.Duration(prelude%1000) * time.Millisecond
+		w.disturb(rand.New(rand.NewPCG(prelude, 2)), w.Members[place], span)
+		return w
+	}
+	w := runPrelude()
+	victim := w.Members[place]
+	snapshot := runPrelude().Members[place]
+	w.disturb(random, victim, 2100*time.Millisecond+millisBelow(random, 2000))
+	w.checker.takeForSame(process{victim.name, snapshot.life}, process{victim.name, victim.life})
+	victim.putBackTo(snapshot, time.Duration(random.IntN(2))*millisBelow(random, 200))
+	if dying := random.IntN(2 * size); dying < size && dying != place {
+		w.Members[dying].Kill()
+	}
+	if random.IntN(2) == 0 {
+		w.Heal()
+	}
+	w.Run(time.Second)
+	w.Heal()
+	w.Run(2 * time.Second)
+	return w
+}
+
+func TestRollbackStorms(t *testing.T) {
+	all := []uint64{103, 336, 1078} // These once failed.
+	for i := range *seeds / 20 {
+		all = append(all, *first+i)
+	}
+	for _, seed := range all {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if v := rollbackStorm(seed).Violations(); v != nil {
+				t.Fatal(strings.Join(v, "\n"))
+			}
+		})
+	}
+}
