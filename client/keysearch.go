@@ -43,7 +43,7 @@ func (c *Client) gatherKeys(relay string) {
 	c.searches.hasGathered = true
 	go func() {
 		if c.watcher.NeedsTunnels() {
-			c.searchThrough(relay, hasAll)
+			_ = c.searchThrough(relay, hasAll) // A missing key is sought again when it is needed.
 		}
 	}()
 }
@@ -68,7 +68,7 @@ func (c *Client) seekKeyFor(
 		if !c.watcher.NeedsTunnels() {
 			sleep(c.life, directKeyWait)
 		}
-		c.searchThrough(from.Addr, isFound)
+		err := c.searchThrough(from.Addr, isFound)
 		c.mu.Lock()
 		isThis := func(addr string) bool { return addr == from.Addr }
 		c.searches.at = slices.DeleteFunc(c.searches.at, isThis)
@@ -76,19 +76,27 @@ func (c *Client) seekKeyFor(
 			c.mu.Unlock()
 			return
 		}
+		mayBeFinalized := c.keys.hasLeftSharedSecret || proof.HasMarkOf(c.keys.usable, evidence)
+		if err != nil || mayBeFinalized {
+			why = proof.ErrUnknownKey // Nothing has shown that the relay lied.
+		}
 		c.refuseAndUnlock(from, session, why)
 	}()
 }
 
 // searchThrough polls through a relay until isDone, which is called with the lock held. It gives up
 // at the first failure, since the relay may be a thief that lets every tunnel time out.
-func (c *Client) searchThrough(relay string, isDone func() bool) {
+func (c *Client) searchThrough(relay string, isDone func() bool) error {
 	for tunnels := range maxSearchTunnels {
 		c.mu.Lock()
 		isOver := isDone() || tunnels >= tunnelsPerMember*max(c.keys.groupSize, 1)
 		c.mu.Unlock()
-		if isOver || c.watcher.PollThrough(c.life, relay) != nil {
-			return
+		if isOver {
+			break
+		}
+		if err := c.watcher.PollThrough(c.life, relay); err != nil {
+			return err
 		}
 	}
+	return nil
 }
