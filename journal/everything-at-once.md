@@ -87,3 +87,26 @@ command takes about 40 ms just to start. A restore's time matches its wait for t
 
 With five light runs at once, whose fifteen members all shared one core, runs took minutes and the groups kept losing their leaders.
 The members' handshakes with each other timed out. One such run alone takes 20 s.
+
+## With the lease and the work gate, against release 0.1.1
+
+Commit 582186b1 and 1f55ea1 ran alternately, three times each, on a quiet machine of 32 cores. The members had 10 of them, and both builds had the same generator and client.
+No answer was wrong. Each cell has the three runs in order, in ms, and each run had one fault of each kind.
+
+| 2,500 even gateways, 1.5 million a second, TLS, no ranges | 0.1.1 | now | target |
+|---|---|---|---|
+| p99 | 5.4, 6.7, 4.6 | 5.4, 4.5, 5.5 | 2 |
+| p99.9 | 7.7, 9.0, 6.6 | **11.8, 9.8, 10.8** | |
+| stall, leader killed | 39, 38, 31 | **86**, 19, 20 | 25 |
+| stall, leader frozen | 46, 47, 69 | 26, 22, 23 | 25 |
+| stall, leader stopped | 22, 17, 18 | 20, 18, 10 | 15 |
+| stall when the frozen member wakes | 20, 23, 19 | 14, 14, 16 | 15 |
+
+The first run also had a wait of 85 ms with no fault. The p99.9 is worse in every pair. We suspect the leader's share of the gateways, and have not measured that apart.
+
+| 10,000 uneven gateways, 2 million a second | p99 | elections | time to connect, in s |
+|---|---|---|---|
+| 0.1.1, without TLS, nodes or routes | 14, 13, 17 | none | under 1 |
+| now, with TLS, 500 nodes, 200,000 ranges and 10,000 lookups a second | **532**, 24, 26 | **3**, 0, 0, and one while connecting | 8.5, 6.7, 5.6 |
+
+These two rows are different loads. In the two good runs, the generator read its answers 14 ms late at the p99. The bad run has not been traced.

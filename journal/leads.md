@@ -252,3 +252,14 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 - One run of the first reports of 4 million ranges had three elections, on a starved host.
 - After a dead zone at that size, the new leaders did not all have routes within a minute.
 - A cold start at that size, 10 million ranges, and a power cycle of 320 nodes with 6,000 replicas each still need a run that meets their targets.
+
+## Leads from the lease and the work gate
+
+- The target's load had a p99 of 532 ms and three elections in [one run of three](everything-at-once.md), and [storms of lookups](work-gate.md) still cause elections.
+- Fifteen members on one core did not keep a leader under a light load. Their handshakes with each other timed out.
+- One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
+- `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.
+- No model has the doubt about [absent voters](bugs/put-back-voter.md), and `TestRollbackStorms` has no hung disks or changes of members.
+- Writing 1,000 keys in 1,000 ranges takes 3.3 s, against 66 ms in one range. The likely cause is `requestsAtOnce` in `client/txn`.
+- In plaintext, one cut link slowed the payments of an admitted `client-go` from 14 to 3.5 a second, while `status` said HEALTHY.
+- `status` does not show links that carry only TCP, and the planner still copies to a node that cannot be reached.
