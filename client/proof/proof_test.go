@@ -107,6 +107,10 @@ func TestAGatewayTakesNoGrantFromTheLeadersPast(t *testing.T) {
 		"an answer held back":        {grant, heard(501*ms, 8), time.Hour, ErrNoQuorum},
 		"a reply without the clock":  {grant, says(member(2), Polled, 2, 8), 0, ErrNoQuorum},
 		"a grant without the clock":  {bareGrant, heard(0, 8), 0, ErrNoQuorum},
+		"a grant with no reading, and a reply without the clock": {
+			saysAt(0, member(1), Clocked, 1, 8, 1000, 1, 2, 3), says(member(2), Polled, 2, 7),
+			0, ErrNoQuorum,
+		},
 	} {
 		err := Verify(keys, &claim, test.age, 997, slices.Concat(test.grant, test.reply))
 		if err != test.want {
