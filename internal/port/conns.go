@@ -94,6 +94,8 @@ type accountedConn struct {
 	released  bool
 	// onRelease may be nil, and is also guarded by chargeMu.
 	onRelease context.CancelFunc
+	// polled is nil except during Poll.
+	polled atomic.Pointer[polledConn]
 }
 
 func newConnTable(id *trust.Identity) *connTable {
@@ -204,7 +206,7 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 func (s *connTable) evict(place *list.Element) {
 	conn := place.Value.(*accountedConn)
 	s.forget(conn)
-	conn.TCPConn.Close()
+	conn.closeSocket()
 }
 
 // forget gives back a connection's place and its memory. The caller holds s.mu.
@@ -233,7 +235,7 @@ func (c *accountedConn) Close() error {
 	c.table.forget(c)
 	c.table.mu.Unlock()
 	c.table.id.Untrack(c)
-	return c.TCPConn.Close()
+	return c.closeSocket()
 }
 
 func (s *connTable) closeAll() {
@@ -242,7 +244,7 @@ func (s *connTable) closeAll() {
 	s.open = nil
 	s.mu.Unlock()
 	for conn := range open {
-		conn.TCPConn.Close()
+		conn.closeSocket()
 	}
 }
 
