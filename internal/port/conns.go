@@ -94,8 +94,6 @@ type accountedConn struct {
 	released  bool
 	// onRelease may be nil, and is also guarded by chargeMu.
 	onRelease context.CancelFunc
-	// polled is nil except during Poll.
-	polled atomic.Pointer[polledConn]
 }
 
 func newConnTable(id *trust.Identity) *connTable {
@@ -206,7 +204,7 @@ func (s *connTable) identify(conn *accountedConn, owner trust.Owner, isLight boo
 func (s *connTable) evict(place *list.Element) {
 	conn := place.Value.(*accountedConn)
 	s.forget(conn)
-	conn.closeSocket()
+	conn.TCPConn.Close()
 }
 
 // forget gives back a connection's place and its memory. The caller holds s.mu.
@@ -235,7 +233,7 @@ func (c *accountedConn) Close() error {
 	c.table.forget(c)
 	c.table.mu.Unlock()
 	c.table.id.Untrack(c)
-	return c.closeSocket()
+	return c.TCPConn.Close()
 }
 
 func (s *connTable) closeAll() {
@@ -244,7 +242,7 @@ func (s *connTable) closeAll() {
 	s.open = nil
 	s.mu.Unlock()
 	for conn := range open {
-		conn.closeSocket()
+		conn.TCPConn.Close()
 	}
 }
 

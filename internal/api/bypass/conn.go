@@ -121,12 +121,15 @@ func (c *conn) Read(b []byte) (n int, err error) {
 		c.sawPreface = true
 	}
 	for len(c.unread) == 0 {
-		if c.hasShortcut() {
-			err = c.pollRequests()
+		header, err := c.in.Peek(headerBytes)
+		if err != nil {
+			return 0, err
 		}
-		if err == nil && len(c.unread) == 0 {
-			err = c.readFrame()
+		f, err := c.next(frameBytes(header)) // Fails if the frame is too large.
+		if err != nil {
+			return 0, err
 		}
+		c.unread, err = c.arrived(f)
 		if err != nil {
 			return 0, err
 		}
@@ -134,21 +137,6 @@ func (c *conn) Read(b []byte) (n int, err error) {
 	n = copy(b, c.unread)
 	c.unread = c.unread[n:]
 	return n, nil
-}
-
-// readFrame leaves in unread what grpc-go is to see of the next frame. It consumes nothing unless
-// that has arrived whole.
-func (c *conn) readFrame() error {
-	header, err := c.in.Peek(headerBytes)
-	if err != nil {
-		return err
-	}
-	f, err := c.next(frameBytes(header)) // Fails if the frame is too large.
-	if err != nil {
-		return err
-	}
-	c.unread, err = c.arrived(f)
-	return err
 }
 
 // next returns n bytes, which stay valid until the next read.

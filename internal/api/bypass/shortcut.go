@@ -5,8 +5,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
-
-	"github.com/ledgerline/meridian/internal/port"
 )
 
 // Shortcut serves a request without waking the goroutine of its handler.
@@ -29,37 +27,6 @@ func NewShortcut(call grpc.ServerStream, begin func(request []byte) bool) Shortc
 		s.begin = begin
 	}
 	return Shortcut{s}
-}
-
-func (c *conn) hasShortcut() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.stream != nil && c.stream.begin != nil
-}
-
-// pollRequests leaves the reading to the port's pollers, until something arrives for grpc-go. They
-// take only DATA frames, since others may have to be answered, and a poller must not wait.
-func (c *conn) pollRequests() error {
-	var err error
-	step := func() (isDone bool) {
-		for err == nil && len(c.unread) == 0 {
-			var header frame
-			header, err = c.in.Peek(headerBytes)
-			if err != nil || header.kind() != http2.FrameData {
-				break
-			}
-			err = c.readFrame()
-		}
-		if err == port.ErrWouldBlock {
-			err = nil
-			return false
-		}
-		return true
-	}
-	if err := port.Poll(c.Conn, step); err != nil {
-		return err
-	}
-	return err
 }
 
 // lend offers the request that has just arrived, if nothing else is going on. It lets go of conn.mu
