@@ -110,3 +110,25 @@ The first run also had a wait of 85 ms with no fault. The p99.9 is worse in ever
 | now, with TLS, 500 nodes, 200,000 ranges and 10,000 lookups a second | **532**, 24, 26 | **3**, 0, 0, and one while connecting | 8.5, 6.7, 5.6 |
 
 These two rows are different loads. In the two good runs, the generator read its answers 14 ms late at the p99. The bad run has not been traced.
+
+## The events, on a slower host
+
+The same servers then ran on a busier host, with no older build beside them. One run is left out of the first table, because the host starved it and it gave no result.
+
+**The load with routes failed in all three runs there.** Its p99 was 3.1, 4.9 and 1.0 s, with 2 to 4 elections, and two runs did not recover in 13 s. In the third,
+2,500 cold Routers then stopped timestamps. Each began with an election while the fleet connected, and had over 12,000 descriptors at a member, against
+10,100 without routes. So we suspect that late lookups still make Routers open connections of their own.
+
+| 10,000 uneven gateways under TLS, without routes | two runs | target |
+|---|---|---|
+| p99, with the generator 10 to 18 ms late | 33, 34 ms | 10 ms |
+| a flood of 6 million a second for 10 s | no election; the usual p99 after 0.2 s at most | 2 s |
+| p99 while a member restarts | **238, 219 ms**; no election | twice the usual |
+| all served, after all members were frozen for 10 s | 9.6, 8.7 s | 10 s |
+
+| frozen leader, light load, the worst of four faults in ms | the starved run | the others | target |
+|---|---|---|---|
+| sites 2 ms apart | 66 | 25, 24 | 25 |
+| 20 ms | 126 | 87, 87 | 90 |
+| 60 ms | 268 | 244, 275 | 250 |
+| 10, 70 and 60 ms | 206 | 177, 180 | 170 |

@@ -255,7 +255,7 @@ Costs that have not been measured: [notaries](notaries.md#what-it-costs) on quie
 
 ## Leads from the lease and the work gate
 
-- The target's load had a p99 of 532 ms and three elections in [one run of three](everything-at-once.md), and [storms of lookups](work-gate.md) still cause elections.
+- The target's load with routes collapsed in [four runs of six](everything-at-once.md), and [storms of lookups](work-gate.md) still cause elections.
 - Fifteen members on one core did not keep a leader under a light load. Their handshakes with each other timed out.
 - One hung disk in 13 stalled gateways for 878 ms, on an overloaded machine.
 - `TestASuddenQueueAtAPacingFrontendIsNotFed` fails with `-seed 4`, and did not in release 0.1.1.

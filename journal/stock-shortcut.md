@@ -65,4 +65,18 @@ in the frontend showed every stage stalling for tens of milliseconds, as 20 busy
 on 4 cores. One or two writer goroutines, yielding to Go's scheduler or to the kernel's, short time
 slices and fewer processors each gave 108 to 237 ms, against 99 to 146 ms without them. A poller of
 our own would save the last wake-up and a read, but would have to take every connection away from
-Go's, under TLS. It was not built.
+Go's, under TLS.
+
+A cheaper form was built later, and taken back ("port: read stock clients' requests from a few pollers"). One epoll loop for each four cores read the requests through
+TLS, while the sockets stayed in Go's poller too. These are three alternating runs on 32 cores, with 2,500 stock clients at 1.5 million a second under TLS, in ms.
+
+| | a goroutine for each connection | pollers |
+|---|---|---|
+| median, members on 10 cores | 18.3, 14.9, 15.2 | 18.9, 18.4, 18.7 |
+| p99 | 77 (a busy host), 42, 50 | 51, 48, 47 |
+| median, on 6 cores | 28, 27, 25 | 33, 33, 33 |
+| p99 | 98, 83, 80 | 79, 85, 74 |
+| p99.9 | 146, 155, 178 | 109, 114, 90 |
+
+We had guessed that the saved wake-up and read would shorten each round. The waits only became more even, and the rounds grew longer. It was not profiled. The second
+epoll may be the cause, so a loop that owns the sockets, and writes the answers too, is still untried. The target of 22 ms is missed.
