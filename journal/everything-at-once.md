@@ -117,7 +117,11 @@ The same servers then ran on a busier host, with no older build beside them. One
 
 **The load with routes failed in all three runs there.** Its p99 was 3.1, 4.9 and 1.0 s, with 2 to 4 elections, and two runs did not recover in 13 s. In the third,
 2,500 cold Routers then stopped timestamps. Each began with an election while the fleet connected, and had over 12,000 descriptors at a member, against
-10,100 without routes. So we suspect that late lookups still make Routers open connections of their own.
+10,100 without nodes or routes.
+
+We guessed that Routers were opening connections of their own. Profiles with `--server-cores 8`, where it collapsed in three runs of three, point at the followers instead.
+Both dial and make TLS handshakes as HTTP clients, which is how they forward lookups, and the leader serves those. That and the garbage collector leave the
+loops 30 to 45% of the processor time, against 63 to 83% in two quiet runs without lookups. Even those two had a p99 of 233 and 272 ms, and an election while the fleet connected.
 
 | 10,000 uneven gateways under TLS, without routes | two runs | target |
 |---|---|---|
