@@ -431,6 +431,8 @@ cores, at a load of 130 to 260. It found no wrong answer in 1,484,797 timestamps
 | `takeovers` | 523c656f | Nothing | |
 | `takeovers` | 0.1.1, as a control | Time jumped at all four failovers, by about 2.5 s. | Expected |
 | `power-cut-zone` | about 523c656f | It never got to its fault, since it asked for a move that would have put two replicas in one zone. | The check's. It now lets the planner spread them, and then passed. |
+| `takeovers`, `power-cut-zone` | 446b9036 | Nothing | |
+| `many-ranges`, alone on six cores | 446b9036 | Nothing. It ended for the first time at level 2, after 451 s. Splitting took 115 s, and repair 142 s. | |
 
-On those programs the two zones recovered by themselves. That promise was then withdrawn, since the rule behind it could lose writes
+On 523c656f the two zones recovered by themselves. That promise was then withdrawn, since the rule behind it could lose writes
 beside old disks. The scenario now accepts `recover` and `node remove`.
