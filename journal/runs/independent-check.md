@@ -436,3 +436,15 @@ cores, at a load of 130 to 260. It found no wrong answer in 1,484,797 timestamps
 
 On 523c656f the two zones recovered by themselves. That promise was then withdrawn, since the rule behind it could lose writes
 beside old disks. The scenario now accepts `recover` and `node remove`.
+
+**Run 5** played all 139 scenarios on 40911cbe with seed 14785865, in 13 minutes. 24 ran at a time on 32 cores, at a load of about 480, and
+`many-ranges` was given six of those cores. It found no wrong answer in 5,168,061 timestamps and 842,275 acknowledged writes, with 2,022 faults,
+and caught 5,628 controls. 138 scenarios passed, including `reboots` and `many-ranges`. Of 111 promises, 106 held, and 107 to 111 were not checked.
+The README admits that 108 is not always kept.
+
+`padded-range` failed. It was not done in 10 minutes, so it had no fault and its record was not judged. Its disks show that it had written about 1,348 of
+its 1,500 values, and was still writing three a second. It is meant to run after the other scenarios, and we had started it first. We played it once
+more, with the same programs and seed, while the last of the others ended. It then wrote all values in 62 s, and passed.
+
+Besides those five promises, these runs leave out AF_XDP, real disks, the peak load, and the fault of a member that is both put back with its memory
+and restarted beside a short cut. The simulator found wrong answers of that kind in 523c656f, and run 4 did not.
