@@ -35,10 +35,16 @@ type benchTimestampsCmd struct {
 	cli.CertsFlag
 	cli.JSONFlag
 
-	StartAt int64    `group:"On several machines" placeholder:"UNIX-SECONDS" help:"Begin measuring at this time, the same on every machine."`
-	Save    string   `group:"On several machines" placeholder:"FILE" help:"Save the run, for 'meridian-lab bench merge'."`
-	PassOn  string   `group:"On several machines" placeholder:"HOST:PORT" help:"Take timestamps from other machines' gateways on this UDP port, to check order without clocks."`
-	PassTo  []string `group:"On several machines" placeholder:"HOST:PORT" help:"The --pass-on addresses of other machines."`
+	Ranges    int     `group:"Routes" placeholder:"N" help:"Give each gateway a Router, for a cluster that 'meridian-store --layout' gave this many ranges."`
+	RouteRate float64 `group:"Routes" placeholder:"N" help:"Lookups a second that miss the gateways' caches."`
+
+	Parts     int           `group:"On several machines" default:"1" help:"Deal the gateways, with their rates, over this many machines."`
+	Part      int           `group:"On several machines" placeholder:"N" help:"Which of those this is, from 0."`
+	RestartAt time.Duration `group:"On several machines" placeholder:"5m" help:"Stop all gateways this long after --start-at, and start them together 2 s later."`
+	StartAt   int64         `group:"On several machines" placeholder:"UNIX-SECONDS" help:"Begin measuring at this time, the same on every machine."`
+	Save      string        `group:"On several machines" placeholder:"FILE" help:"Save the run, for 'meridian-lab bench merge'."`
+	PassOn    string        `group:"On several machines" placeholder:"HOST:PORT" help:"Take timestamps from other machines' gateways on this UDP port, to check order without clocks."`
+	PassTo    []string      `group:"On several machines" placeholder:"HOST:PORT" help:"The --pass-on addresses of other machines."`
 }
 
 func (c *benchTimestampsCmd) Help() string {
@@ -49,7 +55,7 @@ Examples:
   meridian-lab bench timestamps --addr a:2379,b:2379,c:2379 --gateways 2500 --rate 1.5e6 --duration 30s
 
   On each of 20 machines, then on one that has all the files:
-  meridian-lab bench timestamps --addr ... --gateways 125 --rate 75000 --start-at 1800000000 \
+  meridian-lab bench timestamps --addr ... --gateways 2500 --rate 1.5e6 --parts 20 --part 7 --start-at 1800000000 \
       --pass-on 0.0.0.0:7700 --pass-to g1:7700,g2:7700,... --save $(hostname).ticks
   meridian-lab bench merge *.ticks`
 }
@@ -71,10 +77,23 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	plan.Save = c.Save
 	plan.PassOn = c.PassOn
 	plan.PassTo = c.PassTo
+	plan.Routes.Ranges = c.Ranges
+	plan.RouteRate = c.RouteRate
+	if c.Ranges < 0 || (c.RouteRate > 0 && c.Ranges == 0) {
+		return cli.BadInput(errors.New("--route-rate needs a positive number of --ranges"))
+	}
 	if c.StartAt != 0 {
 		plan.StartAt = time.Unix(c.StartAt, 0)
 	}
 	if err := plan.Check(); err != nil {
+		return cli.BadInput(err)
+	}
+	plan, err = plan.Deal(c.Part, c.Parts)
+	if err != nil {
+		return cli.BadInput(err)
+	}
+	plan.Orders, err = c.orders()
+	if err != nil {
 		return cli.BadInput(err)
 	}
 	plan.Watch = load.Progress(os.Stderr)
@@ -86,6 +105,23 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return printLoad(result, c.JSON)
+}
+
+// orders returns the order to restart the fleet, if there is to be one.
+func (c *benchTimestampsCmd) orders() (<-chan load.Order, error) {
+	const downTime = 2 * time.Second
+	if c.RestartAt == 0 {
+		return nil, nil
+	}
+	if c.StartAt == 0 || c.RestartAt < 0 || c.RestartAt+downTime >= c.Duration {
+		return nil, errors.New("--restart-at needs --start-at, and must lie well within --duration")
+	}
+	stopAt := time.Unix(c.StartAt, 0).Add(c.RestartAt)
+	orders := make(chan load.Order, 1)
+	time.AfterFunc(time.Until(stopAt), func() {
+		orders <- load.Order{Restart: true, From: stopAt, Until: stopAt.Add(downTime)}
+	})
+	return orders, nil
 }
 
 func printLoad(result *load.Result, asJSON bool) error {

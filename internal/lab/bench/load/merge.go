@@ -154,7 +154,7 @@ func (m *merge) add(t *tick) {
 	}
 	waits := hdrhistogram.Import(t.Waits.Counted)
 	m.waits.Merge(waits)
-	m.phases.add(time.Duration(m.ticks-1)*tickLength, t, waits)
+	m.phases.add(time.Duration(m.ticks-1)*tickLength, t)
 	m.lags.Merge(hdrhistogram.Import(t.Lags.Counted))
 	m.result.add(t.Counts)
 	m.result.LongestStallMs = max(m.result.LongestStallMs, ms(t.Worst))

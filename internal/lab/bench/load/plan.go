@@ -40,8 +40,13 @@ type Plan struct {
 	Burst    float64       // How many times the rate rises for 50 ms in every 250; 0 is steady.
 	Duration time.Duration // Zero runs until the context ends, and keeps no timeline.
 
+	// Of a fleet that is dealt over Parts machines, this one has gateways Part, Part+Parts, and so
+	// on. Deal sets both.
+	Part, Parts int
+
 	// Routes, if it has any ranges, gives each gateway a Router. RouteRate is the lookups a second
-	// that miss the gateways' caches, and each answer is checked against Routes.
+	// that miss the gateways' caches, and each answer is checked against Routes. If that has no
+	// Stores, the nodes are real and ranges move, so a route need only hold its key.
 	Routes    reports.Layout
 	RouteRate float64
 
@@ -109,6 +114,34 @@ func (p Plan) Check() error {
 	return nil
 }
 
+// Deal returns one machine's part of a plan for a whole fleet. The part keeps its gateways' rates,
+// so machine 0, which has the busiest gateway, has the most requests.
+func (p Plan) Deal(part, parts int) (Plan, error) {
+	if part < 0 || part >= parts || parts > p.Gateways {
+		return p, errors.New("--part must be below --parts, and --parts at most --gateways")
+	}
+	fleet := p.totalWeight()
+	p.Part = part
+	p.Parts = parts
+	p.Gateways = (p.Gateways - part + parts - 1) / parts
+	fraction := p.totalWeight() / fleet
+	p.Rate *= fraction
+	p.RouteRate *= fraction
+	return p, nil
+}
+
+// weight is in proportion to the rate of this machine's nth gateway.
+func (p Plan) weight(n int) float64 {
+	return math.Pow(float64(n*max(p.Parts, 1)+p.Part+1), -p.Skew)
+}
+
+func (p Plan) totalWeight() (total float64) {
+	for n := range p.Gateways {
+		total += p.weight(n)
+	}
+	return total
+}
+
 // workers returns how many processes share the gateways. Each process has GOMAXPROCS=1 and its own
 // heap, so that gateways delay each other nearly as little as they would on separate machines.
 func (p Plan) workers() int {
@@ -150,14 +183,10 @@ func (s share) gateways() (rates []float64, busy int) {
 		messageCost     = 14
 		maxMessagesPerS = 300
 	)
-	weight := func(n int) float64 { return math.Pow(float64(n+1), -s.Plan.Skew) }
-	var total float64
-	for n := range s.Plan.Gateways {
-		total += weight(n)
-	}
+	total := s.Plan.totalWeight()
 	work := make([]float64, s.Of)
 	for n := range s.Plan.Gateways {
-		rate := weight(n) * s.Plan.Rate / total
+		rate := s.Plan.weight(n) * s.Plan.Rate / total
 		worker := slices.Index(work, slices.Min(work))
 		work[worker] += rate + messageCost*min(rate, maxMessagesPerS)
 		if worker != s.Index {

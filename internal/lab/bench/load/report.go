@@ -49,8 +49,7 @@ func (r *Result) String() string {
 		fmt.Fprintf(&b, "unanswered     %d, timed until the run gave up\n", r.Unanswered)
 	}
 	for _, p := range r.Phases {
-		fmt.Fprintf(&b, "from %-9s p50 %.3f ms, p99 %.3f ms, longest stall %.3f ms\n",
-			fmt.Sprint(p.FromSeconds, " s"), p.P50Ms, p.P99Ms, p.LongestStallMs)
+		fmt.Fprintln(&b, p)
 	}
 	if r.LagP99Ms > 1 && r.LagP99Ms > r.P99Ms/2 {
 		b.WriteString("The load could not keep its own schedule: give it more cores, " +

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -26,21 +27,32 @@ type locator interface {
 
 func (g *ownGateway) locate(ctx context.Context, routes reports.Layout, i int) (any, error) {
 	route, err := g.router.Refresh(ctx, routes.Key(i))
-	if err != nil || routes.IsRoute(i, route) {
+	switch {
+	case err != nil:
 		return nil, err
+	case routes.Stores == 0 && holds(route.Start, route.End, routes.Key(i)),
+		routes.Stores > 0 && routes.IsRoute(i, route):
+		return nil, nil
 	}
 	return route, nil
 }
 
 func (g *stockGateway) locate(ctx context.Context, routes reports.Layout, i int) (any, error) {
 	route, err := g.client.GetRegion(ctx, routes.Key(i))
-	if err == nil && route == nil {
-		err = errNoRoute
-	}
-	if err != nil || routes.IsRegion(i, route.Meta, route.Leader) {
+	switch {
+	case err != nil:
 		return nil, err
+	case route == nil:
+		return nil, errNoRoute
+	case routes.Stores == 0 && holds(route.Meta.StartKey, route.Meta.EndKey, routes.Key(i)),
+		routes.Stores > 0 && routes.IsRegion(i, route.Meta, route.Leader):
+		return nil, nil
 	}
 	return route, nil
+}
+
+func holds(start, end, key []byte) bool {
+	return bytes.Compare(start, key) <= 0 && (len(end) == 0 || bytes.Compare(key, end) < 0)
 }
 
 // lookUpIfDue is called for each request, so that lookups are as uneven and as bursty as requests
@@ -72,7 +84,7 @@ func (w *worker) lookUp(g locator) bool {
 	for {
 		wrong, err := g.locate(w.life, routes, i)
 		if wrong != nil {
-			w.note(func(t *tick) { t.violate("the route of made-up range %d was %+v", i, wrong) })
+			w.note(func(t *tick) { t.violate("the route of range %d was %+v", i, wrong) })
 		}
 		if err == nil {
 			return true

@@ -111,6 +111,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		config.Bank.Addrs = config.Addrs
 		config.Bank.Until = watching.Done()
 		config.Bank.Commit = p.commit
+		config.Bank.Paid = p.paid
 		books, err = bank.Run(ctx, config.Bank)
 	}
 	tasks.Wait()

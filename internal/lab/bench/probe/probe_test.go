@@ -116,3 +116,19 @@ func TestAGapAndARepairCountWhereTheyBegan(t *testing.T) {
 		t.Error(text.String())
 	}
 }
+
+func TestOneStuckTellerIsAGapInTransfers(t *testing.T) {
+	tally := newTally(time.Now(), []time.Duration{10 * time.Second})
+	for second := range time.Duration(20) {
+		tally.began = time.Now().Add(-second * time.Second)
+		tally.paid(0)
+		if second <= 5 || (second >= 12 && second <= 16) {
+			tally.paid(1)
+		}
+	}
+	phases := tally.report(20*time.Second, bank.Report{}).Phases
+	gaps := fmt.Sprintf("%.0f %.0f", phases[0].TransfersGapSeconds, phases[1].TransfersGapSeconds)
+	if gaps != "7 4" {
+		t.Errorf("the gaps are %s s", gaps)
+	}
+}

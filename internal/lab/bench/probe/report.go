@@ -60,6 +60,8 @@ type Phase struct {
 	Commits   int64   `json:"commits"`
 	BankP50Ms float64 `json:"bank_p50_ms"`
 	BankP99Ms float64 `json:"bank_p99_ms"`
+	// TransfersGapSeconds is the longest time in which some teller finished no transfer.
+	TransfersGapSeconds float64 `json:"transfers_gap_seconds"`
 	// LeaderCores is the mean use of CPU, and LeaderPeakCores the highest. Both include the work of
 	// answering the probe.
 	LeaderCores     float64 `json:"leader_cores"`
@@ -103,15 +105,15 @@ func (m Moment) String() string {
 func (r Report) Print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "FROM\tROUTES\tSCHEDULING\tWHOLE\tGB/S COPIED, RESERVED (BUDGET)\t"+
-		"BANK P50, P99\tLEADER'S CORES\tMEMORY")
+		"BANK P50, P99, GAP\tLEADER'S CORES\tMEMORY")
 	for _, p := range r.Phases {
 		fmt.Fprintf(table,
-			"%g s\t%.2f s\t%.1f s\t%.1f s\t%.1f, %.1f (%.1f)\t%.0f, %.0f ms\t"+
+			"%g s\t%.2f s\t%.1f s\t%.1f s\t%.1f, %.1f (%.1f)\t%.0f, %.0f ms, %.1f s\t"+
 				"%.2f, peak %.1f\t%.0f MB\n",
 			p.FromSeconds, p.RoutesGapSeconds, p.SchedulingGapSeconds, p.WholeGapSeconds,
 			float64(p.CopiedBytesPerS)/gigabyte, float64(p.ReservedBytesPerS)/gigabyte,
 			float64(p.BudgetBytesPerS)/gigabyte,
-			p.BankP50Ms, p.BankP99Ms, p.LeaderCores, p.LeaderPeakCores,
+			p.BankP50Ms, p.BankP99Ms, p.TransfersGapSeconds, p.LeaderCores, p.LeaderPeakCores,
 			float64(p.LeaderBytes)/megabyte)
 	}
 	_ = table.Flush()

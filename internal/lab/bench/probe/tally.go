@@ -23,6 +23,8 @@ type tally struct {
 	// These are the times, in seconds from began, at which a route was last given, the leader was
 	// last seen scheduling, and it was last seen with a complete range map.
 	routedAt, scheduledAt, completeAt float64
+	// paidAt is when each teller last finished a transfer.
+	paidAt map[int]float64
 	// repair is under way, or nil.
 	repair *Repair
 	pages  map[string]metricsPage // the last of each address
@@ -31,7 +33,7 @@ type tally struct {
 }
 
 func newTally(began time.Time, cuts []time.Duration) *tally {
-	t := &tally{began: began, pages: map[string]metricsPage{}}
+	t := &tally{began: began, pages: map[string]metricsPage{}, paidAt: map[int]float64{}}
 	starts := append([]time.Duration{0}, cuts...)
 	slices.Sort(starts)
 	for _, from := range slices.Compact(starts) {
@@ -73,6 +75,18 @@ func (t *tally) routed() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	endGap(&t.phase(t.routedAt).RoutesGapSeconds, &t.routedAt, t.now())
+}
+
+func (t *tally) paid(teller int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endTransfersGap(teller, t.now())
+}
+
+func (t *tally) endTransfersGap(teller int, now float64) {
+	since := t.paidAt[teller]
+	endGap(&t.phase(since).TransfersGapSeconds, &since, now)
+	t.paidAt[teller] = since
 }
 
 func (t *tally) commit(wait time.Duration) {
@@ -193,6 +207,9 @@ func (t *tally) report(lasted time.Duration, books bank.Report) Report {
 	endGap(&t.phase(t.routedAt).RoutesGapSeconds, &t.routedAt, end)
 	endGap(&t.phase(t.scheduledAt).SchedulingGapSeconds, &t.scheduledAt, end)
 	endGap(&t.phase(t.completeAt).WholeGapSeconds, &t.completeAt, end)
+	for teller := range t.paidAt {
+		t.endTransfersGap(teller, end)
+	}
 	if t.repair != nil {
 		t.found.Repairs = append(t.found.Repairs, *t.repair)
 	}
