@@ -16,6 +16,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 const (
@@ -94,7 +96,7 @@ func (a *askings) awaitTurn(ctx context.Context, key turnKey) (release func(), _
 func (n *node) askByMessage(
 	ctx context.Context, to uint64, position, question []byte,
 ) ([]byte, error) {
-	if len(question) > maxBodyBytes {
+	if len(question) > wire.MaxBodyBytes {
 		return nil, errors.New("a question is too long") // The other node would close the link.
 	}
 	release, err := n.askings.awaitTurn(ctx, turnKey{to, n.regionAt(ctx, position).GetId()})
@@ -124,7 +126,7 @@ func (n *node) exchange(to uint64, question []byte) []byte {
 	n.askings.sent.Store(id, answers)
 	defer n.askings.sent.Delete(id)
 	for range answerPatience / repeatQuestion {
-		n.sendNow(to, message{Kind: kindQuestion, Index: id.number, Body: question})
+		n.sendNow(to, wire.Message{Kind: wire.KindQuestion, Index: id.number, Body: question})
 		select {
 		case answer := <-answers:
 			return answer
@@ -136,7 +138,7 @@ func (n *node) exchange(to uint64, question []byte) []byte {
 	return nil
 }
 
-func (n *node) takeAnswer(from uint64, m message) {
+func (n *node) takeAnswer(from uint64, m wire.Message) {
 	answers, isAwaited := n.askings.sent.LoadAndDelete(questionID{from, m.Index, m.Floor})
 	if isAwaited {
 		answers.(chan []byte) <- slices.Clone(m.Body)
@@ -145,7 +147,7 @@ func (n *node) takeAnswer(from uint64, m message) {
 
 // takeQuestion never waits, since the link's other messages would. It drops a question for which
 // its sender has no room, and that is repeated.
-func (n *node) takeQuestion(ctx context.Context, from uint64, m message) {
+func (n *node) takeQuestion(ctx context.Context, from uint64, m wire.Message) {
 	room := n.peerLane(ctx, from).questionRoom
 	size := int64(2*len(m.Body) + questionBytes)
 	if len(m.Body) == 0 || !room.TryAcquire(size) {
@@ -162,6 +164,7 @@ func (n *node) takeQuestion(ctx context.Context, from uint64, m message) {
 		defer room.Release(size)
 		defer n.askings.received.Delete(id)
 		answer, _ := n.answerAboutTxn(ctx, from, question[0], question[1:]) // It is then empty.
-		n.sendNow(from, message{Kind: kindAnswer, Index: id.number, Floor: id.hash, Body: answer})
+		n.sendNow(from,
+			wire.Message{Kind: wire.KindAnswer, Index: id.number, Floor: id.hash, Body: answer})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Node 1 leads all ranges, and loses both followers of all but one. The callers of the stalled
@@ -67,7 +68,8 @@ func TestOneCertificatesQuestionsAreBounded(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.hosts[0].inspect(func(n *node) { // No question is answered while this holds up the loop.
 		for number := range uint64(2 * questionRoomBytes / questionBytes) {
-			n.takeQuestion(t.Context(), 2, message{Index: number, Body: []byte{askOutcome, 1, 'k'}})
+			n.takeQuestion(t.Context(), 2,
+				wire.Message{Index: number, Body: []byte{askOutcome, 1, 'k'}})
 		}
 		held := 0
 		for range n.askings.received.Range {

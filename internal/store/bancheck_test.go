@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/notary"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // rebuildBesideLivePair has node 1 rebuild the only range, while nodes 2 and 3 still run as a
@@ -219,7 +220,7 @@ func TestANotaryVouchesOnlyWithALeaseAndAVerifiedDisk(t *testing.T) {
 			rounds:     notary.NewRounds(nil, notary.Standing{}, notary.Chain{}, nil),
 			holdsLease: func() bool { return c.holdsLease },
 			send: func(_ uint64, data []byte) {
-				m, _ := decodeMessage(data)
+				m, _ := wire.DecodeMessage(data)
 				answer, _ = notary.ReadAnswer(m.Body)
 			},
 		}

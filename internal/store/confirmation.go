@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A report that changes a route needs a second replica's word (corroborate.go). If the other
@@ -55,7 +56,7 @@ func (n *node) askPeersToConfirm(questions []pdext.CorroborationRequest) {
 	}
 	for peer, body := range bodies {
 		n.reports.confirmations.awaited[peer] = true
-		n.send(peer, message{Kind: kindConfirmRequest, Body: body})
+		n.send(peer, wire.Message{Kind: wire.KindConfirmRequest, Body: body})
 	}
 }
 
@@ -83,7 +84,7 @@ func (n *node) answerConfirmRequest(from uint64, body []byte) {
 		slog.Warn("cannot confirm a peer's reports", "node", n.id, "why", err)
 		return
 	}
-	n.send(from, message{Kind: kindConfirmation, Body: signed})
+	n.send(from, wire.Message{Kind: wire.KindConfirmation, Body: signed})
 }
 
 func (n *node) noteConfirmation(from uint64, signed []byte) {

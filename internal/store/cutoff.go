@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Only a range's leader reports it and takes commands for it. So a node that reaches no member of
@@ -62,7 +63,7 @@ func (n *node) noteAcceptedHeartbeat() {
 func (n *node) answerCutOff(from uint64) {
 	if n.connectivity.isConnected(n.now) && n.peers.shared[from] > 0 {
 		n.connectivity.cutOffPeers[from] = true
-		n.send(from, message{Kind: kindConnected})
+		n.send(from, wire.Message{Kind: wire.KindConnected})
 	}
 }
 
@@ -101,7 +102,7 @@ func (n *node) tickCutOff() {
 	}
 	for peer := range n.peers.shared {
 		if !n.peers.silent[peer] {
-			n.send(peer, message{Kind: kindCutOff})
+			n.send(peer, wire.Message{Kind: wire.KindCutOff})
 		}
 	}
 	for peer, at := range n.connectivity.peersAt {

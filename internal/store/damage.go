@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/wal"
+
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Stamps prove that a disk has its last write, and not that it has all the earlier ones. Pebble
@@ -195,7 +197,7 @@ func isSyncedAfter(batch batchrepr.Reader, after uint64) bool {
 		}
 		if kind == pebble.InternalKeyKindSet && bytes.Equal(name, key(keyWrites)) {
 			var writes uint64
-			_, err := readNumbers(value, &writes)
+			_, err := wire.ReadNumbers(value, &writes)
 			return err != nil || writes > after
 		}
 	}
@@ -228,7 +230,7 @@ func (d *disk) writesInTable(path string) (writes uint64, _ error) {
 	}
 	value, _, err := entry.Value(nil)
 	if err == nil {
-		_, err = readNumbers(value, &writes)
+		_, err = wire.ReadNumbers(value, &writes)
 	}
 	return writes, err
 }

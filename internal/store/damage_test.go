@@ -19,6 +19,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // diskLife takes a disk through all the ways in which it is written, and remembers what it should
@@ -399,7 +400,7 @@ func TestAHoleAmongBatchesWithoutLinksIsFound(t *testing.T) {
 				}
 				writes++
 				labtest.Must(t, errors.Join(db.Set(key(keyIdentity), nil, nil),
-					db.Set(key(keyWrites), appendNumbers(nil, &writes), nil)))
+					db.Set(key(keyWrites), wire.AppendNumbers(nil, &writes), nil)))
 			}
 			labtest.Must(t, db.Close())
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 var sampleShape = rangedesc.Descriptor{Region: &metapb.Region{
@@ -25,20 +26,20 @@ var sampleShape = rangedesc.Descriptor{Region: &metapb.Region{
 }}
 
 func FuzzMessage(f *testing.F) {
-	f.Add(message{
-		Kind:  kindRaft,
+	f.Add(wire.Message{
+		Kind:  wire.KindRaft,
 		Range: 1,
 		From:  2,
 		To:    3,
 		Body:  []byte{8, 3, 16, 3, 24, 2, 32, 1},
-	}.encode())
+	}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, err := decodeMessage(data)
+		m, err := wire.DecodeMessage(data)
 		if err != nil {
 			return
 		}
-		if again, err := decodeMessage(m.encode()); err != nil ||
-			!bytes.Equal(again.encode(), m.encode()) {
+		if again, err := wire.DecodeMessage(m.Encode()); err != nil ||
+			!bytes.Equal(again.Encode(), m.Encode()) {
 			t.Fatalf("%+v came back as %+v, %v", m, again, err)
 		}
 		_, _ = decodeRaft(m)
@@ -46,29 +47,29 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzProposal(f *testing.F) {
-	f.Add(proposal{ID: 1, Write: anyWrite([]byte("k"))}.encode())
-	f.Add(proposal{
+	f.Add(wire.Proposal{ID: 1, Write: anyWrite([]byte("k"))}.Encode())
+	f.Add(wire.Proposal{
 		Change: &rangedesc.Change{
 			Kind:   rangedesc.Split,
 			Pieces: []rangedesc.Piece{{Start: []byte("m"), ID: 4, PeerIDs: []uint64{5, 6}}},
 		},
-	}.encode())
-	f.Add(proposal{
+	}.Encode())
+	f.Add(wire.Proposal{
 		Change: &rangedesc.Change{
 			Kind:  rangedesc.Freeze,
 			Merge: &rangedesc.Merge{Source: sampleShape.Region, Target: 9},
 		},
-	}.encode())
+	}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if p, err := decodeProposal(data); err == nil && p.Change != nil {
+		if p, err := wire.DecodeProposal(data); err == nil && p.Change != nil {
 			checkChange(t, *p.Change)
 		}
 	})
 }
 
 func FuzzDescriptorAndManifest(f *testing.F) {
-	f.Add(encodeJSON(sampleShape))
-	f.Add(encodeJSON(manifest{
+	f.Add(wire.EncodeJSON(sampleShape))
+	f.Add(wire.EncodeJSON(manifest{
 		Descriptor:  sampleShape,
 		Index:       1,
 		Term:        1,
@@ -130,7 +131,7 @@ func FuzzCommandAndOffer(f *testing.F) {
 	pdext.SetCopyRate(command, 1000)
 	encoded, _ := command.Marshal()
 	f.Add(encoded)
-	f.Add(encodeJSON(offer{
+	f.Add(wire.EncodeJSON(offer{
 		Source:      sampleShape.Region,
 		TargetEpoch: sampleShape.Region.RegionEpoch,
 	}))
@@ -151,7 +152,7 @@ func FuzzCommandAndOffer(f *testing.F) {
 func checkChange(t *testing.T, change rangedesc.Change) {
 	descriptors, _ := sampleShape.After(change, 7)
 	for _, s := range descriptors {
-		if _, err := decodeDescriptor(encodeJSON(s)); err != nil {
+		if _, err := decodeDescriptor(wire.EncodeJSON(s)); err != nil {
 			t.Fatalf("%+v led to a descriptor that cannot be loaded: %v", change, err)
 		}
 	}
@@ -166,10 +167,10 @@ func FuzzDisk(f *testing.F) {
 		key(keyLog, 1, r.Last),
 	}
 	sound := [][]byte{
-		encodeJSON(identity{Cluster: 7, Node: 1}),
+		wire.EncodeJSON(identity{Cluster: 7, Node: 1}),
 		{1, 2},
-		encodeJSON(sampleShape),
-		appendNumbers(nil, r.numbers()...),
+		wire.EncodeJSON(sampleShape),
+		wire.AppendNumbers(nil, r.numbers()...),
 		{16, 1, 24, 2},
 	}
 	for i, value := range sound {

@@ -10,12 +10,13 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // proposeSlow proposes an entry that takes a whole slice to apply, and then calls applied. It has
 // no other effect, since its version is stale.
 func proposeSlow(n *node, r *replica, applied func()) {
-	n.propose(r, proposal{}, func(outcome) {
+	n.propose(r, wire.Proposal{}, func(outcome) {
 		time.Sleep(applySlice)
 		applied()
 	})
@@ -114,8 +115,8 @@ func TestReplicaIsAtMostOneChangeOfMembersBehind(t *testing.T) {
 		return
 	}
 	asBusyFollower(t, func(_ *node, r *replica, commit func(*raftpb.Entry)) {
-		stale := proposal{Change: &rangedesc.Change{Kind: rangedesc.AddLearner}}
-		data, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: stale.encode()})
+		stale := wire.Proposal{Change: &rangedesc.Change{Kind: rangedesc.AddLearner}}
+		data, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: stale.Encode()})
 		commit(&raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data})
 		first := r.Last
 		if r.Applied >= first {
@@ -148,7 +149,7 @@ func TestDeferredEntriesAreBounded(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
-	write := proposal{Write: make([]byte, 1<<20)} // Its version is stale.
+	write := wire.Proposal{Write: make([]byte, 1<<20)} // Its version is stale.
 	check := func(t *testing.T, r *replica) {
 		if size := sizeOf(r.group.deferred); size < 1<<20 || size > maxDeferredBytes+2<<20 {
 			t.Errorf("it has deferred %d MiB", size>>20)
@@ -157,7 +158,7 @@ func TestDeferredEntriesAreBounded(t *testing.T) {
 	t.Run("follower", func(t *testing.T) {
 		asBusyFollower(t, func(_ *node, r *replica, commit func(*raftpb.Entry)) {
 			for range 32 {
-				commit(&raftpb.Entry{Data: write.encode()})
+				commit(&raftpb.Entry{Data: write.Encode()})
 			}
 			check(t, r)
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file is the guard of format level 1, for a disk that has never had notaries. After an
@@ -140,7 +141,7 @@ func (n *node) mustAbstain(r *replica) bool {
 // abstainsForSender applies the rule of awaited to the sender's list of replicas, if that is later
 // than this replica's own. An old disk has an old list, which may lack the very node that could
 // expose it.
-func (n *node) abstainsForSender(r *replica, m message) bool {
+func (n *node) abstainsForSender(r *replica, m wire.Message) bool {
 	if m.ConfVer <= r.Region.RegionEpoch.ConfVer {
 		return false
 	}
@@ -215,7 +216,7 @@ func (n *node) useAdvanceAttestations(inherits bool) {
 	generations := map[uint64]uint64{}
 	n.disk.each(keyAdvance, func(node uint64, value []byte) error {
 		var generation uint64
-		_, err := readNumbers(value, &generation)
+		_, err := wire.ReadNumbers(value, &generation)
 		generations[node] = generation
 		return err
 	})

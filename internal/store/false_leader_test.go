@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A stolen store certificate can give any node a replica of a range that it makes up, and then lead
@@ -31,8 +32,8 @@ func TestOneStoreCertificateCannotStallARangeThatItHasNoReplicaOf(t *testing.T) 
 				for range 1000 {
 					commit(new(raftpb.Entry))
 				}
-				stale := proposal{Change: &rangedesc.Change{Kind: rangedesc.AddLearner}}
-				data, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: stale.encode()})
+				stale := wire.Proposal{Change: &rangedesc.Change{Kind: rangedesc.AddLearner}}
+				data, _ := proto.Marshal(&raftpb.ConfChangeV2{Context: stale.Encode()})
 				for range changes {
 					commit(&raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data})
 				}
@@ -90,8 +91,8 @@ func TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime(t *testing.T) {
 		commit(new(raftpb.Entry))
 		n.dropGroup(r)
 		// Each takes milliseconds to decode, and then has no effect.
-		costly := proposal{Change: &rangedesc.Change{Pieces: make([]rangedesc.Piece, 20_000)}}
-		data := costly.encode()
+		costly := wire.Proposal{Change: &rangedesc.Change{Pieces: make([]rangedesc.Piece, 20_000)}}
+		data := costly.Encode()
 		for range 60 {
 			r.Last++
 			n.disk.saveEntry(r.id(), &raftpb.Entry{Index: new(r.Last), Term: &r.Term, Data: data})
@@ -115,8 +116,8 @@ func TestACopyDoesNotReplaceALongerLogThatIsStillWaking(t *testing.T) {
 	asBusyFollower(t, func(n *node, r *replica, commit func(*raftpb.Entry)) {
 		commit(new(raftpb.Entry))
 		n.dropGroup(r)
-		costly := proposal{Change: &rangedesc.Change{Pieces: make([]rangedesc.Piece, 20_000)}}
-		data := costly.encode()
+		costly := wire.Proposal{Change: &rangedesc.Change{Pieces: make([]rangedesc.Piece, 20_000)}}
+		data := costly.Encode()
 		var entries []*raftpb.Entry
 		for range 60 {
 			entries = append(entries, &raftpb.Entry{Data: data})
@@ -158,8 +159,8 @@ func TestOneStoreCertificateCannotFillAnotherNodeWithSplits(t *testing.T) {
 				})
 			}
 			n.deferrals.spent = 0
-			entry := proposal{Change: &change}
-			commit(&raftpb.Entry{Data: entry.encode()})
+			entry := wire.Proposal{Change: &change}
+			commit(&raftpb.Entry{Data: entry.Encode()})
 		}
 		if len(n.replicas) > allowed {
 			t.Errorf("%d splits that the coordinator never ordered have given a node %d replicas",
@@ -195,10 +196,10 @@ func TestASplitIsChargedThoughItReplacesAnEntryOfItsOwnTerm(t *testing.T) {
 		if r.Last != base.index+2 || !n.allowReplicas(leader, maxAllowance) {
 			t.Error("the scene is not set")
 		}
-		split := proposal{Change: &rangedesc.Change{
+		split := wire.Proposal{Change: &rangedesc.Change{
 			Kind: rangedesc.Split, Pieces: make([]rangedesc.Piece, 2000),
 		}}
-		offer(term, split.encode())
+		offer(term, split.Encode())
 		if r.Last != base.index+1 {
 			t.Error("a split beyond the allowance has entered the log")
 		}

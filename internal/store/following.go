@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file sends and takes the lists of followed ranges, which serving.go explains. A list seldom
@@ -53,7 +55,7 @@ func (n *node) announceFollowing() {
 	now := n.Machine.Now()
 	n.askRestless(now)
 	for node, p := range n.resting.pairings {
-		m := message{Kind: kindFollowing, Index: uint64(now), Floor: n.peers.echoes[node]}
+		m := wire.Message{Kind: wire.KindFollowing, Index: uint64(now), Floor: n.peers.echoes[node]}
 		if n.formatLevel() >= followingDigestLevel {
 			m.Term = p.heard.digest
 		}
@@ -62,7 +64,7 @@ func (n *node) announceFollowing() {
 		} else {
 			m.Body = p.followed(node)
 		}
-		n.mesh.SendWithPing(node, m.encode())
+		n.mesh.SendWithPing(node, m.Encode())
 	}
 }
 
@@ -74,13 +76,13 @@ func (p *pairing) followed(leader uint64) []byte {
 	s.list = s.list[:0]
 	s.isCurrent = true
 	for _, r := range p.replicas {
-		if len(s.list) > maxBodyBytes-maxListedBytes {
+		if len(s.list) > wire.MaxBodyBytes-maxListedBytes {
 			// Maps are visited in random order, so a range that does not fit is in a later list.
 			s.isCurrent = false
 			break
 		}
 		if r.role.leaderNode == leader && r.role.takesPart {
-			s.list = appendNumbers(s.list, &r.Region.Id, &r.role.term)
+			s.list = wire.AppendNumbers(s.list, &r.Region.Id, &r.role.term)
 		}
 	}
 	s.digest = digestOfList(s.list)
@@ -88,7 +90,7 @@ func (p *pairing) followed(leader uint64) []byte {
 }
 
 // noteFollowing takes a peer's list, and answers if the peer is mistaken about any range.
-func (n *node) noteFollowing(from uint64, m message) {
+func (n *node) noteFollowing(from uint64, m wire.Message) {
 	n.peers.echoes[from] = m.Index
 	n.peers.heardAt[from] = n.Machine.Now()
 	if n.peers.isDeaf(from, m.Floor) {
@@ -111,7 +113,7 @@ func (n *node) noteFollowing(from uint64, m message) {
 	switch {
 	case !isKnown:
 		// This node may share no range with the peer any more, and then sends it nothing else.
-		n.send(from, message{Kind: kindListUnknown})
+		n.send(from, wire.Message{Kind: wire.KindListUnknown})
 	case p.heard.isApplied && echoed != 0 && !n.notaries.isStalled():
 		p.heard.at = max(p.heard.at, echoed)
 	default:
@@ -126,7 +128,7 @@ func (n *node) noteListUnknown(peer uint64) {
 }
 
 // listIn returns the list that a message has, or for which it has a digest, and keeps a new one.
-func (p *pairing) listIn(m message) (list []byte, isKnown bool) {
+func (p *pairing) listIn(m wire.Message) (list []byte, isKnown bool) {
 	h := &p.heard
 	if m.ConfVer != 0 {
 		return h.list, m.ConfVer == h.digest
@@ -157,7 +159,7 @@ func (n *node) applyFollowing(from uint64, p *pairing, list []byte, date time.Du
 		r := n.replicas[id]
 		if isMute || r == nil || r.leaderNode() != n.id || r.Term != term || r.PeerOn(from) == nil {
 			if len(notLed) < maxNotLedBytes {
-				notLed = appendNumbers(notLed, &id, &term)
+				notLed = wire.AppendNumbers(notLed, &id, &term)
 			}
 		} else if date != 0 {
 			r.noteAck(from, date).listedIn = &p.heard
@@ -168,7 +170,7 @@ func (n *node) applyFollowing(from uint64, p *pairing, list []byte, date time.Du
 	}
 	p.heard.isApplied = date != 0 && len(notLed) == 0
 	if len(notLed) > 0 {
-		n.send(from, message{Kind: kindNotLeading, Body: notLed})
+		n.send(from, wire.Message{Kind: wire.KindNotLeading, Body: notLed})
 	}
 }
 
@@ -178,7 +180,7 @@ func rangesAndTerms(list []byte) iter.Seq2[uint64, uint64] {
 		for rest := list; len(rest) > 0; {
 			var id, term uint64
 			var err error
-			rest, err = readNumbers(rest, &id, &term)
+			rest, err = wire.ReadNumbers(rest, &id, &term)
 			if err != nil || !yield(id, term) {
 				return
 			}

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"log/slog"
+
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file keeps the cluster's format level, which says what a node may write and send. The
@@ -56,6 +58,6 @@ func (n *node) learnFormatLevel(ctx context.Context, level int) error {
 func (n *node) saveFormatLevel(level int) {
 	who := n.identity
 	who.Format = diskFormatAt(level)
-	n.disk.set(key(keyIdentity), encodeJSON(who))
+	n.disk.set(key(keyIdentity), wire.EncodeJSON(who))
 	n.disk.mustSync = true
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // The coordinator keeps copies within its budgets (P6) by reserving a rate for each. It cannot keep
@@ -74,7 +75,7 @@ func (n *node) isPausedForGood(r *replica, to *metapb.Peer, f *follower, match u
 func awaitGrant(ctx context.Context, s *link.Stream, job *outgoingCopy) error {
 	for waits := 0; job.isPaused.Load(); waits++ {
 		if waits%int(ticksPerSecond) == 0 {
-			if err := s.Send(appendNumbers(nil, new(uint64))); err != nil {
+			if err := s.Send(wire.AppendNumbers(nil, new(uint64))); err != nil {
 				return err
 			}
 		}

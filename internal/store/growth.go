@@ -4,6 +4,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Raft counts a new voter only once its promotion is applied. So two voters of three can commit a
@@ -29,7 +30,7 @@ type heldWrites struct {
 }
 
 type heldWrite struct {
-	proposal
+	wire.Proposal
 	finish func(outcome)
 }
 
@@ -94,7 +95,7 @@ func (n *node) releaseWrites(r *replica) {
 	writes := g.held.writes
 	g.held = heldWrites{}
 	for _, w := range writes {
-		n.propose(r, w.proposal, w.finish)
+		n.propose(r, w.Proposal, w.finish)
 	}
 	if len(writes) > 0 {
 		n.advance(r)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // newRangeWithALearner starts a range that is led by the first host, and learnt by the fourth.
@@ -36,7 +37,7 @@ func beginAnsweredPromotion(n *node, r *replica, learner uint64) {
 }
 
 func proposeNew(n *node, r *replica, finish func(outcome)) {
-	n.propose(r, proposal{Version: versionOf(r.Region), Write: anyWrite(testKey(0))}, finish)
+	n.propose(r, wire.Proposal{Version: versionOf(r.Region), Write: anyWrite(testKey(0))}, finish)
 }
 
 // A range of four must survive two bad disks, also if it has only just been one of three. The

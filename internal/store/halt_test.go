@@ -15,17 +15,18 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // commitAsLeader is a message that appends proposals to r's log in a new term, and commits them.
-func commitAsLeader(n *node, r *replica, proposals ...proposal) *raftpb.Message {
+func commitAsLeader(n *node, r *replica, proposals ...wire.Proposal) *raftpb.Message {
 	m := &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), Index: new(r.Last), LogTerm: new(n.entryAt(r, r.Last).term),
 		Commit: new(r.Last + uint64(len(proposals))),
 	}
 	for i, p := range proposals {
 		entry := &raftpb.Entry{Term: new(r.Term + 9), Index: new(r.Last + 1 + uint64(i))}
-		entry.Data = p.encode()
+		entry.Data = p.Encode()
 		m.Entries = append(m.Entries, entry)
 	}
 	return m
@@ -41,22 +42,22 @@ func TestLyingReplicaHarmsOnlyItsOwnRange(t *testing.T) {
 			return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Commit: new(own.Last + 99)}
 		},
 		"entries with a gap": func(n *node, own, _ *replica) *raftpb.Message {
-			m := commitAsLeader(n, own, proposal{}, proposal{})
+			m := commitAsLeader(n, own, wire.Proposal{}, wire.Proposal{})
 			*m.Entries[0].Index += 5
 			return m
 		},
 		"an unknown command": func(n *node, own, _ *replica) *raftpb.Message {
-			unknown := proposal{Version: versionOf(own.Region), Write: []byte{99}}
+			unknown := wire.Proposal{Version: versionOf(own.Region), Write: []byte{99}}
 			return commitAsLeader(n, own, unknown)
 		},
 		"a merge with no freeze": func(n *node, own, other *replica) *raftpb.Message {
 			epoch := own.Region.RegionEpoch
 			merge := &rangedesc.Merge{Source: other.Region, Target: own.id(), Attempt: own.Last + 1}
 			return commitAsLeader(n, own,
-				proposal{
+				wire.Proposal{
 					Change: &rangedesc.Change{Kind: rangedesc.Expect, Epoch: epoch, Merge: merge},
 				},
-				proposal{
+				wire.Proposal{
 					Change: &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: epoch, Merge: merge},
 				})
 		},
@@ -66,7 +67,7 @@ func TestLyingReplicaHarmsOnlyItsOwnRange(t *testing.T) {
 				ID:      other.id(),
 				PeerIDs: []uint64{901, 902, 903},
 			}
-			return commitAsLeader(n, own, proposal{Change: &rangedesc.Change{
+			return commitAsLeader(n, own, wire.Proposal{Change: &rangedesc.Change{
 				Kind: rangedesc.Split, Epoch: own.Region.RegionEpoch, Peer: own.PeerOn(1),
 				Pieces: []rangedesc.Piece{piece},
 			}})
@@ -85,7 +86,9 @@ func TestLyingReplicaHarmsOnlyItsOwnRange(t *testing.T) {
 					inner.From = new(own.PeerOn(1).Id)
 					inner.To = new(own.self.Id)
 					inner.Term = new(own.Term + 9)
-					m := message{Kind: kindRaft, Range: own.id(), From: *inner.From, To: *inner.To}
+					m := wire.Message{
+						Kind: wire.KindRaft, Range: own.id(), From: *inner.From, To: *inner.To,
+					}
 					m.ConfVer = own.Region.RegionEpoch.ConfVer
 					m.Body, _ = proto.Marshal(inner)
 					if decoded, err := decodeRaft(m); err == nil {
@@ -124,7 +127,7 @@ func TestRangeIsNotFrozenForAMergeThatDescribesItFalsely(t *testing.T) {
 	c.hosts[0].inspect(func(n *node) {
 		own := n.replicaAt(testKey(0))
 		expect := offer{Source: &forged, TargetEpoch: own.Region.RegionEpoch}.change()
-		n.propose(own, proposal{Change: &expect}, func(outcome) {
+		n.propose(own, wire.Proposal{Change: &expect}, func(outcome) {
 			if own.Expecting() {
 				lieIndex.Store(own.Applied)
 			}
@@ -156,8 +159,8 @@ func TestPeerCannotRaiseANodesFence(t *testing.T) {
 	c.hosts[1].inspect(func(n *node) {
 		r := n.replicaAt(testKey(0))
 		before := n.fence
-		m := message{Kind: kindOffer, Range: r.id(), From: r.PeerOn(1).Id, To: r.self.Id}
-		m.Body = encodeJSON(offer{Fence: leadership.Fence{Generation: 1 << 63}})
+		m := wire.Message{Kind: wire.KindOffer, Range: r.id(), From: r.PeerOn(1).Id, To: r.self.Id}
+		m.Body = wire.EncodeJSON(offer{Fence: leadership.Fence{Generation: 1 << 63}})
 		n.deliver(r.PeerOn(1), m, nil)
 		if n.fence.Generation > max(before.Generation, 1) {
 			t.Errorf("its fence is now %v", n.fence)

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/ledgerline/meridian/internal/store/rangedesc"
+import (
+	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
+)
 
 // Release 0.1.0 could split a range at a key that is too long for a route or a copy, so that
 // neither half was ever looked up or repaired. Each half shortens that bound through its own log,
@@ -22,7 +25,7 @@ func (n *node) shortenBounds() {
 			n.destroy(r, "it can hold no key, and its neighbours take its place")
 		case r.serves():
 			change := rangedesc.Change{Kind: rangedesc.Shorten, Epoch: r.Region.RegionEpoch}
-			n.propose(r, proposal{Change: &change}, nil)
+			n.propose(r, wire.Proposal{Change: &change}, nil)
 		}
 	}
 }

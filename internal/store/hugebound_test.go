@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Release 0.1.0 could split a range at any key that fitted in a request. These two keys of 300 KiB
@@ -33,7 +34,7 @@ func TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired(t *testing.T) {
 	}
 	c.hosts[0].inspect(func(n *node) {
 		r := n.replicaAt(keys[0])
-		n.propose(r, proposal{Change: &rangedesc.Change{
+		n.propose(r, wire.Proposal{Change: &rangedesc.Change{
 			Kind: rangedesc.Split, Epoch: r.Region.RegionEpoch, Peer: r.self, Pieces: pieces,
 		}}, nil)
 	})

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -226,7 +227,7 @@ func labelOf(node *metapb.Store, name string) string {
 }
 
 func saveIdentity(d *disk, who identity) error {
-	d.set(key(keyIdentity), encodeJSON(who))
+	d.set(key(keyIdentity), wire.EncodeJSON(who))
 	d.mustSync = true
 	if err := d.commit(); err != nil {
 		return fatal{err}

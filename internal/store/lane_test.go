@@ -20,6 +20,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -34,11 +35,11 @@ func impatient(role trust.Role, name string) context.Context {
 }
 
 // raftMessage addresses inner to r, from the replica on another node.
-func raftMessage(r *replica, from, term uint64, inner *raftpb.Message) message {
+func raftMessage(r *replica, from, term uint64, inner *raftpb.Message) wire.Message {
 	inner.From = new(r.PeerOn(from).Id)
 	inner.To = new(r.self.Id)
 	inner.Term = &term
-	m := message{Kind: kindRaft, Range: r.id(), From: *inner.From, To: *inner.To}
+	m := wire.Message{Kind: wire.KindRaft, Range: r.id(), From: *inner.From, To: *inner.To}
 	m.ConfVer = r.Region.RegionEpoch.ConfVer
 	m.Body, _ = proto.Marshal(inner)
 	return m
@@ -54,7 +55,7 @@ func strayAppend(entries, entryBytes int) []byte {
 		inner.Entries = append(inner.Entries, entry)
 	}
 	body, _ := proto.Marshal(inner)
-	return message{Kind: kindRaft, Range: 1 << 40, From: 1, To: 2, Body: body}.encode()
+	return wire.Message{Kind: wire.KindRaft, Range: 1 << 40, From: 1, To: 2, Body: body}.Encode()
 }
 
 func TestPeersCannotFillAStalledNode(t *testing.T) {
@@ -62,7 +63,9 @@ func TestPeersCannotFillAStalledNode(t *testing.T) {
 		return
 	}
 	c := newCluster(t, 3, 1)
-	frame := message{Kind: kindNotLeading, Body: bytes.Repeat([]byte{0xff}, 1<<20)}.encode()
+	frame := wire.Message{
+		Kind: wire.KindNotLeading, Body: bytes.Repeat([]byte{0xff}, 1<<20),
+	}.Encode()
 	var victim *node
 	c.hosts[1].inspect(func(n *node) {
 		victim = n
@@ -253,10 +256,10 @@ func TestLargestWritesGetThrough(t *testing.T) {
 func TestMessagesThatNoNodeSendsAreNotDecoded(t *testing.T) {
 	var longest []byte
 	for id := uint64(1 << 63); id < 1<<63+50_000; id++ {
-		longest = appendNumbers(longest, &id, &id)
+		longest = wire.AppendNumbers(longest, &id, &id)
 	}
 	list := func(body []byte) error {
-		_, err := decodeMessage(message{Kind: kindFollowing, Body: body}.encode())
+		_, err := wire.DecodeMessage(wire.Message{Kind: wire.KindFollowing, Body: body}.Encode())
 		return err
 	}
 	raft := func(m *raftpb.Message) error {
@@ -276,7 +279,7 @@ func TestMessagesThatNoNodeSendsAreNotDecoded(t *testing.T) {
 			region.Peers = append(region.Peers, peer)
 		}
 		merge := &rangedesc.Merge{Source: region}
-		_, err := decodeManifest(encodeJSON(manifest{
+		_, err := decodeManifest(wire.EncodeJSON(manifest{
 			Descriptor: rangedesc.Descriptor{Region: region, Merge: merge},
 			Index:      99, Term: 99, SenderTerm: 99, RecipientID: 1,
 		}), 1)
@@ -285,7 +288,7 @@ func TestMessagesThatNoNodeSendsAreNotDecoded(t *testing.T) {
 	for name, err := range map[string]error{
 		"a list of 50,000 ranges":      list(longest),
 		"an append of empty entries":   entries(maxAppendBytes / 4),
-		"the manifest of a wide merge": manifestOf(maxListed, strings.Repeat("k", 10<<10)),
+		"the manifest of a wide merge": manifestOf(wire.MaxListed, strings.Repeat("k", 10<<10)),
 	} {
 		if err != nil {
 			t.Errorf("%s is refused: %v", name, err)
@@ -311,7 +314,7 @@ func TestAnswersToAPeerAreShort(t *testing.T) {
 	}
 	c := newCluster(t, 3, 1)
 	c.hosts[1].inspect(func(n *node) {
-		answerBytes := func(m message) (size int) {
+		answerBytes := func(m wire.Message) (size int) {
 			before := len(n.outbox)
 			n.deliver(&metapb.Peer{StoreId: 1}, m, nil)
 			for _, e := range n.outbox[before:] {
@@ -319,16 +322,18 @@ func TestAnswersToAPeerAreShort(t *testing.T) {
 			}
 			return size
 		}
-		size := answerBytes(message{Kind: kindFollowing, Body: make([]byte, maxBodyBytes)})
+		size := answerBytes(wire.Message{
+			Kind: wire.KindFollowing, Body: make([]byte, wire.MaxBodyBytes),
+		})
 		if size == 0 || size > maxNotLedBytes {
 			t.Errorf("a false list was answered with %d bytes", size)
 		}
-		route := encodeJSON(n.replicaAt(testKey(0)).Region)
-		if answerBytes(message{Kind: kindHoldsRequest, Body: route}) == 0 {
+		route := wire.EncodeJSON(n.replicaAt(testKey(0)).Region)
+		if answerBytes(wire.Message{Kind: wire.KindHoldsRequest, Body: route}) == 0 {
 			t.Error("a true route was not confirmed")
 		}
 		padded := append(route, bytes.Repeat([]byte(" "), maxRouteBytes)...)
-		if size := answerBytes(message{Kind: kindHoldsRequest, Body: padded}); size > 0 {
+		if size := answerBytes(wire.Message{Kind: wire.KindHoldsRequest, Body: padded}); size > 0 {
 			t.Errorf("a padded route was answered with %d bytes", size)
 		}
 	})
@@ -374,7 +379,7 @@ func TestRejectionsDoNotFillTheOutbox(t *testing.T) {
 		}
 		matched := r.Last
 		reply(&raftpb.Message{Index: &matched})
-		n.propose(r, proposal{Write: make([]byte, 1<<20)}, nil) // Its version is stale.
+		n.propose(r, wire.Proposal{Write: make([]byte, 1<<20)}, nil) // Its version is stale.
 		reply(&raftpb.Message{Index: new(matched + 1), Reject: new(true), RejectHint: &matched})
 		for range 100 {
 			reply(&raftpb.Message{Index: &matched, Reject: new(true), RejectHint: &matched})
@@ -408,7 +413,7 @@ func TestFalseLeaderCannotGrowALogWithoutBound(t *testing.T) {
 		defer func() { filled.logBytes -= maxBacklogBytes }()
 		send := func(term, after uint64, size int) {
 			entry := &raftpb.Entry{Term: &term, Index: new(after + 1)}
-			entry.Data = proposal{Write: make([]byte, size)}.encode()
+			entry.Data = wire.Proposal{Write: make([]byte, size)}.Encode()
 			n.disk.fail(n.commit())
 			inner := &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), Index: &after, LogTerm: new(n.entryAt(r, after).term),
@@ -484,7 +489,7 @@ func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
 				for index := large; index <= end; index++ {
 					entries = append(entries, &raftpb.Entry{Term: &term, Index: &index})
 				}
-				entries[0].Data = proposal{Write: make([]byte, largeBytes)}.encode()
+				entries[0].Data = wire.Proposal{Write: make([]byte, largeBytes)}.Encode()
 				n.disk.fail(n.commit())
 				logTerm := n.entryAt(r, large-1).term
 				for part := range slices.Chunk(entries, perMessage) {
@@ -519,22 +524,22 @@ func TestChangeInTheLogIsBounded(t *testing.T) {
 	piece := rangedesc.Piece{
 		Start:   make([]byte, 1024*9/8+9),
 		ID:      1 << 63,
-		PeerIDs: slices.Repeat([]uint64{1 << 63}, maxListed),
+		PeerIDs: slices.Repeat([]uint64{1 << 63}, wire.MaxListed),
 	}
-	largest := proposal{Change: &rangedesc.Change{
+	largest := wire.Proposal{Change: &rangedesc.Change{
 		Kind:   rangedesc.Split,
 		Epoch:  &metapb.RegionEpoch{ConfVer: 1, Version: 1},
 		Peer:   &metapb.Peer{Id: 1, StoreId: 1},
 		Pieces: slices.Repeat([]rangedesc.Piece{piece}, 4096),
 	}}
-	if _, err := decodeProposal(largest.encode()); err != nil {
+	if _, err := wire.DecodeProposal(largest.Encode()); err != nil {
 		t.Errorf("the largest split is refused: %v", err)
 	}
 	for name, body := range map[string]string{
 		"a million pieces": `{"Pieces":[` + strings.Repeat("{},", 1<<20) + `{}]}`,
 		"20 MiB":           `{"Kind":"` + strings.Repeat("k", 20<<20) + `"}`,
 	} {
-		p, err := decodeProposal(append([]byte{byte(proposesChange), 1, 1}, body...))
+		p, err := wire.DecodeProposal(append([]byte{byte(wire.ProposesChange), 1, 1}, body...))
 		if err == nil || len(p.Change.Pieces) > 0 {
 			t.Errorf("a change of %s is decoded", name)
 		}

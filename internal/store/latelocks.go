@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file carries a question from the node that has an old lock to the node that leads the range
@@ -79,7 +80,7 @@ func (n *node) askDirectly(ctx context.Context, to uint64, q txnQuestion) ([]byt
 		return n.lookUpTxn(ctx, q), nil
 	}
 	position := keycodec.Encode([]byte(q.Primary))
-	question := append(appendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
+	question := append(wire.AppendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
 	if q.isPassedOn {
 		question = append([]byte{askYourLeader}, question...)
 	}
@@ -126,7 +127,7 @@ func (n *node) answerAboutTxn(
 		q.kind = question[0]
 		question = question[1:]
 	}
-	primary, err := readNumbers(question, q.numbers()...)
+	primary, err := wire.ReadNumbers(question, q.numbers()...)
 	if err != nil {
 		return nil, err
 	}

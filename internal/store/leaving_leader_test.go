@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // applyRemovalAlone has the leader apply a removal, and stop before anyone hears of the commit.
@@ -64,7 +65,7 @@ func (h *host) proposeLargeWrites(count int) {
 	h.inspect(func(n *node) {
 		r := n.replicaAt(testKey(0))
 		for range count {
-			n.propose(r, proposal{Version: versionOf(r.Region), Write: write}, nil)
+			n.propose(r, wire.Proposal{Version: versionOf(r.Region), Write: write}, nil)
 		}
 	})
 }
@@ -131,8 +132,8 @@ func TestAFalseNoticeDoesNotRemoveALeavingLeader(t *testing.T) {
 			leaving.winElection(1)
 			leaving.inspect(func(n *node) {
 				r := n.replicaAt(key)
-				n.deliver(r.PeerOn(from), message{
-					Kind: kindRemoved, Range: r.id(), From: r.PeerOn(from).Id, To: r.self.Id,
+				n.deliver(r.PeerOn(from), wire.Message{
+					Kind: wire.KindRemoved, Range: r.id(), From: r.PeerOn(from).Id, To: r.self.Id,
 					Index: removal, Term: n.entryAt(r, removal).term,
 				}, nil)
 			})

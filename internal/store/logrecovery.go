@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file is a guard of format level 1, and runs only for a disk that has never had notaries.
@@ -120,8 +121,8 @@ func (n *node) newRecovery(r *replica) *logRecovery {
 // awaitsLaterVoters says whether the sender's list of replicas is later than r's, and has voters
 // from before the unverified start that have yet to answer r. If so, it asks them. The list of a
 // quorum check may be one that never comes true.
-func (n *node) awaitsLaterVoters(r *replica, m message) bool {
-	isLater := m.Kind != kindQuorumCheck && m.ConfVer > r.Region.RegionEpoch.ConfVer
+func (n *node) awaitsLaterVoters(r *replica, m wire.Message) bool {
+	isLater := m.Kind != wire.KindQuorumCheck && m.ConfVer > r.Region.RegionEpoch.ConfVer
 	if !isLater || r.self.Id > n.diskState.idFloor {
 		return false
 	}
@@ -196,14 +197,14 @@ func (n *node) askForLogEnd(r *replica, node uint64) {
 	if to != nil && !rangedesc.Votes(to) {
 		to = nil // A learner that is not named answers with what it knows to be committed.
 	}
-	question := r.message(kindRecoveryRequest, to.GetId())
+	question := r.message(wire.KindRecoveryRequest, to.GetId())
 	question.Index = r.recovery.Floor
 	n.send(node, question)
 }
 
 // answerRecovery answers even for a replica that must abstain. After a power cut of the whole
 // cluster all of them must, and they would otherwise wait for each other for ever.
-func (n *node) answerRecovery(from *metapb.Peer, m message) {
+func (n *node) answerRecovery(from *metapb.Peer, m wire.Message) {
 	var state voterState
 	if r := n.replicas[m.Range]; r != nil {
 		n.advance(r)
@@ -221,20 +222,20 @@ func (n *node) answerRecovery(from *metapb.Peer, m message) {
 		n.disk.getNumbers(key(keyCommitted, m.Range), &state.LastIndex, &state.LastTerm)
 		state.Term = state.LastTerm
 	}
-	answer := message{
-		Kind:  kindRecoveryReply,
+	answer := wire.Message{
+		Kind:  wire.KindRecoveryReply,
 		Range: m.Range,
 		From:  m.To,
 		To:    m.From,
 		Index: m.Index,
 	}
-	answer.Body = appendNumbers(nil, state.numbers()...)
+	answer.Body = wire.AppendNumbers(nil, state.numbers()...)
 	n.send(from.StoreId, answer)
 }
 
-func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
+func (n *node) noteRecoveryReply(r *replica, from uint64, m wire.Message) {
 	var state voterState
-	_, err := readNumbers(m.Body, state.numbers()...)
+	_, err := wire.ReadNumbers(m.Body, state.numbers()...)
 	if err != nil || r.recovery == nil || m.Index != r.recovery.Floor ||
 		state.Term >= maxLogPosition {
 		return
@@ -247,7 +248,7 @@ func (n *node) noteRecoveryReply(r *replica, from uint64, m message) {
 		}
 	case !hasAnswered:
 		wasAsked := r.recovery.laterVoters.PeerOn(from) != nil
-		if wasAsked && len(r.recovery.Answers) < maxListed && !n.mustAbstain(r) {
+		if wasAsked && len(r.recovery.Answers) < wire.MaxListed && !n.mustAbstain(r) {
 			n.forgoVoteIn(r, state.Term)
 			r.recovery.Answers[from] = state
 			n.saveRecovery(r) // Once r has the later list, nothing would make it ask again.
@@ -289,7 +290,7 @@ func (n *node) endRecovery(r *replica) {
 }
 
 func (n *node) saveRecovery(r *replica) {
-	n.disk.set(key(keyRecovery, r.id()), encodeJSON(r.recovery))
+	n.disk.set(key(keyRecovery, r.id()), wire.EncodeJSON(r.recovery))
 	n.disk.mustSync = true
 }
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A voter is being removed, and is the only follower that gets the leader's last entry. The leader
@@ -113,7 +114,9 @@ func TestALowerAnswerOutlastsAKill(t *testing.T) {
 		n.saveRecovery(r)
 	})
 	rebooted.killAfter(func(n *node) {
-		reply := message{Index: n.diskState.idFloor, Body: appendNumbers(nil, lower.numbers()...)}
+		reply := wire.Message{
+			Index: n.diskState.idFloor, Body: wire.AppendNumbers(nil, lower.numbers()...),
+		}
 		n.noteRecoveryReply(n.replicaAt(key), 1, reply)
 	})
 	var kept voterState
@@ -136,9 +139,9 @@ func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
 		r := n.replicaAt(nil)
 		committed := n.lastApplied(r)
 		n.destroyRemoved(r, committed, "a test")
-		n.answerRecovery(r.PeerOn(1), message{Kind: kindRecoveryRequest, Range: r.id()})
+		n.answerRecovery(r.PeerOn(1), wire.Message{Kind: wire.KindRecoveryRequest, Range: r.id()})
 		var state voterState
-		_, err := readNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
+		_, err := wire.ReadNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
 		if err != nil || (entryID{state.LastIndex, state.LastTerm}) != committed {
 			t.Errorf("it answered %+v (%v), and knows that %+v is committed", state, err, committed)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file is what a node's notaries need from the coordinator: the seats themselves, and the
@@ -153,7 +154,8 @@ func (s *notaries) hearLog(answer notary.Answer) {
 func (s *notaries) askToForward(probe notary.Probe) {
 	if own := s.rounds.Assignment().Seats; s.log.isForwarded && notary.MayForward(own) {
 		for _, node := range own.Nodes() {
-			s.send(node, message{Kind: kindForwardProbe, Body: probe.Append(nil)}.encode())
+			s.send(node,
+				wire.Message{Kind: wire.KindForwardProbe, Body: probe.Append(nil)}.Encode())
 		}
 	}
 }
@@ -186,7 +188,8 @@ func (s *session) forwardProbes(ctx context.Context) error {
 		own.mu.Unlock()
 		for node, probe := range probes {
 			s.callLog(ctx, node, probe, func(a notary.Answer) {
-				own.send(node, message{Kind: kindForwardedAnswer, Body: a.Append(nil)}.encode())
+				own.send(node,
+					wire.Message{Kind: wire.KindForwardedAnswer, Body: a.Append(nil)}.Encode())
 			})
 		}
 	}

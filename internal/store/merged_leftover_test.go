@@ -9,6 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A node that was away may come back with a replica of a range that has since been merged away.
@@ -215,7 +216,7 @@ func TestFalseRoutesAndADeadPartnerDeleteNothing(t *testing.T) {
 	}
 	withLaggard(t, laggardKey, func(l *laggard) {
 		l.n.peers.silent[2] = true
-		answer := message{Kind: kindMissing, Range: l.r.id(), To: l.r.self.Id}
+		answer := wire.Message{Kind: wire.KindMissing, Range: l.r.id(), To: l.r.self.Id}
 		l.n.deliver(l.r.PeerOn(1), answer, nil)
 		l.n.destroyIfMerged(l.r, nil)
 		if !l.n.hasReplica(l.r) {
@@ -262,21 +263,21 @@ func TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne(t *testing.T) {
 			id := c.routeTo(key).Region.Id
 			asker := c.hostOf(3)
 			asker.deafTo.Store(deafToAll)
-			var question message
+			var question wire.Message
 			var partner *metapb.Peer
 			asker.inspect(func(n *node) {
 				// Only this test tells it anything.
 				n.lookUps = maxLookUps
 				n.replicas[id].ledAt = n.now + 3600*ticksPerSecond
 				partner = n.replicas[id].PeerOn(1)
-				question = n.replicas[id].message(kindWake, partner.Id)
+				question = n.replicas[id].message(wire.KindWake, partner.Id)
 			})
 			test.history(c)
 			c.await("node 1 has given the range up", func() bool {
 				return c.hostOf(1).count(func(r *replica) bool { return r.id() == id }) == 0
 			})
 
-			var answer message
+			var answer wire.Message
 			c.hostOf(1).inspect(func(n *node) {
 				n.peersMayLie = true
 				defer func() { n.peersMayLie = false }()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A follower's reply is on its way while the leader is put back with its memory. The leader's
@@ -27,7 +28,7 @@ func TestALateReplyPassesNoReadAtALeaderThatWasPutBack(t *testing.T) {
 		r := n.replicaAt(key)
 		follower := r.PeerOn(3)
 		atSnapshot := n.lastID
-		late := message{From: follower.Id, Term: r.Term, Index: n.newQuorumCheck(r).id}
+		late := wire.Message{From: follower.Id, Term: r.Term, Index: n.newQuorumCheck(r).id}
 		n.lastID = atSnapshot
 		n.beginRead(r, read{version: versionOf(r.Region), done: done})
 		n.noteQuorumReply(r, follower, late)

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/seats"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file carries the probes and answers of package notary, and holds a node's messages back
@@ -188,7 +189,7 @@ func (s *notaries) stage(d *disk, wantsSync bool) (isMarked bool) {
 		chain, standing, hasMark := s.rounds.Stage()
 		d.set(key(keyChain), chain.Append(nil))
 		if standing != nil {
-			d.set(key(keyStanding), encodeJSON(standing))
+			d.set(key(keyStanding), wire.EncodeJSON(standing))
 		}
 		d.mustSync = true
 		isMarked = hasMark
@@ -304,7 +305,7 @@ func (s *notaries) sendRound() {
 func (s *notaries) probe(isUrgent bool) {
 	probe := s.rounds.Probe(isUrgent)
 	s.letters.probe = probe.Append(nil)
-	data := message{Kind: kindNotarize, Body: s.letters.probe}.encode()
+	data := wire.Message{Kind: wire.KindNotarize, Body: s.letters.probe}.Encode()
 	for _, node := range s.rounds.Notaries().Nodes() {
 		s.send(node, data)
 	}
@@ -320,7 +321,7 @@ func (s *notaries) sendAfterPromises(outbox []envelope) {
 	until := s.afterPromises()
 	for _, e := range outbox {
 		if e.message.Range == 0 {
-			s.send(e.to, e.message.encode())
+			s.send(e.to, e.message.Encode())
 		} else {
 			s.hold(&s.promising, until, e)
 		}
@@ -328,13 +329,13 @@ func (s *notaries) sendAfterPromises(outbox []envelope) {
 }
 
 // sendAfterRound is for the loop, and takes an answer that speaks of the present.
-func (s *notaries) sendAfterRound(to uint64, m message) {
+func (s *notaries) sendAfterRound(to uint64, m wire.Message) {
 	s.hold(&s.present, s.ask(), envelope{to, m})
 }
 
 func (s *notaries) hold(queue *[]heldMessage, until notary.Ticket, e envelope) {
 	e.message.IsCountersigned = s.isActive()
-	data := e.message.encode()
+	data := e.message.Encode()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.rounds.Passed(until) {
@@ -364,7 +365,7 @@ func (s *notaries) takeProbe(from uint64, body []byte) error {
 
 // answer needs s.mu to be held.
 func (s *notaries) answer(to uint64, a notary.Answer) {
-	s.send(to, message{Kind: kindNotarized, Body: s.encodeAnswer(a)}.encode())
+	s.send(to, wire.Message{Kind: wire.KindNotarized, Body: s.encodeAnswer(a)}.Encode())
 }
 
 // encodeAnswer needs s.mu to be held.

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // saveMachine takes a snapshot of the node's disk and of its machine's memory, and returns the
@@ -88,7 +89,7 @@ func (c *cluster) mute(nodes ...uint64) {
 }
 
 // isRaft is for mutants. It picks out one kind of Raft's messages, and calls it countersigned.
-func isRaft(m *message, kind raftpb.MessageType) bool {
+func isRaft(m *wire.Message, kind raftpb.MessageType) bool {
 	inner, _ := decodeRaft(*m)
 	m.IsCountersigned = true
 	return inner.GetType() == kind
@@ -106,7 +107,7 @@ func TestNothingCountsThatTheNotariesHaveNotAnswered(t *testing.T) {
 	at := func(h *host, act func(*node, *replica)) {
 		h.inspect(func(n *node) { act(n, n.replicaAt(key)) })
 	}
-	commits := func(p func(*cluster, *replica) proposal) func(*cluster) func() bool {
+	commits := func(p func(*cluster, *replica) wire.Proposal) func(*cluster) func() bool {
 		return func(c *cluster) func() bool {
 			var isCommitted atomic.Bool
 			at(c.hosts[0], func(n *node, r *replica) {
@@ -115,11 +116,11 @@ func TestNothingCountsThatTheNotariesHaveNotAnswered(t *testing.T) {
 			return isCommitted.Load
 		}
 	}
-	write := commits(func(_ *cluster, r *replica) proposal {
-		return proposal{Version: versionOf(r.Region), Write: anyWrite(key)}
+	write := commits(func(_ *cluster, r *replica) wire.Proposal {
+		return wire.Proposal{Version: versionOf(r.Region), Write: anyWrite(key)}
 	})
-	change := commits(func(_ *cluster, r *replica) proposal {
-		return proposal{Change: &rangedesc.Change{
+	change := commits(func(_ *cluster, r *replica) wire.Proposal {
+		return wire.Proposal{Change: &rangedesc.Change{
 			Kind: rangedesc.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(3),
 		}}
 	})
@@ -351,10 +352,11 @@ func TestALeaderWithNotariesStoresTheStampOfAFollowerWithout(t *testing.T) {
 	synced := make(chan bool, 1)
 	leader.inspect(func(n *node) {
 		r := n.replicaAt(key)
-		n.propose(r, proposal{Version: versionOf(r.Region), Write: anyWrite(key)}, func(outcome) {
-			before := n.disk.writes
-			n.afterCommit(func() { synced <- n.disk.writes > before })
-		})
+		n.propose(r, wire.Proposal{Version: versionOf(r.Region), Write: anyWrite(key)},
+			func(outcome) {
+				before := n.disk.writes
+				n.afterCommit(func() { synced <- n.disk.writes > before })
+			})
 	})
 	if !<-synced {
 		t.Fatal("the write was acknowledged before the follower's stamp was synced")

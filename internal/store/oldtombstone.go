@@ -5,7 +5,10 @@ package store
 // a leftover without that. So an upgrade is finalized only once they have, and no later leftover
 // depends on such a tombstone. The next release can delete this file.
 
-import "github.com/ledgerline/meridian/internal/api/pdext"
+import (
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/store/wire"
+)
 
 // noLeftoversLevel is the format level from which no replica is left over from release 0.1.0.
 const noLeftoversLevel = 2
@@ -14,7 +17,7 @@ const noLeftoversLevel = 2
 func (d *disk) hasOldTombstones() (has bool) {
 	d.each(keyTombstone, func(_ uint64, value []byte) error {
 		var id, confVer uint64
-		rest, err := readNumbers(value, &id, &confVer)
+		rest, err := wire.ReadNumbers(value, &id, &confVer)
 		has = has || (err == nil && len(rest) == 0)
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // hangDisks holds up the nodes' loops. They still answer the probes that need no sync.
@@ -80,7 +81,7 @@ func TestAWriteEndsWhenItsNodesNotariesAreSilent(t *testing.T) {
 	var hasEnded atomic.Bool
 	c.hosts[0].inspect(func(n *node) {
 		r := n.replicaAt(key)
-		write := proposal{Version: versionOf(r.Region), Write: anyWrite(key)}
+		write := wire.Proposal{Version: versionOf(r.Region), Write: anyWrite(key)}
 		n.propose(r, write, func(o outcome) { hasEnded.Store(o.err != nil) })
 	})
 	if !within(15*time.Second, hasEnded.Load) {

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file carries the question how a transaction has ended, from the node that has one of its
@@ -37,7 +38,7 @@ func (s *ranges) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outco
 			return err
 		}
 		var decided uint64
-		_, err = readNumbers(answer, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+		_, err = wire.ReadNumbers(answer, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
 		outcome.IsDecided = decided != 0
 		return err
 	})
@@ -60,5 +61,5 @@ func encodeOutcome(outcome mvcc.Outcome) []byte {
 	if outcome.IsDecided {
 		decided = 1
 	}
-	return appendNumbers(nil, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
+	return wire.AppendNumbers(nil, &decided, &outcome.CommitTS, &outcome.MinCommitTS)
 }

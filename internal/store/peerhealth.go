@@ -6,6 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Raft notices a dead node in each group separately, by its heartbeats. With thousands of ranges
@@ -37,8 +38,8 @@ type peerHealth struct {
 	// checkedAt is the time of the last check, and so of the loop's last tick.
 	checkedAt time.Duration
 
-	// The rest comes from kindFollowing messages, which serving.go explains. heardAt is when each
-	// peer's last one came, and echoes is that peer's own clock reading in it.
+	// The rest comes from wire.KindFollowing messages, which serving.go explains. heardAt is when
+	// each peer's last one came, and echoes is that peer's own clock reading in it.
 	heardAt map[uint64]time.Duration
 	echoes  map[uint64]uint64
 	// echoedAt is the latest of this node's clock readings that each peer has echoed.
@@ -145,7 +146,7 @@ func (n *node) checkNodes() {
 	changed := n.peers.findChanged(n.mesh, n.Machine.Now())
 	for node := range changed {
 		if hasReturned := n.peers.toggle(node); hasReturned {
-			n.send(node, message{Kind: kindPresumedDead})
+			n.send(node, wire.Message{Kind: wire.KindPresumedDead})
 		}
 	}
 	for node := range changed {

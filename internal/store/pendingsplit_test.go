@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A write is acknowledged by nodes 1 and 2 while node 3 is down, and its range then splits. Node 2
@@ -183,7 +184,7 @@ func (l *laggard) store(change rangedesc.Change) {
 	change.Epoch = l.ahead.Region.RegionEpoch
 	l.r.Last++
 	l.n.disk.saveEntry(l.r.id(), &raftpb.Entry{
-		Index: new(l.r.Last), Term: new(l.r.Term), Data: proposal{Change: &change}.encode(),
+		Index: new(l.r.Last), Term: new(l.r.Term), Data: wire.Proposal{Change: &change}.Encode(),
 	})
 	l.n.disk.saveProgress(l.r)
 	after, err := l.ahead.After(change, l.r.Last)
@@ -223,9 +224,9 @@ var laggardEnds = map[string]func(*laggard, *rangedesc.History){
 		l.n.install(m, l.n.disk.stage(l.r.Descriptor, false))
 	},
 	"a removal": func(l *laggard, history *rangedesc.History) {
-		m := message{Kind: kindRemoved, Range: l.r.id(), To: l.r.self.Id}
+		m := wire.Message{Kind: wire.KindRemoved, Range: l.r.id(), To: l.r.self.Id}
 		if history != nil {
-			m.Body = encodeJSON(history)
+			m.Body = wire.EncodeJSON(history)
 		}
 		l.n.deliver(l.r.PeerOn(1), m, nil)
 		l.n.deliver(l.r.PeerOn(2), m, nil)
@@ -377,7 +378,7 @@ func TestHistoryDoesNotDenyASplitThatItHasForgotten(t *testing.T) {
 		history = history.With(rangedesc.AppliedSplit{Version: version, Index: version, Term: 1})
 	}
 	var decoded rangedesc.History
-	if err := decodePeerJSON(encodeJSON(history), &decoded); err != nil {
+	if err := wire.DecodePeerJSON(wire.EncodeJSON(history), &decoded); err != nil {
 		t.Fatal(err)
 	}
 	for version := range uint64(1000) {

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // The first byte of a question that one node puts to another with link.Mesh.Ask. The numbers are
@@ -18,7 +20,7 @@ const (
 
 // answerQuestion runs outside the loop. After an error, the node hangs up.
 func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte) ([]byte, error) {
-	if len(question) == 0 || len(question) > maxBodyBytes {
+	if len(question) == 0 || len(question) > wire.MaxBodyBytes {
 		return nil, errors.New("a question is not as any node sends it")
 	}
 	switch question[0] {

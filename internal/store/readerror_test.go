@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A node that stops is started again, and then applies the entry. A halted replica is never tried
@@ -86,7 +87,7 @@ func applyWhileReadsFail(t *testing.T, underTLS bool) (*node, *replica) {
 	apply := func(write mvcc.Write) {
 		command, err := mvcc.Command(write)
 		labtest.Must(t, err)
-		data := proposal{Write: command}.encode()
+		data := wire.Proposal{Write: command}.Encode()
 		n.apply(r, &raftpb.Entry{Index: new(r.Applied + 1), Data: data})
 	}
 

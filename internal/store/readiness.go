@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A rolling restart waits for /readyz before it stops the next node, so an open port is not enough.
@@ -45,7 +46,7 @@ func (news *leaderNews) showsLag(now tick, applied uint64) bool {
 
 // noteLeaderNews looks at a Raft message that r is about to be given. Raft caps the commit index in
 // a heartbeat at what the follower is known to have, so the leader puts the real one in m.Index.
-func (n *node) noteLeaderNews(r *replica, m message, inner *raftpb.Message) {
+func (n *node) noteLeaderNews(r *replica, m wire.Message, inner *raftpb.Message) {
 	sentByLeader := inner.GetType() == raftpb.MsgApp || inner.GetType() == raftpb.MsgHeartbeat
 	if sentByLeader && inner.GetTerm() >= r.Term {
 		r.fromLeader.note(n.now, inner.GetTerm(), max(inner.GetCommit(), m.Index), r.Applied)

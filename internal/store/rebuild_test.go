@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // survivor is node 1, after nodes 2 and 3 have been lost.
@@ -91,12 +92,12 @@ func (s *survivor) rebuildEach(ballot pdext.Ballot, replicas []pdext.Survivor) e
 }
 
 // appendUnapplied adds entries to a replica's log, as a leader does just before it is lost.
-func appendUnapplied(n *node, r *replica, proposals ...proposal) {
+func appendUnapplied(n *node, r *replica, proposals ...wire.Proposal) {
 	n.dropGroup(r)
 	n.depose(r)
 	for _, p := range proposals {
 		r.Last++
-		entry := &raftpb.Entry{Index: new(r.Last), Term: new(r.Term), Data: p.encode()}
+		entry := &raftpb.Entry{Index: new(r.Last), Term: new(r.Term), Data: p.Encode()}
 		n.disk.saveEntry(r.id(), entry)
 	}
 	n.disk.saveProgress(r)
@@ -118,8 +119,10 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 	}
 	left := testKey(0)
 	right := testKey(1)
-	put := func(r *replica, key []byte, versionsLater uint64) proposal {
-		return proposal{Version: versionOf(r.Region) + versionsLater, Write: commitCommand(key, 1)}
+	put := func(r *replica, key []byte, versionsLater uint64) wire.Proposal {
+		return wire.Proposal{
+			Version: versionOf(r.Region) + versionsLater, Write: commitCommand(key, 1),
+		}
 	}
 	cases := map[string]struct {
 		ranges  int
@@ -141,13 +144,13 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 				Epoch: r.Region.RegionEpoch,
 				Peer:  r.self,
 			}
-			appendUnapplied(n, r, proposal{Change: removal}, put(r, left, 0))
+			appendUnapplied(n, r, wire.Proposal{Change: removal}, put(r, left, 0))
 		}, left},
 		"behind a split that refused a write": {1, func(n *node, r *replica) {
 			cut := rangedesc.Piece{Start: right, ID: 900, PeerIDs: []uint64{901, 902, 903}}
 			split := &rangedesc.Change{Kind: rangedesc.Split, Epoch: r.Region.RegionEpoch}
 			split.Pieces = []rangedesc.Piece{cut}
-			appendUnapplied(n, r, proposal{Change: split}, put(r, right, 0), put(r, left, 1))
+			appendUnapplied(n, r, wire.Proposal{Change: split}, put(r, right, 0), put(r, left, 1))
 		}, left},
 		"behind a merge": {2, func(n *node, target *replica) {
 			source := n.replicaAt(right)
@@ -155,7 +158,7 @@ func TestARebuiltRangeHasTheWritesThatItsSurvivorHadNotApplied(t *testing.T) {
 			absorb := &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: target.Region.RegionEpoch}
 			absorb.Merge = merge
 			appendUnapplied(n, source)
-			appendUnapplied(n, target, proposal{Change: absorb}, put(target, right, 1))
+			appendUnapplied(n, target, wire.Proposal{Change: absorb}, put(target, right, 1))
 			n.setDescriptor(source, rangedesc.Descriptor{Region: source.Region, Merge: merge})
 			n.setDescriptor(target, rangedesc.Descriptor{Region: target.Region, Merge: merge})
 		}, right},
@@ -193,9 +196,9 @@ func TestTheSourceOfAMergeIsRebuiltWithTheWritesInItsTargetsLog(t *testing.T) {
 		merge := &rangedesc.Merge{Source: source.Region, Target: target.id(), Attempt: 1}
 		absorb := &rangedesc.Change{Kind: rangedesc.Absorb, Epoch: target.Region.RegionEpoch}
 		absorb.Merge = merge
-		write := proposal{Version: versionOf(target.Region) + 1, Write: commitCommand(key, 1)}
+		write := wire.Proposal{Version: versionOf(target.Region) + 1, Write: commitCommand(key, 1)}
 		appendUnapplied(n, source)
-		appendUnapplied(n, target, proposal{Change: absorb}, write)
+		appendUnapplied(n, target, wire.Proposal{Change: absorb}, write)
 		n.setDescriptor(source, rangedesc.Descriptor{Region: source.Region, Merge: merge})
 		n.setDescriptor(target, rangedesc.Descriptor{Region: target.Region, Merge: merge})
 	})
@@ -238,7 +241,7 @@ func TestNoTransactionGoesOnAcrossARebuild(t *testing.T) {
 	s.must(err)
 	s.inspect(func(n *node) {
 		r := n.replicaAt(key)
-		appendUnapplied(n, r, proposal{Version: versionOf(r.Region), Write: locking})
+		appendUnapplied(n, r, wire.Proposal{Version: versionOf(r.Region), Write: locking})
 	})
 	s.must(s.rebuildEach(s.ballot, s.sealAll().Replicas))
 	s.write(key, "", "synced")

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A coordinator that has lost routes has nothing to compare a report with, so a leader that was
@@ -53,7 +54,7 @@ func (n *node) passesRecheck(r *replica) bool {
 }
 
 // noteRecheck takes the answer of a replica that has seen no later term.
-func (n *node) noteRecheck(r *replica, m message) {
+func (n *node) noteRecheck(r *replica, m wire.Message) {
 	if r.recheck == nil || r.recheck.id != m.Index || r.recheck.passed {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client/routecheck"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file tells gateways whether their cached routes still hold. Package routecheck has the rule.
@@ -121,6 +122,6 @@ func mayBeChange(entry *raftpb.Entry) bool {
 		return true
 	}
 	var what uint64
-	_, err := readNumbers(entry.Data, &what)
-	return len(entry.Data) > 0 && (err != nil || what != proposesWrite)
+	_, err := wire.ReadNumbers(entry.Data, &what)
+	return len(entry.Data) > 0 && (err != nil || what != wire.ProposesWrite)
 }

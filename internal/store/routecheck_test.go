@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 func questionAbout(s rangedesc.Descriptor, node uint64) routecheck.Question {
@@ -56,8 +57,8 @@ func TestAReplicaThatMayHaveHelpedToChangeItsRangeDoesNotAgree(t *testing.T) {
 	storeWrite := func(l *laggard) {
 		l.n.dropGroup(l.r)
 		l.r.Last++
-		write := proposal{Write: anyWrite(laggardKey)}
-		entry := &raftpb.Entry{Index: new(l.r.Last), Term: new(l.r.Term), Data: write.encode()}
+		write := wire.Proposal{Write: anyWrite(laggardKey)}
+		entry := &raftpb.Entry{Index: new(l.r.Last), Term: new(l.r.Term), Data: write.Encode()}
 		l.n.disk.saveEntry(l.r.id(), entry)
 	}
 	for name, prepare := range map[string]func(*laggard){

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // These safeguards matter in states that the simulator reaches too seldom for a test to rely on.
@@ -228,7 +229,7 @@ func TestLaterListsAndCopiesAddToTheNodesThatMustAttest(t *testing.T) {
 		n.diskState.idFloor = 100
 		n.diskState.attestedBy = map[uint64]bool{1: true, 2: true}
 		newcomer := &metapb.Peer{Id: 50, StoreId: 4}
-		later := r.message(kindWake, r.self.Id)
+		later := r.message(wire.KindWake, r.self.Id)
 		later.ConfVer++
 		later.Peers = append(slices.Clone(r.Region.Peers), newcomer)
 		if n.mustAbstain(r) || !n.abstainsForSender(r, later) {
@@ -255,8 +256,8 @@ func TestRecoveryLeavesOutALearnersUncommittedEntries(t *testing.T) {
 		last := r.Last
 		r.self = &metapb.Peer{Id: 99, StoreId: 3, Role: metapb.PeerRole_Learner}
 		r.Last += 4
-		question := message{
-			Kind:  kindRecoveryRequest,
+		question := wire.Message{
+			Kind:  wire.KindRecoveryRequest,
 			Range: r.id(),
 			From:  r.PeerOn(1).Id,
 			To:    self.Id,
@@ -265,7 +266,7 @@ func TestRecoveryLeavesOutALearnersUncommittedEntries(t *testing.T) {
 		r.self = self
 		r.Last = last
 		var state voterState
-		_, err := readNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
+		_, err := wire.ReadNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
 		if err != nil || state.LastIndex != r.Applied {
 			t.Errorf("it answered %+v (%v), and has applied entry %d", state, err, r.Applied)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // newRangeOf starts a range that has a voter on every host, and is led by the first.
@@ -42,7 +43,7 @@ func (h *host) removeAndPropose(
 			Kind: rangedesc.Remove, Epoch: r.Region.RegionEpoch, Peer: r.PeerOn(from),
 		}, nil)
 		removal = r.Last
-		n.propose(r, proposal{Version: versionOf(r.Region), Write: write}, func(o outcome) {
+		n.propose(r, wire.Proposal{Version: versionOf(r.Region), Write: write}, func(o outcome) {
 			acknowledged.Store(o.err == nil)
 		})
 	})

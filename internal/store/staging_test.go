@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // longName gives names that differ only at their ends, so that an index cannot shorten them.
@@ -111,7 +112,7 @@ func TestACopyMayHaveTheLongestKeyOfAClientAndNoHugeOne(t *testing.T) {
 		var charge uint64
 		keySize := uint64(len(key))
 		valueSize := uint64(len(value))
-		chunk := slices.Concat(appendNumbers(nil, &charge, &keySize, &valueSize), key, value)
+		chunk := slices.Concat(wire.AppendNumbers(nil, &charge, &keySize, &valueSize), key, value)
 		_, err := stageChunk(chunk, all.lower, all.upper, new(pebble.Batch))
 		return err
 	}

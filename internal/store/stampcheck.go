@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // This file is a guard of format level 1, and runs only between nodes of which one has no notaries.
@@ -197,11 +198,13 @@ func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byt
 func (n *node) coordinatorKeepsStamps() bool { return n.history.Current.Generation != 0 }
 
 // needsStamps says that a message comes from a node without notaries, or to one.
-func (n *node) needsStamps(m message) bool { return !m.IsCountersigned || !n.notaries.isActive() }
+func (n *node) needsStamps(m wire.Message) bool {
+	return !m.IsCountersigned || !n.notaries.isActive()
+}
 
 // storeStampsFor has a leader with notaries sync the stamp of a follower without them, before it
 // relies on that follower's word. A leader without notaries syncs at every commit.
-func (n *node) storeStampsFor(r *replica, m message) {
+func (n *node) storeStampsFor(r *replica, m wire.Message) {
 	if r.leads() && !m.IsCountersigned && n.notaries.isActive() {
 		n.wantsSync = true
 	}
@@ -225,7 +228,7 @@ func (n *node) checkResumed(ctx context.Context, peer uint64) {
 }
 
 // doubts says whether a replica must ignore a peer until the two nodes have passed a check.
-func (n *node) doubts(r *replica, peer uint64, m message) bool {
+func (n *node) doubts(r *replica, peer uint64, m wire.Message) bool {
 	if !n.needsStamps(m) {
 		return false
 	}
@@ -291,7 +294,9 @@ func (n *node) beginStampCheck(peer uint64) {
 // holdsVote takes a Raft message for r, and says whether it is a vote that countVotes has taken
 // over. A leader that hands its range over vouches for the log of its successor, so that election
 // waits for no check.
-func (n *node) holdsVote(r *replica, from *metapb.Peer, outer message, m *raftpb.Message) bool {
+func (n *node) holdsVote(
+	r *replica, from *metapb.Peer, outer wire.Message, m *raftpb.Message,
+) bool {
 	if !n.needsStamps(outer) {
 		return false
 	}

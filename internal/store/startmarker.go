@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A process may be killed after it has been granted an incarnation, and before it has written its
@@ -57,7 +58,7 @@ func (s *server) markStart(
 			return err
 		}
 	}
-	data = encodeJSON(startMarker{s.listener.Load().Run, s.Addr, end, st.unused})
+	data = wire.EncodeJSON(startMarker{s.listener.Load().Run, s.Addr, end, st.unused})
 	s.startMarker, err = s.Machine.CreateStoreMarker(name, data)
 	if err != nil {
 		return fatal{err}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A replica that missed the merge of its range normally learns of it from its partners (sweep.go).
@@ -36,11 +37,12 @@ func (n *node) destroyIfSucceeded(r *replica, successors []*metapb.Region) {
 	}
 	r.successorHolders = map[string][]uint64{}
 	for _, successor := range successors {
-		route := encodeJSON(successor)
+		route := wire.EncodeJSON(successor)
 		r.successorHolders[string(route)] = nil
 		for _, p := range successor.Peers {
 			if p.StoreId != n.id {
-				n.send(p.StoreId, message{Kind: kindHoldsRequest, Range: r.id(), Body: route})
+				n.send(p.StoreId,
+					wire.Message{Kind: wire.KindHoldsRequest, Range: r.id(), Body: route})
 			}
 		}
 	}
@@ -48,7 +50,7 @@ func (n *node) destroyIfSucceeded(r *replica, successors []*metapb.Region) {
 
 // isConfirmed says whether enough independent nodes have told r that they hold a successor.
 func (n *node) isConfirmed(r *replica, successor *metapb.Region) bool {
-	nodes := r.successorHolders[string(encodeJSON(successor))]
+	nodes := r.successorHolders[string(wire.EncodeJSON(successor))]
 	return n.countParties(nodes) >= minSuccessorHolders
 }
 
@@ -73,16 +75,16 @@ func (n *node) countParties(nodes []uint64) (parties int) {
 }
 
 // answerHolds confirms a route if a replica here has applied just those bounds and that version.
-func (n *node) answerHolds(from uint64, m message) {
+func (n *node) answerHolds(from uint64, m wire.Message) {
 	var route metapb.Region
-	if len(m.Body) > maxRouteBytes || decodePeerJSON(m.Body, &route) != nil {
+	if len(m.Body) > maxRouteBytes || wire.DecodePeerJSON(m.Body, &route) != nil {
 		return
 	}
 	r := n.replicas[route.Id]
 	if r != nil && versionOf(r.Region) == route.GetRegionEpoch().GetVersion() &&
 		bytes.Equal(r.Region.StartKey, route.StartKey) &&
 		bytes.Equal(r.Region.EndKey, route.EndKey) {
-		n.send(from, message{Kind: kindHoldsReply, Range: m.Range, Body: m.Body})
+		n.send(from, wire.Message{Kind: wire.KindHoldsReply, Range: m.Range, Body: m.Body})
 	}
 }
 
@@ -91,7 +93,7 @@ func (n *node) answerHolds(from uint64, m message) {
 func (r *replica) noteHolder(from uint64, encoded []byte) {
 	holders, asked := r.successorHolders[string(encoded)]
 	var route metapb.Region
-	if !asked || slices.Contains(holders, from) || decodePeerJSON(encoded, &route) != nil {
+	if !asked || slices.Contains(holders, from) || wire.DecodePeerJSON(encoded, &route) != nil {
 		return
 	}
 	if hasNode(route.Peers, from) {

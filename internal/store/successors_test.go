@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // A node has missed the merge of a range, and the nodes of that range's other replicas have both
@@ -49,7 +50,7 @@ func TestMergedReplicaWithNoPartnerLeftIsSweptOnItsSuccessorsWord(t *testing.T) 
 		successors := []*metapb.Region{successor}
 		n.destroyIfMerged(r, successors)
 		for _, from := range []uint64{1, 1, 77} {
-			r.noteHolder(from, encodeJSON(successor))
+			r.noteHolder(from, wire.EncodeJSON(successor))
 		}
 		n.destroyIfMerged(r, successors)
 		if !n.hasReplica(r) {
@@ -68,7 +69,7 @@ func TestMergedReplicaWithNoPartnerLeftIsSweptOnItsSuccessorsWord(t *testing.T) 
 		n.destroyIfMerged(r, successors)
 		for _, from := range []uint64{1, 2} {
 			n.coordinator.holders.Store(from, "thief")
-			r.noteHolder(from, encodeJSON(successor))
+			r.noteHolder(from, wire.EncodeJSON(successor))
 		}
 		n.destroyIfMerged(r, successors)
 		if !n.hasReplica(r) {
@@ -79,7 +80,7 @@ func TestMergedReplicaWithNoPartnerLeftIsSweptOnItsSuccessorsWord(t *testing.T) 
 		forged := *successor
 		forged.RegionEpoch = &metapb.RegionEpoch{Version: versionOf(successor) + 1}
 		before := len(n.outbox)
-		n.answerHolds(2, message{Body: encodeJSON(&forged)})
+		n.answerHolds(2, wire.Message{Body: wire.EncodeJSON(&forged)})
 		if len(n.outbox) != before {
 			t.Error("a node confirmed a route that it does not hold")
 		}
@@ -114,13 +115,14 @@ func TestASuccessorIsNotConfirmedOnOneCertificatesWord(t *testing.T) {
 			defer func() { n.peersMayLie = false }()
 			n.coordinator.holders.Clear()
 			n.coordinator.holders.Store(n.id, "own")
-			r := &replica{successorHolders: map[string][]uint64{string(encodeJSON(successor)): nil}}
+			r := &replica{successorHolders: map[string][]uint64{string(
+				wire.EncodeJSON(successor)): nil}}
 			for i, certificate := range test.certificates {
 				from := uint64(i + 1)
 				if certificate != "" {
 					n.coordinator.holders.Store(from, certificate)
 				}
-				r.noteHolder(from, encodeJSON(successor))
+				r.noteHolder(from, wire.EncodeJSON(successor))
 			}
 			if got := n.isConfirmed(r, successor); got != test.suffice {
 				t.Errorf("on the word of %s, the route is confirmed: %v", test.name, got)

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // After a restart, or a silence of one of its nodes, a replica must find out whether its range has
@@ -42,7 +44,9 @@ type logEnd struct{ id, term, last uint64 }
 
 func (r *replica) logEnd() logEnd { return logEnd{r.id(), r.Term, r.Last} }
 
-func (e logEnd) append(list []byte) []byte { return appendNumbers(list, &e.id, &e.term, &e.last) }
+func (e logEnd) append(list []byte) []byte {
+	return wire.AppendNumbers(list, &e.id, &e.term, &e.last)
+}
 
 // isSettled says that r has a leader, and has applied a whole log that leaves no change half done.
 func (n *node) isSettled(r *replica) bool {
@@ -70,24 +74,24 @@ func (n *node) askIfUnchanged() {
 		r.unchanged.askedAt = n.now
 		for _, p := range r.Region.Peers {
 			isNeeded := (r.leads() || p.Id == r.Leader) && n.alive(p) && !r.unchanged.counts(p)
-			if isNeeded && len(lists[p.StoreId]) <= maxBodyBytes-maxLogEndBytes {
+			if isNeeded && len(lists[p.StoreId]) <= wire.MaxBodyBytes-maxLogEndBytes {
 				lists[p.StoreId] = r.logEnd().append(lists[p.StoreId])
 			}
 		}
 	}
 	for node, list := range lists {
-		n.sendNow(node, message{Kind: kindIsUnchanged, Index: listID, Body: list})
+		n.sendNow(node, wire.Message{Kind: wire.KindIsUnchanged, Index: listID, Body: list})
 	}
 }
 
 // alikeIn yields the settled replicas that are where a peer's list says, and are led from this node
 // or from that one.
-func (n *node) alikeIn(from uint64, m message) iter.Seq[*replica] {
+func (n *node) alikeIn(from uint64, m wire.Message) iter.Seq[*replica] {
 	return func(yield func(*replica) bool) {
 		for rest := m.Body; len(rest) > 0 && !n.needsStamps(m); {
 			var theirs logEnd
 			var err error
-			rest, err = readNumbers(rest, &theirs.id, &theirs.term, &theirs.last)
+			rest, err = wire.ReadNumbers(rest, &theirs.id, &theirs.term, &theirs.last)
 			r := n.replicas[theirs.id]
 			if err != nil || r == nil || r.logEnd() != theirs || !n.isSettled(r) {
 				continue
@@ -99,8 +103,8 @@ func (n *node) alikeIn(from uint64, m message) iter.Seq[*replica] {
 	}
 }
 
-func (n *node) answerIfUnchanged(from uint64, m message) {
-	answer := message{Kind: kindUnchanged, Index: m.Index}
+func (n *node) answerIfUnchanged(from uint64, m wire.Message) {
+	answer := wire.Message{Kind: wire.KindUnchanged, Index: m.Index}
 	room := len(n.resting.sharedWith(from)) * maxLogEndBytes // A false list may repeat a range.
 	for r := range n.alikeIn(from, m) {
 		if len(answer.Body) < room {
@@ -112,7 +116,7 @@ func (n *node) answerIfUnchanged(from uint64, m message) {
 	}
 }
 
-func (n *node) noteUnchanged(from uint64, m message) {
+func (n *node) noteUnchanged(from uint64, m wire.Message) {
 	for r := range n.alikeIn(from, m) {
 		check := r.unchanged
 		if check == nil || m.Index < check.id || m.Index > n.lastID {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 var simSlowWakes = flag.Bool("sim.slow-wakes", false, "for TestSimulatorWithSlowWakes alone")
@@ -56,7 +57,9 @@ func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T)
 		servesAfter := func(end logEnd, questionsAgo uint64, from ...uint64) bool {
 			n.scheduleWake(r)
 			n.askIfUnchanged()
-			m := message{Kind: kindUnchanged, Index: n.lastID - questionsAgo, Body: end.append(nil)}
+			m := wire.Message{
+				Kind: wire.KindUnchanged, Index: n.lastID - questionsAgo, Body: end.append(nil),
+			}
 			m.IsCountersigned = true
 			for _, node := range from {
 				n.deliver(&metapb.Peer{StoreId: node}, m, nil)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // After a restore, a recovery or a purge, a range has no route until it has a leader. A leftover
@@ -70,10 +71,11 @@ func (n *node) offeredInPlaceOf(r *replica) (offered []*metapb.Region) {
 	return offered
 }
 
-// noteDeparture takes an answer of kindMissing. A node that once had the range says more than one
-// that only missed the split which made it, and which could still be sent a copy to vote with. A
-// learner does not count, since it may be waiting for its copy with a tombstone of an earlier one.
-func (n *node) noteDeparture(r *replica, from *metapb.Peer, m message) {
+// noteDeparture takes an answer of wire.KindMissing. A node that once had the range says more than
+// one that only missed the split which made it, and which could still be sent a copy to vote with.
+// A learner does not count, since it may be waiting for its copy with a tombstone of an earlier
+// one.
+func (n *node) noteDeparture(r *replica, from *metapb.Peer, m wire.Message) {
 	peer := r.Peer(from.Id)
 	isVoter := peer != nil && peer.StoreId == from.StoreId && rangedesc.Votes(peer)
 	hadRange := len(m.Body) > 0 || len(m.Peers) > 0 || m.Index != 0
