@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/revoked"
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 // hostname is used to recognise a relay on this machine, in a cluster whose frontends go by names
@@ -144,6 +145,7 @@ func (l *links) parseRoster(from *fastlane.Link, body []byte) []gateway.Listing 
 		host := strings.Trim(frontend.Addr[:portAt], "[]")
 		l.listings = append(l.listings, gateway.Listing{
 			Addr:     frontend.Addr,
+			Zone:     frontend.Zone,
 			Member:   frontend.Flags&fastlane.IsMember != 0,
 			Leader:   frontend.Flags&fastlane.IsLeader != 0,
 			Down:     frontend.Flags&fastlane.IsDown != 0,
@@ -158,7 +160,7 @@ func (l *links) parseRoster(from *fastlane.Link, body []byte) []gateway.Listing 
 
 // start makes the Gateway, which begins to connect to the seeds, and starts the client's
 // goroutines.
-func (c *Client) start() {
+func (c *Client) start(ownZone zone.Name) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.links = links{life: c.life, caller: &c.caller, socket: c.socket, keys: &c.keys}
@@ -170,6 +172,7 @@ func (c *Client) start() {
 	c.gateway = gateway.New[request](gateway.Config{
 		Network:    &c.links,
 		Seeds:      c.seeds,
+		Zone:       ownZone,
 		Pinned:     c.pinned,
 		RandomSeed: rand.Uint64(),
 		MinRetry:   c.minRetry,

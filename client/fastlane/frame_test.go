@@ -48,6 +48,7 @@ func FuzzReplays(f *testing.F) {
 }
 
 func FuzzRoster(f *testing.F) {
+	f.Add(AppendFrontends(nil, Frontend{Addr: "a:1", Zone: "east"}, Frontend{Addr: "b:1"}))
 	f.Add(AppendFrontends(nil, Frontend{Addr: "a:1", Flags: IsMember, Loops: 2, Messages: 3},
 		Frontend{Addr: "b:2", Loops: 1}))
 	f.Fuzz(func(t *testing.T, body []byte) {

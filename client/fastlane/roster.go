@@ -1,6 +1,14 @@
 package fastlane
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/meridian/client/zone"
+)
+
+// FeatureZones is offered by a frontend that reads and writes entries with zones, if the Hello's
+// serial has this bit too. Release 0.1.1 would misread such an entry.
+const FeatureZones Features = 1 << 8
 
 // Flags describe a frontend.
 type Flags uint8
@@ -10,6 +18,8 @@ const (
 	IsLeader
 	// IsDown marks a member that is listed only so that relays keep trying it.
 	IsDown
+	// hasZone is set only on the wire, where it says that a zone follows the address.
+	hasZone
 )
 
 // IsOverloaded marks a frontend that has had to pace its gateways hard for several seconds.
@@ -19,6 +29,7 @@ const IsOverloaded Flags = 1 << 7
 // entry four times a second.
 type Frontend struct {
 	Addr  string
+	Zone  zone.Name
 	Flags Flags
 	// Loops is how many cores it can use.
 	Loops uint8
@@ -46,16 +57,37 @@ const (
 func (f Frontend) Interval() time.Duration { return time.Duration(f.IntervalUnits) * IntervalUnit }
 
 // Size is the bytes that the entry takes in a roster.
-func (f Frontend) Size() int { return frontendSize + len(f.Addr) }
+func (f Frontend) Size() int {
+	if f.Zone == "" {
+		return frontendSize + len(f.Addr)
+	}
+	return frontendSize + len(f.Addr) + 1 + len(f.Zone)
+}
+
+// ReadableWith returns the entry as it may be sent over a session with those features.
+func (f Frontend) ReadableWith(features Features) Frontend {
+	if features&FeatureZones == 0 {
+		f.Zone = ""
+	}
+	return f
+}
 
 // AppendFrontends encodes a Check or a Roster.
 func AppendFrontends(b []byte, frontends ...Frontend) []byte {
 	for _, f := range frontends {
-		b = append(b, byte(len(f.Addr)), byte(f.Flags), f.Loops, f.IntervalUnits)
+		flags := f.Flags &^ hasZone
+		if f.Zone != "" {
+			flags |= hasZone
+		}
+		b = append(b, byte(len(f.Addr)), byte(flags), f.Loops, f.IntervalUnits)
 		b = le.AppendUint32(b, f.Messages)
 		b = le.AppendUint32(b, f.Timestamps)
 		b = le.AppendUint32(b, f.WorstWaitMicros)
 		b = append(b, f.Addr...)
+		if f.Zone != "" {
+			b = append(b, byte(len(f.Zone)))
+			b = append(b, f.Zone...)
+		}
 	}
 	return b
 }
@@ -70,23 +102,42 @@ func ParseFrontends(previous []Frontend, b []byte) ([]Frontend, bool) {
 			return frontends[:0], false
 		}
 		f := Frontend{
-			Flags:           Flags(b[1]),
+			Flags:           Flags(b[1]) &^ hasZone,
 			Loops:           max(b[2], 1),
 			IntervalUnits:   b[3],
 			Messages:        le.Uint32(b[4:]),
 			Timestamps:      le.Uint32(b[8:]),
 			WorstWaitMicros: le.Uint32(b[12:]),
 		}
-		addr := b[frontendSize:size]
-		if i := len(frontends); i < len(previous) && previous[i].Addr == string(addr) {
-			f.Addr = previous[i].Addr
-		} else {
+		var before Frontend
+		if i := len(frontends); i < len(previous) {
+			before = previous[i]
+		}
+		f.Addr = before.Addr
+		if addr := b[frontendSize:size]; f.Addr != string(addr) {
 			f.Addr = string(addr)
+		}
+		if Flags(b[1])&hasZone != 0 {
+			if len(b) == size || len(b) <= size+int(b[size]) {
+				return frontends[:0], false
+			}
+			name := b[size+1:][:b[size]]
+			f.Zone = parseZone(before.Zone, name)
+			size += 1 + len(name)
 		}
 		frontends = append(frontends, f)
 		b = b[size:]
 	}
 	return frontends, true
+}
+
+// parseZone takes a malformed name for none, since names are shown to operators.
+func parseZone(previous zone.Name, name []byte) zone.Name {
+	if string(previous) == string(name) {
+		return previous
+	}
+	parsed, _ := zone.Parse(string(name))
+	return parsed
 }
 
 // NamesLeader says whether a roster comes from a frontend that can reach a leader. Any other may be

@@ -28,6 +28,7 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/client/proof"
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 // update saves editing the vectors by hand. It is off because the test could then not fail, so turn
@@ -104,13 +105,14 @@ type bodyFields struct {
 
 // entryFields is Frontend, with names for JSON.
 type entryFields struct {
-	Addr            string `json:"address"`
-	Flags           Flags  `json:"flags"`
-	Loops           uint8  `json:"cores"`
-	IntervalUnits   uint8  `json:"interval_250us"`
-	Messages        uint32 `json:"messages_per_s"`
-	Timestamps      uint32 `json:"timestamps_per_s"`
-	WorstWaitMicros uint32 `json:"longest_wait_us"`
+	Addr            string    `json:"address"`
+	Zone            zone.Name `json:"zone,omitempty"`
+	Flags           Flags     `json:"flags"`
+	Loops           uint8     `json:"cores"`
+	IntervalUnits   uint8     `json:"interval_250us"`
+	Messages        uint32    `json:"messages_per_s"`
+	Timestamps      uint32    `json:"timestamps_per_s"`
+	WorstWaitMicros uint32    `json:"longest_wait_us"`
 }
 
 type sealedVector struct {

@@ -67,7 +67,7 @@ func (c *choice) balance(now time.Duration) {
 func (c *choice) shouldMoveTo(other *Frontend) bool {
 	current := c.current
 	r := &c.roster
-	listed := current.tier >= sparedLeader
+	listed := current.tier > down
 	interval := max(current.listing.Interval, other.listing.Interval)
 	overflows := interval > 0 && (current == r.overflow || other == r.overflow)
 	switch {

@@ -209,7 +209,8 @@ func (c *choice) standby(retry int) *Frontend {
 
 // orderStandbys starts a round of retries, in which each of the first tries a different remedy. The
 // best other frontend comes first, which cures a lost packet or one sick frontend. A member comes
-// second at the latest, which cures the loss of all relays. The current frontend comes last.
+// second at the latest, which cures the loss of all relays. If possible that is one outside the
+// gateway's zone, which cures the loss of all that zone's servers. The current frontend comes last.
 func (c *choice) orderStandbys() {
 	order := c.standbys[:0]
 	for _, f := range c.sessions.open {
@@ -218,13 +219,14 @@ func (c *choice) orderStandbys() {
 		}
 	}
 	slices.SortStableFunc(order, c.compareStandbys)
-	if len(order) > 0 && !order[0].member {
-		i := slices.IndexFunc(order, func(f *Frontend) bool { return f.member })
-		if i > 1 {
-			member := order[i]
-			copy(order[2:], order[1:i])
-			order[1] = member
-		}
+	i := slices.IndexFunc(order, func(f *Frontend) bool { return f.member && !f.atHome })
+	if i < 0 {
+		i = slices.IndexFunc(order, isMember)
+	}
+	if i > 1 {
+		member := order[i]
+		copy(order[2:], order[1:i])
+		order[1] = member
 	}
 	if c.current != nil {
 		order = append(order, c.current)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/client/gateway"
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 const ms = time.Millisecond
@@ -33,6 +34,8 @@ type fleet struct {
 	// A packet takes latency, an exponential draw of jitter, and zoneGap/2 between zones.
 	latency, jitter, zoneGap time.Duration
 	loss                     float64
+	// namesZones tells the gateways their own zones, and those of the frontends.
+	namesZones bool
 	// leaderlessUntil is when the frontends may answer what they hold.
 	leaderlessUntil time.Duration
 	// falseListings are added to every roster.
@@ -118,6 +121,7 @@ func (f *fleet) start(gateways int, meanPerS float64) {
 		c.core = gateway.New[time.Duration](gateway.Config{
 			Network:    c,
 			Seeds:      []string{"member0", "member1", "member2"},
+			Zone:       f.zoneName(c.zone),
 			RandomSeed: f.random.Uint64(),
 		})
 		perS := meanPerS / 1.4
@@ -128,6 +132,13 @@ func (f *fleet) start(gateways int, meanPerS float64) {
 		f.after(time.Duration(f.random.Int64N(int64(time.Second))), c.review)
 		f.after(200*ms, func() { c.request(perS) })
 	}
+}
+
+func (f *fleet) zoneName(number int) zone.Name {
+	if !f.namesZones {
+		return ""
+	}
+	return zone.Name(fmt.Sprint("zone", number))
 }
 
 func (f *fleet) announce() {
@@ -155,6 +166,7 @@ func (f *fleet) pace() {
 func (f *fleet) roster(from *frontend) (listings []gateway.Listing) {
 	for _, fe := range f.frontends {
 		listing := fe.listing
+		listing.Zone = f.zoneName(fe.zone)
 		if fe.lie != nil {
 			fe.lie(&listing)
 		}

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/batch"
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 // Listing is a frontend's entry in a roster. A dishonest relay can falsify any of it.
 type Listing struct {
 	Addr                 string
+	Zone                 zone.Name
 	Member, Leader, Down bool
 	// Local says that the frontend is on the gateway's own machine.
 	Local bool
@@ -44,6 +46,10 @@ type Frontend struct {
 	// member says that some roster has lately called it a member, last at memberAt.
 	member   bool
 	memberAt time.Duration
+	// atHome says that some roster has lately put it in the gateway's zone, last at atHomeAt. That
+	// is remembered, because the rosters of release 0.1.1 have no zones.
+	atHome   bool
+	atHomeAt time.Duration
 	// seed says that its address is in Config.Seeds.
 	seed bool
 	tier tier

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/batch"
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 // ReviewEvery is how often the owner must call Review.
@@ -44,6 +45,8 @@ type Config struct {
 	// preferred.
 	Seeds  []string
 	Pinned bool
+	// Zone is the gateway's own, if that is known.
+	Zone zone.Name
 	// RandomSeed must differ between gateways, or they would all move together.
 	RandomSeed uint64
 	// MinRetry, if set, is the least time before any retry. Tests use it to rule retries out.
@@ -88,6 +91,7 @@ func New[T any](config Config) *Gateway[T] {
 	random := rand.New(rand.NewPCG(config.RandomSeed, 0))
 	g.choice.random = random
 	g.choice.roster = newRoster(config.Seeds, config.Pinned)
+	g.choice.roster.home = config.Zone
 	g.choice.sessions = newSessions(config.Network, &g.choice.roster, random)
 	g.choice.sessions.connectSeedsAndMembers(0)
 	return g

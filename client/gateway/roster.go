@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/ledgerline/meridian/client/zone"
 )
 
 const (
@@ -26,13 +28,16 @@ const (
 	relaysToJudgeList = 3
 )
 
-// tier ranks frontends by their role, worst first. Members come low, because every frontend needs
-// their processors and links for its quorum checks.
+// tier ranks frontends by their zone and their role, worst first. Members come low, because every
+// frontend needs their processors and links for its quorum checks.
 type tier int
 
 const (
 	unlisted tier = iota
 	down
+	// While a frontend in the gateway's own zone is up, all others are in one of these two tiers.
+	sparedAbroad
+	abroad
 	sparedLeader
 	sparedFollower
 	ordinary
@@ -45,6 +50,8 @@ type roster struct {
 	all    []*Frontend
 	byAddr map[string]*Frontend
 	pinned bool
+	// home is the gateway's zone, or empty.
+	home zone.Name
 	// maxCores is the most that any frontend is believed to have.
 	maxCores int
 	// overflow is the leader, if it is the only frontend that is spared. It may then take load from
@@ -95,6 +102,10 @@ func (r *roster) merge(now time.Duration, listings []Listing) (namesLeader bool)
 			f.member = true
 			f.memberAt = now
 		}
+		if namesLeader && listing.Zone != "" {
+			f.atHome = listing.Zone == r.home
+			f.atHomeAt = now
+		}
 		if namesLeader {
 			f.listed = true
 			f.listing = listing
@@ -111,6 +122,7 @@ func (r *roster) merge(now time.Duration, listings []Listing) (namesLeader bool)
 func (r *roster) forgetBefore(then time.Duration) {
 	for _, f := range r.all {
 		f.member = f.member && f.memberAt >= then
+		f.atHome = f.atHome && f.atHomeAt >= then
 	}
 	r.forget(func(f *Frontend) bool { return f.listedAt < then })
 }
@@ -166,7 +178,21 @@ func (r *roster) rank() {
 		default:
 			f.tier = ordinary
 		}
+		if census.isHomeUp && !f.atHome {
+			f.tier = f.tier.inAnotherZone()
+		}
 	}
+}
+
+// inAnotherZone is the tier for the same role outside the gateway's zone.
+func (t tier) inAnotherZone() tier {
+	switch t {
+	case sparedLeader, sparedFollower:
+		return sparedAbroad
+	case ordinary:
+		return abroad
+	}
+	return t
 }
 
 func (f *Frontend) isDown() bool { return f.listing.Down || f.state == failed }
@@ -178,6 +204,8 @@ type census struct {
 	relays, reachedRelays, unreachableRelays int
 	// localMember says that a member runs on the gateway's machine.
 	localMember bool
+	// isHomeUp says that some frontend in the gateway's zone is up.
+	isHomeUp bool
 }
 
 func (r *roster) count() (c census) {
@@ -188,6 +216,9 @@ func (r *roster) count() (c census) {
 		if !f.listing.Leader && !f.isDown() {
 			c.others++
 		}
+		// A relay that could never be reached may have been invented.
+		mayExist := f.everUp || f.redialGap == 0
+		c.isHomeUp = c.isHomeUp || (f.atHome && !f.isDown() && mayExist)
 		if f.listing.Member {
 			c.localMember = c.localMember || f.listing.Local
 			continue
@@ -211,7 +242,7 @@ func (c census) relaysSuffice() bool {
 // draw picks from the best tier of the eligible frontends, in proportion to their capacity, by
 // weighted reservoir sampling. It returns nil if all of them are unlisted or down.
 func (r *roster) draw(random *rand.Rand, eligible func(*Frontend) bool) (drawn *Frontend) {
-	best := sparedLeader
+	best := sparedAbroad
 	total := 0.0
 	for _, f := range r.all {
 		if f.tier < best || !eligible(f) {

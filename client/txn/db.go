@@ -56,6 +56,10 @@ func WithClientOptions(opts ...client.Option) Option {
 	return func(o *options) { o.client = append(o.client, opts...) }
 }
 
+// InZone says which zone the gateway is in, so that it gets its timestamps there. See
+// client.InZone.
+func InZone(name string) Option { return WithClientOptions(client.InZone(name)) }
+
 // WithInterceptor passes every call of TiKV's protocol through intercept, as for tracing.
 func WithInterceptor(intercept grpc.UnaryClientInterceptor) Option {
 	return func(o *options) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/lab/bench/load"
 )
@@ -32,6 +33,7 @@ type benchTimestampsCmd struct {
 	cli.AddrFlag
 	Load     gatewayFlags  `kong:"embed,set='gateways=100',set='rate=60000'"`
 	Duration time.Duration `default:"10s" help:"How long to measure, after a second of warm-up."`
+	Zone     string        `placeholder:"NAME" help:"The zone that the gateways are in. The stock client cannot use it."`
 	cli.CertsFlag
 	cli.JSONFlag
 
@@ -74,6 +76,11 @@ func (c *benchTimestampsCmd) Run(ctx context.Context) error {
 	plan.Addrs = c.Addr
 	plan.Certs = c.Certs
 	plan.Duration = c.Duration
+	ownZone, err := zone.Parse(c.Zone)
+	if err != nil {
+		return cli.BadInput(fmt.Errorf("--zone: %w", err))
+	}
+	plan.Zones = []zone.Name{ownZone}
 	plan.Save = c.Save
 	plan.PassOn = c.PassOn
 	plan.PassTo = c.PassTo

@@ -26,7 +26,7 @@ var (
 		"internal/placement/label",
 		"internal/placement/routesync", "internal/incarnation", "client/gateway",
 		"internal/consensus/quorum", "internal/consensus/linkmap",
-		"client/timestamp", "client/keycodec", "internal/notary",
+		"client/timestamp", "client/keycodec", "client/zone", "internal/notary",
 		"internal/roll",
 		"internal/seats",
 		"internal/consensus/lease",

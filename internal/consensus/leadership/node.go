@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/ledgerline/meridian/client/timestamp"
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/lease"
 	"github.com/ledgerline/meridian/internal/tso/oracle"
 )
@@ -20,6 +21,7 @@ var ErrNotLeader = errors.New("not leader")
 type Config struct {
 	Name  string
 	Peers Members
+	Zone  zone.Name
 	// Seed is the source of all of the node's randomness. It must differ at every start, since
 	// voter IDs and stamps are drawn from it.
 	Seed uint64

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/fastlane"
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -45,6 +46,7 @@ type Config struct {
 	// Listen is the address of the member's open port.
 	Listen net.Addr
 	Peers  leadership.Members
+	Zone   zone.Name
 	// XDPDevice is for the member's frontend.
 	XDPDevice string
 }
@@ -132,6 +134,7 @@ func Start(config Config) (_ *Member, err error) {
 	nodeConfig := leadership.Config{
 		Name:           config.Name,
 		Peers:          config.Peers,
+		Zone:           config.Zone,
 		Seed:           rand.Uint64(),
 		Release:        version.Release,
 		MaxFormatLevel: version.MaxFormatLevel,
@@ -151,6 +154,7 @@ func Start(config Config) (_ *Member, err error) {
 		Identity:     config.Identity,
 		Listen:       config.Listen,
 		Addr:         m.Status().Addr,
+		Zone:         config.Zone,
 		XDPDevice:    config.XDPDevice,
 		Member:       m,
 		Hold:         holdTimeout,

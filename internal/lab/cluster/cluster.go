@@ -37,6 +37,8 @@ type Config struct {
 	Relays  int
 	Stores  int
 	Racks   int // over which the storage nodes are spread, 3 by default
+	// Zones, if set, are those over which the nodes of each role are dealt.
+	Zones Zones
 	// Ranges is the number of ranges that the first Stores nodes start with. By default there is
 	// one range in all.
 	Ranges int
@@ -151,6 +153,7 @@ func (c *Cluster) Add(role Role) (*Node, error) {
 		list = &c.Stores
 		n.Rack = fmt.Sprintf("r%d", len(c.Stores)%c.config.Racks+1)
 	}
+	n.Zone = c.config.Zones.Of(len(*list))
 	n.dir = filepath.Join(c.config.Dir, n.Name)
 	err := os.MkdirAll(n.dir, 0o700)
 	if err == nil {
@@ -190,7 +193,7 @@ func (c *Cluster) commandLine(n *Node) []string {
 		args = append(args, "--addr", c.AddrFlag())
 	case Store:
 		args = append(args, "--addr", c.AddrFlag(), "--data", n.DataDir(),
-			"--labels", "rack="+n.Rack)
+			"--labels", n.labels())
 		if index := slices.Index(c.Stores, n); c.config.Ranges > 0 && index < c.config.Stores {
 			racks := min(c.config.Racks, c.config.Stores)
 			layout := fmt.Sprintf("%d/%d/%d/%d", index, c.config.Stores, racks, c.config.Ranges)
@@ -199,6 +202,9 @@ func (c *Cluster) commandLine(n *Node) []string {
 	}
 	if n.Role != Store && !c.config.TLS && !c.config.DistrustsRelays {
 		args = append(args, "--trust-relays")
+	}
+	if n.Role != Store && n.Zone != "" {
+		args = append(args, "--zone", string(n.Zone))
 	}
 	if c.config.TLS {
 		args = append(args, "--certs", n.certsDir())

@@ -11,10 +11,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-)
 
-// punctuation may stand inside a name or a value, beside letters and digits.
-const punctuation = "-_./:"
+	"github.com/ledgerline/meridian/client/zone"
+)
 
 // Set maps each label's name to its value, spelt as they were given. A node's labels and a rule's
 // are stored that way, because release 0.1.1 compares their bytes. Compare them only once Folded.
@@ -46,10 +45,10 @@ func (s Set) Add(name, value string) error {
 			strings.TrimSuffix(name+"="+value, "="))
 	}
 	for _, word := range []string{name, value} {
-		if odd, found := oddCharacter(word); found {
+		if odd, found := zone.StrayCharacter(word); found {
 			return fmt.Errorf("the label %.64q has a stray %q: a name or a value is letters and "+
 				"digits, with any of %s between them, and commas part the labels",
-				name+"="+value, odd, punctuation)
+				name+"="+value, odd, zone.Punctuation)
 		}
 	}
 	for earlierName, earlier := range s {
@@ -99,17 +98,6 @@ func Fold(word string) string {
 		word = core
 	}
 	return strings.ToLower(word)
-}
-
-func oddCharacter(word string) (_ rune, found bool) {
-	characters := []rune(word)
-	for i, c := range characters {
-		isInside := i > 0 && i < len(characters)-1
-		if isNotAlphanumeric(c) && !(isInside && strings.ContainsRune(punctuation, c)) {
-			return c, true
-		}
-	}
-	return 0, false
 }
 
 func isNotAlphanumeric(c rune) bool { return !unicode.IsLetter(c) && !unicode.IsDigit(c) }

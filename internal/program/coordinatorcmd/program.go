@@ -3,6 +3,9 @@
 package coordinatorcmd
 
 import (
+	"fmt"
+
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/program"
 )
@@ -57,6 +60,18 @@ type stockFlags struct {
 	// clients reach the relays, and those are guarded as well as the members. See
 	// journal/relay-proofs.md and journal/stock-steering.md.
 	TrustRelays bool `help:"Send stock PD clients to relays too. They must reach every relay, and cannot detect one that lies."`
+}
+
+type zoneFlag struct {
+	Zone string `placeholder:"NAME" help:"The zone that this server is in, spelt as in the storage nodes' labels. Gateways prefer the servers of their own zone."`
+}
+
+func (f zoneFlag) parseZone() (zone.Name, error) {
+	name, err := zone.Parse(f.Zone)
+	if err != nil {
+		return "", cli.BadInput(fmt.Errorf("--zone: %w", err))
+	}
+	return name, nil
 }
 
 type xdpFlag struct {

@@ -32,6 +32,7 @@ type relayCmd struct {
 	Advertise string `placeholder:"HOST:PORT" help:"How gateways reach this relay, if not at --listen."`
 	cli.AddrFlag
 	cli.LoneMemberFlag
+	zoneFlag
 	stockFlags
 	xdpFlag
 	program.ServerFlags
@@ -46,6 +47,10 @@ Example:
 }
 
 func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
+	ownZone, err := c.parseZone()
+	if err != nil {
+		return err
+	}
 	p, id, err := c.OpenPort(c.Listen, trust.Relay)
 	if err != nil {
 		return err
@@ -71,6 +76,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		Identity:  id,
 		Listen:    p.Addr(),
 		Addr:      addr,
+		Zone:      ownZone,
 		Seeds:     c.Addr,
 		XDPDevice: c.XDP,
 		Hold:      relayHold,

@@ -43,11 +43,11 @@ type roster struct {
 	leaderless sync.Map
 }
 
-// publishedRoster is one version of the roster, in both its forms. Neither may be changed.
+// publishedRoster is one version of the roster, in all its forms. None may be changed.
 type publishedRoster struct {
-	// body is that of a Roster frame, shared by every session.
-	body      []byte
-	frontends []fastlane.Frontend
+	// body is that of a Roster frame, shared by every session that has fastlane.FeatureZones.
+	body, bodyWithoutZones []byte
+	frontends              []fastlane.Frontend
 }
 
 type announcement struct {
@@ -59,10 +59,20 @@ type announcement struct {
 // publish replaces the roster with an encoded one, which it keeps.
 func (r *roster) publish(body []byte) {
 	frontends, _ := fastlane.ParseFrontends(nil, body)
-	r.published.Store(&publishedRoster{body, frontends})
+	withoutZones := make([]byte, 0, len(body))
+	for _, frontend := range frontends {
+		withoutZones = fastlane.AppendFrontends(withoutZones, frontend.ReadableWith(0))
+	}
+	r.published.Store(&publishedRoster{body, withoutZones, frontends})
 }
 
-func (r *roster) encoded() []byte { return r.published.Load().body }
+// encoded returns the body of a Roster frame for a session with those features.
+func (r *roster) encoded(features fastlane.Features) []byte {
+	if features&fastlane.FeatureZones == 0 {
+		return r.published.Load().bodyWithoutZones
+	}
+	return r.published.Load().body
+}
 
 // listed returns the entries, which the caller must not change.
 func (r *roster) listed() []fastlane.Frontend { return r.published.Load().frontends }
@@ -247,15 +257,13 @@ func (fe *Frontend) announce(ctx context.Context) {
 // checkLinks announces the frontend over the first loop's links. The other loops' checks only keep
 // their sessions alive, so they carry nothing and get no roster back.
 func (l *loop) checkLinks(turn int, self fastlane.Frontend) {
-	var announcement []byte
 	polled := l.counters.polled.Swap(false)
-	if l == l.frontend.loops[0] {
-		announcement = fastlane.AppendFrontends(nil, self)
-	} else if !polled && turn%idleCheckTurns != 0 {
-		return
-	}
 	for _, link := range *l.links.Load() {
-		link.Check(announcement)
+		if l == l.frontend.loops[0] {
+			link.Announce(self)
+		} else if polled || turn%idleCheckTurns == 0 {
+			link.Check(nil)
+		}
 	}
 }
 

@@ -231,6 +231,9 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 		if s.WantsLeaderClock {
 			s.Features |= fastlane.FeatureLeaderClock
 		}
+		if s.WantsZones {
+			s.Features |= fastlane.FeatureZones
+		}
 		if s.WantsPass {
 			s.Pass = fe.newPass()
 		}
@@ -250,7 +253,7 @@ func (fe *Frontend) serveSession(conn net.Conn) {
 			defer s.lookups.cancel(func(uint64) bool { return true })
 		}
 		s.Welcome(cluster)
-		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded()})
+		s.Send(fastlane.Frame{Kind: fastlane.Roster, Body: fe.roster.encoded(s.Features)})
 		err = fe.readSession(s, conn)
 	}
 	if !errors.As(err, new(net.Error)) {
@@ -299,7 +302,7 @@ func (fe *Frontend) readSession(s *session, conn net.Conn) error {
 			}
 			reply := fastlane.Frame{Kind: fastlane.Roster}
 			if s.frontend == "" || len(f.Body) > 0 {
-				reply.Body = fe.roster.encoded()
+				reply.Body = fe.roster.encoded(s.Features)
 			}
 			s.SendInline(reply)
 			continue

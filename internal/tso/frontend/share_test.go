@@ -105,7 +105,7 @@ func TestOneRelayCertificateCannotTakeOverTheRoster(t *testing.T) {
 	rogue := ownerNamed(trust.Relay, "rogue")
 	announce(rogue, "c:1", fastlane.IsMember|fastlane.IsLeader)
 	r.compile(fastlane.Frontend{Addr: "a:1"}, []string{"a:1", "b:1", "c:1"}, 0)
-	if frontends, _ := fastlane.ParseFrontends(nil, r.encoded()); fastlane.NamesLeader(frontends) {
+	if frontends, _ := fastlane.ParseFrontends(nil, r.encoded(0)); fastlane.NamesLeader(frontends) {
 		t.Error("a relay passed for the leader")
 	}
 	for i := range 1000 {

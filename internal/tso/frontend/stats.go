@@ -87,7 +87,7 @@ func (m *meter) read(fe *Frontend, now time.Duration) fastlane.Frontend {
 	answers := stats.Answers - m.last.Answers
 	interval := fe.pacer.meanSinceAsked()
 	self := fastlane.Frontend{
-		Addr: fe.config.Addr, Loops: uint8(loopCount),
+		Addr: fe.config.Addr, Zone: fe.config.Zone, Loops: uint8(loopCount),
 		IntervalUnits: uint8(min(interval/fastlane.IntervalUnit, 255)),
 		Messages:      uint32(float64(answers) / seconds),
 		Timestamps:    uint32(float64(stats.Timestamps-m.last.Timestamps) / seconds),

@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/lab/bench/reports"
 )
 
@@ -43,6 +44,8 @@ type Plan struct {
 	// Of a fleet that is dealt over Parts machines, this one has gateways Part, Part+Parts, and so
 	// on. Deal sets both.
 	Part, Parts int
+	// Zones, if set, are those that the workers' gateways say they are in, in round-robin order.
+	Zones []zone.Name
 
 	// Routes, if it has any ranges, gives each gateway a Router. RouteRate is the lookups a second
 	// that miss the gateways' caches, and each answer is checked against Routes. If that has no
@@ -169,6 +172,13 @@ type share struct {
 	Index, Of int
 	// Cores is set for a worker that has a core to itself, and then never sleeps.
 	Cores []int
+}
+
+func (s share) zone() zone.Name {
+	if len(s.Plan.Zones) == 0 {
+		return ""
+	}
+	return s.Plan.Zones[s.Index%len(s.Plan.Zones)]
 }
 
 // gateways returns the requests a second of each of the share's gateways, in falling order, and how
