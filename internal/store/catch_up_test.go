@@ -72,7 +72,7 @@ func TestCatchingUpWithAFullRangeDoesNotStopTheNode(t *testing.T) {
 	away, isCaughtUp := c.missWrites(mebibytes)
 	c.await("node 3 catches up", isCaughtUp)
 	var batched uint64
-	away.inspect(func(n *node) { batched = n.disk.db.Metrics().WAL.BytesIn >> 20 })
+	away.inspect(func(n *node) { batched = n.disk.DB.Metrics().WAL.BytesIn >> 20 })
 	if batched > mebibytes/2 {
 		t.Errorf("a copy of %d MiB put %d MiB through the node's loop", mebibytes, batched)
 	}

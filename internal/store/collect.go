@@ -78,7 +78,7 @@ func (n *node) collect(ctx context.Context, ranges *ranges) {
 			slog.Warn("the GC safe point was not applied", "node", n.id, "why", err)
 			return nil
 		}
-		if err := kvapi.Collect(ctx, ranges, n.disk.db, safePoint); err != nil {
+		if err := kvapi.Collect(ctx, ranges, n.disk.DB, safePoint); err != nil {
 			slog.Debug("old versions were left for the next time", "node", n.id, "why", err)
 		} else {
 			collected = safePoint

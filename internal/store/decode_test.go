@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
@@ -163,8 +164,9 @@ func FuzzDisk(f *testing.F) {
 	r := &replica{Descriptor: sampleShape, progress: initialProgress(2, mvcc.Watermarks{})}
 	r.Last++
 	keys := [][]byte{
-		key(keyIdentity), key(keyFence), key(keyDescriptor, 1), key(keyProgress, 1),
-		key(keyLog, 1, r.Last),
+		engine.Key(engine.KeyIdentity), engine.Key(engine.KeyFence),
+		engine.Key(engine.KeyDescriptor, 1), engine.Key(engine.KeyProgress, 1),
+		engine.Key(engine.KeyLog, 1, r.Last),
 	}
 	sound := [][]byte{
 		wire.EncodeJSON(identity{Cluster: 7, Node: 1}),
@@ -176,25 +178,25 @@ func FuzzDisk(f *testing.F) {
 	for i, value := range sound {
 		f.Add(uint8(i), value)
 	}
-	d, err := openDisk(vfs.NewMem(), "/")
+	d, err := engine.Open(vfs.NewMem(), "/")
 	if err != nil {
 		f.Fatal(err)
 	}
-	defer d.close()
+	defer d.Close()
 	f.Fuzz(func(t *testing.T, which uint8, value []byte) {
-		d.err = nil
+		d.Err = nil
 		for i := range keys {
-			d.set(keys[i], sound[i])
+			d.Set(keys[i], sound[i])
 		}
 		i := int(which) % len(keys)
-		d.set(keys[i], value)
-		if err := d.commit(); err != nil {
+		d.Set(keys[i], value)
+		if err := d.Commit(); err != nil {
 			t.Fatal(err)
 		}
-		_, err := (&recoveryReader{db: d.db}).read()
-		d.loadLog(r)
-		if bytes.Equal(value, sound[i]) && (err != nil || d.err != nil) {
-			t.Fatalf("a sound disk is refused: %v, %v", err, d.err)
+		_, err := (&recoveryReader{db: d.DB}).read()
+		r.loadLog(d)
+		if bytes.Equal(value, sound[i]) && (err != nil || d.Err != nil) {
+			t.Fatalf("a sound disk is refused: %v, %v", err, d.Err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -192,15 +193,15 @@ func (n *node) introduce(node uint64) {
 func (n *node) noteAttestation(node uint64) {
 	if n.diskState.idFloor != 0 && !n.diskState.attestedBy[node] {
 		n.diskState.attestedBy[node] = true
-		n.disk.set(key(keyAttested, node), nil)
-		n.disk.mustSync = true
+		n.disk.Set(engine.Key(engine.KeyAttested, node), nil)
+		n.disk.MustSync = true
 	}
 }
 
 // noteAdvanceAttestation records an attestation for this node's first start in a later generation.
 func (n *node) noteAdvanceAttestation(node, generation uint64) {
-	n.disk.setNumbers(key(keyAdvance, node), &generation)
-	n.disk.mustSync = true
+	n.disk.SetNumbers(engine.Key(engine.KeyAdvance, node), &generation)
+	n.disk.MustSync = true
 	n.afterCommit(func() {
 		slog.Info(
 			"another node has verified this disk in advance, "+
@@ -214,14 +215,14 @@ func (n *node) noteAdvanceAttestation(node, generation uint64) {
 // become ordinary attestations.
 func (n *node) useAdvanceAttestations(inherits bool) {
 	generations := map[uint64]uint64{}
-	n.disk.each(keyAdvance, func(node uint64, value []byte) error {
+	n.disk.Each(engine.KeyAdvance, func(node uint64, value []byte) error {
 		var generation uint64
 		_, err := wire.ReadNumbers(value, &generation)
 		generations[node] = generation
 		return err
 	})
 	for node, generation := range generations {
-		n.disk.delete(key(keyAdvance, node))
+		n.disk.Delete(engine.Key(engine.KeyAdvance, node))
 		if inherits && generation == n.history.Current.Generation {
 			n.noteAttestation(node)
 		}

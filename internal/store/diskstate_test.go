@@ -58,7 +58,7 @@ func TestOldDiskAfterARebootWaitsForThePeerThatExposesIt(t *testing.T) {
 	// Neither a restart, with more writes by now than anyone remembers, nor an hour's wait makes
 	// the disk current.
 	for range 1000 {
-		liar.inspect(func(n *node) { n.disk.mustSync = true })
+		liar.inspect(func(n *node) { n.disk.MustSync = true })
 	}
 	liar.stop()
 	liar.start()
@@ -231,7 +231,7 @@ func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
 		c.await("the third node attestations", func() (attested bool) {
 			rebooted.inspect(func(n *node) {
 				attested = n.diskState.attestedBy[3]
-				n.disk.mustSync = true
+				n.disk.MustSync = true
 			})
 			return attested
 		})
@@ -247,7 +247,7 @@ func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
 func (h *host) killAfter(event func(*node)) {
 	h.inspect(func(n *node) {
 		n.now += diskProbeTicks - n.now%diskProbeTicks // It puts off the periodic sync.
-		n.disk.mustSync = true
+		n.disk.MustSync = true
 	})
 	h.inspect(event)
 	h.cutPower()

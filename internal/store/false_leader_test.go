@@ -95,7 +95,7 @@ func TestApplyingItsOwnLogTakesAReplicaOneSliceAtATime(t *testing.T) {
 		data := costly.Encode()
 		for range 60 {
 			r.Last++
-			n.disk.saveEntry(r.id(), &raftpb.Entry{Index: new(r.Last), Term: &r.Term, Data: data})
+			n.disk.SaveEntry(r.id(), &raftpb.Entry{Index: new(r.Last), Term: &r.Term, Data: data})
 		}
 		calls := 0
 		for ; r.Applied < r.Last && calls < 100; calls++ {
@@ -126,7 +126,7 @@ func TestACopyDoesNotReplaceALongerLogThatIsStillWaking(t *testing.T) {
 			r.Last++
 			entry.Index = new(r.Last)
 			entry.Term = new(r.Term)
-			n.disk.saveEntry(r.id(), entry)
+			n.disk.SaveEntry(r.id(), entry)
 		}
 		if !n.hasEntry(r, r.Last-1, r.Term) {
 			t.Error("a copy would replace a log that goes beyond it")

@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/pingcap/kvproto/pkg/metapb"
-
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
@@ -237,7 +236,7 @@ func (c *cluster) replicasMatchRoutes() bool {
 					continue
 				}
 				r := n.replicas[want.Region.Id]
-				content := dump(n.disk.db,
+				content := dump(n.disk.DB,
 					want.Region.StartKey, want.Region.EndKey)
 				first, seen := contents[want.Region.Id]
 				match = match && r != nil && r.IsAt(want.Region.RegionEpoch) &&
@@ -246,7 +245,7 @@ func (c *cluster) replicasMatchRoutes() bool {
 				replicas = replicas + 1
 				bytes = bytes + len(content)
 			}
-			match = match && replicas == len(n.replicas) && bytes == len(dump(n.disk.db, nil, nil))
+			match = match && replicas == len(n.replicas) && bytes == len(dump(n.disk.DB, nil, nil))
 		})
 	}
 	return match
@@ -255,7 +254,7 @@ func (c *cluster) replicasMatchRoutes() bool {
 func dump(db *pebble.DB, start, end []byte) string {
 	var content []byte
 	lower, upper := mvcc.Span(start, end)
-	_ = scan(db, lower, upper, func(key, value []byte) error {
+	_ = engine.Scan(db, lower, upper, func(key, value []byte) error {
 		content = append(append(content, key...), value...)
 		return nil
 	})

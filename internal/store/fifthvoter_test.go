@@ -47,7 +47,7 @@ func proposePromotion(n *node, r *replica, node uint64) *raftpb.Message {
 	}, nil)
 	return &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), Term: new(r.Term), Index: &before.index, LogTerm: &before.term,
-		Commit: &before.index, Entries: []*raftpb.Entry{n.disk.loadEntry(r.id(), r.Last)},
+		Commit: &before.index, Entries: []*raftpb.Entry{n.disk.LoadEntry(r.id(), r.Last)},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -58,6 +59,6 @@ func (n *node) learnFormatLevel(ctx context.Context, level int) error {
 func (n *node) saveFormatLevel(level int) {
 	who := n.identity
 	who.Format = diskFormatAt(level)
-	n.disk.set(key(keyIdentity), wire.EncodeJSON(who))
-	n.disk.mustSync = true
+	n.disk.Set(engine.Key(engine.KeyIdentity), wire.EncodeJSON(who))
+	n.disk.MustSync = true
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -16,11 +17,11 @@ func TestADirectoryOfAnotherFormatIsRefused(t *testing.T) {
 		1:                 "from before 0.1.0",
 		maxDiskFormat + 1: "upgrade meridian",
 	} {
-		d, err := openDisk(vfs.NewMem(), "data")
+		d, err := engine.Open(vfs.NewMem(), "data")
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer d.close()
+		defer d.Close()
 		if err := saveIdentity(d, identity{Format: format, Cluster: 7, Node: 1}); err != nil {
 			t.Fatal(err)
 		}
@@ -39,7 +40,7 @@ func TestARunningNodeStoresAHigherLevelAndNeverGoesBack(t *testing.T) {
 	h := c.hosts[0]
 	storedFormat := func() (format int) {
 		h.inspect(func(n *node) {
-			n.disk.get(key(keyIdentity), func(value []byte) error {
+			n.disk.Get(engine.Key(engine.KeyIdentity), func(value []byte) error {
 				var who identity
 				defer func() { format = who.Format }()
 				return json.Unmarshal(value, &who)

@@ -26,7 +26,7 @@ const maxLogPosition = 1 << 62
 // failReplica is for an event that only a lie, a bug or a damaged log can explain.
 func (n *node) failReplica(r *replica, why error) {
 	if !n.peersMayLie {
-		n.disk.fail(why)
+		n.disk.Fail(why)
 		return
 	}
 	n.halt(r, why)

@@ -95,8 +95,8 @@ func TestLyingReplicaHarmsOnlyItsOwnRange(t *testing.T) {
 						n.deliver(own.PeerOn(1), m, decoded)
 						n.advance(own)
 					}
-					if n.disk.err != nil || !n.hasReplica(other) {
-						t.Errorf("the node has failed (%v), or lost the other range", n.disk.err)
+					if n.disk.Err != nil || !n.hasReplica(other) {
+						t.Errorf("the node has failed (%v), or lost the other range", n.disk.Err)
 					}
 				})
 			}
@@ -204,9 +204,9 @@ func TestNodeStartsAndHaltsAReplicaThatALieWasStoredIn(t *testing.T) {
 				n.halt(r, errors.New("the test is about to change its records"))
 				stored := &replica{Descriptor: r.Descriptor, progress: r.progress, self: r.self}
 				lie(stored)
-				n.disk.saveDescriptor(stored)
-				n.disk.saveProgress(stored)
-				n.disk.mustSync = true
+				stored.saveDescriptor(n.disk)
+				stored.saveProgress(n.disk)
+				n.disk.MustSync = true
 			})
 			victim.stop()
 			victim.start()

@@ -2,12 +2,19 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
+	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/engine"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
+	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
 // Node 1 sends the copy, and node 2 receives it.
@@ -41,6 +48,28 @@ func TestUnderTLSACopyNeedsRoutesThatNameBothEnds(t *testing.T) {
 		m := manifest{Descriptor: rangedesc.Descriptor{Region: copied}, RecipientID: 2, sender: 1}
 		if err := m.judgeRoutes(test.routes, test.lookupErr, true); (err == nil) != test.isTaken {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestACopyMayHaveTheLongestKeyOfAClientAndNoHugeOne(t *testing.T) {
+	t.Parallel()
+	all := engine.DataSpan(rangedesc.Descriptor{Region: new(metapb.Region)})
+	receive := func(key, value []byte) error {
+		var charge uint64
+		keySize := uint64(len(key))
+		valueSize := uint64(len(value))
+		chunk := slices.Concat(wire.AppendNumbers(nil, &charge, &keySize, &valueSize), key, value)
+		_, err := stageChunk(chunk, all.Lower, all.Upper, new(pebble.Batch))
+		return err
+	}
+	for _, size := range []int{mvcc.MaxKeyBytes, 1 << 20} {
+		written := new(pebble.Batch)
+		labtest.Must(t, mvcc.Seed(written, keycodec.Encode(make([]byte, size)), []byte("v")))
+		pairs := written.Reader()
+		_, key, value, _, _ := pairs.Next()
+		if err := receive(key, value); (err == nil) != (size == mvcc.MaxKeyBytes) {
+			t.Errorf("a key of %d bytes: %v", size, err)
 		}
 	}
 }

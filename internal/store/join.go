@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
@@ -58,14 +59,14 @@ type identity struct {
 
 // join makes the coordinator and the disk agree on who this node is, and obtains an incarnation.
 // The disk is written first at every step, so a crash at any point is mended by starting again.
-func (s *server) join(ctx context.Context, d *disk) (*start, error) {
+func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 	st := new(start)
 	who := &st.who
-	st.isNew = !d.get(key(keyIdentity), func(value []byte) error {
+	st.isNew = !d.Get(engine.Key(engine.KeyIdentity), func(value []byte) error {
 		return json.Unmarshal(value, who)
 	})
-	if d.err != nil {
-		return nil, d.err
+	if d.Err != nil {
+		return nil, d.Err
 	}
 	if who.Format > maxDiskFormat {
 		return nil, fmt.Errorf(
@@ -92,7 +93,7 @@ func (s *server) noteCluster(cluster uint64) {
 	}
 }
 
-func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *start) error {
+func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *engine.Disk, st *start) error {
 	who := &st.who
 	nodes, err := c.listNodesSince(ctx, nodelist.Copy{})
 	if err != nil {
@@ -125,7 +126,7 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 	if errors.Is(err, errNotBootstrapped) {
 		// The coordinator was restored from a backup older than any range. Any range will do for
 		// its first, since all will report.
-		if first := d.anyRegion(); first != nil {
+		if first := anyRegionOn(d); first != nil {
 			return errors.Join(err, c.bootstrap(ctx, s.describe(*who), first))
 		}
 	}
@@ -141,8 +142,8 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *disk, st *star
 	return err
 }
 
-func (d *disk) anyRegion() (found *metapb.Region) {
-	d.each(keyDescriptor, func(_ uint64, value []byte) error {
+func anyRegionOn(d *engine.Disk) (found *metapb.Region) {
+	d.Each(engine.KeyDescriptor, func(_ uint64, value []byte) error {
 		if found != nil {
 			return nil
 		}
@@ -170,11 +171,11 @@ func (s *server) nodeAtAddr(nodes []*metapb.Store) (latest uint64) {
 // initDisk gives an empty disk its identity. If the node that the layout names has never existed,
 // the disk also gets that node's share of the layout.
 func (s *server) initDisk(
-	ctx context.Context, c *leaderConn, d *disk, nodes []*metapb.Store,
+	ctx context.Context, c *leaderConn, d *engine.Disk, nodes []*metapb.Store,
 ) (identity, error) {
 	who := identity{Format: firstDiskFormat, Cluster: c.cluster, Replaces: s.nodeAtAddr(nodes)}
 	who.Secret = newSecret()
-	d.clear() // A layout may have been cut short.
+	d.Clear() // A layout may have been cut short.
 	l := s.Layout
 	if l != nil &&
 		!slices.ContainsFunc(nodes, func(node *metapb.Store) bool { return node.Id == l.Node() }) {
@@ -226,37 +227,37 @@ func labelOf(node *metapb.Store, name string) string {
 	return ""
 }
 
-func saveIdentity(d *disk, who identity) error {
-	d.set(key(keyIdentity), wire.EncodeJSON(who))
-	d.mustSync = true
-	if err := d.commit(); err != nil {
+func saveIdentity(d *engine.Disk, who identity) error {
+	d.Set(engine.Key(engine.KeyIdentity), wire.EncodeJSON(who))
+	d.MustSync = true
+	if err := d.Commit(); err != nil {
 		return fatal{err}
 	}
 	return nil
 }
 
-func (s *server) layOut(d *disk) {
+func (s *server) layOut(d *engine.Disk) {
 	for laid := range s.Layout.Share() {
 		saveNewRange(d, rangedesc.Descriptor{Region: laid.Region, Declared: laid.Bytes})
 		for key, value := range s.Layout.Filler(laid) {
-			d.fail(mvcc.Seed(d.batch, key, value))
+			d.Fail(mvcc.Seed(d.Batch, key, value))
 		}
-		if d.batch.Len() > layoutBatchBytes && d.commit() != nil {
+		if d.Batch.Len() > layoutBatchBytes && d.Commit() != nil {
 			return
 		}
 	}
 }
 
-func saveNewRange(d *disk, s rangedesc.Descriptor) {
+func saveNewRange(d *engine.Disk, s rangedesc.Descriptor) {
 	r := &replica{Descriptor: s, progress: initialProgress(s.Region.Peers[0].Id, mvcc.Watermarks{})}
-	d.saveDescriptor(r)
-	d.saveProgress(r)
+	r.saveDescriptor(d)
+	r.saveProgress(d)
 }
 
 // bootstrap gives a new cluster its first range. Several nodes may try at once, and the coordinator
 // takes one.
 func (s *server) bootstrap(
-	ctx context.Context, c *leaderConn, d *disk, who *identity, done bool,
+	ctx context.Context, c *leaderConn, d *engine.Disk, who *identity, done bool,
 ) error {
 	if who.LaidOut != "" && s.Layout != nil && !done {
 		if err := c.bootstrap(ctx, s.describe(*who), s.Layout.Placeholder()); err != nil {

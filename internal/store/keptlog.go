@@ -77,7 +77,7 @@ func (n *node) openLog(r *replica) (_ *raftLog, loadedBytes int, err error) {
 	term := r.BaseTerm
 	var loaded []*raftpb.Entry
 	for index := r.Base + 1; index <= r.Last; index++ {
-		entry := n.disk.loadEntry(r.id(), index)
+		entry := n.disk.LoadEntry(r.id(), index)
 		if entry == nil {
 			break
 		}
@@ -93,7 +93,7 @@ func (n *node) openLog(r *replica) (_ *raftLog, loadedBytes int, err error) {
 			l.terms = append(l.terms, entryID{index, term})
 		}
 	}
-	err = n.disk.err
+	err = n.disk.Err
 	if err == nil {
 		last := &raftpb.SnapshotMetadata{Index: new(l.lastKept()), Term: &term}
 		err = l.ApplySnapshot(&raftpb.Snapshot{Metadata: last})
@@ -147,7 +147,7 @@ func (l *raftLog) Entries(from, upTo, maxBytes uint64) (entries []*raftpb.Entry,
 		if len(entries) > 0 && uint64(bytes+size) > maxBytes {
 			break
 		}
-		entry := l.node.disk.loadEntry(l.rangeID, index)
+		entry := l.node.disk.LoadEntry(l.rangeID, index)
 		if entry == nil {
 			return nil, raft.ErrCompacted
 		}

@@ -10,22 +10,23 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 )
 
 func TestALogReadsTheSameFromTheDiskAndFromMemory(t *testing.T) {
 	const entryBytes = 1 << 20
-	d, err := openDisk(vfs.NewMem(), "disk")
+	d, err := engine.Open(vfs.NewMem(), "disk")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer d.close()
+	defer d.Close()
 	n := &node{disk: d}
 	r := &replica{progress: progress{Base: 10, BaseTerm: 3, Applied: 16, Last: 19}}
 	r.Region = &metapb.Region{Id: 7}
 	termAt := func(index uint64) uint64 { return index / 3 }
 	for index := r.Base + 1; index <= r.Last; index++ {
 		data := make([]byte, entryBytes)
-		d.saveEntry(r.id(), &raftpb.Entry{Index: &index, Term: new(termAt(index)), Data: data})
+		d.SaveEntry(r.id(), &raftpb.Entry{Index: &index, Term: new(termAt(index)), Data: data})
 	}
 	l, loadedBytes, err := n.openLog(r)
 	if err != nil || loadedBytes/entryBytes != 3 {

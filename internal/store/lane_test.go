@@ -414,7 +414,7 @@ func TestFalseLeaderCannotGrowALogWithoutBound(t *testing.T) {
 		send := func(term, after uint64, size int) {
 			entry := &raftpb.Entry{Term: &term, Index: new(after + 1)}
 			entry.Data = wire.Proposal{Write: make([]byte, size)}.Encode()
-			n.disk.fail(n.commit())
+			n.disk.Fail(n.commit())
 			inner := &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), Index: &after, LogTerm: new(n.entryAt(r, after).term),
 				Entries: []*raftpb.Entry{entry},
@@ -490,7 +490,7 @@ func TestFalseLeaderCannotGrowALogByReplacingEntries(t *testing.T) {
 					entries = append(entries, &raftpb.Entry{Term: &term, Index: &index})
 				}
 				entries[0].Data = wire.Proposal{Write: make([]byte, largeBytes)}.Encode()
-				n.disk.fail(n.commit())
+				n.disk.Fail(n.commit())
 				logTerm := n.entryAt(r, large-1).term
 				for part := range slices.Chunk(entries, perMessage) {
 					inner := &raftpb.Message{

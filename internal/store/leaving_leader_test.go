@@ -27,7 +27,7 @@ func (h *host) applyRemovalAlone(from uint64) {
 			n.advance(r)
 		}
 		n.outbox = slices.Delete(n.outbox, 0, len(n.outbox))
-		n.disk.mustSync = true
+		n.disk.MustSync = true
 		h.deafTo.Store(deafToAll)
 		n.dropGroup(r)
 		n.unindex(r)

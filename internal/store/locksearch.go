@@ -23,7 +23,7 @@ func (n *node) searchLocks(ctx context.Context, s pdext.LockSearch) (*pdext.Lock
 	}
 	ctx, cancel := context.WithTimeout(ctx, pdext.LockSearchTime)
 	defer cancel()
-	snapshot := n.disk.db.NewSnapshot()
+	snapshot := n.disk.DB.NewSnapshot()
 	defer snapshot.Close()
 	found := new(pdext.Locks)
 	size := 0

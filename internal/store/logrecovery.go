@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -79,7 +80,7 @@ func (n *node) beginRecovery(r *replica) {
 	}
 	r.recovery = new(logRecovery)
 	decode := func(data []byte) error { return json.Unmarshal(data, r.recovery) }
-	n.disk.get(key(keyRecovery, r.id()), decode)
+	n.disk.Get(engine.Key(engine.KeyRecovery, r.id()), decode)
 	if r.recovery.Floor != n.diskState.idFloor || r.recovery.Replica != r.self.Id {
 		r.recovery = n.newRecovery(r)
 		n.diskState.recovering[r] = true
@@ -219,7 +220,8 @@ func (n *node) answerRecovery(from *metapb.Peer, m wire.Message) {
 	} else {
 		// A voter that was removed has no log left, but may have kept the position of a committed
 		// entry, which every later leader must have.
-		n.disk.getNumbers(key(keyCommitted, m.Range), &state.LastIndex, &state.LastTerm)
+		n.disk.GetNumbers(engine.Key(engine.KeyCommitted, m.Range), &state.LastIndex,
+			&state.LastTerm)
 		state.Term = state.LastTerm
 	}
 	answer := wire.Message{
@@ -283,15 +285,15 @@ func (n *node) endRecovery(r *replica) {
 		}
 	}
 	r.Vote = cmp.Or(r.Vote, r.self.Id)
-	n.disk.saveProgress(r)
+	r.saveProgress(n.disk)
 	n.saveRecovery(r)
 	delete(n.diskState.recovering, r)
 	n.groups.toWake[r] = true
 }
 
 func (n *node) saveRecovery(r *replica) {
-	n.disk.set(key(keyRecovery, r.id()), wire.EncodeJSON(r.recovery))
-	n.disk.mustSync = true
+	n.disk.Set(engine.Key(engine.KeyRecovery, r.id()), wire.EncodeJSON(r.recovery))
+	n.disk.MustSync = true
 }
 
 // mayElect returns false for a message that would have r vote for a log, its own included, that is

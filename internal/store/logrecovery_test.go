@@ -50,7 +50,7 @@ func TestARemovedVotersLongerLogDoesNotWithholdAVoteForGood(t *testing.T) {
 		r := n.replicaAt(key)
 		term = r.Term
 		for index := late.GetIndex() + 1; index <= r.Last; index++ {
-			late.Entries = append(late.Entries, n.disk.loadEntry(r.id(), index))
+			late.Entries = append(late.Entries, n.disk.LoadEntry(r.id(), index))
 		}
 		late.Entries = append(late.Entries, &raftpb.Entry{Index: new(r.Last + 1), Term: &term})
 	})

@@ -32,7 +32,7 @@ func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
 	restored.inspect(func(n *node) {
 		n.diskState.idFloor = 0
 		defer c.locked()()
-		c.stamps[2] = n.history.Secret.Sign(n.history.Current, n.disk.writes+1000)
+		c.stamps[2] = n.history.Secret.Sign(n.history.Current, n.disk.Writes+1000)
 	})
 	c.await("there has been time for elections", func() (long bool) {
 		if got, err := c.readAt(c.routeTo(key), 3, key); err == nil && got != "new" {
@@ -62,7 +62,7 @@ func TestANodeThatIsPutBackToBeforeItsRestartElectsNoStaleLeader(t *testing.T) {
 		later := n.history.Current
 		later.Number++
 		later.Run += 2
-		c.stamps[2] = n.history.Secret.Sign(later, n.disk.writes+1000)
+		c.stamps[2] = n.history.Secret.Sign(later, n.disk.Writes+1000)
 		n.diskState.idFloor = 0
 		process = n
 	})
@@ -160,7 +160,7 @@ func (h *host) hasChecked(peer uint64) (checked bool) {
 func (h *host) forgetHeartbeats(writes uint64) {
 	h.inspect(func(n *node) {
 		defer h.locked()()
-		h.stamps[n.id] = n.history.Secret.Sign(n.history.Current, n.disk.writes+writes)
+		h.stamps[n.id] = n.history.Secret.Sign(n.history.Current, n.disk.Writes+writes)
 	})
 }
 
@@ -264,7 +264,7 @@ func TestARestoredNodeIsExposedAlthoughItHasWrittenPastTheStamp(t *testing.T) {
 	c.awaitCutOff(3)
 	restored.forgetHeartbeats(10)
 	for range 100 {
-		restored.inspect(func(n *node) { n.disk.mustSync = true })
+		restored.inspect(func(n *node) { n.disk.MustSync = true })
 	}
 	time.Sleep(3 * heartbeatInterval)
 	c.cutOff.Clear()

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/seats"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -80,21 +81,23 @@ type heldMessage struct {
 }
 
 // hasNotaries says whether every promise since some point in a disk's past was countersigned.
-func hasNotaries(d *disk) bool {
-	return d.get(key(keyStanding), func([]byte) error { return nil })
+func hasNotaries(d *engine.Disk) bool {
+	return d.Get(engine.Key(engine.KeyStanding), func([]byte) error { return nil })
 }
 
 // loadNotaries leaves any failure in the disk.
-func loadNotaries(d *disk, history incarnation.History, now func() time.Duration) *notaries {
+func loadNotaries(d *engine.Disk, history incarnation.History, now func() time.Duration) *notaries {
 	standing := notary.Standing{Era: history.Current.Run}
-	d.get(key(keyStanding), func(value []byte) error { return json.Unmarshal(value, &standing) })
+	d.Get(engine.Key(engine.KeyStanding), func(value []byte) error {
+		return json.Unmarshal(value, &standing)
+	})
 	var chain notary.Chain
-	d.get(key(keyChain), func(value []byte) (err error) {
+	d.Get(engine.Key(engine.KeyChain), func(value []byte) (err error) {
 		chain, err = notary.ReadChain(value)
 		return err
 	})
 	marks := map[uint64]notary.Mark{}
-	d.each(keyMark, func(node uint64, value []byte) (err error) {
+	d.Each(engine.KeyMark, func(node uint64, value []byte) (err error) {
 		marks[node], err = notary.ReadMark(value)
 		return err
 	})
@@ -173,30 +176,30 @@ func (s *notaries) awaited() []uint64 {
 
 // stage is for the loop, just before each commit. A batch that must be synced is a promise. If it
 // is, or wantsSync is set, or the notaries need a sync, stage adds their records and demands one.
-func (s *notaries) stage(d *disk, wantsSync bool) (isMarked bool) {
-	isPromise := d.mustSync && s.isActive()
+func (s *notaries) stage(d *engine.Disk, wantsSync bool) (isMarked bool) {
+	isPromise := d.MustSync && s.isActive()
 	var content uint64
 	if isPromise {
-		content = xxhash.Sum64(d.batch.Repr())
+		content = xxhash.Sum64(d.Batch.Repr())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if isPromise {
 		s.rounds.Promise(content)
 	}
-	d.mustSync = d.mustSync || wantsSync || s.book.HasUnsaved()
+	d.MustSync = d.MustSync || wantsSync || s.book.HasUnsaved()
 	if isPromise || s.rounds.WantsSync() {
 		chain, standing, hasMark := s.rounds.Stage()
-		d.set(key(keyChain), chain.Append(nil))
+		d.Set(engine.Key(engine.KeyChain), chain.Append(nil))
 		if standing != nil {
-			d.set(key(keyStanding), wire.EncodeJSON(standing))
+			d.Set(engine.Key(engine.KeyStanding), wire.EncodeJSON(standing))
 		}
-		d.mustSync = true
+		d.MustSync = true
 		isMarked = hasMark
 	}
 	s.receipts = s.book.Unsaved()
 	for _, receipt := range s.receipts {
-		d.set(key(keyMark, receipt.Node), receipt.Held.Append(nil))
+		d.Set(engine.Key(engine.KeyMark, receipt.Node), receipt.Held.Append(nil))
 	}
 	s.hasNewMark = s.hasNewMark || isMarked
 	return isMarked

@@ -354,8 +354,8 @@ func TestALeaderWithNotariesStoresTheStampOfAFollowerWithout(t *testing.T) {
 		r := n.replicaAt(key)
 		n.propose(r, wire.Proposal{Version: versionOf(r.Region), Write: anyWrite(key)},
 			func(outcome) {
-				before := n.disk.writes
-				n.afterCommit(func() { synced <- n.disk.writes > before })
+				before := n.disk.Writes
+				n.afterCommit(func() { synced <- n.disk.Writes > before })
 			})
 	})
 	if !<-synced {
@@ -419,7 +419,7 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			New: "nil", Says: "the copy has counted",
 		}},
 		"marks": {"TestARollbackOfMemoryThatOnly", mutant.Mutant{
-			File: "notaries.go", Old: "isPromise := d.mustSync && ", New: "isPromise := false && ",
+			File: "notaries.go", Old: "isPromise := d.MustSync && ", New: "isPromise := false && ",
 			Says: `reads "old", want "new"`,
 		}},
 		"an only voter": {"TestAnOnlyVoterAnswersNoWrite", mutant.Mutant{

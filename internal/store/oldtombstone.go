@@ -7,6 +7,7 @@ package store
 
 import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -14,8 +15,8 @@ import (
 const noLeftoversLevel = 2
 
 // hasOldTombstones looks for a tombstone without a list of members.
-func (d *disk) hasOldTombstones() (has bool) {
-	d.each(keyTombstone, func(_ uint64, value []byte) error {
+func hasOldTombstones(d *engine.Disk) (has bool) {
+	d.Each(engine.KeyTombstone, func(_ uint64, value []byte) error {
 		var id, confVer uint64
 		rest, err := wire.ReadNumbers(value, &id, &confVer)
 		has = has || (err == nil && len(rest) == 0)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 )
 
 // This is TestRangeElectsALeaderThoughAVoterMissedASplitAndAMerge under TLS, except that node 1
@@ -37,9 +38,9 @@ func TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone(t *testing.T) {
 	c.await("node 1 has a tombstone", func() (has bool) {
 		c.hostOf(1).inspect(func(n *node) {
 			var id, confVer uint64
-			has = n.disk.getNumbers(key(keyTombstone, merged), &id, &confVer)
+			has = n.disk.GetNumbers(engine.Key(engine.KeyTombstone, merged), &id, &confVer)
 			if has {
-				n.disk.setNumbers(key(keyTombstone, merged), &id, &confVer)
+				n.disk.SetNumbers(engine.Key(engine.KeyTombstone, merged), &id, &confVer)
 			}
 		})
 		return has

@@ -60,7 +60,7 @@ func (n *node) releaseOwnCommits() {
 			g.ownCommits = g.ownCommits[1:]
 			n.takeCommitted(r, nil)
 			if r.group == g {
-				n.disk.saveProgress(r)
+				r.saveProgress(n.disk)
 				n.groups.ready[r] = true
 			}
 		}

@@ -84,7 +84,7 @@ func (n *node) unappliedEntries(r *replica) []*raftpb.Entry {
 	if r.Applied == r.Last {
 		return nil
 	}
-	entries := n.disk.loadLog(r)
+	entries := r.loadLog(n.disk)
 	return entries[min(r.Applied-r.Base, uint64(len(entries))):]
 }
 

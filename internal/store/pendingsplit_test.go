@@ -78,7 +78,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 		second.inspect(func(n *node) {
 			r := n.replicas[whole.Region.Id]
 			holdsSplit := func() bool {
-				for _, entry := range n.disk.loadLog(r) {
+				for _, entry := range r.loadLog(n.disk) {
 					if p, _ := proposalIn(entry); p.Change != nil {
 						return true
 					}
@@ -136,7 +136,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 			for _, r := range n.overlapping(nil, nil) {
 				state += fmt.Sprintf("node %d has %s\n", n.id, describeShape(r.Descriptor))
 			}
-			if strings.Contains(dump(n.disk.db, nil, nil), written) {
+			if strings.Contains(dump(n.disk.DB, nil, nil), written) {
 				state += "and it has the write\n"
 			}
 		})
@@ -183,12 +183,12 @@ func (l *laggard) store(change rangedesc.Change) {
 	l.n.depose(l.r)
 	change.Epoch = l.ahead.Region.RegionEpoch
 	l.r.Last++
-	l.n.disk.saveEntry(l.r.id(), &raftpb.Entry{
+	l.n.disk.SaveEntry(l.r.id(), &raftpb.Entry{
 		Index: new(l.r.Last), Term: new(l.r.Term), Data: wire.Proposal{Change: &change}.Encode(),
 	})
-	l.n.disk.saveProgress(l.r)
+	l.r.saveProgress(l.n.disk)
 	after, err := l.ahead.After(change, l.r.Last)
-	l.n.disk.fail(err)
+	l.n.disk.Fail(err)
 	if change.Kind == rangedesc.Split {
 		l.piece = after[1]
 		l.history = l.history.With(rangedesc.AppliedSplit{
@@ -221,7 +221,7 @@ var laggardEnds = map[string]func(*laggard, *rangedesc.History){
 			RecipientID: l.r.self.Id, sender: 1,
 		}
 		m.Descriptor.History = history
-		l.n.install(m, l.n.disk.stage(l.r.Descriptor, false))
+		l.n.install(m, l.n.disk.Stage(l.r.Descriptor, false))
 	},
 	"a removal": func(l *laggard, history *rangedesc.History) {
 		m := wire.Message{Kind: wire.KindRemoved, Range: l.r.id(), To: l.r.self.Id}
@@ -235,10 +235,10 @@ var laggardEnds = map[string]func(*laggard, *rangedesc.History){
 
 // state says what has become of the replica, the piece and the piece's data.
 func (l *laggard) state() string {
-	l.n.disk.fail(l.n.commit())
+	l.n.disk.Fail(l.n.commit())
 	return fmt.Sprintf("replica=%t piece=%t data=%t", l.n.hasReplica(l.r),
 		l.n.replicas[l.piece.Region.Id] != nil,
-		strings.Contains(dump(l.n.disk.db, nil, nil), laggardValue))
+		strings.Contains(dump(l.n.disk.DB, nil, nil), laggardValue))
 }
 
 const (
@@ -346,7 +346,7 @@ func TestFrozenSourceWithAPendingSplitIsNotAbsorbedByACopy(t *testing.T) {
 		l.n.install(manifest{
 			Descriptor: rangedesc.Descriptor{Region: &merged}, RecipientID: target.self.Id,
 			Index: 100, Term: 100, SenderTerm: 100, sender: 1,
-		}, l.n.disk.stage(target.Descriptor, false))
+		}, l.n.disk.Stage(target.Descriptor, false))
 		l.expect(t, laggardKept)
 	})
 }

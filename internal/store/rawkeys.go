@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
@@ -29,15 +30,15 @@ func checkMayDropRawKeys(request mvcc.Write, formatLevel int) error {
 }
 
 // forgetRecentWrites deletes the records by which release 0.1.1 recognised a repeated raw write.
-func (d *disk) forgetRecentWrites() {
-	lower := key(keyRecent)
-	upper := key(keyRecent + 1)
+func forgetRecentWrites(d *engine.Disk) {
+	lower := engine.Key(engine.KeyRecent)
+	upper := engine.Key(engine.KeyRecent + 1)
 	hasAny := false
-	d.fail(scan(d.batch, lower, upper, func(_, _ []byte) error {
+	d.Fail(engine.Scan(d.Batch, lower, upper, func(_, _ []byte) error {
 		hasAny = true
 		return nil
 	}))
 	if hasAny {
-		d.fail(d.batch.DeleteRange(lower, upper, nil))
+		d.Fail(d.Batch.DeleteRange(lower, upper, nil))
 	}
 }

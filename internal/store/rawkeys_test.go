@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 )
 
 func TestRawKeysAreDroppedOnlyOnceNoNodeCanWriteThem(t *testing.T) {
@@ -41,13 +42,13 @@ func TestTheRecordsOfRecentRawWritesAreDeleted(t *testing.T) {
 	}
 	c := newCluster(t, 3, 1)
 	h := c.hostOf(1)
-	record := append(key(keyRecent, 7), "a key"...)
+	record := append(engine.Key(engine.KeyRecent, 7), "a key"...)
 	expiry := uint64(1)
-	h.inspect(func(n *node) { n.disk.setNumbers(record, &expiry) })
+	h.inspect(func(n *node) { n.disk.SetNumbers(record, &expiry) })
 	h.stop()
 	h.start()
 	h.inspect(func(n *node) {
-		if n.disk.getNumbers(record, &expiry) {
+		if n.disk.GetNumbers(record, &expiry) {
 			t.Error("the record is still there")
 		}
 	})

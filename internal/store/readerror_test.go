@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -22,15 +23,15 @@ import (
 // again while its process runs.
 func TestAReadErrorUnderTLSDoesNotHaltAReplica(t *testing.T) {
 	n, r := applyWhileReadsFail(t, true)
-	if r.halted || !errors.Is(n.disk.err, errorfs.ErrInjected) {
-		t.Fatalf("halted is %v, and the disk's error is %v", r.halted, n.disk.err)
+	if r.halted || !errors.Is(n.disk.Err, errorfs.ErrInjected) {
+		t.Fatalf("halted is %v, and the disk's error is %v", r.halted, n.disk.Err)
 	}
 }
 
 func TestAReadErrorWithoutTLSStopsTheNode(t *testing.T) {
 	n, r := applyWhileReadsFail(t, false)
-	if r.halted || !errors.Is(n.disk.err, errorfs.ErrInjected) {
-		t.Fatalf("halted is %v, and the disk's error is %v", r.halted, n.disk.err)
+	if r.halted || !errors.Is(n.disk.Err, errorfs.ErrInjected) {
+		t.Fatalf("halted is %v, and the disk's error is %v", r.halted, n.disk.Err)
 	}
 }
 
@@ -41,18 +42,18 @@ func TestAValueThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 	put := func(value string) {
 		command, err := mvcc.Command(&kvrpcpb.RawPutRequest{Key: []byte("k"), Value: []byte(value)})
 		labtest.Must(t, err)
-		_, err = mvcc.Apply(d.batch, new(mvcc.Range), command)
-		labtest.Must(t, errors.Join(err, d.commit()))
+		_, err = mvcc.Apply(d.Batch, new(mvcc.Range), command)
+		labtest.Must(t, errors.Join(err, d.Commit()))
 	}
 	get := func(from pebble.Reader) (mvcc.Result, error) {
 		return mvcc.Read(from, mvcc.Range{}, &kvrpcpb.RawGetRequest{Key: []byte("k")}, 1<<20)
 	}
 	put("the old value")
-	snapshot := d.db.NewSnapshot()
+	snapshot := d.DB.NewSnapshot()
 	defer snapshot.Close()
 	put("the new value")
-	labtest.Must(t, d.db.Flush())
-	_, err := get(d.db) // This brings all the other blocks into the cache.
+	labtest.Must(t, d.DB.Flush())
+	_, err := get(d.DB) // This brings all the other blocks into the cache.
 	labtest.Must(t, err)
 
 	isFailing.Store(true)
@@ -62,7 +63,7 @@ func TestAValueThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
 }
 
 // openFailingDisk returns a disk whose tables cannot be read while isFailing is set.
-func openFailingDisk(t *testing.T) (_ *disk, isFailing *atomic.Bool) {
+func openFailingDisk(t *testing.T) (_ *engine.Disk, isFailing *atomic.Bool) {
 	isFailing = new(atomic.Bool)
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isFailing.Load() && op.Kind == errorfs.OpFileReadAt &&
@@ -71,9 +72,9 @@ func openFailingDisk(t *testing.T) (_ *disk, isFailing *atomic.Bool) {
 		}
 		return nil
 	}))
-	d, err := openDisk(fs, currentDir)
+	d, err := engine.Open(fs, currentDir)
 	labtest.Must(t, err)
-	t.Cleanup(func() { _ = d.close() })
+	t.Cleanup(func() { _ = d.Close() })
 	return d, isFailing
 }
 
@@ -92,7 +93,7 @@ func applyWhileReadsFail(t *testing.T, underTLS bool) (*node, *replica) {
 	}
 
 	apply(&kvrpcpb.RawPutRequest{Key: []byte("k"), Value: []byte("v")})
-	labtest.Must(t, errors.Join(d.commit(), d.db.Flush()))
+	labtest.Must(t, errors.Join(d.Commit(), d.DB.Flush()))
 	if r.Applied != 1 {
 		t.Fatal("the first write was not applied")
 	}

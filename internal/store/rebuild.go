@@ -71,9 +71,9 @@ func (n *node) replayLog(r *replica) error {
 	if r.Applied == r.Last {
 		return nil
 	}
-	entries := n.disk.loadLog(r)
-	if n.disk.err != nil {
-		return n.disk.err
+	entries := r.loadLog(n.disk)
+	if n.disk.Err != nil {
+		return n.disk.Err
 	}
 	current := r.Descriptor
 	for _, entry := range entries[r.Applied-r.Base:] {
@@ -86,8 +86,8 @@ func (n *node) replayLog(r *replica) error {
 		}
 	}
 	r.Applied = r.Last
-	n.disk.saveProgress(r)
-	n.disk.mustSync = true
+	r.saveProgress(n.disk)
+	n.disk.MustSync = true
 	return nil
 }
 
@@ -102,7 +102,7 @@ func (n *node) replay(r *replica, current *rangedesc.Descriptor, entry *raftpb.E
 	if err != nil {
 		return err
 	}
-	if n.disk.batch.Len() > maxReplayBytes {
+	if n.disk.Batch.Len() > maxReplayBytes {
 		return errors.New("its writes are too large for one batch")
 	}
 	if p.Change != nil {
@@ -116,12 +116,12 @@ func (n *node) replay(r *replica, current *rangedesc.Descriptor, entry *raftpb.E
 		End:        current.Region.EndKey,
 		Watermarks: r.Watermarks,
 	}
-	if _, err := mvcc.Apply(n.disk.batch, &data, p.Write); err != nil {
+	if _, err := mvcc.Apply(n.disk.Batch, &data, p.Write); err != nil {
 		return err
 	}
 	for _, owner := range n.overlapping(data.Start, data.End) {
 		owner.Watermarks = owner.Watermarks.Max(data.Watermarks)
-		n.disk.saveProgress(owner)
+		owner.saveProgress(n.disk)
 	}
 	return nil
 }
@@ -165,7 +165,7 @@ func (n *node) carryOut(order pdext.Order) error {
 	watermarks = watermarks.Max(mvcc.Watermarks{Rebuilt: now, Newest: now})
 	for _, s := range descriptors {
 		if source == nil {
-			n.disk.deleteData(s) // There may be leftovers: see node.install.
+			n.disk.DeleteData(s) // There may be leftovers: see node.install.
 		} else {
 			s.Declared = source.Declared / uint64(len(descriptors))
 		}
@@ -205,7 +205,7 @@ func (n *node) descriptorsFor(
 // deleteAllBut deletes a range's data, except for that of some ordered ranges within it.
 func (n *node) deleteAllBut(whole *metapb.Region, kept []rangedesc.Descriptor) {
 	deleteKeys := func(start, end []byte) {
-		n.disk.deleteData(
+		n.disk.DeleteData(
 			rangedesc.Descriptor{Region: &metapb.Region{StartKey: start, EndKey: end}})
 	}
 	from := whole.StartKey

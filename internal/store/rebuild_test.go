@@ -63,8 +63,8 @@ func (s *survivor) sealAll() *pdext.Findings {
 func (s *survivor) plantLocks(keys ...[]byte) {
 	s.inspect(func(n *node) {
 		for _, key := range keys {
-			_, err := mvcc.Apply(n.disk.batch, new(mvcc.Range), lockCommand(key, []byte("v"), 1))
-			n.disk.fail(err)
+			_, err := mvcc.Apply(n.disk.Batch, new(mvcc.Range), lockCommand(key, []byte("v"), 1))
+			n.disk.Fail(err)
 		}
 	})
 }
@@ -98,9 +98,9 @@ func appendUnapplied(n *node, r *replica, proposals ...wire.Proposal) {
 	for _, p := range proposals {
 		r.Last++
 		entry := &raftpb.Entry{Index: new(r.Last), Term: new(r.Term), Data: p.Encode()}
-		n.disk.saveEntry(r.id(), entry)
+		n.disk.SaveEntry(r.id(), entry)
 	}
-	n.disk.saveProgress(r)
+	r.saveProgress(n.disk)
 }
 
 func withOwnRole(r *replica, own, next metapb.PeerRole) rangedesc.Descriptor {

@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/errorpb"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -25,8 +26,8 @@ func (n *node) raiseRebuildTime(to uint64) {
 		return
 	}
 	n.rebuildTime = to
-	n.disk.setNumbers(key(keyRebuildTime), &to)
-	n.disk.mustSync = true
+	n.disk.SetNumbers(engine.Key(engine.KeyRebuildTime), &to)
+	n.disk.MustSync = true
 }
 
 // checkSpansRebuild judges a write that is about to be proposed.

@@ -114,7 +114,7 @@ func TestEachGuardOfARebuildsTimeIsMissedWhenRemoved(t *testing.T) {
 			"commit == nil"},
 		"rollback": {elsewhere, "kvapi/rebuildtime.go", "if primary != nil {", "if false {"},
 		"disk": {elsewhere, "incarnate.go",
-			"d.getNumbers(key(keyRebuildTime), &n.rebuildTime)", ""},
+			"d.GetNumbers(engine.Key(engine.KeyRebuildTime), &n.rebuildTime)", ""},
 		"newcomer": {"TestANodeThatJoinsAfterARebuildKnowsItsTime", "incarnate.go",
 			"n.raiseRebuildTime(st.rebuildTime)", ""},
 	} {

@@ -6,11 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
-	"github.com/ledgerline/meridian/internal/lab/labtest"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -84,17 +83,17 @@ func TestEveryKindOfDeletionGivesTheSpaceBack(t *testing.T) {
 				kind.put(c, i, value)
 			}
 			c.awaitQuiescence()
-			var disks []*disk
+			var disks []*engine.Disk
 			for _, h := range c.hosts {
 				h.inspect(func(n *node) { disks = append(disks, n.disk) })
 			}
 			for _, d := range disks {
-				c.must(d.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+				c.must(d.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 			}
 			kind.erase(c)
 			for _, d := range disks {
 				c.await("the space is free", func() bool {
-					return storedBytes(d.db, nil, nil) < minErasedBytes+valueBytes
+					return engine.StoredBytes(d.DB, nil, nil) < minErasedBytes+valueBytes
 				})
 			}
 		})
@@ -121,7 +120,7 @@ func TestTheLogsSpaceComesBackWithTheDatas(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3, 1)
-			var d *disk
+			var d *engine.Disk
 			c.hostOf(c.routeTo(testKey(0)).leader).inspect(func(n *node) { d = n.disk })
 			var positions [][]byte
 			for i := range values {
@@ -129,46 +128,15 @@ func TestTheLogsSpaceComesBackWithTheDatas(t *testing.T) {
 				value := make([]byte, valueBytes)
 				rand.Read(value)
 				c.mustApply(&kvrpcpb.RawPutRequest{Key: positions[i], Value: value})
-				c.must(d.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+				c.must(d.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 			}
 			c.awaitQuiescence()
 			erase(c, positions)
 			c.await("the log's space is free", func() bool {
-				stored, err := d.db.EstimateDiskUsage(key(keyLog), key(keyLog+1))
+				stored, err := d.DB.EstimateDiskUsage(engine.Key(engine.KeyLog),
+					engine.Key(engine.KeyLog+1))
 				return err == nil && stored < minErasedBytes
 			})
 		})
-	}
-}
-
-// An outgoing copy of any range holds a snapshot of the whole disk, for which the reclaimer's
-// compaction must keep the data. Pebble has to drop that by itself once the snapshot is closed.
-func TestSpaceThatASnapshotHeldComesBackToo(t *testing.T) {
-	t.Parallel()
-	for _, byOneTombstone := range []bool{true, false} {
-		l := newDiskLife(t, vfs.NewMem(), func(uint64) {})
-		l.write("c", 20_000, 100)
-		labtest.Must(t, l.d.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-		before := storedBytes(l.d.db, nil, nil)
-		snapshot := l.d.db.NewSnapshot()
-		gone := rangeOf("c", "d")
-		if byOneTombstone {
-			l.remove(gone)
-		} else {
-			for key := range l.model {
-				l.d.delete([]byte(key))
-			}
-		}
-		l.commit(true)
-		l.d.reclaimer.add(l.d.db, dataSpan(gone), func() {})
-		l.d.reclaimer.running.Wait()
-		labtest.Must(t, snapshot.Close())
-		labtest.Await(t, func() error {
-			if now := storedBytes(l.d.db, nil, nil); now > before/10 {
-				return fmt.Errorf("%d of %d bytes are still stored", now, before)
-			}
-			return nil
-		})
-		l.close()
 	}
 }

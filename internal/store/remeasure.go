@@ -1,6 +1,10 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerline/meridian/internal/store/engine"
+)
 
 // A small range is measured by reading all of it, and a range with clients reports every 5 s. With
 // ranges of 8 MB under the bank, that reading was a third of a storage node's processor time. So a
@@ -33,7 +37,7 @@ func (n *node) takeRemeasure(r *replica) bool {
 	size := r.reportedStoredBytes.Load()
 	version := r.Region.RegionEpoch.Version
 	// A large range's size is Pebble's estimate, which costs little and changes by itself.
-	isCostly := size > cheapToMeasureBytes && size <= maxMeasuredBytes
+	isCostly := size > cheapToMeasureBytes && size <= engine.MaxMeasuredBytes
 	last := r.measured
 	isCurrent := last.version == version && last.churnBytes < size/remeasureShare
 	if isCostly && isCurrent && n.now-last.at < remeasureTicks {

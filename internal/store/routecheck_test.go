@@ -59,7 +59,7 @@ func TestAReplicaThatMayHaveHelpedToChangeItsRangeDoesNotAgree(t *testing.T) {
 		l.r.Last++
 		write := wire.Proposal{Write: anyWrite(laggardKey)}
 		entry := &raftpb.Entry{Index: new(l.r.Last), Term: new(l.r.Term), Data: write.Encode()}
-		l.n.disk.saveEntry(l.r.id(), entry)
+		l.n.disk.SaveEntry(l.r.id(), entry)
 	}
 	for name, prepare := range map[string]func(*laggard){
 		"a write": storeWrite,

@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -39,7 +40,7 @@ func TestCopyKeepsTheVoteOfTheReplicaThatItReplaces(t *testing.T) {
 			RecipientID: old.self.Id,
 			sender:      1,
 		}
-		verdict := n.install(m, n.disk.stage(old.Descriptor, true))
+		verdict := n.install(m, n.disk.Stage(old.Descriptor, true))
 		r := n.replicaAt(nil)
 		if r.Applied != m.Index || r.Term != old.Term || r.Vote != old.Vote {
 			t.Errorf("the copy was %q, and left %+v of %+v", verdict, r.progress, old.progress)
@@ -144,9 +145,9 @@ func TestDatabaseOpensAfterAPowerCutAtAnyMomentOfAStart(t *testing.T) {
 		return nil
 	})
 	openAndClose := func(fs vfs.FS) {
-		d, err := openDisk(fs, currentDir)
+		d, err := engine.Open(fs, currentDir)
 		if err == nil {
-			err = d.close()
+			err = d.Close()
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -38,7 +38,7 @@ var simMutations = []simMutation{
 		{File: "store/incarnate.go", Old: "	n.highestID = n.diskState.idFloor", New: `
 			if MUTATED {
 				replicas := 0
-				d.each(keyDescriptor, func(uint64, []byte) error { replicas++; return nil })
+				d.Each(engine.KeyDescriptor, func(uint64, []byte) error { replicas++; return nil })
 				n.diskState.idFloor *= uint64(min(replicas, 1))
 			}
 			n.highestID = n.diskState.idFloor`},
@@ -47,7 +47,8 @@ var simMutations = []simMutation{
 		"d.idFloor == 0 || own == nil", "MUTATED || d.idFloor == 0 || own == nil"),
 	mutation("an unverified start keeps the earlier attestations", "old", lostWrite,
 		"store/incarnate.go",
-		"d.delete(key(keyAttested, node))", "if !MUTATED { d.delete(key(keyAttested, node)) }"),
+		"d.Delete(engine.Key(engine.KeyAttested, node))",
+		"if !MUTATED { d.Delete(engine.Key(engine.KeyAttested, node)) }"),
 	mutation("a stamp proves nothing", "old", lostWrite, "incarnation/stamp.go",
 		"if remembered.Writes > end {", "if !MUTATED && remembered.Writes > end {"),
 	// This is how a hung node once lost writes, when it woke after its clone had started.
@@ -75,7 +76,8 @@ var simMutations = []simMutation{
 		"r.Applied >= r.servesFrom", "(MUTATED || r.Applied >= r.servesFrom)"),
 	mutation("a read needs no majority", "none", lostWrite, "store/read.go",
 		"&& r.Majority(q.counts)", "&& (MUTATED || r.Majority(q.counts))"),
-	mutation("an entry is acknowledged before it is synced", "none", evicted, "store/disk.go",
+	mutation("an entry is acknowledged before it is synced", "none", evicted,
+		"store/engine/disk.go",
 		"options = pebble.Sync", "if !MUTATED { options = pebble.Sync }"),
 	mutation("a command is applied at any epoch", "none", staleCommand, "store/command.go",
 		"	if pdext.ExceedsCopyLimits(",

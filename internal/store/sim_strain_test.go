@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -51,8 +52,11 @@ func strainEdits() []mutant.Edit {
 		{"group.go", "> maxBatchBytes", "> strain.batchBytes"},
 		{"group.go", "r.Base > maxLogEntries", "r.Base > strain.logEntries"},
 		{"group.go", " maxAppendBytes,", " strain.appendBytes,"},
-		{"staging.go", "s.batch.Len() < chunkBytes",
-			"s.batch.Len() < strain.tableBytes || s.batch.Empty()"},
+		{"engine/staging.go", "s.Batch.Len() < ChunkBytes",
+			"s.Batch.Len() < *TableBytes || s.Batch.Empty()"},
+		{"engine/staging.go", "const ChunkBytes", "var TableBytes *int; const ChunkBytes"},
+		{"node.go", "type tick ",
+			"func init() { engine.TableBytes = &strain.tableBytes }; type tick "},
 		{"deferral.go", "> maxDeferredBytes", "> strain.deferredBytes"},
 		{"deferral.go", "took = time.Since(began)",
 			"began = began.Add(-strain.afterApply(n, r, entry)); took = time.Since(began)"},
@@ -111,7 +115,7 @@ func newStrainer(w *world) *strainer {
 		committed:          map[[3]uint64]bool{},
 	}
 	strain.batchBytes = oneOf(maxBatchBytes, 600, 200)
-	strain.tableBytes = oneOf(chunkBytes, 1)
+	strain.tableBytes = oneOf(engine.ChunkBytes, 1)
 	strain.deferredBytes = oneOf(maxDeferredBytes, maxDeferredBytes, 1500)
 	strain.logEntries = oneOf[uint64](maxLogEntries, 30, 6)
 	strain.appendBytes = oneOf[uint64](maxAppendBytes, maxAppendBytes, 100)
@@ -288,12 +292,12 @@ func (s *strainer) killForGood() {
 
 // auditCommit checks a batch that is about to be committed, since a crash may come right after.
 func (s *strainer) auditCommit(n *node) {
-	if n.disk.batch.Len() > strain.batchBytes && len(n.groups.ready) > 0 {
+	if n.disk.Batch.Len() > strain.batchBytes && len(n.groups.ready) > 0 {
 		s.w.reach("a batch is committed early")
 	}
 	for r := range n.groups.awake {
 		var stored progress
-		n.disk.getNumbers(key(keyProgress, r.id()), stored.numbers()...)
+		n.disk.GetNumbers(engine.Key(engine.KeyProgress, r.id()), stored.numbers()...)
 		if stored != r.progress {
 			s.w.judge.fail(unsafeCommit, "node %d stores %+v for range %d, which is at %+v",
 				n.id, stored, r.id(), r.progress)

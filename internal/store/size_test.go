@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
 
@@ -25,13 +26,13 @@ func TestSmallRangeHasItsRealSize(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	d, err := openDisk(vfs.NewMem(), "disk")
+	d, err := engine.Open(vfs.NewMem(), "disk")
 	must(err)
-	defer d.close()
+	defer d.Close()
 	bound := func(i int) []byte { return fmt.Appendf(nil, "k%d", i) }
 	expectSizes := func(when string) {
 		for i := range ranges {
-			size := rangeBytes(d.db, bound(i), bound(i+1))
+			size := engine.RangeBytes(d.DB, bound(i), bound(i+1))
 			if size < valueBytes || size > valueBytes+100 {
 				t.Errorf("%s, range %d has %d bytes for a value of %d", when, i, size, valueBytes)
 			}
@@ -42,11 +43,11 @@ func TestSmallRangeHasItsRealSize(t *testing.T) {
 			value := make([]byte, valueBytes)
 			rand.Read(value)
 			key, _ := mvcc.Span(append(bound(i), "/ballast"...), nil)
-			d.set(key, value)
+			d.Set(key, value)
 		}
-		must(d.commit())
+		must(d.Commit())
 		expectSizes("before a flush")
-		must(d.db.Flush())
+		must(d.DB.Flush())
 		expectSizes("after a flush")
 	}
 }
@@ -65,12 +66,12 @@ func TestCopyPaysForItsFirstBytes(t *testing.T) {
 }
 
 func TestOnlyACopyInMemoryIsBoundByMemory(t *testing.T) {
-	staged := staging{batch: new(pebble.Batch), spilt: 1 << 30}
-	if !staged.hasRoom() {
+	staged := engine.Staging{Batch: new(pebble.Batch), Spilt: 1 << 30}
+	if !staged.HasRoom() {
 		t.Error("a range of 1 GiB cannot be copied into a file")
 	}
-	staged.spilt = maxTableBytes
-	if staged.hasRoom() {
+	staged.Spilt = engine.MaxTableBytes
+	if staged.HasRoom() {
 		t.Error("a sender can fill the disk with one copy")
 	}
 }

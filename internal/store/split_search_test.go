@@ -23,11 +23,11 @@ func TestARepeatedSplitDoesNotSearchTheRangeAgain(t *testing.T) {
 	c.lead(key, 1)
 	for _, h := range c.hosts {
 		h.inspect(func(n *node) {
-			batch := n.disk.db.NewBatch()
+			batch := n.disk.DB.NewBatch()
 			for row := range rows {
 				_ = mvcc.Seed(batch, keycodec.Encode(fmt.Appendf(nil, "row/%08d", row)), nil)
 			}
-			n.disk.fail(batch.Commit(pebble.NoSync))
+			n.disk.Fail(batch.Commit(pebble.NoSync))
 		})
 	}
 	before := c.newID()

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/link"
@@ -175,14 +176,14 @@ func (s *server) acceptLink(conn net.Conn) {
 func (s *server) runNode(ctx context.Context) (err error) {
 	run := rand.Uint64() | 1
 	s.listener.Store(&pdext.ProbeReply{Run: run})
-	d, err := openDisk(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir))
+	d, err := engine.Open(s.Machine.FS, s.Machine.FS.PathJoin(s.Dir, currentDir))
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.close()) }()
-	s.recovery.use(d.db)
+	defer func() { err = errors.Join(err, d.Close()) }()
+	s.recovery.use(d.DB)
 	defer s.recovery.use(nil)
-	s.keeper.Use(d.db)
+	s.keeper.Use(d.DB)
 	defer s.keeper.Use(nil)
 	s.startMarker = nil
 	s.marker = nil

@@ -28,7 +28,7 @@ func TestMergedReplicaWithNoPartnerLeftIsSweptOnItsSuccessorsWord(t *testing.T) 
 	}
 	late.inspect(func(n *node) {
 		saveNewRange(n.disk, rangedesc.Descriptor{Region: stale})
-		n.disk.mustSync = true
+		n.disk.MustSync = true
 	})
 	late.stop()
 	unlock := c.locked()

@@ -46,7 +46,7 @@ func TestAVoterThatIsUnawareOfItsPromotionBlocksNoElection(t *testing.T) {
 					Kind: rangedesc.Promote, Epoch: r.Region.RegionEpoch,
 					Peer: r.PeerOn(incoming), Replaces: r.PeerOn(3),
 				}, nil)
-				promotion = n.disk.loadEntry(r.id(), r.Last)
+				promotion = n.disk.LoadEntry(r.id(), r.Last)
 			})
 			appending := func(commit uint64, entries ...*raftpb.Entry) *raftpb.Message {
 				return &raftpb.Message{

@@ -1,4 +1,4 @@
-package store
+package engine
 
 import (
 	"bytes"
@@ -22,12 +22,14 @@ import (
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
+const currentDir = "current"
+
 // diskLife takes a disk through all the ways in which it is written, and remembers what it should
 // hold after each batch.
 type diskLife struct {
 	t  *testing.T
 	fs vfs.FS
-	d  *disk
+	d  *Disk
 	// model is the present data. states has the data after each batch, by its link.
 	model  map[string]string
 	states map[uint64]map[string]string
@@ -44,27 +46,27 @@ func newDiskLife(t *testing.T, fs vfs.FS, afterCommit func(synced uint64)) *disk
 		model: map[string]string{}, states: map[uint64]map[string]string{0: {}},
 	}
 	l.open()
-	l.d.set(key(keyIdentity), []byte("{}"))
+	l.d.Set(Key(KeyIdentity), []byte("{}"))
 	l.commit(true)
 	return l
 }
 
 func (l *diskLife) open() {
-	d, err := openDisk(l.fs, currentDir)
+	d, err := Open(l.fs, currentDir)
 	labtest.Must(l.t, err)
 	l.d = d
 }
 
-func (l *diskLife) close() { labtest.Must(l.t, l.d.close()) }
+func (l *diskLife) close() { labtest.Must(l.t, l.d.Close()) }
 
 func (l *diskLife) commit(sync bool) {
-	l.d.mustSync = l.d.mustSync || sync
+	l.d.MustSync = l.d.MustSync || sync
 	link := l.d.lastLink + 1
 	l.states[link] = maps.Clone(l.model)
-	if l.d.mustSync {
+	if l.d.MustSync {
 		l.synced = link
 	}
-	labtest.Must(l.t, l.d.commit())
+	labtest.Must(l.t, l.d.Commit())
 	l.afterCommit(l.synced)
 }
 
@@ -77,7 +79,7 @@ func rangeOf(start, end string) rangedesc.Descriptor {
 
 // row returns a pair that no other batch writes alike, and adds it to the model.
 func (l *diskLife) row(name string, valueBytes int) (key, value []byte) {
-	key = dataSpan(rangeOf(name, "")).lower
+	key = DataSpan(rangeOf(name, "")).Lower
 	value = fmt.Appendf(nil, "%*d", valueBytes, l.d.lastLink)
 	l.model[string(key)] = string(value)
 	return key, value
@@ -87,37 +89,37 @@ func (l *diskLife) row(name string, valueBytes int) (key, value []byte) {
 func (l *diskLife) write(prefix string, rows, valueBytes int) {
 	for batch := range 3 {
 		for i := range rows {
-			l.d.set(l.row(fmt.Sprintf("%s%d-%04d", prefix, batch, i), valueBytes))
+			l.d.Set(l.row(fmt.Sprintf("%s%d-%04d", prefix, batch, i), valueBytes))
 		}
 		l.commit(batch < 2)
 	}
 }
 
 func (l *diskLife) remove(s rangedesc.Descriptor) {
-	l.d.deleteData(s)
-	maps.DeleteFunc(l.model, func(key, _ string) bool { return dataSpan(s).contains(key) })
+	l.d.DeleteData(s)
+	maps.DeleteFunc(l.model, func(key, _ string) bool { return DataSpan(s).contains(key) })
 }
 
 // install does what node.install does with a large copy, whose replica had the old keys.
 func (l *diskLife) install(s rangedesc.Descriptor, old ...rangedesc.Descriptor) {
-	staged := l.d.stage(s, len(old) > 0)
-	defer staged.discard()
-	l.d.prepareFor(staged)
+	staged := l.d.Stage(s, len(old) > 0)
+	defer staged.Discard()
+	l.d.PrepareFor(staged)
 	l.commit(false)
 	for _, gone := range append(old, s) {
 		l.remove(gone)
 	}
 	for i := range 5 {
-		key, value := l.row(fmt.Sprint(string(s.Region.StartKey), "-copied-", i), chunkBytes/3)
-		labtest.Must(l.t, errors.Join(staged.batch.Set(key, value, nil), staged.spill()))
+		key, value := l.row(fmt.Sprint(string(s.Region.StartKey), "-copied-", i), ChunkBytes/3)
+		labtest.Must(l.t, errors.Join(staged.Batch.Set(key, value, nil), staged.Spill()))
 	}
-	labtest.Must(l.t, staged.finishTable())
-	l.d.put(staged)
+	labtest.Must(l.t, staged.FinishTable())
+	l.d.Put(staged)
 	// These stand for the replica's records, which are outside the span as well.
-	l.d.set(l.row("a", 1))
-	l.d.set(l.row("z", 1))
+	l.d.Set(l.row("a", 1))
+	l.d.Set(l.row("z", 1))
 	l.commit(false)
-	if left, err := l.fs.List(l.d.incoming); err != nil || len(left) > 0 {
+	if left, err := l.fs.List(l.d.Incoming); err != nil || len(left) > 0 {
 		l.t.Errorf("a copy has left the files %v (%v)", left, err)
 	}
 	l.write("y", 1, 1) // A replica that has been installed goes on to vote and acknowledge.
@@ -133,14 +135,14 @@ func (l *diskLife) live(afterStep func(name string)) {
 		{"a restart", func() { l.close(); l.open() }},
 		{"writes after a restart", func() { l.write("b", 2, 10) }},
 		{"several logs", func() { l.write("c", 2, 100<<10); l.write("e", 2, 10) }},
-		{"a flush", func() { labtest.Must(l.t, l.d.db.Flush()) }},
+		{"a flush", func() { labtest.Must(l.t, l.d.DB.Flush()) }},
 		{"many keys", func() { l.write("d", 1000, 1); l.write("f", 1000, 1) }},
 		{"a new replica", func() { l.install(rangeOf("g", "h")) }},
 		{"a replaced replica", func() { l.install(rangeOf("c", "d1"), rangeOf("b", "f1")) }},
 		{"a removal", func() { l.remove(rangeOf("f", "h")); l.write("f", 2, 10) }},
 		{"another restart", func() { l.close(); l.open(); l.write("c", 2, 10) }},
 		{"a compaction", func() {
-			labtest.Must(l.t, l.d.db.Compact(l.t.Context(), []byte{0}, []byte{0xff}, false))
+			labtest.Must(l.t, l.d.DB.Compact(l.t.Context(), []byte{0}, []byte{0xff}, false))
 			l.write("b", 2, 10)
 		}},
 	} {
@@ -176,19 +178,19 @@ func (l *diskLife) readBack(fs vfs.FS, what string) (link uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	d := &disk{db: db, batch: db.NewIndexedBatch()}
-	defer d.close()
+	d := View(db)
+	defer d.Close()
 	link = slices.Max(append(d.links(), 0))
 	data := map[string]string{}
-	all := dataSpan(rangeOf("", ""))
-	d.fail(scan(db, all.lower, all.upper, func(key, value []byte) error {
+	all := DataSpan(rangeOf("", ""))
+	d.Fail(Scan(db, all.Lower, all.Upper, func(key, value []byte) error {
 		data[string(key)] = string(value)
 		return nil
 	}))
-	if d.err == nil && !maps.Equal(data, l.states[link]) {
+	if d.Err == nil && !maps.Equal(data, l.states[link]) {
 		l.t.Errorf("%s: the disk claims to end at batch %d, and has other data", what, link)
 	}
-	return link, d.err
+	return link, d.Err
 }
 
 type panickingLogger struct{ pebbleLogger }
@@ -283,7 +285,7 @@ func TestNoDamagedFileGivesOldDataOrDestroysATable(t *testing.T) {
 	var tried, holes int
 	l.live(func(step string) {
 		// The process is killed: all that it has written is kept.
-		labtest.Must(t, l.d.db.LogData(nil, pebble.Sync))
+		labtest.Must(t, l.d.DB.LogData(nil, pebble.Sync))
 		intact := readFiles(t, fs.CrashClone(
 			vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
 		if link, err := l.readBack(intact.onDisk(t), step); err != nil || link != l.d.lastLink {
@@ -369,11 +371,11 @@ func TestBatchesWithoutLinksAreNotTakenForDamage(t *testing.T) {
 	for range 3 {
 		db, err := pebble.Open(currentDir, diskOptions(fs))
 		labtest.Must(t, err)
-		labtest.Must(t, errors.Join(db.Set(key(keyIdentity), nil, nil), db.Flush(), db.Close()))
-		d, err := openDisk(fs, currentDir)
+		labtest.Must(t, errors.Join(db.Set(Key(KeyIdentity), nil, nil), db.Flush(), db.Close()))
+		d, err := Open(fs, currentDir)
 		labtest.Must(t, err)
-		d.mustSync = true
-		labtest.Must(t, errors.Join(d.commit(), d.close()))
+		d.MustSync = true
+		labtest.Must(t, errors.Join(d.Commit(), d.Close()))
 	}
 }
 
@@ -385,7 +387,7 @@ func TestAHoleAmongBatchesWithoutLinksIsFound(t *testing.T) {
 		var writes uint64
 		if hasOldChain {
 			l := newDiskLife(t, fs, func(uint64) {})
-			writes = l.d.writes
+			writes = l.d.Writes
 			l.close()
 		}
 		// Each start flushes the last run's log to a table, and deletes that log.
@@ -396,11 +398,11 @@ func TestAHoleAmongBatchesWithoutLinksIsFound(t *testing.T) {
 			labtest.Must(t, err)
 			for i := range batchesOfOwnLog {
 				if i > 0 { // A batch that does not fit in the memtable begins a new log.
-					labtest.Must(t, db.Set(key(keyLog), make([]byte, 300<<10<<i), nil))
+					labtest.Must(t, db.Set(Key(KeyLog), make([]byte, 300<<10<<i), nil))
 				}
 				writes++
-				labtest.Must(t, errors.Join(db.Set(key(keyIdentity), nil, nil),
-					db.Set(key(keyWrites), wire.AppendNumbers(nil, &writes), nil)))
+				labtest.Must(t, errors.Join(db.Set(Key(KeyIdentity), nil, nil),
+					db.Set(Key(keyWrites), wire.AppendNumbers(nil, &writes), nil)))
 			}
 			labtest.Must(t, db.Close())
 		}

@@ -1,4 +1,4 @@
-package store
+package engine
 
 import (
 	"errors"
@@ -30,8 +30,8 @@ func (l *diskLife) takeRandomStep(random *rand.Rand) {
 		l.write(letter(random.IntN(8)), 3, 40<<10)
 	case 2:
 		// Pebble keeps a batch of over half a memtable in a way of its own.
-		large := key(keyLog, 1, 1)
-		l.d.set(large, make([]byte, 5<<20))
+		large := Key(KeyLog, 1, 1)
+		l.d.Set(large, make([]byte, 5<<20))
 		l.commit(random.IntN(2) == 0)
 	case 3:
 		l.remove(someRange())
@@ -39,7 +39,7 @@ func (l *diskLife) takeRandomStep(random *rand.Rand) {
 	case 4, 5:
 		// What the span holds is leftovers, which go before the copy comes.
 		s := someRange()
-		maps.DeleteFunc(l.model, func(key, _ string) bool { return dataSpan(s).contains(key) })
+		maps.DeleteFunc(l.model, func(key, _ string) bool { return DataSpan(s).contains(key) })
 		l.install(s)
 	default:
 		l.install(someRange(), someRange(), someRange())
@@ -48,8 +48,8 @@ func (l *diskLife) takeRandomStep(random *rand.Rand) {
 
 func (l *diskLife) mustMatchModel(what string) {
 	data := map[string]string{}
-	all := dataSpan(rangeOf("", ""))
-	labtest.Must(l.t, scan(l.d.db, all.lower, all.upper, func(key, value []byte) error {
+	all := DataSpan(rangeOf("", ""))
+	labtest.Must(l.t, Scan(l.d.DB, all.Lower, all.Upper, func(key, value []byte) error {
 		data[string(key)] = string(value)
 		return nil
 	}))
@@ -60,9 +60,9 @@ func (l *diskLife) mustMatchModel(what string) {
 	// A lookup of one key meets range tombstones by another path than a scan does.
 	for letter := 'b'; letter < 'l'; letter++ {
 		for _, name := range []string{"0-0000", "2-0002", "1-0800", "-copied-4"} {
-			key := dataSpan(rangeOf(string(letter)+name, "")).lower
+			key := DataSpan(rangeOf(string(letter)+name, "")).Lower
 			var found string
-			l.d.get(key, func(value []byte) error { found = string(value); return nil })
+			l.d.Get(key, func(value []byte) error { found = string(value); return nil })
 			if found != l.model[string(key)] {
 				l.t.Fatalf("%s: a lookup of %c%s disagrees with a scan", what, letter, name)
 			}
@@ -163,32 +163,32 @@ func TestAFullDiskLeavesNoPartOfACopy(t *testing.T) {
 		})), func(uint64) {})
 		l.write("c", 1000, 10)
 		s := rangeOf("c", "c1")
-		staged := l.d.stage(s, true)
-		l.d.prepareFor(staged)
+		staged := l.d.Stage(s, true)
+		l.d.PrepareFor(staged)
 		l.commit(true)
 		mu.Lock()
 		left = room
 		mu.Unlock()
 		before := l.d.lastLink
 		old := rangeOf("c", "d")
-		maps.DeleteFunc(l.model, func(key, _ string) bool { return dataSpan(old).contains(key) })
+		maps.DeleteFunc(l.model, func(key, _ string) bool { return DataSpan(old).contains(key) })
 		var err error
 		for i := 0; i < 5 && err == nil; i++ {
-			key, value := l.row(fmt.Sprint("c-copied-", i), chunkBytes/3)
-			err = errors.Join(staged.batch.Set(key, value, nil), staged.spill())
+			key, value := l.row(fmt.Sprint("c-copied-", i), ChunkBytes/3)
+			err = errors.Join(staged.Batch.Set(key, value, nil), staged.Spill())
 		}
 		if err == nil {
-			err = staged.finishTable()
+			err = staged.FinishTable()
 		}
 		if err == nil {
 			l.states[before+1] = l.model
-			l.d.deleteData(old)
-			l.d.put(staged)
-			err = l.d.commit()
+			l.d.DeleteData(old)
+			l.d.Put(staged)
+			err = l.d.Commit()
 		}
 		isInstalled = err == nil
-		staged.discard()
-		if names, _ := fs.List(l.d.incoming); len(names) > 0 {
+		staged.Discard()
+		if names, _ := fs.List(l.d.Incoming); len(names) > 0 {
 			t.Errorf("a copy that failed with %v has left %v", err, names)
 		}
 		l.close()

@@ -1,4 +1,4 @@
-package store
+package engine
 
 import (
 	"bytes"
@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/wal"
 
+	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -34,24 +35,25 @@ import (
 //
 // The check opens the database read-only, so a damaged directory stays as it was found.
 
-// errDamaged is a kind of errOldDisk: the node has forgotten writes, and must join as a new one.
-var errDamaged = fmt.Errorf("%w: one of its files is damaged or missing", errOldDisk)
+// errDamaged is a kind of incarnation.ErrOldDisk: the node has forgotten writes, and must join as a
+// new one.
+var errDamaged = fmt.Errorf("%w: one of its files is damaged or missing", incarnation.ErrOldDisk)
 
 // link adds the batch to the chain.
-func (d *disk) link() {
+func (d *Disk) link() {
 	if d.lastLink == 0 {
-		d.set(key(keyLink, 0), nil)
+		d.Set(Key(keyLink, 0), nil)
 	} else {
-		d.delete(key(keyLink, d.lastLink))
+		d.Delete(Key(keyLink, d.lastLink))
 	}
 	d.lastLink++
-	d.set(key(keyLink, d.lastLink), nil)
+	d.Set(Key(keyLink, d.lastLink), nil)
 }
 
 // links returns the numbers of the stored links, in order. There are none on a new disk, or on one
 // that was written only by a version without the chain.
-func (d *disk) links() (links []uint64) {
-	d.each(keyLink, func(number uint64, _ []byte) error {
+func (d *Disk) links() (links []uint64) {
+	d.Each(keyLink, func(number uint64, _ []byte) error {
 		links = append(links, number)
 		return nil
 	})
@@ -87,25 +89,25 @@ func checkDirectory(options *pebble.Options, dir string) error {
 	if err != nil {
 		return err
 	}
-	d := &disk{db: db, options: options, batch: db.NewIndexedBatch()}
+	d := &Disk{Volume: &Volume{DB: db, options: options}, Batch: db.NewIndexedBatch()}
 	d.checkChain(slices.ContainsFunc(names, isTable))
-	d.getNumbers(key(keyWrites), &d.writes)
+	d.GetNumbers(Key(keyWrites), &d.Writes)
 	d.checkUnlistedTables(dir, names)
 	d.checkCounts(dir)
-	return errors.Join(d.err, d.close())
+	return errors.Join(d.Err, d.Close())
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-func (d *disk) checkChain(hasTables bool) {
+func (d *Disk) checkChain(hasTables bool) {
 	switch links := d.links(); {
 	case len(links) == 2 && links[0] == 0:
 		// The chain is whole.
 	case len(links) > 0:
-		d.fail(fmt.Errorf("%w, so it has its later writes without some earlier ones", errDamaged))
-	case hasTables && !d.getNumbers(key(keyIdentity)):
+		d.Fail(fmt.Errorf("%w, so it has its later writes without some earlier ones", errDamaged))
+	case hasTables && !d.GetNumbers(Key(KeyIdentity)):
 		// Otherwise the node would take the disk for an empty one, and clear it.
-		d.fail(fmt.Errorf("%w, so it has tables but no identity", errDamaged))
+		d.Fail(fmt.Errorf("%w, so it has tables but no identity", errDamaged))
 	}
 }
 
@@ -116,9 +118,9 @@ func (d *disk) checkChain(hasTables bool) {
 // A crash in a flush or a compaction also leaves a table that is not listed, but the database has
 // that table's writes in other files. It can lack only a synced batch whose sync was under way when
 // the process died, if a power cut has then interrupted the next start. That is one batch at most.
-func (d *disk) checkUnlistedTables(dir string, names []string) {
-	levels, err := d.db.SSTables()
-	d.fail(err)
+func (d *Disk) checkUnlistedTables(dir string, names []string) {
+	levels, err := d.DB.SSTables()
+	d.Fail(err)
 	listed := map[string]bool{}
 	for _, table := range slices.Concat(levels...) {
 		listed[table.BackingSSTNum.String()+".sst"] = true
@@ -129,38 +131,38 @@ func (d *disk) checkUnlistedTables(dir string, names []string) {
 		}
 		// A table that cannot be read was being written at a crash.
 		writes, err := d.writesInTable(d.options.FS.PathJoin(dir, name))
-		if err == nil && writes > d.writes+1 {
-			d.fail(fmt.Errorf("%w, so it has lost track of the writes in %s", errDamaged, name))
+		if err == nil && writes > d.Writes+1 {
+			d.Fail(fmt.Errorf("%w, so it has lost track of the writes in %s", errDamaged, name))
 		}
 	}
 }
 
 // checkCounts finds a hole among batches of version 0.1.0, which have no links. The synced ones are
 // numbered all the same, and each that is later than the listed tables must be in a log.
-func (d *disk) checkCounts(dir string) {
-	levels, err := d.db.SSTables()
-	d.fail(err)
+func (d *Disk) checkCounts(dir string) {
+	levels, err := d.DB.SSTables()
+	d.Fail(err)
 	var flushed uint64
 	for _, table := range slices.Concat(levels...) {
-		if bytes.Compare(table.Smallest.UserKey, key(keyWrites)) <= 0 &&
-			bytes.Compare(key(keyWrites), table.Largest.UserKey) <= 0 {
+		if bytes.Compare(table.Smallest.UserKey, Key(keyWrites)) <= 0 &&
+			bytes.Compare(Key(keyWrites), table.Largest.UserKey) <= 0 {
 			path := d.options.FS.PathJoin(dir, table.BackingSSTNum.String()+".sst")
 			writes, err := d.writesInTable(path)
-			d.fail(err)
+			d.Fail(err)
 			flushed = max(flushed, writes)
 		}
 	}
 	logs, err := wal.Scan(wal.Dir{FS: d.options.FS, Dirname: dir})
-	d.fail(err)
+	d.Fail(err)
 	found := flushed
 	for _, log := range logs {
 		logged, err := countSyncedBatches(log, flushed)
-		d.fail(err)
+		d.Fail(err)
 		found += logged
 	}
-	if found < d.writes {
-		d.fail(fmt.Errorf("%w, so it has only %d of its %d synced writes",
-			errDamaged, found, d.writes))
+	if found < d.Writes {
+		d.Fail(fmt.Errorf("%w, so it has only %d of its %d synced writes",
+			errDamaged, found, d.Writes))
 	}
 }
 
@@ -195,7 +197,7 @@ func isSyncedAfter(batch batchrepr.Reader, after uint64) bool {
 		if !ok || kind == pebble.InternalKeyKindIngestSST {
 			return ok
 		}
-		if kind == pebble.InternalKeyKindSet && bytes.Equal(name, key(keyWrites)) {
+		if kind == pebble.InternalKeyKindSet && bytes.Equal(name, Key(keyWrites)) {
 			var writes uint64
 			_, err := wire.ReadNumbers(value, &writes)
 			return err != nil || writes > after
@@ -204,7 +206,7 @@ func isSyncedAfter(batch batchrepr.Reader, after uint64) bool {
 }
 
 // writesInTable returns the count of synced batches that a table holds, or 0 if it holds none.
-func (d *disk) writesInTable(path string) (writes uint64, _ error) {
+func (d *Disk) writesInTable(path string) (writes uint64, _ error) {
 	file, err := d.options.FS.Open(path)
 	if err != nil {
 		return 0, err
@@ -218,13 +220,13 @@ func (d *disk) writesInTable(path string) (writes uint64, _ error) {
 		return 0, errors.Join(err, readable.Close())
 	}
 	defer table.Close()
-	entries, err := table.NewIter(sstable.NoTransforms, nil, key(keyWrites+1),
+	entries, err := table.NewIter(sstable.NoTransforms, nil, Key(keyWrites+1),
 		sstable.AssertNoBlobHandles)
 	if err != nil {
 		return 0, err
 	}
 	defer entries.Close()
-	entry := entries.SeekGE(key(keyWrites), 0)
+	entry := entries.SeekGE(Key(keyWrites), 0)
 	if entry == nil {
 		return 0, entries.Error()
 	}

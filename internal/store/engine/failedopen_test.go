@@ -1,4 +1,4 @@
-package store
+package engine
 
 import (
 	"errors"
@@ -35,10 +35,10 @@ func TestAStartThatMeetsAnIOErrorDoesNotPanic(t *testing.T) {
 		labtest.Must(t, err)
 		for range 10 {
 			labtest.Must(t, db.Flush())
-			labtest.Must(t, db.Set(key(keyIdentity), []byte("{}"), pebble.Sync))
+			labtest.Must(t, db.Set(Key(KeyIdentity), []byte("{}"), pebble.Sync))
 		}
 		labtest.Must(t, db.Close())
-		if _, err := openDisk(failing, currentDir); !errors.Is(err, errorfs.ErrInjected) {
+		if _, err := Open(failing, currentDir); !errors.Is(err, errorfs.ErrInjected) {
 			t.Fatalf("the start has ended with %v", err)
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -54,7 +54,7 @@ func TestPebbleDoesNotCleanUpAfterAFailedWrite(t *testing.T) {
 		}
 		return nil
 	}))
-	_, failure := openDisk(failing, currentDir)
+	_, failure := Open(failing, currentDir)
 	if _, err := pebble.LockDirectory(currentDir, fs); err == nil || failure == nil {
 		t.Fatalf("Pebble has given up its lock; the start has ended with %v", failure)
 	}
@@ -63,7 +63,7 @@ func TestPebbleDoesNotCleanUpAfterAFailedWrite(t *testing.T) {
 func TestTheWatchOnPebblesOpenIsMissedWhenRemoved(t *testing.T) {
 	labtest.Heavy(t)
 	mutant.Mutant{
-		File: "internal/store/disk.go", Old: "openDatabase(dir, ", New: "pebble.Open(dir, ",
+		File: "internal/store/engine/disk.go", Old: "openDatabase(dir, ", New: "pebble.Open(dir, ",
 		Says: "Pebble has given up its lock",
-	}.CaughtBy(t, "./internal/store", "^TestPebbleDoesNotCleanUp")
+	}.CaughtBy(t, "./internal/store/engine", "^TestPebbleDoesNotCleanUp")
 }

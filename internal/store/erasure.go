@@ -1,0 +1,44 @@
+package store
+
+import "github.com/ledgerline/meridian/internal/store/engine"
+
+// minErasedBytes is the least that is worth a compaction. It is chosen, not measured.
+const minErasedBytes = 8 << 20
+
+// erasure is what commands have deleted of a replica's data.
+type erasure struct {
+	// bytes counts from when the last compaction was asked for.
+	bytes        uint64
+	isCompacting bool
+}
+
+// reclaimErased has a replica's span compacted once commands have deleted half as much as it
+// stores. So a compaction rewrites about as much as it frees. Pebble would go by the size of the
+// tombstones, which is nothing beside that of large values.
+func (n *node) reclaimErased(r *replica) {
+	if r.erased.isCompacting || r.erased.bytes < minErasedBytes ||
+		r.erased.bytes < engine.StoredBytes(n.disk.DB, r.Region.StartKey, r.Region.EndKey)/2 {
+		return
+	}
+	r.erased = erasure{isCompacting: true}
+	keys := engine.DataSpan(r.Descriptor)
+	compacted := func() {
+		r.erased.isCompacting = false
+		if n.hasReplica(r) {
+			// Until the range reports again, the planner takes it for as large as it was.
+			r.measured = measurement{}
+			n.reports.add(r)
+			n.reclaimErased(r)
+		}
+	}
+	n.reclaimLog(r)
+	n.afterCommit(func() {
+		n.disk.Compact(keys, func() { _ = n.post(n.backgroundCtx, compacted) })
+	})
+}
+
+// reclaimLog has the span of a replica's log compacted after this turn, if it takes much space.
+// Every value was once in an entry, and the tombstone of a dropped entry is small too.
+func (n *node) reclaimLog(r *replica) {
+	n.disk.ReclaimLog(r.id(), minErasedBytes)
+}
