@@ -39,8 +39,7 @@ func (n *node) allowReplicas(from uint64, count int) bool {
 	if !n.peersMayLie {
 		return true
 	}
-	holder, _ := n.coordinator.holders.Load(from)
-	name, _ := holder.(string) // Nodes that are bound to no certificate share one allowance.
+	name := n.coordinator.KnownHolder(from) // Nodes that are bound to none share one allowance.
 	a := n.allowances[name]
 	earned := (n.uptime() - a.at) / allowanceEvery
 	a.at += earned * allowanceEvery

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 )
@@ -74,7 +75,7 @@ func (n *node) collect(ctx context.Context, ranges *ranges) {
 			return nil
 		}
 		// PD takes any safe point, and one in the future would block every transaction for good.
-		if err := n.coordinator.issued.Check(ctx, safePoint); err != nil {
+		if err := n.coordinator.Issued.Check(ctx, safePoint); err != nil {
 			slog.Warn("the GC safe point was not applied", "node", n.id, "why", err)
 			return nil
 		}
@@ -161,12 +162,12 @@ func (c *collector) searchRange(
 
 // report tells the coordinator of ranges that are clear, and takes its answer.
 func (c *collector) report(ctx context.Context, clear []pdext.Searched) error {
-	leader := c.node.coordinator.leader()
-	request := &pdpb.GetGCSafePointRequest{Header: leader.header()}
+	leader := c.node.coordinator.Leader()
+	request := &pdpb.GetGCSafePointRequest{Header: leader.Header()}
 	pdext.SetLockReport(request, pdext.LockReport{
 		Node: c.node.id, SafePoint: c.searchedFor, Clear: clear, Oldest: c.oldest,
 	})
-	answer, err := callPD(ctx, leader.pd.GetGCSafePoint, request)
+	answer, err := coord.Call(ctx, leader.PD.GetGCSafePoint, request)
 	if err != nil {
 		return err
 	}

@@ -246,9 +246,9 @@ func TestAnAllowanceOfReplicasIsEarnedAgainUnlessTheNodeIsCrowded(t *testing.T) 
 			honest  = 103
 		)
 		n.peersMayLie = true
-		n.coordinator.holders.Store(uint64(thief), "thief")
-		n.coordinator.holders.Store(uint64(sibling), "thief")
-		n.coordinator.holders.Store(uint64(honest), "honest")
+		n.coordinator.Holders.Store(uint64(thief), "thief")
+		n.coordinator.Holders.Store(uint64(sibling), "thief")
+		n.coordinator.Holders.Store(uint64(honest), "honest")
 		if !n.allowReplicas(thief, maxAllowance) || n.allowReplicas(sibling, maxAllowance/2) {
 			t.Error("the nodes of one certificate do not have one allowance")
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
@@ -79,9 +80,9 @@ func (s *server) join(ctx context.Context, d *engine.Disk) (*start, error) {
 			"version cannot read: go on running that build, or start a new cluster on empty "+
 			"directories (see docs/upgrading.md)", s.Dir)
 	}
-	s.coordinator.onDisk.Store(who.Cluster)
+	s.coordinator.OnDisk.Store(who.Cluster)
 	s.noteCluster(who.Cluster)
-	err := s.coordinator.retry(ctx, who.Cluster, func(c *leaderConn) error {
+	err := s.coordinator.Retry(ctx, who.Cluster, func(c *coord.Leader) error {
 		return s.tryToJoin(ctx, c, d, st)
 	})
 	return st, err
@@ -93,9 +94,9 @@ func (s *server) noteCluster(cluster uint64) {
 	}
 }
 
-func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *engine.Disk, st *start) error {
+func (s *server) tryToJoin(ctx context.Context, c *coord.Leader, d *engine.Disk, st *start) error {
 	who := &st.who
-	nodes, err := c.listNodesSince(ctx, nodelist.Copy{})
+	nodes, err := c.ListNodesSince(ctx, nodelist.Copy{})
 	if err != nil {
 		return err
 	}
@@ -123,21 +124,23 @@ func (s *server) tryToJoin(ctx context.Context, c *leaderConn, d *engine.Disk, s
 		who.Replaces = s.nodeAtAddr(nodes) // It may have changed while this node was kept waiting.
 	}
 	err = s.claim(ctx, c, d, st)
-	if errors.Is(err, errNotBootstrapped) {
+	if errors.Is(err, coord.ErrNotBootstrapped) {
 		// The coordinator was restored from a backup older than any range. Any range will do for
 		// its first, since all will report.
 		if first := anyRegionOn(d); first != nil {
-			return errors.Join(err, c.bootstrap(ctx, s.describe(*who), first))
+			return errors.Join(err, c.Bootstrap(ctx, s.describe(*who), first))
 		}
 	}
-	isOutdated := errors.Is(err, errRefused) && strings.Contains(err.Error(), pdext.OutdatedID)
+	isOutdated := errors.Is(err, coord.ErrRefused) &&
+		strings.Contains(err.Error(), pdext.OutdatedID)
 	if isOutdated && who.TakenIn != 0 && st.last.Run == 0 {
 		*st = start{isNew: true} // It has never run, so the next try loses nothing but the ID.
 		return err
 	}
 	successor := s.nodeAtAddr(nodes)
-	if errors.Is(err, ErrRemoved) && successor != 0 && successor != who.Node {
-		return fatal{fmt.Errorf("%w: node %d has since taken its place", errOldDisk, successor)}
+	if errors.Is(err, coord.ErrRemoved) && successor != 0 && successor != who.Node {
+		return coord.Fatal(fmt.Errorf("%w: node %d has since taken its place", errOldDisk,
+			successor))
 	}
 	return err
 }
@@ -171,9 +174,9 @@ func (s *server) nodeAtAddr(nodes []*metapb.Store) (latest uint64) {
 // initDisk gives an empty disk its identity. If the node that the layout names has never existed,
 // the disk also gets that node's share of the layout.
 func (s *server) initDisk(
-	ctx context.Context, c *leaderConn, d *engine.Disk, nodes []*metapb.Store,
+	ctx context.Context, c *coord.Leader, d *engine.Disk, nodes []*metapb.Store,
 ) (identity, error) {
-	who := identity{Format: firstDiskFormat, Cluster: c.cluster, Replaces: s.nodeAtAddr(nodes)}
+	who := identity{Format: firstDiskFormat, Cluster: c.Cluster, Replaces: s.nodeAtAddr(nodes)}
 	who.Secret = newSecret()
 	d.Clear() // A layout may have been cut short.
 	l := s.Layout
@@ -183,10 +186,9 @@ func (s *server) initDisk(
 			!slices.ContainsFunc(nodes, func(node *metapb.Store) bool {
 				return labelOf(node, pdext.LayoutLabel) == l.Name()
 			}) {
-			return identity{}, fatal{
+			return identity{}, coord.Fatal(
 				errors.New("the cluster was not founded with this layout: " +
-					"give every node the same one, or leave --layout out"),
-			}
+					"give every node the same one, or leave --layout out"))
 		}
 		who.Node = l.Node()
 		who.LaidOut = l.Name()
@@ -194,13 +196,13 @@ func (s *server) initDisk(
 		s.layOut(d)
 		return who, saveIdentity(d, who)
 	}
-	ids, err := c.allocIDs(ctx, 3)
+	ids, err := c.AllocIDs(ctx, 3)
 	if err != nil {
 		return identity{}, fmt.Errorf("this node has no ID yet, and may get none while over half "+
 			"of the roll's keepers are away (see `meridian status`): %w", err)
 	}
 	who.Node = ids[0]
-	who.TakenIn = c.fence.Generation
+	who.TakenIn = c.Fence.Generation
 	who.JoinedLayout = wasLaidOut(nodes)
 	if len(nodes) == 0 {
 		who.Proposed = &metapb.Region{
@@ -231,7 +233,7 @@ func saveIdentity(d *engine.Disk, who identity) error {
 	d.Set(engine.Key(engine.KeyIdentity), wire.EncodeJSON(who))
 	d.MustSync = true
 	if err := d.Commit(); err != nil {
-		return fatal{err}
+		return coord.Fatal(err)
 	}
 	return nil
 }
@@ -257,20 +259,20 @@ func saveNewRange(d *engine.Disk, s rangedesc.Descriptor) {
 // bootstrap gives a new cluster its first range. Several nodes may try at once, and the coordinator
 // takes one.
 func (s *server) bootstrap(
-	ctx context.Context, c *leaderConn, d *engine.Disk, who *identity, done bool,
+	ctx context.Context, c *coord.Leader, d *engine.Disk, who *identity, done bool,
 ) error {
 	if who.LaidOut != "" && s.Layout != nil && !done {
-		if err := c.bootstrap(ctx, s.describe(*who), s.Layout.Placeholder()); err != nil {
+		if err := c.Bootstrap(ctx, s.describe(*who), s.Layout.Placeholder()); err != nil {
 			return err
 		}
 	}
 	if who.Proposed == nil {
 		return nil
 	}
-	if err := c.bootstrap(ctx, s.describe(*who), who.Proposed); err != nil {
+	if err := c.Bootstrap(ctx, s.describe(*who), who.Proposed); err != nil {
 		return err
 	}
-	if c.fence.Generation > 1 {
+	if c.Fence.Generation > 1 {
 		// The coordinator may have forgotten the nodes that hold the data. A new range would then
 		// serve all their keys as empty.
 		slog.Warn("a recovered or restored cluster takes no first range, so this node is empty: "+
@@ -278,8 +280,8 @@ func (s *server) bootstrap(
 		who.Proposed = nil
 		return saveIdentity(d, *who)
 	}
-	taken, err := callPD(ctx, c.pd.GetRegionByID, &pdpb.GetRegionByIDRequest{
-		Header:   c.header(),
+	taken, err := coord.Call(ctx, c.PD.GetRegionByID, &pdpb.GetRegionByIDRequest{
+		Header:   c.Header(),
 		RegionId: who.Proposed.Id,
 	})
 	if err != nil {

@@ -45,8 +45,7 @@ func (n *node) askerOf(r *replica, m *raftpb.Message) sender {
 		return sender{}
 	}
 	node := r.Peer(m.GetFrom()).GetStoreId()
-	holder, _ := n.coordinator.holders.Load(node)
-	if name, _ := holder.(string); n.peersMayLie && name != "" {
+	if name := n.coordinator.KnownHolder(node); n.peersMayLie && name != "" {
 		return sender{Caller: trust.Caller{Name: name}}
 	}
 	return sender{node: node}

@@ -8,6 +8,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -96,9 +97,9 @@ func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
 		return 0, err
 	}
 	defer n.questions.Release(1)
-	c := n.coordinator.leader()
-	route, err := callPD(ctx, c.pd.GetRegion, &pdpb.GetRegionRequest{
-		Header: c.header(), RegionKey: keycodec.Encode(key),
+	c := n.coordinator.Leader()
+	route, err := coord.Call(ctx, c.PD.GetRegion, &pdpb.GetRegionRequest{
+		Header: c.Header(), RegionKey: keycodec.Encode(key),
 	})
 	if err != nil {
 		return 0, err
@@ -148,7 +149,7 @@ func (n *node) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
 	case askRaise:
 		isSo = n.kv.RaiseHere(ctx, here, q.Txn, q.readTS) == nil
 	case askExpire:
-		isSo = kvapi.ExpireHere(ctx, here, n.coordinator.issued, q.Txn) == nil
+		isSo = kvapi.ExpireHere(ctx, here, n.coordinator.Issued, q.Txn) == nil
 	case askIsForgotten:
 		isSo = kvapi.IsForgottenHere(ctx, here, q.Txn)
 	}

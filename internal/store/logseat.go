@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -125,15 +126,15 @@ func (s *session) callLog(
 	ctx context.Context, node uint64, probe notary.Probe, take func(notary.Answer),
 ) {
 	nextAt := s.node.Machine.Now()
-	request := &pdpb.GetStoreRequest{Header: s.header(), StoreId: node}
+	request := &pdpb.GetStoreRequest{Header: s.Header(), StoreId: node}
 	request.Header.SenderId = s.node.id
 	pdext.SetNotaryProbe(request, probe)
-	if response, err := callPD(ctx, s.pd.GetStore, request); err == nil {
+	if response, err := coord.Call(ctx, s.PD.GetStore, request); err == nil {
 		if answer, ok := pdext.NotaryAnswerOf(response); ok {
 			take(answer)
 		}
 	}
-	for _, listed := range s.nodes() {
+	for _, listed := range s.Nodes() {
 		if !isGone(listed) { // Those are listed for ever.
 			nextAt += logPausePerNode
 		}

@@ -12,7 +12,7 @@ import (
 func (h *host) forgetAttestation(dead uint64) {
 	h.inspect(func(n *node) {
 		n.diskState.idFloor = 1
-		for _, listed := range n.coordinator.nodes() {
+		for _, listed := range n.coordinator.Nodes() {
 			n.diskState.attestedBy[listed.Id] = listed.Id != dead
 		}
 		for node := range n.peers.shared {

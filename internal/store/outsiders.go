@@ -23,7 +23,7 @@ func (n *node) mustRedrawCandidates() bool {
 // this node's peers as they are, since a change would break their connections.
 func (s *session) redrawCandidates(ctx context.Context) {
 	n := s.node
-	listed, err := s.listNodes(ctx)
+	listed, err := s.ListNodes(ctx)
 	if err != nil {
 		return
 	}

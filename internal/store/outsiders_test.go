@@ -7,6 +7,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/coord"
 )
 
 // The refusal comes before the write is proposed, so that its outcome is not left unknown.
@@ -73,9 +74,9 @@ func TestRemovedNodesDoNotSlowARangeWithADeadNode(t *testing.T) {
 		c.nodes[id] = &metapb.Store{Id: id, State: metapb.StoreState_Tombstone}
 	}
 	unlock()
-	var leader *leaderConn
-	c.hostOf(1).inspect(func(n *node) { leader = n.coordinator.leader() })
-	_, err := leader.listNodes(t.Context())
+	var leader *coord.Leader
+	c.hostOf(1).inspect(func(n *node) { leader = n.coordinator.Leader() })
+	_, err := leader.ListNodes(t.Context())
 	c.must(err)
 	c.hostOf(3).stop()
 

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -188,12 +189,12 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 		spans = append(spans, split.before.Region)
 	}
 	offers := n.offeredInPlaceOf(r) // A piece that needs this node's vote may have no route.
-	c := n.coordinator.leader()
+	c := n.coordinator.Leader()
 	request := &pdpb.BatchScanRegionsRequest{
-		Header: c.header(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
+		Header: c.Header(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
 	}
 	n.background.Go(func() {
-		answer, err := callPD(n.backgroundCtx, c.pd.BatchScanRegions, request)
+		answer, err := coord.Call(n.backgroundCtx, c.PD.BatchScanRegions, request)
 		_ = n.post(n.backgroundCtx, func() {
 			n.lookUps--
 			if !n.hasReplica(r) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 )
 
@@ -27,10 +28,10 @@ func TestANodePlansNoSplitAtALongRawKey(t *testing.T) {
 		return
 	}
 	c := newCluster(t, 3, 1)
-	var coordinator *leaderConn
-	c.hostOf(1).inspect(func(n *node) { coordinator = n.coordinator.leader() })
+	var coordinator *coord.Leader
+	c.hostOf(1).inspect(func(n *node) { coordinator = n.coordinator.Leader() })
 	region := c.routeTo(testKey(0)).Region
-	_, err := coordinator.planSplit(t.Context(), region, 1, [][]byte{[]byte("accounts/5000")})
+	_, err := coordinator.PlanSplit(t.Context(), region, 1, [][]byte{[]byte("accounts/5000")})
 	if err == nil || !strings.Contains(err.Error(), "not an encoded key") {
 		t.Errorf("a split at a raw key is planned, with the error %v", err)
 	}

@@ -33,7 +33,7 @@ func (n *node) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, erro
 	}
 	// A member of release 0.1.1 gives no time of the rebuild, so the oracle's must do. If this call
 	// fails, an earlier one will: nodes ask every 10 s, and the rebuild has waited for 45 s.
-	_ = n.coordinator.issued.Refresh(ctx)
+	_ = n.coordinator.Issued.Refresh(ctx)
 	for _, stage := range []func(pdext.Order) error{n.replayFor, n.carryOut} {
 		for some := range slices.Chunk(orders.Orders, ordersPerTurn) {
 			err := n.underBallot(ctx, orders.Ballot, func() (err error) {
@@ -161,7 +161,7 @@ func (n *node) carryOut(order pdext.Order) error {
 		n.deleteAllBut(source.Region, descriptors)
 	}
 	// A restored coordinator must start above this time, or its transactions would be refused.
-	now := max(n.rebuildTime, n.coordinator.issued.Reached(0))
+	now := max(n.rebuildTime, n.coordinator.Issued.Reached(0))
 	watermarks = watermarks.Max(mvcc.Watermarks{Rebuilt: now, Newest: now})
 	for _, s := range descriptors {
 		if source == nil {

@@ -72,7 +72,7 @@ func (s *survivor) plantLocks(keys ...[]byte) {
 func (s *survivor) startOracle() {
 	s.hasSlowOracle.Store(true)
 	s.await("the oracle has answered", func() (has bool) {
-		s.inspect(func(n *node) { has = n.coordinator.issued.Reached(0) != 0 })
+		s.inspect(func(n *node) { has = n.coordinator.Issued.Reached(0) != 0 })
 		return has
 	})
 }

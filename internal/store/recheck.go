@@ -1,9 +1,6 @@
 package store
 
 import (
-	"github.com/pingcap/kvproto/pkg/pdpb"
-
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -63,12 +60,4 @@ func (n *node) noteRecheck(r *replica, m wire.Message) {
 		r.recheck.passed = true
 		n.reports.add(r)
 	}
-}
-
-func (c *leaderConn) reportHeader(known leadership.Fence, unchecked bool) *pdpb.RequestHeader {
-	header := c.fencedHeader(known)
-	if unchecked {
-		pdext.MarkUnchecked(header)
-	}
-	return header
 }

@@ -95,7 +95,7 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 	c := newFirstLevelCluster(t, 3, 1)
 	c.hosts[1].inspect(func(n *node) {
 		n.banned[1] = true
-		n.learnNodes(n.coordinator.nodes())
+		n.learnNodes(n.coordinator.Nodes())
 		n.learnNodes([]*metapb.Store{{Id: 1}})
 		if !n.diskState.gone[1] {
 			t.Error("a node that can never be heard again would be waited for")

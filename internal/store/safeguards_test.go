@@ -12,6 +12,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
@@ -63,7 +64,7 @@ func TestFrozenSourceIsSweptOnlyWhenItsTargetHasLeft(t *testing.T) {
 	late := c.hostOf(3)
 	var s session
 	late.inspect(func(n *node) {
-		s = session{leaderConn: n.coordinator.leader(), node: n}
+		s = session{Leader: n.coordinator.Leader(), node: n}
 		merge := &rangedesc.Merge{Source: source.Region, Target: target.Region.Id, Attempt: 5}
 		n.setDescriptor(n.replicas[source.Region.Id], rangedesc.Descriptor{
 			Region: source.Region,
@@ -281,13 +282,13 @@ func TestASearchForTheLeaderLeavesOtherCallsOnTheSessionsPath(t *testing.T) {
 		return
 	}
 	c := newCluster(t, 3, 1)
-	var coordinator *coordinator
+	var coordinator *coord.Client
 	c.hosts[0].inspect(func(n *node) { coordinator = n.coordinator })
-	found, err := coordinator.findLeader(t.Context())
+	found, err := coordinator.FindLeader(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if coordinator.leader() == found {
+	if coordinator.Leader() == found {
 		t.Error("calls take a path that no session watches, so nothing would notice its loss")
 	}
 }

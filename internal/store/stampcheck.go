@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -147,16 +148,16 @@ func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holdi
 	if n.stampChecks.isCutOff.Load() {
 		return theirs, errCutOff // That became known while this check waited.
 	}
-	c := n.coordinator.leader()
+	c := n.coordinator.Leader()
 	var calls errgroup.Group
 	calls.Go(func() error {
-		own, err := c.holding(ctx, n.id)
+		own, err := c.Holding(ctx, n.id)
 		if err != nil {
 			return err
 		}
 		return n.checkOwnHolding(own)
 	})
-	holding, err := c.holding(ctx, peer)
+	holding, err := c.Holding(ctx, peer)
 	return holding, errors.Join(err, calls.Wait())
 }
 
@@ -272,7 +273,7 @@ func (n *node) beginStampCheck(peer uint64) {
 	check.isRunning = true
 	doubt, _ := n.stampChecks.doubts.Load(peer)
 	n.background.Go(func() {
-		ctx, cancel := context.WithTimeout(n.backgroundCtx, 3*callTimeout)
+		ctx, cancel := context.WithTimeout(n.backgroundCtx, 3*coord.CallTimeout)
 		defer cancel()
 		err := n.checkStamps(ctx, peer)
 		_ = n.post(n.backgroundCtx, func() {

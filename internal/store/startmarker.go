@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -41,7 +42,7 @@ func (st *start) continues(grant incarnation.Grant, end incarnation.Position) bo
 // markStart sets st.unused from the last start marker, and replaces that with this process's own.
 // It does so only once for each start.
 func (s *server) markStart(
-	ctx context.Context, c *leaderConn, st *start, end incarnation.Position,
+	ctx context.Context, c *coord.Leader, st *start, end incarnation.Position,
 ) error {
 	if s.startMarker != nil {
 		return nil
@@ -49,7 +50,7 @@ func (s *server) markStart(
 	name := startMarkerName(st.who)
 	data, final, err := s.Machine.ReadStoreMarker(name)
 	if err != nil {
-		return fatal{err}
+		return coord.Fatal(err)
 	}
 	var last startMarker
 	// As with a rollback marker, another address may mean a copy of the whole machine.
@@ -61,14 +62,14 @@ func (s *server) markStart(
 	data = wire.EncodeJSON(startMarker{s.listener.Load().Run, s.Addr, end, st.unused})
 	s.startMarker, err = s.Machine.CreateStoreMarker(name, data)
 	if err != nil {
-		return fatal{err}
+		return coord.Fatal(err)
 	}
 	return nil
 }
 
 // findUnused sets st.unused, given the marker of a run that died unused.
 func (s *server) findUnused(
-	ctx context.Context, c *leaderConn, st *start, end incarnation.Position, last startMarker,
+	ctx context.Context, c *coord.Leader, st *start, end incarnation.Position, last startMarker,
 ) error {
 	if last.End == end {
 		st.unused = last.Unused
@@ -78,7 +79,7 @@ func (s *server) findUnused(
 	}
 	// The answer may never have reached that run. Asking in its name returns the same grant.
 	request := pdext.Claim{Incarnation: incarnation.Incarnation{Run: last.Run}}
-	grant, err := c.register(ctx, s.describe(st.who), request)
+	grant, err := c.Register(ctx, s.describe(st.who), request)
 	if err != nil {
 		return err
 	}

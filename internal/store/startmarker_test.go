@@ -21,7 +21,7 @@ func (h *host) abortStart(id uint64, interfere func(kill func())) {
 	m.BootDir = h.bootDir
 	config.Machine = &m
 	s := newServer(config)
-	defer s.coordinator.close()
+	defer s.coordinator.Close()
 	s.openToClients = func() {
 		h.t.Error("the start was not cut short")
 		kill()

@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/port"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
@@ -73,7 +74,7 @@ func (c Config) dialer(expect trust.Role) port.Dialer {
 // old, or another process supersedes this one, the server starts a new node.
 type server struct {
 	Config
-	coordinator *coordinator
+	coordinator *coord.Client
 	ranges      *ranges
 	kv          kvapi.Service
 	recovery    recoveryReader
@@ -90,18 +91,22 @@ type server struct {
 	openToClients func()
 }
 
+// ErrRemoved is in the chain of Run's error if the node can never serve again.
+var ErrRemoved = coord.ErrRemoved
+
 // Run runs a storage node until ctx ends. It waits for the coordinator if that is not yet up.
 func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
 
 func newServer(config Config) *server {
-	s := &server{Config: config, coordinator: newCoordinator(config), ranges: new(ranges)}
+	s := &server{Config: config, coordinator: coord.New(config.dialer(trust.Member),
+		config.Coordinators), ranges: new(ranges)}
 	s.keeper = rollkeeper.New(config.Identity, config.Machine.Now, whoseDatabase)
 	return s
 }
 
 func (s *server) run(ctx context.Context) error {
 	clients := port.NewGRPCServer(s.Identity)
-	s.kv = kvapi.Register(clients, s.ranges, s.coordinator.issued)
+	s.kv = kvapi.Register(clients, s.ranges, s.coordinator.Issued)
 	s.kv.SetAdmission(kvapi.Undecided)
 	registerRouteChecks(clients, s.ranges)
 	clientListener := s.Port.GRPC()
@@ -136,7 +141,7 @@ func (s *server) run(ctx context.Context) error {
 	}
 	_ = s.Port.Close()
 	clients.Stop()
-	s.coordinator.close()
+	s.coordinator.Close()
 	serving.Wait()
 	return err
 }
@@ -193,7 +198,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	s.listener.Store(&pdext.ProbeReply{Run: run, Node: st.who.Node})
-	s.coordinator.joined.Store(st.who.Cluster)
+	s.coordinator.Joined.Store(st.who.Cluster)
 	n := newNode(s.Config, s.coordinator, st.who, d)
 	n.kv = s.kv
 	err = n.incarnate(st)
@@ -228,7 +233,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.ranges.serve(nil)
 	n.mesh.Wait()
 	n.background.Wait()
-	isRemoved := errors.Is(context.Cause(ctx), ErrRemoved)
+	isRemoved := errors.Is(context.Cause(ctx), coord.ErrRemoved)
 	if shutdown.Err() != nil && context.Cause(ctx) == context.Cause(shutdown) {
 		isRemoved = n.release()
 	}

@@ -62,11 +62,11 @@ func (n *node) countParties(nodes []uint64) (parties int) {
 	if !n.peersMayLie {
 		return len(nodes)
 	}
-	own, _ := n.coordinator.holders.Load(n.id)
-	counted := map[any]bool{}
+	own := n.coordinator.KnownHolder(n.id)
+	counted := map[string]bool{}
 	for _, node := range nodes {
-		certificate, known := n.coordinator.holders.Load(node)
-		if known && (certificate == own || !counted[certificate]) {
+		certificate := n.coordinator.KnownHolder(node)
+		if certificate != "" && (certificate == own || !counted[certificate]) {
 			counted[certificate] = true
 			parties++
 		}

@@ -68,7 +68,7 @@ func TestMergedReplicaWithNoPartnerLeftIsSweptOnItsSuccessorsWord(t *testing.T) 
 		successors := []*metapb.Region{successor}
 		n.destroyIfMerged(r, successors)
 		for _, from := range []uint64{1, 2} {
-			n.coordinator.holders.Store(from, "thief")
+			n.coordinator.Holders.Store(from, "thief")
 			r.noteHolder(from, wire.EncodeJSON(successor))
 		}
 		n.destroyIfMerged(r, successors)
@@ -113,14 +113,14 @@ func TestASuccessorIsNotConfirmedOnOneCertificatesWord(t *testing.T) {
 		c.hosts[3].inspect(func(n *node) {
 			n.peersMayLie = true
 			defer func() { n.peersMayLie = false }()
-			n.coordinator.holders.Clear()
-			n.coordinator.holders.Store(n.id, "own")
+			n.coordinator.Holders.Clear()
+			n.coordinator.Holders.Store(n.id, "own")
 			r := &replica{successorHolders: map[string][]uint64{string(
 				wire.EncodeJSON(successor)): nil}}
 			for i, certificate := range test.certificates {
 				from := uint64(i + 1)
 				if certificate != "" {
-					n.coordinator.holders.Store(from, certificate)
+					n.coordinator.Holders.Store(from, certificate)
 				}
 				r.noteHolder(from, wire.EncodeJSON(successor))
 			}

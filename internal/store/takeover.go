@@ -1,20 +1,13 @@
 package store
 
 import (
-	"cmp"
-	"context"
 	"log/slog"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
-	"github.com/pingcap/kvproto/pkg/pdpb"
-	"google.golang.org/grpc"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -29,11 +22,6 @@ const (
 	// busiestReported ranges report along with a digest, which carries no loads. The other ranges
 	// that have traffic report at the end of the load window, as always.
 	busiestReported = 32
-
-	// pollTimeout is longer than a member holds a poll.
-	pollTimeout = 30 * time.Second
-	// pollPause separates the starts of polls that end early.
-	pollPause = 200 * time.Millisecond
 )
 
 // confirmation is how far the node has come in confirming its ranges.
@@ -114,84 +102,5 @@ func (n *node) tickConfirmation() {
 		slog.Debug("a digest went unanswered, so every range reports", "node", n.id)
 		c.doneFor = c.sentFor
 		n.reportAll()
-	}
-}
-
-// followLeaders is like retry, for work that lasts as long as a term. It moves the work to a
-// successor as soon as one announces itself, whether the work was running or waiting to try again.
-func (c *coordinator) followLeaders(
-	ctx context.Context, cluster uint64, work func(context.Context, *leaderConn) error,
-) (err error) {
-	for leader := c.leader(); ; {
-		c.use(leader)
-		var next *leaderConn
-		successor := leader.untilSuccessor(ctx, func(ctx context.Context) {
-			if leader.cluster == cluster {
-				err = work(ctx, leader)
-			}
-			if isFinal(err) || ctx.Err() != nil {
-				return
-			}
-			err = c.retry(ctx, cluster, func(found *leaderConn) error {
-				if found.fence != leader.fence || !slices.Equal(found.group, leader.group) {
-					next = found
-					return nil
-				}
-				return work(ctx, found)
-			})
-		})
-		leader = cmp.Or(successor, next)
-		if isFinal(err) || leader == nil || ctx.Err() != nil {
-			return cmp.Or(err, context.Cause(ctx))
-		}
-	}
-}
-
-// untilSuccessor runs work, and cancels it if a member says that it leads under a later fence than
-// c's. It returns that member, if there is one.
-func (c *leaderConn) untilSuccessor(
-	ctx context.Context, work func(context.Context),
-) (successor *leaderConn) {
-	ctx, cancel := context.WithCancel(ctx)
-	members := c.group
-	if c.fence == (leadership.Fence{}) {
-		members = nil // PD holds no polls.
-	}
-	var polls sync.WaitGroup
-	var first sync.Once
-	for _, addr := range members {
-		polls.Go(func() {
-			if answer := c.pollUntilLeading(ctx, addr); answer != nil {
-				first.Do(func() { successor, _ = c.adopt(answer, addrOf(answer.Leader)) })
-				cancel()
-			}
-		})
-	}
-	work(ctx)
-	cancel()
-	polls.Wait()
-	return successor
-}
-
-// pollUntilLeading returns once a member leads under a later fence than c's, or nil once ctx ends.
-func (c *leaderConn) pollUntilLeading(ctx context.Context, addr string) *pdpb.GetMembersResponse {
-	request := &pdpb.GetMembersRequest{Header: c.fencedHeader(c.fence)}
-	for {
-		began := c.dialer.Machine.Now()
-		pd, err := c.client(addr)
-		if err != nil {
-			return nil
-		}
-		poll, cancel := context.WithTimeout(ctx, pollTimeout)
-		answer, err := pd.GetMembers(poll, request, grpc.WaitForReady(true))
-		cancel()
-		fence, _ := pdext.FenceOf(answer.GetHeader())
-		ours := answer.GetHeader().GetClusterId() == c.cluster
-		if err == nil && ours && c.fence.Before(fence) && addrOf(answer.Leader) != "" {
-			return answer
-		}
-		if !machine.Sleep(ctx, pollPause-(c.dialer.Machine.Now()-began)) || ctx.Err() != nil {
-			return nil
-		}
 	}
 }

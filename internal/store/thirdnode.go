@@ -14,6 +14,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/client/keycodec"
+	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/link"
 )
 
@@ -97,9 +98,9 @@ func (n *node) passOn(ctx context.Context, q txnQuestion) ([]byte, error) {
 
 // learnAddr is for a node that may share no range with this one, and so be missing from its list.
 func (n *node) learnAddr(ctx context.Context, id uint64) error {
-	c := n.coordinator.leader()
-	request := &pdpb.GetStoreRequest{Header: c.header(), StoreId: id}
-	listed, err := callPD(ctx, c.pd.GetStore, request)
+	c := n.coordinator.Leader()
+	request := &pdpb.GetStoreRequest{Header: c.Header(), StoreId: id}
+	listed, err := coord.Call(ctx, c.PD.GetStore, request)
 	if err != nil {
 		return err
 	}

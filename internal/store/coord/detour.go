@@ -1,4 +1,4 @@
-package store
+package coord
 
 import (
 	"context"
@@ -17,14 +17,9 @@ import (
 // calls on in its name.
 
 const (
-	// lateHeartbeat is how long a heartbeat may go unanswered before the node looks for a detour.
-	lateHeartbeat = 250 * time.Millisecond
 	// directMargin is how much later than another member the leader may answer, and still be called
 	// directly.
 	directMargin = 250 * time.Millisecond
-	// detourReviewInterval is how often a node on a detour tries the leader again. Each change of
-	// path makes all its ranges report, so a flapping link must not cause many.
-	detourReviewInterval = 10 * time.Second
 )
 
 // leaderReply is one member's answer to the question who leads.
@@ -34,9 +29,9 @@ type leaderReply struct {
 	err    error
 }
 
-// findLeader asks all members at once and takes the first answer, so that a frozen member costs no
+// FindLeader asks all members at once and takes the first answer, so that a frozen member costs no
 // time.
-func (c *coordinator) findLeader(ctx context.Context) (*leaderConn, error) {
+func (c *Client) FindLeader(ctx context.Context) (*Leader, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mu.Lock()
@@ -56,17 +51,17 @@ func (c *coordinator) findLeader(ctx context.Context) (*leaderConn, error) {
 	return nil, first.err
 }
 
-func (c *coordinator) askWhoLeads(ctx context.Context, addr string) leaderReply {
+func (c *Client) askWhoLeads(ctx context.Context, addr string) leaderReply {
 	var answer *pdpb.GetMembersResponse
 	pd, err := c.client(addr)
 	if err == nil {
-		answer, err = callPD(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
+		answer, err = Call(ctx, pd.GetMembers, &pdpb.GetMembersRequest{})
 	}
-	own := c.joined.Load()
+	own := c.Joined.Load()
 	theirs := answer.GetHeader().GetClusterId()
 	if own == 0 && theirs == 0 {
 		c.choice.Failed(addr)
-	} else if own == 0 && err == nil && theirs != c.onDisk.Load() {
+	} else if own == 0 && err == nil && theirs != c.OnDisk.Load() {
 		err = c.choice.Vote(ctx, addr, theirs, false)
 		own = c.choice.Chosen()
 	}
@@ -83,7 +78,7 @@ func (c *coordinator) askWhoLeads(ctx context.Context, addr string) leaderReply 
 // pathTo returns the leader's address if the leader answers there, and otherwise the address of the
 // member that named it. PD, which is known by having no fence, forwards no calls, so its leader is
 // always called directly.
-func (c *coordinator) pathTo(ctx context.Context, named leaderReply) string {
+func (c *Client) pathTo(ctx context.Context, named leaderReply) string {
 	leader := addrOf(named.answer.Leader)
 	if _, fenced := pdext.FenceOf(named.answer.Header); !fenced || named.by == leader {
 		return leader
@@ -94,29 +89,4 @@ func (c *coordinator) pathTo(ctx context.Context, named leaderReply) string {
 		return named.by
 	}
 	return leader
-}
-
-// reviewPath ends the session once the leader is better reached another way.
-func (s *session) reviewPath(ctx context.Context) error {
-	for {
-		var due <-chan time.Time
-		if s.via != s.addr {
-			due = time.After(detourReviewInterval)
-		}
-		wasLate := false
-		select {
-		case <-s.reviewNow:
-			wasLate = true
-		case <-due:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		found, err := s.findLeader(ctx)
-		if err != nil || found.via == s.via {
-			continue
-		}
-		if wasLate || found.via == found.addr {
-			return fmt.Errorf("the leader is now reached at %s, and not at %s", found.via, s.via)
-		}
-	}
 }

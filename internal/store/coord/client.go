@@ -1,4 +1,7 @@
-package store
+// Package coord is a storage node's client for the coordinator. It finds the leader and a way to
+// it (detour.go), moves to each successor (follow.go), keeps the oracle's time (oracle.go), and
+// makes the calls that need nothing of the node's replicas.
+package coord
 
 import (
 	"context"
@@ -26,12 +29,11 @@ import (
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
-	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
 const (
-	callTimeout = 2 * time.Second
+	CallTimeout = 2 * time.Second
 	// registerTimeout is longer, because nodes register one at a time, and hundreds may start
 	// together.
 	registerTimeout = 10 * time.Second
@@ -43,74 +45,81 @@ const (
 )
 
 var (
-	// ErrRemoved is in the chain of Run's error if the node can never serve again.
+	// ErrRemoved says that the node can never serve again.
 	ErrRemoved = errors.New("this node was removed from the cluster: " +
 		"to join as a new node, start on another, empty directory")
-	errRefused         = errors.New("the coordinator refused")
-	errNotBootstrapped = errors.New("the cluster has no range yet")
+	// ErrRefused is in the chain of a refusal for which there is no other error.
+	ErrRefused = errors.New("the coordinator refused")
+	// ErrNotBootstrapped asks the node to call Bootstrap.
+	ErrNotBootstrapped = errors.New("the cluster has no range yet")
 	errBootstrapped    = errors.New("the cluster already has its first range")
+	errClosed          = errors.New("the storage node is stopping")
 )
 
-// fatal marks an error that trying again will not mend.
+// Fatal marks an error that trying again will not mend.
+func Fatal(err error) error { return fatal{err} }
+
 type fatal struct{ error }
 
 func (f fatal) Unwrap() error { return f.error }
 
 func isFinal(err error) bool { return errors.As(err, new(fatal)) || errors.Is(err, ErrRemoved) }
 
-// coordinator is the node's client for the coordinator group, which may be Meridian or PD. It finds
+// Client is the node's client for the coordinator group, which may be Meridian or PD. It finds
 // the leader among the members, and is safe for concurrent use.
-type coordinator struct {
+type Client struct {
 	dialer port.Dialer
 	seeds  []string
-	// holders maps node IDs to certificate names, which never change once they are bound.
-	holders sync.Map
-	// joined is the cluster's ID, once the node has joined it. A member of another cluster is then
+	// Holders maps node IDs to certificate names, which never change once they are bound.
+	Holders sync.Map
+	// Joined is the cluster's ID, once the node has joined it. A member of another cluster is then
 	// ignored. Otherwise one member that was started on an empty disk, where it should have been
 	// restored, would stop every storage node.
-	joined atomic.Uint64
+	Joined atomic.Uint64
 	// Until then, the seeds' choice decides, unless a member is of the cluster that the disk names.
-	onDisk atomic.Uint64
+	OnDisk atomic.Uint64
 	choice *fastlane.ClusterChoice
-	// issued knows how far the oracle's time has come.
-	issued *kvapi.Issued
+	// Issued knows how far the oracle's time has come.
+	Issued *kvapi.Issued
 
 	mu sync.Mutex
 	// members is the members' addresses as last heard, and conns has connections to them and to the
 	// seeds.
 	members []string
 	conns   map[string]*grpc.ClientConn
-	latest  *leaderConn
+	latest  *Leader
 	// listed is the storage nodes as last listed.
 	listed nodelist.Copy
 }
 
-// leaderConn is a way to call a member that was named as the leader.
-type leaderConn struct {
-	*coordinator
-	addr    string
-	cluster uint64
-	pd      pdpb.PDClient
-	// fence is the one under which that member was named, and is zero for PD.
-	fence leadership.Fence
+// Leader is a way to call a member that was named as the leader.
+type Leader struct {
+	*Client
+	Addr    string
+	Cluster uint64
+	PD      pdpb.PDClient
+	// Fence is the one under which that member was named, and is zero for PD.
+	Fence leadership.Fence
 	// group is the members' addresses at that time.
 	group []string
-	// via is the member that pd calls. It is addr, unless the node cannot reach the leader.
-	via string
+	// Via is the member that pd calls. It is addr, unless the node cannot reach the leader.
+	Via string
 }
 
-func newCoordinator(config Config) *coordinator {
-	c := &coordinator{
-		dialer: config.dialer(trust.Member),
-		seeds:  config.Coordinators,
-		choice: fastlane.NewClusterChoice(config.Coordinators),
+// New returns a client that first asks the members at the seeds' addresses.
+func New(dialer port.Dialer, seeds []string) *Client {
+	c := &Client{
+		dialer: dialer,
+		seeds:  seeds,
+		choice: fastlane.NewClusterChoice(seeds),
 		conns:  map[string]*grpc.ClientConn{},
 	}
-	c.issued = kvapi.NewIssued(config.Machine.Now, c.timestamp)
+	c.Issued = kvapi.NewIssued(dialer.Machine.Now, c.timestamp)
 	return c
 }
 
-func (c *coordinator) close() {
+// Close ends all connections.
+func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, conn := range c.conns {
@@ -119,11 +128,12 @@ func (c *coordinator) close() {
 	c.conns = nil
 }
 
-func (c *coordinator) client(addr string) (pdpb.PDClient, error) {
+// client connects to one member, whether or not that leads.
+func (c *Client) client(addr string) (pdpb.PDClient, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conns == nil {
-		return nil, errStopped
+		return nil, errClosed
 	}
 	if c.conns[addr] == nil {
 		conn, err := c.dialer.GRPC(addr, port.PromptRedial())
@@ -135,6 +145,7 @@ func (c *coordinator) client(addr string) (pdpb.PDClient, error) {
 	return pdpb.NewPDClient(c.conns[addr]), nil
 }
 
+// addrOf is where a member is called, or "" if it has no address.
 func addrOf(member *pdpb.Member) string {
 	for _, url := range member.GetClientUrls() {
 		_, addr, _ := strings.Cut(url, "://")
@@ -144,7 +155,7 @@ func addrOf(member *pdpb.Member) string {
 }
 
 // adopt notes the members in an answer, and returns the connection to its leader through via.
-func (c *coordinator) adopt(answer *pdpb.GetMembersResponse, via string) (*leaderConn, error) {
+func (c *Client) adopt(answer *pdpb.GetMembersResponse, via string) (*Leader, error) {
 	pd, err := c.client(via)
 	if err != nil {
 		return nil, err
@@ -157,51 +168,52 @@ func (c *coordinator) adopt(answer *pdpb.GetMembersResponse, via string) (*leade
 	}
 	fence, _ := pdext.FenceOf(answer.Header)
 	leader := addrOf(answer.Leader)
-	return &leaderConn{c, leader, answer.Header.ClusterId, pd, fence, c.members, via}, nil
+	return &Leader{c, leader, answer.Header.ClusterId, pd, fence, c.members, via}, nil
 }
 
 // use makes all calls go through leader. Only work that would notice the failure of that path, and
 // find another, may choose it. A mere search for the leader may end at a member that is about to
 // stop.
-func (c *coordinator) use(leader *leaderConn) {
+func (c *Client) use(leader *Leader) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest = leader
 }
 
-// leader is the connection in use. There is one from the moment that the node has joined.
-func (c *coordinator) leader() *leaderConn {
+// Leader is the connection in use. There is one from the moment that the node has joined.
+func (c *Client) Leader() *Leader {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.latest
 }
 
-func (c *coordinator) nodes() []*metapb.Store {
+// Nodes is the storage nodes as last listed.
+func (c *Client) Nodes() []*metapb.Store {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.listed.Stores
 }
 
-// retry runs work against one leader after another, with exponential backoff, until it succeeds or
+// Retry runs work against one leader after another, with exponential backoff, until it succeeds or
 // fails for good. If cluster is 0, a leader of any cluster will do.
-func (c *coordinator) retry(
-	ctx context.Context, cluster uint64, work func(*leaderConn) error,
+func (c *Client) Retry(
+	ctx context.Context, cluster uint64, work func(*Leader) error,
 ) error {
 	for failures := 0; ; failures++ {
 		began := c.dialer.Machine.Now()
-		leader, err := c.findLeader(ctx)
-		if err == nil && cluster != 0 && leader.cluster != cluster {
+		leader, err := c.FindLeader(ctx)
+		if err == nil && cluster != 0 && leader.Cluster != cluster {
 			return fmt.Errorf("the data directory belongs to cluster %d, "+
 				"but the coordinator is cluster %d: keep this directory, and check --addr. "+
 				"If `meridian init` was run after the members lost their disks, it founded a new "+
 				"cluster that has none of the data: stop those members, move their directories "+
-				"aside, and run `meridian restore` (see docs/recovery.md)", cluster, leader.cluster)
+				"aside, and run `meridian restore` (see docs/recovery.md)", cluster, leader.Cluster)
 		}
 		if err == nil {
 			c.use(leader)
-			cluster = leader.cluster
+			cluster = leader.Cluster
 			err = work(leader)
-			if c.dialer.Machine.Now()-began > 2*callTimeout {
+			if c.dialer.Machine.Now()-began > 2*CallTimeout {
 				failures = 0
 			}
 		}
@@ -219,13 +231,13 @@ func (c *coordinator) retry(
 	}
 }
 
-// callPD makes one call, and turns an error in the answer's header into an error.
-func callPD[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
+// Call makes one call, and turns an error in the answer's header into an error.
+func Call[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
 	ctx context.Context,
 	call func(context.Context, Request, ...grpc.CallOption) (Answer, error),
 	request Request,
 ) (Answer, error) {
-	timeout := callTimeout
+	timeout := CallTimeout
 	if _, registers := any(request).(*pdpb.PutStoreRequest); registers {
 		timeout = registerTimeout
 	}
@@ -241,39 +253,41 @@ func callPD[Request any, Answer interface{ GetHeader() *pdpb.ResponseHeader }](
 	case pdpb.ErrorType_STORE_TOMBSTONE:
 		return answer, ErrRemoved
 	case pdpb.ErrorType_NOT_BOOTSTRAPPED:
-		return answer, errNotBootstrapped
+		return answer, ErrNotBootstrapped
 	case pdpb.ErrorType_ALREADY_BOOTSTRAPPED:
 		return answer, errBootstrapped
 	default:
-		return answer, fmt.Errorf("%w: %s", errRefused, refusal.Message)
+		return answer, fmt.Errorf("%w: %s", ErrRefused, refusal.Message)
 	}
 }
 
-func (c *leaderConn) header() *pdpb.RequestHeader {
-	return &pdpb.RequestHeader{ClusterId: c.cluster}
+// Header begins every request.
+func (c *Leader) Header() *pdpb.RequestHeader {
+	return &pdpb.RequestHeader{ClusterId: c.Cluster}
 }
 
-func (c *leaderConn) fencedHeader(known leadership.Fence) *pdpb.RequestHeader {
-	header := c.header()
+// FencedHeader is for a report or a heartbeat, which says what fence the node has stored.
+func (c *Leader) FencedHeader(known leadership.Fence) *pdpb.RequestHeader {
+	header := c.Header()
 	pdext.SetKnownFence(header, known)
 	return header
 }
 
-// listNodes includes those that were removed, and is empty before the bootstrap.
-func (c *leaderConn) listNodes(ctx context.Context) ([]*metapb.Store, error) {
+// ListNodes includes those that were removed, and is empty before the bootstrap.
+func (c *Leader) ListNodes(ctx context.Context) ([]*metapb.Store, error) {
 	c.mu.Lock()
 	known := c.listed
 	c.mu.Unlock()
-	return c.listNodesSince(ctx, known)
+	return c.ListNodesSince(ctx, known)
 }
 
-// listNodesSince fetches what a copy of the list lacks. Only for an empty copy are all the times of
+// ListNodesSince fetches what a copy of the list lacks. Only for an empty copy are all the times of
 // last heartbeat up to date.
-func (c *leaderConn) listNodesSince(
+func (c *Leader) ListNodesSince(
 	ctx context.Context, known nodelist.Copy,
 ) ([]*metapb.Store, error) {
-	answer, err := callPD(ctx, c.pd.GetAllStores, known.Request(c.header()))
-	if err != nil && !errors.Is(err, errNotBootstrapped) {
+	answer, err := Call(ctx, c.PD.GetAllStores, known.Request(c.Header()))
+	if err != nil && !errors.Is(err, ErrNotBootstrapped) {
 		return nil, err
 	}
 	for _, node := range answer.Stores {
@@ -285,9 +299,10 @@ func (c *leaderConn) listNodesSince(
 	return c.listed.Stores, nil
 }
 
-func (c *leaderConn) allocIDs(ctx context.Context, count int) (ids []uint64, err error) {
+// AllocIDs makes one call for each ID.
+func (c *Leader) AllocIDs(ctx context.Context, count int) (ids []uint64, err error) {
 	for range count {
-		answer, err := callPD(ctx, c.pd.AllocID, &pdpb.AllocIDRequest{Header: c.header()})
+		answer, err := Call(ctx, c.PD.AllocID, &pdpb.AllocIDRequest{Header: c.Header()})
 		if err != nil {
 			return nil, err
 		}
@@ -296,20 +311,20 @@ func (c *leaderConn) allocIDs(ctx context.Context, count int) (ids []uint64, err
 	return ids, nil
 }
 
-// idBound returns a number that is above every ID so far, and below the later ones.
-func (c *leaderConn) idBound(ctx context.Context) (uint64, error) {
-	request := &pdpb.AllocIDRequest{Header: c.header()}
+// IdBound returns a number that is above every ID so far, and below the later ones.
+func (c *Leader) IdBound(ctx context.Context) (uint64, error) {
+	request := &pdpb.AllocIDRequest{Header: c.Header()}
 	pdext.AskForBound(request.Header)
-	answer, err := callPD(ctx, c.pd.AllocID, request)
+	answer, err := Call(ctx, c.PD.AllocID, request)
 	return answer.GetId(), err
 }
 
-// bootstrap succeeds whether this node or another was first.
-func (c *leaderConn) bootstrap(
+// Bootstrap succeeds whether this node or another was first.
+func (c *Leader) Bootstrap(
 	ctx context.Context, node *metapb.Store, first *metapb.Region,
 ) error {
-	_, err := callPD(ctx, c.pd.Bootstrap, &pdpb.BootstrapRequest{
-		Header: c.header(),
+	_, err := Call(ctx, c.PD.Bootstrap, &pdpb.BootstrapRequest{
+		Header: c.Header(),
 		Store:  node,
 		Region: first,
 	})
@@ -319,47 +334,47 @@ func (c *leaderConn) bootstrap(
 	return err
 }
 
-// registration is the coordinator's answer to a node that asks for an incarnation. It is zero under
+// Registration is the coordinator's answer to a node that asks for an incarnation. It is zero under
 // PD.
-type registration struct {
+type Registration struct {
 	incarnation.Grant
-	formatLevel int
-	seating     pdext.Seating
-	rebuildTime uint64
+	FormatLevel int
+	Seating     pdext.Seating
+	RebuildTime uint64
 }
 
-// register returns the grant that the claim asks for, which is zero under PD.
-func (c *leaderConn) register(
+// Register returns the grant that the claim asks for, which is zero under PD.
+func (c *Leader) Register(
 	ctx context.Context, node *metapb.Store, claim pdext.Claim,
-) (got registration, err error) {
-	request := &pdpb.PutStoreRequest{Header: c.header(), Store: node}
+) (got Registration, err error) {
+	request := &pdpb.PutStoreRequest{Header: c.Header(), Store: node}
 	pdext.SetClaim(request, claim)
 	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized,
 		version.MaxFormatLevel)
-	answer, err := callPD(ctx, c.pd.PutStore, request)
+	answer, err := Call(ctx, c.PD.PutStore, request)
 	if err != nil {
 		return got, err
 	}
 	if _, fenced := pdext.FenceOf(answer.Header); fenced {
 		got.Grant, _ = pdext.GrantOf(answer)
-		got.rebuildTime = pdext.RebuildTimeOf(answer)
-		got.seating = pdext.SeatingIn(answer.XXX_unrecognized)
-		got.formatLevel = pdext.FormatLevelIn(answer.XXX_unrecognized)
+		got.RebuildTime = pdext.RebuildTimeOf(answer)
+		got.Seating = pdext.SeatingIn(answer.XXX_unrecognized)
+		got.FormatLevel = pdext.FormatLevelIn(answer.XXX_unrecognized)
 		return got, nil
 	}
 	// PD knows no way to reserve a layout's IDs but to hand them all out.
 	for floor := pdext.JoinOf(node).IDFloor; floor > 0; {
-		if ids, err := c.allocIDs(ctx, 1); err != nil || ids[0] > floor {
+		if ids, err := c.AllocIDs(ctx, 1); err != nil || ids[0] > floor {
 			return got, err
 		}
 	}
 	return got, nil
 }
 
-// holding returns what the coordinator remembers of a registered node's incarnations.
-func (c *leaderConn) holding(ctx context.Context, node uint64) (pdext.Holding, error) {
-	answer, err := callPD(ctx, c.pd.GetStore, &pdpb.GetStoreRequest{
-		Header:  c.header(),
+// Holding returns what the coordinator remembers of a registered node's incarnations.
+func (c *Leader) Holding(ctx context.Context, node uint64) (pdext.Holding, error) {
+	answer, err := Call(ctx, c.PD.GetStore, &pdpb.GetStoreRequest{
+		Header:  c.Header(),
 		StoreId: node,
 	})
 	if err != nil {
@@ -368,10 +383,10 @@ func (c *leaderConn) holding(ctx context.Context, node uint64) (pdext.Holding, e
 	return pdext.HoldingIn(answer.XXX_unrecognized), nil
 }
 
-// planSplit gets the IDs for a split at these bounds. Every split comes this way, whoever chose
+// PlanSplit gets the IDs for a split at these bounds. Every split comes this way, whoever chose
 // them. Their length is not checked when the split is applied, because replicas of an earlier
 // version would apply what this one refused.
-func (c *leaderConn) planSplit(
+func (c *Leader) PlanSplit(
 	ctx context.Context, region *metapb.Region, node uint64, bounds [][]byte,
 ) (rangedesc.Change, error) {
 	change := rangedesc.Change{
@@ -388,8 +403,8 @@ func (c *leaderConn) planSplit(
 			return change, err
 		}
 	}
-	answer, err := callPD(ctx, c.pd.AskBatchSplit, &pdpb.AskBatchSplitRequest{
-		Header:     c.header(),
+	answer, err := Call(ctx, c.PD.AskBatchSplit, &pdpb.AskBatchSplitRequest{
+		Header:     c.Header(),
 		Region:     region,
 		SplitCount: uint32(len(bounds)),
 	})
@@ -409,4 +424,12 @@ func (c *leaderConn) planSplit(
 	}
 	// No replica could apply a larger one, and nothing else bounds the keys of an operator's split.
 	return change, wire.CheckChangeSize(wire.EncodeJSON(change))
+}
+
+func (c *Leader) ReportHeader(known leadership.Fence, unchecked bool) *pdpb.RequestHeader {
+	header := c.FencedHeader(known)
+	if unchecked {
+		pdext.MarkUnchecked(header)
+	}
+	return header
 }

@@ -1,4 +1,4 @@
-package store
+package coord
 
 import (
 	"context"
@@ -10,17 +10,17 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
-// checkRebuildIsKnown keeps a node away from a generation that has forgotten a rebuild in which it
+// CheckRebuildIsKnown keeps a node away from a generation that has forgotten a rebuild in which it
 // took part. That happens only if an operator named all its survivors as switched off, and this one
 // has been started after all. The nodes that the rebuild gave up may be serving its keys again, so
 // it must get no lease and report no range.
-func (c *leaderConn) checkRebuildIsKnown(ctx context.Context, node, ballot uint64) error {
-	if ballot == 0 || c.fence.Generation <= 1 {
+func (c *Leader) CheckRebuildIsKnown(ctx context.Context, node, ballot uint64) error {
+	if ballot == 0 || c.Fence.Generation <= 1 {
 		return nil
 	}
-	request := &pdpb.GetStoreRequest{Header: c.header(), StoreId: node}
-	answer, err := callPD(ctx, c.pd.GetStore, request)
-	isUnlisted := errors.Is(err, errRefused) || errors.Is(err, errNotBootstrapped)
+	request := &pdpb.GetStoreRequest{Header: c.Header(), StoreId: node}
+	answer, err := Call(ctx, c.PD.GetStore, request)
+	isUnlisted := errors.Is(err, ErrRefused) || errors.Is(err, ErrNotBootstrapped)
 	if answer == nil || (err != nil && !isUnlisted) {
 		return err
 	}
