@@ -236,7 +236,6 @@ These were left when notaries, the roll and `client/txn` had had their second re
 Towards a wrong answer, all by reading:
 
 - Spin's models lack the roll's voter IDs, a recovered log as a notary, an only voter's commits, and the switch of levels.
-- A [late answer](bugs/late-answers.md) could still reach a node that has been put back with its memory, where the question has no nonce: a ban check's own probe, a list of unchanged ranges, a question in `store/asking.go`, or a call to the coordinator. A read needs a fresh round and quorum check besides.
 
 Outages:
 

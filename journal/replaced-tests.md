@@ -983,3 +983,5 @@ In `groupsim`, the mutant `promise-to-the-absent` got a test of its own, and `ab
 
 No test was removed for [late-answers](bugs/late-answers.md). `TestALetterForAnotherBranchPassesNoRead` gave both branches the same counter, and now gives them the same nonces.
 The mutant of `TestAnAnswerToAnotherProcessDoesNotCount` now removes the lookup that replaced the bounds on numbers. Neither change has had a second reading.
+The same then happened to the ban check's probes and to lists of unchanged ranges: the mutants of `TestOnlyEvidenceFromAfterARequestsArrivalCounts` and
+`TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower` quote the new lookups. `TestNoncesDifferUnlessBothGeneratorAndClockRepeat` has moved to package `nonce`.

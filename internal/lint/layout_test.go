@@ -37,7 +37,7 @@ var (
 		cores,
 		{"internal/logqueue", "internal/workgate",
 			"internal/version", "internal/machine", "internal/trust", "internal/port",
-			"internal/protolimit", "stockclient", "client/revoked",
+			"internal/protolimit", "internal/nonce", "stockclient", "client/revoked",
 			"client/fastlane", "internal/api/bypass", "client/proof", "client", "internal/tso/udp",
 			"internal/tso/xdp"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",

@@ -9,7 +9,6 @@ package store
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -49,9 +49,13 @@ type askings struct {
 	turns map[turnKey]*rangeTurns
 }
 
-// questionID has a hash of the question, since a process that is put back with its memory draws
-// the same numbers again, and may be sent the answers that were meant for its other branch.
+// questionID has a nonce for its number. The same question may have had another answer a moment
+// ago, such as that a transaction is undecided.
 type questionID struct{ peer, number, hash uint64 }
+
+func newQuestionID(to uint64, question []byte, now time.Duration) questionID {
+	return questionID{to, nonce.New(now), xxhash.Sum64(question)}
+}
 
 // turnKey has the range 0 for all questions whose range is unknown.
 type turnKey struct{ to, region uint64 }
@@ -121,7 +125,7 @@ func (n *node) askByMessage(
 
 // exchange returns an empty answer if the other node has none, or gives none in time.
 func (n *node) exchange(to uint64, question []byte) []byte {
-	id := questionID{to, rand.Uint64(), xxhash.Sum64(question)}
+	id := newQuestionID(to, question, n.Machine.Now())
 	answers := make(chan []byte, 1)
 	n.askings.sent.Store(id, answers)
 	defer n.askings.sent.Delete(id)

@@ -59,6 +59,33 @@ func TestRangesWithHugeBoundsGetRoutesAndCanBeRepaired(t *testing.T) {
 	}
 }
 
+// A follower may shorten a range, and merge it, before it has dropped the sliver beside it. If it
+// then took that range's keys for vacant, it would install a copy over their data.
+func TestASliverHidesNoNeighbourThatHasGrownOverIt(t *testing.T) {
+	bound := func(last byte) []byte {
+		return keycodec.Encode(append(bytes.Repeat([]byte("p"), 300<<10), last))
+	}
+	spanning := func(id uint64, start, end []byte) *replica {
+		r := startingAt(start)
+		r.Region.Id = id
+		r.Region.EndKey = end
+		return r
+	}
+	set := newReplicaSet()
+	set.add(spanning(1, bound('1'), bound('2')))
+	set.add(spanning(2, nil, nil))
+	if set.vacant(spanning(3, keycodec.Encode([]byte("q")), nil).Descriptor) {
+		t.Error("the keys of a replica are taken for vacant")
+	}
+}
+
+func TestLeavingOutSliversIsMissedWhenRemoved(t *testing.T) {
+	mutant.Mutant{
+		File: "internal/store/replicaset.go", Says: "taken for vacant",
+		Old: "!r.IsSliver() {\n\t\tset.byStart.Set", New: "true {\n\t\tset.byStart.Set",
+	}.CaughtBy(t, "./internal/store", "^TestASliverHides")
+}
+
 func TestShorteningBoundsIsMissedWhenRemoved(t *testing.T) {
 	mutant.Mutant{
 		File: "internal/store/node.go", Old: "n.shortenBounds()", New: "",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -39,28 +40,27 @@ func TestALateReplyPassesNoReadAtALeaderThatWasPutBack(t *testing.T) {
 	}
 }
 
-func TestNoncesDifferUnlessBothGeneratorAndClockRepeat(t *testing.T) {
-	draw := func(seed uint64, now time.Duration) uint64 {
-		cryptotest.SetGlobalRandom(t, seed)
-		return newNonce(now)
-	}
-	if draw(1, time.Hour) == draw(1, time.Hour+time.Nanosecond) {
-		t.Error("a nonce repeats with the generator")
-	}
-	if draw(1, time.Hour) == draw(2, time.Hour) {
-		t.Error("a nonce repeats with the clock")
+// A late answer that a transaction is undecided would let a read of the latest version pass over
+// its lock, although it has committed since.
+func TestAQuestionsNumberComesFromTheKernelAndTheClock(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 1)
+	id := newQuestionID(2, []byte{askOutcome}, time.Hour)
+	cryptotest.SetGlobalRandom(t, 1)
+	if id.number != nonce.New(time.Hour) {
+		t.Error("a question's number is not a nonce")
 	}
 }
 
 func TestEachUseOfNoncesIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ by, says, file, old, new string }{
-		{"TestALateReplyPasses", "a reply from before", "read.go",
-			"newNonce(n.Machine.Now())", "n.nextID()"},
-		{"TestNoncesDiffer", "repeats with the generator", "nonce.go", " + uint64(now)", ""},
+		{"TestALateReplyPasses", "a reply from before", "store/read.go",
+			"nonce.New(n.Machine.Now())", "n.nextID()"},
+		{"TestAQuestionsNumber", "is not a nonce", "store/asking.go",
+			"nonce.New(now)", "nonce.New(0)"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			t.Parallel()
-			edit := mutant.Edit{File: "internal/store/" + m.file, Old: m.old, New: m.new}
+			edit := mutant.Edit{File: "internal/" + m.file, Old: m.old, New: m.new}
 			mutant.Caught(t, "./internal/store", m.by, m.says, edit)
 		})
 	}

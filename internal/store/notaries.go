@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/seats"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
@@ -101,11 +102,11 @@ func loadNotaries(d *engine.Disk, history incarnation.History, now func() time.D
 		marks[node], err = notary.ReadMark(value)
 		return err
 	})
-	nonce := func() uint64 { return newNonce(now()) }
+	draw := func() uint64 { return nonce.New(now()) }
 	return &notaries{
 		now:    now,
 		wake:   make(chan struct{}, 1),
-		rounds: notary.NewRounds(history.Secret, standing, chain, nonce),
+		rounds: notary.NewRounds(history.Secret, standing, chain, draw),
 		book:   notary.NewBook(marks),
 		log:    newLogSeat(history.Current.Generation),
 	}

@@ -14,6 +14,8 @@ import (
 // them keep their data in one Pebble database, with nothing but the key to say whose it is.
 type replicaSet struct {
 	// replicas is by range ID, and byStart has the same replicas in the order of their keys.
+	// It leaves out slivers (hugebound.go). Those hold no key, and come to lie inside a neighbour,
+	// which they would hide from a search.
 	replicas map[uint64]*replica
 	byStart  *btree.BTreeG[*replica]
 	// merging is the replicas that are the target of a merge.
@@ -37,7 +39,9 @@ func newReplicaSet() replicaSet {
 
 func (set *replicaSet) add(r *replica) {
 	set.replicas[r.id()] = r
-	set.byStart.Set(r)
+	if !r.IsSliver() {
+		set.byStart.Set(r)
+	}
 	set.highestID = max(set.highestID, r.id())
 	for _, p := range r.Region.Peers {
 		set.highestID = max(set.highestID, p.Id, p.StoreId)
@@ -54,7 +58,9 @@ func (set *replicaSet) remove(r *replica) {
 	delete(set.replicas, r.id())
 	delete(set.merging, r)
 	delete(set.withHugeBound, r)
-	set.byStart.Delete(r)
+	if !r.IsSliver() {
+		set.byStart.Delete(r)
+	}
 }
 
 func startsBefore(a, b *replica) bool {

@@ -79,8 +79,12 @@ func (n *node) askIfUnchanged() {
 			}
 		}
 	}
+	if len(lists) == 0 {
+		return
+	}
+	number := n.groups.listsAsked.Draw(listID, n.Machine.Now())
 	for node, list := range lists {
-		n.sendNow(node, wire.Message{Kind: wire.KindIsUnchanged, Index: listID, Body: list})
+		n.sendNow(node, wire.Message{Kind: wire.KindIsUnchanged, Index: number, Body: list})
 	}
 }
 
@@ -117,9 +121,10 @@ func (n *node) answerIfUnchanged(from uint64, m wire.Message) {
 }
 
 func (n *node) noteUnchanged(from uint64, m wire.Message) {
+	listID := n.groups.listsAsked.SerialOf(m.Index)
 	for r := range n.alikeIn(from, m) {
 		check := r.unchanged
-		if check == nil || m.Index < check.id || m.Index > n.lastID {
+		if check == nil || listID < check.id {
 			continue // It answers a question from before r was last scheduled.
 		}
 		check.agree(r, r.PeerOn(from).Id)

@@ -54,12 +54,13 @@ func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T)
 				followers = append(followers, p.StoreId)
 			}
 		}
-		servesAfter := func(end logEnd, questionsAgo uint64, from ...uint64) bool {
+		now := func() uint64 { return n.groups.listsAsked.Draw(n.lastID, 0) }
+		old := func() uint64 { return n.groups.listsAsked.Draw(n.lastID-1, 0) }
+		counted := func() uint64 { return n.lastID }
+		servesAfter := func(end logEnd, number func() uint64, from ...uint64) bool {
 			n.scheduleWake(r)
 			n.askIfUnchanged()
-			m := wire.Message{
-				Kind: wire.KindUnchanged, Index: n.lastID - questionsAgo, Body: end.append(nil),
-			}
+			m := wire.Message{Kind: wire.KindUnchanged, Index: number(), Body: end.append(nil)}
 			m.IsCountersigned = true
 			for _, node := range from {
 				n.deliver(&metapb.Peer{StoreId: node}, m, nil)
@@ -68,13 +69,14 @@ func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T)
 		}
 		own := r.logEnd()
 		wrongly := map[string]bool{
-			"one follower":  servesAfter(own, 0, followers[0]),
-			"old answers":   servesAfter(own, 1, followers...),
-			"a later term":  servesAfter(logEnd{own.id, own.term + 1, own.last}, 0, followers...),
-			"a shorter log": servesAfter(logEnd{own.id, own.term, own.last - 1}, 0, followers...),
+			"one follower":  servesAfter(own, now, followers[0]),
+			"old answers":   servesAfter(own, old, followers...),
+			"a mere count":  servesAfter(own, counted, followers...),
+			"a later term":  servesAfter(logEnd{own.id, own.term + 1, own.last}, now, followers...),
+			"a shorter log": servesAfter(logEnd{own.id, own.term, own.last - 1}, now, followers...),
 		}
 		r.Last++
-		servesAfter(r.logEnd(), 0, followers...)
+		servesAfter(r.logEnd(), now, followers...)
 		wrongly["an entry that is not applied"] = r.mayStayQuiesced
 		r.Last--
 		for what, stays := range wrongly {
@@ -82,7 +84,7 @@ func TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower(t *testing.T)
 				t.Errorf("the leader stays quiesced after %s", what)
 			}
 		}
-		if !servesAfter(own, 0, followers...) {
+		if !servesAfter(own, now, followers...) {
 			t.Error("true answers do not count")
 		}
 	})
@@ -92,7 +94,9 @@ func TestRemovedRulesOfRestAreCaught(t *testing.T) {
 	const staying = "TestALeaderStaysQuiescedOnly"
 	for _, m := range []struct{ by, says, file, old, new string }{
 		{staying, "after one follower", "unchanged.go", "|| !n.alive(p) }", "|| true }"},
-		{staying, "after old answers", "unchanged.go", "m.Index < check.id", "false"},
+		{staying, "after old answers", "unchanged.go", "listID < check.id", "listID == 0"},
+		{staying, "after a mere count", "unchanged.go",
+			"n.groups.listsAsked.SerialOf(m.Index)", "m.Index"},
 		{staying, "after a later term", "unchanged.go", "r.logEnd() != theirs", "false"},
 		{staying, "is not applied", "unchanged.go", "r.Applied == r.Last", "true"},
 		{"TestAnIdleNodeAsksNoReplica", "has changed in its rest", "resting.go",

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -124,7 +125,7 @@ func (f *Forwarder) conn(addr string, caller trust.Caller) (*grpc.ClientConn, er
 			go conn.Close() // Close blocks for 5 s if the member is cut off.
 		}
 	}
-	conn, err := f.dialer.GRPC(addr)
+	conn, err := f.dialer.GRPC(addr, nonce.InCalls()...)
 	if err == nil {
 		f.conns[key] = conn
 	}

@@ -32,17 +32,24 @@ func (g *Gate) ProbeSoon(node uint64) { g.due[node] = true }
 
 // SendProbes sends each node one probe for all the requests of the turn. It is for the loop.
 func (g *Gate) SendProbes() {
+	if len(g.due) == 0 {
+		return
+	}
+	number := g.nextProbe()
 	for node := range g.due {
-		g.probe(node)
+		g.send(node, number)
 	}
 	clear(g.due)
 }
 
-func (g *Gate) probe(node uint64) { g.send(node, g.serial.Add(1)) }
+func (g *Gate) probe(node uint64) { g.send(node, g.nextProbe()) }
+
+func (g *Gate) nextProbe() uint64 { return g.probes.Draw(g.serial.Add(1), g.now()) }
 
 // NoteProbed takes a node's answer to a probe.
-func (g *Gate) NoteProbed(from, serial uint64) {
-	if serial <= g.first || serial > g.serial.Load() {
+func (g *Gate) NoteProbed(from, number uint64) {
+	serial := g.probes.SerialOf(number)
+	if serial == 0 {
 		return
 	}
 	g.mu.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
+	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 )
 
@@ -26,13 +27,10 @@ const (
 // Config is what a gate needs of its node.
 type Config struct {
 	Self uint64
-	// First is random and not 0. This process numbers its probes above it, so that an answer which
-	// was meant for an earlier process does not count.
-	First uint64
 	// Now is the steady clock.
 	Now func() time.Duration
 	// Send sends a probe. The other node's answer goes to NoteProbed.
-	Send func(to, serial uint64)
+	Send func(to, number uint64)
 	// Stopped is closed when the node ends.
 	Stopped <-chan struct{}
 }
@@ -42,13 +40,15 @@ type Config struct {
 //
 // Each probe and each call has a serial number, and a request notes the last one used when it
 // arrives. An answer with a higher number is thus to something that was sent after that arrival.
+// A probe carries a nonce in place of its serial number.
 type Gate struct {
-	self, first uint64
-	now         func() time.Duration
-	send        func(to, serial uint64)
-	stopped     <-chan struct{}
-	lease       lease
-	serial      atomic.Uint64
+	self    uint64
+	now     func() time.Duration
+	send    func(to, number uint64)
+	stopped <-chan struct{}
+	lease   lease
+	serial  atomic.Uint64
+	probes  nonce.Ledger
 	// due is the nodes to be probed at the end of the turn. Only the loop uses it.
 	due        map[uint64]bool
 	callWanted chan struct{}
@@ -67,10 +67,10 @@ type Gate struct {
 // New returns a gate that has no lease yet.
 func New(c Config) *Gate {
 	g := &Gate{
-		self: c.Self, first: c.First, now: c.Now, send: c.Send, stopped: c.Stopped,
+		self: c.Self, now: c.Now, send: c.Send, stopped: c.Stopped,
 		due: map[uint64]bool{}, callWanted: make(chan struct{}, 1), peers: map[uint64]*evidence{},
 	}
-	g.serial.Store(c.First)
+	g.serial.Store(1) // An arrival of 0 is that of a check which needs no evidence.
 	g.witnesses.accountedIn = map[uint64]uint64{}
 	return g
 }

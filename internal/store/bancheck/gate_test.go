@@ -27,7 +27,7 @@ type rig struct {
 func newRig() *rig {
 	r := &rig{now: time.Hour, probes: map[uint64]uint64{}}
 	r.Gate = New(Config{
-		Self: 1, First: 100, Now: func() time.Duration { return r.now },
+		Self: 1, Now: func() time.Duration { return r.now },
 		Send: func(to, serial uint64) { r.probes[to] = serial },
 	})
 	r.RenewLease(r.now, sentMillis)
@@ -171,6 +171,19 @@ func TestOnlyEvidenceFromAfterARequestsArrivalCounts(t *testing.T) {
 	}
 }
 
+// The two gates are branches of one machine that was put back with its memory.
+func TestAnAnswerToAnotherBranchsProbeDoesNotCount(t *testing.T) {
+	covered := Request{Millis: sentMillis, Round: passed}
+	first := newRig()
+	first.begin(covered, regionOf(3))
+	second := newRig()
+	check := second.begin(covered, regionOf(3))
+	second.NoteProbed(2, first.probes[2])
+	if second.passes(check, regionOf(3)) {
+		t.Error("a request passed on the other branch's probe")
+	}
+}
+
 func TestALateAnswerIsAskedForAgainAndThenGivenUpOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig()
@@ -184,7 +197,7 @@ func TestALateAnswerIsAskedForAgainAndThenGivenUpOn(t *testing.T) {
 		lost := r.serial.Load()
 		time.Sleep(lateProbe + probeAgain)
 		synctest.Wait()
-		if !r.call(false) || r.probes[2] <= lost {
+		if !r.call(false) || r.Gate.probes.SerialOf(r.probes[2]) <= lost {
 			t.Error("neither the coordinator nor the peer was asked again")
 		}
 		r.answer(2)

@@ -23,7 +23,7 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 		{"TestOnlyEvidenceFromAfter", "evidence.go",
 			"return e.serial > arrival", "return e.serial >= arrival", "on an earlier"},
 		{"TestOnlyEvidenceFromAfter", "evidence.go",
-			" || serial > g.serial.Load()", "", "on an earlier probe"},
+			"g.probes.SerialOf(number)", "number", "on an earlier probe"},
 		{"TestOnlyEvidenceFromAfter", "evidence.go",
 			"if ask() {", "if ask() || true {", "the coordinator refused"},
 		{"TestWithoutNotaries", "outsiders.go",
@@ -48,4 +48,11 @@ func TestEachRuleIsMissedWhenRemoved(t *testing.T) {
 			mutant.Caught(t, "./"+dir, "^"+m.test, m.failure, edit)
 		})
 	}
+}
+
+func TestTheProbesNonceIsMissedWhenRemoved(t *testing.T) {
+	mutant.Mutant{
+		File: "internal/nonce/nonce.go", Old: "drawn := New(now)", New: "drawn := serial",
+		Says: "the other branch's probe",
+	}.CaughtBy(t, "./internal/store/bancheck", "^TestAnAnswerToAnotherBranch")
 }

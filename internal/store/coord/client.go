@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
@@ -136,7 +137,8 @@ func (c *Client) client(addr string) (pdpb.PDClient, error) {
 		return nil, errClosed
 	}
 	if c.conns[addr] == nil {
-		conn, err := c.dialer.GRPC(addr, port.PromptRedial())
+		options := append(nonce.InCalls(), port.PromptRedial())
+		conn, err := c.dialer.GRPC(addr, options...)
 		if err != nil {
 			return nil, err
 		}

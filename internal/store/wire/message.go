@@ -90,7 +90,7 @@ const (
 	KindListUnknown
 )
 
-// KindQuestion is between nodes, and its Index is a random number. KindAnswer has the same Index,
+// KindQuestion is between nodes, and its Index is a nonce. KindAnswer has the same Index,
 // and the question's hash for its Floor. See asking.go.
 const (
 	KindQuestion Kind = iota + 40
