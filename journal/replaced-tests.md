@@ -985,3 +985,8 @@ No test was removed for [late-answers](bugs/late-answers.md). `TestALetterForAno
 The mutant of `TestAnAnswerToAnotherProcessDoesNotCount` now removes the lookup that replaced the bounds on numbers. Neither change has had a second reading.
 The same then happened to the ban check's probes and to lists of unchanged ranges: the mutants of `TestOnlyEvidenceFromAfterARequestsArrivalCounts` and
 `TestALeaderStaysQuiescedOnlyOnTheFreshWordOfEveryLiveFollower` quote the new lookups. `TestNoncesDifferUnlessBothGeneratorAndClockRepeat` has moved to package `nonce`.
+
+## Zones
+
+The two tests `TestEveryRangeOfADeadZone...` end every wait by a change of the settings, which now includes `zone_wait`. What they assert is unchanged.
+No change in this section has had a second reading.

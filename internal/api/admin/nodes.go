@@ -36,6 +36,12 @@ func (n Node) Rack() string { return availability.RackOf(label.Folded(n.Labels))
 // IsInRack compares Rack with a name as an operator has typed it.
 func (n Node) IsInRack(name string) bool { return n.Rack() == label.Fold(name) }
 
+// Zone is the node's zone, in the form in which zones are compared. It is empty if it has none.
+func (n Node) Zone() string { return label.Folded(n.Labels)["zone"] }
+
+// IsInZone compares Zone with a name as an operator has typed it.
+func (n Node) IsInZone(name string) bool { return n.Zone() == label.Fold(name) }
+
 // ExplainedNode is a node, with the reasons why replicas do or do not move to or from it.
 type ExplainedNode struct {
 	Node

@@ -102,17 +102,43 @@ func removeRule(p *planner.Policy, r admin.Rule) error {
 }
 
 // settingField ties a setting's name to its field in planner.Settings. value is a *time.Duration,
-// a *bool, or an *int64 that counts bytes.
+// an endlessWait, a *bool, or an *int64 that counts bytes.
 type settingField struct {
 	name    string
 	value   any
 	meaning string
 }
 
+// endlessWait is a time whose zero is written as forever. An operator who writes 0 may mean either
+// "at once" or "never", so that is refused.
+type endlessWait struct{ time *time.Duration }
+
+func (w endlessWait) String() string {
+	if *w.time == 0 {
+		return "forever"
+	}
+	return w.time.String()
+}
+
+func (w endlessWait) set(name, text string) error {
+	if strings.EqualFold(text, "forever") {
+		*w.time = 0
+		return nil
+	}
+	parsed, err := time.ParseDuration(text)
+	if err != nil || parsed == 0 {
+		return httpjson.Errorf(http.StatusBadRequest,
+			"%s cannot be %q: give a time such as 90m or 24h, or forever", name, text)
+	}
+	*w.time = parsed
+	return nil
+}
+
 func settingFieldsOf(s *planner.Settings) []settingField {
 	return []settingField{
 		{"repair_wait", &s.RepairWait, "how long a replica may be away before it is replaced"},
 		{"rack_wait", &s.RackWait, "the same wait, when most of the replica's rack is silent"},
+		{"zone_wait", endlessWait{&s.ZoneWait}, "the same wait, when the replica's zone is silent"},
 		{"split_bytes", &s.SplitBytes, "a range larger than this is split"},
 		{"merge_bytes", &s.MergeBytes, "cold neighbours smaller than this are merged; 0: never"},
 		{"source.bytes_per_s", &s.Source.BytesPerS,
@@ -160,6 +186,8 @@ func (k settingField) set(text string) error {
 				"%s cannot be %q: give a time such as 90s or 5m", k.name, text)
 		}
 		*value = parsed
+	case endlessWait:
+		return value.set(k.name, text)
 	case *bool:
 		if text != "true" && text != "false" {
 			return httpjson.Errorf(http.StatusBadRequest,

@@ -88,7 +88,7 @@ func (p *Planner) relieveFullDisks() {
 		from.diskSearchAt = p.now + searchCooldown
 		for range lookahead {
 			r := p.sample(from)
-			if !p.isStable(&r) {
+			if !p.isSteady(&r) {
 				continue
 			}
 			why := Reason{Cause: DiskFull, Node: from.ID}
@@ -204,7 +204,7 @@ func (p *Planner) balanceLeaders() {
 		for i := 0; i < rangesSampled && band.excludes(n.leaders()); i++ {
 			r := p.sample(n)
 			from := p.node(r.Leader)
-			if !from.fit() || from.lightMoves >= maxLightMoves || !p.mayBalance(&r) {
+			if !from.fit() || from.lightMoves >= maxLightMoves || !p.mayBalanceLead(&r) {
 				continue
 			}
 			to := p.bestNextLeader(&r)

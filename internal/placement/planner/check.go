@@ -184,8 +184,17 @@ func timeAt(bytes, bytesPerS int64) time.Duration {
 // CheckMaintenance refuses maintenance for some nodes if a range would have no majority while they,
 // and all that are in maintenance already, were away.
 func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
+	return p.CheckMaintenancePart(ids, ids)
+}
+
+// CheckMaintenancePart is CheckMaintenance of ids, but looks only at the ranges of some of them.
+func (p *Planner) CheckMaintenancePart(part, ids []rangemap.NodeID) error {
 	p.survey()
+	isChosen := map[rangemap.NodeID]bool{}
 	for _, id := range ids {
+		isChosen[id] = true
+	}
+	for _, id := range part {
 		n, err := p.findNode(id)
 		if err != nil {
 			return err
@@ -199,7 +208,7 @@ func (p *Planner) CheckMaintenance(ids ...rangemap.NodeID) error {
 			r := p.ranges.RangeOn(n.Node, i)
 			c := p.countVoters(&r)
 			for _, replica := range r.Replicas {
-				goesAway := p.node(replica.Node).Maintenance || slices.Contains(ids, replica.Node)
+				goesAway := p.node(replica.Node).Maintenance || isChosen[replica.Node]
 				switch {
 				case !p.healthy(replica) || !goesAway:
 					// It changes nothing.

@@ -66,7 +66,7 @@ func (c *counts) add(t *task, times int) {
 	count(&c.NoMajority, t.voters.spare() < 0)
 	count(&c.Degraded, degraded)
 	count(&c.Exposed, degraded && t.voters.spare() == 0)
-	count(&c.Waiting, hold.waits() || hold == InMaintenance)
+	count(&c.Waiting, hold.waits() || hold == InMaintenance || hold == ZoneSilent)
 	count(&c.Blocked, hold == NoTarget)
 	misplaced := cause == WrongLabels || cause == Crowded || cause == Draining ||
 		cause == TooManyReplicas || cause == RuleBoundary

@@ -28,6 +28,8 @@ type Handoff struct {
 	Throttle ThrottleHandoff `json:"throttle,omitzero"`
 	// SinceMostlySilent is the time since most nodes were last silent at once.
 	SinceMostlySilent time.Duration `json:"calm_for_ns"`
+	// SinceZoneSilent is the same for each zone that has been silent.
+	SinceZoneSilent map[string]time.Duration `json:"zones_back_for_ns,omitempty"`
 	// IncompleteFor is how long leaders have been waiting for all ranges to be fresh.
 	IncompleteFor time.Duration `json:"incomplete_for_ns,omitempty"`
 	// ScanKey is how far the scan of all ranges has come. The successor goes on from there, so that
@@ -125,6 +127,7 @@ func (p *Planner) Handoff() Handoff {
 	s := &p.takeover
 	h := Handoff{
 		SinceMostlySilent: p.now - p.nodes.mostlySilentUntil,
+		SinceZoneSilent:   p.handOverZones(),
 		ScanKey:           slices.Clone(s.scanKey),
 	}
 	h.Throttle = p.throttle.handOver()
@@ -206,6 +209,7 @@ func (p *Planner) Inherit(h Handoff, age time.Duration) {
 	s.scanKey = h.ScanKey
 	p.throttle.throttle = h.Throttle.inherit()
 	p.nodes.mostlySilentUntil = max(madeAt-h.SinceMostlySilent, longAgo)
+	p.inheritZones(h.SinceZoneSilent, madeAt)
 	for _, each := range h.Nodes {
 		if n := p.nodes.byID[each.ID]; n != nil {
 			p.inheritNode(n, each, madeAt)

@@ -103,7 +103,7 @@ func (p *Planner) cool(n *node) (acted bool) {
 	var splitting float64
 	for _, r := range ranges {
 		if excess() <= splitting || float64(r.load) < worthACopy*p.loadScale() ||
-			!p.isStable(&r.Range) {
+			!p.isSteady(&r.Range) {
 			continue
 		}
 		if float64(r.load) > tooHotToMove*p.loadScale() && p.worthSplitting(&r.Range) {
@@ -118,14 +118,14 @@ func (p *Planner) cool(n *node) (acted bool) {
 	return acted
 }
 
-// hottestOn lists the stable ranges that put most load on a node, the hottest first. It leaves out
+// hottestOn lists the steady ranges that put most load on a node, the hottest first. It leaves out
 // those whose load is too small to make a difference.
 func (p *Planner) hottestOn(n *node) (ranges []hotRange) {
 	least := int64(min(n.load(), p.loadAt(hotAbove)) / float64(max(n.Totals.Replicas, 1000)))
 	for i := range n.Totals.Replicas {
 		r := p.ranges.RangeOn(n.Node, i)
 		w := weightOn(&r, n)
-		if w.load > 0 && w.load >= least && p.isStable(&r) && p.mergePartner(r.ID) == 0 {
+		if w.load > 0 && w.load >= least && p.isSteady(&r) && p.mergePartner(r.ID) == 0 {
 			ranges = append(ranges, hotRange{r, w})
 		}
 	}
@@ -147,6 +147,9 @@ func (p *Planner) coolerFollower(r *rangemap.Range) (coolest *node) {
 
 // coolerNode returns the least loaded node that can take from's replica now, or nil.
 func (p *Planner) coolerNode(r *hotRange, from *node) (coolest *node) {
+	if !p.isStable(&r.Range) {
+		return nil
+	}
 	v := p.vacancy(&r.Range, from.ID, Hot)
 	v.needsPreferred = v.needsPreferred || (r.Leader == from.ID && v.rule.prefers(from))
 	for _, n := range p.nodes.all {

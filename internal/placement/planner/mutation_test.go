@@ -96,3 +96,32 @@ func TestRemovedRulesOfSlicesAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovedRulesOfZonesAreCaught(t *testing.T) {
+	for _, c := range []struct{ name, file, old, new, test, harm string }{
+		{"wait for a zone", "zone.go", "n.zone.silent && n.wanted()", "false",
+			"TestASilentZoneIsWaitedFor", "needlessly"},
+		{"wait after the return", "repair.go", "if !n.zone.silent {", "if false {",
+			"TestAZoneHasTimeToComeBack", "needlessly"},
+		{"handoff of that wait", "handoff.go", "p.inheritZones(h.SinceZoneSilent, madeAt)", "",
+			"TestAZoneHasTimeToComeBack", "needlessly"},
+		{"unheard is not silent", "zone.go", "z.silent && IsSilentZone(z.longMissing, z.nodes)",
+			"z.silent", "TestFailoversDoNotPassForTheSilenceOfZones", "not repaired"},
+		{"ranges at risk", "zone.go", "len(slowSince) <= c.spare()", "true",
+			"TestBesideASilentZoneOnlyRangesAtRisk", "were at risk"},
+		{"lasting slowness", "zone.go", "min(p.now-since, away)", "max(p.now-since, away)",
+			"TestBesideASilentZoneOnlyRangesAtRisk", "needlessly"},
+		{"the zone keeps its place", "target.go", "(replacesFlapping || p.awaitsOnlyZones(r))",
+			"replacesFlapping", "TestBesideASilentZoneNodesAreDrained", "lost its share"},
+		{"heat in an outage", "zone.go", "t == nil || t.need.hold.Cause != ZoneSilent", "true",
+			"TestBesideASilentZoneHotNodesAreCooled", "busiest node"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			edit := mutant.Edit{
+				File: path.Join("internal/placement/planner", c.file), Old: c.old, New: c.new,
+			}
+			mutant.Caught(t, "./internal/lab/sim/placesim", c.test, c.harm, edit)
+		})
+	}
+}

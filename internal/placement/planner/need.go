@@ -71,6 +71,9 @@ func (p *Planner) diagnose(
 	case c.voters < rule.Replicas:
 		return p.fromFastSender(r, wants(AddLearner, Reason{Cause: TooFewReplicas}, 0, 0))
 	case repair.exists():
+		if eviction := p.evictionNeed(r, rule); eviction.exists() && p.awaitsOnlyZones(r) {
+			return eviction
+		}
 		return repair
 	}
 	if placement := p.placementNeed(r, rule); placement.exists() {
@@ -91,13 +94,11 @@ func straddles(r *rangemap.Range, ruleEnd []byte) bool {
 	return len(ruleEnd) > 0 && rangemap.BeforeEnd(ruleEnd, r.End)
 }
 
-// placementNeed is for a range that has all its replicas. It returns a move if they are not where
-// the rule wants them, if one is on a draining node, or if they could be spread better. doc.go says
-// how to add a new kind of rule.
-func (p *Planner) placementNeed(r *rangemap.Range, rule *rule) need {
+// evictionNeed returns a move if a live replica is on a node that the rule excludes, or that is
+// draining.
+func (p *Planner) evictionNeed(r *rangemap.Range, rule *rule) need {
 	var buffer [rangemap.MaxReplicas]*node
-	voters := p.liveVoters(r, 0, buffer[:0])
-	for _, n := range voters {
+	for _, n := range p.liveVoters(r, 0, buffer[:0]) {
 		switch {
 		case !rule.allows(n):
 			return wants(AddLearner, Reason{Cause: WrongLabels, Node: n.ID}, n.ID, 0)
@@ -105,6 +106,18 @@ func (p *Planner) placementNeed(r *rangemap.Range, rule *rule) need {
 			return wants(AddLearner, Reason{Cause: Draining, Node: n.ID}, n.ID, 0)
 		}
 	}
+	return need{}
+}
+
+// placementNeed is for a range that has all its replicas. It returns a move if they are not where
+// the rule wants them, if one is on a draining node, or if they could be spread better. doc.go says
+// how to add a new kind of rule.
+func (p *Planner) placementNeed(r *rangemap.Range, rule *rule) need {
+	if eviction := p.evictionNeed(r, rule); eviction.exists() {
+		return eviction
+	}
+	var buffer [rangemap.MaxReplicas]*node
+	voters := p.liveVoters(r, 0, buffer[:0])
 	if !rule.prefers(p.node(r.Leader)) {
 		if next := p.bestNextLeader(r); next != nil && next.fit() && rule.prefers(next) {
 			return wants(Transfer, Reason{Cause: LeaderPreferred}, 0, next.ID)

@@ -13,6 +13,8 @@ import (
 type node struct {
 	*rangemap.Node
 	health
+	// troubleSince is when the node's trouble last changed in this term.
+	troubleSince time.Duration
 	// surveyedState is the node's State at the last survey, by which a change is noticed.
 	surveyedState rangemap.State
 	// surveyedLabels is the same for its Labels. All of them matter, since a rule may name any.
@@ -27,6 +29,7 @@ type node struct {
 	path    path
 	domains domains
 	rack    *rack
+	zone    *zone
 
 	// out and in are its budgets for sending and for receiving copies.
 	out, in   account
@@ -71,6 +74,12 @@ func newNode(known *rangemap.Node) *node {
 // wanted says whether the node is meant to keep its replicas, whether or not it is up now.
 func (n *node) wanted() bool { return n.State == rangemap.Serving && !n.Lost }
 
+// isSilenceExpected is true of a node that is gone, and is leaving or holds nothing. Its silence
+// says nothing about the network.
+func (n *node) isSilenceExpected() bool {
+	return n.gone() && (!n.wanted() || n.Totals.Replicas == 0)
+}
+
 // A rack is the nodes that share a zone label and a rack label. A node without one is alone in its
 // own.
 type rack struct {
@@ -91,6 +100,7 @@ type nodeTable struct {
 	all   []*node
 	byID  map[rangemap.NodeID]*node
 	racks map[string]*rack
+	zones map[string]*zone
 
 	// mostlySilent means that over half of the nodes are Silent. The fault is then probably in the
 	// network or at the coordinator, so no move begins, except for a range that has
@@ -108,6 +118,7 @@ func newNodeTable() nodeTable {
 	return nodeTable{
 		byID:              map[rangemap.NodeID]*node{},
 		racks:             map[string]*rack{},
+		zones:             map[string]*zone{},
 		mostlySilentUntil: longAgo,
 	}
 }
@@ -122,6 +133,7 @@ func (p *Planner) node(id rangemap.NodeID) *node {
 		Node:   &rangemap.Node{NodeRecord: rangemap.NodeRecord{ID: id}},
 		health: health{trouble: Unheard},
 		rack:   &rack{},
+		zone:   &zone{silentUntil: longAgo},
 	}
 }
 
@@ -142,6 +154,7 @@ func (t *nodeTable) survey(ranges *rangemap.Map, now, repairWait time.Duration) 
 		changed = t.surveyNode(n, now, ranges.TermStart(), repairWait) || changed
 	}
 	changed = t.findStandIns() || changed
+	changed = t.findSilentZones(now) || changed
 	return t.countSilence(now) || changed
 }
 
@@ -193,6 +206,9 @@ func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration
 		t.locate(n)
 	}
 	troubleChanged := n.trouble != oldTrouble
+	if troubleChanged {
+		n.troubleSince = now
+	}
 	// A node's first heartbeat of the term changes nothing for its ranges, if all is well.
 	firstHeartbeat := oldTrouble == Unheard && n.fit()
 	if relabelled || n.surveyedState != n.State || (troubleChanged && !firstHeartbeat) {
@@ -203,7 +219,7 @@ func (t *nodeTable) surveyNode(n *node, now, termStart, repairWait time.Duration
 	return troubleChanged
 }
 
-// locate finds a node's failure domains and its rack from its labels.
+// locate finds a node's failure domains, its rack and its zone from its labels.
 func (t *nodeTable) locate(n *node) {
 	name := fmt.Sprintf("%q %q", n.Labels["zone"], n.Labels["rack"])
 	if n.Labels["rack"] == "" {
@@ -215,6 +231,7 @@ func (t *nodeTable) locate(n *node) {
 	n.path = pathOf(n.Labels)
 	n.domains = n.path.domains()
 	n.rack = t.racks[name]
+	n.zone = t.zoneNamed(n.Labels["zone"])
 }
 
 // countSilence works out which racks are silent, and whether the cluster is mostly silent. It
@@ -226,8 +243,7 @@ func (t *nodeTable) countSilence(now time.Duration) (changed bool) {
 	}
 	var nodes, silent int
 	for _, n := range t.all {
-		// The silence of a node that is leaving, or holds nothing, says nothing about the network.
-		if n.gone() && (!n.wanted() || n.Totals.Replicas == 0) {
+		if n.isSilenceExpected() {
 			continue
 		}
 		nodes++

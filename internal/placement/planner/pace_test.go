@@ -89,6 +89,7 @@ func (z *zones) endWaits() {
 	policy := z.Policy()
 	policy.Settings.RepairWait = 10 * time.Second
 	policy.Settings.RackWait = 10 * time.Second
+	policy.Settings.ZoneWait = 10 * time.Second
 	z.SetPolicy(policy)
 }
 

@@ -141,3 +141,8 @@ func (p *Planner) mergePartner(id rangemap.RangeID) rangemap.RangeID {
 func (p *Planner) mayBalance(r *rangemap.Range) bool {
 	return !p.pins.of(r.ID).firm && p.mergePartner(r.ID) == 0 && p.isStable(r)
 }
+
+// mayBalanceLead is the same for a range's leadership.
+func (p *Planner) mayBalanceLead(r *rangemap.Range) bool {
+	return !p.pins.of(r.ID).firm && p.mergePartner(r.ID) == 0 && p.isSteady(r)
+}

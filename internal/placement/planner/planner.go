@@ -34,6 +34,21 @@ func DefaultPolicy() Policy {
 	return Policy{Settings: DefaultSettings(), Rules: Rules{{Name: DefaultRule, Replicas: 3}}}
 }
 
+// CheckFormatLevel refuses a policy that a member of the previous release would misread, as long as
+// such a member may run.
+func (p Policy) CheckFormatLevel(active int) error {
+	const zonesLevel = 2
+	if active >= zonesLevel {
+		return nil
+	}
+	const remedy = "%s needs format level %d, and the cluster uses level %d: " +
+		"upgrade every server, and run `meridian upgrade finalize` first"
+	if p.Settings.ZoneWait != 0 {
+		return refused(remedy, "zone_wait", zonesLevel, active)
+	}
+	return nil
+}
+
 // A Planner lasts for one term of the coordinator's leader. It learns what its predecessor began
 // from the storage nodes, and from a Handoff if there is one.
 //

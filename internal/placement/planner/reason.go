@@ -60,6 +60,7 @@ const (
 	NoMajority   Cause = "no-majority"
 	MayReturn    Cause = "may-return"
 	RackSilent   Cause = "rack-silent"
+	ZoneSilent   Cause = "zone-silent"
 	Unreachable  Cause = "unreachable"
 	MostlySilent Cause = "mostly-silent"
 	Paused       Cause = "paused"
@@ -134,6 +135,8 @@ var wording = map[Cause]string{
 	MayReturn: "its replica on node {node} may return: repair begins in {time}",
 	RackSilent: "the rack of node {node} is silent, which is often only a switch: " +
 		"repair begins in {time}",
+	ZoneSilent: "the zone of node {node} is silent: " +
+		"its replicas are not replaced, unless zone_wait is set and runs out",
 	Unreachable: "node {node} is silent, but the range's leader still hears it: " +
 		"repair begins in {time}",
 	BudgetSpent:     "waiting for room in the copy budgets, or its turn on node {node}",

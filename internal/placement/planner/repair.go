@@ -10,7 +10,7 @@ import (
 // This file decides when a replica that is away is replaced. Replacing it at once would copy a
 // node's whole disk for every reboot, and waiting too long leaves the range exposed to a second
 // failure. So the wait depends on how likely the replica is to return, and on how safe the
-// surviving replicas are.
+// surviving replicas are. A silent zone has rules of its own, in zone.go.
 //
 // A survivor that is draining or flapping still has its data, so it alone is no reason to give up
 // early on a replica that may return. holdsUpDrain and flappingNeed handle those two cases.
@@ -50,9 +50,22 @@ func (p *Planner) repairNeed(
 		if n.gone() || !n.Fresh {
 			away = max(away, p.now-n.HeardAt)
 		}
+		leaderHearsIt := !replica.Down() && p.node(r.Leader).Stats.DetectsDownReplicas
+		if p.awaitsZone(r, n) {
+			zoned := p.zoneNeed(n, away, survivors, c)
+			if zoned.Kind != "" {
+				return zoned
+			}
+			if !soonest.exists() || zoned.retry < soonest.retry {
+				soonest = zoned
+			}
+			if !leaderHearsIt {
+				longestAway = max(longestAway, min(away, p.now-p.nodes.mostlySilentUntil))
+			}
+			continue
+		}
 		holdsUpDrain := p.holdsUpDrain(replica, survivors)
 		atRisk := hasSlowSurvivor || holdsUpDrain
-		leaderHearsIt := !replica.Down() && p.node(r.Leader).Stats.DetectsDownReplicas
 		wait, why := p.repairWaitFor(n, atRisk, leaderHearsIt)
 		if holdsUpDrain {
 			wait = min(wait, rackShowsAfter)
@@ -68,6 +81,9 @@ func (p *Planner) repairNeed(
 		if replica.Down() && n.gone() && counted < away {
 			sinceReturn := p.now - p.returnFromOutage(n, survivors)
 			left = min(left, max(wait-min(away, sinceReturn), p.untilLongSilent(n)))
+		}
+		if !n.zone.silent {
+			left = max(left, wait-(p.now-n.zone.silentUntil))
 		}
 		switch {
 		case why == InMaintenance:

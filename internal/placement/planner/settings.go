@@ -15,6 +15,8 @@ type Settings struct {
 	// RackWait is the wait when most of a rack is silent, unless RepairWait is longer. That is more
 	// often a failed switch than lost disks.
 	RackWait time.Duration `json:"rack_wait_ns"`
+	// ZoneWait is the wait when a zone is silent. Zero waits for ever. See zone.go.
+	ZoneWait time.Duration `json:"zone_wait_ns,omitempty"`
 
 	// Source and Target bound what one node sends and receives. Rack bounds each
 	// of the two for a rack's nodes together, and Cluster all copies at once.
@@ -70,6 +72,8 @@ func (s Settings) Validate() error {
 		return invalid("repair_wait is %v: give a second or more", s.RepairWait)
 	case s.RackWait < time.Second:
 		return invalid("rack_wait is %v: give a second or more", s.RackWait)
+	case s.ZoneWait != 0 && s.ZoneWait < time.Second:
+		return invalid("zone_wait is %v: give a second or more, or forever", s.ZoneWait)
 	case s.SplitBytes < megabyte:
 		return invalid("split_bytes is %d: give %d or more", s.SplitBytes, megabyte)
 	case s.MergeBytes < 0 || s.MergeBytes > s.SplitBytes/4:

@@ -42,7 +42,7 @@ func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) 
 		staying: p.liveVoters(r, from, nil),
 		urgent:  cause.urgent(),
 	}
-	if cause == Flapping {
+	if cause == Flapping || (!v.urgent && p.awaitsOnlyZones(r)) {
 		// The replica that is away is expected back, so the new one keeps apart from it too.
 		for _, replica := range r.Replicas {
 			if !replica.Learner && replica.Node != from && p.away(replica) {
@@ -161,7 +161,7 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 
 // voterToRemove picks the voter that a range can best do without. meant is the one that the move
 // set out to replace, or 0. A voter that is away is removed in preference to that one, unless meant
-// is flapping and all that are away are expected back (see flappingNeed).
+// is flapping and all that are away are expected back (see flappingNeed), or they await their zone.
 func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangemap.NodeID {
 	return p.voterToRemoveBeside(r, meant, 0)
 }
@@ -172,7 +172,8 @@ func (p *Planner) voterToRemove(r *rangemap.Range, meant rangemap.NodeID) rangem
 func (p *Planner) voterToRemoveBeside(
 	r *rangemap.Range, meant, copied rangemap.NodeID,
 ) rangemap.NodeID {
-	if p.node(meant).trouble == Flapping && hasReplicaOn(r, meant) && p.allAwayMayReturn(r) {
+	replacesFlapping := p.node(meant).trouble == Flapping && p.allAwayMayReturn(r)
+	if hasReplicaOn(r, meant) && (replacesFlapping || p.awaitsOnlyZones(r)) {
 		return meant
 	}
 	rule := p.rules.at(r.Start)

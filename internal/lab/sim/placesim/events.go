@@ -89,21 +89,26 @@ func (c *runCmd) Run(w *World) error {
 	return nil
 }
 
-// someNodes picks nodes by number, or by the number of their rack.
+// someNodes picks nodes by number, or by the number of their rack or zone.
 type someNodes struct {
 	Node []int
 	Rack []int
+	Zone []int
 }
 
 func (s someNodes) pick(w *World) ([]*node, error) {
 	noSuchNode := slices.ContainsFunc(s.Node, outside(len(w.nodes)))
 	noSuchRack := slices.ContainsFunc(s.Rack, outside(len(w.racks)))
-	if len(s.Node)+len(s.Rack) == 0 || noSuchNode || noSuchRack {
+	if slices.ContainsFunc(s.Zone, outside(w.config.Zones)) {
+		return nil, fmt.Errorf("there is no such zone: the cluster has %d", w.config.Zones)
+	}
+	if len(s.Node)+len(s.Rack)+len(s.Zone) == 0 || noSuchNode || noSuchRack {
 		return nil, fmt.Errorf("give --node from 1 to %d, or --rack from 1 to %d",
 			len(w.nodes), len(w.racks))
 	}
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
-		return !slices.Contains(s.Node, int(n.ID)) && !slices.Contains(s.Rack, n.rack.number)
+		return !slices.Contains(s.Node, int(n.ID)) && !slices.Contains(s.Rack, n.rack.number) &&
+			!slices.Contains(s.Zone, n.zone)
 	}), nil
 }
 

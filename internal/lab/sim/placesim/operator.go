@@ -36,9 +36,9 @@ func (w *World) setPolicy(next planner.Policy) error {
 
 // setCmd takes each budget as MB a second and MB in flight.
 type setCmd struct {
-	RepairWait, RackWait          time.Duration
-	Source, Target, Rack, Cluster []int32
-	Paused                        bool
+	RepairWait, RackWait, ZoneWait time.Duration
+	Source, Target, Rack, Cluster  []int32
+	Paused                         bool
 }
 
 func (c *setCmd) Run(w *World) error {
@@ -47,6 +47,7 @@ func (c *setCmd) Run(w *World) error {
 	next.Paused = c.Paused
 	s.RepairWait = cmp.Or(c.RepairWait, s.RepairWait)
 	s.RackWait = cmp.Or(c.RackWait, s.RackWait)
+	s.ZoneWait = cmp.Or(c.ZoneWait, s.ZoneWait)
 	flags := map[*planner.Budget][]int32{
 		&s.Source: c.Source, &s.Target: c.Target, &s.Rack: c.Rack, &s.Cluster: c.Cluster,
 	}

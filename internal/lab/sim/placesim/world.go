@@ -70,7 +70,9 @@ type World struct {
 // node is a storage node as it really is.
 type node struct {
 	rangemap.NodeRecord
-	rack          *rack
+	rack *rack
+	// zone is the number of its zone, or 0.
+	zone          int
 	capacityBytes int64
 	// otherBytes is what fills its disk besides ranges.
 	otherBytes int64
@@ -199,7 +201,8 @@ func (w *World) addNode(rackNumber int, capacityBytes int64) {
 		Labels: map[string]string{"rack": fmt.Sprint("r", rackNumber)},
 	}
 	if w.config.Zones > 0 {
-		n.Labels["zone"] = fmt.Sprint("z", (rackNumber-1)%w.config.Zones+1)
+		n.zone = (rackNumber-1)%w.config.Zones + 1
+		n.Labels["zone"] = fmt.Sprint("z", n.zone)
 	}
 	w.nodes = append(w.nodes, n)
 	w.putRecord(n)
