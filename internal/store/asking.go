@@ -97,20 +97,20 @@ func (a *askings) awaitTurn(ctx context.Context, key turnKey) (release func(), _
 }
 
 // askByMessage puts a question about a position to another node. It may arrive more than once.
-func (n *node) askByMessage(
+func (p *process) askByMessage(
 	ctx context.Context, to uint64, position, question []byte,
 ) ([]byte, error) {
 	if len(question) > wire.MaxBodyBytes {
 		return nil, errors.New("a question is too long") // The other node would close the link.
 	}
-	release, err := n.askings.awaitTurn(ctx, turnKey{to, n.regionAt(ctx, position).GetId()})
+	release, err := p.askings.awaitTurn(ctx, turnKey{to, p.regionAt(ctx, position).GetId()})
 	if err != nil {
 		return nil, err
 	}
 	answers := make(chan []byte, 1)
-	n.background.Go(func() {
+	p.background.Go(func() {
 		defer release()
-		answers <- n.exchange(to, question)
+		answers <- p.exchange(to, question)
 	})
 	select {
 	case answer := <-answers:
@@ -124,26 +124,26 @@ func (n *node) askByMessage(
 }
 
 // exchange returns an empty answer if the other node has none, or gives none in time.
-func (n *node) exchange(to uint64, question []byte) []byte {
-	id := newQuestionID(to, question, n.Machine.Now())
+func (p *process) exchange(to uint64, question []byte) []byte {
+	id := newQuestionID(to, question, p.Machine.Now())
 	answers := make(chan []byte, 1)
-	n.askings.sent.Store(id, answers)
-	defer n.askings.sent.Delete(id)
+	p.askings.sent.Store(id, answers)
+	defer p.askings.sent.Delete(id)
 	for range answerPatience / repeatQuestion {
-		n.sendNow(to, wire.Message{Kind: wire.KindQuestion, Index: id.number, Body: question})
+		p.sendNow(to, wire.Message{Kind: wire.KindQuestion, Index: id.number, Body: question})
 		select {
 		case answer := <-answers:
 			return answer
 		case <-time.After(repeatQuestion):
-		case <-n.backgroundCtx.Done():
+		case <-p.backgroundCtx.Done():
 			return nil
 		}
 	}
 	return nil
 }
 
-func (n *node) takeAnswer(from uint64, m wire.Message) {
-	answers, isAwaited := n.askings.sent.LoadAndDelete(questionID{from, m.Index, m.Floor})
+func (p *process) takeAnswer(from uint64, m wire.Message) {
+	answers, isAwaited := p.askings.sent.LoadAndDelete(questionID{from, m.Index, m.Floor})
 	if isAwaited {
 		answers.(chan []byte) <- slices.Clone(m.Body)
 	}
@@ -151,24 +151,24 @@ func (n *node) takeAnswer(from uint64, m wire.Message) {
 
 // takeQuestion never waits, since the link's other messages would. It drops a question for which
 // its sender has no room, and that is repeated.
-func (n *node) takeQuestion(ctx context.Context, from uint64, m wire.Message) {
-	room := n.peerLane(ctx, from).questionRoom
+func (p *process) takeQuestion(ctx context.Context, from uint64, m wire.Message) {
+	room := p.peerLane(ctx, from).questionRoom
 	size := int64(2*len(m.Body) + questionBytes)
 	if len(m.Body) == 0 || !room.TryAcquire(size) {
 		return
 	}
 	id := questionID{from, m.Index, xxhash.Sum64(m.Body)}
-	_, isRepeated := n.askings.received.LoadOrStore(id, true)
+	_, isRepeated := p.askings.received.LoadOrStore(id, true)
 	if isRepeated {
 		room.Release(size)
 		return
 	}
 	question := slices.Clone(m.Body)
-	n.background.Go(func() {
+	p.background.Go(func() {
 		defer room.Release(size)
-		defer n.askings.received.Delete(id)
-		answer, _ := n.answerAboutTxn(ctx, from, question[0], question[1:]) // It is then empty.
-		n.sendNow(from,
+		defer p.askings.received.Delete(id)
+		answer, _ := p.answerAboutTxn(ctx, from, question[0], question[1:]) // It is then empty.
+		p.sendNow(from,
 			wire.Message{Kind: wire.KindAnswer, Index: id.number, Floor: id.hash, Body: answer})
 	})
 }

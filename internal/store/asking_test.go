@@ -87,7 +87,7 @@ func TestEachBoundOnQuestionsIsMissedWhenRemoved(t *testing.T) {
 		mutant.Mutant
 	}{
 		"ranges share their places": {"TestTwentyStalledRanges", mutant.Mutant{
-			Old: "n.regionAt(ctx, position).GetId()", New: "0", Says: "no answer in time",
+			Old: "p.regionAt(ctx, position).GetId()", New: "0", Says: "no answer in time",
 		}},
 		"a range has any number": {"TestTwentyStalledRanges", mutant.Mutant{
 			Old: "NewWeighted(maxQuestions)", New: "NewWeighted(1 << 30)",

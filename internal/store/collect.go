@@ -31,7 +31,7 @@ const (
 
 // collector runs outside the node's loop.
 type collector struct {
-	node *node
+	process *process
 	// cleared is the safe point at which versions may be collected, and moved signals a change.
 	cleared atomic.Uint64
 	moved   chan struct{}
@@ -58,12 +58,12 @@ type rangeSearch struct {
 }
 
 // collect removes old versions from the ranges that this node leads, as the safe point allows.
-func (n *node) collect(ctx context.Context, ranges *ranges) {
-	c := &collector{node: n, moved: make(chan struct{}, 1)}
-	n.background.Go(func() {
+func (p *process) collect(ctx context.Context, ranges *ranges) {
+	c := &collector{process: p, moved: make(chan struct{}, 1)}
+	p.background.Go(func() {
 		_ = every(ctx, clearanceInterval, nil, func(ctx context.Context) error {
 			if err := c.search(ctx); err != nil {
-				slog.Debug("the search for old locks was put off", "node", n.id, "why", err)
+				slog.Debug("the search for old locks was put off", "node", p.id, "why", err)
 			}
 			return nil
 		})
@@ -75,12 +75,12 @@ func (n *node) collect(ctx context.Context, ranges *ranges) {
 			return nil
 		}
 		// PD takes any safe point, and one in the future would block every transaction for good.
-		if err := n.coordinator.Issued.Check(ctx, safePoint); err != nil {
-			slog.Warn("the GC safe point was not applied", "node", n.id, "why", err)
+		if err := p.coordinator.Issued.Check(ctx, safePoint); err != nil {
+			slog.Warn("the GC safe point was not applied", "node", p.id, "why", err)
 			return nil
 		}
-		if err := kvapi.Collect(ctx, ranges, n.disk.DB, safePoint); err != nil {
-			slog.Debug("old versions were left for the next time", "node", n.id, "why", err)
+		if err := kvapi.Collect(ctx, ranges, p.volume.DB, safePoint); err != nil {
+			slog.Debug("old versions were left for the next time", "node", p.id, "why", err)
 		} else {
 			collected = safePoint
 		}
@@ -91,11 +91,11 @@ func (n *node) collect(ctx context.Context, ranges *ranges) {
 // search makes one pass over the ranges that this node leads, if the coordinator wants a search. A
 // range that cannot be read, or that has an old lock, is left for the next pass.
 func (c *collector) search(ctx context.Context) error {
-	n := c.node
+	p := c.process
 	if err := c.report(ctx, nil); err != nil || c.searching == 0 {
 		return err
 	}
-	routes, err := n.ledRoutes(ctx)
+	routes, err := p.ledRoutes(ctx)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (c *collector) search(ctx context.Context) error {
 	safePoint := c.searching
 	var clear []pdext.Searched
 	var oldest pdext.OldLock
-	reportAt := n.Machine.Now() + clearanceInterval
+	reportAt := p.Machine.Now() + clearanceInterval
 	for id, route := range routes {
 		lock := c.searchRange(ctx, id, route)
 		if lock != nil && (oldest.Range == 0 || lock.LockVersion < oldest.StartTS) {
@@ -114,12 +114,12 @@ func (c *collector) search(ctx context.Context) error {
 		if s := c.searched[id]; s.clear && s.reportedTo != c.fence {
 			clear = append(clear, id)
 		}
-		if len(clear) == pdext.MaxSearched || n.Machine.Now() >= reportAt || ctx.Err() != nil {
+		if len(clear) == pdext.MaxSearched || p.Machine.Now() >= reportAt || ctx.Err() != nil {
 			if err := c.report(ctx, clear); err != nil || c.searching != safePoint {
 				return err
 			}
 			clear = nil
-			reportAt = n.Machine.Now() + clearanceInterval
+			reportAt = p.Machine.Now() + clearanceInterval
 		}
 	}
 	c.oldest = oldest
@@ -141,18 +141,18 @@ func (c *collector) searchRange(
 		return nil
 	}
 	// This is a client's read, except that it does not count towards the node's load or latency.
-	v := c.node.readSnapshot(kvapi.WithRequestTime(ctx, c.searchedFor), route)
+	v := c.process.readSnapshot(kvapi.WithRequestTime(ctx, c.searchedFor), route)
 	if v.err != nil {
 		return nil
 	}
 	defer v.snapshot.Close()
-	if !c.node.bans.Await(ctx, v.check, v.region) {
+	if !c.process.bans.Await(ctx, v.check, v.region) {
 		return nil
 	}
 	lock, err := mvcc.FindLock(v.snapshot, v.data, s.from, c.searchedFor)
 	if err != nil {
 		slog.Warn("a range could not be searched for old locks",
-			"node", c.node.id, "range", id.Range, "why", err)
+			"node", c.process.id, "range", id.Range, "why", err)
 		return nil
 	}
 	s.from = lock.GetKey()
@@ -162,16 +162,16 @@ func (c *collector) searchRange(
 
 // report tells the coordinator of ranges that are clear, and takes its answer.
 func (c *collector) report(ctx context.Context, clear []pdext.Searched) error {
-	leader := c.node.coordinator.Leader()
+	leader := c.process.coordinator.Leader()
 	request := &pdpb.GetGCSafePointRequest{Header: leader.Header()}
 	pdext.SetLockReport(request, pdext.LockReport{
-		Node: c.node.id, SafePoint: c.searchedFor, Clear: clear, Oldest: c.oldest,
+		Node: c.process.id, SafePoint: c.searchedFor, Clear: clear, Oldest: c.oldest,
 	})
 	answer, err := coord.Call(ctx, leader.PD.GetGCSafePoint, request)
 	if err != nil {
 		return err
 	}
-	c.node.safePoint.Store(max(c.node.safePoint.Load(), answer.SafePoint))
+	c.process.safePoint.Store(max(c.process.safePoint.Load(), answer.SafePoint))
 	fence, fenced := pdext.FenceOf(answer.Header)
 	if !fenced {
 		// PD makes no search. As with TiKV, whoever moves its safe point must resolve the locks.
@@ -204,9 +204,9 @@ func (c *collector) report(ctx context.Context, clear []pdext.Searched) error {
 }
 
 // ledRoutes returns the routes to the ranges that this node believes that it leads.
-func (n *node) ledRoutes(ctx context.Context) (map[pdext.Searched]kvapi.Route, error) {
+func (p *process) ledRoutes(ctx context.Context) (map[pdext.Searched]kvapi.Route, error) {
 	routes := map[pdext.Searched]kvapi.Route{}
-	err := n.call(ctx, func() {
+	err := p.call(ctx, func(n *node) {
 		for id, r := range n.replicas {
 			if r.leads() {
 				epoch := r.Region.RegionEpoch

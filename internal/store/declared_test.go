@@ -28,7 +28,7 @@ func TestADeclaredSizeCountsOnlyInALaidOutClusterAndIfItFits(t *testing.T) {
 		"a later node":     {joining(later, &metapb.Store{Id: 1, Labels: label}), 9, 9},
 		"a false label":    {joining(&metapb.Store{Id: 5, Labels: label}, first), 9, 0},
 	} {
-		n := &node{identity: test.who}
+		n := &process{identity: test.who}
 		n.Config = Config{Identity: new(trust.Identity), CapacityBytes: capacity}
 		if got := n.declared(rangedesc.Descriptor{Declared: test.declared}); got != test.want {
 			t.Errorf("%s: %d declared bytes count as %d", name, test.declared, got)

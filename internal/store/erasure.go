@@ -22,7 +22,8 @@ func (n *node) reclaimErased(r *replica) {
 	}
 	r.erased = erasure{isCompacting: true}
 	keys := engine.DataSpan(r.Descriptor)
-	compacted := func() {
+	p := n.process
+	compacted := func(n *node) {
 		r.erased.isCompacting = false
 		if n.hasReplica(r) {
 			// Until the range reports again, the planner takes it for as large as it was.
@@ -33,7 +34,7 @@ func (n *node) reclaimErased(r *replica) {
 	}
 	n.reclaimLog(r)
 	n.afterCommit(func() {
-		n.disk.Compact(keys, func() { _ = n.post(n.backgroundCtx, compacted) })
+		n.disk.Compact(keys, func() { _ = p.post(p.backgroundCtx, compacted) })
 	})
 }
 

@@ -22,9 +22,8 @@ func diskFormatAt(level int) int { return firstDiskFormat + level - 1 }
 
 func (who identity) formatLevel() int { return who.Format - firstDiskFormat + 1 }
 
-// formatLevel is the highest level that is on this node's disk. It never falls, and is safe to read
-// outside the loop. Under PD it is 1.
-func (n *node) formatLevel() int { return int(n.activeLevel.Load()) }
+// formatLevel is the highest level that is on this node's disk. It never falls. Under PD it is 1.
+func (p *process) formatLevel() int { return int(p.activeLevel.Load()) }
 
 func (n *node) activateLevel(level int) {
 	n.activeLevel.Store(int64(level))
@@ -42,11 +41,11 @@ func (n *node) currentIdentity() identity {
 
 // learnFormatLevel takes the level from the coordinator's answer to a heartbeat. It returns once
 // that is on the disk.
-func (n *node) learnFormatLevel(ctx context.Context, level int) error {
-	if level <= n.formatLevel() {
+func (p *process) learnFormatLevel(ctx context.Context, level int) error {
+	if level <= p.formatLevel() {
 		return nil
 	}
-	return n.call(ctx, func() {
+	return p.call(ctx, func(n *node) {
 		n.saveFormatLevel(level)
 		n.afterCommit(func() {
 			n.activateLevel(level)

@@ -52,8 +52,8 @@ type lanes struct {
 }
 
 type lane struct {
-	node *node
-	room *semaphore.Weighted
+	process *process
+	room    *semaphore.Weighted
 	// questionRoom bounds the bytes of the sender's questions about transactions that are being
 	// answered, and questions the number of those that came on connections of their own.
 	questionRoom, questions *semaphore.Weighted
@@ -71,7 +71,7 @@ type lane struct {
 }
 
 type laneEvent struct {
-	run func()
+	run event
 	reservation
 }
 
@@ -79,39 +79,39 @@ type laneEvent struct {
 type reservation struct{ own, all int64 }
 
 // peerLane returns the lane for a connection of the mesh, whose context names the certificate.
-func (n *node) peerLane(ctx context.Context, from uint64) *lane {
+func (p *process) peerLane(ctx context.Context, from uint64) *lane {
 	if caller := trust.CallerFrom(ctx); caller.Name != "" {
-		return n.laneOf(sender{Caller: caller})
+		return p.laneOf(sender{Caller: caller})
 	}
-	return n.laneOf(sender{node: from})
+	return p.laneOf(sender{node: from})
 }
 
 // clientLane returns the lane for a gRPC call.
-func (n *node) clientLane(ctx context.Context) *lane {
-	return n.laneOf(sender{Caller: trust.CallerFrom(ctx)})
+func (p *process) clientLane(ctx context.Context) *lane {
+	return p.laneOf(sender{Caller: trust.CallerFrom(ctx)})
 }
 
-func (n *node) laneOf(from sender) *lane {
-	found, known := n.lanes.bySender.Load(from)
+func (p *process) laneOf(from sender) *lane {
+	found, known := p.lanes.bySender.Load(from)
 	if !known {
 		fresh := &lane{
-			node:         n,
+			process:      p,
 			room:         semaphore.NewWeighted(laneBytes),
 			questionRoom: semaphore.NewWeighted(questionRoomBytes),
 			questions:    semaphore.NewWeighted(maxQuestions),
 			expiries:     rate.NewLimiter(maxExpiriesPerS, maxExpiriesPerS),
 		}
-		found, _ = n.lanes.bySender.LoadOrStore(from, fresh)
+		found, _ = p.lanes.bySender.LoadOrStore(from, fresh)
 	}
 	return found.(*lane)
 }
 
 // post waits for room, and queues an event that holds this many bytes. After an error the event
 // never runs.
-func (l *lane) post(ctx context.Context, bytes int, event func()) error {
+func (l *lane) post(ctx context.Context, bytes int, e event) error {
 	reserved, err := l.reserve(ctx, bytes)
 	if err == nil {
-		l.push(reserved, event)
+		l.push(reserved, e)
 	}
 	return err
 }
@@ -123,7 +123,7 @@ func (l *lane) reserve(ctx context.Context, bytes int) (reservation, error) {
 	if err := l.acquire(ctx, l.room, wanted.own); err != nil {
 		return reservation{}, err
 	}
-	if err := l.acquire(ctx, l.node.lanes.room, wanted.all); err != nil {
+	if err := l.acquire(ctx, l.process.lanes.room, wanted.all); err != nil {
 		l.room.Release(wanted.own)
 		return reservation{}, err
 	}
@@ -137,7 +137,7 @@ func (l *lane) acquire(ctx context.Context, room *semaphore.Weighted, bytes int6
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(l.node.backgroundCtx, func() { cancel(errStopped) })()
+	defer context.AfterFunc(l.process.backgroundCtx, func() { cancel(errStopped) })()
 	if room.Acquire(ctx, bytes) != nil {
 		return context.Cause(ctx)
 	}
@@ -145,14 +145,14 @@ func (l *lane) acquire(ctx context.Context, room *semaphore.Weighted, bytes int6
 }
 
 func (l *lane) release(r reservation) {
-	l.node.lanes.room.Release(r.all)
+	l.process.lanes.room.Release(r.all)
 	l.room.Release(r.own)
 }
 
-func (l *lane) push(reserved reservation, event func()) {
+func (l *lane) push(reserved reservation, e event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting = append(l.waiting, laneEvent{event, reserved})
+	l.waiting = append(l.waiting, laneEvent{e, reserved})
 	if !l.scheduled {
 		l.scheduled = true
 		l.schedule()
@@ -162,15 +162,15 @@ func (l *lane) push(reserved reservation, event func()) {
 // schedule puts the lane into the node's inbox. It never waits, because the loop calls it too.
 func (l *lane) schedule() {
 	select {
-	case l.node.inbox <- l.serve:
+	case l.process.inbox <- l.serve:
 	default:
-		go func() { _ = l.node.post(context.Background(), l.serve) }()
+		go func() { _ = l.process.post(context.Background(), l.serve) }()
 	}
 }
 
 // serve runs in the loop. It takes only the events that are already waiting, so one turn gets no
 // more from a lane than the lane holds.
-func (l *lane) serve() {
+func (l *lane) serve(n *node) {
 	l.mu.Lock()
 	events := l.waiting
 	l.mu.Unlock()
@@ -180,7 +180,7 @@ func (l *lane) serve() {
 	served := 0
 	var freed reservation
 	for _, event := range events {
-		event.run()
+		event.run(n)
 		served++
 		freed.own += event.own
 		freed.all += event.all
@@ -197,7 +197,7 @@ func (l *lane) serve() {
 	}
 	l.mu.Unlock()
 	l.release(freed)
-	l.node.afterCommit(l.endTurn)
+	n.afterCommit(l.endTurn)
 }
 
 // slice gives a lane that is behind as much time as the loop has just spent on everything else.

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -164,7 +165,7 @@ func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
 	c.hosts[1].inspect(func(n *node) {
 		post := func(name string, event func()) {
 			ctx := impatient(trust.Store, name)
-			if err := n.peerLane(ctx, 1000).post(ctx, 0, event); err != nil {
+			if err := n.peerLane(ctx, 1000).post(ctx, 0, func(*node) { event() }); err != nil {
 				t.Error(err)
 			}
 		}
@@ -189,9 +190,12 @@ func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
 
 func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newNode(Config{}, nil, identity{}, nil).laneOf(sender{node: 1})
+		n := newNode(Config{}, nil, identity{}, new(engine.Disk))
+		l := n.laneOf(sender{node: 1})
 		for range 200 {
-			if err := l.post(t.Context(), 0, func() { time.Sleep(time.Millisecond) }); err != nil {
+			if err := l.post(t.Context(), 0, func(*node) {
+				time.Sleep(time.Millisecond)
+			}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -203,7 +207,7 @@ func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
 		} {
 			time.Sleep(turn.otherWork)
 			began := time.Now()
-			l.serve()
+			l.serve(n)
 			if got := time.Since(began); got != turn.want {
 				t.Errorf("after %v of other work it got %v, not %v", turn.otherWork, got, turn.want)
 			}
@@ -223,7 +227,7 @@ func TestWaitForRoomEndsWhenTheNodeStops(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	ended := make(chan error)
-	go func() { ended <- full.post(ctx, 0, func() {}) }()
+	go func() { ended <- full.post(ctx, 0, func(*node) {}) }()
 	c.hosts[1].stop()
 	if err := <-ended; !errors.Is(err, errStopped) {
 		t.Errorf("the wait ended with %v", err)

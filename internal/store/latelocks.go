@@ -30,8 +30,8 @@ var (
 
 // SafePoint implements kvapi.Ranges.
 func (s *ranges) SafePoint() (safePoint uint64) {
-	_ = s.with(func(n *node) error { // A node that has stopped serves no request.
-		safePoint = n.safePoint.Load()
+	_ = s.with(func(p *process) error { // A node that has stopped serves no request.
+		safePoint = p.safePoint.Load()
 		return nil
 	})
 	return safePoint
@@ -39,8 +39,8 @@ func (s *ranges) SafePoint() (safePoint uint64) {
 
 // IsForgotten implements kvapi.Ranges.
 func (s *ranges) IsForgotten(ctx context.Context, txn kvapi.Txn) (forgotten bool) {
-	err := s.with(func(n *node) error {
-		answer, err := n.askPrimary(ctx, askIsForgotten, txn)
+	err := s.with(func(p *process) error {
+		answer, err := p.askPrimary(ctx, askIsForgotten, txn)
 		forgotten = bytes.Equal(answer, answerYes)
 		return err
 	})
@@ -51,12 +51,12 @@ func (s *ranges) IsForgotten(ctx context.Context, txn kvapi.Txn) (forgotten bool
 }
 
 // askPrimary puts a question of some kind to the leader of a transaction's primary key.
-func (n *node) askPrimary(ctx context.Context, kind byte, txn kvapi.Txn) ([]byte, error) {
-	leader, err := n.findLeader(ctx, []byte(txn.Primary))
+func (p *process) askPrimary(ctx context.Context, kind byte, txn kvapi.Txn) ([]byte, error) {
+	leader, err := p.findLeader(ctx, []byte(txn.Primary))
 	if err != nil {
 		return nil, err
 	}
-	return n.askAboutTxn(ctx, leader, txnQuestion{kind: kind, Txn: txn})
+	return p.askAboutTxn(ctx, leader, txnQuestion{kind: kind, Txn: txn})
 }
 
 // txnQuestion is a question about a transaction. Only askRaise has a readTS.
@@ -76,28 +76,28 @@ func (q *txnQuestion) numbers() []*uint64 {
 	return []*uint64{&q.StartTS}
 }
 
-func (n *node) askDirectly(ctx context.Context, to uint64, q txnQuestion) ([]byte, error) {
-	if to == n.id {
-		return n.lookUpTxn(ctx, q), nil
+func (p *process) askDirectly(ctx context.Context, to uint64, q txnQuestion) ([]byte, error) {
+	if to == p.id {
+		return p.lookUpTxn(ctx, q), nil
 	}
 	position := keycodec.Encode([]byte(q.Primary))
 	question := append(wire.AppendNumbers([]byte{q.kind}, q.numbers()...), q.Primary...)
 	if q.isPassedOn {
 		question = append([]byte{askYourLeader}, question...)
 	}
-	if n.formatLevel() < askByMessageLevel {
-		return n.askByConnection(ctx, to, position, question)
+	if p.formatLevel() < askByMessageLevel {
+		return p.askByConnection(ctx, to, position, question)
 	}
-	return n.askByMessage(ctx, to, position, question)
+	return p.askByMessage(ctx, to, position, question)
 }
 
 // findLeader asks the coordinator which node leads a key's range, and tells the mesh its address.
-func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
-	if err := n.questions.Acquire(ctx, 1); err != nil {
+func (p *process) findLeader(ctx context.Context, key []byte) (uint64, error) {
+	if err := p.questions.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	defer n.questions.Release(1)
-	c := n.coordinator.Leader()
+	defer p.questions.Release(1)
+	c := p.coordinator.Leader()
 	route, err := coord.Call(ctx, c.PD.GetRegion, &pdpb.GetRegionRequest{
 		Header: c.Header(), RegionKey: keycodec.Encode(key),
 	})
@@ -105,22 +105,22 @@ func (n *node) findLeader(ctx context.Context, key []byte) (uint64, error) {
 		return 0, err
 	}
 	leader := route.GetLeader().GetStoreId()
-	if leader == n.id {
+	if leader == p.id {
 		return leader, nil
 	}
-	if err := n.learnAddr(ctx, leader); err != nil {
+	if err := p.learnAddr(ctx, leader); err != nil {
 		return 0, err
 	}
 	if route.Region != nil {
-		n.namedLeaders.add(route.Region, leader)
+		p.namedLeaders.add(route.Region, leader)
 	}
 	return leader, nil
 }
 
-func (n *node) answerAboutTxn(
+func (p *process) answerAboutTxn(
 	ctx context.Context, from uint64, kind byte, question []byte,
 ) ([]byte, error) {
-	if kind == askExpire && !n.peerLane(ctx, from).expiries.Allow() {
+	if kind == askExpire && !p.peerLane(ctx, from).expiries.Allow() {
 		return answerNo, nil
 	}
 	q := txnQuestion{kind: kind, isPassedOn: kind == askYourLeader}
@@ -134,22 +134,22 @@ func (n *node) answerAboutTxn(
 	}
 	q.Primary = string(primary)
 	if q.isPassedOn {
-		return n.passOn(ctx, q)
+		return p.passOn(ctx, q)
 	}
-	return n.lookUpTxn(ctx, q), nil
+	return p.lookUpTxn(ctx, q), nil
 }
 
-func (n *node) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
-	here := &ranges{node: n}
+func (p *process) lookUpTxn(ctx context.Context, q txnQuestion) []byte {
+	here := &ranges{process: p}
 	ctx = kvapi.WithRequestTime(ctx, q.StartTS) // The serving lease covers no request without one.
 	var isSo bool
 	switch q.kind {
 	case askOutcome:
 		return encodeOutcome(kvapi.OutcomeHere(ctx, here, q.Txn))
 	case askRaise:
-		isSo = n.kv.RaiseHere(ctx, here, q.Txn, q.readTS) == nil
+		isSo = p.kv.RaiseHere(ctx, here, q.Txn, q.readTS) == nil
 	case askExpire:
-		isSo = kvapi.ExpireHere(ctx, here, n.coordinator.Issued, q.Txn) == nil
+		isSo = kvapi.ExpireHere(ctx, here, p.coordinator.Issued, q.Txn) == nil
 	case askIsForgotten:
 		isSo = kvapi.IsForgottenHere(ctx, here, q.Txn)
 	}

@@ -44,7 +44,9 @@ func (h *host) endLease() {
 }
 
 func (h *host) readiness() error {
-	return h.running.Load().ranges.with(func(n *node) error { return n.checkReady(h.t.Context()) })
+	return h.running.Load().ranges.with(func(n *process) error {
+		return n.checkReady(h.t.Context())
+	})
 }
 
 func (c *cluster) mustServeNoRead(key []byte, why string) {
@@ -159,7 +161,7 @@ func TestANodeTimesTheWaitAgainForEachNewLossAndGeneration(t *testing.T) {
 func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ test, file, old, replacement, failure string }{
 		{"TestLeaseOfAFollowerIsNeeded", "store/bancheck.go",
-			"	if n.bans.HoldsLease() {", "	if true {", "a follower's lease had ended"},
+			"\tif p.bans.HoldsLease() {", "	if true {", "a follower's lease had ended"},
 		{"TestLeaseOfAFollowerIsNeeded", "store/notaries.go",
 			"if s.rounds.Vouched(ticket) {", "if s.rounds.Passed(ticket) {", "lease had ended"},
 		{"TestANotaryVouchesOnly", "store/notaries.go",
@@ -182,7 +184,7 @@ func TestEachRuleOfTheLeaseIsMissedWhenRemoved(t *testing.T) {
 		{"TestUnheardFor", "placement/uptime.go",
 			"l.beganAt = l.loggedUptime", "", "in a new term"},
 		{"TestLeaseCountsFrom", "store/session.go",
-			"RenewLease(sentAt,", "RenewLease(max(sentAt, n.Machine.Now()),", "a late answer"},
+			"RenewLease(sentAt,", "RenewLease(max(sentAt, p.Machine.Now()),", "a late answer"},
 		{"TestLeaseOfAFollowerIsNeeded", "store/readiness.go",
 			"case lacksLease:", "case false && lacksLease:", "is ready"},
 		{"TestABanShutsOut", "placement/givenup.go",

@@ -23,7 +23,7 @@ func (h *host) applyRemovalAlone(from uint64) {
 			if n.endTurn() != nil {
 				return
 			}
-			(<-n.inbox)()
+			(<-n.events)(n)
 			n.advance(r)
 		}
 		n.outbox = slices.Delete(n.outbox, 0, len(n.outbox))

@@ -17,18 +17,18 @@ import (
 // searchLocks finds the keys outside some spans whose fate is decided inside them. It reads a
 // snapshot outside the loop, and looks at followers too, since the other nodes may be the lost
 // ones.
-func (n *node) searchLocks(ctx context.Context, s pdext.LockSearch) (*pdext.Locks, error) {
-	if s.Cluster != n.Cluster || s.Node != n.id {
-		return nil, fmt.Errorf("this is node %d of cluster %d", n.id, n.Cluster)
+func (p *process) searchLocks(ctx context.Context, s pdext.LockSearch) (*pdext.Locks, error) {
+	if s.Cluster != p.Cluster || s.Node != p.id {
+		return nil, fmt.Errorf("this is node %d of cluster %d", p.id, p.Cluster)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pdext.LockSearchTime)
 	defer cancel()
-	snapshot := n.disk.DB.NewSnapshot()
+	snapshot := p.volume.DB.NewSnapshot()
 	defer snapshot.Close()
 	found := new(pdext.Locks)
 	size := 0
 	goOn := func() bool {
-		return size < pdext.MaxLockBytes && ctx.Err() == nil && n.backgroundCtx.Err() == nil
+		return size < pdext.MaxLockBytes && ctx.Err() == nil && p.backgroundCtx.Err() == nil
 	}
 	visit := func(position []byte, l *kvrpcpb.LockInfo) {
 		writes := l.LockType != kvrpcpb.Op_Lock

@@ -103,18 +103,18 @@ func (s *notaries) probeForLog() (_ *notary.Probe, wait time.Duration) {
 // serveLogSeat makes one call at a time, with the latest probe. If that fails, the next tick brings
 // another.
 func (s *session) serveLogSeat(ctx context.Context) error {
-	n := s.node
+	p := s.process
 	for ctx.Err() == nil {
-		probe, wait := n.notaries.probeForLog()
+		probe, wait := p.notaries.probeForLog()
 		if wait > 0 {
 			machine.Sleep(ctx, wait)
 			continue
 		}
 		if probe != nil {
-			s.callLog(ctx, n.id, *probe, n.notaries.hearLog)
+			s.callLog(ctx, p.id, *probe, p.notaries.hearLog)
 		}
 		select {
-		case <-n.notaries.log.due:
+		case <-p.notaries.log.due:
 		case <-ctx.Done():
 		}
 	}
@@ -125,9 +125,9 @@ func (s *session) serveLogSeat(ctx context.Context) error {
 func (s *session) callLog(
 	ctx context.Context, node uint64, probe notary.Probe, take func(notary.Answer),
 ) {
-	nextAt := s.node.Machine.Now()
+	nextAt := s.process.Machine.Now()
 	request := &pdpb.GetStoreRequest{Header: s.Header(), StoreId: node}
-	request.Header.SenderId = s.node.id
+	request.Header.SenderId = s.process.id
 	pdext.SetNotaryProbe(request, probe)
 	if response, err := coord.Call(ctx, s.PD.GetStore, request); err == nil {
 		if answer, ok := pdext.NotaryAnswerOf(response); ok {
@@ -139,7 +139,7 @@ func (s *session) callLog(
 			nextAt += logPausePerNode
 		}
 	}
-	if pause := nextAt - s.node.Machine.Now(); pause > 0 {
+	if pause := nextAt - s.process.Machine.Now(); pause > 0 {
 		machine.Sleep(ctx, pause)
 	}
 }
@@ -176,7 +176,7 @@ func (s *notaries) takeToForward(from uint64, body []byte) error {
 
 // forwardProbes passes other nodes' probes on to the log, one at a time.
 func (s *session) forwardProbes(ctx context.Context) error {
-	own := s.node.notaries
+	own := s.process.notaries
 	for {
 		select {
 		case <-own.log.forwardDue:

@@ -149,7 +149,7 @@ func TestAVoteExposesANodeThatIsPutBackWithItsMemory(t *testing.T) {
 func (h *host) hasChecked(peer uint64) (checked bool) {
 	h.inspect(func(n *node) {
 		_, isHeard := n.peers.heardAt[peer]
-		_, isInDoubt := n.stampChecks.doubts.Load(peer)
+		_, isInDoubt := n.stamps.doubts.Load(peer)
 		checked = isHeard && !isInDoubt
 	})
 	return checked
@@ -168,7 +168,7 @@ func (h *host) forgetHeartbeats(writes uint64) {
 func (c *cluster) awaitCutOff(id uint64) {
 	c.cutOff.Store(id, true)
 	c.await("the node knows that it is cut off", func() (knows bool) {
-		c.hostOf(id).inspect(func(n *node) { knows = n.stampChecks.isCutOff.Load() })
+		c.hostOf(id).inspect(func(n *node) { knows = n.stamps.isCutOff.Load() })
 		return knows
 	})
 }
@@ -347,7 +347,7 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 		id := c.routeTo(testKey(i)).Region.Id
 		c.hostOf(2).inspect(func(n *node) {
 			clear(n.peers.silent)
-			n.stampChecks.isCutOff.Store(false)
+			n.stamps.isCutOff.Store(false)
 			r := n.replicas[id]
 			candidate := r.PeerOn(3)
 			term := r.Term + 1
@@ -413,11 +413,11 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 			Says: "the check was passed",
 		},
 		"TestARestoredLeaderServesNothing": {
-			File: "bancheck.go", Old: " && n.checkOwnStamp(holding.Stamp) == nil", New: "",
+			File: "bancheck.go", Old: " && p.checkOwnStamp(holding.Stamp) == nil", New: "",
 			Says: `it read "old"`,
 		},
 		"TestARestoredNodeIsExposedAlthough": {
-			File: "session.go", Old: "if n.unansweredStamp == nil {", New: "if true {",
+			File: "session.go", Old: "if s.unansweredStamp == nil {", New: "if true {",
 			Says: stays,
 		},
 	} {

@@ -63,7 +63,7 @@ func TestRangeElectsALeaderThoughAVoterMissedAMergeAndASplit(t *testing.T) {
 					n.peers.extraTimeout = maxExtraTimeout
 					c.send(merge)
 					for !n.replicas[source.Region.Id].Frozen() && n.endTurn() == nil {
-						(<-n.inbox)()
+						(<-n.events)(n)
 						n.advance(n.replicas[source.Region.Id])
 					}
 					away.deafTo.Store(deafToAll)
@@ -185,7 +185,7 @@ func TestTargetOfAnUndoneMergeIsSweptAway(t *testing.T) {
 			away.inspect(func(n *node) {
 				c.send(c.stamp(from, mergeInto(into)))
 				for !n.replicas[into.Region.Id].Expecting() && n.endTurn() == nil {
-					(<-n.inbox)()
+					(<-n.events)(n)
 					n.advance(n.replicas[into.Region.Id])
 				}
 				away.deafTo.Store(deafToAll)

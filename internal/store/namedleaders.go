@@ -64,11 +64,11 @@ func (l *namedLeaders) forget(position []byte) {
 
 // regionAt returns the range of a position, or nil if it is unknown. A question goes to a leader
 // that either the coordinator or a replica here has named, so one of them has given the bounds.
-func (n *node) regionAt(ctx context.Context, position []byte) *metapb.Region {
-	if region := n.namedLeaders.latestAt(position).region; region != nil {
+func (p *process) regionAt(ctx context.Context, position []byte) *metapb.Region {
+	if region := p.namedLeaders.latestAt(position).region; region != nil {
 		return region
 	}
-	region, _ := await(ctx, n, func(finish func(*metapb.Region)) {
+	region, _ := await(ctx, p, func(n *node, finish func(*metapb.Region)) {
 		if r := n.replicaAt(position); r != nil {
 			finish(r.Region)
 		} else {

@@ -415,7 +415,7 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			Says: "word for reads has counted",
 		}},
 		"copies": {"TestACopyIsNotCalledInstalled", mutant.Mutant{
-			File: "install.go", Old: "n.notaries.await(ctx, n.notaries.afterPromises())",
+			File: "install.go", Old: "p.notaries.await(ctx, p.notaries.afterPromises())",
 			New: "nil", Says: "the copy has counted",
 		}},
 		"marks": {"TestARollbackOfMemoryThatOnly", mutant.Mutant{

@@ -20,8 +20,8 @@ const maxExpiriesPerS = 20
 // PeersMayLie implements kvapi.Ranges.
 func (s *ranges) PeersMayLie() bool {
 	mayLie := true // The safe answer, if the node has stopped.
-	_ = s.with(func(n *node) error {
-		mayLie = n.peersMayLie
+	_ = s.with(func(p *process) error {
+		mayLie = p.peersMayLie
 		return nil
 	})
 	return mayLie
@@ -29,8 +29,8 @@ func (s *ranges) PeersMayLie() bool {
 
 // Outcome implements kvapi.Ranges.
 func (s *ranges) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outcome, err error) {
-	err = s.with(func(n *node) error {
-		answer, err := n.askPrimary(ctx, askOutcome, txn)
+	err = s.with(func(p *process) error {
+		answer, err := p.askPrimary(ctx, askOutcome, txn)
 		if errors.Is(err, link.ErrAnswersNoQuestions) {
 			return kvapi.ErrCannotAsk
 		}
@@ -47,8 +47,8 @@ func (s *ranges) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outco
 
 // Expire implements kvapi.Ranges.
 func (s *ranges) Expire(ctx context.Context, txn kvapi.Txn) error {
-	return s.with(func(n *node) error {
-		answer, err := n.askPrimary(ctx, askExpire, txn)
+	return s.with(func(p *process) error {
+		answer, err := p.askPrimary(ctx, askExpire, txn)
 		if err == nil && !bytes.Equal(answer, answerYes) {
 			err = errors.New("the leader of the primary key has not looked at the transaction")
 		}

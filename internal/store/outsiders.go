@@ -22,12 +22,12 @@ func (n *node) mustRedrawCandidates() bool {
 // redrawCandidates fetches the list of nodes for the outsiders alone. It leaves the addresses of
 // this node's peers as they are, since a change would break their connections.
 func (s *session) redrawCandidates(ctx context.Context) {
-	n := s.node
+	p := s.process
 	listed, err := s.ListNodes(ctx)
 	if err != nil {
 		return
 	}
-	_ = n.post(ctx, func() {
+	_ = p.post(ctx, func(n *node) {
 		for _, node := range listed {
 			if node.Id != n.id && !isGone(node) && n.peers.shared[node.Id] == 0 {
 				n.mesh.SetAddr(node.Id, node.Address)

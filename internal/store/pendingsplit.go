@@ -193,9 +193,9 @@ func (n *node) lookUpPieces(r *replica, splits []pendingSplit) {
 	request := &pdpb.BatchScanRegionsRequest{
 		Header: c.Header(), Ranges: []*pdpb.KeyRange{hull(spans)}, Limit: maxPieceRoutes,
 	}
-	n.background.Go(func() {
-		answer, err := coord.Call(n.backgroundCtx, c.PD.BatchScanRegions, request)
-		_ = n.post(n.backgroundCtx, func() {
+	n.inBackground(func(p *process) {
+		answer, err := coord.Call(p.backgroundCtx, c.PD.BatchScanRegions, request)
+		_ = p.post(p.backgroundCtx, func(n *node) {
 			n.lookUps--
 			if !n.hasReplica(r) {
 				return

@@ -87,7 +87,7 @@ func skippedSplitScene(t *testing.T, appliesSplit, isRemoved bool) {
 			}
 			c.send(c.stamp(whole, split(right)))
 			for !holdsSplit() && n.endTurn() == nil {
-				(<-n.inbox)()
+				(<-n.events)(n)
 				n.advance(r)
 			}
 			second.deafTo.Store(deafToAll)

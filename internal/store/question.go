@@ -19,21 +19,23 @@ const (
 )
 
 // answerQuestion runs outside the loop. After an error, the node hangs up.
-func (n *node) answerQuestion(ctx context.Context, from uint64, question []byte) ([]byte, error) {
+func (p *process) answerQuestion(
+	ctx context.Context, from uint64, question []byte,
+) ([]byte, error) {
 	if len(question) == 0 || len(question) > wire.MaxBodyBytes {
 		return nil, errors.New("a question is not as any node sends it")
 	}
 	switch question[0] {
 	case askIsForgotten, askOutcome, askRaise, askExpire, askYourLeader:
 		// Until its turn, a question holds only its frame, which counts against its certificate.
-		asker := n.peerLane(ctx, from)
+		asker := p.peerLane(ctx, from)
 		if err := asker.acquire(ctx, asker.questions, 1); err != nil {
 			return nil, err
 		}
 		defer asker.questions.Release(1)
-		return n.answerAboutTxn(ctx, from, question[0], question[1:])
+		return p.answerAboutTxn(ctx, from, question[0], question[1:])
 	case askStampCheck:
-		return n.answerStampCheck(ctx, from, question[1:])
+		return p.answerStampCheck(ctx, from, question[1:])
 	}
 	return nil, errors.New("a question is from a newer version")
 }

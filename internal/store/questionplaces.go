@@ -159,13 +159,13 @@ func (p *questionPlaces) tryGrant(place *questionPlace) bool {
 
 // askByConnection keeps the question's place until it is no longer under way. That can be after it
 // has returned: see answerPatience.
-func (n *node) askByConnection(
+func (p *process) askByConnection(
 	ctx context.Context, to uint64, position, question []byte,
 ) ([]byte, error) {
-	stored, _ := n.questionsTo.LoadOrStore(to, new(questionPlaces))
+	stored, _ := p.questionsTo.LoadOrStore(to, new(questionPlaces))
 	places := stored.(*questionPlaces)
 	place, err := places.take(ctx, position, func() *metapb.Region {
-		return n.regionAt(ctx, position)
+		return p.regionAt(ctx, position)
 	})
 	if err != nil {
 		return nil, err
@@ -175,12 +175,12 @@ func (n *node) askByConnection(
 		err    error
 	}
 	replies := make(chan reply, 1)
-	asking, hangUp := context.WithCancel(n.backgroundCtx)
+	asking, hangUp := context.WithCancel(p.backgroundCtx)
 	hangUpAt := time.Now().Add(answerPatience)
-	n.background.Go(func() {
+	p.background.Go(func() {
 		defer places.release(place)
 		defer hangUp()
-		answer, err := n.mesh.AskOften(asking, to, question)
+		answer, err := p.mesh.AskOften(asking, to, question)
 		replies <- reply{answer, err}
 	})
 	select {

@@ -73,7 +73,7 @@ func (n *node) hasCurrentLeader(r *replica) bool {
 
 // serveReady answers GET /readyz.
 func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
-	err := s.ranges.with(func(n *node) error { return n.checkReady(r.Context()) })
+	err := s.ranges.with(func(p *process) error { return p.checkReady(r.Context()) })
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -83,10 +83,10 @@ func (s *server) serveReady(w http.ResponseWriter, r *http.Request) {
 
 // checkReady returns nil if every replica on this node may vote, has a current leader, and is not
 // known to be behind, and if the node holds a serving lease.
-func (n *node) checkReady(ctx context.Context) error {
+func (p *process) checkReady(ctx context.Context) error {
 	var waiting, leaderless, behind, stopped, total int
 	var lacksLease bool
-	err := n.call(ctx, func() {
+	err := p.call(ctx, func(n *node) {
 		lacksLease = !n.underPD() && !n.bans.HoldsLease()
 		total = len(n.replicas)
 		for _, r := range n.replicas {

@@ -8,7 +8,7 @@ import (
 )
 
 func (h *host) isReady() bool {
-	return h.running.Load().ranges.with(func(n *node) error {
+	return h.running.Load().ranges.with(func(n *process) error {
 		return n.checkReady(h.t.Context())
 	}) == nil
 }

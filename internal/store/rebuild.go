@@ -27,18 +27,18 @@ const (
 // rebuild carries out the orders of `meridian range recover`, which turn sealed replicas into new
 // ranges. It replays all the logs before it makes any range, because the log of a merge's target
 // can write to the keys of its source. Each replay and each order is atomic, and can be repeated.
-func (n *node) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, error) {
+func (p *process) rebuild(ctx context.Context, orders pdext.Orders) (struct{}, error) {
 	if orders.Number == 0 {
 		return struct{}{}, errors.New("orders need a ballot")
 	}
 	// A member of release 0.1.1 gives no time of the rebuild, so the oracle's must do. If this call
 	// fails, an earlier one will: nodes ask every 10 s, and the rebuild has waited for 45 s.
-	_ = n.coordinator.Issued.Refresh(ctx)
-	for _, stage := range []func(pdext.Order) error{n.replayFor, n.carryOut} {
+	_ = p.coordinator.Issued.Refresh(ctx)
+	for _, stage := range []func(*node, pdext.Order) error{(*node).replayFor, (*node).carryOut} {
 		for some := range slices.Chunk(orders.Orders, ordersPerTurn) {
-			err := n.underBallot(ctx, orders.Ballot, func() (err error) {
+			err := p.underBallot(ctx, orders.Ballot, func(n *node) (err error) {
 				for _, order := range some {
-					err = errors.Join(err, stage(order))
+					err = errors.Join(err, stage(n, order))
 				}
 				return err
 			})

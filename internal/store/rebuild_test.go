@@ -47,7 +47,7 @@ func (p *fakeCoordinator) giveUp(node uint64) {
 }
 
 func (h *host) survey(survey pdext.Survey) (found *pdext.Findings) {
-	h.must(h.running.Load().ranges.with(func(n *node) (err error) {
+	h.must(h.running.Load().ranges.with(func(n *process) (err error) {
 		found, err = n.survey(h.t.Context(), survey)
 		return err
 	}))
@@ -85,7 +85,7 @@ func (s *survivor) rebuildEach(ballot pdext.Ballot, replicas []pdext.Survivor) e
 		order := pdext.Order{Source: r.Range, Ranges: []pdext.NewRange{made}}
 		orders.Orders = append(orders.Orders, order)
 	}
-	return s.running.Load().ranges.with(func(n *node) error {
+	return s.running.Load().ranges.with(func(n *process) error {
 		_, err := n.rebuild(s.t.Context(), orders)
 		return err
 	})

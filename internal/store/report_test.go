@@ -9,19 +9,20 @@ import (
 // The test plays the node's loop, and runs an event of a session that has just ended. Only the
 // race detector can see that session read what the event writes.
 func TestASessionThatEndsReadsNothingOfItsLastEvent(t *testing.T) {
-	n := &node{inbox: make(chan func())}
+	inbox := make(chan event)
+	n := &node{process: &process{inbox: inbox}}
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- (&session{node: n}).sendReports(ctx) }()
+	go func() { ended <- (&session{process: n.process}).sendReports(ctx) }()
 
-	first := <-n.inbox
-	first()
+	first := <-inbox
+	first(n)
 	for _, action := range n.afterCommitActions {
 		action()
 	}
-	last := <-n.inbox
+	last := <-inbox
 	cancel()
-	last()
+	last(n)
 	if err := <-ended; !errors.Is(err, context.Canceled) {
 		t.Errorf("the session ended with %v", err)
 	}

@@ -59,15 +59,15 @@ func (s *ranges) checkRoutes(ctx context.Context, q routecheck.Question) ([]byte
 	ctx, cancel := context.WithTimeout(kvapi.WithRequestTime(ctx, q.Timestamp), bancheck.Timeout)
 	defer cancel()
 	reply := make([]byte, len(q.Claims))
-	return reply, s.with(func(n *node) error {
-		post := func(event func()) error {
-			return n.clientLane(ctx).post(ctx, len(q.Claims)*decodedItemBytes, event)
+	return reply, s.with(func(p *process) error {
+		post := func(e event) error {
+			return p.clientLane(ctx).post(ctx, len(q.Claims)*decodedItemBytes, e)
 		}
-		agreements, err := awaitVia(ctx, n, post, func(finish func([]agreement)) {
+		agreements, err := awaitVia(ctx, p, post, func(n *node, finish func([]agreement)) {
 			finish(n.judgeClaims(ctx, q))
 		})
 		for _, a := range agreements {
-			if n.bans.Await(ctx, a.check, a.region) {
+			if p.bans.Await(ctx, a.check, a.region) {
 				reply[a.index] = routecheck.Agreed
 			}
 		}

@@ -102,7 +102,7 @@ func TestMutantsOfTheRouteCheckAreCaught(t *testing.T) {
 		{helped, " && !r.mayHaveUnappliedChange()", "", "after a removal"},
 		{helped, " && !r.Frozen()", "", "after a merge"},
 		{helped, " && !n.mustAbstain(r)", "", "after a seal"},
-		{"TestAGivenUpNodeAgrees", "n.bans.Await(ctx, a.check, a.region)", "true", "the old group"},
+		{"TestAGivenUpNodeAgrees", "p.bans.Await(ctx, a.check, a.region)", "true", "the old group"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			edit := mutant.Edit{File: "internal/store/routecheck.go", Old: m.old, New: m.new}

@@ -64,7 +64,7 @@ func TestFrozenSourceIsSweptOnlyWhenItsTargetHasLeft(t *testing.T) {
 	late := c.hostOf(3)
 	var s session
 	late.inspect(func(n *node) {
-		s = session{Leader: n.coordinator.Leader(), node: n}
+		s = session{Leader: n.coordinator.Leader(), process: n.process}
 		merge := &rangedesc.Merge{Source: source.Region, Target: target.Region.Id, Attempt: 5}
 		n.setDescriptor(n.replicas[source.Region.Id], rangedesc.Descriptor{
 			Region: source.Region,

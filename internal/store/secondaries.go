@@ -23,8 +23,8 @@ const routePatience = 100 * time.Millisecond
 // Raise implements kvapi.Ranges. It needs no coordinator to find the leader of a range of which
 // this node has a replica.
 func (s *ranges) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error {
-	return s.with(func(n *node) error {
-		leader, err := await(ctx, n, func(finish func(uint64)) {
+	return s.with(func(p *process) error {
+		leader, err := await(ctx, p, func(n *node, finish func(uint64)) {
 			finish(n.liveLeaderAt(keycodec.Encode([]byte(txn.Primary))))
 		})
 		if err != nil {
@@ -32,37 +32,37 @@ func (s *ranges) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error 
 		}
 		q := txnQuestion{kind: askRaise, Txn: txn, readTS: readTS}
 		if leader != 0 {
-			if err := n.raiseOn(ctx, leader, q); err == nil || errors.Is(err, kvapi.ErrCannotAsk) {
+			if err := p.raiseOn(ctx, leader, q); err == nil || errors.Is(err, kvapi.ErrCannotAsk) {
 				return err
 			}
 		}
-		return n.raiseOnNamedLeader(ctx, q)
+		return p.raiseOnNamedLeader(ctx, q)
 	})
 }
 
 // raiseOnNamedLeader asks the coordinator for the leader, and falls back on an earlier answer if it
 // is silent. A node that has ceased to lead refuses, unless its certificate is stolen. That is why
 // the other questions, which decide transactions, never go by an earlier answer.
-func (n *node) raiseOnNamedLeader(ctx context.Context, q txnQuestion) error {
+func (p *process) raiseOnNamedLeader(ctx context.Context, q txnQuestion) error {
 	primary := []byte(q.Primary)
 	position := keycodec.Encode(primary)
-	earlier := n.namedLeaders.at(position)
+	earlier := p.namedLeaders.at(position)
 	routing := ctx
 	if earlier != 0 {
 		var cancel context.CancelFunc
 		routing, cancel = context.WithTimeout(ctx, routePatience)
 		defer cancel()
 	}
-	leader, err := n.findLeader(routing, primary)
+	leader, err := p.findLeader(routing, primary)
 	if err == nil {
-		return n.raiseOn(ctx, leader, q)
+		return p.raiseOn(ctx, leader, q)
 	}
 	if earlier == 0 {
 		return err
 	}
-	err = n.raiseOn(ctx, earlier, q)
+	err = p.raiseOn(ctx, earlier, q)
 	if err != nil && !errors.Is(err, kvapi.ErrCannotAsk) {
-		n.namedLeaders.forget(position) // The next try gives a slow coordinator more time.
+		p.namedLeaders.forget(position) // The next try gives a slow coordinator more time.
 	}
 	return err
 }
@@ -79,8 +79,8 @@ func (n *node) liveLeaderAt(position []byte) uint64 {
 	return 0
 }
 
-func (n *node) raiseOn(ctx context.Context, leader uint64, q txnQuestion) error {
-	answer, err := n.askAboutTxn(ctx, leader, q)
+func (p *process) raiseOn(ctx context.Context, leader uint64, q txnQuestion) error {
+	answer, err := p.askAboutTxn(ctx, leader, q)
 	if errors.Is(err, link.ErrAnswersNoQuestions) {
 		return kvapi.ErrCannotAsk
 	}

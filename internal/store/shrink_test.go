@@ -129,7 +129,7 @@ func TestARemovalThatCannotBeCommittedCanBeRecovered(t *testing.T) {
 	}
 	c.await("the leader stops reporting", isSilent)
 	var found *pdext.Findings
-	c.must(leader.running.Load().ranges.with(func(n *node) (err error) {
+	c.must(leader.running.Load().ranges.with(func(n *process) (err error) {
 		found, err = n.survey(context.Background(), pdext.Survey{
 			Ballot: pdext.Ballot{Cluster: n.Cluster, Node: n.id}, Lost: []rangemap.NodeID{3},
 		})

@@ -15,7 +15,7 @@ import (
 )
 
 // simNode hands clients' requests to one process, without gRPC or package kvapi.
-type simNode struct{ *process }
+type simNode struct{ *simProcess }
 
 func (r simRoute) replica() onekey.Replica {
 	return onekey.Replica{Node: simNode{r.site.process}, Route: r.via(r.leader)}

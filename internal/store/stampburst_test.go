@@ -24,7 +24,7 @@ func TestANodeFetchesOnlyAFewStampsAtOnce(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 		underWay.Add(-1)
 	})
-	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {
+	c.must(c.hosts[0].running.Load().ranges.with(func(n *process) error {
 		var checks sync.WaitGroup
 		for range 40 {
 			checks.Go(func() { _, _ = n.fetchStamps(t.Context(), peer) })
@@ -51,7 +51,7 @@ func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
 		fetched.Add(1)
 		time.Sleep(50 * time.Millisecond)
 	})
-	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {
+	c.must(c.hosts[0].running.Load().ranges.with(func(n *process) error {
 		ctx, cancel := context.WithCancel(t.Context())
 		var checks sync.WaitGroup
 		defer checks.Wait()
@@ -76,11 +76,11 @@ func TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff(t *testing.T) {
 	}
 	c := newFirstLevelCluster(t, 3, 1)
 	id := c.hosts[0].id()
-	c.must(c.hosts[0].running.Load().ranges.with(func(n *node) error {
-		isCutOff := n.stampChecks.isCutOff.Load
+	c.must(c.hosts[0].running.Load().ranges.with(func(n *process) error {
+		isCutOff := n.stamps.isCutOff.Load
 		c.await("the node is in touch", func() bool { return !isCutOff() })
 		for range maxStampFetches {
-			n.stampChecks.fetches <- struct{}{}
+			n.stamps.fetches <- struct{}{}
 		}
 		result := make(chan error, 1)
 		go func() {
@@ -90,7 +90,7 @@ func TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff(t *testing.T) {
 		c.cutOff.Store(id, true)
 		c.await("the node is cut off", isCutOff)
 		for range maxStampFetches {
-			<-n.stampChecks.fetches
+			<-n.stamps.fetches
 		}
 		if err := <-result; !errors.Is(err, errCutOff) {
 			t.Errorf("the check called the coordinator, and ended with %v", err)

@@ -74,16 +74,10 @@ type stampChecks struct {
 	turns sync.Map
 	// warnSuperseded logs the first check that fails at a later grant.
 	warnSuperseded sync.Once
-
-	// The rest belongs to the loop, and is about the checks that it has begun.
-	peers map[uint64]*stampCheck
 }
 
-func newStampChecks() stampChecks {
-	return stampChecks{
-		fetches: make(chan struct{}, maxStampFetches),
-		peers:   map[uint64]*stampCheck{},
-	}
+func newStampChecks() *stampChecks {
+	return &stampChecks{fetches: make(chan struct{}, maxStampFetches)}
 }
 
 type stampCheck struct {
@@ -103,31 +97,31 @@ type heldVote struct {
 // has not sent. Those of earlier incarnations were judged at its start. One of a later incarnation
 // shows that the snapshot is from before a restart, and the disk is judged when the process joins
 // again. A peer could also show this process's own barrier, which is later, but proves nothing.
-func (n *node) checkOwnStamp(stamp incarnation.Stamp) error {
-	current := n.history.Current
+func (p *process) checkOwnStamp(stamp incarnation.Stamp) error {
+	current := p.history.Current
 	isLater := stamp.Incarnation.Run != current.Run && stamp.Incarnation.Supersedes(current)
-	if isLater && n.history.Secret.Signed(stamp) {
-		n.mesh.Superseded(stamp.Incarnation)
+	if isLater && p.history.Secret.Signed(stamp) {
+		p.mesh.Superseded(stamp.Incarnation)
 		return superseded{stamp.Incarnation}
 	}
 	if stamp.Incarnation != current {
 		return nil
 	}
-	err := n.history.Check(stamp, n.toldCoordinator.Load())
+	err := p.history.Check(stamp, p.toldCoordinator.Load())
 	if errors.Is(err, errOldDisk) {
-		n.mesh.Exposed(fmt.Errorf("the coordinator has proof that %w", err))
+		p.mesh.Exposed(fmt.Errorf("the coordinator has proof that %w", err))
 	}
 	return err
 }
 
 // checkOwnHolding also fails at a later grant, whose stamps a failover may have forgotten. A grant
 // is not signed, and may come from a peer, so it does not stop the process.
-func (n *node) checkOwnHolding(h pdext.Holding) error {
-	err := n.checkOwnStamp(h.Stamp)
-	if err == nil && h.Incarnation.Supersedes(n.history.Current) {
-		n.stampChecks.warnSuperseded.Do(func() {
+func (p *process) checkOwnHolding(h pdext.Holding) error {
+	err := p.checkOwnStamp(h.Stamp)
+	if err == nil && h.Incarnation.Supersedes(p.history.Current) {
+		p.stamps.warnSuperseded.Do(func() {
 			slog.Warn("a stamp check shows that a later process has this node's ID, so ranges "+
-				"that need this one may wait: stop this process if that is so", "node", n.id)
+				"that need this one may wait: stop this process if that is so", "node", p.id)
 		})
 		return superseded{h.Incarnation}
 	}
@@ -135,27 +129,27 @@ func (n *node) checkOwnHolding(h pdext.Holding) error {
 }
 
 // fetchStamps checks this node's own stamp and grant at the coordinator, and returns a peer's.
-func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holding, _ error) {
-	if n.stampChecks.isCutOff.Load() {
+func (p *process) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holding, _ error) {
+	if p.stamps.isCutOff.Load() {
 		return theirs, errCutOff
 	}
 	select {
-	case n.stampChecks.fetches <- struct{}{}:
-		defer func() { <-n.stampChecks.fetches }()
+	case p.stamps.fetches <- struct{}{}:
+		defer func() { <-p.stamps.fetches }()
 	case <-ctx.Done():
 		return theirs, ctx.Err()
 	}
-	if n.stampChecks.isCutOff.Load() {
+	if p.stamps.isCutOff.Load() {
 		return theirs, errCutOff // That became known while this check waited.
 	}
-	c := n.coordinator.Leader()
+	c := p.coordinator.Leader()
 	var calls errgroup.Group
 	calls.Go(func() error {
-		own, err := c.Holding(ctx, n.id)
+		own, err := c.Holding(ctx, p.id)
 		if err != nil {
 			return err
 		}
-		return n.checkOwnHolding(own)
+		return p.checkOwnHolding(own)
 	})
 	holding, err := c.Holding(ctx, peer)
 	return holding, errors.Join(err, calls.Wait())
@@ -163,25 +157,27 @@ func (n *node) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Holdi
 
 // checkStamps returns nil once both nodes have passed. The question has the peer's stamp, or is
 // empty to ask that the peer fetch both. The answer then has this node's.
-func (n *node) checkStamps(ctx context.Context, peer uint64) error {
+func (p *process) checkStamps(ctx context.Context, peer uint64) error {
 	question := []byte{askStampCheck}
-	theirs, unfetched := n.fetchStamps(ctx, peer)
+	theirs, unfetched := p.fetchStamps(ctx, peer)
 	if unfetched == nil {
 		question = pdext.AppendHolding(question, theirs)
 	}
-	answer, err := n.mesh.Ask(ctx, peer, question)
-	if n.mesh.RunsFirstRelease(peer) {
+	answer, err := p.mesh.Ask(ctx, peer, question)
+	if p.mesh.RunsFirstRelease(peer) {
 		return nil // It knows no such question, and ranges must elect during an upgrade.
 	}
 	if err != nil || unfetched == nil {
 		return err
 	}
-	return n.checkOwnHolding(pdext.HoldingIn(answer))
+	return p.checkOwnHolding(pdext.HoldingIn(answer))
 }
 
-func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byte) ([]byte, error) {
+func (p *process) answerStampCheck(
+	ctx context.Context, from uint64, question []byte,
+) ([]byte, error) {
 	if len(question) == 0 {
-		stored, _ := n.stampChecks.turns.LoadOrStore(from, make(chan struct{}, 1))
+		stored, _ := p.stamps.turns.LoadOrStore(from, make(chan struct{}, 1))
 		turn := stored.(chan struct{})
 		select {
 		case turn <- struct{}{}:
@@ -189,14 +185,14 @@ func (n *node) answerStampCheck(ctx context.Context, from uint64, question []byt
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		theirs, err := n.fetchStamps(ctx, from)
+		theirs, err := p.fetchStamps(ctx, from)
 		return pdext.AppendHolding(nil, theirs), err
 	}
-	return nil, n.checkOwnHolding(pdext.HoldingIn(question))
+	return nil, p.checkOwnHolding(pdext.HoldingIn(question))
 }
 
-// coordinatorKeepsStamps is false under PD. Unlike underPD, it may be called outside the loop.
-func (n *node) coordinatorKeepsStamps() bool { return n.history.Current.Generation != 0 }
+// coordinatorKeepsStamps is false under PD.
+func (p *process) coordinatorKeepsStamps() bool { return p.history.Current.Generation != 0 }
 
 // needsStamps says that a message comes from a node without notaries, or to one.
 func (n *node) needsStamps(m wire.Message) bool {
@@ -212,19 +208,19 @@ func (n *node) storeStampsFor(r *replica, m wire.Message) {
 }
 
 // checkResumed runs outside the loop, and holds up a peer's messages while it does.
-func (n *node) checkResumed(ctx context.Context, peer uint64) {
-	if !n.coordinatorKeepsStamps() {
+func (p *process) checkResumed(ctx context.Context, peer uint64) {
+	if !p.coordinatorKeepsStamps() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
 	defer cancel()
-	doubt := n.stampChecks.serial.Add(1)
-	n.stampChecks.doubts.Store(peer, doubt)
-	if n.notaries.isActive() {
+	doubt := p.stamps.serial.Add(1)
+	p.stamps.doubts.Store(peer, doubt)
+	if p.notaries.isActive() {
 		return // The doubt matters only if the peer has no notaries, and is then settled by doubts.
 	}
-	if n.checkStamps(ctx, peer) == nil {
-		n.stampChecks.doubts.CompareAndDelete(peer, doubt)
+	if p.checkStamps(ctx, peer) == nil {
+		p.stamps.doubts.CompareAndDelete(peer, doubt)
 	}
 }
 
@@ -236,7 +232,7 @@ func (n *node) doubts(r *replica, peer uint64, m wire.Message) bool {
 	if r.All(n.alive) {
 		return false
 	}
-	_, isInDoubt := n.stampChecks.doubts.Load(peer)
+	_, isInDoubt := n.stamps.doubts.Load(peer)
 	if isInDoubt {
 		n.beginStampCheck(peer)
 	}
@@ -246,22 +242,22 @@ func (n *node) doubts(r *replica, peer uint64, m wire.Message) bool {
 // tickStampChecks settles the doubts that arose while the coordinator was out of reach.
 func (n *node) tickStampChecks() {
 	isCutOff := n.connectivity.cutFor(n.now) > connectedTicks
-	n.stampChecks.isCutOff.Store(isCutOff)
+	n.stamps.isCutOff.Store(isCutOff)
 	if isCutOff || n.now%ticksPerSecond != 0 || n.notaries.isActive() {
 		return
 	}
 	for peer := range n.peers.shared {
-		if _, isInDoubt := n.stampChecks.doubts.Load(peer); isInDoubt && !n.peers.silent[peer] {
+		if _, isInDoubt := n.stamps.doubts.Load(peer); isInDoubt && !n.peers.silent[peer] {
 			n.beginStampCheck(peer)
 		}
 	}
 }
 
 func (n *node) stampCheckWith(peer uint64) *stampCheck {
-	if n.stampChecks.peers[peer] == nil {
-		n.stampChecks.peers[peer] = new(stampCheck)
+	if n.stampChecks[peer] == nil {
+		n.stampChecks[peer] = new(stampCheck)
 	}
-	return n.stampChecks.peers[peer]
+	return n.stampChecks[peer]
 }
 
 // beginStampCheck makes one check at a time with a peer, for all the ranges that wait for it.
@@ -271,19 +267,19 @@ func (n *node) beginStampCheck(peer uint64) {
 		return
 	}
 	check.isRunning = true
-	doubt, _ := n.stampChecks.doubts.Load(peer)
-	n.background.Go(func() {
-		ctx, cancel := context.WithTimeout(n.backgroundCtx, 3*coord.CallTimeout)
+	doubt, _ := n.stamps.doubts.Load(peer)
+	n.inBackground(func(p *process) {
+		ctx, cancel := context.WithTimeout(p.backgroundCtx, 3*coord.CallTimeout)
 		defer cancel()
-		err := n.checkStamps(ctx, peer)
-		_ = n.post(n.backgroundCtx, func() {
+		err := p.checkStamps(ctx, peer)
+		_ = p.post(p.backgroundCtx, func(n *node) {
 			check.isRunning = false
 			if err != nil {
 				slog.Debug("no stamp check", "node", n.id, "with", peer, "why", err)
 				check.retryAt = n.now + stampRetryTicks
 				return
 			}
-			n.stampChecks.doubts.CompareAndDelete(peer, doubt)
+			n.stamps.doubts.CompareAndDelete(peer, doubt)
 			check.countsUntil = n.now + stampCheckTicks
 			for r := range n.groups.awake {
 				n.guard(r, func() { n.countVotes(r, true) })

@@ -70,7 +70,7 @@ func (c Config) dialer(expect trust.Role) port.Dialer {
 	return port.Dialer{Machine: c.Machine, Identity: c.Identity, Expect: []trust.Role{expect}}
 }
 
-// server is the process. It runs one node at a time, and outlives it: if the disk turns out to be
+// server is the program. It runs one node at a time, and outlives it: if the disk turns out to be
 // old, or another process supersedes this one, the server starts a new node.
 type server struct {
 	Config
@@ -89,6 +89,8 @@ type server struct {
 	startMarker, marker *machine.StoreMarker
 	// openToClients is called when there is a node to serve them.
 	openToClients func()
+	// spy, if set, is given each node. It is for the simulator, where one goroutine runs at a time.
+	spy func(*node)
 }
 
 // ErrRemoved is in the chain of Run's error if the node can never serve again.
@@ -121,9 +123,9 @@ func (s *server) run(ctx context.Context) error {
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET "+pdext.RecoveryInfoPath, s.serveMemory)
 	s.keeper.Handle(mux)
-	mux.Handle("PUT "+pdext.SurveyPath, forMembers(s, (*node).survey))
-	mux.Handle("PUT "+pdext.LocksPath, forMembers(s, (*node).searchLocks))
-	mux.Handle("PUT "+pdext.RebuildPath, forMembers(s, (*node).rebuild))
+	mux.Handle("PUT "+pdext.SurveyPath, forMembers(s, (*process).survey))
+	mux.Handle("PUT "+pdext.LocksPath, forMembers(s, (*process).searchLocks))
+	mux.Handle("PUT "+pdext.RebuildPath, forMembers(s, (*process).rebuild))
 	if s.Watch != nil {
 		mux.Handle("/", s.Watch(s.ranges.stats))
 	}
@@ -172,7 +174,7 @@ func (s *server) runNodes(ctx context.Context) error {
 func (s *server) answerProbe(conn net.Conn) { pdext.AnswerProbe(conn, *s.listener.Load()) }
 
 func (s *server) acceptLink(conn net.Conn) {
-	if s.ranges.with(func(n *node) error { return n.mesh.Accept(conn) }) != nil {
+	if s.ranges.with(func(p *process) error { return p.mesh.Accept(conn) }) != nil {
 		_ = conn.Close() // The other node dials again soon.
 	}
 }
@@ -201,6 +203,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	s.coordinator.Joined.Store(st.who.Cluster)
 	n := newNode(s.Config, s.coordinator, st.who, d)
 	n.kv = s.kv
+	if s.spy != nil {
+		s.spy(n)
+	}
 	err = n.incarnate(st)
 	s.marker = n.marker
 	if err != nil {
@@ -225,7 +230,7 @@ func (s *server) runNode(ctx context.Context) (err error) {
 		slog.Warn("a restore has forgotten that this node was removed: it takes no replica, and "+
 			"only verifies other nodes' disks until it has been drained again", "node", n.id)
 	}
-	s.ranges.serve(n)
+	s.ranges.serve(n.process)
 	s.openToClients()
 	tasks.Go(func() error { return n.loop(ctx) })
 	tasks.Go(func() error { return n.keepInTouch(ctx, s.ranges) })

@@ -29,22 +29,22 @@ const (
 func (q *txnQuestion) mayBePassedOn() bool { return q.kind == askOutcome || q.kind == askRaise }
 
 // askAboutTxn returns the first answer that comes from a leader, directly or through a follower.
-func (n *node) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([]byte, error) {
-	if leader == n.id || !q.mayBePassedOn() {
-		return n.askDirectly(ctx, leader, q)
+func (p *process) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([]byte, error) {
+	if leader == p.id || !q.mayBePassedOn() {
+		return p.askDirectly(ctx, leader, q)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	passedOn := make(chan []byte, 1)
 	goRound := func() {
-		answer := n.askThroughFollowers(ctx, leader, q)
+		answer := p.askThroughFollowers(ctx, leader, q)
 		passedOn <- answer
 		if answer != nil {
 			cancel()
 		}
 	}
 	late := time.AfterFunc(lateAnswer, goRound)
-	answer, err := n.askDirectly(ctx, leader, q)
+	answer, err := p.askDirectly(ctx, leader, q)
 	hasGoneRound := !late.Stop()
 	if err == nil || errors.Is(err, link.ErrAnswersNoQuestions) {
 		return answer, err
@@ -59,20 +59,20 @@ func (n *node) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion) ([
 }
 
 // askThroughFollowers returns nil if none of them gets an answer.
-func (n *node) askThroughFollowers(ctx context.Context, leader uint64, q txnQuestion) []byte {
+func (p *process) askThroughFollowers(ctx context.Context, leader uint64, q txnQuestion) []byte {
 	q.isPassedOn = true
-	for _, peer := range n.regionAt(ctx, keycodec.Encode([]byte(q.Primary))).GetPeers() {
-		if peer.StoreId == leader || peer.StoreId == n.id {
+	for _, peer := range p.regionAt(ctx, keycodec.Encode([]byte(q.Primary))).GetPeers() {
+		if peer.StoreId == leader || peer.StoreId == p.id {
 			continue
 		}
 		briefly, cancel := context.WithTimeout(ctx, followerPatience)
 		var answer []byte
 		var err error
-		if !n.mesh.Knows(peer.StoreId) {
-			err = n.learnAddr(briefly, peer.StoreId)
+		if !p.mesh.Knows(peer.StoreId) {
+			err = p.learnAddr(briefly, peer.StoreId)
 		}
 		if err == nil {
-			answer, err = n.askDirectly(briefly, peer.StoreId, q)
+			answer, err = p.askDirectly(briefly, peer.StoreId, q)
 		}
 		cancel()
 		if err == nil {
@@ -83,8 +83,8 @@ func (n *node) askThroughFollowers(ctx context.Context, leader uint64, q txnQues
 }
 
 // passOn puts another node's question to the leader of a range of which this node has a replica.
-func (n *node) passOn(ctx context.Context, q txnQuestion) ([]byte, error) {
-	leader, err := await(ctx, n, func(finish func(uint64)) {
+func (p *process) passOn(ctx context.Context, q txnQuestion) ([]byte, error) {
+	leader, err := await(ctx, p, func(n *node, finish func(uint64)) {
 		finish(n.liveLeaderAt(keycodec.Encode([]byte(q.Primary))))
 	})
 	if err != nil || leader == 0 || !q.mayBePassedOn() {
@@ -93,12 +93,12 @@ func (n *node) passOn(ctx context.Context, q txnQuestion) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, followerPatience)
 	defer cancel()
 	q.isPassedOn = false
-	return n.askDirectly(ctx, leader, q)
+	return p.askDirectly(ctx, leader, q)
 }
 
 // learnAddr is for a node that may share no range with this one, and so be missing from its list.
-func (n *node) learnAddr(ctx context.Context, id uint64) error {
-	c := n.coordinator.Leader()
+func (p *process) learnAddr(ctx context.Context, id uint64) error {
+	c := p.coordinator.Leader()
 	request := &pdpb.GetStoreRequest{Header: c.Header(), StoreId: id}
 	listed, err := coord.Call(ctx, c.PD.GetStore, request)
 	if err != nil {
@@ -107,6 +107,6 @@ func (n *node) learnAddr(ctx context.Context, id uint64) error {
 	if listed.Store == nil || isGone(listed.Store) {
 		return fmt.Errorf("node %d of the primary key's range is gone", id)
 	}
-	n.mesh.SetAddr(id, listed.Store.Address)
+	p.mesh.SetAddr(id, listed.Store.Address)
 	return nil
 }

@@ -106,7 +106,7 @@ func TestRefusedCopiesSucceedOnlyADisownedReplicaAndOnlyForAllItsKeys(t *testing
 			o = orphan{r, r.Descriptor, n.offeredInPlaceOf(r)}
 			r.isDisowned = false
 			clear(n.copies.refused)
-			s = &session{Leader: n.coordinator.Leader(), node: n}
+			s = &session{Leader: n.coordinator.Leader(), process: n.process}
 		})
 		if got := s.successorsOf(t.Context(), o); len(got) != test.want {
 			t.Errorf("%s: the successors are %v", name, got)

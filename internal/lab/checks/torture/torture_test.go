@@ -153,7 +153,7 @@ func TestTortureCatchesMutants(t *testing.T) {
 			{File: "internal/store/read.go", Old: "!n.notaries.passed(q.round)", New: "false"},
 			{
 				File: "internal/store/ranges.go",
-				Old:  "!n.bans.Await(ctx, v.check, v.region)",
+				Old:  "!p.bans.Await(ctx, v.check, v.region)",
 				New:  "false",
 			},
 		},

@@ -88,7 +88,7 @@ func TestMutantsOfTheServersAreCaught(t *testing.T) {
 			"TestAnUpgradedClusterAdmitsClientGoUntilItIsFinalized",
 			"internal/placement/admission.go", "l.FormatLevel() >= refusalLevel && ", "", remedy},
 		"no question goes round a cut link": {oneLink + "/TLS", "internal/store/thirdnode.go",
-			"if leader == n.id || !q.mayBePassedOn() {", "if true {", "the cut has stopped"},
+			"if leader == p.id || !q.mayBePassedOn() {", "if true {", "the cut has stopped"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			binary := mutant.Binary(t, mutant.Edit{File: m.file, Old: m.old, New: m.new})

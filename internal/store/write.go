@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+
+	"github.com/pingcap/kvproto/pkg/metapb"
+
+	"github.com/ledgerline/meridian/internal/store/bancheck"
+	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/mvcc"
+	"github.com/ledgerline/meridian/internal/store/wire"
+)
+
+// write is a client's command on its way through a range. It takes three steps: the loop admits it,
+// the loop proposes it, and the client's own goroutine releases its answer.
+type write struct {
+	route   kvapi.Route
+	command []byte
+	// request is nil if the command does not decode. That is refused when it is applied.
+	request mvcc.Write
+
+	// The loop sets these, and release reads them only once the loop has given an outcome.
+	check  bancheck.Check
+	region *metapb.Region
+}
+
+// Propose implements kvapi.Ranges.
+func (s *ranges) Propose(
+	ctx context.Context, route kvapi.Route, command []byte,
+) (written mvcc.Result, err error) {
+	w := &write{route: route, command: command}
+	w.request, _ = mvcc.Decode(command)
+	err = s.with(func(p *process) (err error) {
+		written, err = w.run(ctx, p)
+		return err
+	})
+	return written, err
+}
+
+func (w *write) run(ctx context.Context, p *process) (mvcc.Result, error) {
+	if err := checkMayDropRawKeys(w.request, p.formatLevel()); err != nil {
+		return mvcc.Result{}, err
+	}
+	began := p.Machine.Now()
+	inLoop := func(n *node, r *replica, finish func(outcome)) {
+		if err := w.admit(ctx, n, r); err != nil {
+			finish(outcome{err: err})
+			return
+		}
+		w.propose(n, r, finish)
+	}
+	result := p.withReplica(ctx, w.route, len(w.command), inLoop)
+	if err := w.release(ctx, p.bans, result); err != nil {
+		return mvcc.Result{}, err
+	}
+	p.meter.add(w.route.RegionId, mvcc.Load{}, result.written.Load, p.Machine.Now()-began)
+	return result.written, nil
+}
+
+// admit refuses a transaction that spans a rebuild, and begins the ban check.
+func (w *write) admit(ctx context.Context, n *node, r *replica) error {
+	if err := n.checkSpansRebuild(ctx, r, w.request); err != nil {
+		return err
+	}
+	w.check = n.beginBanCheck(ctx, r, true)
+	return nil
+}
+
+// propose gives the command to Raft. finish is called when it has been applied, or cannot be.
+func (w *write) propose(n *node, r *replica, finish func(outcome)) {
+	entry := wire.Proposal{Version: w.route.RegionEpoch.GetVersion(), Write: w.command}
+	n.propose(r, entry, func(result outcome) {
+		w.region = r.Region
+		result.written.LedSince = r.ledSince
+		finish(result)
+	})
+}
+
+// release returns nil once the client may be told of its success. The range must first be known not
+// to have been given up, and rebuilt without this write.
+func (w *write) release(ctx context.Context, bans *bancheck.Gate, result outcome) error {
+	if result.err != nil {
+		return result.err
+	}
+	if !bans.Await(ctx, w.check, w.region) {
+		return errOutcomeUnknown
+	}
+	return nil
+}
