@@ -48,10 +48,10 @@ func (l *Leader) checkReadsActiveLevel(id rangemap.NodeID, maxLevel int) error {
 	return nil
 }
 
-// HeartbeatFormatLevel takes the newest level that a node's present incarnation reads, and what it
-// has left over. It must follow HeartbeatStamp, which refuses other certificates and superseded
+// takeFormatLevel takes the newest level that a node's present incarnation reads, and what it
+// has left over. It must follow takeStamp, which refuses other certificates and superseded
 // processes.
-func (l *Leader) HeartbeatFormatLevel(
+func (l *Leader) takeFormatLevel(
 	id rangemap.NodeID, run uint64, maxLevel int, leftovers pdext.Leftovers,
 ) error {
 	return l.withMap(func(*rangemap.Map) error {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -13,8 +14,19 @@ import (
 	"github.com/ledgerline/meridian/internal/version"
 )
 
-func readingNewest(unknown []byte) []byte {
-	return pdext.AppendFormatLevel(unknown, version.MaxFormatLevel)
+// heartbeatOf is a heartbeat of this release.
+func heartbeatOf(node uint64, from incarnation.Incarnation) pdext.Heartbeat {
+	return pdext.Heartbeat{
+		Stats:          &pdpb.StoreStats{StoreId: node},
+		Stamp:          incarnation.Stamp{Incarnation: from},
+		MaxFormatLevel: version.MaxFormatLevel,
+	}
+}
+
+// registrationOf is a registration of this release.
+func registrationOf(s *metapb.Store, claim pdext.Claim) *pdpb.PutStoreRequest {
+	r := pdext.Registration{Store: s, Claim: claim, MaxFormatLevel: version.MaxFormatLevel}
+	return r.Encode(header())
 }
 
 // startOlderProcess registers node 7 as release 0.1.1 does, which names no format level.
@@ -22,19 +34,17 @@ func (m *member) startOlderProcess(run uint64) *pdpb.Error {
 	m.leader()
 	m.skipped.Add(int64(3 * time.Second)) // Any earlier process has fallen silent.
 	m.listeners.Store(store(7).Address, pdext.ProbeReply{Run: run})
-	request := &pdpb.PutStoreRequest{Header: header(), Store: store(7)}
-	pdext.SetClaim(request, asking(run))
+	request := pdext.Registration{Store: store(7), Claim: asking(run)}.Encode(header())
 	return m.refusal(m.pd.PutStore(m.ctx, request))
 }
 
 // heartbeatReading sends a heartbeat of node 7, and returns the active level from the answer.
 func (m *member) heartbeatReading(from incarnation.Incarnation, maxLevel int) (int, *pdpb.Error) {
-	request := &pdpb.StoreHeartbeatRequest{Header: header(), Stats: &pdpb.StoreStats{StoreId: 7}}
-	pdext.SetStamp(request, incarnation.Stamp{Incarnation: from})
-	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized, maxLevel)
-	answer, err := m.pd.StoreHeartbeat(m.ctx, request)
+	beat := heartbeatOf(7, from)
+	beat.MaxFormatLevel = maxLevel
+	answer, err := m.pd.StoreHeartbeat(m.ctx, beat.Encode(header()))
 	refusal := m.refusal(answer, err)
-	return pdext.FormatLevelIn(answer.XXX_unrecognized), refusal
+	return pdext.DecodeHeartbeatReply(answer).FormatLevel, refusal
 }
 
 func TestFinalizingWaitsForEveryNode(t *testing.T) {
@@ -112,12 +122,9 @@ func TestFinalizingNamesAReplicaThatMayBeLeftOverFromTheFirstRelease(t *testing.
 	}
 	finalizeAfter := func(said pdext.Leftovers) error {
 		g.unfinalized.Store(true)
-		request := &pdpb.StoreHeartbeatRequest{
-			Header: header(), Stats: &pdpb.StoreStats{StoreId: 7},
-		}
-		pdext.SetStamp(request, incarnation.Stamp{Incarnation: grant.Incarnation})
-		request.XXX_unrecognized = pdext.AppendLeftovers(
-			readingNewest(request.XXX_unrecognized), said)
+		beat := heartbeatOf(7, grant.Incarnation)
+		beat.Leftovers = said
+		request := beat.Encode(header())
 		if refusal := a.refusal(a.pd.StoreHeartbeat(a.ctx, request)); refusal != nil {
 			t.Fatal(refusal)
 		}

@@ -70,11 +70,10 @@ func TestGetStoreCallsARetiredNodeATombstone(t *testing.T) {
 	g := newGroup(t)
 	m := g.members[0]
 	shutDown := func(retires bool) pdpb.ErrorType {
-		request := &pdpb.PutStoreRequest{Header: header(), Store: store(6)}
+		request := registrationOf(store(6), pdext.Claim{End: 1})
 		if retires {
 			pdext.AddRetired(request.Store)
 		}
-		pdext.SetClaim(request, pdext.Claim{End: 1})
 		answer, err := m.pd.PutStore(m.ctx, request)
 		labtest.Must(t, err)
 		return answer.Header.GetError().GetType()
@@ -137,8 +136,12 @@ func TestGetStoreGivesAnAddressToANodeThatARestoreForgot(t *testing.T) {
 	m.leader()
 	m.beat(header(), 1, 1e12)
 	waiting := &pdext.Serving{Witnesses: []uint64{9}}
-	labtest.Must(t, m.leader().HeartbeatServing(1, waiting, 1))
-	_, err := m.leader().GiveUp(g.ctx, nil, 9)
+	beat := pdext.Heartbeat{
+		Stats: &pdpb.StoreStats{StoreId: 1}, Serving: waiting, ServingDigest: waiting.Digest(),
+	}
+	_, _, err := m.leader().Heartbeat(g.ctx, beat, true)
+	labtest.Must(t, err)
+	_, err = m.leader().GiveUp(g.ctx, nil, 9)
 	labtest.Must(t, err)
 	if m.getStore(9).Address == "" {
 		t.Error("the node has no address")

@@ -41,12 +41,10 @@ func (g *group) dialOrProbe(dial dialFunc) dialFunc {
 }
 
 func (m *member) claim(s *metapb.Store, claim pdext.Claim) (incarnation.Grant, *pdpb.Error) {
-	request := &pdpb.PutStoreRequest{Header: header(), Store: s}
-	pdext.SetClaim(request, claim)
-	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
+	request := registrationOf(s, claim)
 	answer, err := m.pd.PutStore(m.ctx, request)
 	refusal := m.refusal(answer, err)
-	grant, _ := pdext.GrantOf(answer)
+	grant := pdext.DecodeRegistrationReply(answer).Grant
 	return grant, refusal
 }
 
@@ -74,9 +72,9 @@ func (m *member) startAtItsAddress(s *metapb.Store) *pdpb.Error {
 }
 
 func (m *member) beatWith(node uint64, stamp incarnation.Stamp) (pdext.Holding, *pdpb.Error) {
-	request := &pdpb.StoreHeartbeatRequest{Header: header(), Stats: &pdpb.StoreStats{StoreId: node}}
-	pdext.SetStamp(request, stamp)
-	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
+	beat := heartbeatOf(node, stamp.Incarnation)
+	beat.Stamp = stamp
+	request := beat.Encode(header())
 	answer, err := m.pd.StoreHeartbeat(m.ctx, request)
 	refusal := m.refusal(answer, err)
 	return pdext.HoldingIn(answer.XXX_unrecognized), refusal

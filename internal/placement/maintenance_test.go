@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pingcap/kvproto/pkg/pdpb"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
@@ -20,8 +23,8 @@ func TestMaintenanceIsRefusedForANodeWhoseRangesHaveNoRoutes(t *testing.T) {
 	l := g.members[0].leader()
 	labtest.Must(t, l.Purge(g.ctx, nil, nil))
 	for id, replicas := range map[rangemap.NodeID]int{2: 1, 3: 1, 4: 0} {
-		stats := rangemap.NodeStats{Replicas: replicas}
-		_, err := l.Heartbeat(g.ctx, id, stats, placement.Highest{}, true)
+		stats := &pdpb.StoreStats{StoreId: uint64(id), RegionCount: uint32(replicas)}
+		_, _, err := l.Heartbeat(g.ctx, pdext.Heartbeat{Stats: stats}, true)
 		labtest.Must(t, err)
 	}
 	if err := l.Maintain(g.ctx, time.Minute, 2, 3); !errors.Is(err, placement.ErrRefused) {

@@ -4,20 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
-
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 )
 
 func (m *member) rebuildTimeToldTo(node uint64) uint64 {
-	request := &pdpb.PutStoreRequest{Header: header(), Store: store(node)}
-	pdext.SetClaim(request, asking(node))
-	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
+	request := registrationOf(store(node), asking(node))
 	answer, err := m.pd.PutStore(m.ctx, request)
 	m.accepted(answer, err)
-	return pdext.RebuildTimeOf(answer)
+	return pdext.DecodeRegistrationReply(answer).RebuildTime
 }
 
 func TestANewNodeIsToldTheTimeOfTheLastRebuild(t *testing.T) {

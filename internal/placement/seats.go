@@ -90,19 +90,15 @@ func (l *Leader) isNeededAsNotary(id rangemap.NodeID) bool {
 	return l.hasSeats(l.nodes[id]) && (relieved == nil || !(*relieved)[uint64(id)])
 }
 
-// HeartbeatUnreachable takes the nodes that a heartbeat, which Heartbeat has accepted, rules out as
-// its sender's notaries.
-func (l *Leader) HeartbeatUnreachable(id rangemap.NodeID, nodes []uint64) {
-	l.seats.mu.Lock()
-	defer l.seats.mu.Unlock()
-	l.seats.NoteUnreachable(uint64(id), nodes)
-}
-
-// ExchangeLetters takes such a heartbeat's letters, and returns those that wait for its sender.
-func (l *Leader) ExchangeLetters(id rangemap.NodeID, sent []seats.Letter) []seats.Letter {
-	l.seats.mu.Lock()
-	defer l.seats.mu.Unlock()
-	return l.seats.Exchange(uint64(id), sent)
+// exchange takes the nodes that an accepted heartbeat rules out as its sender's notaries, and its
+// letters. It returns those that wait for the sender.
+func (t *seatTable) exchange(
+	id rangemap.NodeID, unreachable []uint64, sent []seats.Letter,
+) []seats.Letter {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.NoteUnreachable(uint64(id), unreachable)
+	return t.Exchange(uint64(id), sent)
 }
 
 // Seating takes the consent of a heartbeat that Heartbeat has accepted, and returns what to tell

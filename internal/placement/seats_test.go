@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
-
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
@@ -38,13 +36,11 @@ func (m *member) startSeatedNodes(ids ...uint64) seatedNodes {
 func (m *member) beatConsenting(
 	node uint64, from incarnation.Incarnation, consent seats.Consent,
 ) pdext.Seating {
-	request := &pdpb.StoreHeartbeatRequest{Header: header(), Stats: &pdpb.StoreStats{StoreId: node}}
-	pdext.SetStamp(request, incarnation.Stamp{Incarnation: from})
-	pdext.AddConsent(request, consent)
-	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
-	answer, err := m.pd.StoreHeartbeat(m.ctx, request)
+	beat := heartbeatOf(node, from)
+	beat.Consent = consent
+	answer, err := m.pd.StoreHeartbeat(m.ctx, beat.Encode(header()))
 	m.accepted(answer, err)
-	return pdext.SeatingIn(answer.XXX_unrecognized)
+	return pdext.DecodeHeartbeatReply(answer).Seating
 }
 
 // await sends heartbeats until node 1 has just these seats.
@@ -84,13 +80,11 @@ func TestSeatsAreLoggedAndADeadNotaryIsReplaced(t *testing.T) {
 	g.skipped.Add(int64(11 * time.Second))
 	nodes.await(b, seats.Log, 2, 3)
 
-	request := &pdpb.PutStoreRequest{Header: header(), Store: store(1)}
-	pdext.SetClaim(request, asking(77))
-	request.XXX_unrecognized = readingNewest(request.XXX_unrecognized)
+	request := registrationOf(store(1), asking(77))
 	g.skipped.Add(int64(3 * time.Second))
 	answer, err := b.pd.PutStore(g.ctx, request)
 	g.accepted(answer, err)
-	atStart := pdext.SeatingIn(answer.XXX_unrecognized)
+	atStart := pdext.DecodeRegistrationReply(answer).Seating
 	want(t, "the seats at a start", fmt.Sprint(atStart.Seats), "[0 2 3]")
 }
 

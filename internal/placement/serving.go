@@ -68,9 +68,9 @@ type heardServing struct {
 	sessions []*Session
 }
 
-// HeartbeatServing takes the lists of a heartbeat that Heartbeat has accepted. Lists that have not
-// changed are sent as just their digest. See pdext.ServingOf.
-func (l *Leader) HeartbeatServing(id rangemap.NodeID, lists *pdext.Serving, digest uint64) error {
+// takeServing takes the lists of a heartbeat that Heartbeat has accepted. Lists that have not
+// changed are sent as just their digest.
+func (l *Leader) takeServing(id rangemap.NodeID, lists *pdext.Serving, digest uint64) error {
 	return l.withMap(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {

@@ -60,9 +60,9 @@ type loggedStamps struct {
 	goneNodes int
 }
 
-// HeartbeatStamp takes the stamp of a heartbeat, and returns what was remembered before it. It
+// takeStamp takes the stamp of a heartbeat, and returns what was remembered before it. It
 // fails if the sender has been superseded, and then the rest of the heartbeat must be ignored.
-func (l *Leader) HeartbeatStamp(
+func (l *Leader) takeStamp(
 	ctx context.Context, id rangemap.NodeID, stamp incarnation.Stamp,
 ) (before pdext.Holding, err error) {
 	err = l.withMap(func(*rangemap.Map) error {

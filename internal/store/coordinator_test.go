@@ -128,13 +128,6 @@ func (p *fakeCoordinator) locked() (unlock func()) {
 	return p.mu.Unlock
 }
 
-func (p *fakeCoordinator) appendFormatLevel(unknown []byte) []byte {
-	if p.fence == (leadership.Fence{}) {
-		return unknown
-	}
-	return pdext.AppendFormatLevel(unknown, p.formatLevel)
-}
-
 func (p *fakeCoordinator) setFormatLevel(level int) {
 	defer p.locked()()
 	p.formatLevel = level
@@ -207,7 +200,7 @@ func (p *fakeCoordinator) PutStore(
 	_ context.Context, r *pdpb.PutStoreRequest,
 ) (*pdpb.PutStoreResponse, error) {
 	defer p.locked()()
-	if pdext.IsRetired(r.Store) && pdext.ClaimOf(r).End != 0 {
+	if pdext.IsRetired(r.Store) && pdext.DecodeRegistration(r).Claim.End != 0 {
 		p.retired.Store(r.Store.Id, true)
 		return &pdpb.PutStoreResponse{Header: p.header()}, nil
 	}
@@ -219,7 +212,7 @@ func (p *fakeCoordinator) PutStore(
 	var claim pdext.Claim
 	if p.fence != (leadership.Fence{}) {
 		join = pdext.JoinOf(r.Store)
-		claim = pdext.ClaimOf(r)
+		claim = pdext.DecodeRegistration(r).Claim
 	}
 	id := r.Store.Id
 	answer := &pdpb.PutStoreResponse{Header: p.header()}
@@ -232,9 +225,6 @@ func (p *fakeCoordinator) PutStore(
 	}
 	if claim.AsksForGrant() {
 		p.grants[id] = p.grants[id].Granted(p.fence.Generation, claim.Incarnation.Run, claim.Above)
-		pdext.SetGrant(answer, p.grants[id].Grant)
-		answer.XXX_unrecognized = p.appendFormatLevel(answer.XXX_unrecognized)
-		pdext.AddRebuildTime(answer, p.rebuildTime.Load())
 		if hook, ok := p.afterGrant.Load(id); ok && hook.(func() bool)() {
 			return nil, context.Canceled
 		}
@@ -250,7 +240,10 @@ func (p *fakeCoordinator) PutStore(
 	p.nodes[r.Store.Id] = r.Store
 	p.lastID = max(p.lastID, join.IDFloor)
 	if claim.AsksForGrant() {
-		answer.XXX_unrecognized = p.appendSeating(answer.XXX_unrecognized, id)
+		answer.XXX_unrecognized = pdext.RegistrationReply{
+			Grant: p.grants[id].Grant, FormatLevel: p.formatLevel,
+			RebuildTime: p.rebuildTime.Load(), Seating: p.seatingOf(id),
+		}.Encode()
 	}
 	return answer, nil
 }
@@ -332,17 +325,23 @@ func (p *fakeCoordinator) StoreHeartbeat(
 	if _, isDrained := p.drained.Load(r.Stats.StoreId); isDrained {
 		return &pdpb.StoreHeartbeatResponse{Header: p.refusal(pdpb.ErrorType_STORE_TOMBSTONE)}, nil
 	}
+	h := pdext.DecodeHeartbeat(r)
 	p.stats[r.Stats.StoreId] = r.Stats
-	p.leftovers.Store(r.Stats.StoreId, pdext.LeftoversIn(r.XXX_unrecognized))
+	p.leftovers.Store(r.Stats.StoreId, h.Leftovers)
 	p.known[r.Stats.StoreId], _ = pdext.KnownFence(r.Header)
 	answer := &pdpb.StoreHeartbeatResponse{Header: p.header()}
-	answer.XXX_unrecognized = p.appendFormatLevel(p.holding(r.Stats.StoreId))
-	p.noteStamp(r.Stats.StoreId, pdext.StampOf(r))
-	p.seating.table.NoteUnreachable(r.Stats.StoreId, pdext.UnreachableOf(r))
-	letters := p.seating.table.Exchange(r.Stats.StoreId, pdext.LettersIn(r.XXX_unrecognized))
-	answer.XXX_unrecognized = pdext.AppendLetters(answer.XXX_unrecognized, letters)
-	p.reviewSeats(r.Stats.StoreId, pdext.ConsentOf(r))
-	answer.XXX_unrecognized = p.appendSeating(answer.XXX_unrecognized, r.Stats.StoreId)
+	id := r.Stats.StoreId
+	reply := pdext.HeartbeatReply{
+		Holding: pdext.HoldingIn(p.holding(id)), FormatLevel: p.formatLevel,
+	}
+	p.noteStamp(id, h.Stamp)
+	p.seating.table.NoteUnreachable(id, h.Unreachable)
+	reply.Letters = p.seating.table.Exchange(id, h.Letters)
+	p.reviewSeats(id, h.Consent)
+	reply.Seating = p.seatingOf(id)
+	if p.fence != (leadership.Fence{}) {
+		answer.XXX_unrecognized = reply.Encode()
+	}
 	return answer, nil
 }
 

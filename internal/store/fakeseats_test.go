@@ -83,9 +83,9 @@ func (p *fakeCoordinator) isGoneAsNotary(id uint64) bool {
 	return isDrained || (p.nodes[id] != nil && isGone(p.nodes[id]))
 }
 
-func (p *fakeCoordinator) appendSeating(unknown []byte, node uint64) []byte {
+func (p *fakeCoordinator) seatingOf(node uint64) pdext.Seating {
 	if !p.hasSeats() {
-		return unknown
+		return pdext.Seating{}
 	}
 	s := pdext.Seating{Assignment: p.seating.table.Of(node).Assignment, Addrs: map[uint64]string{}}
 	for _, notary := range s.Nodes() {
@@ -95,7 +95,7 @@ func (p *fakeCoordinator) appendSeating(unknown []byte, node uint64) []byte {
 			s.Addrs[notary] = p.nodes[notary].GetAddress()
 		}
 	}
-	return pdext.AppendSeating(unknown, s)
+	return s
 }
 
 // isSeated says that a node obeys its last assignment, and that no change is to follow.

@@ -3,14 +3,13 @@ package store
 import (
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
 // advancing returns the copies that a node's next heartbeat would list as making progress.
 func (h *host) advancing() (copies []rangemap.CopyProgress) {
-	h.inspect(func(n *node) { copies = pdext.AdvancingCopiesOf(n.stats()) })
+	h.inspect(func(n *node) { copies = n.stats().Advancing })
 	return copies
 }
 

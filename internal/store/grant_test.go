@@ -17,7 +17,7 @@ import (
 
 // listedCopies returns the inherited copies that a node's next heartbeat would list.
 func (h *host) listedCopies() (copies []rangemap.Copy) {
-	h.inspect(func(n *node) { copies = pdext.InheritedCopiesOf(n.stats()) })
+	h.inspect(func(n *node) { copies = n.stats().Inherited })
 	return copies
 }
 

@@ -417,7 +417,7 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 			Says: `it read "old"`,
 		},
 		"TestARestoredNodeIsExposedAlthough": {
-			File: "session.go", Old: "if s.unansweredStamp == nil {", New: "if true {",
+			File: "heartbeat.go", Old: "if s.unansweredStamp == nil {", New: "if true {",
 			Says: stays,
 		},
 	} {

@@ -79,12 +79,12 @@ func (s *server) findUnused(
 	}
 	// The answer may never have reached that run. Asking in its name returns the same grant.
 	request := pdext.Claim{Incarnation: incarnation.Incarnation{Run: last.Run}}
-	grant, err := c.Register(ctx, s.describe(st.who), request)
+	reply, err := c.Register(ctx, s.describe(st.who), request)
 	if err != nil {
 		return err
 	}
 	// If it got as far as recording its grant on this disk, that was its only write.
-	if grant.Incarnation == st.last || st.continues(grant.Grant, end) {
+	if reply.Grant.Incarnation == st.last || st.continues(reply.Grant, end) {
 		st.unused = last.Run
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -49,7 +48,7 @@ type Config struct {
 	Counts *Counts
 	// Watch, if not nil, makes the handler for the node's other HTTP paths, such as its metrics. It
 	// is given a function that returns the figures of the node's next heartbeat.
-	Watch func(stats func(context.Context) (*pdpb.StoreStats, error)) http.Handler
+	Watch func(stats func(context.Context) (pdext.Heartbeat, error)) http.Handler
 	// BelongsTo, if set, is told which cluster the disk belongs to.
 	BelongsTo func(cluster uint64)
 	// HasLevel, if set, is told of each format level that is on the disk. It must not block.

@@ -3,8 +3,6 @@ package metrics
 import (
 	"context"
 
-	"github.com/pingcap/kvproto/pkg/pdpb"
-
 	"github.com/ledgerline/meridian/internal/api/pdext"
 )
 
@@ -16,7 +14,7 @@ type StoreCounts interface {
 
 // StorageNode is the metrics of a storage node, which are its counts and what it would say in a
 // heartbeat.
-func StorageNode(ask func(context.Context) (*pdpb.StoreStats, error), counts StoreCounts) Source {
+func StorageNode(ask func(context.Context) (pdext.Heartbeat, error), counts StoreCounts) Source {
 	return func(s Sheet) {
 		commands, unprompted, copiedInBytes := counts.Totals()
 		s.Counter("store_commands_total", "Commands for ranges that this node led.", commands)
@@ -29,13 +27,14 @@ func StorageNode(ask func(context.Context) (*pdpb.StoreStats, error), counts Sto
 			copiedInBytes)
 		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
 		defer cancel()
-		stats, err := ask(ctx)
+		heartbeat, err := ask(ctx)
 		s.Flag("store_serving",
 			"Whether this storage node has joined its cluster and is not stuck on its disk.",
 			err == nil)
 		if err != nil {
 			return
 		}
+		stats := heartbeat.Stats
 		s.Gauge("store_id", "The ID by which the coordinator knows this storage node.",
 			float64(stats.StoreId))
 		s.Gauge("store_replicas", "Replicas held here.", float64(stats.RegionCount))
@@ -48,6 +47,6 @@ func StorageNode(ask func(context.Context) (*pdpb.StoreStats, error), counts Sto
 		s.Gauge("store_slow_score", "How slow the disk's syncs are, from 1 to 100.",
 			float64(stats.SlowScore))
 		s.Gauge("store_latency_seconds", "The recent p99 of clients' requests.",
-			pdext.NodeOf(stats).Latency.Seconds())
+			heartbeat.Latency.Seconds())
 	}
 }

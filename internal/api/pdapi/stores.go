@@ -6,23 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/seats"
 	"github.com/ledgerline/meridian/internal/trust"
 )
-
-// slowScore is where, on TiKV's scale of 1 to 100, a store counts as slow.
-const slowScore = 80
 
 // IsBootstrapped says whether the cluster has its first store and region.
 func (p *Placement) IsBootstrapped(
@@ -60,24 +54,15 @@ func (p *Placement) PutStore(
 		if err != nil {
 			return err
 		}
-		joiner.Claim = pdext.ClaimOf(r)
-		joiner.MaxFormatLevel = pdext.FormatLevelIn(r.XXX_unrecognized)
+		registration := pdext.DecodeRegistration(r)
+		joiner.Claim = registration.Claim
+		joiner.MaxFormatLevel = registration.MaxFormatLevel
 		grant, err := l.Register(ctx, joiner)
-		if err == nil && joiner.Claim.AsksForGrant() {
-			pdext.SetGrant(out, grant)
-			// The level may have risen since the grant, but only if this process reads it.
-			out.XXX_unrecognized = pdext.AppendFormatLevel(out.XXX_unrecognized, l.FormatLevel())
-			// A rebuild that logs its time later finds this node registered, and surveys it.
-			var rebuildTime timestamp.Timestamp
-			rebuildTime, err = l.RebuildTime()
-			pdext.AddRebuildTime(out, uint64(rebuildTime))
-			if err != nil {
-				return err
-			}
-			var seating pdext.Seating
-			seating, err = l.Seating(joiner.ID, seats.Consent{})
-			out.XXX_unrecognized = pdext.AppendSeating(out.XXX_unrecognized, seating)
+		if err != nil || !joiner.Claim.AsksForGrant() {
+			return err
 		}
+		reply, err := l.Welcome(joiner.ID, grant)
+		out.XXX_unrecognized = reply.Encode()
 		return err
 	})
 	return out, err
@@ -227,70 +212,15 @@ func (p *Placement) StoreHeartbeat(
 ) (out *pdpb.StoreHeartbeatResponse, err error) {
 	out = new(pdpb.StoreHeartbeatResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
-		id := rangemap.NodeID(r.Stats.GetStoreId())
-		stamp := pdext.StampOf(r)
-		holding, err := l.HeartbeatStamp(ctx, id, stamp)
-		out.XXX_unrecognized = pdext.AppendHolding(out.XXX_unrecognized, holding)
-		out.XXX_unrecognized = pdext.AppendFormatLevel(out.XXX_unrecognized, l.FormatLevel())
+		reply, state, err := l.Heartbeat(ctx, pdext.DecodeHeartbeat(r), knewFence(l, r.Header))
+		out.XXX_unrecognized = reply.Encode()
 		if err == nil {
-			maxLevel := pdext.FormatLevelIn(r.XXX_unrecognized)
-			leftovers := pdext.LeftoversIn(r.XXX_unrecognized)
-			err = l.HeartbeatFormatLevel(id, stamp.Incarnation.Run, maxLevel, leftovers)
+			_, out.State = StatesOf(rangemap.NodeRecord{State: state})
+			out.ClusterVersion = p.clusterVersion.of(l)
 		}
-		if err != nil {
-			return l.Confirmed(ctx, err)
-		}
-		out.XXX_unrecognized = pdext.AppendCommonWitnesses(out.XXX_unrecognized,
-			l.CommonWitnesses())
-		extras := pdext.NodeOf(r.Stats)
-		seen := placement.Highest{Timestamp: extras.HighestTimestamp, ID: extras.HighestID}
-		state, err := l.Heartbeat(ctx, id, statsOf(r.Stats, extras), seen, knewFence(l, r.Header))
-		_, out.State = StatesOf(rangemap.NodeRecord{State: state})
-		if err != nil {
-			return err
-		}
-		out.ClusterVersion = p.clusterVersion.of(l)
-		refuse, err := l.NodesRefuseClientGo()
-		if err != nil {
-			return err
-		}
-		if refuse {
-			pdext.RefuseClientGo(out)
-		}
-		lists, digest := pdext.ServingOf(r.Stats)
-		if err := l.HeartbeatServing(id, lists, digest); err != nil {
-			return err
-		}
-		l.HeartbeatUnreachable(id, pdext.UnreachableOf(r))
-		letters := l.ExchangeLetters(id, pdext.LettersIn(r.XXX_unrecognized))
-		out.XXX_unrecognized = pdext.AppendLetters(out.XXX_unrecognized, letters)
-		seating, err := l.Seating(id, pdext.ConsentOf(r))
-		out.XXX_unrecognized = pdext.AppendSeating(out.XXX_unrecognized, seating)
 		return err
 	})
 	return out, err
-}
-
-func statsOf(s *pdpb.StoreStats, extras pdext.Node) rangemap.NodeStats {
-	signed := func(n uint64) int64 { return int64(min(n, math.MaxInt64)) }
-	used := s.GetUsedSize()
-	if free := s.GetAvailable(); free <= s.GetCapacity() {
-		// Other files on the disk take space too, so go by what is free.
-		used = max(used, s.GetCapacity()-free)
-	}
-	return rangemap.NodeStats{
-		CapacityBytes:       signed(s.GetCapacity()),
-		UsedBytes:           signed(used),
-		Replicas:            int(s.GetRegionCount()),
-		Latency:             extras.Latency,
-		Slow:                s.GetSlowScore() >= slowScore,
-		CopyBytesPerS:       signed(extras.CopyBytesPerS),
-		CopiesIn:            int(s.GetReceivingSnapCount()),
-		CopiesOut:           int(s.GetSendingSnapCount()),
-		Inherited:           pdext.InheritedCopiesOf(s),
-		Advancing:           pdext.AdvancingCopiesOf(s),
-		DetectsDownReplicas: extras.DetectsDownReplicas,
-	}
 }
 
 // ReportMinResolvedTS is accepted and ignored. Only follower reads would use it, but stores log an

@@ -14,10 +14,10 @@ import (
 func TestInheritedCopiesReachThePlannerWithinBounds(t *testing.T) {
 	honest := rangemap.Copy{Range: 1, From: 2, To: 3, Bytes: 4, BytesPerS: 5}
 	absurd := rangemap.Copy{Bytes: -1, BytesPerS: math.MaxInt64}
-	stats := new(pdpb.StoreStats)
-	pdext.SetNode(stats, pdext.Node{})
-	pdext.AddInheritedCopies(stats, slices.Repeat([]rangemap.Copy{honest, absurd}, 100))
-	listed := statsOf(stats, pdext.NodeOf(stats)).Inherited
+	request := pdext.Heartbeat{
+		Stats: new(pdpb.StoreStats), Inherited: slices.Repeat([]rangemap.Copy{honest, absurd}, 100),
+	}.Encode(nil)
+	listed := pdext.DecodeHeartbeat(request).NodeStats().Inherited
 	if len(listed) != rangemap.MaxInherited || listed[0] != honest {
 		t.Fatalf("the planner is told of %+v", listed)
 	}

@@ -18,9 +18,7 @@ const (
 // exceed it, because a recipient repeats what its sender said, and must not be refused for a lie.
 const maxCopyBytes = 1 << 44
 
-// AddInheritedCopies adds to a heartbeat the copies that the node sends or receives on the orders
-// of an earlier coordinator than the one whose fence it knows. It must follow SetNode.
-func AddInheritedCopies(stats *pdpb.StoreStats, copies []rangemap.Copy) {
+func addInheritedCopies(stats *pdpb.StoreStats, copies []rangemap.Copy) {
 	var values []uint64
 	for _, c := range copies {
 		values = append(values,
@@ -30,9 +28,9 @@ func AddInheritedCopies(stats *pdpb.StoreStats, copies []rangemap.Copy) {
 	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
 }
 
-// InheritedCopiesOf returns the first rangemap.MaxInherited copies that a heartbeat lists, or nil
+// inheritedCopiesOf returns the first rangemap.MaxInherited copies that a heartbeat lists, or nil
 // if it has no list.
-func InheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
+func inheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 	if stats == nil {
 		return nil
 	}
@@ -57,9 +55,7 @@ func InheritedCopiesOf(stats *pdpb.StoreStats) (copies []rangemap.Copy) {
 	return copies
 }
 
-// AddAdvancingCopies adds to a heartbeat the copies that the node sends and that make progress. It
-// must follow SetNode.
-func AddAdvancingCopies(stats *pdpb.StoreStats, copies []rangemap.CopyProgress) {
+func addAdvancingCopies(stats *pdpb.StoreStats, copies []rangemap.CopyProgress) {
 	var values []uint64
 	for _, c := range copies {
 		values = append(values, uint64(c.Range), uint64(c.SentBytes), uint64(c.Bytes))
@@ -68,8 +64,8 @@ func AddAdvancingCopies(stats *pdpb.StoreStats, copies []rangemap.CopyProgress) 
 	stats.XXX_unrecognized = append(stats.XXX_unrecognized, list...)
 }
 
-// AdvancingCopiesOf returns the first rangemap.MaxAdvancing of those, or nil if there is no list.
-func AdvancingCopiesOf(stats *pdpb.StoreStats) []rangemap.CopyProgress {
+// advancingCopiesOf returns the first rangemap.MaxAdvancing of those, or nil if there is no list.
+func advancingCopiesOf(stats *pdpb.StoreStats) []rangemap.CopyProgress {
 	if stats == nil {
 		return nil
 	}

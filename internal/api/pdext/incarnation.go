@@ -39,44 +39,19 @@ type Claim struct {
 // AsksForGrant says whether the claim comes from a process that is starting.
 func (c Claim) AsksForGrant() bool { return c.Incarnation.Run != 0 && c.Incarnation.Number == 0 }
 
-// SetClaim adds a claim to a registration.
-func SetClaim(r *pdpb.PutStoreRequest, c Claim) {
+// setClaim adds a claim to a registration.
+func setClaim(r *pdpb.PutStoreRequest, c Claim) {
 	i := c.Incarnation
 	numbers := field(claimField, i.Generation, i.Number, i.Run, c.Above, c.End)
 	r.XXX_unrecognized = appendStamp(numbers, c.Stamp)
 }
 
-// ClaimOf returns a registration's claim.
-func ClaimOf(r *pdpb.PutStoreRequest) (c Claim) {
+// claimOf returns a registration's claim.
+func claimOf(r *pdpb.PutStoreRequest) (c Claim) {
 	i := &c.Incarnation
 	read(r.XXX_unrecognized, claimField, &i.Generation, &i.Number, &i.Run, &c.Above, &c.End)
 	c.Stamp = findStamp(r.XXX_unrecognized)
 	return c
-}
-
-// SetGrant adds a grant to the answer to a registration.
-func SetGrant(r *pdpb.PutStoreResponse, g incarnation.Grant) {
-	i := g.Incarnation
-	r.XXX_unrecognized = field(grantField, i.Generation, i.Number, i.Run,
-		g.PreviousRun, g.PreviousEnd, g.InheritedRun, g.InheritedEnd)
-}
-
-// GrantOf returns the grant in an answer, or false if the answer came from PD.
-func GrantOf(r *pdpb.PutStoreResponse) (g incarnation.Grant, ok bool) {
-	i := &g.Incarnation
-	ok = read(r.XXX_unrecognized, grantField, &i.Generation, &i.Number, &i.Run,
-		&g.PreviousRun, &g.PreviousEnd, &g.InheritedRun, &g.InheritedEnd)
-	return g, ok
-}
-
-// SetStamp adds a node's latest stamp to its heartbeat.
-func SetStamp(r *pdpb.StoreHeartbeatRequest, s incarnation.Stamp) {
-	r.XXX_unrecognized = appendStamp(r.XXX_unrecognized, s)
-}
-
-// StampOf returns a heartbeat's stamp, which is zero if it has none.
-func StampOf(r *pdpb.StoreHeartbeatRequest) incarnation.Stamp {
-	return findStamp(r.XXX_unrecognized)
 }
 
 // Holding is what the coordinator remembers about a node's latest process. It is zero from PD.

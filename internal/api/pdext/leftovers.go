@@ -12,8 +12,8 @@ type Leftovers struct {
 	Range uint64
 }
 
-// AppendLeftovers adds to the unknown fields of a heartbeat. It must follow SetStamp.
-func AppendLeftovers(unknown []byte, l Leftovers) []byte {
+// appendLeftovers adds to the unknown fields of a heartbeat.
+func appendLeftovers(unknown []byte, l Leftovers) []byte {
 	if l == (Leftovers{}) {
 		return unknown
 	}
@@ -24,8 +24,8 @@ func AppendLeftovers(unknown []byte, l Leftovers) []byte {
 	return append(unknown, field(leftoversField, hasOld, l.Range)...)
 }
 
-// LeftoversIn returns what AppendLeftovers added.
-func LeftoversIn(unknown []byte) (l Leftovers) {
+// leftoversIn returns what appendLeftovers added.
+func leftoversIn(unknown []byte) (l Leftovers) {
 	var hasOld uint64
 	read(unknown, leftoversField, &hasOld, &l.Range)
 	l.HasOldTombstones = hasOld != 0

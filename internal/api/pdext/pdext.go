@@ -8,8 +8,8 @@
 // digest, marked with that fence. If it has to open a second stream to the same leader, it reports
 // every range in full. Otherwise a range reports when it changes, and only rarely if it does not.
 //
-// Most setters here replace a message's unknown fields, and the others append to them. So the order
-// of calls matters, and a setter that appends says which one it must follow.
+// Heartbeat, Registration and their replies each have one encoder and one decoder. Other messages
+// have a setter for each field, and one that appends says which other it must follow.
 //
 // docs/extensions.proto describes every field, for those who write another storage node.
 package pdext
@@ -165,8 +165,8 @@ type Node struct {
 	DetectsDownReplicas bool
 }
 
-// SetNode adds a node's extras to its heartbeat.
-func SetNode(stats *pdpb.StoreStats, n Node) {
+// setNode adds a node's extras to its heartbeat.
+func setNode(stats *pdpb.StoreStats, n Node) {
 	var detectsDown uint64
 	if n.DetectsDownReplicas {
 		detectsDown = 1
@@ -175,8 +175,8 @@ func SetNode(stats *pdpb.StoreStats, n Node) {
 		n.HighestTimestamp, n.HighestID, detectsDown)
 }
 
-// NodeOf returns a heartbeat's extras, which are zero if it has none.
-func NodeOf(stats *pdpb.StoreStats) (n Node) {
+// nodeOf returns a heartbeat's extras, which are zero if it has none.
+func nodeOf(stats *pdpb.StoreStats) (n Node) {
 	var latency, detectsDown uint64
 	if stats != nil {
 		read(stats.XXX_unrecognized, nodeField, &latency, &n.CopyBytesPerS, &n.HighestTimestamp,

@@ -40,7 +40,7 @@ func TestExtrasSurviveTheWire(t *testing.T) {
 	SetFence(command.Header, fence)
 	SetCopyRate(command, 7)
 	SetKnownFence(heartbeat.Header, leadership.Fence{})
-	SetNode(heartbeat.Stats, node)
+	setNode(heartbeat.Stats, node)
 	SetJoin(store, join)
 
 	command = overTheWire(t, command)
@@ -49,7 +49,7 @@ func TestExtrasSurviveTheWire(t *testing.T) {
 	gotFence, _ := FenceOf(command.Header)
 	_, knowsOfFences := KnownFence(heartbeat.Header)
 	got := []any{
-		gotFence, CopyRateOf(command), knowsOfFences, NodeOf(heartbeat.Stats), JoinOf(store),
+		gotFence, CopyRateOf(command), knowsOfFences, nodeOf(heartbeat.Stats), JoinOf(store),
 	}
 	if want := []any{fence, uint64(7), true, node, join}; !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %v, want %v", got, want)
@@ -120,7 +120,7 @@ func FuzzReport(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		NodeOf(&pdpb.StoreStats{XXX_unrecognized: encoded})
+		nodeOf(&pdpb.StoreStats{XXX_unrecognized: encoded})
 		if message := new(pdpb.RegionHeartbeatRequest); message.Unmarshal(encoded) == nil {
 			KnownFence(message.Header)
 			Unpack(message, func(r rangemap.Range) { r.Check() })

@@ -21,10 +21,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/seats"
 )
 
 // documentedFields returns "Message.number" for each field in the .proto file.
@@ -62,27 +60,7 @@ func extendedMessages() []any {
 	SetHolder(held, "name")
 	SetAccountedIn(held, 1)
 	MarkShutOut(held)
-	claim := new(pdpb.PutStoreRequest)
-	grant := new(pdpb.PutStoreResponse)
-	SetClaim(claim, Claim{})
-	SetGrant(grant, incarnation.Grant{})
-	AddRebuildTime(grant, 1)
-	refusal := new(pdpb.StoreHeartbeatResponse)
-	RefuseClientGo(refusal)
-	heartbeat := new(pdpb.StoreHeartbeatRequest)
-	stats := new(pdpb.StoreStats)
-	SetStamp(heartbeat, incarnation.Stamp{})
-	claim.XXX_unrecognized = AppendFormatLevel(claim.XXX_unrecognized, 1)
-	grant.XXX_unrecognized = AppendFormatLevel(grant.XXX_unrecognized, 1)
-	heartbeat.XXX_unrecognized = AppendFormatLevel(heartbeat.XXX_unrecognized, 1)
-	AddUnreachable(heartbeat, []uint64{1})
-	heartbeat.XXX_unrecognized = AppendLetters(heartbeat.XXX_unrecognized, []seats.Letter{{}})
-	AddConsent(heartbeat, seats.Consent{Version: 1})
-	heartbeat.XXX_unrecognized = AppendLeftovers(heartbeat.XXX_unrecognized, Leftovers{Range: 1})
-	SetNode(stats, Node{})
-	AddInheritedCopies(stats, []rangemap.Copy{{}})
-	AddAdvancingCopies(stats, []rangemap.CopyProgress{{}})
-	SetServing(stats, Serving{}, 0)
+	heartbeat := wholeHeartbeat.Encode(nil)
 	var command, questions, differing, demand pdpb.RegionHeartbeatResponse
 	SetCopyRate(&command, 1)
 	LimitCopy(&command, 1, 1)
@@ -112,21 +90,16 @@ func extendedMessages() []any {
 		response,
 		joining,
 		held,
-		claim,
-		grant,
+		wholeRegistration.Encode(nil),
+		&pdpb.PutStoreResponse{XXX_unrecognized: wholeRegistrationReply.Encode()},
 		heartbeat,
-		stats,
+		heartbeat.Stats,
 		&command,
 		&questions,
 		&differing,
-		&pdpb.PutStoreResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
-		refusal,
-		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendSeating(nil, someSeating)},
-		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendLetters(nil, []seats.Letter{{}})},
 		&pdpb.GetStoreResponse{XXX_unrecognized: holding},
 		&pdpb.GetStoreResponse{XXX_unrecognized: AppendCommonWitnesses(nil, []uint64{3})},
-		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendCommonWitnesses(nil, []uint64{3})},
-		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: AppendFormatLevel(slices.Clip(holding), 1)},
+		&pdpb.StoreHeartbeatResponse{XXX_unrecognized: wholeReply.Encode()},
 		PackAnswers(nil, 1, nil),
 		PackConfirmation(nil, nil),
 		PackDigest(nil, 1, new(rangemap.Digest)),

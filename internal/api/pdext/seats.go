@@ -30,8 +30,8 @@ type Seating struct {
 	Gone []uint64
 }
 
-// AppendSeating adds a Seating to the unknown fields of an answer to PutStore or StoreHeartbeat.
-func AppendSeating(unknown []byte, s Seating) []byte {
+// appendSeating adds a Seating to the unknown fields of an answer to PutStore or StoreHeartbeat.
+func appendSeating(unknown []byte, s Seating) []byte {
 	if s.IsZero() {
 		return unknown
 	}
@@ -51,9 +51,9 @@ func AppendSeating(unknown []byte, s Seating) []byte {
 	return protowire.AppendBytes(unknown, addrs)
 }
 
-// SeatingIn reads the unknown fields of an answer to PutStore or StoreHeartbeat. A malformed
+// seatingIn reads the unknown fields of an answer to PutStore or StoreHeartbeat. A malformed
 // Seating reads as zero.
-func SeatingIn(unknown []byte) (s Seating) {
+func seatingIn(unknown []byte) (s Seating) {
 	body, _ := find(unknown, seatsField)
 	isWhole := true
 	next := func() uint64 {
@@ -91,8 +91,8 @@ func SeatingIn(unknown []byte) (s Seating) {
 	return s
 }
 
-// AddConsent adds a node's consent to a change of its seats to its heartbeat.
-func AddConsent(r *pdpb.StoreHeartbeatRequest, c seats.Consent) {
+// addConsent adds a node's consent to a change of its seats to its heartbeat.
+func addConsent(r *pdpb.StoreHeartbeatRequest, c seats.Consent) {
 	if c.Version == 0 {
 		return
 	}
@@ -103,23 +103,23 @@ func AddConsent(r *pdpb.StoreHeartbeatRequest, c seats.Consent) {
 	r.XXX_unrecognized = append(r.XXX_unrecognized, field(consentField, c.Version, byBoth)...)
 }
 
-// ConsentOf returns a heartbeat's consent, which is zero if it has none.
-func ConsentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
+// consentOf returns a heartbeat's consent, which is zero if it has none.
+func consentOf(r *pdpb.StoreHeartbeatRequest) (c seats.Consent) {
 	var byBoth uint64
 	read(r.XXX_unrecognized, consentField, &c.Version, &byBoth)
 	c.ByBoth = byBoth != 0
 	return c
 }
 
-// AddUnreachable adds to a heartbeat the notaries and nominees that do not answer its sender.
-func AddUnreachable(r *pdpb.StoreHeartbeatRequest, nodes []uint64) {
+// addUnreachable adds to a heartbeat the notaries and nominees that do not answer its sender.
+func addUnreachable(r *pdpb.StoreHeartbeatRequest, nodes []uint64) {
 	if len(nodes) > 0 {
 		r.XXX_unrecognized = append(r.XXX_unrecognized, field(unreachableField, nodes...)...)
 	}
 }
 
-// UnreachableOf returns what AddUnreachable added, up to seats.MaxUnreachable nodes.
-func UnreachableOf(r *pdpb.StoreHeartbeatRequest) (nodes []uint64) {
+// unreachableOf returns what addUnreachable added, up to seats.MaxUnreachable nodes.
+func unreachableOf(r *pdpb.StoreHeartbeatRequest) (nodes []uint64) {
 	body, _ := find(r.XXX_unrecognized, unreachableField)
 	for len(nodes) < seats.MaxUnreachable {
 		node, size := binary.Uvarint(body)
@@ -132,8 +132,8 @@ func UnreachableOf(r *pdpb.StoreHeartbeatRequest) (nodes []uint64) {
 	return nodes
 }
 
-// AppendLetters adds letters to the unknown fields of a heartbeat, or of its answer.
-func AppendLetters(unknown []byte, letters []seats.Letter) []byte {
+// appendLetters adds letters to the unknown fields of a heartbeat, or of its answer.
+func appendLetters(unknown []byte, letters []seats.Letter) []byte {
 	if len(letters) == 0 {
 		return unknown
 	}
@@ -147,9 +147,9 @@ func AppendLetters(unknown []byte, letters []seats.Letter) []byte {
 	return protowire.AppendBytes(unknown, body)
 }
 
-// LettersIn returns what AppendLetters added, as far as that is well formed, and up to
+// lettersIn returns what appendLetters added, as far as that is well formed, and up to
 // seats.MaxLetters.
-func LettersIn(unknown []byte) (letters []seats.Letter) {
+func lettersIn(unknown []byte) (letters []seats.Letter) {
 	body, _ := find(unknown, lettersField)
 	for len(letters) < seats.MaxLetters {
 		peer, size := protowire.ConsumeVarint(body)

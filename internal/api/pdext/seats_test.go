@@ -20,31 +20,31 @@ var someSeating = Seating{
 }
 
 func TestASeatingArrivesWholeOrNotAtAll(t *testing.T) {
-	encoded := AppendSeating(AppendHolding(nil, Holding{}), someSeating)
-	if got := SeatingIn(encoded); !reflect.DeepEqual(got, someSeating) {
+	encoded := appendSeating(AppendHolding(nil, Holding{}), someSeating)
+	if got := seatingIn(encoded); !reflect.DeepEqual(got, someSeating) {
 		t.Errorf("sent %+v, and read %+v", someSeating, got)
 	}
 	for size := range encoded {
-		if got := SeatingIn(encoded[:size]); !got.IsZero() {
+		if got := seatingIn(encoded[:size]); !got.IsZero() {
 			t.Errorf("the first %d bytes read as %+v", size, got)
 		}
 	}
 	doubled := someSeating
 	doubled.Seats = seats.Seats{2, 2, 3}
-	if got := SeatingIn(AppendSeating(nil, doubled)); !got.IsZero() {
+	if got := seatingIn(appendSeating(nil, doubled)); !got.IsZero() {
 		t.Errorf("a notary with two seats reads as %+v", got)
 	}
 }
 
 func TestAConsentTravelsBesideTheHeartbeatsOwnStamp(t *testing.T) {
 	var r pdpb.StoreHeartbeatRequest
-	SetStamp(&r, incarnation.Stamp{Writes: 9})
-	if got := ConsentOf(&r); got != (seats.Consent{}) {
+	r.XXX_unrecognized = appendStamp(r.XXX_unrecognized, incarnation.Stamp{Writes: 9})
+	if got := consentOf(&r); got != (seats.Consent{}) {
 		t.Errorf("a heartbeat without a consent has %+v", got)
 	}
 	sent := seats.Consent{Version: 3, ByBoth: true}
-	AddConsent(&r, sent)
-	if got := ConsentOf(&r); got != sent || StampOf(&r).Writes != 9 {
-		t.Errorf("read %+v, and the stamp %+v", got, StampOf(&r))
+	addConsent(&r, sent)
+	if got := consentOf(&r); got != sent || DecodeHeartbeat(&r).Stamp.Writes != 9 {
+		t.Errorf("read %+v, and the stamp %+v", got, DecodeHeartbeat(&r).Stamp)
 	}
 }

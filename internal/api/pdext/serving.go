@@ -67,11 +67,8 @@ func (s *Serving) Len() (ids int) {
 	return ids
 }
 
-// SetServing adds s to a heartbeat, and returns its digest. It must follow SetNode. The lists are
-// sorted and delta-encoded. They take a few kB and seldom change, so only the digest is sent if it
-// equals knownDigest, that of the lists which the coordinator already has.
-func SetServing(stats *pdpb.StoreStats, s Serving, knownDigest uint64) (digest uint64) {
-	var body []byte
+// encode sorts the lists, and writes each as deltas.
+func (s *Serving) encode() (body []byte) {
 	for _, list := range s.lists() {
 		slices.Sort(*list)
 		body = binary.AppendUvarint(body, uint64(len(*list)))
@@ -81,21 +78,28 @@ func SetServing(stats *pdpb.StoreStats, s Serving, knownDigest uint64) (digest u
 			previous = id
 		}
 	}
-	hash := fnv.New64a()
-	hash.Write(body)
-	digest = hash.Sum64() | 1 // Zero means that there is none.
-	extras := append(stats.XXX_unrecognized, field(servingDigestField, digest)...)
-	if digest != knownDigest {
-		extras = protowire.AppendTag(extras, servingListsField, protowire.BytesType)
-		extras = protowire.AppendBytes(extras, body)
-	}
-	stats.XXX_unrecognized = extras
-	return digest
+	return body
 }
 
-// ServingOf reads a heartbeat. The digest is 0 if the node does not implement Serving, as TiKV does
+// Digest is a hash of the lists, which it sorts. It is never 0.
+func (s *Serving) Digest() uint64 {
+	hash := fnv.New64a()
+	hash.Write(s.encode())
+	return hash.Sum64() | 1
+}
+
+func addServing(stats *pdpb.StoreStats, lists *Serving, digest uint64) {
+	extras := append(stats.XXX_unrecognized, field(servingDigestField, digest)...)
+	if lists != nil {
+		extras = protowire.AppendTag(extras, servingListsField, protowire.BytesType)
+		extras = protowire.AppendBytes(extras, lists.encode())
+	}
+	stats.XXX_unrecognized = extras
+}
+
+// servingOf reads a heartbeat. The digest is 0 if the node does not implement Serving, as TiKV does
 // not. The lists are nil if they were left out, or are malformed.
-func ServingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
+func servingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 	if stats == nil {
 		return nil, 0
 	}

@@ -10,29 +10,30 @@ import (
 // Release 0.1.0 sends five lists, here with one ban.
 func TestServingListsOfTheFirstReleaseAreRead(t *testing.T) {
 	extras := append(field(servingDigestField, 1), field(servingListsField, 0, 0, 0, 0, 1, 9)...)
-	got, _ := ServingOf(&pdpb.StoreStats{XXX_unrecognized: extras})
+	got, _ := servingOf(&pdpb.StoreStats{XXX_unrecognized: extras})
 	if !reflect.DeepEqual(got, &Serving{Banned: []uint64{9}}) {
 		t.Errorf("the lists are %+v", got)
 	}
 }
 
-func TestServingListsAreSentOnlyWhenTheyChange(t *testing.T) {
+func TestServingListsCanBeSentAsTheirDigest(t *testing.T) {
 	sent := Serving{Served: []uint64{900, 7, 1 << 40}, WaitsFor: []uint64{3}}
 	var first, second pdpb.StoreStats
-	SetNode(&first, Node{HighestID: 5})
-	digest := SetServing(&first, sent, 0)
-	got, gotDigest := ServingOf(&first)
+	setNode(&first, Node{HighestID: 5})
+	digest := sent.Digest()
+	addServing(&first, &sent, digest)
+	got, gotDigest := servingOf(&first)
 	want := &Serving{Served: []uint64{7, 900, 1 << 40}, WaitsFor: []uint64{3}}
-	if !reflect.DeepEqual(got, want) || gotDigest != digest || NodeOf(&first).HighestID != 5 {
+	if !reflect.DeepEqual(got, want) || gotDigest != digest || nodeOf(&first).HighestID != 5 {
 		t.Errorf("the first heartbeat gave %+v with digest %d", got, gotDigest)
 	}
-	SetServing(&second, sent, digest)
-	got, gotDigest = ServingOf(&second)
+	addServing(&second, nil, digest)
+	got, gotDigest = servingOf(&second)
 	if got != nil || gotDigest != digest {
 		t.Errorf("the second heartbeat gave %+v with digest %d", got, gotDigest)
 	}
 	for size := range len(first.XXX_unrecognized) {
-		cut, _ := ServingOf(&pdpb.StoreStats{XXX_unrecognized: first.XXX_unrecognized[:size]})
+		cut, _ := servingOf(&pdpb.StoreStats{XXX_unrecognized: first.XXX_unrecognized[:size]})
 		if cut != nil {
 			t.Errorf("a heartbeat cut at %d bytes gave %+v", size, cut)
 		}

@@ -22,7 +22,6 @@ import (
 	"github.com/ledgerline/meridian/internal/api/nodelist"
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
@@ -336,33 +335,17 @@ func (c *Leader) Bootstrap(
 	return err
 }
 
-// Registration is the coordinator's answer to a node that asks for an incarnation. It is zero under
-// PD.
-type Registration struct {
-	incarnation.Grant
-	FormatLevel int
-	Seating     pdext.Seating
-	RebuildTime uint64
-}
-
 // Register returns the grant that the claim asks for, which is zero under PD.
 func (c *Leader) Register(
 	ctx context.Context, node *metapb.Store, claim pdext.Claim,
-) (got Registration, err error) {
-	request := &pdpb.PutStoreRequest{Header: c.Header(), Store: node}
-	pdext.SetClaim(request, claim)
-	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized,
-		version.MaxFormatLevel)
-	answer, err := Call(ctx, c.PD.PutStore, request)
+) (got pdext.RegistrationReply, err error) {
+	r := pdext.Registration{Store: node, Claim: claim, MaxFormatLevel: version.MaxFormatLevel}
+	answer, err := Call(ctx, c.PD.PutStore, r.Encode(c.Header()))
 	if err != nil {
 		return got, err
 	}
 	if _, fenced := pdext.FenceOf(answer.Header); fenced {
-		got.Grant, _ = pdext.GrantOf(answer)
-		got.RebuildTime = pdext.RebuildTimeOf(answer)
-		got.Seating = pdext.SeatingIn(answer.XXX_unrecognized)
-		got.FormatLevel = pdext.FormatLevelIn(answer.XXX_unrecognized)
-		return got, nil
+		return pdext.DecodeRegistrationReply(answer), nil
 	}
 	// PD knows no way to reserve a layout's IDs but to hand them all out.
 	for floor := pdext.JoinOf(node).IDFloor; floor > 0; {

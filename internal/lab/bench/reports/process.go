@@ -89,22 +89,23 @@ func (p *process) close() {
 
 // addClaim makes a registration ask for an incarnation.
 func (p *process) addClaim(request *pdpb.PutStoreRequest) {
-	pdext.SetClaim(request, pdext.Claim{Incarnation: incarnation.Incarnation{Run: p.current.Run}})
-	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized,
-		version.MaxFormatLevel)
+	*request = *pdext.Registration{
+		Store:          request.Store,
+		Claim:          pdext.Claim{Incarnation: incarnation.Incarnation{Run: p.current.Run}},
+		MaxFormatLevel: version.MaxFormatLevel,
+	}.Encode(request.Header)
 }
 
 func (p *process) takeGrant(answer *pdpb.PutStoreResponse) {
-	grant, _ := pdext.GrantOf(answer)
+	grant := pdext.DecodeRegistrationReply(answer).Grant
 	p.current = grant.Incarnation
 }
 
 // addStamp completes a heartbeat.
-func (p *process) addStamp(request *pdpb.StoreHeartbeatRequest) {
-	pdext.SetStamp(request, p.secret.Sign(p.current, p.writes))
-	request.XXX_unrecognized = pdext.AppendFormatLevel(request.XXX_unrecognized,
-		version.MaxFormatLevel)
-	pdext.AddConsent(request, p.consent)
+func (p *process) addStamp(h *pdext.Heartbeat) {
+	h.Stamp = p.secret.Sign(p.current, p.writes)
+	h.MaxFormatLevel = version.MaxFormatLevel
+	h.Consent = p.consent
 }
 
 // takeSeating takes the answer to a heartbeat that was accepted. A busy node writes between any two
@@ -112,7 +113,7 @@ func (p *process) addStamp(request *pdpb.StoreHeartbeatRequest) {
 func (p *process) takeSeating(answer *pdpb.StoreHeartbeatResponse) {
 	p.writes++
 	p.consent = seats.Consent{}
-	if seating := pdext.SeatingIn(answer.XXX_unrecognized); seating.IsChanging() {
+	if seating := pdext.DecodeHeartbeatReply(answer).Seating; seating.IsChanging() {
 		p.consent = seats.Consent{Version: seating.Version, ByBoth: true}
 	}
 }

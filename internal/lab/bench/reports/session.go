@@ -149,9 +149,10 @@ func (s *session) heartbeat(ctx context.Context) (leadership.Fence, error) {
 		RegionCount: uint32(held),
 	}}
 	if s.process != nil {
-		pdext.SetNode(request.Stats, pdext.Node{DetectsDownReplicas: true})
-		s.addServing(request.Stats)
-		s.process.addStamp(request)
+		h := pdext.Heartbeat{Stats: request.Stats, Node: pdext.Node{DetectsDownReplicas: true}}
+		s.addServing(&h)
+		s.process.addStamp(&h)
+		request = h.Encode(s.header)
 	}
 	answer, err := s.pd.StoreHeartbeat(ctx, request)
 	err = refusal(answer, err)
@@ -164,7 +165,7 @@ func (s *session) heartbeat(ctx context.Context) (leadership.Fence, error) {
 	return fence, err
 }
 
-func (s *session) addServing(stats *pdpb.StoreStats) {
+func (s *session) addServing(h *pdext.Heartbeat) {
 	if now := s.era(); s.served == nil || now != s.servedEra {
 		s.served = nil
 		s.servedEra = now
@@ -177,7 +178,12 @@ func (s *session) addServing(stats *pdpb.StoreStats) {
 		s.listsDigest = 0
 		s.listsSentAt = time.Now()
 	}
-	s.listsDigest = pdext.SetServing(stats, pdext.Serving{Served: s.served}, s.listsDigest)
+	lists := &pdext.Serving{Served: s.served}
+	h.ServingDigest = lists.Digest()
+	if h.ServingDigest != s.listsDigest {
+		h.Serving = lists
+	}
+	s.listsDigest = h.ServingDigest
 }
 
 func (s *session) send(messages ...*pdpb.RegionHeartbeatRequest) error {

@@ -127,10 +127,12 @@ func TestOneStoreCertificatesHeartbeatsDoNotFillTheLeader(t *testing.T) {
 			header := guestHeader(t, c)
 			thief := guestPD(t, guest(t, c, trust.Store, "thief"), leader)
 			list := make([]uint64, length)
-			stats := new(pdpb.StoreStats)
-			pdext.SetServing(stats, pdext.Serving{
+			lists := &pdext.Serving{
 				Served: list, Waiting: list, WaitsFor: list, Unheard: list, Banned: list,
-			}, 0)
+			}
+			stats := pdext.Heartbeat{
+				Stats: new(pdpb.StoreStats), Serving: lists, ServingDigest: lists.Digest(),
+			}.Encode(header).Stats
 			memory := leader.MemoryGauge()
 			before := memory()
 			for i, id := range registerNodes(t, thief, header, nodes, nil) {

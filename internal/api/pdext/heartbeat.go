@@ -1,0 +1,152 @@
+package pdext
+
+import (
+	"math"
+
+	"github.com/pingcap/kvproto/pkg/pdpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// Heartbeat is all that a storage node says in StoreHeartbeat. TiKV gives only Stats.
+type Heartbeat struct {
+	// Stats has the figures that PD's protocol defines, and names the node.
+	Stats *pdpb.StoreStats
+	Node
+	// Inherited are the copies that the node sends or receives on the orders of an earlier
+	// coordinator than the one whose fence it knows. Advancing are those that it sends and that
+	// make progress. Each is nil if the node does not tell, and empty if it has none.
+	Inherited []rangemap.Copy
+	Advancing []rangemap.CopyProgress
+	// Serving takes a few kB and seldom changes, so it is nil if the coordinator has it already.
+	// ServingDigest is its Digest in either case, or 0 if the node keeps no such lists.
+	Serving       *Serving
+	ServingDigest uint64
+	// Stamp is the node's latest.
+	Stamp incarnation.Stamp
+	// MaxFormatLevel is the newest level that the node reads.
+	MaxFormatLevel int
+	// Consent is to a change of its notaries. Unreachable are the notaries and nominees that do not
+	// answer it, and Letters are what the coordinator is to pass on to them.
+	Consent     seats.Consent
+	Unreachable []uint64
+	Letters     []seats.Letter
+	Leftovers   Leftovers
+}
+
+// Encode makes the request, and leaves h.Stats as it is.
+func (h Heartbeat) Encode(header *pdpb.RequestHeader) *pdpb.StoreHeartbeatRequest {
+	r := &pdpb.StoreHeartbeatRequest{Header: header, Stats: new(*h.Stats)}
+	setNode(r.Stats, h.Node)
+	if h.Inherited != nil {
+		addInheritedCopies(r.Stats, h.Inherited)
+	}
+	if h.Advancing != nil {
+		addAdvancingCopies(r.Stats, h.Advancing)
+	}
+	if h.ServingDigest != 0 {
+		addServing(r.Stats, h.Serving, h.ServingDigest)
+	}
+	r.XXX_unrecognized = appendFormatLevel(appendStamp(nil, h.Stamp), h.MaxFormatLevel)
+	addConsent(r, h.Consent)
+	addUnreachable(r, h.Unreachable)
+	r.XXX_unrecognized = appendLetters(r.XXX_unrecognized, h.Letters)
+	r.XXX_unrecognized = appendLeftovers(r.XXX_unrecognized, h.Leftovers)
+	return r
+}
+
+// DecodeHeartbeat bounds every list. A part that is missing or malformed reads as zero.
+func DecodeHeartbeat(r *pdpb.StoreHeartbeatRequest) Heartbeat {
+	h := Heartbeat{
+		Stats:          r.Stats,
+		Node:           nodeOf(r.Stats),
+		Inherited:      inheritedCopiesOf(r.Stats),
+		Advancing:      advancingCopiesOf(r.Stats),
+		Stamp:          findStamp(r.XXX_unrecognized),
+		MaxFormatLevel: formatLevelIn(r.XXX_unrecognized),
+		Consent:        consentOf(r),
+		Unreachable:    unreachableOf(r),
+		Letters:        lettersIn(r.XXX_unrecognized),
+		Leftovers:      leftoversIn(r.XXX_unrecognized),
+	}
+	h.Serving, h.ServingDigest = servingOf(r.Stats)
+	return h
+}
+
+// From is the node that the heartbeat claims to be from.
+func (h Heartbeat) From() rangemap.NodeID { return rangemap.NodeID(h.Stats.GetStoreId()) }
+
+// slowScore is where, on TiKV's scale of 1 to 100, a store counts as slow.
+const slowScore = 80
+
+// NodeStats is the figures that the planner goes by.
+func (h Heartbeat) NodeStats() rangemap.NodeStats {
+	s := h.Stats
+	signed := func(n uint64) int64 { return int64(min(n, math.MaxInt64)) }
+	used := s.GetUsedSize()
+	if free := s.GetAvailable(); free <= s.GetCapacity() {
+		// Other files on the disk take space too, so go by what is free.
+		used = max(used, s.GetCapacity()-free)
+	}
+	return rangemap.NodeStats{
+		CapacityBytes:       signed(s.GetCapacity()),
+		UsedBytes:           signed(used),
+		Replicas:            int(s.GetRegionCount()),
+		Latency:             h.Latency,
+		Slow:                s.GetSlowScore() >= slowScore,
+		CopyBytesPerS:       signed(h.CopyBytesPerS),
+		CopiesIn:            int(s.GetReceivingSnapCount()),
+		CopiesOut:           int(s.GetSendingSnapCount()),
+		Inherited:           h.Inherited,
+		Advancing:           h.Advancing,
+		DetectsDownReplicas: h.DetectsDownReplicas,
+	}
+}
+
+// HeartbeatReply is what the coordinator adds to its answer. A refusal has the first two fields.
+type HeartbeatReply struct {
+	// Holding is what it remembered of the node before this heartbeat.
+	Holding Holding
+	// FormatLevel is the active one.
+	FormatLevel int
+	// CommonWitnesses are as in AppendCommonWitnesses.
+	CommonWitnesses []uint64
+	// RefusesClientGo tells the node not to serve client-go.
+	RefusesClientGo bool
+	// Letters are from other nodes.
+	Letters []seats.Letter
+	Seating Seating
+}
+
+// Encode returns the answer's unknown fields.
+func (r HeartbeatReply) Encode() []byte {
+	unknown := appendFormatLevel(AppendHolding(nil, r.Holding), r.FormatLevel)
+	unknown = AppendCommonWitnesses(unknown, r.CommonWitnesses)
+	if r.RefusesClientGo {
+		unknown = append(unknown, field(refusesClientGoField, 1)...)
+	}
+	return appendSeating(appendLetters(unknown, r.Letters), r.Seating)
+}
+
+const refusesClientGoField protowire.Number = 7601
+
+// DecodeHeartbeatReply reads an answer, which may be nil. PD's has nothing but format level 1.
+func DecodeHeartbeatReply(answer *pdpb.StoreHeartbeatResponse) HeartbeatReply {
+	var unknown []byte
+	if answer != nil {
+		unknown = answer.XXX_unrecognized
+	}
+	var refusesClientGo uint64
+	read(unknown, refusesClientGoField, &refusesClientGo)
+	return HeartbeatReply{
+		Holding:         HoldingIn(unknown),
+		FormatLevel:     formatLevelIn(unknown),
+		CommonWitnesses: CommonWitnessesIn(unknown),
+		RefusesClientGo: refusesClientGo != 0,
+		Letters:         lettersIn(unknown),
+		Seating:         seatingIn(unknown),
+	}
+}

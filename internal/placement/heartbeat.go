@@ -1,0 +1,56 @@
+package placement
+
+import (
+	"context"
+
+	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/seats"
+)
+
+// Heartbeat takes a node's heartbeat, and returns the answer and the node's state. The heartbeat is
+// fresh if the node knew this leader's fence when it sent it. The reply is sent even after an
+// error, since it tells a process that has been superseded so.
+func (l *Leader) Heartbeat(
+	ctx context.Context, h pdext.Heartbeat, fresh bool,
+) (reply pdext.HeartbeatReply, state rangemap.State, err error) {
+	id := h.From()
+	reply.Holding, err = l.takeStamp(ctx, id, h.Stamp)
+	reply.FormatLevel = l.FormatLevel()
+	if err == nil {
+		err = l.takeFormatLevel(id, h.Stamp.Incarnation.Run, h.MaxFormatLevel, h.Leftovers)
+	}
+	if err != nil {
+		return reply, state, l.Confirmed(ctx, err)
+	}
+	reply.CommonWitnesses = l.CommonWitnesses()
+	seen := Highest{Timestamp: h.HighestTimestamp, ID: h.HighestID}
+	state, err = l.accept(ctx, id, h.NodeStats(), seen, fresh)
+	if err == nil {
+		reply.RefusesClientGo, err = l.NodesRefuseClientGo()
+	}
+	if err == nil {
+		err = l.takeServing(id, h.Serving, h.ServingDigest)
+	}
+	if err == nil {
+		reply.Letters = l.seats.exchange(id, h.Unreachable, h.Letters)
+		reply.Seating, err = l.Seating(id, h.Consent)
+	}
+	return reply, state, err
+}
+
+// Welcome is the answer to a process that Register has just given a grant.
+func (l *Leader) Welcome(
+	id rangemap.NodeID, grant incarnation.Grant,
+) (pdext.RegistrationReply, error) {
+	// The level may have risen since the grant, but only if this process reads it.
+	reply := pdext.RegistrationReply{Grant: grant, FormatLevel: l.FormatLevel()}
+	// A rebuild that logs its time later finds this node registered, and surveys it.
+	rebuildTime, err := l.RebuildTime()
+	reply.RebuildTime = uint64(rebuildTime)
+	if err == nil {
+		reply.Seating, err = l.Seating(id, seats.Consent{})
+	}
+	return reply, err
+}
