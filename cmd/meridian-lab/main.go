@@ -10,6 +10,7 @@ package main
 import (
 	"os"
 
+	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/program"
 	"github.com/ledgerline/meridian/internal/program/coordinatorcmd"
 	"github.com/ledgerline/meridian/internal/program/storecmd"
@@ -56,6 +57,8 @@ func labProgram() program.Program {
 		Name:        "meridian-lab",
 		Description: "The lab is for trying, measuring and breaking Meridian.",
 		Root:        new(root),
+		Options:     cli.Options,
+		ExitCode:    cli.ExitCode,
 	}
 }
 

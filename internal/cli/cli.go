@@ -41,9 +41,9 @@ type Commands struct {
 	Completion  completionCmd  `cmd:"" group:"Set up" help:"Print the script that completes commands in a shell."`
 }
 
-// A kong parser of Commands needs these options.
-var (
-	NodeIDs  = kong.TypeMapper(reflect.TypeFor[rangemap.NodeID](), idMapper("node"))
-	RangeIDs = kong.TypeMapper(reflect.TypeFor[rangemap.RangeID](), idMapper("range"))
-	Vars     = kong.Vars{"key_syntax": keytext.Syntax}
-)
+// Options are what a kong parser of Commands needs.
+var Options = []kong.Option{
+	kong.TypeMapper(reflect.TypeFor[rangemap.NodeID](), idMapper("node")),
+	kong.TypeMapper(reflect.TypeFor[rangemap.RangeID](), idMapper("range")),
+	kong.Vars{"key_syntax": keytext.Syntax},
+}

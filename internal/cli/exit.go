@@ -1,47 +1,38 @@
 package cli
 
 import (
-	"errors"
 	"net/http"
 
 	"github.com/ledgerline/meridian/internal/api/httpjson"
+	"github.com/ledgerline/meridian/internal/cmdline"
 )
 
-// The exit codes, which scripts rely on.
+// The operator's commands share these with the servers.
+type (
+	AddrFlag       = cmdline.AddrFlag
+	CertsFlag      = cmdline.CertsFlag
+	LoneMemberFlag = cmdline.LoneMemberFlag
+)
+
+// These too.
+var (
+	BadInput    = cmdline.BadInput
+	Unavailable = cmdline.Unavailable
+	Refused     = cmdline.Refused
+	CheckAddr   = cmdline.CheckAddr
+)
+
 const (
-	exitFailed      = 1
-	exitBadInput    = 2
-	exitUnavailable = 3 // No member answered, or none leads. Trying again may help.
-	exitRefused     = 4 // The cluster, or the person at the prompt, said no. Nothing was changed.
-	exitWarnings    = 5
+	exitBadInput    = cmdline.ExitBadInput
+	exitUnavailable = cmdline.ExitUnavailable
+	exitRefused     = cmdline.ExitRefused
+	exitWarnings    = cmdline.ExitWarnings
 )
 
-// exitError is an error that names the code to exit with.
-type exitError struct {
-	error
-	code int
-}
-
-func (e exitError) Unwrap() error { return e.error }
-
-// BadInput marks an error, if there is one, as the fault of the command line.
-func BadInput(err error) error {
-	if err == nil {
-		return nil
-	}
-	return exitError{err, exitBadInput}
-}
-
-// Unavailable marks an error that may go away if the command is tried again.
-func Unavailable(err error) error { return exitError{err, exitUnavailable} }
-
-// Refused marks an error after which nothing was changed.
-func Refused(err error) error { return exitError{err, exitRefused} }
-
-// ExitCode is the code to exit with after an error.
+// ExitCode is cmdline.ExitCode for a program that calls the admin API.
 func ExitCode(err error) int {
-	if exit, ok := errors.AsType[exitError](err); ok {
-		return exit.code
+	if code := cmdline.ExitCode(err); code != cmdline.ExitFailed {
+		return code
 	}
 	switch httpjson.StatusOf(err) {
 	case http.StatusBadRequest, http.StatusNotFound:
@@ -51,5 +42,5 @@ func ExitCode(err error) int {
 	case http.StatusBadGateway, http.StatusServiceUnavailable:
 		return exitUnavailable
 	}
-	return exitFailed
+	return cmdline.ExitFailed
 }

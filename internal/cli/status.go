@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 )
 
@@ -24,7 +25,8 @@ type statusCmd struct {
 }
 
 func (statusCmd) Help() string {
-	return `Any one member can answer, even without a majority. The exit code is 3 if no leader answers.
+	return `Any one member can answer, even without a majority. The exit code is 3 if no ` +
+		`leader answers.
 
 The first word is the verdict:
 
@@ -62,7 +64,8 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case o.Leader == "":
 		return Unavailable(errors.New("no leader answers"))
 	case c.Strict && len(o.Warnings) > 0:
-		return exitError{errors.New(words.Count(len(o.Warnings), "warning")), exitWarnings}
+		return cmdline.WithExitCode(errors.New(words.Count(len(o.Warnings), "warning")),
+			exitWarnings)
 	}
 	return nil
 }

@@ -1,5 +1,5 @@
-// Package lint holds the repository's rules of layout (layout_test.go) and of style
-// (style_test.go), as tests. It has no other code.
+// Package lint holds the repository's rules of layout (layout_test.go), of style (style_test.go)
+// and of the storage node's goroutines (loop_test.go), as tests. It has no other code.
 package lint
 
 import (
@@ -49,7 +49,7 @@ var (
 			"internal/api/httpjson", "internal/api/keytext", "internal/api/metrics",
 			"internal/api/pdhttp", "internal/api/query", "internal/api/router",
 			"internal/api/words"},
-		{"internal/rawkeys"},
+		{"internal/rawkeys", "internal/cmdline"},
 		{"internal/cli"},
 		{"internal/program"},
 		{"internal/lab"},
@@ -72,6 +72,21 @@ var (
 		"github.com/cockroachdb", "go.etcd.io", "github.com/tikv", "github.com/prometheus",
 		"github.com/alecthomas",
 	}
+
+	// coordinatorOnly lists the packages that meridian-store must not link.
+	coordinatorOnly = []string{
+		"internal/placement/planner", "internal/api/dashboard", "internal/consensus/member",
+		"internal/tso/frontend", "internal/cli",
+	}
+
+	// above lists, for a tree of packages, the trees that are built on it. The layers alone would
+	// let a package of the one import the other, since each tree spans several layers.
+	above = map[string][]string{
+		"internal/consensus": {
+			"internal/placement", "internal/recovery", "internal/store", "internal/api",
+		},
+		"internal/placement": {"internal/recovery", "internal/store", "internal/api"},
+	}
 )
 
 // source is a Go file that ships, as opposed to a test.
@@ -82,12 +97,14 @@ type source struct {
 }
 
 var rules = map[string]func([]source) []string{
-	"imports point inwards":    importsPointInwards,
-	"cores are pure":           coresArePure,
-	"the client is light":      clientIsLight,
-	"packages say what for":    packagesSayWhatFor,
-	"nothing ships with a lab": nothingShipsWithALab,
-	"one package dials":        onePackageDials,
+	"imports point inwards":     importsPointInwards,
+	"cores are pure":            coresArePure,
+	"the client is light":       clientIsLight,
+	"the storage node is light": storageNodeIsLight,
+	"nothing points up":         nothingPointsUp,
+	"packages say what for":     packagesSayWhatFor,
+	"nothing ships with a lab":  nothingShipsWithALab,
+	"one package dials":         onePackageDials,
 }
 
 func TestTheRepositoryKeepsTheRules(t *testing.T) {
@@ -113,6 +130,10 @@ func TestEachRuleCanBeBroken(t *testing.T) {
 			`import "math/rand/v2"; var n = rand.IntN(3)`},
 		{"cores are pure", "internal/placement/planner/a.go", `func f() { go f() }`},
 		{"the client is light", "client/a.go", `import "go.etcd.io/raft/v3"`},
+		{"the storage node is light",
+			"cmd/meridian-store/a.go", `import "` + module + `internal/api/dashboard"`},
+		{"nothing points up",
+			"internal/consensus/member/a.go", `import "` + module + `internal/placement"`},
 		{"one package dials", "internal/store/a.go", `import "net"; var d net.Dialer`},
 		{"packages say what for", "internal/tso/frontend/a.go", ``},
 		{"nothing ships with a lab",
@@ -216,15 +237,39 @@ func impurity(node ast.Node) string {
 	return ""
 }
 
-func clientIsLight(sources []source) (breaches []string) {
-	reached := []string{"client"}
+func nothingPointsUp(sources []source) (breaches []string) {
+	for _, s := range sources {
+		if s.dir == "internal/consensus/recovery" {
+			continue
+		}
+		for tree, higher := range above {
+			for _, imported := range s.imports {
+				if under(s.dir, tree) && under(imported, higher...) &&
+					imported != "internal/api/pdext" {
+					breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
+				}
+			}
+		}
+	}
+	return breaches
+}
+
+func clientIsLight(sources []source) []string { return links(sources, "client", heavy) }
+
+func storageNodeIsLight(sources []source) []string {
+	return links(sources, "cmd/meridian-store", coordinatorOnly)
+}
+
+// links returns the imports by which a package comes to depend on any of the unwanted ones.
+func links(sources []source, dir string, unwanted []string) (breaches []string) {
+	reached := []string{dir}
 	for i := 0; i < len(reached); i++ {
 		for _, s := range sources {
 			if s.dir != reached[i] {
 				continue
 			}
 			for _, imported := range s.imports {
-				if under(imported, heavy...) {
+				if under(imported, unwanted...) {
 					breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
 				} else if !slices.Contains(reached, imported) {
 					reached = append(reached, imported)

@@ -20,7 +20,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/ledgerline/meridian/internal/cli"
+	"github.com/ledgerline/meridian/internal/cmdline"
 	"github.com/ledgerline/meridian/internal/logqueue"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/version"
@@ -35,6 +35,10 @@ type Program struct {
 	Root any
 	// Moved maps each command that belongs to another program to what must be typed instead.
 	Moved map[string]string
+	// Options are what kong needs to parse Root.
+	Options []kong.Option
+	// ExitCode, if set, takes the place of cmdline.ExitCode.
+	ExitCode func(error) int
 }
 
 // VersionFlag gives a program --version, if its root embeds it.
@@ -55,7 +59,10 @@ func (p Program) Main(args []string) {
 	if isRead { // Otherwise this write would keep a failed server from being restarted.
 		fmt.Fprintf(os.Stderr, "%s: %s\n", p.Name, strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
-	os.Exit(cli.ExitCode(err))
+	if p.ExitCode != nil {
+		os.Exit(p.ExitCode(err))
+	}
+	os.Exit(cmdline.ExitCode(err))
 }
 
 // Run parses args, and runs the command that they name on the machine m.
@@ -65,19 +72,19 @@ func (p Program) Run(ctx context.Context, m *machine.Machine, args []string) err
 	}
 	if instead, moved := p.Moved[args[0]]; moved {
 		const message = "`%s %s` has moved to another program: run `%s`, with the same flags"
-		return cli.BadInput(fmt.Errorf(message, p.Name, args[0], instead))
+		return cmdline.BadInput(fmt.Errorf(message, p.Name, args[0], instead))
 	}
 	for _, arg := range args {
 		if !utf8.ValidString(arg) {
 			// kong passes values through JSON, which would silently replace the offending bytes.
-			return cli.BadInput(
+			return cmdline.BadInput(
 				fmt.Errorf(`%q is not UTF-8: in a key, write other bytes as \xNN`, arg))
 		}
 	}
 	parser := p.parser(kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(m))
 	parsed, err := parser.Parse(args)
 	if err != nil {
-		return cli.BadInput(p.withHelpHint(err))
+		return cmdline.BadInput(p.withHelpHint(err))
 	}
 	return parsed.Run()
 }
@@ -96,14 +103,13 @@ func (p Program) Has(command string) bool {
 func (p Program) parser(bindings ...kong.Option) *kong.Kong {
 	help := kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}
 	versionLine := fmt.Sprintf("%s %s (commit %s)", p.Name, version.Release, version.Commit())
-	return kong.Must(p.Root, append(bindings,
+	return kong.Must(p.Root, append(slices.Concat(bindings, p.Options),
 		kong.Name(p.Name),
 		kong.Description(p.Description),
 		kong.ConfigureHelp(help),
 		kong.PostBuild(inheritExamples),
 		kong.PostBuild(readFlagsStrictly),
 		kong.Vars{"version": versionLine},
-		cli.NodeIDs, cli.RangeIDs, cli.Vars,
 	)...)
 }
 

@@ -29,6 +29,8 @@ func Program() program.Program {
 		Name:        "meridian",
 		Description: description,
 		Root:        new(root),
+		Options:     cli.Options,
+		ExitCode:    cli.ExitCode,
 		Moved: map[string]string{
 			"store":   "meridian-store",
 			"dev":     "meridian-lab dev",

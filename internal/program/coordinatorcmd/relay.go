@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/fastlane"
 	"github.com/ledgerline/meridian/internal/api/metrics"
+	"github.com/ledgerline/meridian/internal/api/metrics/coordmetrics"
 	"github.com/ledgerline/meridian/internal/api/pdapi"
 	"github.com/ledgerline/meridian/internal/cli"
 	"github.com/ledgerline/meridian/internal/machine"
@@ -39,7 +40,10 @@ type relayCmd struct {
 }
 
 func (*relayCmd) Help() string {
-	return `A relay keeps no state. It announces itself, and gateways move to it within seconds: for more capacity, start more. Gateways prefer a relay on their own machine. Members send stock PD clients to the relays, where they do not notice a failover, but only if they were given --trust-relays.
+	return `A relay keeps no state. It announces itself, and gateways move to it within ` +
+		`seconds: for more capacity, start more. Gateways prefer a relay on their own ` +
+		`machine. Members send stock PD clients to the relays, where they do not notice a ` +
+		`failover, but only if they were given --trust-relays.
 
 Example:
 
@@ -98,7 +102,7 @@ func (c *relayCmd) Run(ctx context.Context, m *machine.Machine) error {
 		Frontend: d, Dialer: dialer, Members: group.Members, IsRelay: true, Off: c.NoSteering,
 		Addr: func() string { return addr }, TrustsRelays: c.TrustRelays,
 	})
-	mux := metrics.NewMux(id, metrics.Frontend(d), metrics.Gate(gate))
+	mux := metrics.NewMux(id, coordmetrics.Frontend(d), coordmetrics.Gate(gate))
 	revoked.HandleCount(mux)
 	mux.Handle(pdapi.ConditionPattern, relay.Condition())
 	mux.HandleFunc(pdapi.RedirectPattern, relay.Redirect)

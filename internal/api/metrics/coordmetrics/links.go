@@ -1,18 +1,21 @@
-package metrics
+package coordmetrics
 
-import "github.com/ledgerline/meridian/internal/consensus/linkmap"
+import (
+	"github.com/ledgerline/meridian/internal/api/metrics"
+	"github.com/ledgerline/meridian/internal/consensus/linkmap"
+)
 
 // Links is the metrics of every frontend's links to the members. Every member has these
 // measurements, but only the leader exports them: a member that is cut off would report every relay
 // as lost.
-func Links(survey func() linkmap.Survey, leads func() bool) Source {
-	return func(s Sheet) {
+func Links(survey func() linkmap.Survey, leads func() bool) metrics.Source {
+	return func(s metrics.Sheet) {
 		if !leads() {
 			return
 		}
 		seen := survey()
 		for _, f := range seen.Frontends {
-			s.frontend(f)
+			writeFrontend(s, f)
 		}
 		const help = "1 for each member, relay, " +
 			"link or network that quorum checks show to be slow, lossy or silent."
@@ -33,7 +36,7 @@ func Links(survey func() linkmap.Survey, leads func() bool) Source {
 	}
 }
 
-func (s Sheet) frontend(f linkmap.Frontend) {
+func writeFrontend(s metrics.Sheet, f linkmap.Frontend) {
 	s.Flag("frontend_reporting", "Whether a frontend's reports reach the leader.", f.Reporting,
 		"frontend", f.Name, "role", f.Role)
 	if !f.Reporting {

@@ -1,4 +1,5 @@
-package metrics
+// Package coordmetrics has the metrics of members and relays.
+package coordmetrics
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/dashboard"
+	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
@@ -15,8 +17,8 @@ import (
 const inspectTimeout = time.Second
 
 // Member is the metrics of a member's place in its group.
-func Member(status func() leadership.Status) Source {
-	return func(s Sheet) {
+func Member(status func() leadership.Status) metrics.Source {
+	return func(s metrics.Sheet) {
 		own := status()
 		s.Flag("member_leads", "Whether this member leads and holds its lease.",
 			own.Leader == own.Name)
@@ -51,8 +53,8 @@ func Member(status func() leadership.Status) Source {
 }
 
 // Placement is the metrics of ranges and storage nodes, which only the leader has.
-func Placement(inspect func(context.Context, dashboard.Look) error) Source {
-	return func(s Sheet) {
+func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Source {
+	return func(s metrics.Sheet) {
 		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
 		defer cancel()
 		var scene dashboard.Scene

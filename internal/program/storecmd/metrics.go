@@ -1,21 +1,23 @@
-package metrics
+package storecmd
 
 import (
 	"context"
+	"time"
 
+	"github.com/ledgerline/meridian/internal/api/metrics"
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/store"
 )
 
-// StoreCounts is the running totals of a storage node. It is an interface so that the coordinator,
-// which also uses this package, does not link the storage node.
-type StoreCounts interface {
-	Totals() (commands, unprompted, copiedInBytes uint64)
-}
+// inspectTimeout limits a scrape's wait for the node's loop, which may be stuck on its disk.
+const inspectTimeout = time.Second
 
-// StorageNode is the metrics of a storage node, which are its counts and what it would say in a
+// nodeMetrics is the metrics of a storage node, which are its counts and what it would say in a
 // heartbeat.
-func StorageNode(ask func(context.Context) (pdext.Heartbeat, error), counts StoreCounts) Source {
-	return func(s Sheet) {
+func nodeMetrics(
+	ask func(context.Context) (pdext.Heartbeat, error), counts *store.Counts,
+) metrics.Source {
+	return func(s metrics.Sheet) {
 		commands, unprompted, copiedInBytes := counts.Totals()
 		s.Counter("store_commands_total", "Commands for ranges that this node led.", commands)
 		s.Counter("store_commands_unprompted_total",
