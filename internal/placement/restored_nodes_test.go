@@ -38,9 +38,10 @@ func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
 	}
 }
 
-// Node 2 is of release 0.1.0, and so is heard while the backup's address for it stays listed.
-func TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere(t *testing.T) {
-	for answers, isAdmitted := range map[uint64]bool{1: true, 2: false, 0: false} {
+// A node corrects its record before its first heartbeat, so one that is heard is where it is
+// listed.
+func TestNoNodeTakesTheAddressOfOneThatIsHeard(t *testing.T) {
+	for answers := range uint64(3) {
 		l := accusing(new(revoker), 1)
 		l.now = func() time.Duration { return time.Minute }
 		l.nodes[1].record.Addr = "former:1"
@@ -53,7 +54,7 @@ func TestARunningNodeCorrectsItsAddressThoughAnotherIsStillListedThere(t *testin
 		j := Joiner{ID: 1, Addr: "a:1"}
 		j.Claim.Incarnation = incarnation.Incarnation{Generation: 1, Number: 1, Run: 7}
 		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7, Node: answers}})
-		if (err == nil) != isAdmitted || len(changed) > 1 {
+		if err == nil || len(changed) > 0 {
 			t.Errorf("if node %d answers there, the changes are %+v, and the error is %v",
 				answers, changed, err)
 		}

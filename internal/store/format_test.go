@@ -62,3 +62,11 @@ func TestARunningNodeStoresAHigherLevelAndNeverGoesBack(t *testing.T) {
 	c.setFormatLevel(version.MaxFormatLevel + 1)
 	c.await("the next level is stored", func() bool { return storedFormat() == maxDiskFormat+1 })
 }
+
+// Nothing in this release reads the number, so nothing else would miss it.
+func TestRelease011DoesNotTakeThisNodeForRelease010(t *testing.T) {
+	const lastCommandOf010 = 14
+	if told := new(process).meshConfig(nil).LastCommand; told <= lastCommandOf010 {
+		t.Errorf("a node that tells %d is spared the stamp checks of release 0.1.1", told)
+	}
+}

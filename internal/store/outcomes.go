@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/ledgerline/meridian/internal/store/kvapi"
-	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/mvcc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
@@ -31,9 +30,6 @@ func (s *ranges) PeersMayLie() bool {
 func (s *ranges) Outcome(ctx context.Context, txn kvapi.Txn) (outcome mvcc.Outcome, err error) {
 	err = s.with(func(p *process) error {
 		answer, err := p.askPrimary(ctx, askOutcome, txn)
-		if errors.Is(err, link.ErrAnswersNoQuestions) {
-			return kvapi.ErrCannotAsk
-		}
 		if err != nil {
 			return err
 		}

@@ -3,13 +3,11 @@ package store
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
-	"github.com/ledgerline/meridian/internal/store/link"
 )
 
 // This file carries the timestamp of a read from the node that has prewritten a transaction's
@@ -31,10 +29,8 @@ func (s *ranges) Raise(ctx context.Context, txn kvapi.Txn, readTS uint64) error 
 			return err
 		}
 		q := txnQuestion{kind: askRaise, Txn: txn, readTS: readTS}
-		if leader != 0 {
-			if err := p.raiseOn(ctx, leader, q); err == nil || errors.Is(err, kvapi.ErrCannotAsk) {
-				return err
-			}
+		if leader != 0 && p.raiseOn(ctx, leader, q) == nil {
+			return nil
 		}
 		return p.raiseOnNamedLeader(ctx, q)
 	})
@@ -61,7 +57,7 @@ func (p *process) raiseOnNamedLeader(ctx context.Context, q txnQuestion) error {
 		return err
 	}
 	err = p.raiseOn(ctx, earlier, q)
-	if err != nil && !errors.Is(err, kvapi.ErrCannotAsk) {
+	if err != nil {
 		p.namedLeaders.forget(position) // The next try gives a slow coordinator more time.
 	}
 	return err
@@ -81,9 +77,6 @@ func (n *node) liveLeaderAt(position []byte) uint64 {
 
 func (p *process) raiseOn(ctx context.Context, leader uint64, q txnQuestion) error {
 	answer, err := p.askAboutTxn(ctx, leader, q)
-	if errors.Is(err, link.ErrAnswersNoQuestions) {
-		return kvapi.ErrCannotAsk
-	}
 	if err == nil && !bytes.Equal(answer, answerYes) {
 		err = fmt.Errorf("node %d does not serve that range", leader)
 	}

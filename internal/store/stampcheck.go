@@ -164,9 +164,6 @@ func (p *process) checkStamps(ctx context.Context, peer uint64) error {
 		question = pdext.AppendHolding(question, theirs)
 	}
 	answer, err := p.mesh.Ask(ctx, peer, question)
-	if p.mesh.RunsFirstRelease(peer) {
-		return nil // It knows no such question, and ranges must elect during an upgrade.
-	}
 	if err != nil || unfetched == nil {
 		return err
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/ledgerline/meridian/client/keycodec"
 	"github.com/ledgerline/meridian/internal/store/coord"
-	"github.com/ledgerline/meridian/internal/store/link"
 )
 
 const (
@@ -46,8 +45,8 @@ func (p *process) askAboutTxn(ctx context.Context, leader uint64, q txnQuestion)
 	late := time.AfterFunc(lateAnswer, goRound)
 	answer, err := p.askDirectly(ctx, leader, q)
 	hasGoneRound := !late.Stop()
-	if err == nil || errors.Is(err, link.ErrAnswersNoQuestions) {
-		return answer, err
+	if err == nil {
+		return answer, nil
 	}
 	if !hasGoneRound {
 		goRound()

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"math"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
@@ -31,10 +30,6 @@ type Range struct {
 // RangeOf copies a range, so that it can be used after the range map's lock is released.
 func RangeOf(r *rangemap.Range) Range {
 	kept := r.Clone()
-	for i, replica := range kept.Replicas {
-		// The command of release 0.1.0 rejects a whole answer that has a longer time.
-		kept.Replicas[i].DownSeconds = min(replica.DownSeconds, math.MaxUint16)
-	}
 	return Range{kept, kept.Start, kept.End}
 }
 
@@ -75,7 +70,7 @@ type RangeRecovery struct {
 	// Rebuilt says that this attempt has made new ranges of the Spans.
 	Rebuilt bool `json:"rebuilt"`
 	Done    bool `json:"done"`
-	// Generation is the coordinator's. Release 0.1.0 neither gives it nor takes it in a request.
+	// Generation is the coordinator's.
 	Generation uint64 `json:"generation,omitempty"`
 	// Consent is what a request must carry to accept the total losses among the Spans, and no
 	// others. NeedsConsent says that it carried another, so that nothing was rebuilt.

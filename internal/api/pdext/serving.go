@@ -46,9 +46,6 @@ type Serving struct {
 	Muster Muster
 }
 
-// firstLists is how many lists release 0.1.0 sends. It ignores any further ones.
-const firstLists = 5
-
 func (s *Serving) lists() []*[]uint64 {
 	return []*[]uint64{
 		&s.Served, &s.Waiting, &s.WaitsFor, &s.Unheard, &s.Banned,
@@ -106,10 +103,7 @@ func servingOf(stats *pdpb.StoreStats) (lists *Serving, digest uint64) {
 	read(stats.XXX_unrecognized, servingDigestField, &digest)
 	body, _ := find(stats.XXX_unrecognized, servingListsField)
 	lists = new(Serving)
-	for i, list := range lists.lists() {
-		if i == firstLists && len(body) == 0 {
-			break
-		}
+	for _, list := range lists.lists() {
 		count, size := binary.Uvarint(body)
 		if size <= 0 || count > min(maxServingIDs, uint64(len(body))) {
 			return nil, digest

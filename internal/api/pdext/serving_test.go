@@ -7,15 +7,6 @@ import (
 	"github.com/pingcap/kvproto/pkg/pdpb"
 )
 
-// Release 0.1.0 sends five lists, here with one ban.
-func TestServingListsOfTheFirstReleaseAreRead(t *testing.T) {
-	extras := append(field(servingDigestField, 1), field(servingListsField, 0, 0, 0, 0, 1, 9)...)
-	got, _ := servingOf(&pdpb.StoreStats{XXX_unrecognized: extras})
-	if !reflect.DeepEqual(got, &Serving{Banned: []uint64{9}}) {
-		t.Errorf("the lists are %+v", got)
-	}
-}
-
 func TestServingListsCanBeSentAsTheirDigest(t *testing.T) {
 	sent := Serving{Served: []uint64{900, 7, 1 << 40}, WaitsFor: []uint64{3}}
 	var first, second pdpb.StoreStats

@@ -72,8 +72,8 @@ func (g *Gate) isLetIn(nodes []*metapb.Store) bool {
 	return i >= 0 && !pdext.IsGone(nodes[i]) && !pdext.IsShutOut(nodes[i])
 }
 
-// NoteListed takes the coordinator's list of nodes. PD and release 0.1.0 keep no account, so all
-// that they list is taken to be accounted for.
+// NoteListed takes the coordinator's list of nodes. PD keeps no account, so all that it lists is
+// taken to be accounted for.
 //
 // A witness that has banned this node is accounted for only because this node is refused. That must
 // not be put together with a confirmation or a lease from before the refusal.

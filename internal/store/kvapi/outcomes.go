@@ -34,11 +34,6 @@ import (
 // then are acted on, so a request that is repeated gets further.
 const outcomePatience = 5 * time.Second
 
-// ErrCannotAsk says that a primary key's range is led by release 0.1.0, which answers no questions.
-// The client is then believed. A thief gains nothing by posing as that release, since it decides
-// the transactions whose primary key it leads in any case.
-var ErrCannotAsk = errors.New("the range of the primary key is led by release 0.1.0")
-
 var errUnconfirmed = errors.New("the range of a lock's primary key has not confirmed the " +
 	"outcome of its transaction: try again, or read the key with another client")
 
@@ -63,10 +58,9 @@ func outcomeIn(ctx context.Context, ranges Ranges, route Route, txn Txn) (outcom
 	return outcome
 }
 
-// askPrimaries returns the outcomes of the transactions of some locks, by start timestamp. claimed
-// has the client's word for each.
+// askPrimaries returns the outcomes of the transactions of some locks, by start timestamp.
 func (s *server) askPrimaries(
-	ctx context.Context, route Route, locks []*kvrpcpb.LockInfo, claimed map[uint64]mvcc.Outcome,
+	ctx context.Context, route Route, locks []*kvrpcpb.LockInfo,
 ) map[uint64]mvcc.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, outcomePatience)
 	defer cancel()
@@ -81,9 +75,7 @@ func (s *server) askPrimaries(
 	for startTS, primary := range primaries {
 		txns.Go(func() error {
 			outcome, err := s.askPrimary(ctx, route, Txn{startTS, string(primary)})
-			if errors.Is(err, ErrCannotAsk) {
-				outcome = claimed[startTS]
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			mu.Lock()
@@ -151,7 +143,7 @@ func (s *server) resolve(
 		}
 	}
 	if s.ranges.PeersMayLie() {
-		outcomes = s.askPrimaries(ctx, route, listed, outcomes)
+		outcomes = s.askPrimaries(ctx, route, listed)
 	}
 	step := &kvrpcpb.ResolveLockRequest{Context: route}
 	for _, lock := range listed {
@@ -220,7 +212,7 @@ func (s *server) checkClaims(
 	}
 	route := request.GetContext()
 	readTS := snapshotOf(request)
-	outcomes := s.askPrimaries(ctx, route, met, claims)
+	outcomes := s.askPrimaries(ctx, route, met)
 	for _, lock := range met {
 		claim, isClaimed := claims[lock.LockVersion]
 		if !isClaimed {

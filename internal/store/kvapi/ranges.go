@@ -43,10 +43,10 @@ type Ranges interface {
 	// PeersMayLie says that another node's certificate may have been stolen, as it may under TLS.
 	PeersMayLie() bool
 	// Outcome has the leader of the primary key's range call OutcomeHere, on whichever node that
-	// is. Its error may be ErrCannotAsk.
+	// is.
 	Outcome(ctx context.Context, txn Txn) (mvcc.Outcome, error)
 	// Raise has the leader of the primary key's range call its RaiseHere, on whichever node that
-	// is. Its error may be ErrCannotAsk.
+	// is.
 	Raise(ctx context.Context, txn Txn, readTS uint64) error
 	// Expire has the leader of the primary key's range call ExpireHere, on whichever node that is.
 	Expire(ctx context.Context, txn Txn) error

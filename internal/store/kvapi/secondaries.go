@@ -86,7 +86,7 @@ func (s *server) prewriteSecondaries(
 	ctx, cancel := context.WithTimeout(ctx, raisePatience)
 	defer cancel()
 	err = s.ranges.Raise(ctx, Txn{req.StartVersion, string(req.PrimaryLock)}, readTS)
-	if err != nil && !errors.Is(err, ErrCannotAsk) {
+	if err != nil {
 		return result, notSynced(fmt.Errorf(
 			"the range of the primary key cannot be told of a later read: %w", err))
 	}

@@ -95,7 +95,6 @@ func TestTheReadsThatMissedASecondaryLockArePassedOn(t *testing.T) {
 		"a new leader":          {tookOver: true, want: 3010},
 		"the oracle has jumped": {before: get("m", 3000), want: 3010},
 		"an invented read":      {before: get("m", 60_000), want: 3010},
-		"to release 0.1.0":      {before: get("m", 50), failure: ErrCannotAsk, want: 50},
 		"to a silent node": {
 			before: get("m", 50), failure: errors.New("no answer"), want: 50, refused: true,
 		},

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"fmt"
 	"time"
 )
 
@@ -13,7 +12,7 @@ const keptConnLife = 10 * time.Second
 // Ask returns what Config.Answer makes of a question on another node. It makes a connection of its
 // own, so it is for questions that are rare.
 func (m *Mesh) Ask(ctx context.Context, to uint64, question []byte) ([]byte, error) {
-	s, err := m.dialToAsk(ctx, to)
+	s, err := m.dial(ctx, to, forQuestion)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +29,7 @@ func (m *Mesh) AskOften(ctx context.Context, to uint64, question []byte) ([]byte
 			return answer, err
 		}
 	}
-	s, err := m.dialToAsk(ctx, to)
+	s, err := m.dial(ctx, to, forQuestion)
 	if err != nil {
 		return nil, err
 	}
@@ -68,15 +67,6 @@ func (m *Mesh) askAndKeep(ctx context.Context, s *Stream, question []byte) ([]by
 	defer m.mu.Unlock()
 	s.peer.idle = append(s.peer.idle, s)
 	return answer, nil
-}
-
-func (m *Mesh) dialToAsk(ctx context.Context, to uint64) (*Stream, error) {
-	s, err := m.dial(ctx, to, forQuestion)
-	if err == nil && m.RunsFirstRelease(to) {
-		s.Close()
-		return nil, fmt.Errorf("node %d: %w", to, ErrAnswersNoQuestions)
-	}
-	return s, err
 }
 
 func (s *Stream) ask(ctx context.Context, question []byte) ([]byte, error) {

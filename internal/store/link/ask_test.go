@@ -24,7 +24,6 @@ func answering(t *testing.T, hold func(question string), accepted chan<- net.Con
 		t.Cleanup(func() { listening.Close() })
 		m.Node = uint64(i + 1)
 		m.Addr = listening.Addr().String()
-		m.LastCommand = LastCommandOfFirstRelease + 1
 		m.Attested = func(uint64) {}
 		m.Answer = func(_ context.Context, _ uint64, question []byte) ([]byte, error) {
 			hold(string(question))

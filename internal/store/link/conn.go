@@ -37,9 +37,6 @@ const (
 	stallTimeout = 30 * time.Second
 )
 
-// LastCommandOfFirstRelease is the Config.LastCommand of release 0.1.0.
-const LastCommandOfFirstRelease = 14
-
 // hello is the first frame from the node that dialled.
 type hello struct {
 	Version  int
@@ -60,8 +57,7 @@ const (
 	// forMessages is the one connection that carries all of the sender's messages.
 	forMessages purpose = "messages"
 	forStream   purpose = "stream"
-	// forQuestion carries questions and answers in turn. Release 0.1.0 hangs up after the
-	// handshake.
+	// forQuestion carries questions and answers in turn.
 	forQuestion purpose = "question"
 	// forCheck ends after the handshake, whose answer is all that the sender wants.
 	forCheck purpose = "check"
@@ -76,7 +72,8 @@ type welcome struct {
 	// Record is what the answering node remembers of the one that dialled. If its StartStamp is not
 	// the dialler's own, the dialler has been fenced.
 	Record incarnation.PeerRecord `json:"Memory"`
-	// LastCommand is as in Config. Release 0.1.0 does not tell it.
+	// LastCommand is as in Config. Nothing here reads it, but it must be sent: release 0.1.1 takes
+	// a node that tells no more than 14 for release 0.1.0, and then skips its checks of that node.
 	LastCommand int `json:",omitempty"`
 }
 
@@ -241,7 +238,6 @@ func (m *Mesh) dial(ctx context.Context, to uint64, why purpose) (*Stream, error
 		return nil, err
 	}
 	m.noteBarrier(p, barrier, answer.Record)
-	p.lastCommand.Store(int64(max(answer.LastCommand, LastCommandOfFirstRelease)))
 	s.remote = answer.StartStamp.Incarnation
 	return s, nil
 }

@@ -51,9 +51,6 @@ const (
 	frameHeadBytes = 8 + incarnation.SignatureBytes + 1
 )
 
-// ErrAnswersNoQuestions is from Ask, if the other node has just said that it runs release 0.1.0.
-var ErrAnswersNoQuestions = errors.New("its release answers no questions")
-
 // Config is a node's end of the mesh.
 type Config struct {
 	Dialer        port.Dialer
@@ -124,9 +121,6 @@ type peer struct {
 	// attested says that this process has checked its disk against what the peer remembers.
 	attested atomic.Bool
 	wake     chan struct{}
-	// lastCommand is what the peer last said of its Config.LastCommand, or 0 if it has not
-	// answered.
-	lastCommand atomic.Int64
 	// secret signs the stamps that this peer is sent.
 	secret incarnation.Secret
 
@@ -194,26 +188,6 @@ func (m *Mesh) peer(node uint64) *peer {
 		m.peers[node] = p
 	}
 	return p
-}
-
-// LacksCommand says whether a node is known to run a release that would stop at this command.
-func (m *Mesh) LacksCommand(node uint64, command int) bool {
-	if command <= LastCommandOfFirstRelease {
-		return false
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	p := m.peers[node]
-	if p == nil {
-		return false
-	}
-	last := int(p.lastCommand.Load())
-	return last != 0 && last < command
-}
-
-// RunsFirstRelease says whether a node ran release 0.1.0 when it was last dialled.
-func (m *Mesh) RunsFirstRelease(node uint64) bool {
-	return m.LacksCommand(node, LastCommandOfFirstRelease+1)
 }
 
 // SetAddr says where a node listens. That node has evidently started, so Config.Grace no longer
