@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/layout"
+	"github.com/ledgerline/meridian/internal/store/primary"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -31,13 +32,14 @@ func TestTwentyStalledRangesHoldUpNoQuestionAboutAnother(t *testing.T) {
 	var asker *node
 	c.hosts[3].inspect(func(n *node) { asker = n })
 	for _, r := range c.routes() {
-		asker.namedLeaders.add(r.Region, 1)
+		asker.primaries.NamedLeaders.Add(r.Region, 1)
 	}
 	askAbout := func(i int, patience time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		txn := kvapi.Txn{StartTS: 1, Primary: string(layout.Key(i)) + "/x"}
-		_, err := asker.askDirectly(ctx, 1, txnQuestion{kind: askOutcome, Txn: txn})
+		_, err := asker.primaries.AskDirectly(ctx, 1,
+			primary.Question{Kind: wire.AskOutcome, Txn: txn})
 		return err
 	}
 
@@ -47,7 +49,7 @@ func TestTwentyStalledRangesHoldUpNoQuestionAboutAnother(t *testing.T) {
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer cancel()
-	for caller := range 2 * sound * maxQuestions {
+	for caller := range 2 * sound * primary.MaxQuestions {
 		callers.Go(func() {
 			for ctx.Err() == nil {
 				_ = askAbout(caller%2*(caller/2%sound), 50*time.Millisecond)
@@ -67,15 +69,15 @@ func TestOneCertificatesQuestionsAreBounded(t *testing.T) {
 	}
 	c := newCluster(t, 3, 1)
 	c.hosts[0].inspect(func(n *node) { // No question is answered while this holds up the loop.
-		for number := range uint64(2 * questionRoomBytes / questionBytes) {
-			n.takeQuestion(t.Context(), 2,
-				wire.Message{Index: number, Body: []byte{askOutcome, 1, 'k'}})
+		for number := range uint64(2 * primary.QuestionRoomBytes / primary.QuestionBytes) {
+			n.primaries.TakeQuestion(t.Context(), 2,
+				wire.Message{Index: number, Body: []byte{wire.AskOutcome, 1, 'k'}})
 		}
 		held := 0
-		for range n.askings.received.Range {
-			held += questionBytes
+		for range n.primaries.Askings.Received.Range {
+			held += primary.QuestionBytes
 		}
-		if held == 0 || held > questionRoomBytes {
+		if held == 0 || held > primary.QuestionRoomBytes {
 			t.Errorf("its questions hold %d bytes", held)
 		}
 	})
@@ -87,19 +89,19 @@ func TestEachBoundOnQuestionsIsMissedWhenRemoved(t *testing.T) {
 		mutant.Mutant
 	}{
 		"ranges share their places": {"TestTwentyStalledRanges", mutant.Mutant{
-			Old: "p.regionAt(ctx, position).GetId()", New: "0", Says: "no answer in time",
+			Old: "a.regionAt(ctx, position).GetId()", New: "0", Says: "no answer in time",
 		}},
 		"a range has any number": {"TestTwentyStalledRanges", mutant.Mutant{
-			Old: "NewWeighted(maxQuestions)", New: "NewWeighted(1 << 30)",
+			Old: "NewWeighted(MaxQuestions)", New: "NewWeighted(1 << 30)",
 			Says: "no answer in time",
 		}},
 		"a certificate has any room": {"TestOneCertificatesQuestions", mutant.Mutant{
-			Old: "2*len(m.Body) + questionBytes", New: "0", Says: "its questions hold",
+			Old: "2*len(m.Body) + QuestionBytes", New: "0", Says: "its questions hold",
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c.File = "internal/store/asking.go"
+			c.File = "internal/store/primary/asking.go"
 			c.CaughtBy(t, "./internal/store", "^"+c.test)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -30,25 +31,25 @@ type logReads struct {
 	bytes int
 	// byAsker is indexed by what asker was. That is set while Raft is given a follower's request
 	// for kept entries, and is zero otherwise.
-	byAsker map[sender]int
-	asker   sender
+	byAsker map[lanes.Sender]int
+	asker   lanes.Sender
 }
 
 // askerOf names whom to charge for the kept entries that a message to r makes Raft read. Under TLS
 // that is a certificate, since one certificate can have many nodes.
-func (n *node) askerOf(r *replica, m *raftpb.Message) sender {
+func (n *node) askerOf(r *replica, m *raftpb.Message) lanes.Sender {
 	// A follower that acknowledges more than those needs none. If that commits an entry, Raft sends
 	// to all followers, and they are the ones who do.
 	isPastThem := m.GetType() == raftpb.MsgAppResp && !m.GetReject() &&
 		m.GetIndex() >= r.group.log.lastKept()
 	if !r.leads() || len(r.group.log.keptSizes) == 0 || isPastThem {
-		return sender{}
+		return lanes.Sender{}
 	}
 	node := r.Peer(m.GetFrom()).GetStoreId()
 	if name := n.coordinator.KnownHolder(node); n.peersMayLie && name != "" {
-		return sender{Caller: trust.Caller{Name: name}}
+		return lanes.Sender{Caller: trust.Caller{Name: name}}
 	}
-	return sender{node: node}
+	return lanes.Sender{Node: node}
 }
 
 // raftLog is an awake replica's log. The MemoryStorage has the entries after the kept ones.
@@ -154,7 +155,7 @@ func (l *raftLog) Entries(from, upTo, maxBytes uint64) (entries []*raftpb.Entry,
 		bytes += size
 	}
 	if reads.byAsker == nil {
-		reads.byAsker = map[sender]int{}
+		reads.byAsker = map[lanes.Sender]int{}
 	}
 	reads.bytes += bytes
 	reads.byAsker[reads.asker] += bytes

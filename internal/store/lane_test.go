@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 	"weak"
 
@@ -19,7 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/store/engine"
+	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -80,18 +79,18 @@ func TestPeersCannotFillAStalledNode(t *testing.T) {
 			return takenBytes
 		}
 		total := flood("thief")
-		if total > laneBytes {
+		if total > lanes.MaxBytes {
 			t.Errorf("one certificate has %d MiB waiting", total>>20)
 		}
 		honest := flood("honest")
-		if honest < laneBytes/2 {
+		if honest < lanes.MaxBytes/2 {
 			t.Errorf("it has left another certificate only %d MiB", honest>>20)
 		}
 		total += honest
 		for i := range 64 {
 			total += flood(fmt.Sprint("node", i))
 		}
-		if total > allLanesBytes {
+		if total > lanes.MaxTotalBytes {
 			t.Errorf("all certificates together have %d MiB waiting", total>>20)
 		}
 	})
@@ -99,7 +98,7 @@ func TestPeersCannotFillAStalledNode(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	ctx = trust.WithCaller(ctx, trust.Caller{Role: trust.Store, Name: "thief"})
-	c.must(victim.receive(ctx, 1000, strayAppend(1, laneBytes+1)))
+	c.must(victim.receive(ctx, 1000, strayAppend(1, lanes.MaxBytes+1)))
 	c.write(testKey(0), "", "a")
 }
 
@@ -115,7 +114,7 @@ func TestEntriesCountAtTheirDecodedSize(t *testing.T) {
 		for taken < 20 && n.receive(impatient(trust.Store, "thief"), 1000, frame) == nil {
 			taken++
 		}
-		if taken == 0 || taken*entries*decodedItemBytes > laneBytes {
+		if taken == 0 || taken*entries*decodedItemBytes > lanes.MaxBytes {
 			t.Errorf("%d messages of %d entries are waiting", taken, entries)
 		}
 	})
@@ -146,7 +145,7 @@ func TestAbandonedWritesCannotFillAStalledNode(t *testing.T) {
 			}
 			return heldBytes
 		}
-		if held := abandon("thief", 100); held > laneBytes {
+		if held := abandon("thief", 100); held > lanes.MaxBytes {
 			t.Errorf("one gateway has left %d MiB behind", held>>20)
 		}
 		if abandon("honest", 1) == 0 {
@@ -165,13 +164,13 @@ func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
 	c.hosts[1].inspect(func(n *node) {
 		post := func(name string, event func()) {
 			ctx := impatient(trust.Store, name)
-			if err := n.peerLane(ctx, 1000).post(ctx, 0, func(*node) { event() }); err != nil {
+			if err := n.lanes.OfPeer(ctx, 1000).Post(ctx, 0, func(*node) { event() }); err != nil {
 				t.Error(err)
 			}
 		}
 		for i := range slowEvents {
 			post("thief", func() {
-				time.Sleep(laneSlice)
+				time.Sleep(lanes.Slice)
 				order = append(order, fmt.Sprint(i))
 			})
 		}
@@ -188,46 +187,19 @@ func TestSlowSenderGetsOneSliceOfEachTurn(t *testing.T) {
 	}
 }
 
-func TestLaneThatIsBehindGetsHalfOfALongTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newNode(Config{}, nil, identity{}, new(engine.Disk))
-		l := n.laneOf(sender{node: 1})
-		for range 200 {
-			if err := l.post(t.Context(), 0, func(*node) {
-				time.Sleep(time.Millisecond)
-			}); err != nil {
-				t.Fatal(err)
-			}
-		}
-		for _, turn := range []struct{ otherWork, want time.Duration }{
-			{time.Second, laneSlice}, // It was not behind.
-			{0, laneSlice},
-			{5 * laneSlice, 5 * laneSlice},
-			{time.Second, maxLaneSlice},
-		} {
-			time.Sleep(turn.otherWork)
-			began := time.Now()
-			l.serve(n)
-			if got := time.Since(began); got != turn.want {
-				t.Errorf("after %v of other work it got %v, not %v", turn.otherWork, got, turn.want)
-			}
-		}
-	})
-}
-
 func TestWaitForRoomEndsWhenTheNodeStops(t *testing.T) {
 	if seeded.Replayed(t) {
 		return
 	}
 	c := newCluster(t, 3, 1)
-	var full *lane
-	c.hosts[1].inspect(func(n *node) { full = n.laneOf(sender{node: 1000}) })
-	_, err := full.reserve(t.Context(), laneBytes)
+	var full *lanes.Lane[*node]
+	c.hosts[1].inspect(func(n *node) { full = n.lanes.OfPeer(t.Context(), 1000) })
+	_, err := full.Reserve(t.Context(), lanes.MaxBytes)
 	c.must(err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	ended := make(chan error)
-	go func() { ended <- full.post(ctx, 0, func(*node) {}) }()
+	go func() { ended <- full.Post(ctx, 0, func(*node) {}) }()
 	c.hosts[1].stop()
 	if err := <-ended; !errors.Is(err, errStopped) {
 		t.Errorf("the wait ended with %v", err)
@@ -553,7 +525,7 @@ func TestChangeInTheLogIsBounded(t *testing.T) {
 // A question that is being answered has several copies of its key, and an event outside any lane.
 func TestOneCertificatesQuestionsCannotFillAStalledNode(t *testing.T) {
 	c := newCluster(t, 3, 1)
-	question := []byte{askIsForgotten, 1, 'k'}
+	question := []byte{wire.AskIsForgotten, 1, 'k'}
 	const asked = 1000
 	answers := make(chan error, asked)
 	c.hosts[1].inspect(func(n *node) {

@@ -405,7 +405,7 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 			Says: "a replica that lacks the write was elected",
 		},
 		"TestANodeThatIsPutBackToBefore": {
-			File: "stampcheck.go", Old: "if isLater && ", New: "if false && isLater && ",
+			File: "incarnate.go", Old: "if isLater && ", New: "if false && isLater && ",
 			Says: "a replica that lacks the write was elected",
 		},
 		"TestALaterGrantFails": {

@@ -1,13 +1,11 @@
 package store
 
 import (
+	"path"
 	"testing"
-	"testing/cryptotest"
-	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/mutant"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
-	"github.com/ledgerline/meridian/internal/nonce"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -40,28 +38,17 @@ func TestALateReplyPassesNoReadAtALeaderThatWasPutBack(t *testing.T) {
 	}
 }
 
-// A late answer that a transaction is undecided would let a read of the latest version pass over
-// its lock, although it has committed since.
-func TestAQuestionsNumberComesFromTheKernelAndTheClock(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 1)
-	id := newQuestionID(2, []byte{askOutcome}, time.Hour)
-	cryptotest.SetGlobalRandom(t, 1)
-	if id.number != nonce.New(time.Hour) {
-		t.Error("a question's number is not a nonce")
-	}
-}
-
 func TestEachUseOfNoncesIsMissedWhenRemoved(t *testing.T) {
 	for _, m := range []struct{ by, says, file, old, new string }{
 		{"TestALateReplyPasses", "a reply from before", "store/read.go",
 			"nonce.New(n.Machine.Now())", "n.nextID()"},
-		{"TestAQuestionsNumber", "is not a nonce", "store/asking.go",
+		{"TestAQuestionsNumber", "is not a nonce", "store/primary/asking.go",
 			"nonce.New(now)", "nonce.New(0)"},
 	} {
 		t.Run(m.says, func(t *testing.T) {
 			t.Parallel()
 			edit := mutant.Edit{File: "internal/" + m.file, Old: m.old, New: m.new}
-			mutant.Caught(t, "./internal/store", m.by, m.says, edit)
+			mutant.Caught(t, "./"+path.Dir(edit.File), m.by, m.says, edit)
 		})
 	}
 }

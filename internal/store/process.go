@@ -2,18 +2,17 @@ package store
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/link"
+	"github.com/ledgerline/meridian/internal/store/primary"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -29,7 +28,7 @@ type process struct {
 	peersMayLie bool
 
 	inbox   chan<- event
-	lanes   lanes
+	lanes   *lanes.Set[*node]
 	stopped chan struct{}
 	// background is the goroutines that the loop has started, or a request within ranges.with. Both
 	// have ended before it is waited for. They end with backgroundCtx.
@@ -48,13 +47,7 @@ type process struct {
 	copyLimits copyLimits
 	// reportsDue wakes the goroutine that sends reports.
 	reportsDue <-chan struct{}
-	// questions has room for the questions about transactions that may be routed at once.
-	questions *semaphore.Weighted
-	// questionsTo maps a node's ID to a *questionPlaces, for those that are under way to it.
-	questionsTo sync.Map
-	askings     askings
-	// namedLeaders is where it passes reads on to while the coordinator is silent.
-	namedLeaders namedLeaders
+	primaries  *primary.Asker
 
 	// toldCoordinator is the highest count of synced writes that a heartbeat has carried.
 	toldCoordinator atomic.Uint64
@@ -67,7 +60,7 @@ type process struct {
 // event runs in the loop.
 type event = func(*node)
 
-var errStopped = errors.New("the storage node is stopping")
+var errStopped = lanes.ErrStopped
 
 // post queues an event for the loop, and does not wait for it to run. It is for the node's own
 // events. Those of peers and gateways go through a lane.

@@ -61,7 +61,7 @@ func (s *ranges) checkRoutes(ctx context.Context, q routecheck.Question) ([]byte
 	reply := make([]byte, len(q.Claims))
 	return reply, s.with(func(p *process) error {
 		post := func(e event) error {
-			return p.clientLane(ctx).post(ctx, len(q.Claims)*decodedItemBytes, e)
+			return p.lanes.OfClient(ctx).Post(ctx, len(q.Claims)*decodedItemBytes, e)
 		}
 		agreements, err := awaitVia(ctx, p, post, func(n *node, finish func([]agreement)) {
 			finish(n.judgeClaims(ctx, q))

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
-	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/rangedesc"
 	"github.com/ledgerline/meridian/internal/store/wire"
@@ -93,27 +91,6 @@ type heldVote struct {
 	message *raftpb.Message
 }
 
-// checkOwnStamp ends the incarnation if a stamp that the coordinator had is one that this process
-// has not sent. Those of earlier incarnations were judged at its start. One of a later incarnation
-// shows that the snapshot is from before a restart, and the disk is judged when the process joins
-// again. A peer could also show this process's own barrier, which is later, but proves nothing.
-func (p *process) checkOwnStamp(stamp incarnation.Stamp) error {
-	current := p.history.Current
-	isLater := stamp.Incarnation.Run != current.Run && stamp.Incarnation.Supersedes(current)
-	if isLater && p.history.Secret.Signed(stamp) {
-		p.mesh.Superseded(stamp.Incarnation)
-		return superseded{stamp.Incarnation}
-	}
-	if stamp.Incarnation != current {
-		return nil
-	}
-	err := p.history.Check(stamp, p.toldCoordinator.Load())
-	if errors.Is(err, errOldDisk) {
-		p.mesh.Exposed(fmt.Errorf("the coordinator has proof that %w", err))
-	}
-	return err
-}
-
 // checkOwnHolding also fails at a later grant, whose stamps a failover may have forgotten. A grant
 // is not signed, and may come from a peer, so it does not stop the process.
 func (p *process) checkOwnHolding(h pdext.Holding) error {
@@ -158,7 +135,7 @@ func (p *process) fetchStamps(ctx context.Context, peer uint64) (theirs pdext.Ho
 // checkStamps returns nil once both nodes have passed. The question has the peer's stamp, or is
 // empty to ask that the peer fetch both. The answer then has this node's.
 func (p *process) checkStamps(ctx context.Context, peer uint64) error {
-	question := []byte{askStampCheck}
+	question := []byte{wire.AskStampCheck}
 	theirs, unfetched := p.fetchStamps(ctx, peer)
 	if unfetched == nil {
 		question = pdext.AppendHolding(question, theirs)

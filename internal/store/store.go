@@ -19,6 +19,7 @@ import (
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
+	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/layout"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/rollkeeper"
@@ -219,6 +220,9 @@ func (s *server) runNode(ctx context.Context) (err error) {
 	defer stop(nil)
 	tasks, ctx := errgroup.WithContext(ctx)
 	n.backgroundCtx = ctx
+	n.lanes = lanes.New(lanes.Loop[*node]{
+		Inbox: n.inbox, AfterCommit: (*node).afterCommit, Running: ctx, Stopped: n.stopped,
+	})
 	n.connect(st.isNew, stop)
 	n.takeSeating(st.seating)
 	if err := n.load(st.isNew); err != nil {

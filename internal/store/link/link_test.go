@@ -108,6 +108,23 @@ func TestPeerIsNotWelcomedUntilItsFenceIsOnTheDisk(t *testing.T) {
 	}
 }
 
+// Release 0.1.1 skips its checks of a node that does not tell it.
+func TestAWelcomeTellsTheLastCommand(t *testing.T) {
+	m := newMesh(t.Context())
+	m.LastCommand = 15
+	greeting, _ := json.Marshal(hello{Version: version, Cluster: 7, From: 3, To: 1})
+	conn, other := net.Pipe()
+	defer other.Close()
+	go m.answerHello(t.Context(), conn)
+	if _, err := other.Write(appendFrame(nil, greeting)); err != nil {
+		t.Fatal(err)
+	}
+	answer := make([]byte, 4096)
+	if _, err := other.Read(answer); !bytes.Contains(answer, []byte(`"LastCommand":15`)) {
+		t.Errorf("the welcome is %q (%v)", bytes.TrimRight(answer, "\x00"), err)
+	}
+}
+
 func FuzzConnection(f *testing.F) {
 	greeting, _ := json.Marshal(hello{
 		Version: version, Cluster: 7, From: 3, To: 1, Purpose: forMessages,

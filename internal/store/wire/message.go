@@ -181,3 +181,14 @@ func DecodeMessage(data []byte) (m Message, err error) {
 
 // MaxListed bounds the replicas that a message may list.
 const MaxListed = 64
+
+// The first byte of a question that one node puts to another with link.Mesh.Ask. The numbers are
+// sent, so only add to the end.
+const (
+	AskIsForgotten byte = iota + 1 // See primary/latelocks.go.
+	AskStampCheck                  // See package stampcheck.
+	AskOutcome                     // See primary/outcomes.go.
+	AskRaise                       // See primary/secondaries.go.
+	AskExpire                      // See primary/outcomes.go.
+	AskYourLeader                  // Another question follows. See primary/thirdnode.go.
+)

@@ -1,4 +1,4 @@
-package store
+package primary
 
 import (
 	"context"
@@ -10,10 +10,6 @@ import (
 	"time"
 
 	"github.com/pingcap/kvproto/pkg/metapb"
-
-	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/store/kvapi"
-	"github.com/ledgerline/meridian/internal/store/layout"
 )
 
 // takeFor waits for a place for a question about the range of the keys that begin with a byte.
@@ -35,7 +31,7 @@ func askBesideStalledRanges(t *testing.T, ranges byte) {
 	synctest.Test(t, func(t *testing.T) {
 		var places questionPlaces
 		for stalled := range ranges {
-			for range 2 * maxQuestions {
+			for range 2 * MaxQuestions {
 				go takeFor(t.Context(), &places, stalled)
 			}
 			synctest.Wait()
@@ -43,7 +39,7 @@ func askBesideStalledRanges(t *testing.T, ranges byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		var callers sync.WaitGroup
-		for range 2 * maxQuestions {
+		for range 2 * MaxQuestions {
 			callers.Go(func() {
 				place, err := takeFor(ctx, &places, 9)
 				if err != nil {
@@ -65,7 +61,7 @@ func TestPlacesForQuestionsAreNeitherExceededNorLost(t *testing.T) {
 		var held atomic.Int32
 		someMillis := func() time.Duration { return rand.N[time.Duration](8) * time.Millisecond }
 		var callers sync.WaitGroup
-		for range 4 * maxQuestions {
+		for range 4 * MaxQuestions {
 			callers.Go(func() {
 				for range 200 {
 					ctx, cancel := context.WithTimeout(t.Context(), someMillis())
@@ -74,7 +70,7 @@ func TestPlacesForQuestionsAreNeitherExceededNorLost(t *testing.T) {
 					if err != nil {
 						continue
 					}
-					if held.Add(1) > maxQuestions {
+					if held.Add(1) > MaxQuestions {
 						t.Error("too many questions are under way")
 					}
 					time.Sleep(someMillis())
@@ -113,51 +109,6 @@ func TestABacklogOfQuestionsDoesNotSlowEachOne(t *testing.T) {
 		places.release(backlog[len(backlog)-1-i]) // The newest gives up.
 		if time.Now().After(deadline) {
 			t.Fatalf("only %d questions have had their turn", i)
-		}
-	}
-}
-
-// This is TestQuestionsAboutAStalledRangeHoldUpNoOthers with callers that give up. Each of their
-// questions still has a place at the leader, until its quorum check ends.
-//
-//suite:quiet
-func TestAbandonedQuestionsAboutAStalledRangeHoldUpNoOthers(t *testing.T) {
-	labtest.Heavy(t) // Its callers never pause, and would starve other tests.
-	const stalled = 0
-	const sound = 1
-	c := newCluster(t, 5, 2)
-	c.lead(testKey(stalled), 1)
-	c.lead(testKey(sound), 1)
-	for i, h := range c.hosts[3:] {
-		c.grow(testKey(sound), h.id())
-		c.shrink(testKey(sound), uint64(2+i))
-	}
-	var asker *node
-	c.hosts[3].inspect(func(n *node) { asker = n })
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	var callers sync.WaitGroup
-	defer callers.Wait()
-	defer cancel()
-	askAbout := func(i int, patience time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		txn := kvapi.Txn{StartTS: 1, Primary: string(layout.Key(i)) + "/x"}
-		_, err := asker.askAboutTxn(ctx, 1, txnQuestion{kind: askOutcome, Txn: txn})
-		return err
-	}
-
-	c.hostOf(2).side.Store(1)
-	c.hostOf(3).side.Store(1)
-	for range 2 * maxQuestions {
-		callers.Go(func() {
-			for ctx.Err() == nil {
-				_ = askAbout(stalled, 100*time.Millisecond)
-			}
-		})
-	}
-	for ctx.Err() == nil {
-		if err := askAbout(sound, 1500*time.Millisecond); err != nil {
-			t.Fatalf("a question about the sound range has got no answer in time: %v", err)
 		}
 	}
 }

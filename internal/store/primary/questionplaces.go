@@ -1,4 +1,4 @@
-package store
+package primary
 
 import (
 	"container/list"
@@ -14,7 +14,7 @@ import (
 
 // This file is for format level 1, where each question takes a connection. asking.go succeeds it.
 //
-// A node has at most maxQuestions questions about transactions under way to any other. One about a
+// A node has at most MaxQuestions questions about transactions under way to any other. One about a
 // range that has just lost its majority keeps its place for a whole quorum check. If the places
 // were simply given out in order, a busy range in that state would take them all, and hold up the
 // questions about its leader's other ranges.
@@ -25,9 +25,9 @@ import (
 
 // sharedPlaces is how many places any question may take. With the other four, a sound range is
 // still asked about beside four stalled ones.
-const sharedPlaces = maxQuestions - 4
+const sharedPlaces = MaxQuestions - 4
 
-// questionPlaces bounds the questions to one node. It is safe to use outside the loop.
+// questionPlaces bounds the questions to one node. It is safe for concurrent use.
 type questionPlaces struct {
 	mu       sync.Mutex
 	underWay []*questionPlace
@@ -120,7 +120,7 @@ func (p *questionPlaces) release(place *questionPlace) {
 		return
 	}
 	p.underWay = slices.DeleteFunc(p.underWay, func(o *questionPlace) bool { return o == place })
-	for i := 0; i < len(p.waiting) && len(p.underWay) < maxQuestions; {
+	for i := 0; i < len(p.waiting) && len(p.underWay) < MaxQuestions; {
 		queue := p.waiting[i]
 		next := queue.places.Front().Value.(*questionPlace)
 		if !p.tryGrant(next) {
@@ -148,7 +148,7 @@ func (p *questionPlaces) tryGrant(place *questionPlace) bool {
 			rangedesc.Descriptor{Region: place.region}.Contains(other.position)
 	}
 	taken := len(p.underWay)
-	if taken == maxQuestions ||
+	if taken == MaxQuestions ||
 		(taken >= sharedPlaces && slices.ContainsFunc(p.underWay, mayShareRange)) {
 		return false
 	}
@@ -159,13 +159,13 @@ func (p *questionPlaces) tryGrant(place *questionPlace) bool {
 
 // askByConnection keeps the question's place until it is no longer under way. That can be after it
 // has returned: see answerPatience.
-func (p *process) askByConnection(
+func (a *Asker) askByConnection(
 	ctx context.Context, to uint64, position, question []byte,
 ) ([]byte, error) {
-	stored, _ := p.questionsTo.LoadOrStore(to, new(questionPlaces))
+	stored, _ := a.questionsTo.LoadOrStore(to, new(questionPlaces))
 	places := stored.(*questionPlaces)
 	place, err := places.take(ctx, position, func() *metapb.Region {
-		return p.regionAt(ctx, position)
+		return a.regionAt(ctx, position)
 	})
 	if err != nil {
 		return nil, err
@@ -175,12 +175,12 @@ func (p *process) askByConnection(
 		err    error
 	}
 	replies := make(chan reply, 1)
-	asking, hangUp := context.WithCancel(p.backgroundCtx)
+	asking, hangUp := context.WithCancel(a.Running)
 	hangUpAt := time.Now().Add(answerPatience)
-	p.background.Go(func() {
+	a.Background.Go(func() {
 		defer places.release(place)
 		defer hangUp()
-		answer, err := p.mesh.AskOften(asking, to, question)
+		answer, err := a.Mesh.AskOften(asking, to, question)
 		replies <- reply{answer, err}
 	})
 	select {

@@ -1,4 +1,4 @@
-package store
+package primary
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 // maxNamedLeaders is enough for the ranges that are contended at one time.
 const maxNamedLeaders = 1024
 
-// namedLeaders is the coordinator's last answers to findLeader. It is safe to use outside the loop.
+// namedLeaders is the coordinator's last answers to findLeader. It is safe for concurrent use.
 type namedLeaders struct {
 	mu sync.Mutex
 	// named has the latest answer last.
@@ -29,7 +29,7 @@ func (l namedLeader) holds(position []byte) bool {
 	return rangedesc.Descriptor{Region: l.region}.Contains(position)
 }
 
-func (l *namedLeaders) add(region *metapb.Region, node uint64) {
+func (l *namedLeaders) Add(region *metapb.Region, node uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.named = slices.DeleteFunc(l.named, func(old namedLeader) bool {
@@ -64,16 +64,10 @@ func (l *namedLeaders) forget(position []byte) {
 
 // regionAt returns the range of a position, or nil if it is unknown. A question goes to a leader
 // that either the coordinator or a replica here has named, so one of them has given the bounds.
-func (p *process) regionAt(ctx context.Context, position []byte) *metapb.Region {
-	if region := p.namedLeaders.latestAt(position).region; region != nil {
+func (a *Asker) regionAt(ctx context.Context, position []byte) *metapb.Region {
+	if region := a.NamedLeaders.latestAt(position).region; region != nil {
 		return region
 	}
-	region, _ := await(ctx, p, func(n *node, finish func(*metapb.Region)) {
-		if r := n.replicaAt(position); r != nil {
-			finish(r.Region)
-		} else {
-			finish(nil)
-		}
-	})
+	region, _, _ := a.Locate(ctx, position)
 	return region
 }

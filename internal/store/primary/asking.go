@@ -1,4 +1,4 @@
-package store
+package primary
 
 // This file carries questions about transactions as messages on the link between two nodes.
 //
@@ -23,26 +23,28 @@ import (
 const (
 	// askByMessageLevel is the format level from which every node reads these messages.
 	askByMessageLevel = 2
+	// QuorumCheckTime is how long a leader waits for its followers before it refuses a read.
+	QuorumCheckTime = 2 * time.Second
 	// answerPatience is how long a question stays under way, even if its caller has given up. The
 	// other node goes on with the quorum check in any case.
-	answerPatience = time.Duration(quorumCheckTicks)*tickInterval + 500*time.Millisecond
+	answerPatience = QuorumCheckTime + 500*time.Millisecond
 	// repeatQuestion is how soon a question is sent again, since a link may drop any message.
 	repeatQuestion = 250 * time.Millisecond
-	// questionBytes is added to a question's size, for the goroutine that answers it.
-	questionBytes = 8 << 10
-	// questionRoomBytes bounds the questions that a node is answering for one certificate. That is
+	// QuestionBytes is added to a question's size, for the goroutine that answers it.
+	QuestionBytes = 8 << 10
+	// QuestionRoomBytes bounds the questions that a node is answering for one certificate. That is
 	// about 4,000 of them.
-	questionRoomBytes = 32 << 20
+	QuestionRoomBytes = 32 << 20
 )
 
 var errUnanswered = errors.New("the other node has not answered a question")
 
-// askings is safe to use outside the loop. Its zero value has no questions.
+// askings is safe for concurrent use. Its zero value has no questions.
 type askings struct {
 	// sent maps a questionID to a chan []byte, which has room for one answer.
 	sent sync.Map
-	// received has the questionID of each that is being answered.
-	received sync.Map
+	// Received has the questionID of each that is being answered.
+	Received sync.Map
 
 	mu sync.Mutex
 	// turns has an entry while a question about a range waits or is under way.
@@ -66,24 +68,24 @@ type rangeTurns struct {
 }
 
 // awaitTurn waits for one of a range's places. A wrong idea of the range can cost only time.
-func (a *askings) awaitTurn(ctx context.Context, key turnKey) (release func(), _ error) {
-	a.mu.Lock()
-	if a.turns == nil {
-		a.turns = map[turnKey]*rangeTurns{}
+func (s *askings) awaitTurn(ctx context.Context, key turnKey) (release func(), _ error) {
+	s.mu.Lock()
+	if s.turns == nil {
+		s.turns = map[turnKey]*rangeTurns{}
 	}
-	turns := a.turns[key]
+	turns := s.turns[key]
 	if turns == nil {
-		turns = &rangeTurns{places: semaphore.NewWeighted(maxQuestions)}
-		a.turns[key] = turns
+		turns = &rangeTurns{places: semaphore.NewWeighted(MaxQuestions)}
+		s.turns[key] = turns
 	}
 	turns.users++
-	a.mu.Unlock()
+	s.mu.Unlock()
 	leave := func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		turns.users--
 		if turns.users == 0 {
-			delete(a.turns, key)
+			delete(s.turns, key)
 		}
 	}
 	if err := turns.places.Acquire(ctx, 1); err != nil {
@@ -97,20 +99,20 @@ func (a *askings) awaitTurn(ctx context.Context, key turnKey) (release func(), _
 }
 
 // askByMessage puts a question about a position to another node. It may arrive more than once.
-func (p *process) askByMessage(
+func (a *Asker) askByMessage(
 	ctx context.Context, to uint64, position, question []byte,
 ) ([]byte, error) {
 	if len(question) > wire.MaxBodyBytes {
 		return nil, errors.New("a question is too long") // The other node would close the link.
 	}
-	release, err := p.askings.awaitTurn(ctx, turnKey{to, p.regionAt(ctx, position).GetId()})
+	release, err := a.Askings.awaitTurn(ctx, turnKey{to, a.regionAt(ctx, position).GetId()})
 	if err != nil {
 		return nil, err
 	}
 	answers := make(chan []byte, 1)
-	p.background.Go(func() {
+	a.Background.Go(func() {
 		defer release()
-		answers <- p.exchange(to, question)
+		answers <- a.exchange(to, question)
 	})
 	select {
 	case answer := <-answers:
@@ -124,51 +126,54 @@ func (p *process) askByMessage(
 }
 
 // exchange returns an empty answer if the other node has none, or gives none in time.
-func (p *process) exchange(to uint64, question []byte) []byte {
-	id := newQuestionID(to, question, p.Machine.Now())
+func (a *Asker) exchange(to uint64, question []byte) []byte {
+	id := newQuestionID(to, question, a.Now())
 	answers := make(chan []byte, 1)
-	p.askings.sent.Store(id, answers)
-	defer p.askings.sent.Delete(id)
+	a.Askings.sent.Store(id, answers)
+	defer a.Askings.sent.Delete(id)
 	for range answerPatience / repeatQuestion {
-		p.sendNow(to, wire.Message{Kind: wire.KindQuestion, Index: id.number, Body: question})
+		a.Send(to, wire.Message{Kind: wire.KindQuestion, Index: id.number, Body: question})
 		select {
 		case answer := <-answers:
 			return answer
 		case <-time.After(repeatQuestion):
-		case <-p.backgroundCtx.Done():
+		case <-a.Running.Done():
 			return nil
 		}
 	}
 	return nil
 }
 
-func (p *process) takeAnswer(from uint64, m wire.Message) {
-	answers, isAwaited := p.askings.sent.LoadAndDelete(questionID{from, m.Index, m.Floor})
+func (a *Asker) TakeAnswer(from uint64, m wire.Message) {
+	answers, isAwaited := a.Askings.sent.LoadAndDelete(questionID{from, m.Index, m.Floor})
 	if isAwaited {
 		answers.(chan []byte) <- slices.Clone(m.Body)
 	}
 }
 
-// takeQuestion never waits, since the link's other messages would. It drops a question for which
+// TakeQuestion never waits, since the link's other messages would. It drops a question for which
 // its sender has no room, and that is repeated.
-func (p *process) takeQuestion(ctx context.Context, from uint64, m wire.Message) {
-	room := p.peerLane(ctx, from).questionRoom
-	size := int64(2*len(m.Body) + questionBytes)
+func (a *Asker) TakeQuestion(ctx context.Context, from uint64, m wire.Message) {
+	room := a.quotaOf(ctx, from).questionRoom
+	size := int64(2*len(m.Body) + QuestionBytes)
 	if len(m.Body) == 0 || !room.TryAcquire(size) {
 		return
 	}
 	id := questionID{from, m.Index, xxhash.Sum64(m.Body)}
-	_, isRepeated := p.askings.received.LoadOrStore(id, true)
+	_, isRepeated := a.Askings.Received.LoadOrStore(id, true)
 	if isRepeated {
 		room.Release(size)
 		return
 	}
 	question := slices.Clone(m.Body)
-	p.background.Go(func() {
+	a.Background.Go(func() {
 		defer room.Release(size)
-		defer p.askings.received.Delete(id)
-		answer, _ := p.answerAboutTxn(ctx, from, question[0], question[1:]) // It is then empty.
-		p.sendNow(from,
+		defer a.Askings.Received.Delete(id)
+		answer, _ := a.answerAboutTxn(ctx, from, question[0], question[1:]) // It is then empty.
+		a.Send(from,
 			wire.Message{Kind: wire.KindAnswer, Index: id.number, Floor: id.hash, Body: answer})
 	})
 }
+
+// maxExpiriesPerS bounds the rollback records that one certificate can have a node write.
+const maxExpiriesPerS = 20
