@@ -35,7 +35,7 @@
 // At level 1, a replica then takes no part in its range until the nodes of the other replicas have
 // attested the disk. To attest, a peer first fences all earlier incarnations, on its disk and on
 // its open connections, and then shows the last stamp that it heard from them. It keeps both in a
-// [PeerRecord]. The exact set of peers that must attest is defined in store/diskstate.go.
+// [PeerRecord]. The exact set of peers that must attest is defined in store/level1_attest.go.
 //
 // # Attesting in advance
 //

@@ -126,7 +126,7 @@ func (t nodeTable) checkAllRead(level int) error {
 }
 
 // checkNoLeftovers fails while a node may have a replica that release 0.1.0 has removed elsewhere.
-// Only with all its partners up is that sure to go (store/oldtombstone.go).
+// Only with all its partners up is that sure to go (store/level1_oldtombstone.go).
 func (t nodeTable) checkNoLeftovers() error {
 	var hasOldTombstones bool
 	var failure error

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/onekey"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/notary"
+	"github.com/ledgerline/meridian/internal/store/countersign"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -216,18 +217,18 @@ func TestANotaryVouchesOnlyWithALeaseAndAVerifiedDisk(t *testing.T) {
 		{true, true}, {true, false}, {false, true},
 	} {
 		var answer notary.Answer
-		s := notaries{
-			rounds:     notary.NewRounds(nil, notary.Standing{}, notary.Chain{}, nil),
-			holdsLease: func() bool { return c.holdsLease },
-			send: func(_ uint64, data []byte) {
+		s := countersign.Notaries{
+			Rounds:     notary.NewRounds(nil, notary.Standing{}, notary.Chain{}, nil),
+			HoldsLease: func() bool { return c.holdsLease },
+			Send: func(_ uint64, data []byte) {
 				m, _ := wire.DecodeMessage(data)
 				answer, _ = notary.ReadAnswer(m.Body)
 			},
 		}
 		if !c.isVerified {
-			s.rounds.Doubt(7)
+			s.Rounds.Doubt(7)
 		}
-		s.answer(2, notary.Answer{Number: 5})
+		s.Answer(2, notary.Answer{Number: 5})
 		if answer.Number != 5 || answer.MayMissBans == (c.holdsLease && c.isVerified) {
 			t.Errorf("%+v: the notary answers %+v", c, answer)
 		}

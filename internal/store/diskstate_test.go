@@ -202,8 +202,8 @@ func TestCopyOfAYoungVoterWaitsForEveryNode(t *testing.T) {
 	}
 	c := newFirstLevelCluster(t, 3, 1)
 	c.hostOf(3).inspect(func(n *node) {
-		n.diskState.idFloor = 100
-		n.diskState.attestedBy = map[uint64]bool{1: true, 2: true}
+		n.diskState.IDFloor = 100
+		n.diskState.AttestedBy = map[uint64]bool{1: true, 2: true}
 		region := &metapb.Region{Id: 200}
 		for node := uint64(1); node <= 4; node++ {
 			region.Peers = append(region.Peers, &metapb.Peer{Id: 200 + node, StoreId: node})
@@ -230,7 +230,7 @@ func TestRebootedNodeWaitsForADeadOneOnlyUntilThatIsGivenUp(t *testing.T) {
 		rebooted.start()
 		c.await("the third node attestations", func() (attested bool) {
 			rebooted.inspect(func(n *node) {
-				attested = n.diskState.attestedBy[3]
+				attested = n.diskState.AttestedBy[3]
 				n.disk.MustSync = true
 			})
 			return attested

@@ -75,10 +75,10 @@
 // # Format level 1
 //
 // A node has no notaries before its cluster's upgrade is finalized, or under PD. The guards for
-// that are diskstate.go, logrecovery.go, stampcheck.go, link/barrier.go and the outlooks in
-// step.go. After an unverified start, a replica abstains until the nodes of its range's other
-// replicas have attested the disk: each fences the earlier incarnations, and shows the last stamp
-// that it stored before it relied on their messages.
+// that are level1_attest.go, level1_logrecovery.go, level1_stampcheck.go, link/level1_barrier.go
+// and the outlooks in step.go. After an unverified start, a replica abstains until the nodes of its
+// range's other replicas have attested the disk: each fences the earlier incarnations, and shows
+// the last stamp that it stored before it relied on their messages.
 //
 // Nodes get their notaries at different moments, and notaries know nothing of earlier promises. So
 // three things outlast the switch:

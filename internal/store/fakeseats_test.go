@@ -106,6 +106,6 @@ func (p *fakeCoordinator) isSeated(n *node) bool {
 	}
 	a := p.seating.table.Of(n.id)
 	hasHeardAll := len(p.seating.heardAt) >= len(p.nodes) && len(p.stats) >= len(p.nodes)
-	isAdopted := n.notaries.assignment().Version == a.Version
+	isAdopted := n.notaries.Assignment().Version == a.Version
 	return hasHeardAll && a.Seated && !a.IsChanging() && isAdopted
 }

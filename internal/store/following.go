@@ -114,7 +114,7 @@ func (n *node) noteFollowing(from uint64, m wire.Message) {
 	case !isKnown:
 		// This node may share no range with the peer any more, and then sends it nothing else.
 		n.send(from, wire.Message{Kind: wire.KindListUnknown})
-	case p.heard.isApplied && echoed != 0 && !n.notaries.isStalled():
+	case p.heard.isApplied && echoed != 0 && !n.notaries.IsStalled():
 		p.heard.at = max(p.heard.at, echoed)
 	default:
 		n.applyFollowing(from, p, list, echoed)
@@ -153,7 +153,7 @@ func (n *node) applyFollowing(from uint64, p *pairing, list []byte, date time.Du
 	}
 	p.heard.at = date
 	// A leader whose notaries do not answer sends nothing, which quiesced followers would not miss.
-	isMute := n.notaries.isStalled()
+	isMute := n.notaries.IsStalled()
 	var notLed []byte
 	for id, term := range rangesAndTerms(list) {
 		r := n.replicas[id]

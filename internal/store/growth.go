@@ -37,7 +37,7 @@ type heldWrite struct {
 // raisesMajority says whether a change makes r's majority larger.
 func (r *replica) raisesMajority(c *rangedesc.Change) bool {
 	return c != nil && c.Kind == rangedesc.Promote && c.Replaces == nil &&
-		countVoters(r.Descriptor)%2 == 1
+		r.CountVoters()%2 == 1
 }
 
 // isReadyToGrow is for a step that is otherwise safe. If it raises the majority, it begins to hold

@@ -66,7 +66,7 @@ func TestAWriteBesideAPromotionSurvivesTwoBadDisks(t *testing.T) {
 				}
 				proposeNew(n, r, finish)
 			})
-			hasFour := func(r *replica) bool { return countVoters(r.Descriptor) == 4 }
+			hasFour := func(r *replica) bool { return r.CountVoters() == 4 }
 			isOnTwoOfFour := func() bool {
 				return isAcknowledged.Load() && leader.count(hasFour) > 0
 			}
@@ -164,7 +164,7 @@ func TestARestartedLeaderProposesNoWriteBehindAPromotion(t *testing.T) {
 		})
 	})
 	c.hosts[1].side.Store(0)
-	hasFour := func(r *replica) bool { return countVoters(r.Descriptor) == 4 }
+	hasFour := func(r *replica) bool { return r.CountVoters() == 4 }
 	c.await("the promotion is applied", func() bool { return leader.count(hasFour) > 0 })
 	if within(time.Second, isAcknowledged.Load) {
 		t.Fatalf("only two voters of four have an acknowledged write:\n%s", c.describe())

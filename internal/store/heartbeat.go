@@ -95,14 +95,14 @@ func (s *session) compose(ctx context.Context) (*sentHeartbeat, error) {
 	}
 	s.omitKnownLists(h)
 	// A stamp is repeated until it is accepted. Otherwise a node that was put back with its memory
-	// would come to believe that it had sent the very stamp that exposes it (stampcheck.go).
+	// would come to believe that it had sent the very stamp that exposes it (level1_stampcheck.go).
 	if s.unansweredStamp == nil {
 		s.unansweredStamp = new(p.mesh.Stamp())
 	}
 	h.Stamp = *s.unansweredStamp
 	h.MaxFormatLevel = version.MaxFormatLevel
-	h.Consent, h.after = p.notaries.beforeHeartbeat()
-	h.Letters = p.notaries.lettersToSend(h.Unreachable)
+	h.Consent, h.after = p.notaries.BeforeHeartbeat()
+	h.Letters = p.notaries.LettersToSend(h.Unreachable)
 	h.toldBefore = p.toldCoordinator.Swap(h.Stamp.Writes)
 	p.addSpace(h.Stats)
 	return h, nil
@@ -188,12 +188,14 @@ func (s *session) takeReply(
 	p.bans.EnterGeneration(generation) // That judges by the last generation's lease.
 	p.bans.RenewLease(sent.at, sent.atMillis)
 	s.lists = sent.lists
-	p.notaries.afterHeartbeat(sent.after, generation)
+	p.notaries.AfterHeartbeat(sent.after, generation)
 	if err := p.post(ctx, func(n *node) { n.offerSeating(reply.Seating) }); err != nil {
 		return err
 	}
 	if len(reply.Letters) > 0 {
-		if err := p.post(ctx, func(n *node) { n.takeLetters(reply.Letters) }); err != nil {
+		if err := p.post(ctx, func(n *node) {
+			n.notaries.TakeLetters(reply.Letters, n.banned)
+		}); err != nil {
 			return err
 		}
 	}
@@ -202,7 +204,7 @@ func (s *session) takeReply(
 	}
 	// A process that the coordinator knows to be superseded does not get this far, so it never asks
 	// its peers to raise a barrier against its successor.
-	if !p.notaries.isActive() {
+	if !p.notaries.IsActive() {
 		p.mesh.NoteGeneration(sent.known.Generation)
 	}
 	return nil

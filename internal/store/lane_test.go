@@ -294,7 +294,7 @@ func TestAnswersToAPeerAreShort(t *testing.T) {
 			before := len(n.outbox)
 			n.deliver(&metapb.Peer{StoreId: 1}, m, nil)
 			for _, e := range n.outbox[before:] {
-				size += len(e.message.Body)
+				size += len(e.Message.Body)
 			}
 			return size
 		}
@@ -363,8 +363,8 @@ func TestRejectionsDoNotFillTheOutbox(t *testing.T) {
 		n.advance(r)
 		size := 0
 		for _, e := range n.outbox {
-			if e.to == liar {
-				size += len(e.message.Body)
+			if e.To == liar {
+				size += len(e.Message.Body)
 			}
 		}
 		if size < 1<<20 || size > maxOutboxBytes+2<<20 {

@@ -102,8 +102,9 @@ func TestALetterFromABannedNodeIsNotAnswered(t *testing.T) {
 	var answers []seats.Letter
 	c.hosts[0].inspect(func(n *node) {
 		n.banned[8] = true
-		n.takeLetters([]seats.Letter{{Peer: 8, Body: probe}, {Peer: 9, Body: probe}})
-		answers = n.notaries.lettersToSend(nil)
+		n.notaries.TakeLetters([]seats.Letter{{Peer: 8, Body: probe}, {Peer: 9, Body: probe}},
+			n.banned)
+		answers = n.notaries.LettersToSend(nil)
 	})
 	if len(answers) != 1 || answers[0].Peer != 9 {
 		t.Errorf("the answers are %v", answers)
@@ -126,15 +127,16 @@ func TestEachWayOutOfSilentNotariesIsMissedWhenRemoved(t *testing.T) {
 			New: "false", Says: stuck,
 		}},
 		"letters": {"TestFourNodesServeBesideADeadOne", mutant.Mutant{
-			File: "internal/store/letters.go", Old: "if a.IsChanging() &&", New: "if false &&",
+			File: "internal/store/countersign/letters.go", Old: "if a.IsChanging() &&",
+			New:  "if false &&",
 			Says: stuck,
 		}},
 		"refusals": {"TestANodeThatWasPutBackDoesNotLeave", mutant.Mutant{
-			File: "internal/store/letters.go", Old: "err == nil {",
+			File: "internal/store/countersign/letters.go", Old: "err == nil {",
 			New: "err == nil && answer.IsAccepted {", Says: "has not been set aside",
 		}},
 		"bans": {"TestALetterFromABannedNode", mutant.Mutant{
-			File: "internal/store/letters.go", Old: "n.banned[letter.Peer] ||", New: "",
+			File: "internal/store/countersign/letters.go", Old: "banned[letter.Peer] ||", New: "",
 			Says: "the answers are",
 		}},
 	} {

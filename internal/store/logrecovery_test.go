@@ -94,7 +94,7 @@ func TestALowerAnswerOutlastsAKill(t *testing.T) {
 	rebooted := c.hosts[3]
 	c.grow(key, rebooted.id())
 	c.await("the fourth voter knows that it votes", func() bool {
-		return rebooted.count(func(r *replica) bool { return countVoters(r.Descriptor) == 4 }) == 1
+		return rebooted.count(func(r *replica) bool { return r.CountVoters() == 4 }) == 1
 	})
 	rebooted.cutPower()
 	rebooted.reboot()
@@ -115,7 +115,7 @@ func TestALowerAnswerOutlastsAKill(t *testing.T) {
 	})
 	rebooted.killAfter(func(n *node) {
 		reply := wire.Message{
-			Index: n.diskState.idFloor, Body: wire.AppendNumbers(nil, lower.numbers()...),
+			Index: n.diskState.IDFloor, Body: wire.AppendNumbers(nil, lower.numbers()...),
 		}
 		n.noteRecoveryReply(n.replicaAt(key), 1, reply)
 	})
@@ -141,7 +141,7 @@ func TestARemovedVoterStillNamesACommittedEntry(t *testing.T) {
 		n.destroyRemoved(r, committed, "a test")
 		n.answerRecovery(r.PeerOn(1), wire.Message{Kind: wire.KindRecoveryRequest, Range: r.id()})
 		var state voterState
-		_, err := wire.ReadNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
+		_, err := wire.ReadNumbers(n.outbox[len(n.outbox)-1].Message.Body, state.numbers()...)
 		if err != nil || (entryID{state.LastIndex, state.LastTerm}) != committed {
 			t.Errorf("it answered %+v (%v), and knows that %+v is committed", state, err, committed)
 		}

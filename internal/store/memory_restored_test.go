@@ -30,7 +30,7 @@ func TestANodeThatIsPutBackWithItsMemoryElectsNoStaleLeader(t *testing.T) {
 	restored.start()
 	c.unanswered.Store(uint64(2), true)
 	restored.inspect(func(n *node) {
-		n.diskState.idFloor = 0
+		n.diskState.IDFloor = 0
 		defer c.locked()()
 		c.stamps[2] = n.history.Secret.Sign(n.history.Current, n.disk.Writes+1000)
 	})
@@ -63,7 +63,7 @@ func TestANodeThatIsPutBackToBeforeItsRestartElectsNoStaleLeader(t *testing.T) {
 		later.Number++
 		later.Run += 2
 		c.stamps[2] = n.history.Secret.Sign(later, n.disk.Writes+1000)
-		n.diskState.idFloor = 0
+		n.diskState.IDFloor = 0
 		process = n
 	})
 	c.await("the restored process stops", func() bool {
@@ -85,12 +85,14 @@ func TestALaterGrantFailsTheStampCheckWhicheverNodeAsks(t *testing.T) {
 		h.inspect(func(n *node) { nodes[n.id] = n })
 	}
 	c.awaitCutOff(2)
-	c.await("a check passes", func() bool { return nodes[3].checkStamps(t.Context(), 2) == nil })
+	c.await("a check passes", func() bool {
+		return nodes[3].stamps.Check(t.Context(), 2) == nil
+	})
 	unlock := c.locked()
 	c.grants[2] = c.grants[2].Granted(nodes[2].history.Current.Generation, 2, 0)
 	unlock()
 	for asker, peer := range map[uint64]uint64{2: 3, 3: 2} {
-		if nodes[asker].checkStamps(t.Context(), peer) == nil {
+		if nodes[asker].stamps.Check(t.Context(), peer) == nil {
 			t.Errorf("the check was passed when node %d asked", asker)
 		}
 	}
@@ -110,7 +112,7 @@ func TestAPeerCannotStopANodeWithAStampThatProvesNothing(t *testing.T) {
 			"made for the peer": n.history.Secret.For(2).Sign(current, 1<<40),
 		} {
 			holding := pdext.Holding{Incarnation: later, Stamp: stamp}
-			_, _ = n.answerStampCheck(t.Context(), 2, pdext.AppendHolding(nil, holding))
+			_, _ = n.stamps.Answer(t.Context(), 2, pdext.AppendHolding(nil, holding))
 			if n.backgroundCtx.Err() != nil {
 				t.Errorf("%s: the node has stopped", name)
 			}
@@ -135,7 +137,7 @@ func TestAVoteExposesANodeThatIsPutBackWithItsMemory(t *testing.T) {
 	})
 	c.awaitCutOff(2)
 	restored.forgetHeartbeats(1000)
-	restored.inspect(func(n *node) { n.diskState.idFloor = 0 })
+	restored.inspect(func(n *node) { n.diskState.IDFloor = 0 })
 	c.await("the old disk is set aside", func() bool {
 		if lagging.count((*replica).leads)+restored.count((*replica).leads) > 0 {
 			t.Fatal("a replica that lacks the write was elected")
@@ -149,7 +151,7 @@ func TestAVoteExposesANodeThatIsPutBackWithItsMemory(t *testing.T) {
 func (h *host) hasChecked(peer uint64) (checked bool) {
 	h.inspect(func(n *node) {
 		_, isHeard := n.peers.heardAt[peer]
-		_, isInDoubt := n.stamps.doubts.Load(peer)
+		isInDoubt := n.stamps.IsInDoubt(peer)
 		checked = isHeard && !isInDoubt
 	})
 	return checked
@@ -168,7 +170,7 @@ func (h *host) forgetHeartbeats(writes uint64) {
 func (c *cluster) awaitCutOff(id uint64) {
 	c.cutOff.Store(id, true)
 	c.await("the node knows that it is cut off", func() (knows bool) {
-		c.hostOf(id).inspect(func(n *node) { knows = n.stamps.isCutOff.Load() })
+		c.hostOf(id).inspect(func(n *node) { knows = n.stamps.IsCutOff.Load() })
 		return knows
 	})
 }
@@ -347,7 +349,7 @@ func TestAVoterWithALongerLogCampaignsSoonUnlessTheCandidateWins(t *testing.T) {
 		id := c.routeTo(testKey(i)).Region.Id
 		c.hostOf(2).inspect(func(n *node) {
 			clear(n.peers.silent)
-			n.stamps.isCutOff.Store(false)
+			n.stamps.IsCutOff.Store(false)
 			r := n.replicas[id]
 			candidate := r.PeerOn(3)
 			term := r.Term + 1
@@ -409,7 +411,7 @@ func TestEachStampCheckIsMissedWhenRemoved(t *testing.T) {
 			Says: "a replica that lacks the write was elected",
 		},
 		"TestALaterGrantFails": {
-			File: "stampcheck.go", Old: "if err == nil && h.Inc", New: "if false && h.Inc",
+			File: "stampcheck/checker.go", Old: "if err == nil && h.Inc", New: "if false && h.Inc",
 			Says: "the check was passed",
 		},
 		"TestARestoredLeaderServesNothing": {

@@ -282,7 +282,7 @@ func TestUnderTLSOnlyAPartnerThatSawTheEndStandsInForADeadOne(t *testing.T) {
 				n.peersMayLie = true
 				defer func() { n.peersMayLie = false }()
 				n.answerMissing(&metapb.Peer{Id: question.From, StoreId: 3}, question)
-				answer = n.outbox[len(n.outbox)-1].message
+				answer = n.outbox[len(n.outbox)-1].Message
 			})
 			asker.inspect(func(n *node) {
 				r := n.replicas[id]

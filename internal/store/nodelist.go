@@ -34,7 +34,7 @@ func (n *node) mustListNodes() bool {
 			return true
 		}
 	}
-	isWaiting := len(n.diskState.requestedUntil) > 0 || n.notaries.mustAbstain()
+	isWaiting := len(n.diskState.requestedUntil) > 0 || n.notaries.MustAbstain()
 	return due && (isWaiting || n.nodeList.hasLost)
 }
 
@@ -53,7 +53,7 @@ func (n *node) learnNodes(nodes []*metapb.Store) {
 	})
 	for _, node := range nodes {
 		n.nodeList.registered[node.Id] = true
-		n.diskState.gone[node.Id] = isGone(node) || n.banned[node.Id]
+		n.gone[node.Id] = isGone(node) || n.banned[node.Id]
 		if node.State == metapb.StoreState_Tombstone {
 			n.mesh.SetAddr(node.Id, "")
 		} else if node.Id != n.id {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
@@ -38,7 +40,7 @@ func (n *node) tickNominees() {
 	for _, node := range n.nominees.Check(hasAnswered, n.runningTime()) {
 		n.bans.ProbeSoon(node)
 	}
-	n.nominees.CheckSeated(n.notaries.takeDirectAnswers().Has, n.runningTime())
+	n.nominees.CheckSeated(n.notaries.TakeDirectAnswers().Has, n.runningTime())
 	if n.nominees.Acceptable().Version != before {
 		n.takeAcceptableSeating()
 	}
@@ -47,3 +49,21 @@ func (n *node) tickNominees() {
 // runningTime stands still while the loop does, so that a node which wakes from a pause does not
 // take that for the silence of others.
 func (n *node) runningTime() time.Duration { return time.Duration(n.now) * tickInterval }
+
+// takeSeating adopts what the coordinator has said of the node's notaries.
+func (n *node) takeSeating(seating pdext.Seating) {
+	for node, addr := range seating.Addrs {
+		if addr != "" {
+			n.mesh.SetAddr(node, addr)
+		}
+	}
+	isNew := seating.Version > n.notaries.Assignment().Version
+	if isNew && seating.Seated && !seating.IsChanging() {
+		slog.Info("the node has new notaries", "node", n.id, "notaries", seating.Seats)
+	}
+	n.notaries.Adopt(seating.Assignment, func(node uint64) bool {
+		// The list of nodes may be older than the seating, which however omits former notaries.
+		isListedAsGone := n.gone[node] && seating.Addrs[node] == ""
+		return slices.Contains(seating.Gone, node) || n.banned[node] || isListedAsGone
+	})
+}

@@ -38,7 +38,7 @@ func TestNewNodesThatNoOtherReachesDoNotStopTheOldOnes(t *testing.T) {
 		h.side.Store(0)
 	}
 	c.await("the new nodes become notaries", func() (has bool) {
-		c.hostOf(1).inspect(func(n *node) { has = len(n.notaries.assignment().Seats.Nodes()) == 5 })
+		c.hostOf(1).inspect(func(n *node) { has = len(n.notaries.Assignment().Seats.Nodes()) == 5 })
 		return has
 	})
 	c.write(key, "a", "b")

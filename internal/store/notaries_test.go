@@ -346,7 +346,7 @@ func TestALeaderWithNotariesStoresTheStampOfAFollowerWithout(t *testing.T) {
 	c.setFormatLevel(2)
 	leader := c.hosts[0]
 	c.await("the leader has notaries", func() (has bool) {
-		leader.inspect(func(n *node) { has = n.notaries.isActive() })
+		leader.inspect(func(n *node) { has = n.notaries.IsActive() })
 		return has
 	})
 	synced := make(chan bool, 1)
@@ -388,8 +388,8 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 	const nothingCounts = "TestNothingCountsThatTheNotaries"
 	unheld := func(kind raftpb.MessageType, says string) mutant.Mutant {
 		return mutant.Mutant{
-			File: "notaries.go", Old: "if e.message.Range == 0 {",
-			New:  fmt.Sprintf("if e.message.Range == 0 || isRaft(&e.message, %d) {", kind),
+			File: "countersign/notaries.go", Old: "if e.Message.Range == 0 {",
+			New:  fmt.Sprintf("if e.Message.Range == 0 || isRaft(&e.Message, %d) {", kind),
 			Says: says + " has counted without the notaries",
 		}
 	}
@@ -407,19 +407,20 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 		"votes":     {nothingCounts, unheld(raftpb.MsgVoteResp, "a vote")},
 		"own votes": {nothingCounts, unheld(raftpb.MsgVote, "own vote")},
 		"a leader's reads": {nothingCounts, mutant.Mutant{
-			File: "read.go", Old: "if !n.notaries.passed(q.round) {", New: "if false {",
+			File: "read.go", Old: "if !n.notaries.Passed(q.round) {", New: "if false {",
 			Says: "word for a read has counted",
 		}},
 		"a follower's replies": {nothingCounts, mutant.Mutant{
-			File: "receive.go", Old: "n.notaries.sendAfterRound(", New: "n.sendNow(",
+			File: "receive.go", Old: "n.notaries.SendAfterRound(", New: "n.sendNow(",
 			Says: "word for reads has counted",
 		}},
 		"copies": {"TestACopyIsNotCalledInstalled", mutant.Mutant{
-			File: "install.go", Old: "p.notaries.await(ctx, p.notaries.afterPromises())",
+			File: "install.go", Old: "p.notaries.Await(ctx, p.notaries.AfterPromises())",
 			New: "nil", Says: "the copy has counted",
 		}},
 		"marks": {"TestARollbackOfMemoryThatOnly", mutant.Mutant{
-			File: "notaries.go", Old: "isPromise := d.MustSync && ", New: "isPromise := false && ",
+			File: "countersign/notaries.go", Old: "isPromise := d.MustSync && ",
+			New:  "isPromise := false && ",
 			Says: `reads "old", want "new"`,
 		}},
 		"an only voter": {"TestAnOnlyVoterAnswersNoWrite", mutant.Mutant{
@@ -430,15 +431,15 @@ func TestEachUseOfNotariesIsMissedWhenRemoved(t *testing.T) {
 			File: "node.go", Old: "n.failWritesIfStalled()", New: "", Says: "still waits",
 		}},
 		"a mute leader": {"TestRangesLeaveALeaderWhose", mutant.Mutant{
-			File: "following.go", Old: "isMute := n.notaries.isStalled()", New: "isMute := false",
+			File: "following.go", Old: "isMute := n.notaries.IsStalled()", New: "isMute := false",
 			Says: "it is not so that another node leads",
 		}},
 		"forwarding": {"TestACutOffLeaderOfThreeNodes", mutant.Mutant{
-			File: "notaries.go", Old: "s.askToForward(probe)", New: "",
+			File: "countersign/notaries.go", Old: "s.askToForward(probe)", New: "",
 			Says: "gave up waiting until a write",
 		}},
 		"a disk of level 1": {"TestADiskFromFormatLevel1", mutant.Mutant{
-			File: "incarnate.go", Old: "!hasNotaries(d)", New: "st.seating.IsZero()",
+			File: "incarnate.go", Old: "!countersign.HasNotaries(d)", New: "st.seating.IsZero()",
 			Says: `reads "old", want "new"`,
 		}},
 		"a follower of level 1": {"TestALeaderWithNotariesStores", mutant.Mutant{

@@ -83,7 +83,7 @@ func TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone(t *testing.T) {
 
 func TestTheNamingOfALeftoverIsMissedWhenRemoved(t *testing.T) {
 	mutant.Mutant{
-		File: "internal/store/oldtombstone.go", Old: "r.ledAt == 0 || ", New: "",
+		File: "internal/store/level1_oldtombstone.go", Old: "r.ledAt == 0 || ", New: "",
 		Says: "does not name its leftover",
 	}.CaughtBy(t, "./internal/store", "TestALeftoverBesideAnOldTombstoneIsNamedUntilItHasGone")
 }

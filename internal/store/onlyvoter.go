@@ -33,16 +33,16 @@ func (g *group) mayApply() bool {
 
 // holdOwnCommits takes Raft's newly committed entries, before any of them is applied.
 func (n *node) holdOwnCommits(r *replica, entries []*raftpb.Entry) {
-	if len(entries) == 0 || !n.notaries.isActive() || !r.isOnlyVoter() {
+	if len(entries) == 0 || !n.notaries.IsActive() || !r.isOnlyVoter() {
 		return
 	}
 	held := &ownCommit{from: entries[0].GetIndex()}
 	r.group.ownCommits = append(r.group.ownCommits, held)
 	n.awaitingNotaries[r] = true
 	n.afterCommit(func() {
-		held.until = new(n.notaries.afterPromises())
-		if n.notaries.passed(*held.until) {
-			signal(n.notaries.wake) // No further answer would do that.
+		held.until = new(n.notaries.AfterPromises())
+		if n.notaries.Passed(*held.until) {
+			signal(n.notaries.Wake) // No further answer would do that.
 		}
 	})
 }
@@ -53,7 +53,7 @@ func (n *node) releaseOwnCommits() {
 		for r.group != nil && len(r.group.ownCommits) > 0 {
 			g := r.group
 			held := g.ownCommits[0]
-			if held.until == nil || !n.notaries.passed(*held.until) {
+			if held.until == nil || !n.notaries.Passed(*held.until) {
 				break
 			}
 			g.ownCommits[0] = nil
@@ -73,7 +73,7 @@ func (n *node) releaseOwnCommits() {
 // failWritesIfStalled spares clients a wait that has no other end. A node whose notaries are silent
 // can neither commit their writes, nor hear what has become of them.
 func (n *node) failWritesIfStalled() {
-	if !n.notaries.isStalled() {
+	if !n.notaries.IsStalled() {
 		return
 	}
 	for r := range n.groups.awake {

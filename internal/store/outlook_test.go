@@ -11,12 +11,12 @@ import (
 // replicas, and had not met the dead node since.
 func (h *host) forgetAttestation(dead uint64) {
 	h.inspect(func(n *node) {
-		n.diskState.idFloor = 1
+		n.diskState.IDFloor = 1
 		for _, listed := range n.coordinator.Nodes() {
-			n.diskState.attestedBy[listed.Id] = listed.Id != dead
+			n.diskState.AttestedBy[listed.Id] = listed.Id != dead
 		}
 		for node := range n.peers.shared {
-			n.diskState.attestedBy[node] = node != dead
+			n.diskState.AttestedBy[node] = node != dead
 		}
 	})
 }

@@ -8,11 +8,13 @@ import (
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/store/bancheck"
 	"github.com/ledgerline/meridian/internal/store/coord"
+	"github.com/ledgerline/meridian/internal/store/countersign"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/kvapi"
 	"github.com/ledgerline/meridian/internal/store/lanes"
 	"github.com/ledgerline/meridian/internal/store/link"
 	"github.com/ledgerline/meridian/internal/store/primary"
+	"github.com/ledgerline/meridian/internal/store/stampcheck"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )
 
@@ -41,9 +43,9 @@ type process struct {
 	// kv is the service to clients.
 	kv         kvapi.Service
 	meter      *meter
-	notaries   *notaries
+	notaries   *countersign.Notaries
 	bans       *bancheck.Gate
-	stamps     *stampChecks
+	stamps     *stampcheck.Checker
 	copyLimits copyLimits
 	// reportsDue wakes the goroutine that sends reports.
 	reportsDue <-chan struct{}
@@ -114,7 +116,7 @@ func awaitVia[T any](
 
 // sendNow is for a message that promises nothing.
 func (p *process) sendNow(to uint64, m wire.Message) {
-	m.IsCountersigned = p.notaries.isActive()
+	m.IsCountersigned = p.notaries.IsActive()
 	p.mesh.Send(to, m.Encode())
 }
 

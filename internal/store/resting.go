@@ -155,7 +155,7 @@ func (n *node) askRestless(now time.Duration) []*replica {
 
 func (n *node) compareOutlooks(now time.Duration) {
 	s := &n.resting
-	own := ownOutlook{n.notaries.mustAbstain(), len(n.commonWitnesses()) > 0}
+	own := ownOutlook{n.notaries.MustAbstain(), len(n.commonWitnesses()) > 0}
 	if own != s.outlook {
 		s.outlook = own
 		for _, r := range n.replicas {
@@ -166,7 +166,7 @@ func (n *node) compareOutlooks(now time.Duration) {
 		outlook := peerOutlook{
 			isSilent:    n.peers.silent[node],
 			isAwaited:   n.awaits(node),
-			mustAttest:  n.diskState.needsAttestationFrom(node),
+			mustAttest:  n.diskState.NeedsAttestationFrom(node),
 			isFollowing: p.heard.at >= now-pdext.QuorumWindow,
 			hasStayed:   p.heard.at >= now-desertedAfter,
 		}

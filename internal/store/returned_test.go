@@ -52,7 +52,7 @@ func TestAnOldDiskWaitsForALostNodeThatWasTakenBack(t *testing.T) {
 
 	lagging.start()
 	c.await("node 3 attests", func() (attested bool) {
-		rolledBack.inspect(func(n *node) { attested = n.diskState.attestedBy[3] })
+		rolledBack.inspect(func(n *node) { attested = n.diskState.AttestedBy[3] })
 		return attested
 	})
 	var abstains bool
@@ -76,7 +76,7 @@ func TestARunningNodeLearnsThatALostPeerWasTakenBack(t *testing.T) {
 	c.listAsLost(1, true)
 	h.start()
 	takesForLost := func() (gone bool) {
-		h.inspect(func(n *node) { gone = n.diskState.gone[1] })
+		h.inspect(func(n *node) { gone = n.gone[1] })
 		return gone
 	}
 	if !takesForLost() {
@@ -97,7 +97,7 @@ func TestABannedNodeStaysGoneWhateverTheListSays(t *testing.T) {
 		n.banned[1] = true
 		n.learnNodes(n.coordinator.Nodes())
 		n.learnNodes([]*metapb.Store{{Id: 1}})
-		if !n.diskState.gone[1] {
+		if !n.gone[1] {
 			t.Error("a node that can never be heard again would be waited for")
 		}
 	})

@@ -89,7 +89,7 @@ func (n *node) judgeClaims(ctx context.Context, q routecheck.Question) (agreemen
 	if len(agreements) > 0 {
 		// The ban checks wait for this round, which also shows that no other branch of this node
 		// has acknowledged a change.
-		n.notaries.ask()
+		n.notaries.Ask()
 	}
 	return agreements
 }

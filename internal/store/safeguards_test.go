@@ -161,50 +161,6 @@ func TestDatabaseOpensAfterAPowerCutAtAnyMomentOfAStart(t *testing.T) {
 	}
 }
 
-func TestWhoMustAttestBeforeAReplicaTakesPart(t *testing.T) {
-	t.Parallel()
-	// This is node 1, whose unverified start came at ID 100. Nodes 2, 3 and 5 have attested.
-	d := diskState{idFloor: 100, attestedBy: map[uint64]bool{2: true, 3: true, 5: true}}
-	peer := func(node, id uint64, role metapb.PeerRole) *metapb.Peer {
-		return &metapb.Peer{Id: id, StoreId: node, Role: role}
-	}
-	voter := func(node, id uint64) *metapb.Peer { return peer(node, id, metapb.PeerRole_Voter) }
-	for name, c := range map[string]struct {
-		peers []*metapb.Peer
-		want  []uint64
-	}{
-		"a young voter of three": {
-			[]*metapb.Peer{voter(1, 101), voter(2, 12), voter(4, 14)}, []uint64{4},
-		},
-		"a young voter of five, which an earlier process may have from a split": {
-			[]*metapb.Peer{
-				voter(1, 101), voter(2, 102), voter(3, 103), voter(4, 104), voter(5, 105),
-			},
-			[]uint64{4},
-		},
-		"a young voter added beside a dead one": {
-			[]*metapb.Peer{voter(1, 101), voter(2, 12), voter(3, 13), voter(4, 14)}, nil,
-		},
-		"a young voter that replaces a dead one": {
-			[]*metapb.Peer{
-				peer(1, 101, metapb.PeerRole_IncomingVoter), voter(2, 12), voter(3, 13),
-				peer(4, 14, metapb.PeerRole_DemotingVoter),
-			}, nil,
-		},
-		"an old voter, and an old learner that may since have led": {
-			[]*metapb.Peer{
-				voter(1, 11), voter(2, 12), voter(3, 13), peer(4, 14, metapb.PeerRole_Learner),
-			},
-			[]uint64{4},
-		},
-	} {
-		got := d.awaited(rangedesc.Descriptor{Region: &metapb.Region{Peers: c.peers}}, 1)
-		if !slices.Equal(got, c.want) {
-			t.Errorf("%s waits for nodes %v, want %v", name, got, c.want)
-		}
-	}
-}
-
 // A process that hangs may wake, and write more than its marker says.
 func TestMarkerOfALiveProcessProvesNothing(t *testing.T) {
 	if seeded.Replayed(t) {
@@ -228,8 +184,8 @@ func TestLaterListsAndCopiesAddToTheNodesThatMustAttest(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.hostOf(3).inspect(func(n *node) {
 		r := n.replicaAt(nil)
-		n.diskState.idFloor = 100
-		n.diskState.attestedBy = map[uint64]bool{1: true, 2: true}
+		n.diskState.IDFloor = 100
+		n.diskState.AttestedBy = map[uint64]bool{1: true, 2: true}
 		newcomer := &metapb.Peer{Id: 50, StoreId: 4}
 		later := r.message(wire.KindWake, r.self.Id)
 		later.ConfVer++
@@ -268,7 +224,7 @@ func TestRecoveryLeavesOutALearnersUncommittedEntries(t *testing.T) {
 		r.self = self
 		r.Last = last
 		var state voterState
-		_, err := wire.ReadNumbers(n.outbox[len(n.outbox)-1].message.Body, state.numbers()...)
+		_, err := wire.ReadNumbers(n.outbox[len(n.outbox)-1].Message.Body, state.numbers()...)
 		if err != nil || state.LastIndex != r.Applied {
 			t.Errorf("it answered %+v (%v), and has applied entry %d", state, err, r.Applied)
 		}

@@ -33,7 +33,7 @@ type shrink struct {
 func (r *replica) pendingShrink() *shrink {
 	g := r.group
 	if g == nil || !r.leads() || r.Applied >= max(g.changingUntil, r.servesFrom) ||
-		r.Outgoing() != nil || countVoters(r.Descriptor)%2 == 0 {
+		r.Outgoing() != nil || r.CountVoters()%2 == 0 {
 		return nil
 	}
 	unapplied := g.entriesAfter(r.Applied)
@@ -52,7 +52,7 @@ func (r *replica) pendingShrink() *shrink {
 			s.staying = append(s.staying, peer)
 		}
 	}
-	if len(s.staying) == 0 || len(s.staying) == countVoters(r.Descriptor) {
+	if len(s.staying) == 0 || len(s.staying) == r.CountVoters() {
 		return nil
 	}
 	return s

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,16 +36,16 @@ var simMutations = []simMutation{
 	// The coordinator remembered no stamps then, either.
 	{"a disk without replicas is trusted", "old-empty", lostWrite, []mutant.Edit{
 		{File: "store/sim_world_test.go", Old: "w.forgetful = ", New: "w.forgetful = MUTATED || "},
-		{File: "store/incarnate.go", Old: "	n.highestID = n.diskState.idFloor", New: `
+		{File: "store/incarnate.go", Old: "\tn.highestID = n.diskState.IDFloor", New: `
 			if MUTATED {
 				replicas := 0
 				d.Each(engine.KeyDescriptor, func(uint64, []byte) error { replicas++; return nil })
-				n.diskState.idFloor *= uint64(min(replicas, 1))
+				n.diskState.IDFloor *= uint64(min(replicas, 1))
 			}
-			n.highestID = n.diskState.idFloor`},
+			n.highestID = n.diskState.IDFloor`},
 	}},
-	mutation("no replica waits for its peers", "old", lostWrite, "store/diskstate.go",
-		"d.idFloor == 0 || own == nil", "MUTATED || d.idFloor == 0 || own == nil"),
+	mutation("no replica waits for its peers", "old", lostWrite, "store/attest/state.go",
+		"d.IDFloor == 0 || own == nil", "MUTATED || d.IDFloor == 0 || own == nil"),
 	mutation("an unverified start keeps the earlier attestations", "old", lostWrite,
 		"store/incarnate.go",
 		"d.Delete(engine.Key(engine.KeyAttested, node))",
@@ -65,12 +66,16 @@ var simMutations = []simMutation{
 		{File: "store/link/mesh.go", Old: "go p.inbound.Close()",
 			New: "if !MUTATED { go p.inbound.Close() }"},
 	}},
-	mutation("a voter of five recovers nothing", "two-old", lostWrite, "store/logrecovery.go",
+	mutation("a voter of five recovers nothing", "two-old", lostWrite,
+		"store/level1_logrecovery.go",
 		"oldVoters < minRecoveryVoters {", "oldVoters < minRecoveryVoters || MUTATED {"),
 	{withoutMarks, "old-memory", lostWrite, []mutant.Edit{
 		{File: "incarnation/stamp.go", Old: "	if remembered == (Stamp{}) {",
 			New: "if MUTATED || remembered == (Stamp{}) {"},
-		{File: "store/notaries.go", Old: "isPromise := ", New: "isPromise := !MUTATED && "},
+		{
+			File: "store/countersign/notaries.go", Old: "isPromise := ",
+			New: "isPromise := !MUTATED && ",
+		},
 	}},
 	mutation("a leader serves before it has applied", "none", lostWrite, "store/replica.go",
 		"r.Applied >= r.servesFrom", "(MUTATED || r.Applied >= r.servesFrom)"),
@@ -89,6 +94,7 @@ var simMutations = []simMutation{
 
 // mutantEdits compiles every mutation in, with -sim.mutant to switch one on.
 func mutantEdits() []mutant.Edit {
+	const importHook = `import (hook "github.com/ledgerline/meridian/internal/incarnation"`
 	edits := []mutant.Edit{
 		{File: "internal/incarnation/incarnation.go", Old: "const MaxNumber",
 			New: "var SimMutant *string\nconst MaxNumber"},
@@ -97,14 +103,17 @@ func mutantEdits() []mutant.Edit {
 	}
 	for _, m := range simMutations {
 		for _, edit := range m.edits {
-			chosen := "*simMutant"
-			switch path.Dir(edit.File) {
-			case "incarnation":
-				chosen = "*SimMutant"
-			case "store/link":
-				chosen = "*incarnation.SimMutant"
-			}
 			edit.File = "internal/" + edit.File
+			chosen := "*simMutant"
+			if dir := path.Dir(edit.File); dir == "internal/incarnation" {
+				chosen = "*SimMutant"
+			} else if dir != "internal/store" {
+				chosen = "*hook.SimMutant"
+				imports := mutant.Edit{File: edit.File, Old: "import (", New: importHook}
+				if !slices.Contains(edits, imports) {
+					edits = append(edits, imports)
+				}
+			}
 			isOn := fmt.Sprintf("(%s == %q)", chosen, m.name)
 			edit.New = strings.ReplaceAll(edit.New, "MUTATED", isOn)
 			edits = append(edits, edit)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/store/stampcheck"
 )
 
 // After a silence of the whole network, a node checks all its peers at the same moment.
@@ -20,20 +21,20 @@ func TestANodeFetchesOnlyAFewStampsAtOnce(t *testing.T) {
 	const peer = 99
 	var underWay, tooMany atomic.Int32
 	c.beforeGetStore.Store(uint64(peer), func() {
-		tooMany.Store(max(tooMany.Load(), underWay.Add(1)-maxStampFetches))
+		tooMany.Store(max(tooMany.Load(), underWay.Add(1)-stampcheck.MaxFetches))
 		time.Sleep(20 * time.Millisecond)
 		underWay.Add(-1)
 	})
 	c.must(c.hosts[0].running.Load().ranges.with(func(n *process) error {
 		var checks sync.WaitGroup
 		for range 40 {
-			checks.Go(func() { _, _ = n.fetchStamps(t.Context(), peer) })
+			checks.Go(func() { _, _ = n.stamps.Fetch(t.Context(), peer) })
 		}
 		checks.Wait()
 		return nil
 	}))
 	// A call that has timed out on a starved machine may still be counted.
-	if extra := tooMany.Load(); extra > maxStampFetches {
+	if extra := tooMany.Load(); extra > stampcheck.MaxFetches {
 		t.Errorf("%d calls too many were under way at once", extra)
 	}
 }
@@ -57,10 +58,10 @@ func TestOnePeersQuestionsDoNotCrowdOutOtherStampChecks(t *testing.T) {
 		defer checks.Wait()
 		defer cancel()
 		for range questions {
-			checks.Go(func() { _, _ = n.answerStampCheck(ctx, greedy, nil) })
+			checks.Go(func() { _, _ = n.stamps.Answer(ctx, greedy, nil) })
 		}
 		time.Sleep(100 * time.Millisecond)
-		_, _ = n.fetchStamps(ctx, n.id)
+		_, _ = n.stamps.Fetch(ctx, n.id)
 		if ahead := fetched.Load(); ahead > questions*3/4 {
 			t.Errorf("a check waited for %d questions of one peer", ahead)
 		}
@@ -77,22 +78,22 @@ func TestAStampCheckThatHasWaitedNoticesThatTheNodeIsCutOff(t *testing.T) {
 	c := newFirstLevelCluster(t, 3, 1)
 	id := c.hosts[0].id()
 	c.must(c.hosts[0].running.Load().ranges.with(func(n *process) error {
-		isCutOff := n.stamps.isCutOff.Load
+		isCutOff := n.stamps.IsCutOff.Load
 		c.await("the node is in touch", func() bool { return !isCutOff() })
-		for range maxStampFetches {
-			n.stamps.fetches <- struct{}{}
+		for range stampcheck.MaxFetches {
+			n.stamps.Fetches <- struct{}{}
 		}
 		result := make(chan error, 1)
 		go func() {
-			_, err := n.fetchStamps(t.Context(), 2)
+			_, err := n.stamps.Fetch(t.Context(), 2)
 			result <- err
 		}()
 		c.cutOff.Store(id, true)
 		c.await("the node is cut off", isCutOff)
-		for range maxStampFetches {
-			<-n.stamps.fetches
+		for range stampcheck.MaxFetches {
+			<-n.stamps.Fetches
 		}
-		if err := <-result; !errors.Is(err, errCutOff) {
+		if err := <-result; !errors.Is(err, stampcheck.ErrCutOff) {
 			t.Errorf("the check called the coordinator, and ended with %v", err)
 		}
 		return nil

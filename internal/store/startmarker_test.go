@@ -55,7 +55,10 @@ func (h *host) markerPath(id uint64) string {
 
 // hadUnverifiedStart is for a node that has run before.
 func (h *host) hadUnverifiedStart() (had bool) {
-	h.inspect(func(n *node) { had = n.notaries.rounds.Era() == n.history.Current.Run })
+	h.inspect(func(n *node) {
+		rounds, _ := n.notaries.Inspect()
+		had = rounds.Era() == n.history.Current.Run
+	})
 	return had
 }
 

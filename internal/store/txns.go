@@ -111,7 +111,7 @@ func (p *process) answerQuestion(
 	case wire.AskIsForgotten, wire.AskOutcome, wire.AskRaise, wire.AskExpire, wire.AskYourLeader:
 		return p.primaries.Answer(ctx, from, question)
 	case wire.AskStampCheck:
-		return p.answerStampCheck(ctx, from, question[1:])
+		return p.stamps.Answer(ctx, from, question[1:])
 	}
 	return nil, errors.New("a question is from a newer version")
 }

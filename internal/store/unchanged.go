@@ -56,7 +56,7 @@ func (n *node) isSettled(r *replica) bool {
 
 // askIfUnchanged is for the replicas that wakeScheduled has left waiting.
 func (n *node) askIfUnchanged() {
-	takesPart := n.notaries.isActive() && !n.notaries.mustAbstain()
+	takesPart := n.notaries.IsActive() && !n.notaries.MustAbstain()
 	if n.formatLevel() < unchangedLevel || !takesPart || len(n.groups.toWake) == 0 {
 		return
 	}
@@ -116,7 +116,7 @@ func (n *node) answerIfUnchanged(from uint64, m wire.Message) {
 		}
 	}
 	if len(answer.Body) > 0 {
-		n.notaries.sendAfterRound(from, answer) // It speaks of the present.
+		n.notaries.SendAfterRound(from, answer) // It speaks of the present.
 	}
 }
 

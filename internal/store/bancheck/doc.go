@@ -41,8 +41,8 @@
 // steady clocks still stop it, unless its own stood still, and so did those of most of its notaries
 // and of most of the range's nodes.
 //
-// A node has no notaries until an upgrade from release 0.1.1 is finalized. outsiders.go has the
-// rule that stands in for them until then.
+// A node has no notaries until an upgrade from release 0.1.1 is finalized. level1_outsiders.go has
+// the rule that stands in for them until then.
 //
 // spec/rebuild.pml is a model of these rules, and journal/ban-check.md has what they cost, and the
 // designs that were rejected.

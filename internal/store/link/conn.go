@@ -46,7 +46,7 @@ type hello struct {
 	// StartStamp names the sender's incarnation.
 	StartStamp incarnation.Stamp `json:"Ticket"`
 	Purpose    purpose
-	// Barrier, if it is set, asks the recipient to attest in advance. See barrier.go.
+	// Barrier, if it is set, asks the recipient to attest in advance. See level1_barrier.go.
 	Barrier incarnation.Stamp `json:"Bar,omitzero"`
 }
 

@@ -108,7 +108,7 @@ type Mesh struct {
 	// has made a promise.
 	stamp incarnation.Stamp
 	// barrier is zero until the node learns of a generation that is later than its incarnation's.
-	// See barrier.go.
+	// See level1_barrier.go.
 	barrier incarnation.Stamp
 	// unsaved is the records that have changed since they were last handed out to be stored.
 	unsaved map[uint64]incarnation.PeerRecord

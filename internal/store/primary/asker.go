@@ -2,7 +2,7 @@
 // the node that leads the range of its primary key. Package kvapi says why each is asked.
 //
 // latelocks.go, outcomes.go and secondaries.go have the questions and their routing. asking.go
-// sends them as messages, and thirdnode.go round a cut link. questionplaces.go is for format level
+// sends them as messages, and thirdnode.go round a cut link. level1_places.go is for format level
 // 1.
 package primary
 

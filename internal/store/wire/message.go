@@ -192,3 +192,9 @@ const (
 	AskExpire                      // See primary/outcomes.go.
 	AskYourLeader                  // Another question follows. See primary/thirdnode.go.
 )
+
+// Envelope is a message, and the node that it is for.
+type Envelope struct {
+	To      uint64
+	Message Message
+}

@@ -150,7 +150,7 @@ func TestTortureCatchesMutants(t *testing.T) {
 		// awaits twice. So the mutant lacks that too.
 		edits: []mutant.Edit{
 			{File: "internal/store/read.go", Old: " && r.Majority(q.counts)", New: ""},
-			{File: "internal/store/read.go", Old: "!n.notaries.passed(q.round)", New: "false"},
+			{File: "internal/store/read.go", Old: "!n.notaries.Passed(q.round)", New: "false"},
 			{
 				File: "internal/store/ranges.go",
 				Old:  "!p.bans.Await(ctx, v.check, v.region)",

@@ -1,8 +1,7 @@
-package store
+package countersign
 
 import (
 	"context"
-	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -80,16 +79,16 @@ func (l *logSeat) timeNodes(rounds *notary.Rounds, now func() time.Duration) {
 
 // probeForLog returns the probe that the log should be sent now. Otherwise it returns when to ask
 // again, which is 0 if there is nothing to wait for.
-func (s *notaries) probeForLog() (_ *notary.Probe, wait time.Duration) {
+func (s *Notaries) probeForLog() (_ *notary.Probe, wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := &s.log
-	isAnswered := s.rounds.Passed(l.ticket) || s.rounds.HasPassedAt(seats.Log, l.ticket)
-	if isAnswered || !s.rounds.Notaries().Has(seats.Log) {
+	isAnswered := s.Rounds.Passed(l.ticket) || s.Rounds.HasPassedAt(seats.Log, l.ticket)
+	if isAnswered || !s.Rounds.Notaries().Has(seats.Log) {
 		return nil, 0
 	}
 	patience := lateOfThree
-	if a := s.rounds.Assignment(); !s.rounds.IsVerified() || len(a.Seats) == 1 {
+	if a := s.Rounds.Assignment(); !s.Rounds.IsVerified() || len(a.Seats) == 1 {
 		patience = 0
 	} else if len(a.Seats) >= seats.Spread {
 		patience = lateOfFive
@@ -100,21 +99,20 @@ func (s *notaries) probeForLog() (_ *notary.Probe, wait time.Duration) {
 	return new(l.probe), 0
 }
 
-// serveLogSeat makes one call at a time, with the latest probe. If that fails, the next tick brings
+// ServeLogSeat makes one call at a time, with the latest probe. If that fails, the next tick brings
 // another.
-func (s *session) serveLogSeat(ctx context.Context) error {
-	p := s.process
+func (s *Notaries) ServeLogSeat(ctx context.Context, via *coord.Leader, self uint64) error {
 	for ctx.Err() == nil {
-		probe, wait := p.notaries.probeForLog()
+		probe, wait := s.probeForLog()
 		if wait > 0 {
 			machine.Sleep(ctx, wait)
 			continue
 		}
 		if probe != nil {
-			s.callLog(ctx, p.id, *probe, p.notaries.hearLog)
+			s.callLog(ctx, via, self, self, *probe, s.hearLog)
 		}
 		select {
-		case <-p.notaries.log.due:
+		case <-s.log.due:
 		case <-ctx.Done():
 		}
 	}
@@ -122,29 +120,30 @@ func (s *session) serveLogSeat(ctx context.Context) error {
 }
 
 // callLog passes the log's answer to take, if there is one, and returns when the next call is due.
-func (s *session) callLog(
-	ctx context.Context, node uint64, probe notary.Probe, take func(notary.Answer),
+func (s *Notaries) callLog(
+	ctx context.Context, via *coord.Leader, self, node uint64, probe notary.Probe,
+	take func(notary.Answer),
 ) {
-	nextAt := s.process.Machine.Now()
-	request := &pdpb.GetStoreRequest{Header: s.Header(), StoreId: node}
-	request.Header.SenderId = s.process.id
+	nextAt := s.now()
+	request := &pdpb.GetStoreRequest{Header: via.Header(), StoreId: node}
+	request.Header.SenderId = self
 	pdext.SetNotaryProbe(request, probe)
-	if response, err := coord.Call(ctx, s.PD.GetStore, request); err == nil {
+	if response, err := coord.Call(ctx, via.PD.GetStore, request); err == nil {
 		if answer, ok := pdext.NotaryAnswerOf(response); ok {
 			take(answer)
 		}
 	}
-	for _, listed := range s.Nodes() {
-		if !isGone(listed) { // Those are listed for ever.
+	for _, listed := range via.Nodes() {
+		if !pdext.IsGone(listed) { // Those are listed for ever.
 			nextAt += logPausePerNode
 		}
 	}
-	if pause := nextAt - s.process.Machine.Now(); pause > 0 {
+	if pause := nextAt - s.now(); pause > 0 {
 		machine.Sleep(ctx, pause)
 	}
 }
 
-func (s *notaries) hearLog(answer notary.Answer) {
+func (s *Notaries) hearLog(answer notary.Answer) {
 	s.hear(seats.Log, answer)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -152,17 +151,17 @@ func (s *notaries) hearLog(answer notary.Answer) {
 }
 
 // askToForward needs s.mu to be held.
-func (s *notaries) askToForward(probe notary.Probe) {
-	if own := s.rounds.Assignment().Seats; s.log.isForwarded && notary.MayForward(own) {
+func (s *Notaries) askToForward(probe notary.Probe) {
+	if own := s.Rounds.Assignment().Seats; s.log.isForwarded && notary.MayForward(own) {
 		for _, node := range own.Nodes() {
-			s.send(node,
+			s.Send(node,
 				wire.Message{Kind: wire.KindForwardProbe, Body: probe.Append(nil)}.Encode())
 		}
 	}
 }
 
-// takeToForward leaves it to the coordinator to check that this is the sender's notary.
-func (s *notaries) takeToForward(from uint64, body []byte) error {
+// TakeToForward leaves it to the coordinator to check that this is the sender's notary.
+func (s *Notaries) TakeToForward(from uint64, body []byte) error {
 	probe, err := notary.ReadProbe(body)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -174,51 +173,33 @@ func (s *notaries) takeToForward(from uint64, body []byte) error {
 	return err
 }
 
-// forwardProbes passes other nodes' probes on to the log, one at a time.
-func (s *session) forwardProbes(ctx context.Context) error {
-	own := s.process.notaries
+// ForwardProbes passes other nodes' probes on to the log, one at a time.
+func (s *Notaries) ForwardProbes(ctx context.Context, via *coord.Leader, self uint64) error {
 	for {
 		select {
-		case <-own.log.forwardDue:
+		case <-s.log.forwardDue:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		own.mu.Lock()
-		probes := maps.Clone(own.log.toForward)
-		clear(own.log.toForward)
-		own.mu.Unlock()
+		s.mu.Lock()
+		probes := maps.Clone(s.log.toForward)
+		clear(s.log.toForward)
+		s.mu.Unlock()
 		for node, probe := range probes {
-			s.callLog(ctx, node, probe, func(a notary.Answer) {
-				own.send(node,
+			s.callLog(ctx, via, self, node, probe, func(a notary.Answer) {
+				s.Send(node,
 					wire.Message{Kind: wire.KindForwardedAnswer, Body: a.Append(nil)}.Encode())
 			})
 		}
 	}
 }
 
-func (s *notaries) takeForwarded(from uint64, body []byte) error {
+// TakeForwarded takes the log's answer from a notary that has passed the probe on.
+func (s *Notaries) TakeForwarded(from uint64, body []byte) error {
 	answer, err := notary.ReadAnswer(body)
-	own := s.assignment().Seats
+	own := s.Assignment().Seats
 	if err == nil && notary.MayForward(own) && slices.Contains(own.Nodes(), from) {
 		s.hear(seats.Log, answer)
 	}
 	return err
-}
-
-// takeSeating adopts what the coordinator has said of the node's notaries.
-func (n *node) takeSeating(seating pdext.Seating) {
-	for node, addr := range seating.Addrs {
-		if addr != "" {
-			n.mesh.SetAddr(node, addr)
-		}
-	}
-	isNew := seating.Version > n.notaries.assignment().Version
-	if isNew && seating.Seated && !seating.IsChanging() {
-		slog.Info("the node has new notaries", "node", n.id, "notaries", seating.Seats)
-	}
-	n.notaries.adopt(seating.Assignment, func(node uint64) bool {
-		// The list of nodes may be older than the seating, which however omits former notaries.
-		isListedAsGone := n.diskState.gone[node] && seating.Addrs[node] == ""
-		return slices.Contains(seating.Gone, node) || n.banned[node] || isListedAsGone
-	})
 }

@@ -1,4 +1,4 @@
-package store
+package countersign
 
 import (
 	"slices"
@@ -20,15 +20,17 @@ type letters struct {
 	answeredDirectly seats.Seats
 }
 
-func (s *notaries) noteDirectAnswer(from uint64) {
+func (s *Notaries) noteDirectAnswer(from uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l := &s.letters; s.rounds.Notaries().Has(from) && !l.answeredDirectly.Has(from) {
+	if l := &s.letters; s.Rounds.Notaries().Has(from) && !l.answeredDirectly.Has(from) {
 		l.answeredDirectly = append(l.answeredDirectly, from)
 	}
 }
 
-func (s *notaries) takeDirectAnswers() (from seats.Seats) {
+// TakeDirectAnswers returns the notaries whose own links have brought an answer since the last
+// call.
+func (s *Notaries) TakeDirectAnswers() (from seats.Seats) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from = s.letters.answeredDirectly
@@ -36,13 +38,13 @@ func (s *notaries) takeDirectAnswers() (from seats.Seats) {
 	return from
 }
 
-// lettersToSend is for a heartbeat. It repeats the probe until the present seats have countersigned
+// LettersToSend is for a heartbeat. It repeats the probe until the present seats have countersigned
 // the change, so a notary need not write again once it has synced.
-func (s *notaries) lettersToSend(unreachable []uint64) (sent []seats.Letter) {
+func (s *Notaries) LettersToSend(unreachable []uint64) (sent []seats.Letter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a := s.rounds.Assignment()
-	if a.IsChanging() && !s.rounds.Consent().ByBoth {
+	a := s.Rounds.Assignment()
+	if a.IsChanging() && !s.Rounds.Consent().ByBoth {
 		for _, node := range a.Seats.Nodes() {
 			if slices.Contains(unreachable, node) {
 				sent = append(sent, seats.Letter{Peer: node, Body: s.letters.probe})
@@ -54,22 +56,22 @@ func (s *notaries) lettersToSend(unreachable []uint64) (sent []seats.Letter) {
 	return sent
 }
 
-// takeLetters is for the loop. Like the mesh, it delivers nothing from a banned node.
-func (n *node) takeLetters(received []seats.Letter) {
+// TakeLetters is for the loop. Like the mesh, it delivers nothing from a banned node.
+func (s *Notaries) TakeLetters(received []seats.Letter, banned map[uint64]bool) {
 	for _, letter := range received {
-		if n.banned[letter.Peer] || letter.Peer == seats.Log {
+		if banned[letter.Peer] || letter.Peer == seats.Log {
 			continue
 		}
 		if !letter.IsAnswer {
-			n.notaries.answerLetter(letter)
+			s.answerLetter(letter)
 		} else if answer, err := notary.ReadAnswer(letter.Body); err == nil {
-			n.notaries.hearBy(n.notaries.rounds.HearLetter, letter.Peer, answer)
+			s.hearBy(s.Rounds.HearLetter, letter.Peer, answer)
 		}
 	}
 }
 
 // answerLetter is for the loop, whose turn then syncs any new mark.
-func (s *notaries) answerLetter(letter seats.Letter) {
+func (s *Notaries) answerLetter(letter seats.Letter) {
 	probe, err := notary.ReadProbe(letter.Body)
 	if err != nil {
 		return

@@ -75,13 +75,13 @@ func (a voterState) isAheadOf(last entryID) bool {
 // has already asked.
 func (n *node) beginRecovery(r *replica) {
 	oldVoters := len(n.oldVotersIn(r.Region.Peers))
-	if r.self.Id > n.diskState.idFloor || oldVoters < minRecoveryVoters {
+	if r.self.Id > n.diskState.IDFloor || oldVoters < minRecoveryVoters {
 		return
 	}
 	r.recovery = new(logRecovery)
 	decode := func(data []byte) error { return json.Unmarshal(data, r.recovery) }
 	n.disk.Get(engine.Key(engine.KeyRecovery, r.id()), decode)
-	if r.recovery.Floor != n.diskState.idFloor || r.recovery.Replica != r.self.Id {
+	if r.recovery.Floor != n.diskState.IDFloor || r.recovery.Replica != r.self.Id {
 		r.recovery = n.newRecovery(r)
 		n.diskState.recovering[r] = true
 	}
@@ -90,7 +90,7 @@ func (n *node) beginRecovery(r *replica) {
 // oldVotersIn returns the voters in a list that are from before the unverified start.
 func (n *node) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
 	for _, p := range peers {
-		if rangedesc.Votes(p) && p.Id <= n.diskState.idFloor {
+		if rangedesc.Votes(p) && p.Id <= n.diskState.IDFloor {
 			old = append(old, p)
 		}
 	}
@@ -100,11 +100,11 @@ func (n *node) oldVotersIn(peers []*metapb.Peer) (old []*metapb.Peer) {
 // possibleFifthVoters returns the learners from before the unverified start, if a list has four
 // voters. A write could then be on three replicas, of which only two are among those four.
 func (n *node) possibleFifthVoters(peers []*metapb.Peer) (learners []*metapb.Peer) {
-	if countVoters(rangedesc.Descriptor{Region: &metapb.Region{Peers: peers}}) != 4 {
+	if (rangedesc.Descriptor{Region: &metapb.Region{Peers: peers}}).CountVoters() != 4 {
 		return nil
 	}
 	for _, p := range peers {
-		if !rangedesc.Votes(p) && p.Id <= n.diskState.idFloor {
+		if !rangedesc.Votes(p) && p.Id <= n.diskState.IDFloor {
 			learners = append(learners, p)
 		}
 	}
@@ -113,7 +113,7 @@ func (n *node) possibleFifthVoters(peers []*metapb.Peer) (learners []*metapb.Pee
 
 func (n *node) newRecovery(r *replica) *logRecovery {
 	return &logRecovery{
-		Floor:   n.diskState.idFloor,
+		Floor:   n.diskState.IDFloor,
 		Replica: r.self.Id,
 		Answers: map[uint64]voterState{},
 	}
@@ -124,7 +124,7 @@ func (n *node) newRecovery(r *replica) *logRecovery {
 // quorum check may be one that never comes true.
 func (n *node) awaitsLaterVoters(r *replica, m wire.Message) bool {
 	isLater := m.Kind != wire.KindQuorumCheck && m.ConfVer > r.Region.RegionEpoch.ConfVer
-	if !isLater || r.self.Id > n.diskState.idFloor {
+	if !isLater || r.self.Id > n.diskState.IDFloor {
 		return false
 	}
 	outgoing := rangedesc.Descriptor{Region: &metapb.Region{Peers: m.Peers}}.Outgoing()
@@ -149,7 +149,7 @@ func (n *node) awaitsLaterVoters(r *replica, m wire.Message) bool {
 	awaits := false
 	for _, p := range voters {
 		_, answered := r.recovery.Answers[p.StoreId]
-		if p.StoreId != n.id && !answered && !n.diskState.gone[p.StoreId] {
+		if p.StoreId != n.id && !answered && !n.gone[p.StoreId] {
 			awaits = true
 			if mayAsk {
 				slog.Debug("asked a voter of a later list", "node", n.id, "range", r.id())
@@ -166,7 +166,7 @@ func (n *node) votersYetToReply(r *replica) (voters []*metapb.Peer) {
 	for _, p := range r.Region.Peers {
 		_, answered := r.recovery.Answers[p.StoreId]
 		mayVote := rangedesc.Votes(p) || slices.Contains(fifth, p)
-		if p != r.self && mayVote && !answered && !n.diskState.gone[p.StoreId] {
+		if p != r.self && mayVote && !answered && !n.gone[p.StoreId] {
 			voters = append(voters, p)
 		}
 	}
@@ -179,7 +179,7 @@ func (n *node) tickRecoveries() {
 		switch {
 		case !n.hasReplica(r):
 			delete(n.diskState.recovering, r)
-		case len(n.diskState.awaited(r.Descriptor, n.id)) > 0:
+		case len(n.diskState.Awaited(r.Descriptor, n.id)) > 0:
 			// An answer counts only if it is given after every voter has fenced earlier processes.
 		case len(voters) == 0:
 			n.endRecovery(r)
@@ -314,7 +314,7 @@ func (n *node) mayElect(r *replica, m *raftpb.Message) bool {
 	mayAsk := n.now >= r.recovery.askAt
 	isBehind := false
 	for node, state := range r.recovery.Answers {
-		if state.isAheadOf(last) && !n.diskState.gone[node] {
+		if state.isAheadOf(last) && !n.gone[node] {
 			slog.Debug("withheld a vote from a log that may lack a forgotten entry", "node", n.id,
 				"range", r.id())
 			isBehind = true

@@ -2,10 +2,10 @@ package store
 
 import "context"
 
-// This file serves the ban check of a node that has no notaries (bancheck/outsiders.go). The next
-// release can delete it.
+// This file serves the ban check of a node that has no notaries (bancheck/level1_outsiders.go). The
+// next release can delete it.
 
-func (n *node) usesOutsiders() bool { return !n.underPD() && !n.notaries.isActive() }
+func (n *node) usesOutsiders() bool { return !n.underPD() && !n.notaries.IsActive() }
 
 // lacksPeersWord says that only the coordinator's word lets r serve a write.
 func (n *node) lacksPeersWord(r *replica) bool {
