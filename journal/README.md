@@ -101,6 +101,7 @@ now. [CONTRIBUTING.md](../CONTRIBUTING.md#the-journal) says how to add an entry.
 | [repair-that-finishes](repair-that-finishes.md) | How repair copes with busy ranges, and with nodes that are cut off or slow. |
 | [replacing-a-dead-voter](replacing-a-dead-voter.md) | Why a dead voter is replaced by joint consensus. |
 | [dead-zone](dead-zone.md) | Why a silent zone is waited for, and what is repaired meanwhile. |
+| [rules-for-zones](rules-for-zones.md) | How rules give zones their counts and leaders their order. |
 | [balancing](balancing.md) | How balancing comes to rest, and does not undo the moves for load. |
 | [growth](growth.md) | How bulk loads, appends and new nodes are handled. |
 | [copysets](copysets.md) | Why replicas are placed freely, and not on a few sets of nodes. |

@@ -15,7 +15,18 @@ func TestAmbiguousListsAndLabelsAreRefused(t *testing.T) {
 	s := shell{T: t, dir: t.TempDir()}
 	const rule = "rule set r --replicas 3 "
 	for line, cause := range map[string]string{
-		rule + "--require zone=east,zone=west":         "zone is given as both east and west",
+		rule + "--zones east=2,west=2,far=1":           "adds up to 5",
+		"rule set r --zones east=2 --zones East=2":     "east is listed twice",
+		"rule set r --zones east,west,far":             "not a zone with its number",
+		"rule set r --zones east:2,west:1":             "not a zone with its number",
+		"rule set r --zones east=2;west=1":             "not a zone with its number",
+		"rule set r --zones east=3,far=0":              "cannot have 0 replicas",
+		"rule set r --zones=":                          "is empty",
+		"rule set r --leader-zones east":               "replaces the whole rule",
+		rule + "--leader-zones=":                       "is empty",
+		rule + "--leader-zones east,west,EAST":         "east is listed twice",
+		rule + "--leader-zones zone=east":              "stray '='",
+		rule + "--leader-zones a --leader-zones b":     "takes one value",
 		rule + "--leader zone=east --leader Zone=west": "zone is given as both east and west",
 		rule + "--require zone=east,west":              "no name or no value",
 		rule + "--require zone=east;rack=r1":           "stray ';'",

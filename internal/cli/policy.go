@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/adminclient"
 	"github.com/ledgerline/meridian/internal/api/keytext"
@@ -40,7 +42,8 @@ func (ruleCmd) Help() string {
 default covers all keys that no other rule does. A rule that the nodes cannot meet is refused.
 
     meridian rule set default --replicas 3 --spread rack
-    meridian rule set ledger --start ledger/ --end ledger0 --replicas 5 --leader zone=east
+    meridian rule set default --zones east=2,west=2,far=1 --leader-zones east,west
+    meridian rule set ledger --start ledger/ --end ledger0 --replicas 5 --require disk=ssd
     meridian rule remove ledger`
 }
 
@@ -51,51 +54,78 @@ func (c ruleListCmd) Run(ctx context.Context) error {
 }
 
 func printRules(rules []admin.Rule) {
-	t := newTable("RULE", "KEYS", "REPLICAS", "SPREAD", "REQUIRE", "LEADER")
+	t := newTable("RULE", "KEYS", "REPLICAS", "SPREAD", "REQUIRE", "ZONES", "LEADER")
 	for _, r := range rules {
-		t.row(r.Name, keytext.Span(r.Start, r.End), r.Replicas, r.Spread, labelList(r.Require),
-			labelList(r.Leader))
+		required := strings.Trim(labelList(r.Require)+","+r.RequireAny.String(), ",")
+		t.row(r.Name, keytext.Span(r.Start, r.End), r.Replicas, r.Spread, required,
+			r.Zones.String(), labelList(r.Leader)+r.LeaderZones.Join(", else "))
 	}
 	t.Flush()
 }
 
 type ruleSetCmd struct {
-	Name     string      `arg:"" help:"The rule's name."`
-	Replicas int         `required:"" placeholder:"N" help:"How many replicas each range gets."`
-	Start    keytext.Key `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
-	End      keytext.Key `placeholder:"KEY" help:"The first key after it (default: none)."`
-	Spread   *string     `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
-	Require  label.Set   `placeholder:"K=V,..." help:"Labels that a replica's node must have."`
-	Leader   label.Set   `placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
+	Name        string             `arg:"" help:"The rule's name."`
+	Replicas    *int               `placeholder:"N" help:"How many replicas each range gets."`
+	Zones       planner.ZoneCounts `placeholder:"ZONE=N,..." help:"How many it gets in each zone, instead of --replicas."`
+	Start       keytext.Key        `placeholder:"KEY" help:"Its first key: ${key_syntax}."`
+	End         keytext.Key        `placeholder:"KEY" help:"The first key after it (default: none)."`
+	Spread      *string            `placeholder:"LABEL" help:"One of zone, rack or host. Two replicas never share one, even if that holds up a repair."`
+	Require     label.Choices      `placeholder:"K=V,..." help:"Labels that a replica's node must have. Repeat a name to allow several values."`
+	Leader      label.Set          `placeholder:"K=V,..." help:"Labels of the nodes that should lead."`
+	LeaderZones *string            `placeholder:"ZONE,..." help:"The zones that should lead, the first choice first. Another leads only while none of these can."`
 	yesFlag
 	operatorFlags
 }
 
-func (c ruleSetCmd) Run(ctx context.Context) error {
-	isEmpty := func(given label.Set) bool { return given != nil && len(given) == 0 }
-	if isEmpty(c.Require) || isEmpty(c.Leader) {
-		// A script's variable may be unset, and the rule would then allow every node.
-		return BadInput(errors.New("--require or --leader is empty: give labels, or leave it out"))
+// checkGiven refuses a flag that is empty. A script's variable may be unset, and the rule would
+// then allow every node.
+func (c ruleSetCmd) checkGiven() error {
+	isBlank := func(given *string) bool { return given != nil && strings.TrimSpace(*given) == "" }
+	switch {
+	case (c.Require != nil && len(c.Require) == 0) || (c.Leader != nil && len(c.Leader) == 0):
+		return errors.New("--require or --leader is empty: give labels, or leave it out")
+	case (c.Zones != nil && len(c.Zones) == 0) || isBlank(c.LeaderZones):
+		return errors.New("--zones or --leader-zones is empty: give zones, or leave it out")
+	case isBlank(c.Spread):
+		return errors.New("--spread is empty: give a label, or leave it out")
+	case c.Replicas == nil && c.Zones == nil:
+		return errors.New("give --replicas or --zones, since this replaces the whole rule: " +
+			"`meridian rule list` shows the present ones")
+	case c.Replicas != nil && c.Zones != nil && *c.Replicas != c.Zones.Sum():
+		return fmt.Errorf("--replicas is %d, but --zones adds up to %d: leave out --replicas",
+			*c.Replicas, c.Zones.Sum())
 	}
-	var spread string
-	if c.Spread != nil {
-		spread = *c.Spread
-		if strings.TrimSpace(spread) == "" {
-			return BadInput(errors.New("--spread is empty: give a label, or leave it out"))
-		}
+	return nil
+}
+
+func (c ruleSetCmd) rule() (rule admin.Rule, err error) {
+	if err := c.checkGiven(); err != nil {
+		return rule, err
 	}
-	rule := admin.Rule{
+	rule = admin.Rule{
 		Rule: planner.Rule{
 			Name:     c.Name,
-			Replicas: c.Replicas,
-			Spread:   spread,
-			Require:  c.Require,
+			Replicas: *cmp.Or(c.Replicas, new(c.Zones.Sum())),
+			Spread:   *cmp.Or(c.Spread, new("")),
+			Zones:    c.Zones,
 			Leader:   c.Leader,
 		},
 		Start: c.Start,
 		End:   c.End,
 	}
-	err := c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules {
+	rule.Require, rule.RequireAny = c.Require.Split()
+	if c.LeaderZones != nil {
+		rule.LeaderZones, err = zone.ParseOrder(*c.LeaderZones)
+	}
+	return rule, err
+}
+
+func (c ruleSetCmd) Run(ctx context.Context) error {
+	rule, err := c.rule()
+	if err != nil {
+		return BadInput(err)
+	}
+	err = c.confirmRules(ctx, c.api, func(rules planner.Rules) planner.Rules {
 		return rules.With(rule.Planned())
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/keytext"
@@ -87,6 +89,17 @@ func checkLabels(r *planner.Rule) (err error) {
 	if err == nil {
 		r.Leader, err = label.Checked(r.Leader)
 	}
+	if err == nil {
+		r.RequireAny, err = r.RequireAny.Checked()
+	}
+	if err == nil {
+		r.Zones, err = r.Zones.Checked()
+	}
+	if err == nil && len(r.LeaderZones) > 0 {
+		// The space keeps one empty name from passing for an empty list.
+		r.LeaderZones, err = zone.ParseOrder(" " + r.LeaderZones.Join(","))
+	}
+	r.Replicas = cmp.Or(r.Replicas, r.Zones.Sum())
 	return err
 }
 

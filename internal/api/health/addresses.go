@@ -98,28 +98,34 @@ func (ch *Checker) ProbeNodes(ctx context.Context, placing *placement.Service) {
 	dialer.Expect = []trust.Role{trust.Store}
 	for machine.Sleep(ctx, probeRoundEvery) {
 		now := dialer.Machine.Now()
+		var nodes []placement.Node
+		ch.ifLeading(ctx, placing, func(ctx context.Context, leader *placement.Leader) {
+			nodes, _ = leader.Nodes(ctx) // It fails only if the term has ended.
+		})
 		var probes sync.WaitGroup
-		for _, ad := range ch.addresses.due(now, ch.nodesIfLeading(ctx, placing)) {
+		for _, ad := range ch.addresses.due(now, nodes) {
 			probes.Go(func() {
 				ch.addresses.note(now, ad, pdext.Probe(ctx, dialer, ad.addr).Run == ad.run)
 			})
 		}
 		probes.Wait()
+		ch.ifLeading(ctx, placing, func(_ context.Context, leader *placement.Leader) {
+			leader.SetUnanswering(slices.Collect(maps.Keys(ch.addresses.unreachable())))
+		})
 	}
 }
 
-func (ch *Checker) nodesIfLeading(ctx context.Context, s *placement.Service) []placement.Node {
+func (ch *Checker) ifLeading(
+	ctx context.Context, s *placement.Service, do func(context.Context, *placement.Leader),
+) {
 	if status := ch.member.Status(); status.Leader != status.Name {
-		return nil
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	leader, err := s.Leader(ctx)
-	if err != nil {
-		return nil
+	if leader, err := s.Leader(ctx); err == nil {
+		do(ctx, leader)
 	}
-	nodes, _ := leader.Nodes(ctx) // It fails only if the term has ended.
-	return nodes
 }
 
 func nodesUnreachable(o *Overview, _ time.Time) string {

@@ -302,24 +302,42 @@ func pdReplication(p planner.Policy) object {
 	}
 }
 
+// pdRules writes a rule with counts for zones as one of PD's for each zone.
 func pdRules(p planner.Policy) (rules []object) {
 	for _, r := range p.Rules {
-		rules = append(rules, object{
-			"group_id":        "pd",
-			"id":              r.Name,
-			"start_key":       pdKey(r.Start),
-			"end_key":         pdKey(r.End),
-			"override":        r.Name != planner.DefaultRule,
-			"role":            "voter",
-			"count":           r.Replicas,
-			"location_labels": []string{"zone", "rack", "host"},
-			"isolation_level": r.Spread,
-			"label_constraints": pdLabels(r.Require, func(key, value string) object {
-				return object{"key": key, "op": "in", "values": []string{value}}
-			}),
-		})
+		if len(r.Zones) == 0 {
+			rules = append(rules, pdRule(r, r.Requirements()))
+		}
+		for i, name := range r.Zones.Names() {
+			required := r.Requirements()
+			required["zone"] = []string{string(name)}
+			part := pdRule(r, required)
+			part["id"] = fmt.Sprintf("%s/%s", r.Name, name)
+			part["count"] = r.Zones[name]
+			part["override"] = r.Name != planner.DefaultRule && i == 0
+			rules = append(rules, part)
+		}
 	}
 	return rules
+}
+
+func pdRule(r planner.Rule, required map[string][]string) object {
+	constraints := []object{}
+	for _, key := range slices.Sorted(maps.Keys(required)) {
+		constraints = append(constraints, object{"key": key, "op": "in", "values": required[key]})
+	}
+	return object{
+		"group_id":          "pd",
+		"id":                r.Name,
+		"start_key":         pdKey(r.Start),
+		"end_key":           pdKey(r.End),
+		"override":          r.Name != planner.DefaultRule,
+		"role":              "voter",
+		"count":             r.Replicas,
+		"location_labels":   []string{"zone", "rack", "host"},
+		"isolation_level":   r.Spread,
+		"label_constraints": constraints,
+	}
 }
 
 func pdSafePoint(r *http.Request, leader *placement.Leader) (any, error) {

@@ -220,8 +220,7 @@ func (p *Planner) balanceLeaders() {
 // mayLead says whether an optional transfer of leadership to a node would do no harm, so that
 // nothing will want to undo it.
 func (p *Planner) mayLead(r *rangemap.Range, to *node) bool {
-	rule := p.rules.at(r.Start)
 	reliable := to.fit() && !to.overdue && p.now >= to.backoffUntil && !p.copiesSlowly(to)
 	return reliable && !p.pins.wasMovedOff(r.ID, to) && !p.wouldHeat(to, leaderWeight(r)) &&
-		(rule.prefers(to) || !rule.prefers(p.node(r.Leader)))
+		p.ranksAllow(r, to)
 }

@@ -2,10 +2,13 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -26,20 +29,98 @@ func (p *Planner) CheckPolicy(next Policy) error {
 		if slices.ContainsFunc(p.policy.Rules, unchanged) {
 			continue
 		}
-		eligible := p.eligibleNodes(r, nil)
-		if err := p.checkRoom(r, eligible); err != nil {
+		if err := p.checkRule(r); err != nil {
 			return err
-		}
-		if !slices.ContainsFunc(eligible, r.prefers) {
-			return refused("rule %q prefers leaders with the labels %v, "+
-				"which no node that it allows has: label some", r.Name, r.Leader)
 		}
 	}
 	return nil
 }
 
+// checkRule is for a rule that is new or changed. Its leaders can be changed even while an outage
+// leaves too few nodes for its replicas, since that is when an operator most needs to.
+func (p *Planner) checkRule(r *rule) error {
+	if err := p.checkValuesExist(r); err != nil {
+		return err
+	}
+	placesAlike := func(old Rule) bool {
+		old.Leader = r.Leader
+		old.LeaderZones = r.LeaderZones
+		return reflect.DeepEqual(old, r.Rule)
+	}
+	if !slices.ContainsFunc(p.policy.Rules, placesAlike) {
+		if err := p.checkRoom(r, p.eligibleNodes(r, nil)); err != nil {
+			return err
+		}
+	}
+	mayLead := func(n *node) bool { return n.wanted() && r.allows(n) && hasLabels(n, r.preferred) }
+	if len(r.Leader) > 0 && !slices.ContainsFunc(p.nodes.all, mayLead) {
+		return refused("rule %q prefers leaders with the labels %v, "+
+			"which no node that it allows has: label some", r.Name, r.Leader)
+	}
+	for _, name := range r.LeaderZones {
+		mayLeadThere := func(n *node) bool { return n.zone.name == name && mayLead(n) }
+		if !slices.ContainsFunc(p.nodes.all, mayLeadThere) {
+			return refused("rule %q wants leaders in the zone %s, but allows no node there: "+
+				"label some, or loosen it", r.Name, name)
+		}
+	}
+	return nil
+}
+
+// checkValuesExist refuses a zone, or one of several values of a label, that no node has. The other
+// values could otherwise hide a typing mistake. Nodes that are down count.
+func (p *Planner) checkValuesExist(r *rule) error {
+	named := label.Choices{}
+	maps.Copy(named, r.RequireAny)
+	for _, name := range slices.Concat(r.Zones.Names(), r.LeaderZones) {
+		named["zone"] = append(slices.Clip(named["zone"]), string(name))
+	}
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		known := p.valuesOf(name)
+		for _, value := range named[name] {
+			if !slices.Contains(known, value) {
+				return refused("rule %q names the %s %s, which no storage node has: "+
+					"their labels have %.200s", r.Name, name, value,
+					cmp.Or(strings.Join(known, ", "), "no "+name))
+			}
+		}
+	}
+	return nil
+}
+
+// valuesOf lists a label's values among the nodes that are meant to stay.
+func (p *Planner) valuesOf(name string) (values []string) {
+	for _, n := range p.nodes.all {
+		if n.wanted() && n.Labels[name] != "" {
+			values = append(values, n.Labels[name])
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
 // checkRoom returns an error if some nodes are too few, or too small, to hold a rule's ranges.
 func (p *Planner) checkRoom(r *rule, eligible []*node) error {
+	bytes := p.bytesUnder(r)
+	if len(r.Zones) == 0 {
+		return r.checkRoomFor(r.Replicas, bytes, eligible, "")
+	}
+	for _, name := range r.Zones.Names() {
+		isElsewhere := func(n *node) bool { return n.zone.name != name }
+		inZone := slices.DeleteFunc(slices.Clone(eligible), isElsewhere)
+		where := " in the zone " + string(name)
+		if z := p.nodes.zones[string(name)]; z != nil && z.silent {
+			where = " in the silent zone " + string(name)
+		}
+		if err := r.checkRoomFor(r.Zones[name], bytes, inZone, where); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRoomFor is for so many replicas of ranges that have so many bytes. where is for the message.
+func (r *rule) checkRoomFor(replicas int, bytes int64, eligible []*node, where string) error {
 	// A place can hold at most one replica of each range. It is a domain at the level of the rule's
 	// Spread or, without a Spread, a node. places has the usable bytes of each.
 	places := map[any]int64{}
@@ -51,20 +132,19 @@ func (p *Planner) checkRoom(r *rule, eligible []*node) error {
 		}
 		places[place] += int64(roomyDisk * float64(n.Stats.CapacityBytes))
 	}
-	if len(places) < r.Replicas {
-		return refused("rule %q needs %d %ss for its replicas, and would have only %d: "+
+	if len(places) < replicas {
+		return refused("rule %q needs %d %ss for its replicas%s, and would have only %d: "+
 			"add nodes that it allows, or loosen it",
-			r.Name, r.Replicas, unit, len(places))
+			r.Name, replicas, unit, where, len(places))
 	}
-	bytes := p.bytesUnder(r)
 	room := int64(0)
 	for _, capacity := range places {
 		room += min(capacity, bytes)
 	}
-	if needed := bytes * int64(r.Replicas); room < needed {
-		return refused("rule %q needs %.1f GB, and its nodes would have room for only %.1f GB: "+
+	if needed := bytes * int64(replicas); room < needed {
+		return refused("rule %q needs %.1f GB%s, and its nodes would have room for only %.1f GB: "+
 			"add nodes first",
-			r.Name, float64(needed)/gigabyte, float64(room)/gigabyte)
+			r.Name, float64(needed)/gigabyte, where, float64(room)/gigabyte)
 	}
 	return nil
 }
@@ -163,10 +243,12 @@ func (p *Planner) likelyTargets(
 			if len(others) == 0 {
 				continue
 			}
+			rule := p.rules.at(r.Start)
+			crowding := func(n *node) int { return rule.crowding(n, staying) }
 			best := slices.MinFunc(others, func(a, b *node) int {
-				return a.crowding(staying) - b.crowding(staying)
+				return crowding(a) - crowding(b)
 			})
-			isWorse := func(n *node) bool { return n.crowding(staying) > best.crowding(staying) }
+			isWorse := func(n *node) bool { return crowding(n) > crowding(best) }
 			targets = append(targets, slices.DeleteFunc(others, isWorse)...)
 		}
 	}

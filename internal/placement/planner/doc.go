@@ -31,11 +31,12 @@
 // changed and the number of nodes, but not with the number of ranges. The caller may have it
 // release the lock every few milliseconds (pace.go).
 //
-//  1. If a survey is due, it judges each node's health (health.go), finds silent racks (node.go),
-//     sets the budgets' limits (budget.go) and adjusts the throttles (throttle.go).
+//  1. If a survey is due, it judges each node's health (health.go), finds silent racks and zones
+//     (node.go, zone.go), sets the budgets' limits (budget.go) and adjusts the throttles
+//     (throttle.go).
 //  2. It reviews each range that has reported, whose node's health has changed, or whose timer has
 //     run out (queue.go). A range with a move under way gets its next step (advance.go). Any other
-//     is diagnosed (need.go, repair.go, merge.go), and gets a task if it needs something.
+//     is diagnosed (need.go, leading.go, repair.go, merge.go), and gets a task if it needs one.
 //  3. It starts queued tasks, the most urgent first, while the budgets have room (queue.go). A copy
 //     gets its target node only now (target.go), so the choice uses the latest figures.
 //  4. After a survey, it spends what is left of the budgets on moves that no single range needs:
@@ -71,11 +72,8 @@
 //
 // The field also needs a new format level (docs/upgrading.md says how to add one). A member of an
 // older release would skip the field without an error, and would break the rule once it led. So a
-// policy that sets the field must be refused until that level is active. Policies are committed by
-// Leader.ChangePolicy, in package placement.
-//
-// If the rule reads a new label, look at surveyNode (node.go). It has a node's ranges reviewed when
-// the node's zone, rack or host changes, but does not notice a change of any other label.
+// policy that sets the field must be refused until that level is active, in
+// [Policy.CheckFormatLevel].
 //
 // What comes next depends on what the rule restricts.
 //
@@ -84,13 +82,14 @@
 // the rule, refusal keeps new replicas off such nodes, voterToRemove drops those replicas first,
 // and [Planner.CheckPolicy] refuses a rule that too few nodes can meet.
 //
-// If it is about which node should lead, add the test to rule.prefers in the same way.
+// If it is about which node should lead, add the test to rule.leaderRank in the same way.
 //
 // It may instead be about a range's replicas together, such as "at most two in one zone", or "never
 // two with the same power label". Rule.Spread is such a rule, but do not extend it by adding a
 // label to levels (spread.go). Each level lies within the one above it, while a power feed may
 // serve parts of several racks. And the planner spreads every range over all the levels, whatever
-// its rule. The new rule needs a test in each of these places:
+// its rule. One that a repair may break is best made part of the penalty, as Rule.Zones is
+// (zonecounts.go). A hard one needs a test in each of these places:
 //
 //  1. placementNeed (need.go) notices a range that breaks the rule, and returns an AddLearner need
 //     that names the replica to move.

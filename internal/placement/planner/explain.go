@@ -33,7 +33,9 @@ type Progress struct {
 	Blocked int `json:"blocked"`
 	// Misplaced ranges break their rule, or are on a draining node.
 	Misplaced int `json:"misplaced"`
-	Moves     int `json:"moves"`
+	// Misled ranges have yet to pass their lead to a node that their rule prefers.
+	Misled int `json:"misled"`
+	Moves  int `json:"moves"`
 	// Stalled ranges have a move that is far behind its rate, or that was given up and is retried.
 	Stalled int `json:"stalled"`
 	// BytesLeft is what repairs, rules and drains have yet to copy, and TimeLeft that at
@@ -69,8 +71,9 @@ func (c *counts) add(t *task, times int) {
 	count(&c.Waiting, hold.waits() || hold == InMaintenance || hold == ZoneSilent)
 	count(&c.Blocked, hold == NoTarget)
 	misplaced := cause == WrongLabels || cause == Crowded || cause == Draining ||
-		cause == TooManyReplicas || cause == RuleBoundary
+		cause == TooManyReplicas || cause == RuleBoundary || cause == WrongZone
 	count(&c.Misplaced, misplaced)
+	count(&c.Misled, cause == LeaderBarred || cause == LeaderZone || hold == LeaderUnready)
 	count(&c.Moves, t.move != nil)
 	count(&c.Stalled, t.stalled && (t.need.Kind != "" || hold == Stuck))
 	count(&c.pendingCopies, (copying && t.move == nil && hold == "") || hold.waits())

@@ -25,6 +25,8 @@ type health struct {
 	// to take replicas and to lead.
 	trouble Cause
 	overdue bool
+	// isUnanswering is from Planner.SetUnanswering.
+	isUnanswering bool
 	// returnedAt has the last two times at which the node stopped being Silent, the later one last.
 	returnedAt [2]time.Duration
 	// leftAt is when the node was last heard before it was last Silent.
@@ -72,6 +74,8 @@ func (h *health) update(n *rangemap.Node, now, termStart, repairWait time.Durati
 		h.trouble = Draining
 	case n.Maintenance:
 		h.trouble = InMaintenance
+	case h.isUnanswering:
+		h.trouble = NoAnswer
 	case now < h.slowUntil:
 		h.trouble = Slow
 	default:
@@ -94,7 +98,9 @@ func (h *health) noteReturn(at time.Duration) {
 func (h *health) fit() bool { return h.trouble == "" }
 
 // sick says whether the node works, but badly. It gets a replica only for a repair.
-func (h *health) sick() bool { return h.trouble == Slow || h.trouble == Flapping }
+func (h *health) sick() bool {
+	return h.trouble == Slow || h.trouble == Flapping || h.trouble == NoAnswer
+}
 
 // gone says whether the node's replicas must be taken to be out of reach.
 func (h *health) gone() bool {

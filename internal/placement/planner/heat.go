@@ -44,15 +44,15 @@ const (
 
 // loadAt turns a multiple of the mean into a load, in keys a second. In a nearly idle cluster it
 // spaces the thresholds more widely, so that a hot node is at least trivialLoad above the mean.
-func (p *Planner) loadAt(multiple float64) float64 {
-	return p.means.load + (multiple-1)*p.loadScale()
+func (n *node) loadAt(multiple float64) float64 {
+	return n.meanLoad + (multiple-1)*n.loadScale()
 }
 
-func (p *Planner) loadScale() float64 { return max(p.means.load, trivialLoad/(hotAbove-1)) }
+func (n *node) loadScale() float64 { return max(n.meanLoad, trivialLoad/(hotAbove-1)) }
 
 // wouldHeat says whether adding a weight would take a node above warmAt.
 func (p *Planner) wouldHeat(n *node, w weight) bool {
-	return w.load > 0 && n.load()+float64(w.load) > p.loadAt(warmAt)
+	return w.load > 0 && n.load()+float64(w.load) > n.loadAt(warmAt)
 }
 
 // relieveHeat notes which nodes are hot, and cools those that have been hot for long enough.
@@ -64,9 +64,9 @@ func (p *Planner) relieveHeat() {
 		}
 		longHot := n.hotSince != 0 && p.now-n.hotSince >= hotFor
 		switch load := n.load(); {
-		case !n.fit() || load < p.loadAt(coolBelow):
+		case !n.fit() || load < n.loadAt(coolBelow):
 			n.hotSince = 0
-		case n.hotSince == 0 && load > p.loadAt(hotAbove):
+		case n.hotSince == 0 && load > n.loadAt(hotAbove):
 			n.hotSince = p.now
 		case longHot && p.now >= n.heatSearchAt && relieved < maxHotNodes:
 			relieved++
@@ -90,7 +90,7 @@ type hotRange struct {
 func (p *Planner) cool(n *node) (acted bool) {
 	ranges := p.hottestOn(n)
 	why := Reason{Cause: Hot, Node: n.ID}
-	excess := func() float64 { return n.load() - p.loadAt(warmAt) }
+	excess := func() float64 { return n.load() - n.loadAt(warmAt) }
 	for _, r := range ranges {
 		if r.Leader != n.ID || excess() <= 0 || n.lightMoves >= maxLightMoves {
 			continue
@@ -102,11 +102,11 @@ func (p *Planner) cool(n *node) (acted bool) {
 	}
 	var splitting float64
 	for _, r := range ranges {
-		if excess() <= splitting || float64(r.load) < worthACopy*p.loadScale() ||
+		if excess() <= splitting || float64(r.load) < worthACopy*n.loadScale() ||
 			!p.isSteady(&r.Range) {
 			continue
 		}
-		if float64(r.load) > tooHotToMove*p.loadScale() && p.worthSplitting(&r.Range) {
+		if float64(r.load) > tooHotToMove*n.loadScale() && p.worthSplitting(&r.Range) {
 			p.start(&r.Range, Move{Kind: Split, Reason: why})
 			splitting += float64(r.load)
 			acted = true
@@ -121,7 +121,7 @@ func (p *Planner) cool(n *node) (acted bool) {
 // hottestOn lists the steady ranges that put most load on a node, the hottest first. It leaves out
 // those whose load is too small to make a difference.
 func (p *Planner) hottestOn(n *node) (ranges []hotRange) {
-	least := int64(min(n.load(), p.loadAt(hotAbove)) / float64(max(n.Totals.Replicas, 1000)))
+	least := int64(min(n.load(), n.loadAt(hotAbove)) / float64(max(n.Totals.Replicas, 1000)))
 	for i := range n.Totals.Replicas {
 		r := p.ranges.RangeOn(n.Node, i)
 		w := weightOn(&r, n)
@@ -151,10 +151,12 @@ func (p *Planner) coolerNode(r *hotRange, from *node) (coolest *node) {
 		return nil
 	}
 	v := p.vacancy(&r.Range, from.ID, Hot)
-	v.needsPreferred = v.needsPreferred || (r.Leader == from.ID && v.rule.prefers(from))
 	for _, n := range p.nodes.all {
 		if coolest != nil && n.load() >= coolest.load() {
 			continue
+		}
+		if r.Leader == from.ID && !p.ranksAllow(&r.Range, n) {
+			continue // The new replica is meant to lead.
 		}
 		if p.wouldHeat(n, r.weight) || p.pins.wasMovedOff(r.ID, n) || p.refusal(&v, n).Cause != "" {
 			continue

@@ -27,6 +27,14 @@ func onHold(why Reason, retry time.Duration) need { return need{hold: why, retry
 
 func (n *need) exists() bool { return n.Kind != "" || n.hold.Cause != "" }
 
+// recheckedFor ends a hold no later than another, which it hides.
+func (n need) recheckedFor(hidden need) need {
+	if hidden.exists() {
+		n.retry = min(n.retry, hidden.retry)
+	}
+	return n
+}
+
 // diagnose returns the most pressing need of a range. The order of its cases is the order of
 // precedence. request is an operator's, or nil, and sinceReport is the age of the range's report.
 func (p *Planner) diagnose(
@@ -47,12 +55,11 @@ func (p *Planner) diagnose(
 		return need{Move: *request}
 	}
 	rule, ruleEnd := p.rules.span(r.Start)
-	// The lead leaves a troubled node before anything else is done. That takes only a moment, and
-	// any copy then comes from a fit node.
-	if leader := p.node(r.Leader); !leader.fit() && leader.trouble != Unheard {
-		if next := p.bestNextLeader(r); next != nil && next.fit() {
-			return wants(Transfer, p.reason(leader), 0, next.ID)
-		}
+	// The lead moves before anything else is done, even while a replica is away. That takes only a
+	// moment, and any copy then comes from a fit node.
+	lead := p.leaderNeed(r, rule)
+	if lead.Kind != "" {
+		return lead
 	}
 	repair := p.repairNeed(r, c, sinceReport)
 	switch {
@@ -74,10 +81,13 @@ func (p *Planner) diagnose(
 		if eviction := p.evictionNeed(r, rule); eviction.exists() && p.awaitsOnlyZones(r) {
 			return eviction
 		}
-		return repair
+		return repair.recheckedFor(lead)
 	}
 	if placement := p.placementNeed(r, rule); placement.exists() {
-		return placement
+		return placement.recheckedFor(lead)
+	}
+	if lead.exists() {
+		return lead
 	}
 	return p.mergeNeed(r)
 }
@@ -118,15 +128,18 @@ func (p *Planner) placementNeed(r *rangemap.Range, rule *rule) need {
 	}
 	var buffer [rangemap.MaxReplicas]*node
 	voters := p.liveVoters(r, 0, buffer[:0])
-	if !rule.prefers(p.node(r.Leader)) {
-		if next := p.bestNextLeader(r); next != nil && next.fit() && rule.prefers(next) {
-			return wants(Transfer, Reason{Cause: LeaderPreferred}, 0, next.ID)
-		}
-	}
 	penalty := rule.penalty(voters)
 	switch {
+	case penalty <= rule.leastPenalty && rule.zoneExcess(penalty) > 0:
+		// Some zone has too few nodes for its count, so a search would find nothing.
+		blocked := wants(AddLearner, Reason{Cause: WrongZone}, 0, 0)
+		blocked.hold = Reason{Cause: NoTarget}
+		blocked.retry = zoneRecheckAfter
+		return blocked
 	case penalty <= rule.leastPenalty || p.mergePartner(r.ID) != 0:
 		return need{}
+	case rule.zoneExcess(penalty) > rule.zoneExcess(rule.leastPenalty):
+		return wants(AddLearner, Reason{Cause: WrongZone}, 0, 0)
 	case penalty > rule.leastPenalty+1:
 		return wants(AddLearner, Reason{Cause: Crowded}, 0, 0)
 	}

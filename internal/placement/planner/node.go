@@ -29,7 +29,7 @@ type node struct {
 	path    path
 	domains domains
 	rack    *rack
-	zone    *zone
+	zone    *zoneState
 
 	// out and in are its budgets for sending and for receiving copies.
 	out, in   account
@@ -47,9 +47,13 @@ type node struct {
 	// under way, is below maxLightMoves.
 	copyQueue, lightQueue *taskQueue
 	lightMoves            int
+	// pacedTransfers counts the moves for LeaderZone that it has begun since the last survey.
+	pacedTransfers int
 	// unreviewed is how many of its ranges are still to be reviewed after a change of the node.
 	unreviewed int
 
+	// meanLoad is what its load is compared with. See surveyMeanLoads.
+	meanLoad float64
 	// hotSince is when its load rose well above the mean. It is zero while the node is not hot.
 	hotSince time.Duration
 	// These are the earliest times of the next search for a range to move for disk balance, for
@@ -100,7 +104,7 @@ type nodeTable struct {
 	all   []*node
 	byID  map[rangemap.NodeID]*node
 	racks map[string]*rack
-	zones map[string]*zone
+	zones map[string]*zoneState
 
 	// mostlySilent means that over half of the nodes are Silent. The fault is then probably in the
 	// network or at the coordinator, so no move begins, except for a range that has
@@ -118,7 +122,7 @@ func newNodeTable() nodeTable {
 	return nodeTable{
 		byID:              map[rangemap.NodeID]*node{},
 		racks:             map[string]*rack{},
-		zones:             map[string]*zone{},
+		zones:             map[string]*zoneState{},
 		mostlySilentUntil: longAgo,
 	}
 }
@@ -133,7 +137,7 @@ func (p *Planner) node(id rangemap.NodeID) *node {
 		Node:   &rangemap.Node{NodeRecord: rangemap.NodeRecord{ID: id}},
 		health: health{trouble: Unheard},
 		rack:   &rack{},
-		zone:   &zone{silentUntil: longAgo},
+		zone:   &zoneState{silentUntil: longAgo},
 	}
 }
 

@@ -46,6 +46,12 @@ func (p Policy) CheckFormatLevel(active int) error {
 	if p.Settings.ZoneWait != 0 {
 		return refused(remedy, "zone_wait", zonesLevel, active)
 	}
+	for _, r := range p.Rules {
+		if r.namesZones() || len(r.RequireAny) > 0 {
+			const kind = "a rule with zones, leader zones or several values of a label"
+			return refused(remedy, kind, zonesLevel, active)
+		}
+	}
 	return nil
 }
 
@@ -150,6 +156,9 @@ func (p *Planner) PlanInSlices(now time.Duration, pacer Pacer) []Step {
 		p.meter.sample(now, p.tasks.counts.BytesLeft > 0 && p.globalHold().Cause == "")
 		p.surveyThrottles()
 		p.surveyShares()
+		for _, n := range p.nodes.all {
+			n.pacedTransfers = 0
+		}
 	}
 	surveyed = p.followTakeover(surveyed)
 

@@ -107,7 +107,8 @@ func (p *Planner) serveQueues() {
 	var sources []*node
 	for _, n := range p.nodes.all {
 		for tries := 0; tries < maxLightMoves && n.lightMoves < maxLightMoves; tries++ {
-			if t, ok := n.lightQueue.Min(); !ok || !p.mayServe(t) || !p.serve(t) {
+			t, ok := n.lightQueue.Min()
+			if !ok || !p.mayServe(t) || !n.mayStartLight(t) || !p.serve(t) {
 				break
 			}
 		}

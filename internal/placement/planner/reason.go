@@ -22,8 +22,11 @@ const (
 	TooManyReplicas Cause = "too-many-replicas"
 	RuleBoundary    Cause = "rule-boundary"
 	WrongLabels     Cause = "wrong-labels"
+	WrongZone       Cause = "wrong-zone"
 	Crowded         Cause = "crowded"
 	LeaderPreferred Cause = "leader-preferred"
+	LeaderBarred    Cause = "leader-barred"
+	LeaderZone      Cause = "leader-zone"
 	Draining        Cause = "draining"
 	DiskFull        Cause = "disk-full"
 	Hot             Cause = "hot"
@@ -50,38 +53,42 @@ const (
 	Underused      Cause = "underused"
 	HasReplica     Cause = "has-replica"
 	SameDomain     Cause = "same-domain"
+	ZoneFull       Cause = "zone-full"
+	NoAnswer       Cause = "no-answer"
 	StandIn        Cause = "stand-in"
 )
 
 // Why nothing is done.
 const (
-	Settled      Cause = "settled"
-	Unreported   Cause = "unreported"
-	NoMajority   Cause = "no-majority"
-	MayReturn    Cause = "may-return"
-	RackSilent   Cause = "rack-silent"
-	ZoneSilent   Cause = "zone-silent"
-	Unreachable  Cause = "unreachable"
-	MostlySilent Cause = "mostly-silent"
-	Paused       Cause = "paused"
-	NoTarget     Cause = "no-target"
-	BudgetSpent  Cause = "budget-spent"
-	Stuck        Cause = "stuck"
-	OverBudget   Cause = "over-budget"
-	Cancelled    Cause = "cancelled"
-	Outrun       Cause = "outrun"
-	HotKey       Cause = "hot-key"
-	PartialMap   Cause = "partial-view"
-	Busy         Cause = "busy"
-	RepairFirst  Cause = "repair-first"
+	Settled       Cause = "settled"
+	Unreported    Cause = "unreported"
+	NoMajority    Cause = "no-majority"
+	MayReturn     Cause = "may-return"
+	RackSilent    Cause = "rack-silent"
+	ZoneSilent    Cause = "zone-silent"
+	Unreachable   Cause = "unreachable"
+	LeaderUnready Cause = "leader-unready"
+	MostlySilent  Cause = "mostly-silent"
+	Paused        Cause = "paused"
+	NoTarget      Cause = "no-target"
+	BudgetSpent   Cause = "budget-spent"
+	Stuck         Cause = "stuck"
+	OverBudget    Cause = "over-budget"
+	Cancelled     Cause = "cancelled"
+	Outrun        Cause = "outrun"
+	HotKey        Cause = "hot-key"
+	PartialMap    Cause = "partial-view"
+	Busy          Cause = "busy"
+	RepairFirst   Cause = "repair-first"
 )
 
 // priorityOrder lists the causes whose tasks wait in queues, the most important first. Each gets
 // what those before it leave of the budgets. A move that is under way ranks above them all. Full
 // disks, heat and balance rank below them all, and take what is left.
 var priorityOrder = []Cause{
-	Requested, LastCopies, ReplicaLost, TooFewReplicas, Slow, Flapping, InMaintenance,
-	TooManyReplicas, RuleBoundary, WrongLabels, Crowded, LeaderPreferred, Draining, TooLarge, Small,
+	Requested, LastCopies, ReplicaLost, TooFewReplicas, NoAnswer, Slow, Flapping, InMaintenance,
+	LeaderBarred, TooManyReplicas, RuleBoundary, WrongLabels, WrongZone, Crowded, LeaderPreferred,
+	Draining, TooLarge, Small, LeaderZone,
 }
 
 // urgent says whether the cause is a lack of replicas.
@@ -108,6 +115,12 @@ var wording = map[Cause]string{
 	ReplicaLost:    "its replica on node {node} has been away for {time}",
 	WrongLabels:    "node {node} lacks the labels that the rule asks for",
 	Crowded:        "it puts replicas in fewer zones, racks or hosts than it could",
+	WrongZone:      "one zone has more of its replicas than its rule gives to that zone",
+	ZoneFull:       "the zone of node {node} has all the replicas that the rule gives it",
+	LeaderBarred:   "its rule keeps leaders out of the zone of node {node}",
+	LeaderZone:     "its rule prefers a leader in another zone",
+	LeaderUnready:  "node {node} should lead, once it has been steady for a while",
+	NoAnswer:       "node {node} does not answer at its address",
 	Draining:       "node {node} is draining",
 	DiskFull:       "the disk of node {node} is nearly full",
 	Hot:            "node {node} is busier than the rest",

@@ -3,9 +3,11 @@ package planner
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -20,7 +22,8 @@ const (
 )
 
 // A Rule says where the replicas of a span of keys may live. Within what it allows, the planner
-// always spreads them over as many zones as it can, then racks, then hosts.
+// always spreads them over as many zones as it can, then racks, then hosts. RequireAny, Zones and
+// LeaderZones are stored folded, and only from format level 2.
 type Rule struct {
 	Name string `json:"name"`
 	// Start is inclusive, and End exclusive or empty for the end of all keys. The default rule has
@@ -33,9 +36,28 @@ type Rule struct {
 	Spread string `json:"spread,omitempty"`
 	// Require has the labels that every replica's node must have.
 	Require map[string]string `json:"require,omitempty"`
+	// RequireAny is the same for the labels that may have any of several values.
+	RequireAny label.Choices `json:"require_any,omitempty"`
+	// Zones divides Replicas among the only zones that may have any.
+	Zones ZoneCounts `json:"zones,omitempty"`
 	// Leader has the labels of the nodes that should lead, whenever one of them is fit to.
 	Leader map[string]string `json:"leader,omitempty"`
+	// LeaderZones are the zones that should lead, the first choice first. See leading.go.
+	LeaderZones zone.Order `json:"leader_zones,omitempty"`
 }
+
+// Requirements returns Require and RequireAny together, folded.
+func (r Rule) Requirements() label.Choices {
+	all := label.Choices{}
+	maps.Copy(all, r.RequireAny)
+	for name, value := range label.Folded(r.Require) {
+		all[name] = []string{value}
+	}
+	return all
+}
+
+// namesZones says whether the rule treats some zones differently from others.
+func (r Rule) namesZones() bool { return len(r.Zones)+len(r.LeaderZones) > 0 }
 
 // Rules are the default rule and its overrides, which do not overlap.
 type Rules []Rule
@@ -85,6 +107,9 @@ func (rules Rules) Validate() error {
 		case !rangemap.BeforeEnd(r.Start, r.End):
 			return invalid("rule %q covers no keys: its start %q must be before its end %q",
 				r.Name, r.Start, r.End)
+		}
+		if err := r.validateZones(); err != nil {
+			return err
 		}
 		named[r.Name] = true
 	}
@@ -172,12 +197,10 @@ func (s ruleSet) span(key []byte) (_ *rule, end []byte) {
 // allows says whether a node may hold a replica under this rule. Every hard constraint on a single
 // node belongs here. A rule with a Spread needs the node to have a label for that level.
 func (r *rule) allows(n *node) bool {
-	return hasLabels(n, r.required) && (r.level < 0 || n.Labels[r.Spread] != "")
+	inZones := len(r.Zones) == 0 || r.Zones[n.zone.name] > 0
+	return inZones && hasLabels(n, r.required) && r.RequireAny.Admit(n.Labels) &&
+		(r.level < 0 || n.Labels[r.Spread] != "")
 }
-
-// prefers says whether a node should lead the rule's ranges. If the rule has no preference, it is
-// true of every node.
-func (r *rule) prefers(n *node) bool { return hasLabels(n, r.preferred) }
 
 func hasLabels(n *node, labels map[string]string) bool {
 	if len(labels) == 0 {

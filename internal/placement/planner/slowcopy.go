@@ -110,7 +110,7 @@ func (p *Planner) hasFasterTarget(r *rangemap.Range, m *move) bool {
 	}
 	v := p.vacancy(r, m.From, cause)
 	if cause == Adopted && m.From == 0 {
-		v.maxCrowding = p.node(m.To).crowding(v.staying)
+		v.maxCrowding = v.rule.crowding(p.node(m.To), v.staying)
 	}
 	return slices.ContainsFunc(p.nodes.all, func(n *node) bool {
 		return !p.isLastChoice(n) && p.refusal(&v, n).Cause == ""
@@ -128,7 +128,8 @@ func (p *Planner) fasterSender(r *rangemap.Range) *node {
 	if !p.copiesSlowly(p.node(r.Leader)) {
 		return nil
 	}
-	if next := p.bestNextLeader(r); next != nil && next.fit() && !p.copiesSlowly(next) {
+	next := p.bestNextLeader(r)
+	if next != nil && p.rules.at(r.Start).standingOf(next) == fitToLead && !p.copiesSlowly(next) {
 		return next
 	}
 	return nil

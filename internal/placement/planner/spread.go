@@ -67,7 +67,7 @@ func (n *node) crowding(others []*node) (penalty int) {
 // penalty scores a set of nodes as the placement of one range. Lower is better.
 func (r *rule) penalty(nodes []*node) (penalty int) {
 	for i, n := range nodes {
-		penalty += n.crowding(nodes[:i])
+		penalty += r.crowding(n, nodes[:i])
 	}
 	if !slices.ContainsFunc(nodes, r.prefers) {
 		penalty++
@@ -137,7 +137,7 @@ func (r *rule) idealPlacement(eligible []*node) (chosen []*node) {
 			if slices.Contains(chosen, n) {
 				continue
 			}
-			if best == nil || n.crowding(chosen) < best.crowding(chosen) {
+			if best == nil || r.crowding(n, chosen) < r.crowding(best, chosen) {
 				best = n
 			}
 		}

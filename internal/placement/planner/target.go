@@ -22,6 +22,10 @@ type vacancy struct {
 	rule *rule
 	// staying are the live voters that the new one joins.
 	staying []*node
+	// from is the node whose replica is replaced. It is a placeholder if there is none.
+	from *node
+	// keepsCounts means that the new replica may not exceed the rule's count for another zone.
+	keepsCounts bool
 	// maxCrowding is the most that the new replica may add to the range's penalty. needsPreferred
 	// means that it must be on a node that should lead. Together they keep a move that could wait
 	// from making the placement worse.
@@ -40,6 +44,7 @@ func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) 
 		Range:   r,
 		rule:    p.rules.at(r.Start),
 		staying: p.liveVoters(r, from, nil),
+		from:    p.node(from),
 		urgent:  cause.urgent(),
 	}
 	if cause == Flapping || (!v.urgent && p.awaitsOnlyZones(r)) {
@@ -54,12 +59,14 @@ func (p *Planner) vacancy(r *rangemap.Range, from rangemap.NodeID, cause Cause) 
 	switch {
 	case v.urgent || cause == Draining || cause == WrongLabels:
 		v.maxCrowding = math.MaxInt
-	case cause == Crowded:
-		v.maxCrowding = p.node(from).crowding(v.staying) - 1
+		// A range that can already outlast a failure does not grow into the wrong zone.
+		v.keepsCounts = !v.urgent || (cause == TooFewReplicas && p.countVoters(r).voters >= 3)
+	case cause == Crowded || cause == WrongZone:
+		v.maxCrowding = v.rule.crowding(v.from, v.staying) - 1
 	default:
-		v.maxCrowding = p.node(from).crowding(v.staying)
+		v.maxCrowding = v.rule.crowding(v.from, v.staying)
 		v.needsPreferred = cause == LeaderPreferred ||
-			(v.rule.prefers(p.node(from)) && !slices.ContainsFunc(v.staying, v.rule.prefers))
+			(v.rule.prefers(v.from) && !slices.ContainsFunc(v.staying, v.rule.prefers))
 	}
 	return v
 }
@@ -108,7 +115,12 @@ func (p *Planner) refusal(v *vacancy, n *node) Reason {
 			return Reason{Cause: SameDomain, Node: other.ID}
 		}
 	}
-	if n.crowding(v.staying) > v.maxCrowding {
+	isCrowded := v.rule.crowding(n, v.staying) > v.maxCrowding
+	mustFitZone := isCrowded || (v.keepsCounts && n.zone != v.from.zone)
+	switch {
+	case mustFitZone && v.rule.zoneIsFull(n, v.staying):
+		return refuse(ZoneFull)
+	case isCrowded:
 		return refuse(Crowded)
 	}
 	return Reason{}
@@ -128,7 +140,10 @@ func (p *Planner) findTarget(v *vacancy) (target *node, exists bool) {
 	bestScore := math.MaxInt
 	lacksPreferred := !slices.ContainsFunc(v.staying, v.rule.prefers)
 	for _, n := range p.nodes.all {
-		score := n.crowding(v.staying)
+		score := v.rule.crowding(n, v.staying)
+		if len(v.rule.Zones) > 0 && n.zone != v.from.zone {
+			score += 2 // Another zone's free place may belong to a replica that will return.
+		}
 		if lacksPreferred && !v.rule.prefers(n) {
 			score++
 		}
@@ -207,29 +222,4 @@ func (p *Planner) voterToRemoveBeside(
 			cmp.Compare(p.diskUse(n), p.diskUse(m)),
 			trueFirst(m.ID != r.Leader, n.ID != r.Leader))
 	}).Node
-}
-
-// bestNextLeader picks the healthy follower that is best suited to lead a range, or returns nil.
-func (p *Planner) bestNextLeader(r *rangemap.Range) (best *node) {
-	rule := p.rules.at(r.Start)
-	// The criteria are in order of importance.
-	isBetter := func(a, b *node) bool {
-		return cmp.Or(
-			trueFirst(a.fit(), b.fit()),
-			trueFirst(p.now >= a.backoffUntil, p.now >= b.backoffUntil),
-			trueFirst(rule.prefers(a), rule.prefers(b)),
-			trueFirst(!p.pins.wasMovedOff(r.ID, a), !p.pins.wasMovedOff(r.ID, b)),
-			trueFirst(!a.overdue, !b.overdue),
-			cmp.Compare(a.leaders(), b.leaders())) < 0
-	}
-	for _, replica := range r.Replicas {
-		n := p.node(replica.Node)
-		if replica.Learner || n.ID == r.Leader || !n.Fresh || !p.healthy(replica) {
-			continue
-		}
-		if best == nil || isBetter(n, best) {
-			best = n
-		}
-	}
-	return best
 }

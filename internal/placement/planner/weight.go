@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/ledgerline/meridian/internal/placement/rangemap"
+import (
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
 
 const (
 	// replicaBytes is added to each replica's size, so that empty ranges are spread out too.
@@ -79,20 +83,43 @@ func (n *node) diskShare(bytes int64) float64 {
 }
 
 // means are the averages over all fit nodes, as of the last survey. Balancing aims at them.
-type means struct{ diskUse, leaders, load float64 }
+type means struct{ diskUse, leaders float64 }
 
 func (p *Planner) surveyMeans() {
-	var nodes, capacity, used, leaders, load float64
+	var nodes, capacity, used, leaders float64
 	for _, n := range p.nodes.all {
 		if n.fit() {
 			nodes++
 			capacity += float64(n.Stats.CapacityBytes)
 			used += p.diskUse(n) * float64(n.Stats.CapacityBytes)
 			leaders += n.leaders()
-			load += n.load()
 		}
 	}
 	p.means.diskUse = used / max(capacity, 1)
 	p.means.leaders = leaders / max(nodes, 1)
-	p.means.load = load / max(nodes, 1)
+	p.surveyMeanLoads()
+}
+
+// surveyMeanLoads compares each node with all fit nodes, or with those of its own zone if a rule
+// names zones. Otherwise every node of a zone that has all the leaders would count as hot for ever,
+// and none of them could relieve another.
+func (p *Planner) surveyMeanLoads() {
+	byZone := slices.ContainsFunc(p.policy.Rules, Rule.namesZones)
+	groupOf := func(n *node) *zoneState {
+		if byZone {
+			return n.zone
+		}
+		return nil
+	}
+	loads := map[*zoneState]float64{}
+	nodes := map[*zoneState]float64{}
+	for _, n := range p.nodes.all {
+		if n.fit() {
+			loads[groupOf(n)] += n.load()
+			nodes[groupOf(n)]++
+		}
+	}
+	for _, n := range p.nodes.all {
+		n.meanLoad = loads[groupOf(n)] / max(nodes[groupOf(n)], 1)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -20,9 +21,10 @@ import (
 // which would take most of each minute's reviews.
 const zoneRecheckAfter = time.Hour
 
-// A zone is the nodes that share a zone label. Those that have none are a zone too, which is never
-// silent.
-type zone struct {
+// A zoneState is about the nodes that share a zone label. Those that have none share one too, which
+// is never silent.
+type zoneState struct {
+	name zone.Name
 	// silent means that the zone has several nodes, that over two thirds of them are missing, and
 	// that there is another zone. Less than that may be one large rack, which is repaired.
 	silent bool
@@ -34,9 +36,9 @@ type zone struct {
 	nodes, missing, longMissing int
 }
 
-func (t *nodeTable) zoneNamed(name string) *zone {
+func (t *nodeTable) zoneNamed(name string) *zoneState {
 	if t.zones[name] == nil {
-		t.zones[name] = &zone{silentUntil: longAgo}
+		t.zones[name] = &zoneState{name: zone.Name(name), silentUntil: longAgo}
 	}
 	return t.zones[name]
 }
@@ -47,7 +49,7 @@ func IsSilentZone(missing, nodes int) bool { return nodes > 1 && 3*missing > 2*n
 // findSilentZones reports whether any zone has changed.
 func (t *nodeTable) findSilentZones(now time.Duration) (changed bool) {
 	for _, z := range t.zones {
-		*z = zone{silent: z.silent, silentUntil: z.silentUntil}
+		*z = zoneState{name: z.name, silent: z.silent, silentUntil: z.silentUntil}
 	}
 	inUse := 0
 	for _, n := range t.all {

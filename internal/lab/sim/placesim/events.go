@@ -199,9 +199,11 @@ func (c *reviveCmd) Run(w *World) error {
 		n.dead = false
 		n.slow = false
 		n.stalled = false
+		n.isUnanswering = false
 		n.copyBytesPerS = 0
 		n.cutAt = 0
 	}
+	w.reportProbes()
 	w.disturb(nodes)
 	w.connect(nodes, func(*node) time.Duration { return w.randomUpTo(time.Second) })
 	return err
@@ -213,18 +215,37 @@ type sickenCmd struct {
 	FillGB        uint32 `name:"fill-gb"`
 	CopyMB        uint16 `name:"copy-mb"`
 	Declared      bool
+	// Unanswering nodes are Stalled, and the coordinator finds that it cannot call them.
+	Unanswering bool
 }
 
 func (c *sickenCmd) Run(w *World) error {
 	nodes, err := c.pick(w)
 	for _, n := range nodes {
 		n.slow = c.Slow
-		n.stalled = c.Stalled
+		n.stalled = c.Stalled || c.Unanswering
+		n.isUnanswering = c.Unanswering
 		n.otherBytes = min(int64(c.FillGB)*gigabyte, n.capacityBytes)
 		n.copyBytesPerS = int64(c.CopyMB) * megabyte
 		n.declaresRate = c.Declared
 	}
+	w.after(probesTake, w.reportProbes)
 	return err
+}
+
+// probesTake is how long the coordinator takes to find that a node does not answer.
+const probesTake = 6 * time.Second
+
+func (w *World) reportProbes() {
+	var ids []rangemap.NodeID
+	for _, n := range w.nodes {
+		if n.isUnanswering {
+			ids = append(ids, n.ID)
+		}
+	}
+	if w.coordinator.planner != nil {
+		w.coordinator.planner.SetUnanswering(ids)
+	}
 }
 
 type addCmd struct {

@@ -9,6 +9,7 @@ type expectCmd struct {
 	Repaired expectRepairedCmd `cmd:"" help:"Until every range has all its replicas again."`
 	Balanced expectBalancedCmd `cmd:"" help:"Until every node is within 5% of the mean use, and moves have stopped."`
 	Cool     expectCoolCmd     `cmd:"" help:"No node is much busier than the mean, and no move has been undone."`
+	Placed   expectPlacedCmd   `cmd:"" help:"Until every range has the zones and the leader that its rule asks for."`
 	Still    expectStillCmd    `cmd:"" help:"Nothing moves."`
 }
 

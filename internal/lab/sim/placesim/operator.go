@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
+	"github.com/ledgerline/meridian/internal/placement/label"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
@@ -67,23 +69,30 @@ func (c *setCmd) Run(w *World) error {
 // ruleCmd gives its keys in units of the ranges as they were laid out, from 0. So 1.5 is the middle
 // of the second range.
 type ruleCmd struct {
-	Name            string `default:"default"`
-	Start, End      float64
-	Replicas        int `default:"3"`
-	Spread          string
-	Require, Leader map[string]string
+	Name        string `default:"default"`
+	Start, End  float64
+	Replicas    int `default:"3"`
+	Spread      string
+	Require     label.Choices
+	Zones       planner.ZoneCounts
+	Leader      map[string]string
+	LeaderZones zone.Order
 }
 
 func (c *ruleCmd) Run(w *World) error {
 	next := w.policy
+	require, requireAny := c.Require.Split()
 	next.Rules = next.Rules.With(planner.Rule{
-		Name:     c.Name,
-		Start:    encodeKey(uint64(c.Start * keysPerRange)),
-		End:      encodeKey(uint64(c.End * keysPerRange)),
-		Replicas: c.Replicas,
-		Spread:   c.Spread,
-		Require:  c.Require,
-		Leader:   c.Leader,
+		Name:        c.Name,
+		Start:       encodeKey(uint64(c.Start * keysPerRange)),
+		End:         encodeKey(uint64(c.End * keysPerRange)),
+		Replicas:    c.Replicas,
+		Spread:      c.Spread,
+		Require:     require,
+		RequireAny:  requireAny,
+		Zones:       c.Zones,
+		LeaderZones: c.LeaderZones,
+		Leader:      c.Leader,
 	})
 	return w.setPolicy(next)
 }

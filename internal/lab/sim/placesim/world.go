@@ -80,6 +80,8 @@ type node struct {
 	// progress.
 	dead, slow, stalled bool
 	diedAt              time.Duration
+	// isUnanswering makes it fail the coordinator's probes.
+	isUnanswering bool
 	// cutAt is when it was cut off from the coordinator, or zero if it is not.
 	cutAt time.Duration
 	// copyBytesPerS replaces the cluster's link speed, unless it is zero. The node reports it only
