@@ -108,12 +108,27 @@ groups:
         annotations:
           summary: "{{ $value }} ranges are short of a replica, and nothing is being copied."
           runbook: docs/runbooks.md#meridianrepairstalled
+      - alert: MeridianZoneSilent
+        expr: max by (zone) (meridian_zone_silent) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Zone {{ $labels.zone }} is silent."
+          runbook: docs/runbooks.md#meridianzonesilent
+      - alert: MeridianZoneNeeded
+        # A cluster in a single zone needs it, as its operator knows.
+        expr: max by (zone) (meridian_zone_needed) == 1 and on () count(max by (zone) (meridian_zone_needed)) > 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} could stop timestamps or some ranges."
+          runbook: docs/runbooks.md#meridianzoneneeded
       - alert: MeridianStorageNodeSilent
-        expr: max by (node, rack) (meridian_node_silent) == 1
+        expr: max by (node, zone, rack) (meridian_node_silent) == 1 unless on (zone) meridian_zone_silent == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Storage node {{ $labels.node }} in rack {{ $labels.rack }} is silent."
+          summary: "Storage node {{ $labels.node }} in rack {{ with $labels.zone }}{{ . }}/{{ end }}{{ $labels.rack }} is silent."
           runbook: docs/runbooks.md#meridianstoragenodesilent
       - alert: MeridianDiskFilling
         expr: max by (node) (meridian_node_used_bytes / meridian_node_capacity_bytes) > 0.8

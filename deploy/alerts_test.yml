@@ -133,3 +133,40 @@ tests:
             exp_annotations:
               summary: Quorum checks show a slow, lossy or silent link, frontend r1:1, member c.
               runbook: docs/runbooks.md#meridianlinkdegraded
+  - name: a silent zone raises one alert for all its nodes, and leaves the others needed
+    interval: 1m
+    input_series:
+      - {series: 'meridian_zone_silent{zone="east"}', values: 1x40}
+      - {series: 'meridian_zone_silent{zone="west"}', values: 0x40}
+      - {series: 'meridian_zone_needed{zone="east"}', values: 0x40}
+      - {series: 'meridian_zone_needed{zone="west"}', values: 1x40}
+      - {series: 'meridian_node_silent{node="1", zone="east", rack="r1"}', values: 1x40}
+      - {series: 'meridian_node_silent{node="2", zone="west", rack="r1"}', values: 1x40}
+    alert_rule_test:
+      - alertname: MeridianZoneSilent
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, zone: east}
+            exp_annotations:
+              summary: Zone east is silent.
+              runbook: docs/runbooks.md#meridianzonesilent
+      - alertname: MeridianStorageNodeSilent
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: "2", zone: west, rack: r1}
+            exp_annotations:
+              summary: Storage node 2 in rack west/r1 is silent.
+              runbook: docs/runbooks.md#meridianstoragenodesilent
+      - alertname: MeridianZoneNeeded
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: ticket, zone: west}
+            exp_annotations:
+              summary: The loss of zone west could stop timestamps or some ranges.
+              runbook: docs/runbooks.md#meridianzoneneeded
+  - name: an only zone raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'meridian_zone_needed{zone="west"}', values: 1x40}
+    alert_rule_test:
+      - {alertname: MeridianZoneNeeded, eval_time: 35m}

@@ -108,6 +108,9 @@ func linkCell(f linkmap.Frontend, member string) string {
 	}
 	l := f.Links[i]
 	cell := fmt.Sprintf("%.1f ms, %.0f%%", l.RoundTripMillis, 100*l.Loss)
+	if l.NoDatagrams {
+		cell += " TCP ONLY"
+	}
 	if l.Degraded() {
 		cell += " " + strings.ToUpper(string(l.State))
 	}

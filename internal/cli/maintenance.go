@@ -67,7 +67,8 @@ func (c maintenanceStartCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return present[any](c.operatorFlags, action,
-		say("Maintenance of %s has begun, and lasts %v.", words.List("node", ids), c.For))
+		say("Maintenance of %s has begun, and lasts %v.%s", words.List("node", ids), c.For,
+			zoneCaveat(ctx, c.api, c.Zone)))
 }
 
 type maintenanceEndCmd struct {

@@ -95,6 +95,10 @@ func printOverview(o health.Overview) {
 		fmt.Println()
 		printFrontends(o)
 	}
+	if len(o.Zones) > 0 && o.Census != nil {
+		fmt.Println()
+		printZones(o.Zones)
+	}
 	if c := o.Census; c != nil && c.Stores > 0 {
 		fmt.Println()
 		t := newTable()
@@ -129,6 +133,12 @@ func survival(o health.Overview) string {
 	} else if o.Keys == availability.Unavailable {
 		cannot = append(cannot, "a storage node", "a rack")
 	}
+	if zones := oneZoneOf(o, health.Survivable); zones != "" {
+		can = append(can, zones)
+	}
+	if zones := oneZoneOf(o, health.Unsurvivable); zones != "" {
+		cannot = append(cannot, zones)
+	}
 	var sentences []string
 	if len(can) > 0 {
 		sentences = append(sentences, "It can still lose: "+strings.Join(can, "; ")+".")
@@ -140,6 +150,9 @@ func survival(o health.Overview) string {
 	if hasStorage && !o.Survives.StoresKnown && o.Keys != availability.Unavailable {
 		sentences = append(sentences,
 			"It is not known whether it can lose a storage node or a rack.")
+	}
+	if zones := oneZoneOf(o, health.UnknownLoss); zones != "" {
+		sentences = append(sentences, "It is not known whether it can lose "+zones+".")
 	}
 	return strings.Join(sentences, "\n")
 }

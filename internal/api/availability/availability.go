@@ -60,6 +60,8 @@ type Node struct {
 	// rack numbers the node's rack. Nodes without a rack label all share one number, because
 	// nothing shows that they fail independently.
 	rack     int
+	zoneName string
+	zone     zoneNumber
 	addr     string
 	Evidence placement.Evidence
 	// stopped means that the process is known not to run. See FindStopped.
@@ -86,10 +88,10 @@ func (p Node) takesNoPartIn(r rangemap.RangeID) bool {
 	return gone || (p.reporting() && has(p.Evidence.Waiting, r))
 }
 
-// SameAs says whether two snapshots of a node agree on its state, rack, links and waits. It ignores
-// the list of served ranges, which changes all the time in a healthy cluster.
+// SameAs says whether two snapshots of a node agree on its state, place, links and waits. It
+// ignores the list of served ranges, which changes all the time in a healthy cluster.
 func (p Node) SameAs(q Node) bool {
-	if p.State != q.State || p.rack != q.rack {
+	if p.State != q.State || p.rack != q.rack || p.zone != q.zone {
 		return false
 	}
 	if !p.reporting() || !q.reporting() {
@@ -106,6 +108,7 @@ func NodesOf(
 ) Nodes {
 	nodes := Nodes{}
 	racks := map[string]int{}
+	zones := zoneNumbers{}
 	for _, n := range v.Nodes() {
 		rack := RackOf(n.Labels)
 		if racks[rack] == 0 {
@@ -114,6 +117,8 @@ func NodesOf(
 		nodes[n.ID] = Node{
 			State:    StateOf(leader, n, p, now),
 			rack:     racks[rack],
+			zoneName: n.Labels["zone"],
+			zone:     zones.of(n.Labels["zone"]),
 			addr:     n.Addr,
 			Evidence: leader.Evidence(n.ID),
 		}
@@ -170,6 +175,8 @@ type Assessment struct {
 	spare int
 	// inOneRack is the largest number of its dependable voters that share a rack.
 	inOneRack int
+	// needs has the zones whose loss might stop it. It is empty unless the range is served.
+	needs zoneSet
 	// Short means that at least one of its voters is down, behind or out of touch.
 	Short bool
 }
@@ -181,6 +188,8 @@ type voter struct {
 	// healthy means that nothing is known to be wrong with the replica. A replica that is far
 	// behind is not healthy: it can still vote, but writes would stall until it had caught up.
 	healthy bool
+	// dependable is set by countDependable.
+	dependable bool
 }
 
 // linked says that neither voter has reported that it does not hear the other.
@@ -220,6 +229,7 @@ func (nodes Nodes) Assess(r *rangemap.Range) Assessment {
 		dependable, inOneRack := countDependable(voters)
 		s.spare = max(dependable-majority, 0)
 		s.inOneRack = inOneRack
+		s.needs = neededZones(voters, dependable-majority)
 	}
 	return s
 }
@@ -290,6 +300,7 @@ func countDependable(voters []voter) (count, inOneRack int) {
 				together++
 			}
 		}
+		v.dependable = dependable
 		if dependable {
 			chosen = append(chosen, i)
 			inOneRack = max(inOneRack, together)

@@ -25,6 +25,7 @@ type Scene struct {
 type Node struct {
 	ID            rangemap.NodeID `json:"id"`
 	Addr          string          `json:"addr"`
+	Zone          string          `json:"zone"`
 	Rack          string          `json:"rack"`
 	UsedBytes     int64           `json:"used_bytes"`
 	CapacityBytes int64           `json:"capacity_bytes"`
@@ -61,6 +62,7 @@ func (s *Scene) Look(rangeMap *rangemap.Map, plan *planner.Planner, now time.Dur
 		s.Nodes = append(s.Nodes, Node{
 			ID:            n.ID,
 			Addr:          n.Addr,
+			Zone:          n.Labels["zone"],
 			Rack:          n.Labels["rack"],
 			UsedBytes:     n.Stats.UsedBytes,
 			CapacityBytes: n.Stats.CapacityBytes,

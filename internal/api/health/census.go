@@ -30,6 +30,10 @@ type Census struct {
 	Racks         int   `json:"racks"`
 	CapacityBytes int64 `json:"capacity_bytes"`
 	UsedBytes     int64 `json:"used_bytes"`
+	// Zones are in order of name. NeedingAnyZone counts the served ranges that any zone's loss
+	// might stop, because their nodes have no zone, or too few of them are dependable.
+	Zones          []ZoneCensus `json:"zones,omitempty"`
+	NeedingAnyZone int          `json:"needing_any_zone,omitempty"`
 	// Ailing lists, by state, the nodes that are neither up nor removed. It also lists those that
 	// are full or that copy slowly, so a node may appear more than once.
 	Ailing map[planner.Cause][]rangemap.NodeID `json:"ailing"`
@@ -81,6 +85,7 @@ type Census struct {
 type safetyCache struct {
 	sync.Mutex
 	availability.Safety
+	zones     availability.ZoneTally
 	by        *placement.Leader
 	nodes     availability.Nodes
 	at, until time.Duration
@@ -113,6 +118,7 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 		}
 		delete(racks, "")
 		c.Racks = len(racks)
+		c.Zones = countZones(v.Nodes(), nodes)
 		c.Unlabelled = unlabelledAmong(v.Nodes())
 		return nil
 	})
@@ -134,6 +140,10 @@ func (ch *Checker) Census(ctx context.Context, leader *placement.Leader) (Census
 	err = ch.recount(ctx, leader, nodes, began, c.Gaps > 0)
 	ch.findExpiring(&c, records, nodes)
 	c.Safety = ch.lastSafety.Safety
+	c.NeedingAnyZone = ch.lastSafety.zones.Needing("", nodes)
+	for i, z := range c.Zones {
+		c.Zones[i].NeededBy = ch.lastSafety.zones.Needing(string(z.Name), nodes)
+	}
 	c.Ranges = c.Served + c.Unavailable + c.Unknown
 	c.EvidenceAgeMillis = (availability.MaxEvidenceAge + ch.dialer.Machine.Now() -
 		ch.lastSafety.at).Milliseconds()
@@ -212,8 +222,11 @@ func (ch *Checker) recount(
 	nodes.FindStopped(ctx, ch.dialer.Machine.Dial)
 	began := now()
 	var counted availability.Safety
+	var zones availability.ZoneTally
 	leader.Sweep(nil, nil, func(r *rangemap.Range) bool {
-		counted.Add(nodes.Assess(r))
+		assessed := nodes.Assess(r)
+		counted.Add(assessed)
+		zones.Add(assessed)
 		return ctx.Err() == nil
 	})
 	took := now() - began
@@ -221,6 +234,7 @@ func (ch *Checker) recount(
 		return err
 	}
 	memo.Safety = counted
+	memo.zones = zones
 	memo.by = leader
 	memo.nodes = nodes
 	memo.at = at

@@ -126,6 +126,8 @@ func (ch *Checker) sample(ctx context.Context) Overview {
 	o.evaluate(ch.dialer.Machine.Wall())
 	o.noteUntrustedRelays()
 	o.noteUnlabelled()
+	o.noteZoneBound()
+	o.noteBlockedDatagrams()
 	o.noteFormatLevel(leader)
 	return o
 }

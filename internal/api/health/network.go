@@ -56,6 +56,23 @@ func callsFail(o *Overview, _ time.Time) string {
 	return strings.Join(texts, "; ")
 }
 
+// noteBlockedDatagrams names the links whose quorum checks go over TCP.
+func (o *Overview) noteBlockedDatagrams() {
+	var links []string
+	for _, f := range o.Network.Frontends {
+		for _, l := range f.Links {
+			if l.NoDatagrams {
+				links = append(links, "from "+f.Name+" to "+l.Member)
+			}
+		}
+	}
+	if len(links) > 0 {
+		o.Notes = append(o.Notes, fmt.Sprintf("TCP but no UDP gets through on the %s, so one lost "+
+			"packet can hold up timestamps for 200 ms. Open the members' ports for UDP too.",
+			words.List("link", links)))
+	}
+}
+
 // noteUntrustedRelays explains why stock PD clients stay with the members although relays are
 // running.
 func (o *Overview) noteUntrustedRelays() {

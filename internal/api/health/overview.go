@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/availability"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
@@ -47,6 +48,8 @@ type Overview struct {
 	Warnings []Warning `json:"warnings"`
 	Waits    []Wait    `json:"waits"`
 	Members  []Member  `json:"members"`
+	// Zones is empty unless some member or storage node has one.
+	Zones []Zone `json:"zones,omitempty"`
 	// Notes are worth knowing, but do not affect the verdict.
 	Notes []string `json:"notes,omitempty"`
 	// Network is every frontend's links, as the leader knows them. Without a leader, it is as the
@@ -66,6 +69,8 @@ type Survives struct {
 	// Rack means that any one rack may fail. Members' racks are not recorded, so it assumes that no
 	// rack holds more than Members members.
 	Rack bool `json:"rack"`
+	// Zone means that any one zone may fail, with its members and its storage nodes.
+	Zone bool `json:"zone"`
 	// StoresKnown says that there was enough evidence to work out Stores and Rack.
 	StoresKnown bool `json:"stores_known"`
 }
@@ -74,6 +79,8 @@ type Survives struct {
 type Member struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
+	// Zone is empty if it has none, or if no member that answered has heard it.
+	Zone zone.Name `json:"zone,omitempty"`
 	// Role is leader, follower or learner. Without an answer it is down if nothing listens at the
 	// member's address, and otherwise unknown.
 	Role    string `json:"role"`
@@ -305,6 +312,7 @@ func (o *Overview) evaluate(now time.Time) {
 			o.Survives.Rack = c.RackBound == 0 && len(c.Unlabelled) == 0 && o.Survives.Members > 0
 		}
 	}
+	o.judgeZones()
 	o.Waits = o.listWaits()
 	o.Warnings = o.warnings(now)
 	o.Verdict = Healthy
@@ -341,6 +349,8 @@ func (o *Overview) summary() string {
 		return allServed + "; the health of some replicas is not known yet"
 	case o.Verdict == Degraded:
 		return allServed + ", and every range has all its replicas, but something needs attention"
+	case o.isZoneBound():
+		return allServed + ", and every range has all its replicas, but not every zone can be lost"
 	}
 	return allServed + ", and every range has all its replicas"
 }

@@ -124,6 +124,8 @@ type LinkView struct {
 	RoundTripMillis float64 `json:"round_trip_ms"`
 	UsualMillis     float64 `json:"usual_round_trip_ms"`
 	Loss            float64 `json:"loss"`
+	// NoDatagrams says that the link carries TCP, but no UDP.
+	NoDatagrams bool `json:"tcp_only,omitempty"`
 }
 
 // Measured says that the figures are known.
@@ -208,6 +210,7 @@ func (f *frontend) view(member Member) LinkView {
 		RoundTripMillis: millis(a.roundTrip()),
 		UsualMillis:     millis(l.Usual),
 		Loss:            a.loss(),
+		NoDatagrams:     l.NoDatagrams,
 	}
 	standsOut := a.troubled > steadyShare || a.roundTrip()-l.Usual > 4*f.leastExcess()
 	switch {

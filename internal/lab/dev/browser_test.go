@@ -61,22 +61,26 @@ func openBrowser(t *testing.T) context.Context {
 	return tab
 }
 
+func evaluate(tab context.Context, script string) (string, error) {
+	return chromedp.Run(tab, chromedp.Evaluate[string]("String("+script+")"))
+}
+
+// awaitIn repeats a script until its result contains part.
+func awaitIn(t *testing.T, tab context.Context, script, part string) {
+	t.Helper()
+	labtest.Await(t, func() error {
+		text, err := evaluate(tab, script)
+		if err == nil && !strings.Contains(text, part) {
+			err = fmt.Errorf("%s is %q, without %q", script, text, part)
+		}
+		return err
+	})
+}
+
 func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
 	addr := startDev(t)
 	tab := openBrowser(t)
-	evaluate := func(script string) (string, error) {
-		return chromedp.Run(tab, chromedp.Evaluate[string]("String("+script+")"))
-	}
-	await := func(script, part string) {
-		t.Helper()
-		labtest.Await(t, func() error {
-			text, err := evaluate(script)
-			if err == nil && !strings.Contains(text, part) {
-				err = fmt.Errorf("%s is %q, without %q", script, text, part)
-			}
-			return err
-		})
-	}
+	await := func(script, part string) { t.Helper(); awaitIn(t, tab, script, part) }
 	see := func(id, part string) { t.Helper(); await(id+".textContent", part) }
 	press := func(label string) {
 		t.Helper()
@@ -112,7 +116,8 @@ func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
 	press("revive member a")
 	see("headline", "Healthy")
 
-	leader, err := evaluate(`document.querySelector("#figures div:nth-child(3) dd").textContent`)
+	leader, err := evaluate(tab,
+		`document.querySelector("#figures div:nth-child(3) dd").textContent`)
 	labtest.Must(t, err)
 	press("freeze member " + leader)
 	see("handover", "took over from "+leader)
@@ -122,4 +127,29 @@ func TestANewcomerSeesAFailoverAndARepair(t *testing.T) {
 	see("figures", "5 of 6")
 	see("decisions", "from node 1")
 	await(`document.querySelector(".node.bad").textContent`, "full0 replicas")
+}
+
+// Every zone has a rack named r1.
+func TestANewcomerSeesWhichZoneIsLost(t *testing.T) {
+	c := labtest.New(t, cluster.Config{Stores: 6, Racks: 1, Ranges: 12, Zones: cluster.ThreeZones})
+	labtest.Must(t, c.Start(labtest.Context(t)))
+	tab := openBrowser(t)
+	labtest.Await(t, func() error {
+		return chromedp.Do(tab, chromedp.Navigate("http://"+c.Members[1].Addr))
+	})
+	// For each zone, this has its name, its racks, its silent nodes, and what is said of it.
+	const zones = `[...document.querySelectorAll(".zone")].map(zone => [
+		zone.querySelector("b").textContent, zone.querySelectorAll(".rack").length,
+		zone.querySelectorAll(".node.bad").length,
+		zone.querySelector(".quiet").textContent.replace(/· leads.*· |:.*/g, "")].join(" "))`
+	awaitIn(t, tab, zones, "zone east 1 0 member a can be lost,"+
+		"zone north 1 0 member c can be lost,zone west 1 0 member b can be lost")
+	awaitIn(t, tab, "survives.textContent", "It can lose any one zone.")
+
+	for _, n := range append(cluster.InZone(c.Stores, "east"), c.Members[0]) {
+		n.Kill()
+	}
+	awaitIn(t, tab, zones, "zone east 1 2 member a silent,"+
+		"zone north 1 0 member c cannot be lost,zone west 1 0 member b cannot be lost")
+	awaitIn(t, tab, "survives.textContent", "It cannot lose zone north or west.")
 }

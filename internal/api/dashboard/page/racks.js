@@ -1,4 +1,4 @@
-// The map of racks and storage nodes.
+// The map of zones, racks and storage nodes.
 
 import { buttonsFor } from "./buttons.js";
 import { byID, bytes, facts, keep, make, percent, plural, short, whole } from "./dom.js";
@@ -8,6 +8,8 @@ import { heatColour } from "./theme.js";
 const mostLabelled = 18;
 
 let nodes = [];
+// zones are those of the latest verdict.
+let zones = [];
 let chosen = new Set();
 
 const fullness = node => node.used_bytes / Math.max(1, node.capacity_bytes);
@@ -52,8 +54,14 @@ function nodeTile({ id }) {
   ];
 }
 
-function rackBox([name]) {
-  const [buttons, setTargets] = buttonsFor(`rack ${name}`);
+// groupedBy returns pairs of a label's value and its nodes, in order.
+const groupedBy = (label, some) =>
+  [...Map.groupBy(some, node => node[label] ?? "")].sort(([a], [b]) =>
+    a.localeCompare(b, "en", { numeric: true }),
+  );
+
+function rackBox([name, [{ zone }]]) {
+  const [buttons, setTargets] = buttonsFor(zone ? `rack ${zone}/${name}` : `rack ${name}`);
   const tiles = make("div.nodes");
   return [
     make("div.rack", make("div.row", make("b", name || "no rack"), buttons), tiles),
@@ -62,6 +70,45 @@ function rackBox([name]) {
       setTargets(held.map(node => node.addr));
     },
   ];
+}
+
+const lossWords = {
+  survivable: "can be lost",
+  unsurvivable: "cannot be lost: ",
+  unknown: "not known whether it can be lost: ",
+};
+
+function describeZone(zone) {
+  if (!zone) return "";
+  const loss = lossWords[zone.loss] + (zone.why ?? "");
+  return [
+    zone.members && `${zone.members.length > 1 ? "members" : "member"} ${zone.members.join(", ")}`,
+    `leads ${plural(zone.leaders, "range")}`,
+    zone.silent ? "silent" : loss,
+  ]
+    .filter(Boolean)
+    .join(" · ");
+}
+
+function zoneBox([name]) {
+  const [buttons, setTargets] = buttonsFor(`the nodes of zone ${name}`);
+  const state = make("span.quiet");
+  const heading = make("div.row", make("b", name ? `zone ${name}` : "no zone"), state, buttons);
+  const racks = make("div.racks");
+  return [
+    make("div.zone", heading, racks),
+    ([, held]) => {
+      heading.hidden = !name && held.length === nodes.length;
+      state.textContent = describeZone(zones.find(zone => zone.name === name));
+      keep(racks, groupedBy("rack", held), ([rack]) => rack, rackBox);
+      setTargets(held.map(node => node.addr));
+    },
+  ];
+}
+
+// setZones takes effect when the racks are next drawn.
+export function setZones(latest = []) {
+  zones = latest;
 }
 
 const [chosenButtons, setChosenTargets] = buttonsFor("the chosen node");
@@ -91,15 +138,12 @@ export function drawRacks(latest) {
   // a node with three times the mean is at the top.
   const mean = nodes.reduce((sum, node) => sum + node.keys_per_s, 0) / nodes.length;
   for (const node of nodes) node.heat = 0.15 + (0.85 * node.keys_per_s) / Math.max(1, 3 * mean);
-  const racks = [...Map.groupBy(nodes, node => node.rack)].sort(([a], [b]) =>
-    a.localeCompare(b, "en", { numeric: true }),
-  );
   byID("racks").classList.toggle("many", nodes.length > mostLabelled);
   byID("racks").style.setProperty(
     "--tile",
     nodes.length > 400 ? "9px" : nodes.length > 80 ? "14px" : "26px",
   );
-  keep(byID("racks"), racks, ([name]) => name, rackBox);
+  keep(byID("racks"), groupedBy("zone", nodes), ([name]) => name, zoneBox);
   drawChosen(chosen.size === 1 && nodes.find(node => chosen.has(node.id)));
 }
 

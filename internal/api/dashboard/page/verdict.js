@@ -1,6 +1,7 @@
 // The answer to "is my data safe?", in the words of `meridian status`.
 
 import { byID, bytes, facts, make, millis, plural, short, span, whole } from "./dom.js";
+import { setZones } from "./racks.js";
 
 const tones = {
   healthy: "good",
@@ -53,8 +54,11 @@ function survivable({ survives, keys, census }) {
   return stores ? `cannot lose a member, but can lose ${stores}` : "can lose nothing more";
 }
 
-function details({ summary, survives, census }) {
+function details({ summary, survives, census, zones = [] }) {
   const sentences = [`${sentence(summary)}.`];
+  const needed = zones.filter(zone => zone.loss === "unsurvivable").map(zone => zone.name);
+  if (survives.zone) sentences.push("It can lose any one zone.");
+  if (needed.length > 0) sentences.push(`It cannot lose zone ${needed.join(" or ")}.`);
   if (survives.rack) {
     sentences.push(
       `It can lose any rack that holds at most ${plural(survives.members, "member")}.`,
@@ -69,6 +73,7 @@ function details({ summary, survives, census }) {
 export function drawVerdict(overview, { moments }, scene) {
   const headline = sentence(overview.verdict) + (overview.leader && `: ${survivable(overview)}`);
   say(tones[overview.verdict], headline, details(overview), overview.warnings ?? []);
+  setZones(overview.zones);
   const now = moments.at(-1) ?? { timestamps_per_s: 0, slowest_ms: 0 };
   const figures = {
     "timestamps/s": short(now.timestamps_per_s),
@@ -89,6 +94,7 @@ export function drawVerdict(overview, { moments }, scene) {
 // An old verdict must not stay on the page as if it were current.
 function sayUnknown(headline, detail) {
   say("bad", headline, detail);
+  setZones();
   byID("warned").textContent = "The warnings are not known.";
   byID("figures").replaceChildren();
 }

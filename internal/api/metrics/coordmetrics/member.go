@@ -71,13 +71,14 @@ func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Sour
 			"waiting":     progress.Waiting,
 			"blocked":     progress.Blocked,
 			"misplaced":   progress.Misplaced,
+			"misled":      progress.Misled,
 		} {
 			s.Gauge("ranges_troubled",
 				"Ranges by what is wrong with them; one may count several times. no_majority: "+
 					"most replicas are out of touch. degraded: a replica is away or missing. "+
 					"exposed: one more loss would stop it. waiting: a replica may yet return. "+
 					"blocked: no node can take a replica. misplaced: it breaks its rule, "+
-					"or is on a draining node.",
+					"or is on a draining node. misled: its rule prefers another leader.",
 				float64(ranges), "trouble", trouble)
 		}
 		s.Gauge("moves", "Moves under way.", float64(progress.Moves))
@@ -90,7 +91,7 @@ func Placement(inspect func(context.Context, dashboard.Look) error) metrics.Sour
 			"The limit on the cluster's copy rate, after any throttling, or 0 if there is none.",
 			float64(progress.Budget.BytesPerS))
 		for _, n := range scene.Nodes {
-			labels := []string{"node", fmt.Sprint(n.ID), "rack", n.Rack}
+			labels := []string{"node", fmt.Sprint(n.ID), "zone", n.Zone, "rack", n.Rack}
 			s.Flag("node_silent", "Whether a storage node has stopped reporting.",
 				n.Silent, labels...)
 			s.Gauge("node_used_bytes", "What a storage node holds.",

@@ -1,0 +1,224 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/meridian/client/zone"
+	"github.com/ledgerline/meridian/internal/api/availability"
+	"github.com/ledgerline/meridian/internal/api/words"
+	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/placement/planner"
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// ZoneCensus is what one zone has of the storage nodes and the data.
+type ZoneCensus struct {
+	Name        zone.Name `json:"name"`
+	Nodes       int       `json:"nodes"`
+	SilentNodes int       `json:"silent_nodes"`
+	// Silent means that so many are that the planner waits for the zone as a whole.
+	Silent   bool `json:"silent"`
+	Replicas int  `json:"replicas"`
+	// Leaders leaves out the ranges that silent nodes were last known to lead.
+	Leaders int `json:"leaders"`
+	// NeededBy counts the served ranges that might stop without the zone.
+	NeededBy int `json:"needed_by_ranges"`
+}
+
+// Loss says whether the cluster would go on serving everything without a zone.
+type Loss string
+
+// A loss is survivable only on evidence, for the members as well as for the ranges.
+const (
+	Survivable   Loss = "survivable"
+	Unsurvivable Loss = "unsurvivable"
+	UnknownLoss  Loss = "unknown"
+)
+
+// Zone is a zone that has members or storage nodes.
+type Zone struct {
+	ZoneCensus
+	Members []string `json:"members"`
+	// NeededByMembers means that the other zones' members could elect no leader.
+	NeededByMembers bool `json:"needed_by_members"`
+	Loss            Loss `json:"loss"`
+	// Why explains a Loss that is not survivable.
+	Why string `json:"why,omitempty"`
+}
+
+// countZones lists the storage nodes' zones by name, with all but NeededBy.
+func countZones(all []*rangemap.Node, nodes availability.Nodes) (zones []ZoneCensus) {
+	byName := map[string]*ZoneCensus{}
+	// As in the planner, the silence of a node that is leaving, or holds nothing, does not count.
+	excused := map[string]int{}
+	for _, n := range all {
+		name := n.Labels["zone"]
+		if name == "" || n.State == rangemap.Removed {
+			continue
+		}
+		if byName[name] == nil {
+			byName[name] = &ZoneCensus{Name: zone.Name(name)}
+		}
+		z := byName[name]
+		z.Nodes++
+		z.Replicas += n.Totals.Replicas
+		if !availability.IsAway(nodes[n.ID].State) {
+			z.Leaders += n.Totals.Leaders
+			continue
+		}
+		z.SilentNodes++
+		if n.Lost || n.State != rangemap.Serving || n.Totals.Replicas == 0 {
+			excused[name]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		z := byName[name]
+		z.Silent = len(byName) > 1 &&
+			planner.IsSilentZone(z.SilentNodes-excused[name], z.Nodes-excused[name])
+		zones = append(zones, *z)
+	}
+	return zones
+}
+
+// findMembersZones takes each member's own word, or else what another last heard from it.
+func (o *Overview) findMembersZones() {
+	for i := range o.Members {
+		m := &o.Members[i]
+		if m.Status != nil {
+			m.Zone = m.Status.Zone
+			continue
+		}
+		for _, other := range o.Members {
+			if other.Status != nil && m.Zone == "" {
+				heard, _ := other.Status.Member(m.Name)
+				m.Zone = heard.Zone
+			}
+		}
+	}
+}
+
+// judgeZones fills in Zones and Survives.Zone. The rest of Survives must be known.
+func (o *Overview) judgeZones() {
+	o.findMembersZones()
+	byName := map[zone.Name]*Zone{}
+	needingAny := 0
+	if c := o.Census; c != nil {
+		needingAny = c.NeedingAnyZone
+		for _, counted := range c.Zones {
+			byName[counted.Name] = &Zone{ZoneCensus: counted}
+		}
+	}
+	for _, m := range o.Members {
+		if byName[m.Zone] == nil {
+			byName[m.Zone] = &Zone{ZoneCensus: ZoneCensus{Name: m.Zone, NeededBy: needingAny}}
+		}
+		byName[m.Zone].Members = append(byName[m.Zone].Members, m.Name)
+	}
+	delete(byName, "")
+	o.Zones = nil
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		z := byName[name]
+		z.NeededByMembers = !o.electsWithout(name)
+		z.Loss, z.Why = o.judgeLoss(z)
+		o.Zones = append(o.Zones, *z)
+	}
+	o.Survives.Zone = len(o.Zones) > 0 && len(o.ZonesWhoseLossIs(Survivable)) == len(o.Zones)
+}
+
+func (o *Overview) judgeLoss(z *Zone) (Loss, string) {
+	ranges := words.Count(z.NeededBy, "range")
+	hasStorage := o.Census == nil || o.Census.Stores > 0
+	switch {
+	case o.Leader == "":
+		return UnknownLoss, "no leader answers"
+	case z.NeededByMembers && z.NeededBy > 0:
+		return Unsurvivable, "timestamps and " + ranges + " could stop"
+	case z.NeededByMembers:
+		return Unsurvivable, "timestamps could stop"
+	case z.NeededBy > 0:
+		return Unsurvivable, ranges + " could stop"
+	case !o.electsWithout(z.Name, ""):
+		return UnknownLoss, "some members have no --zone"
+	case hasStorage && !o.Survives.StoresKnown:
+		return UnknownLoss, "not every range is known to be served"
+	}
+	return Survivable, ""
+}
+
+// electsWithout says whether the members outside some zones could elect a leader.
+func (o *Overview) electsWithout(zones ...zone.Name) bool {
+	isLost := func(m Member) bool { return slices.Contains(zones, m.Zone) }
+	if o.horizon() != "" && slices.ContainsFunc(o.Members, isLost) {
+		return false // The reserve needs every member.
+	}
+	_, need := o.votes()
+	left := slices.DeleteFunc(slices.Clone(o.Members), func(m Member) bool {
+		return !m.votes() || isLost(m)
+	})
+	return survivesAny(left, 0, need)
+}
+
+// NeededZones says of each zone whether its loss is known to stop timestamps or some range. It is
+// for the leader's metrics, and goes by the members that the leader hears, without asking them.
+func NeededZones(leader leadership.Status, c *Census) map[zone.Name]bool {
+	needed := map[zone.Name]bool{}
+	for _, z := range c.Zones {
+		needed[z.Name] = z.NeededBy > 0
+	}
+	voters := 0
+	up := 0
+	upIn := map[zone.Name]int{}
+	for _, m := range leader.Members {
+		if m.Learner {
+			continue
+		}
+		voters++
+		if m.Up {
+			up++
+			upIn[m.Zone]++
+		}
+	}
+	delete(upIn, "")
+	for name, count := range upIn {
+		needed[name] = needed[name] || up-count <= voters/2
+	}
+	return needed
+}
+
+// ZonesWhoseLossIs lists their names.
+func (o *Overview) ZonesWhoseLossIs(loss Loss) (names []zone.Name) {
+	for _, z := range o.Zones {
+		if z.Loss == loss {
+			names = append(names, z.Name)
+		}
+	}
+	return names
+}
+
+// isZoneBound says that the cluster spans zones, and yet is known to need one of them.
+func (o *Overview) isZoneBound() bool {
+	return len(o.Zones) > 1 && len(o.ZonesWhoseLossIs(Unsurvivable)) > 0
+}
+
+// noteZoneBound is for a cluster whose layout is the cause, and not some fault. It is no warning,
+// since scripts wait for `status --strict` between restarts.
+func (o *Overview) noteZoneBound() {
+	if o.Verdict == Healthy && o.isZoneBound() {
+		o.Notes = append(o.Notes, fmt.Sprintf("The cluster needs %s. To outlast any zone, members "+
+			"and replicas must be in three, with a majority in none (docs/sites.md).",
+			words.List("zone", o.ZonesWhoseLossIs(Unsurvivable))))
+	}
+}
+
+func zonesSilent(o *Overview, _ time.Time) string {
+	var names []zone.Name
+	for _, z := range o.Zones {
+		if z.Silent {
+			names = append(names, z.Name)
+		}
+	}
+	return about("zone", names, "the storage nodes of %s are silent")
+}
