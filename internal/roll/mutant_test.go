@@ -19,6 +19,8 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		publisherGo   = "internal/roll/publisher.go"
 		horizonGo     = "internal/consensus/leadership/horizon.go"
 		floorGo       = "internal/consensus/leadership/floor.go"
+		planGo        = "internal/consensus/recovery/plan.go"
+		loneClockGo   = "internal/consensus/leadership/loneclock.go"
 		surveyGo      = "internal/consensus/recovery/roll.go"
 		switchedOffGo = "internal/consensus/recovery/switchedoff.go"
 		unattendedGo  = "internal/consensus/recovery/unattended.go"
@@ -69,8 +71,20 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"a guessed floor bounds time", inRecovery, "TestARollThatBegan", "below a true write",
 			surveyGo, "&& !c.newest.FloorWasGuessed", ""},
 		{"the floor ignores the horizon", inSim, "TestARestoreUnderSlowClocks", "P1",
-			"internal/consensus/recovery/plan.go",
-			"clockMillis = max(clockMillis, call.leastClockMillis())", ""},
+			surveyGo, "return c.newest.HorizonMillis + 1 - marginMillis", "return 0"},
+		{"a guessed floor is used at once", inSim, "TestASecondRecoveryStarts", "P1",
+			planGo, "if !call.IsConclusive {", "if false {"},
+		{"any roll spares the wait", inSim, "TestARecoveryByTheClocks", "P1",
+			planGo, "if !call.IsConclusive {", "if !call.hasRoll() {"},
+		{"a guessed floor has no window", inSim, "TestARecoveryByTheClocks", "P1",
+			planGo, "oracle.CeilingAbove(0, clockMillis).Millis()",
+			"oracle.CeilingAbove(0, clockMillis).Millis() - 3000"},
+		{"a lone clock is believed at a start", inSim, "TestAnOnlyVoterTakesTheTime", "ahead of",
+			loneClockGo, "agreedMillis), nil, 1)", "agreedMillis), walls, 1)"},
+		{"a lone clock is believed later", inSim, "TestAnOnlyVoterNeverComes", "ahead of",
+			loneClockGo, "n.Now, n.holdLoneClockBack(walls),", "n.Now, walls,"},
+		{"doubted time has not passed", inSim, "TestAnOnlyVoterThatDoubts", `P\d`,
+			loneClockGo, "n.clock.Doubt(n.Now, walls[0])", "0"},
 		{"a recovery does not wait", inSim, "TestRecoverBesideAMajority", `P\d`,
 			surveyGo, "if !c.hasRoll() {\n\t\treturn 0", "if true {\nreturn 0"},
 		{"silent members are taken for dead", inSim, "TestRecoverRefusesWhile", "does not ask",

@@ -58,9 +58,18 @@ type Call struct {
 	Records map[string][]byte
 }
 
+// Answer is a keeper's reply to a Call.
+type Answer struct {
+	Holding
+	// WallMillis is the keeper's wall clock, in Unix milliseconds.
+	WallMillis int64 `json:"wall_ms"`
+}
+
 // contact is what the leader has learned from its calls to one node.
 type contact struct {
 	holding Holding
+	// The node's wall clock was wallOffsetMillis ahead of the leader's monotonic clock.
+	wallOffsetMillis int64
 	// isCalled is set while a call is under way, and offered is what the last call offered.
 	isCalled bool
 	offered  Version
@@ -151,6 +160,22 @@ func (p *Publisher) holdersOf(r Roll) (holders []uint64) {
 		}
 	}
 	return holders
+}
+
+// KeepersClock is the median wall clock, in Unix milliseconds, of the keepers that hold the latest
+// roll. It returns false unless that roll is this leader's, and is settled.
+func (p *Publisher) KeepersClock(now time.Duration, state leadership.State) (int64, bool) {
+	ledger, _ := LedgerIn(state.Records)
+	var offsets []int64
+	for _, id := range p.holdersOf(ledger.Latest) {
+		offsets = append(offsets, p.contact(id).wallOffsetMillis)
+	}
+	isRenewed := ledger.IsSettled && ledger.Latest.Version.Fence == p.fence
+	if !isRenewed || len(offsets) == 0 {
+		return 0, false
+	}
+	slices.Sort(offsets)
+	return now.Milliseconds() + offsets[len(offsets)/2], true
 }
 
 func (p *Publisher) contact(id uint64) *contact {
@@ -290,12 +315,12 @@ func (p *Publisher) review(now time.Duration, contents Contents, present []uint6
 	p.hopefuls = choose(hopeful, present)
 }
 
-// Answered ends a Call. The holding is nil if the call failed.
-func (p *Publisher) Answered(now time.Duration, node uint64, holding *Holding) {
+// Answered ends a Call. The answer is nil if the call failed.
+func (p *Publisher) Answered(now time.Duration, node uint64, answer *Answer) {
 	c := p.contact(node)
 	c.isCalled = false
 	c.endedAt = now
-	if holding == nil {
+	if answer == nil {
 		c.fail(now)
 		return
 	}
@@ -303,7 +328,9 @@ func (p *Publisher) Answered(now time.Duration, node uint64, holding *Holding) {
 		c.nextCallAt = now // The first offer came without the records, which it may lack.
 	}
 	c.hasAnswered = true
-	c.holding = *holding
+	holding := answer.Holding
+	c.holding = holding
+	c.wallOffsetMillis = answer.WallMillis - now.Milliseconds()
 	isRefused := c.offered != (Version{}) && holding.Version != c.offered
 	if isRefused || holding.Promised > p.fence.Generation {
 		c.fail(now)

@@ -152,7 +152,11 @@ func (l *leader) answer(call Call) {
 		h.Version = r.Version
 		h.Digest = r.Digest
 	}
-	l.Answered(l.now, call.Node.ID, h)
+	var reply *Answer
+	if h != nil {
+		reply = &Answer{Holding: *h}
+	}
+	l.Answered(l.now, call.Node.ID, reply)
 }
 
 func TestTheWorkDoesNotGrowWithTheCluster(t *testing.T) {

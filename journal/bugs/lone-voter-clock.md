@@ -15,14 +15,20 @@ after the clock was set right, since they can never go back.
 only if a majority of those has reached it (`timekeepers`). That goes for its start, and for its steering
 later. After a restart it waits for up to 0.5 s to hear them.
 
-If no other member runs then, it has one clock, like a group of one. A wrong date looks to it just like a
-long outage, so [the guide](../../docs/recovery.md) still says to replace lost members soon.
+**It came back** in seed 9200000 of `TestRollStormsWithACopy`, where the only voter restarted an hour ahead while it was cut off from its
+learners. The order held. The first fix had left that case, since a wrong date looks to one clock just like a long outage.
+
+**Second fix.** The keepers of the roll now send their wall clocks with their answers. A lone clock moves time only as far as the median keeper
+has come, at a start and later (`leadership/loneclock.go`). The keepers can only hold time back, so a thief cannot move it ahead.
+Until they have settled a roll of this leader's, the time in doubt counts against the horizon. Otherwise a leader that
+a recovery had replaced would serve again from the time in its log. Without a roll there is no second clock, and [the guide](../../docs/recovery.md) says so.
 
 **Second reader.** The rule is right, but its test passed without the wait, since the learners were heard before
 the election had ended. `TestAnOnlyVoterWaitsToHearItsLearnersClocks` starts them later, and catches the mutant.
 
-**Cost.** An only voter whose learners are down serves 0.5 s later after a restart. Nothing is added to the
+**Cost.** An only voter whose learners are down serves 0.5 s later after a restart, and after a long outage needs one more roll. Nothing is added to the
 path of a timestamp.
 
 **Tests.** `TestOneWrongClockAfterARecoveryDoesNotMoveTimeAheadForGood` in `internal/lab/sim/groupsim`, and
-the mutant `only-voter-does-not-listen`. The models have no clocks.
+the mutant `only-voter-does-not-listen`. For the second fix, `lone_clock_test.go` there, three mutants in `internal/roll`, and `spec/recovery-time.pml`,
+which has the rule but not the time in doubt.

@@ -1,12 +1,27 @@
-# second-recovery: a recovery just after another can make timestamps go back
+# second-recovery: a recovery just after another could make timestamps go back
 
-**Status:** open.
+**Status:** fixed.
 
-**How it showed.** In seed 9202399 of `TestHardStorms`, one of 3,750 fresh ones. Member b was recovered, served for 20 ms, and was killed. A recovery at e then began
-in the same term, and gave timestamps 45 ms below b's.
+**How it showed.** In seed 9202399 of `TestHardStorms`, one of 3,750 fresh ones. Member b was recovered, served for 20 ms, and was killed. A recovery at e, which had
+heard nothing of that, then gave timestamps 45 ms below b's. Every wall clock was right, and there was no roll. The timestamp lease had no part in it, nor had the equal terms.
 
-**Cause.** Not traced. Both recoveries seem to have taken nearly the same floor. It is not known whether the timestamp lease brought this, or whether the seed breaks an assumption of P1.
+**Cause.** A floor from the clocks was 10 s above them. That margin covers the 3 s by which timestamps can lead the group's clock, and 7 s of error. But a recovered group
+began at its floor, the whole 10 s ahead, and so left the next recovery no room for error at all. In the seed, the first plan took a survivor's kept time, which led the wall
+clocks by 88 ms, within the 100 ms that steering allows. Its floor was 25.522 s. The second had only the wall clocks, and took 25.477 s. Clocks that were 5 s slow, which P1 allows,
+would have done the same for 5 s, and so would a `restore`. [restore-lead-adds-up](restore-lead-adds-up.md) had held the lead at 10 s, and missed that this left no slack.
 
-In the same search, seed 9200000 of `TestRollStormsWithACopy` gave a timestamp an hour ahead of the true time. That has not been traced either.
+**Fix.** A plan that has no conclusive roll waits its margin out, as Spanner's commit wait does. The generation begins 10 s later, with the usual lead of 3 s
+(`guessWait` in `internal/consensus/recovery/plan.go`). The floor is thus 13 s above the clocks, so they may be 10 s slow. A recovery by the roll is unchanged, since it may run
+unattended and needs no clock. It still begins 10 s ahead, so just after one the clocks may be only 3 s slow.
 
-**Test.** `TestASecondRecoveryStartsAboveTheFirst`, in `groupsim`, is marked as expected to fail.
+**Weighed and rejected.**
+
+- A larger margin, with no wait, is used up in the same way. To allow for an error, a plan must start that far ahead, and so must wait that long.
+- Storing the floor with the survivors' promises would mend this seed, but not a `restore`, nor a recovery on a member that was away.
+
+**Cost.** 10 s more for `recover` and `restore` at format level 1, without storage nodes, or with half of the keepers named as switched off.
+
+**Tests.** `TestASecondRecoveryStartsAboveTheFirst` and `TestARecoveryByTheClocksStartsAboveOneByTheRoll` in `groupsim`, three mutants in `internal/roll`, and
+`spec/recovery-time.pml`, whose control `old-margin-ahead` is this bug. The simulator used to skip a plan's wait when there was no roll: see [replaced tests](../replaced-tests.md#the-wait-of-a-recovery).
+
+The same search found a timestamp an hour ahead. That was the rest of [lone-voter-clock](lone-voter-clock.md).

@@ -12,7 +12,7 @@ import (
 )
 
 // These are the calls to a keeper of the roll (package roll). Each is an HTTP PUT of JSON to a
-// storage node, which answers with its roll.Holding once its disk has that.
+// storage node, which answers with a roll.Answer once its disk has that.
 const (
 	OfferPath   = "/api/roll"
 	PromisePath = "/api/roll/promise"

@@ -110,6 +110,7 @@ type Node struct {
 	horizonWatch horizonWatch
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
+	lone  loneClock
 	// supportEnd is when this member's poll replies stop counting for another member's grants
 	// (timekeeping.go). They do not count before this process has heard a leader.
 	supportEnd time.Duration

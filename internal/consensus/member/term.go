@@ -252,6 +252,14 @@ func (t *Term) advanceIDs(ctx context.Context, floor, n uint64) (last uint64, er
 	return last, nil
 }
 
+// HearKeepersClock is that of leadership.Node. It does nothing if the context has ended.
+func (t *Term) HearKeepersClock(ctx context.Context, millis int64) {
+	_ = t.member.call(ctx, func(now leadership.Time) error {
+		t.member.node.HearKeepersClock(now, millis)
+		return nil
+	})
+}
+
 // IsOnEveryMember says whether every member has stored the log up to an index. It is false too if
 // the term or the context has ended.
 func (t *Term) IsOnEveryMember(ctx context.Context, index uint64) bool {

@@ -25,7 +25,7 @@ func TestAWriteIsLeftOutOnlyIfTheOracleDeniedItAndAThiefIsNamed(t *testing.T) {
 		s.Holders = map[string]string{"1": "a", "2": "b"}
 		s.Ignored = c.ignored
 		plan, err := s.Restoration(backup, members, now)
-		isFloorRight := plan.Timestamp == timestamp.At(c.issuedMillis+marginMillis)
+		isFloorRight := plan.Timestamp == timestamp.At(c.issuedMillis+aboveMillis)
 		if (err != nil) != c.isRefused || (err == nil && !isFloorRight) {
 			t.Errorf("%s: the floor is %d, and the error %v", name, plan.Timestamp.Millis(), err)
 		}

@@ -16,6 +16,10 @@ const (
 	now     = 1_800_000_000_000
 	hour    = 3600 * 1000
 	century = 100 * absurdMillis
+	// A plan without a roll begins waitedMillis after the time that it finds, and its floor is
+	// aboveMillis above that time.
+	waitedMillis = 10_000
+	aboveMillis  = 13_000
 )
 
 var (
@@ -70,8 +74,8 @@ func TestTheFloorForTime(t *testing.T) {
 			backup.ClockMillis, "stored nowhere"},
 	} {
 		p, err := c.survey.Restoration(backup, members, c.wall)
-		if err != nil || p.State.ClockMillis != c.want ||
-			p.State.Ceiling != timestamp.At(c.want+marginMillis) {
+		if err != nil || p.State.ClockMillis != c.want+waitedMillis ||
+			p.State.Ceiling != timestamp.At(c.want+aboveMillis) {
 			t.Errorf("%s: the clock is %d ms off, and the ceiling %d (%v)",
 				name, p.State.ClockMillis-c.want, p.State.Ceiling.Millis()-c.want, err)
 		}
@@ -107,6 +111,7 @@ func TestTheFloorForIDsRisesWhateverWasRestoredBefore(t *testing.T) {
 			t.Fatalf("restore %d starts at the ID %d, after %d (%v)", i, p.ID, last.IDs, err)
 		}
 		last = p.State
+		wallMillis += p.Wait.Milliseconds()
 	}
 }
 
@@ -129,8 +134,8 @@ func TestARecoveryTakesTheBestLogAndTheClockThatASurvivorKept(t *testing.T) {
 			"c:1": nil,
 		},
 	}.Recovery()
-	if err != nil || p.Source != "the log of member b" || p.State.ClockMillis != now+hour ||
-		p.Term != 5 {
+	if err != nil || p.Source != "the log of member b" || p.Term != 5 ||
+		p.State.ClockMillis != now+hour+waitedMillis {
 		t.Errorf("%+v (%v)", p, err)
 	}
 }
@@ -224,7 +229,7 @@ func TestUnderTLSStorageNodesMoveTimeByAMinuteAtMost(t *testing.T) {
 		}
 		p, err := c.survey.Restoration(backup, members, now)
 		switch {
-		case err == nil && (c.refusal != "" || p.State.ClockMillis != now):
+		case err == nil && (c.refusal != "" || p.State.ClockMillis != now+waitedMillis):
 			t.Errorf("%s: the plan is %d ms ahead", name, p.State.ClockMillis-now)
 		case err != nil && (c.refusal == "" || !strings.Contains(err.Error(), c.refusal)):
 			t.Errorf("%s: %v", name, err)
@@ -236,7 +241,7 @@ func TestAnInventedIDDoesNotHideATrueWrite(t *testing.T) {
 	poisoned := node(now, now+hour)
 	poisoned.ID = 1 << 63
 	p, err := nodes(poisoned).Restoration(backup, members, now)
-	if err != nil || p.State.ClockMillis != now+hour || p.ID > 1<<48 {
+	if err != nil || p.State.ClockMillis != now+hour+waitedMillis || p.ID > 1<<48 {
 		t.Errorf("%+v (%v)", p, err)
 	}
 }

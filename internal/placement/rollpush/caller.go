@@ -22,9 +22,9 @@ const (
 	// detourPath is where a member passes an offer on, for a leader that cannot reach the keeper.
 	detourPath = "/placement/roll/v1"
 	// An offer takes the detours too if it has had no answer for detourAfter.
-	detourAfter     = 500 * time.Millisecond
-	callTimeout     = 3 * time.Second
-	maxHoldingBytes = 4 << 10
+	detourAfter    = 500 * time.Millisecond
+	callTimeout    = 3 * time.Second
+	maxAnswerBytes = 4 << 10
 )
 
 // detour is the body of a call to detourPath.
@@ -49,24 +49,24 @@ func newCaller(dialer port.Dialer, self *member.Member) *caller {
 }
 
 // offer returns nil if the keeper has answered by no path.
-func (c *caller) offer(ctx context.Context, node roll.Node, offer pdext.Offer) *roll.Holding {
+func (c *caller) offer(ctx context.Context, node roll.Node, offer pdext.Offer) *roll.Answer {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	status := c.self.Status()
-	outcomes := make(chan *roll.Holding, len(status.Members)+1)
+	outcomes := make(chan *roll.Answer, len(status.Members)+1)
 	try := func(via http.RoundTripper, url, holder string, body any) {
-		holding, err := Put(ctx, via, url, holder, body)
+		answer, err := Put(ctx, via, url, holder, body)
 		if err != nil {
 			slog.Debug("a keeper of the roll did not answer", "node", node.ID, "why", err)
 		}
-		outcomes <- holding
+		outcomes <- answer
 	}
 	go try(c.nodes, node.Addr+pdext.OfferPath, node.Holder, offer)
 	pending := 1
 	select {
-	case holding := <-outcomes:
-		if holding != nil {
-			return holding
+	case answer := <-outcomes:
+		if answer != nil {
+			return answer
 		}
 		pending--
 	case <-time.After(detourAfter):
@@ -78,8 +78,8 @@ func (c *caller) offer(ctx context.Context, node roll.Node, offer pdext.Offer) *
 		}
 	}
 	for range pending {
-		if holding := <-outcomes; holding != nil {
-			return holding
+		if answer := <-outcomes; answer != nil {
+			return answer
 		}
 	}
 	return nil
@@ -95,17 +95,17 @@ func (p *Pusher) Handle(mux *http.ServeMux) {
 		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 		defer cancel()
 		var d detour
-		var holding *roll.Holding
+		var answer *roll.Answer
 		err := json.NewDecoder(http.MaxBytesReader(w, r.Body, pdext.MaxOfferBytes)).Decode(&d)
 		if err == nil {
 			url := d.Node.Addr + pdext.OfferPath
-			holding, err = Put(ctx, p.caller.nodes, url, d.Node.Holder, d.Offer)
+			answer, err = Put(ctx, p.caller.nodes, url, d.Node.Holder, d.Offer)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(holding)
+		_ = json.NewEncoder(w).Encode(answer)
 	})
 }
 
@@ -113,7 +113,7 @@ func (p *Pusher) Handle(mux *http.ServeMux) {
 // that is empty.
 func Put(
 	ctx context.Context, via http.RoundTripper, url, holder string, body any,
-) (*roll.Holding, error) {
+) (*roll.Answer, error) {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func Put(
 		return nil, err
 	}
 	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxHoldingBytes))
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
 	switch {
 	case err != nil:
 		return nil, err
@@ -141,9 +141,9 @@ func Put(
 	case holder != "" && answerer != "" && answerer != holder:
 		return nil, fmt.Errorf("%s has answered in place of %s", answerer, holder)
 	}
-	holding := new(roll.Holding)
-	if err := json.Unmarshal(text, holding); err != nil {
+	answer := new(roll.Answer)
+	if err := json.Unmarshal(text, answer); err != nil {
 		return nil, err
 	}
-	return holding, nil
+	return answer, nil
 }

@@ -72,8 +72,8 @@ func (p *Pusher) Run(ctx context.Context) {
 
 // answer is the outcome of a roll.Call.
 type answer struct {
-	node    uint64
-	holding *roll.Holding
+	node  uint64
+	reply *roll.Answer
 }
 
 // lead returns once the term is over.
@@ -102,6 +102,10 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 				return
 			}
 			p.announce()
+			millis, known := publisher.KeepersClock(p.dialer.Machine.Now(), p.member.State())
+			if known {
+				term.HearKeepersClock(ctx, millis)
+			}
 			continue
 		}
 		for _, call := range calls {
@@ -118,7 +122,7 @@ func (p *Pusher) lead(ctx context.Context, term *member.Term) {
 		}
 		select {
 		case a := <-answers:
-			publisher.Answered(p.dialer.Machine.Now(), a.node, a.holding)
+			publisher.Answered(p.dialer.Machine.Now(), a.node, a.reply)
 		case <-p.wake:
 		case <-ticker.C:
 		case <-term.Done():

@@ -41,6 +41,7 @@ type header struct {
 type Keeper struct {
 	identity *trust.Identity
 	now      func() time.Duration
+	wall     func() time.Time
 	// whose reads which node a database belongs to.
 	whose func(*pebble.DB) pdext.Addressee
 
@@ -54,9 +55,10 @@ type Keeper struct {
 
 // New returns a keeper that has no disk yet.
 func New(
-	identity *trust.Identity, now func() time.Duration, whose func(*pebble.DB) pdext.Addressee,
+	identity *trust.Identity, now func() time.Duration, wall func() time.Time,
+	whose func(*pebble.DB) pdext.Addressee,
 ) *Keeper {
-	return &Keeper{identity: identity, now: now, whose: whose}
+	return &Keeper{identity: identity, now: now, wall: wall, whose: whose}
 }
 
 // Use gives the keeper an open database, or takes it away if db is nil.
@@ -69,12 +71,12 @@ func (k *Keeper) Use(db *pebble.DB) {
 
 // Handle adds the keeper's paths to the node's HTTP server.
 func (k *Keeper) Handle(mux *http.ServeMux) {
-	mux.Handle("PUT "+pdext.OfferPath, handler(k.take, trust.Member))
-	mux.Handle("PUT "+pdext.PromisePath, handler(k.promise, trust.Member, trust.Admin))
+	mux.Handle("PUT "+pdext.OfferPath, handler(k.wall, k.take, trust.Member))
+	mux.Handle("PUT "+pdext.PromisePath, handler(k.wall, k.promise, trust.Member, trust.Admin))
 }
 
 func handler[Request any](
-	do func(Request) (roll.Holding, error), roles ...trust.Role,
+	wall func() time.Time, do func(Request) (roll.Holding, error), roles ...trust.Role,
 ) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if caller := trust.CallerFrom(r.Context()); !caller.Is(roles...) {
@@ -92,7 +94,7 @@ func handler[Request any](
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(holding)
+		_ = json.NewEncoder(w).Encode(roll.Answer{Holding: holding, WallMillis: wall().UnixMilli()})
 	}
 }
 

@@ -33,6 +33,7 @@ type node struct {
 func newNode(t *testing.T) *node {
 	n := &node{t: t, authority: trusttest.New(t), fs: vfs.NewCrashableMem()}
 	n.Keeper = New(n.authority.Identity(trust.Store, "store1"), func() time.Duration { return 0 },
+		time.Now,
 		func(*pebble.DB) pdext.Addressee { return self })
 	n.cutPower()
 	return n

@@ -16,7 +16,9 @@ func (s scene) runRecover(m *Member) {
 	s.t.Helper()
 	outcome := errors.New("the recovery did not end")
 	recoveryRun{asked: m, onEnd: func(err error) { outcome = err }}.begin()
-	if !s.RunUntil(time.Second, func() bool { return outcome == nil }) {
+	s.RunUntil(time.Second, func() bool { return outcome == nil || s.now < s.waitEnds })
+	s.outwait()
+	if outcome != nil {
 		s.t.Fatal(outcome)
 	}
 }
@@ -39,7 +41,7 @@ func TestOfTwoRecoveriesAtOnceAtMostOneServes(t *testing.T) {
 		for _, m := range asked {
 			s.after(s.upTo(10*time.Millisecond), recoveryRun{asked: m}.begin)
 		}
-		s.Run(2 * time.Second)
+		s.runBesidesWaits(2 * time.Second)
 		if s.Violations() != nil {
 			t.Fatalf("seed %d: %v", seed, s.Violations())
 		}
@@ -69,9 +71,9 @@ func TestEmptyMembersThatRecoverAtOnceWaitForEachOther(t *testing.T) {
 			survey.Nonce = 1
 			s.after(20*time.Millisecond, func() { recoveryRun{asked: first}.promise(survey) })
 		})
-		s.Run(time.Second)
+		s.runBesidesWaits(time.Second)
 		first.HangDisk(false)
-		s.Run(2 * time.Second)
+		s.runBesidesWaits(2 * time.Second)
 	})
 }
 
@@ -88,7 +90,7 @@ func TestAPromiseOutlastsARestart(t *testing.T) {
 			b.HangDisk(diskHangs)
 			s.loseAdmissionsTo(b)
 			recoveryRun{asked: a}.begin()
-			s.Run(time.Second)
+			s.runBesidesWaits(time.Second)
 			s.Isolate(a)
 			b.Kill()
 			b.HangDisk(false)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
 )
@@ -22,6 +23,9 @@ func (s scene) successor(of *Member) leadership.State {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	// These scenes begin the generation at once, so its margin lies ahead of its clock.
+	plan.State.ClockMillis -= plan.Wait.Milliseconds()
+	plan.State.Ceiling = timestamp.At(plan.State.ClockMillis + recoveryMargin.Milliseconds())
 	s.checker.margin = recoveryMargin
 	s.checker.marginAt = s.now
 	plan.State.Generation = s.checker.newest.Generation + 1

@@ -44,6 +44,8 @@ type hardStorm struct {
 	// startedWith is the --peers of each running process.
 	startedWith map[process]string
 	calm        bool
+	// waited is the time that the storm has spent in the waits of recoveries and restores.
+	waited time.Duration
 }
 
 // hardStormTime leaves room for a demotion, which takes 10 s of silence, and for faults after it.
@@ -100,7 +102,12 @@ func (s *hardStorm) run() {
 	}
 	s.keepReserving()
 	gap := pick(s.World, 150*time.Millisecond, 500*time.Millisecond, 1500*time.Millisecond)
-	for end := s.now + hardStormTime; s.now < end; s.Run(s.upTo(gap)) {
+	for end := s.now + hardStormTime; s.now-s.waited < end; s.Run(s.upTo(gap)) {
+		// A plan's wait does not count as part of the storm. Some faults fall into it all the same.
+		if s.now < s.waitEnds && s.random.IntN(4) > 0 {
+			s.waited += s.outwait()
+			s.Run(s.upTo(gap) / 2)
+		}
 		s.tidy()
 		s.noteIf(s.statusSays("it had one voter"), soleVoterNeededRecovery)
 		victim := pick(s.World, s.Members...)
@@ -290,7 +297,7 @@ func (s *hardStorm) loseDisk(m *Member) {
 
 // stayAway keeps one member silent for long enough to be demoted.
 func (s *hardStorm) stayAway(m *Member) {
-	if s.now > hardStormTime/3 || s.count(func(m *Member) bool { return m.frozen }) > 0 {
+	if s.now-s.waited > hardStormTime/3 || s.count(func(m *Member) bool { return m.frozen }) > 0 {
 		return
 	}
 	m.Freeze(11*time.Second+s.upTo(5*time.Second), s.random.IntN(2) == 0)
@@ -512,6 +519,7 @@ func (s *hardStorm) restoreBackup() {
 			restored++
 		}
 	}
+	s.waited += s.outwait()
 	s.noteIf(restored == 1, restoredOnOne)
 	s.noteIf(restored > 1, restoredOnSeveral)
 	for _, m := range s.Members {
@@ -566,6 +574,19 @@ func (s *hardStorm) recoverAt(m *Member) {
 			s.after(s.upTo(10*time.Millisecond+10*s.Latency), func() { interrupt(victim) })
 		}
 	}
+	onWait := func(wait time.Duration) {
+		if s.random.IntN(3) == 0 {
+			// This fault comes within a few round trips of the generation's beginning.
+			fault := pick(s.World, s.crash, s.partition, s.freeze, s.hangDisk, s.recoverAnywhere)
+			victim := pick(s.World, m, pick(s.World, s.Members...))
+			span := 20*time.Millisecond + 20*s.Latency
+			s.after(wait-span/4+s.upTo(span), func() {
+				if !s.calm {
+					fault(victim)
+				}
+			})
+		}
+	}
 	onEnd := func(err error) {
 		s.noteIf(err == nil, recovered)
 		if err == nil && !s.calm && s.random.IntN(3) == 0 {
@@ -574,7 +595,7 @@ func (s *hardStorm) recoverAt(m *Member) {
 		}
 		s.noteIf(errors.Is(err, leadership.ErrOvertaken), recoveryOvertaken)
 	}
-	recoveryRun{asked: m, onPromise: onPromise, onEnd: onEnd}.begin()
+	recoveryRun{asked: m, onPromise: onPromise, onWait: onWait, onEnd: onEnd}.begin()
 }
 
 // finish ends the faults, and requires service and a vote for every member.
@@ -583,7 +604,7 @@ func (s *hardStorm) finish() {
 	s.calm = true
 	s.Loss = 0
 	s.dropTwins()
-	s.Run(time.Second) // The last recoveries set off their interruptions.
+	s.runBesidesWaits(time.Second) // The last recoveries set off their interruptions.
 	if s.settles() {
 		return
 	}
@@ -596,7 +617,7 @@ func (s *hardStorm) finish() {
 	for _, m := range s.Members {
 		if s.Leader() == nil {
 			s.recoverAt(m)
-			s.Run(time.Second)
+			s.runBesidesWaits(time.Second)
 		}
 	}
 	if s.promised == promised && len(s.backups) > 0 {

@@ -43,6 +43,10 @@ func (k *keeper) addr() string { return fmt.Sprintf("node%d:1", k.id) }
 
 func (k *keeper) isReachedBy(m *Member) bool { return !k.isDown && !k.cutFrom[m] }
 
+func (k *keeper) wallMillis(w *World) int64 {
+	return epochMillis + (w.now + k.wallOffset).Milliseconds()
+}
+
 // AddKeepers registers storage nodes in three zones. The group must have a leader.
 func (w *World) AddKeepers(count int) {
 	var zones []int
@@ -107,6 +111,11 @@ func (p *pusher) step() {
 	if p.pending != nil && !bytes.Equal(state.Records[roll.LedgerKey], p.pending[roll.LedgerKey]) {
 		return
 	}
+	if p.pending != nil {
+		if millis, known := p.publisher.KeepersClock(m.monotonic(), state); known {
+			m.Do(func(n *leadership.Node, t leadership.Time) { n.HearKeepersClock(t, millis) })
+		}
+	}
 	contents, err := p.reader.Read(state)
 	if err != nil {
 		m.world.violatef("%s cannot read the roll's records: %v", m.name, err)
@@ -138,9 +147,9 @@ func (p *pusher) call(from *roll.Publisher, call roll.Call) {
 	m := p.member
 	w := m.world
 	k := w.keepers[call.Node.ID-1]
-	answer := func(after time.Duration, holding *roll.Holding) {
+	answer := func(after time.Duration, reply *roll.Answer) {
 		m.after(after, func() {
-			from.Answered(m.monotonic(), k.id, holding)
+			from.Answered(m.monotonic(), k.id, reply)
 			p.step()
 		})
 	}
@@ -158,7 +167,7 @@ func (p *pusher) call(from *roll.Publisher, call roll.Call) {
 			k.store(w.now, call)
 		}
 		if isReached && delay < pushTimeout && m.life == life {
-			answer(w.Latency, new(k.disk.Holding))
+			answer(w.Latency, &roll.Answer{Holding: k.disk.Holding, WallMillis: k.wallMillis(w)})
 		}
 	})
 }
@@ -197,7 +206,7 @@ func (k *keeper) tell(w *World) *pdext.RecoveryInfo {
 	return &pdext.RecoveryInfo{
 		Cluster:    w.checker.cluster,
 		Node:       k.id,
-		WallMillis: epochMillis + (w.now + k.wallOffset).Milliseconds(),
+		WallMillis: k.wallMillis(w),
 		Kept: &pdext.KeptRoll{
 			SignedRoll: k.disk.SignedRoll, Promised: k.disk.Promised, Age: w.now - k.storedAt,
 		},

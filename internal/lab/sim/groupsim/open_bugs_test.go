@@ -6,13 +6,6 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/knownbug"
 )
 
-func TestASecondRecoveryStartsAboveTheFirst(t *testing.T) {
-	knownbug.Expect(t, "second-recovery", "had been received")
-	if violations := hardSeed(9202399, nil).Violations(); violations != nil {
-		t.Error(violations[0])
-	}
-}
-
 func TestRareRollbacksKeepTheOrder(t *testing.T) {
 	knownbug.Expect(t, "rare-rollbacks", "had been received")
 	for _, seed := range []uint64{9200400, 9200456, 9200457, 9200580} {

@@ -19,7 +19,7 @@ const (
 )
 
 // newSurvey has three storage nodes that were never written to. They know the last leader's fence
-// and have right wall clocks, and so give the lowest floors that a plan can have.
+// and their wall clocks, and so give the lowest floors that a plan can have.
 func (w *World) newSurvey() recovery.Survey {
 	survey := recovery.Survey{
 		Members: map[string]*leadership.RecoveryInfo{},
@@ -30,7 +30,7 @@ func (w *World) newSurvey() recovery.Survey {
 		survey.Nodes[addr] = &pdext.RecoveryInfo{
 			Cluster:    w.checker.cluster,
 			Fence:      w.checker.newest,
-			WallMillis: epochMillis + w.now.Milliseconds(),
+			WallMillis: epochMillis + (w.now + w.nodesWallOffset).Milliseconds(),
 		}
 	}
 	return survey
@@ -85,6 +85,8 @@ type recoveryRun struct {
 	unattended bool
 	// onPromise, if set, is called when the asked member has promised the plan's generation.
 	onPromise func(recovery.Survey, recovery.Plan)
+	// onWait, if set, is called when the final plan's wait begins.
+	onWait func(time.Duration)
 	// onEnd, if set, is called with the outcome, unless the asked member's process ends first.
 	onEnd func(error)
 }
@@ -119,8 +121,6 @@ func (r recoveryRun) promise(survey recovery.Survey) {
 	}
 	w := r.asked.world
 	w.tracef("%s promises generation %d", r.asked.name, plan.Generation)
-	w.checker.margin = recoveryMargin
-	w.checker.marginAt = w.now
 	if r.onPromise != nil {
 		r.onPromise(survey, plan)
 	}
@@ -136,20 +136,38 @@ func (r recoveryRun) awaitPromises(survey recovery.Survey, first recovery.Plan, 
 			r.asked.after(promisePollEvery, func() { r.awaitPromises(survey, first, end) })
 			return
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			r.end(err)
-		case plan.HasRoll:
-			r.asked.after(plan.Wait, func() { r.start(plan) })
-		default:
-			r.start(plan)
+			return
+		}
+		w.waitEnds = max(w.waitEnds, w.now+plan.Wait)
+		r.asked.after(plan.Wait, func() { r.start(plan) })
+		if r.onWait != nil {
+			r.onWait(plan.Wait)
 		}
 	})
+}
+
+// outwait runs until no plan's wait is under way, and returns how long that took.
+func (w *World) outwait() time.Duration {
+	began := w.now
+	for w.now < w.waitEnds {
+		w.Run(w.waitEnds - w.now)
+	}
+	return w.now - began
+}
+
+// runBesidesWaits is Run, but does not count the time that plans wait.
+func (w *World) runBesidesWaits(span time.Duration) {
+	for end := w.now + span; w.now < end; end += w.outwait() {
+		w.RunUntil(end-w.now, func() bool { return w.now < w.waitEnds })
+	}
 }
 
 func (r recoveryRun) start(plan recovery.Plan) {
 	var err error
 	if plan.HasRoll {
+		r.asked.world.checker.margin = recoveryMargin
 		r.asked.world.checker.marginAt = r.asked.world.now
 	}
 	r.asked.Do(func(n *leadership.Node, t leadership.Time) {
@@ -165,7 +183,8 @@ func (r recoveryRun) end(err error) {
 	}
 }
 
-// restore writes a backup to a stopped member's disk, while no member of the cluster runs.
+// restore writes a backup to a stopped member's disk, while no member of the cluster runs. The
+// caller must outwait the plan before it starts the member.
 func (w *World) restore(m *Member, backup leadership.State) {
 	plan, err := planNaming(new(w.newSurvey()), func(s recovery.Survey) (recovery.Plan, error) {
 		return s.Restoration(backup, m.peers, m.time().WallMillis)
@@ -175,7 +194,6 @@ func (w *World) restore(m *Member, backup leadership.State) {
 		return
 	}
 	w.tracef("restore generation %d on %s", plan.Generation, m.name)
-	w.checker.margin = recoveryMargin
-	w.checker.marginAt = w.now
+	w.waitEnds = max(w.waitEnds, w.now+plan.Wait)
 	m.PutBackDisk(leadership.Founding(plan.State))
 }

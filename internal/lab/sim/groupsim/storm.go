@@ -314,7 +314,7 @@ func (s *storm) recoverGeneration() {
 	for _, m := range s.Members {
 		if s.Leader() == nil && m.node != nil && s.isMember(m) {
 			recoveryRun{asked: m}.begin()
-			s.Run(2 * time.Second)
+			s.runBesidesWaits(2 * time.Second)
 		}
 	}
 }

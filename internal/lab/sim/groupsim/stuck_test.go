@@ -191,7 +191,7 @@ func TestAnOldListOfVotersDoesNotBlockARecovery(t *testing.T) {
 		b.Reboot()
 		c.Reboot()
 		s.Run(time.Second)
-		recoveryRun{asked: a}.begin()
+		s.runRecover(a)
 		s.mustServe(2 * time.Second)
 		b.Start()
 		s.awaitCurrent(b)
@@ -204,7 +204,7 @@ func TestAnOldListOfVotersDoesNotBlockARecovery(t *testing.T) {
 		c.Kill()
 		s.rollBack(b, old)
 		s.mustNotServe()
-		recoveryRun{asked: a}.begin()
+		s.runRecover(a)
 		s.mustServe(2 * time.Second)
 	})
 }

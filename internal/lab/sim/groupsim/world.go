@@ -75,6 +75,10 @@ type World struct {
 	loses func(from, to *Member, message leadership.Message) bool
 	// rewrites, if set, may change a message on arrival, as into one of an earlier release.
 	rewrites func(from, to *Member, message *leadership.Message)
+	// waitEnds is when the last wait of a recovery or a restore is over.
+	waitEnds time.Duration
+	// nodesWallOffset is the error of the storage nodes' clocks, in a world without keepers.
+	nodesWallOffset time.Duration
 }
 
 // machines are all that may run a member.

@@ -1,0 +1,64 @@
+package leadership
+
+// An only voter that hears no learner has one wall clock. If that is ahead, believing it moves
+// timestamps into the future for good. But in a cluster with a roll, the keepers have clocks too.
+// So there, a lone wall clock moves the group's time only as far as the keepers' clocks have come.
+// Those can only hold time back, so storage nodes that lie cannot move it ahead.
+//
+// A leader hears the keepers only once its term is open. After a restart it therefore opens the
+// term at the time in its log, and counts the rest of what its wall clock says as skipped. Skipped
+// time counts against the horizon, so a leader that a recovery has replaced meanwhile stays silent.
+// See journal/bugs/lone-voter-clock.md.
+
+// loneClock is what a leader knows of the time besides its own wall clock.
+type loneClock struct {
+	// The keepers' clocks are keepersOffsetMillis ahead of this member's monotonic clock. It is
+	// zero until they have been heard.
+	keepersOffsetMillis int64
+	// doubtedMillis is the part of the clock's skipped time that only the wall clock has shown.
+	doubtedMillis int64
+}
+
+// holdLoneClockBack replaces a lone reading by as much of it as the monotonic clock or the keepers
+// confirm.
+func (n *Node) holdLoneClockBack(walls []int64) []int64 {
+	if len(walls) != 1 || n.horizon() == nil {
+		return walls
+	}
+	pausedMillis := max(n.clock.SkippedMillis()-n.lone.doubtedMillis, 0)
+	keepersMillis := n.Now.Milliseconds() + n.lone.keepersOffsetMillis
+	return []int64{min(walls[0], max(n.clock.Millis(n.Now)+pausedMillis, keepersMillis))}
+}
+
+// resumeClock sets the clock for a term that is about to open.
+func (n *Node) resumeClock(walls []int64) {
+	if len(walls) != 1 || n.horizon() == nil {
+		n.clock.Resume(n.Now, n.state.ClockMillis, walls, n.wallMajority(len(walls)))
+		return
+	}
+	// A regrouping's term is a floor from the clocks of all who took part.
+	agreedMillis := int64(n.state.RegroupTerm) - FloorMarginMillis
+	if !n.regrouped {
+		agreedMillis = 0
+	}
+	n.clock.Resume(n.Now, max(n.state.ClockMillis, agreedMillis), nil, 1)
+	n.lone.doubtedMillis += n.clock.Doubt(n.Now, walls[0])
+}
+
+// steerClock corrects the clock by the wall clocks that have been heard lately.
+func (n *Node) steerClock(walls []int64) {
+	if len(walls) == 1 && n.horizon() != nil && n.lone.doubtedMillis > 0 {
+		return // Only the keepers or a learner can end the doubt.
+	}
+	n.clock.Steer(n.Now, n.holdLoneClockBack(walls), n.wallMajority(len(walls)))
+	n.lone.doubtedMillis = min(n.lone.doubtedMillis, n.clock.SkippedMillis())
+}
+
+// HearKeepersClock tells a leader the Unix time on the keepers that have settled a roll of its own.
+// That they have done so also shows that no recovery has replaced it while it was down.
+func (n *Node) HearKeepersClock(t Time, millis int64) {
+	n.advanceTime(t)
+	n.lone.keepersOffsetMillis = millis - n.Now.Milliseconds()
+	n.clock.EndDoubt(n.Now, n.lone.doubtedMillis, min(millis, n.WallMillis))
+	n.lone.doubtedMillis = 0
+}

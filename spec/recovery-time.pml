@@ -1,0 +1,129 @@
+/* The times from which generations begin, when each may be lost at once, and leave no trace.
+
+   recovery.pml shows that a generation starts above what its survivors have stored. Here the
+   survivors know nothing. A recovery has only the roll's horizon, or else only wall clocks, which
+   are up to SLOW ticks behind the old group's clock. The old group has stopped when it begins.
+
+   A generation has one voter, which may restart with a wall clock that is ahead. */
+
+#include "sets.pml"
+
+/* These stand for the 3 s by which a ceiling leads the clock, and the margin of 10 s. */
+#define WINDOW 2
+#define MARGIN 5
+#define END_OF_TIME 24
+#ifndef SLOW
+#define SLOW (WINDOW - 1)
+#endif
+#ifdef WITHOUT_ROLL
+#define HAS_ROLL false
+#else
+#define HAS_ROLL true
+#endif
+
+mtype = { SERVING, DOWN, WAITING };
+mtype phase = SERVING;
+
+byte now = MARGIN;
+byte clock = MARGIN;  /* The group's, as if somebody had kept it. */
+byte logged = MARGIN; /* The last reading in the log. */
+byte floor, highest, horizon, wait, estimate;
+
+bit floorCoversEveryTimestamp = true;
+bit clockIsNotAhead = true;
+
+inline tick() {
+	d_step {
+		now < END_OF_TIME ->
+		now++;
+		clock++;
+		WHEN(wait > 0) wait-- END;
+		skip
+	}
+}
+
+/* A change of leader can put timestamps a window ahead at any time. */
+inline serve() {
+	d_step {
+		phase == SERVING ->
+		logged = clock;
+		highest = MAX(highest, MAX(floor, clock + WINDOW));
+		horizon = MAX(horizon, highest + 1);
+		printf("at %d, the timestamp %d is given\n", now, highest);
+		REQUIRE(clockIsNotAhead, clock <= now)
+	}
+}
+
+inline planByRoll() {
+	logged = MAX(estimate, horizon - MARGIN);
+	floor = logged + MARGIN;
+	wait = logged - estimate
+}
+
+inline planByClocks() {
+#if defined(OLD_MARGIN_AHEAD)
+	logged = estimate;
+	floor = logged + MARGIN
+#else
+	logged = estimate + MARGIN;
+#ifdef NO_WINDOW
+	floor = logged;
+#else
+	floor = logged + WINDOW;
+#endif
+	wait = MARGIN
+#endif
+}
+
+inline recover(slow, byRoll) {
+	d_step {
+		phase == DOWN && (HAS_ROLL || !byRoll) && clock >= slow ->
+		estimate = clock - slow;
+		if
+		:: byRoll -> planByRoll()
+		:: else -> planByClocks()
+		fi;
+		printf("at %d, a plan has the floor %d (by the roll: %d)\n", now, floor, byRoll);
+		phase = WAITING;
+		estimate = 0
+	}
+}
+
+inline beginGeneration() {
+	d_step {
+		phase == WAITING && wait == 0 ->
+		REQUIRE(floorCoversEveryTimestamp, floor > highest);
+		clock = logged;
+		phase = SERVING
+	}
+}
+
+/* The keepers' clocks are right. */
+inline restart(ahead) {
+	d_step {
+		phase == DOWN && HAS_ROLL ->
+#ifdef OLD_LONE_CLOCK
+		clock = MAX(logged, now + ahead);
+#else
+		clock = MAX(logged, now);
+#endif
+		printf("at %d, the only voter restarts, and takes the time to be %d\n", now, clock);
+		phase = SERVING
+	}
+}
+
+active proctype cluster() {
+	do
+	:: tick()
+	:: serve()
+	:: d_step { phase == SERVING -> phase = DOWN }
+	:: recover(0, true)
+	:: recover(SLOW, true)
+	:: recover(0, false)
+	:: recover(SLOW, false)
+	:: beginGeneration()
+	:: restart(0)
+	:: restart(MARGIN)
+	:: now == END_OF_TIME -> break
+	od
+}
