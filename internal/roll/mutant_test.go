@@ -72,7 +72,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 			surveyGo, "&& !c.newest.FloorWasGuessed", ""},
 		{"the floor ignores the horizon", inSim, "TestARestoreUnderSlowClocks", "P1",
 			surveyGo, "return c.newest.HorizonMillis + 1 - marginMillis", "return 0"},
-		{"a guessed floor is used at once", inSim, "TestASecondRecoveryStarts", "ahead of",
+		{"a guessed floor is used at once", inSim, "TestASecondRecoveryStarts", "P1",
 			planGo, "if !call.IsConclusive {", "if false {"},
 		{"any roll spares the wait", inSim, "TestARecoveryByTheClocks", `P\d`,
 			planGo, "if !call.IsConclusive {", "if !call.hasRoll() {"},
