@@ -1001,4 +1001,5 @@ For [second-recovery](bugs/second-recovery.md), a plan without a roll waits 10 s
 - `groupsim` skipped the wait of such a plan, which the commands never did. It now waits. Scripted scenes do not count the wait against their limits.
 - `TestHardStorms` sits out three waits of four without counting them, so that a seed has as many faults as before. It also draws a new fault at the moment when a generation begins.
   Of its 500 seeds, a recovery began in 226 before and 224 after, was overtaken in 116 and 140, and met a fault after its promise in 139 and 152.
+- `TestStatusWarnsOfWritesThatARestoreDidNotHearOf` put time ahead by an only member's clock, which is [no longer believed](bugs/lone-voter-clock.md). It now sets the storage node's clock too.
 - `TestASecondRecoveryStartsAboveTheFirst` replayed one seed, which now draws other faults. Its successor of the same name scripts that scene, with clocks up to 9 s slow.

@@ -179,12 +179,14 @@ func TestStatusWarnsOfWritesThatARestoreDidNotHearOf(t *testing.T) {
 	file := backUp(t, c)
 	member.Kill()
 	member.Host.SetWall(time.Hour)
+	node.Host.SetWall(time.Hour) // The member would not believe its own clock alone.
 	labtest.Must(t, member.Start())
 	swap(t, c, "key", "now", "in an hour")
 
 	node.Kill()
 	wipe(t, member)
 	member.Host.SetWall(0)
+	node.Host.SetWall(0)
 	restore(t, c, file, member)
 	labtest.Must(t, c.Start(labtest.Context(t)))
 	labtest.Await(t, func() error {
