@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/version"
 )
 
@@ -25,7 +25,8 @@ type backupCmd struct {
 }
 
 func (backupCmd) Help() string {
-	return `A backup holds the list of members and storage nodes, the rules and settings, and how far
+	return `A backup holds the list of members and storage nodes, the rules and settings, ` +
+		`and how far
 timestamps and IDs had got. It holds no ranges and no data: those stay on the storage nodes.
 'meridian restore' reads it. If no member can start, as when all have new addresses, use --data.
 
@@ -76,7 +77,7 @@ func (c backupCmd) Run(ctx context.Context, m *machine.Machine) error {
 		c.File,
 		state.Cluster,
 		time.UnixMilli(state.ClockMillis).UTC(),
-		len(placement.NodeAddrs(state.Records)),
+		len(registry.NodeAddrs(state.Records)),
 	}
 	return present(c.operatorFlags, summary, func(s backupSummary) {
 		fmt.Printf("Wrote %s: cluster %d, with %s, as of %s.\n",

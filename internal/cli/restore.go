@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/member"
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/machine"
-	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -63,7 +63,7 @@ func (c restoreCmd) Run(ctx context.Context, m *machine.Machine) error {
 	var answers recovery.Survey
 	survey := func() (recovery.Plan, error) {
 		members := slices.Concat(backup.Members, peers).Addrs()
-		nodes := append(placement.NodeAddrs(backup.Records), c.Stores...)
+		nodes := append(registry.NodeAddrs(backup.Records), c.Stores...)
 		dial.AwaitLookups(ctx, slices.Concat(members, nodes))
 		answers = recovery.Ask(ctx, dialer, backup.Cluster, members, nodes, c.orders())
 		plan, err := answers.Restoration(backup, peers, m.Wall().UnixMilli())

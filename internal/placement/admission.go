@@ -38,8 +38,8 @@ func (l *Leader) RefusesClientGo() (bool, error) {
 	}
 	err = l.withMap(func(*rangemap.Map) error {
 		for _, node := range l.nodes {
-			isTiKV := node.record.Incarnations.Incarnation.Run == 0
-			refuses = refuses && (!isTiKV || node.record.gone())
+			isTiKV := node.Record.Incarnations.Incarnation.Run == 0
+			refuses = refuses && (!isTiKV || node.Record.Gone())
 		}
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -94,12 +95,12 @@ func (l *Leader) searchedSpans(
 	err = l.withMap(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
-			return noSuchNode(id)
+			return registry.NoSuchNode(id)
 		}
 		if !caller.Is(trust.Store) {
 			return fmt.Errorf("%w: %s is not a storage node", ErrRefused, caller)
 		}
-		if err := node.record.checkHolder(caller); err != nil {
+		if err := node.Record.CheckHolder(caller); err != nil {
 			return err
 		}
 		for _, searched := range report.Clear {

@@ -16,10 +16,10 @@ func (l *Leader) TakeConfirmation(signer trust.Caller, confirmed pdext.Confirmat
 	isCurrent := confirmed.Cluster == l.ClusterID() && confirmed.Generation == l.Fence().Generation
 	return l.withMap(func(m *rangemap.Map) error {
 		node := l.nodes[confirmed.Node]
-		if !isCurrent || !signer.Is(trust.Store) || node == nil || node.record.goneForGood() {
+		if !isCurrent || !signer.Is(trust.Store) || node == nil || node.Record.GoneForGood() {
 			return fmt.Errorf("%w: the word of node %d does not count", ErrRefused, confirmed.Node)
 		}
-		if err := node.record.checkHolder(signer); err != nil {
+		if err := node.Record.CheckHolder(signer); err != nil {
 			return err
 		}
 		co := &l.corroboration

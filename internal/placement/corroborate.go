@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 // In the range map the newer route always wins, so one false report with a higher epoch or Raft
@@ -54,14 +55,14 @@ type corroboration struct {
 	warnings rate.Sometimes
 
 	// The rest is shared with the Leader.
-	nodes    nodeTable
+	nodes    registry.Nodes
 	ids      *idTracker
 	sessions streams
 	now      func() time.Duration
 }
 
 func newCorroboration(
-	nodes nodeTable, ids *idTracker, sessions streams, now func() time.Duration,
+	nodes registry.Nodes, ids *idTracker, sessions streams, now func() time.Duration,
 ) corroboration {
 	return corroboration{
 		claims:   newClaimTable(),
@@ -90,22 +91,13 @@ type extent struct {
 	version uint64
 }
 
-// independent says whether two nodes are under different certificates. Without TLS, every node is
-// taken to have its own.
-func (t nodeTable) independent(a, b rangemap.NodeID) bool {
-	if t[a] == nil || t[b] == nil || t[a].record.Holder == "" {
-		return a != b
-	}
-	return t[a].record.Holder != t[b].record.Holder
-}
-
 func (co *corroboration) backersOf(route *rangemap.Range, c *claim) (b backers) {
 	for _, replica := range route.Replicas {
-		if replica.Learner || !co.nodes.independent(c.reporter, replica.Node) {
+		if replica.Learner || !co.nodes.Independent(c.reporter, replica.Node) {
 			continue
 		}
 		b.voters = append(b.voters, replica.Node)
-		if node := co.nodes[replica.Node]; node != nil && node.record.Corroborates {
+		if node := co.nodes[replica.Node]; node != nil && node.Record.Corroborates {
 			b.askable = true
 		}
 	}
@@ -121,7 +113,7 @@ func (co *corroboration) opposing(m *rangemap.Map, c *claim) ([]rangemap.Range, 
 	}
 	var reach extent
 	for _, route := range displaced {
-		if route.Fresh && co.nodes.independent(c.reporter, route.Leader) {
+		if route.Fresh && co.nodes.Independent(c.reporter, route.Leader) {
 			reach.leaders++
 		}
 	}
@@ -156,7 +148,7 @@ func (co *corroboration) opposing(m *rangemap.Map, c *claim) ([]rangemap.Range, 
 // because they must be fast.
 func (co *corroboration) mayFillGaps(m *rangemap.Map, c *claim) bool {
 	contested := slices.ContainsFunc(co.claims.corroborators, func(node rangemap.NodeID) bool {
-		return co.nodes.independent(c.reporter, node)
+		return co.nodes.Independent(c.reporter, node)
 	})
 	if !contested || !m.HasLaterGap(c.report.Start, c.report.End) {
 		return true
@@ -170,7 +162,7 @@ func (co *corroboration) mayFillGaps(m *rangemap.Map, c *claim) bool {
 // noteCorroborator is told of each node that answers questions, and keeps up to two of them.
 func (co *corroboration) noteCorroborator(node rangemap.NodeID) {
 	known := co.claims.corroborators
-	if len(known) == 0 || (len(known) == 1 && co.nodes.independent(known[0], node)) {
+	if len(known) == 0 || (len(known) == 1 && co.nodes.Independent(known[0], node)) {
 		co.claims.corroborators = append(known, node)
 	}
 }
@@ -189,7 +181,7 @@ func (co *corroboration) givesWay(
 		// Nobody can be asked, so a plausible claim is believed, and any other waits for a long
 		// silence. Without TLS every claim is believed, because the reporter could just as well
 		// have posed as any other node.
-		anonymous := co.nodes[c.reporter] == nil || co.nodes[c.reporter].record.Holder == ""
+		anonymous := co.nodes[c.reporter] == nil || co.nodes[c.reporter].Record.Holder == ""
 		plausible := reach.leaders <= 2 && isPlausibleNextStep(c, route, reach)
 		return anonymous || plausible || silence >= co.requiredSilence(m, route)
 	}
@@ -213,7 +205,7 @@ func (co *corroboration) givesWay(
 func (co *corroboration) confirmedByOneOf(replicas []rangemap.Replica, c *claim) bool {
 	return slices.ContainsFunc(replicas, func(replica rangemap.Replica) bool {
 		return c.verdicts[replica.Node] == pdext.Holds &&
-			co.nodes.independent(c.reporter, replica.Node)
+			co.nodes.Independent(c.reporter, replica.Node)
 	})
 }
 
@@ -228,21 +220,17 @@ func (co *corroboration) unaffected(
 ) (count int) {
 	_, reporterWasThere := route.On(c.reporter)
 	mayObject := func(replica rangemap.Replica) bool {
-		return !co.nodes.isGoneForGood(replica.Node) && c.verdicts[replica.Node] != pdext.Unaffected
+		return !co.nodes.IsGoneForGood(replica.Node) && c.verdicts[replica.Node] != pdext.Unaffected
 	}
 	lostAgree := reporterWasThere || !slices.ContainsFunc(route.Replicas, mayObject)
 	for _, id := range voters {
-		removed := co.nodes[id] != nil && co.nodes[id].record.State == rangemap.Removed
-		lost := lostAgree && co.nodes.isGoneForGood(id)
+		removed := co.nodes[id] != nil && co.nodes[id].Record.State == rangemap.Removed
+		lost := lostAgree && co.nodes.IsGoneForGood(id)
 		if removed || lost || c.verdicts[id] == pdext.Unaffected {
 			count++
 		}
 	}
 	return count
-}
-
-func (t nodeTable) isGoneForGood(id rangemap.NodeID) bool {
-	return t[id] != nil && t[id].record.goneForGood()
 }
 
 // isPlausibleNextStep says whether a claim looks like an ordinary change of a route: it comes from

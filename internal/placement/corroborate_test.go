@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -42,9 +43,9 @@ func newFleet(t *testing.T, corroborates bool) *fleet {
 	return f
 }
 
-func (f *fleet) joiner(id rangemap.NodeID, corroborates bool) placement.Joiner {
+func (f *fleet) joiner(id rangemap.NodeID, corroborates bool) registry.Joiner {
 	name := []string{"n1", "n2", "n3", "n4", "n5", "n6", "n4"}[id-1]
-	return placement.Joiner{
+	return registry.Joiner{
 		ID: id, Addr: fmt.Sprint(id, ":1"), Corroborates: corroborates,
 		Caller: trust.Caller{Role: trust.Store, Name: name},
 	}

@@ -6,7 +6,9 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/seats"
+	"github.com/ledgerline/meridian/internal/trust"
 )
 
 // Heartbeat takes a node's heartbeat, and returns the answer and the node's state. The heartbeat is
@@ -16,7 +18,10 @@ func (l *Leader) Heartbeat(
 	ctx context.Context, h pdext.Heartbeat, fresh bool,
 ) (reply pdext.HeartbeatReply, state rangemap.State, err error) {
 	id := h.From()
-	reply.Holding, err = l.takeStamp(ctx, id, h.Stamp)
+	err = l.withMap(func(*rangemap.Map) (err error) {
+		reply.Holding, err = l.registry.TakeStamp(id, trust.CallerFrom(ctx), h.Stamp)
+		return err
+	})
 	reply.FormatLevel = l.FormatLevel()
 	if err == nil {
 		err = l.takeFormatLevel(id, h.Stamp.Incarnation.Run, h.MaxFormatLevel, h.Leftovers)
@@ -25,7 +30,7 @@ func (l *Leader) Heartbeat(
 		return reply, state, l.Confirmed(ctx, err)
 	}
 	reply.CommonWitnesses = l.CommonWitnesses()
-	seen := Highest{Timestamp: h.HighestTimestamp, ID: h.HighestID}
+	seen := registry.Highest{Timestamp: h.HighestTimestamp, ID: h.HighestID}
 	state, err = l.accept(ctx, id, h.NodeStats(), seen, fresh)
 	if err == nil {
 		reply.RefusesClientGo, err = l.NodesRefuseClientGo()

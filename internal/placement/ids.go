@@ -7,7 +7,6 @@ import (
 )
 
 const (
-	maxLearnedID = rangemap.MaxLearnedID
 	// leastRecoveredID is below the IDs of every generation that `recover` or `restore` has begun,
 	// since those are derived from the date.
 	leastRecoveredID = 1 << 40
@@ -26,7 +25,7 @@ type idTracker struct {
 }
 
 func (t *idTracker) noteID(id uint64) {
-	if id < maxLearnedID {
+	if id < rangemap.MaxLearnedID {
 		t.highest = max(t.highest, id)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 // maxReplicasCheckedAtOnce bounds the check of maintenance that is made under one hold of the map
@@ -28,7 +29,7 @@ func (l *Leader) startMaintenance(
 		check = nil
 	}
 	deadline := l.uptime.after(lasting)
-	return l.editNodes(ctx, ids, func(r *nodeRecord) { r.setMaintenance(deadline) }, check)
+	return l.editNodes(ctx, ids, func(r *registry.Record) { r.SetMaintenance(deadline) }, check)
 }
 
 func (l *Leader) countReplicasOn(ids []rangemap.NodeID) (replicas int) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/notary"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -56,19 +57,19 @@ func (l *Leader) Notarize(
 	err := l.withMap(func(*rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
-			return noSuchNode(id)
+			return registry.NoSuchNode(id)
 		}
-		if node.record.gone() || node.record.BannedBy != 0 {
+		if node.Record.Gone() || node.Record.BannedBy != 0 {
 			return fmt.Errorf("%w: node %d has been given up", ErrRefused, id)
 		}
 		for _, forwarder := range own.Nodes() {
 			other := l.nodes[rangemap.NodeID(forwarder)]
-			mayForward := notary.MayForward(own) && other != nil && !other.record.gone()
-			if mayForward && other.record.checkHolder(caller) == nil {
+			mayForward := notary.MayForward(own) && other != nil && !other.Record.Gone()
+			if mayForward && other.Record.CheckHolder(caller) == nil {
 				return nil
 			}
 		}
-		return node.record.checkHolder(caller)
+		return node.Record.CheckHolder(caller)
 	})
 	if err != nil {
 		return notary.Answer{}, l.Confirmed(ctx, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/roll"
 )
@@ -94,16 +95,17 @@ func (l *Leader) KnownRebuild() (ballot uint64, ok bool) {
 	if l.fromRoll == nil {
 		return 0, false
 	}
-	return knownRebuild(l.record(unknownBelowKey), l.fromRoll.SinceID), true
+	return knownRebuild(l.record(registry.UnknownBelowKey), l.fromRoll.SinceID), true
 }
 
 func knownRebuild(records map[string][]byte, sinceID uint64) uint64 {
 	var ballot uint64
-	_ = decodeRecord(records, unknownBelowKey, &ballot) // If it is unreadable, none is known.
+	// If it is unreadable, none is known.
+	_ = decodeRecord(records, registry.UnknownBelowKey, &ballot)
 	return max(ballot, sinceID)
 }
 
-// rolledNode is the part of a nodeRecord that the roll carries, under the same keys.
+// rolledNode is the part of a registry.Record that the roll carries, under the same keys.
 type rolledNode struct {
 	rangemap.NodeRecord
 	Holder          string `json:"holder,omitempty"`
@@ -113,7 +115,7 @@ type rolledNode struct {
 }
 
 func isRolledWhole(key string) bool {
-	return key == unknownBelowKey || key == firstRangeKey ||
+	return key == registry.UnknownBelowKey || key == firstRangeKey ||
 		strings.HasPrefix(key, seatsPrefix) || strings.HasPrefix(key, revocation.RecordPrefix)
 }
 
@@ -126,7 +128,7 @@ type RollReader struct {
 
 type readNode struct {
 	encoded, rolled []byte
-	record          nodeRecord
+	record          registry.Record
 }
 
 func (r *RollReader) node(key string, encoded []byte) (*readNode, error) {
@@ -163,7 +165,7 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 		if isRolledWhole(key) {
 			c.Records[key] = encoded
 		}
-		if !strings.HasPrefix(key, nodePrefix) {
+		if !strings.HasPrefix(key, registry.KeyPrefix) {
 			continue
 		}
 		n, err := r.node(key, encoded)
@@ -177,14 +179,14 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 			ID: uint64(record.ID), Addr: record.Addr, Holder: record.Holder,
 			Zone:      strings.ToLower(record.Labels["zone"]),
 			Rack:      strings.ToLower(record.Labels["rack"]),
-			IsGone:    record.goneForGood(),
+			IsGone:    record.GoneForGood(),
 			IsOff:     record.SwitchedOff,
 			IsLeaving: record.Lost || record.Maintenance || record.State == rangemap.Draining,
 			IsSilent:  silences[record.ID] != 0 || isUnheard,
 			IsForeign: !record.Corroborates,
 		})
-		isShutOut := record.BannedBy != 0 && !record.goneForGood()
-		if !isFromRoll && (isShutOut || record.accountedIn(state.Generation) == 0) {
+		isShutOut := record.BannedBy != 0 && !record.GoneForGood()
+		if !isFromRoll && (isShutOut || record.AccountedIn(state.Generation) == 0) {
 			c.AwaitsWitnesses = true
 		}
 	}
@@ -201,13 +203,13 @@ func (r *RollReader) Read(state leadership.State) (roll.Contents, error) {
 func exclusionsDigest(c roll.Contents) string {
 	exclusions := map[string][]byte{}
 	for key, encoded := range c.Records {
-		if key == unknownBelowKey || strings.HasPrefix(key, revocation.RecordPrefix) {
+		if key == registry.UnknownBelowKey || strings.HasPrefix(key, revocation.RecordPrefix) {
 			exclusions[key] = encoded
 		}
 	}
 	for _, n := range c.Nodes {
 		if n.IsGone {
-			exclusions[nodeKey(rangemap.NodeID(n.ID))] = nil
+			exclusions[registry.Key(rangemap.NodeID(n.ID))] = nil
 		}
 	}
 	if len(exclusions) == 0 {
@@ -222,18 +224,18 @@ func WithRolled(records, rolled map[string][]byte) (map[string][]byte, error) {
 	changed := map[string][]byte{}
 	maps.Copy(changed, records)
 	for key, encoded := range rolled {
-		if !strings.HasPrefix(key, nodePrefix) {
+		if !strings.HasPrefix(key, registry.KeyPrefix) {
 			changed[key] = encoded
 			continue
 		}
-		var record nodeRecord
+		var record registry.Record
 		var later rolledNode
 		err := errors.Join(decodeRecord(records, key, &record), decodeRecord(rolled, key, &later))
 		if err != nil {
 			return nil, err
 		}
 		later.Maintenance = record.Maintenance
-		record.noteMove(later.Addr)
+		record.NoteMove(later.Addr)
 		record.NodeRecord = later.NodeRecord
 		record.Holder = later.Holder
 		record.Corroborates = later.Corroborates
@@ -260,6 +262,6 @@ func WithoutWitnesses(records map[string][]byte, generation uint64, r roll.Roll)
 // RolledNode returns the address and the holder that some records give a node.
 func RolledNode(records map[string][]byte, id uint64) (addr, holder string) {
 	var node rolledNode
-	_ = decodeRecord(records, nodeKey(rangemap.NodeID(id)), &node) // It then has neither.
+	_ = decodeRecord(records, registry.Key(rangemap.NodeID(id)), &node) // It then has neither.
 	return node.Addr, node.Holder
 }

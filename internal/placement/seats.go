@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/machine"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/seats"
 )
 
@@ -79,9 +80,9 @@ func (l *Leader) loadSeats(records map[string][]byte) error {
 	return nil
 }
 
-func (l *Leader) hasSeats(node *nodeState) bool {
-	return node != nil && node.record.Incarnations.Incarnation.Run != 0 &&
-		node.record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
+func (l *Leader) hasSeats(node *registry.Node) bool {
+	return node != nil && node.Record.Incarnations.Incarnation.Run != 0 &&
+		node.Record.State != rangemap.Removed && l.FormatLevel() >= seatsFormatLevel
 }
 
 // isNeededAsNotary says that a node which is leaving has yet to be replaced. It needs the map lock.
@@ -114,10 +115,10 @@ func (l *Leader) Seating(id rangemap.NodeID, consent seats.Consent) (s pdext.Sea
 		s.Addrs = map[uint64]string{}
 		for _, notary := range s.Nodes() {
 			known := l.nodes[rangemap.NodeID(notary)]
-			if known != nil && known.record.gone() {
+			if known != nil && known.Record.Gone() {
 				s.Gone = append(s.Gone, notary)
 			} else if known != nil {
-				s.Addrs[notary] = known.record.Addr
+				s.Addrs[notary] = known.Record.Addr
 			}
 		}
 		return nil
@@ -185,18 +186,18 @@ func (l *Leader) reviewSeats(isSettled bool) (hasChanged bool, _ error) {
 func (l *Leader) asNotary(n *rangemap.Node) seats.Node {
 	state := l.nodes[n.ID]
 	notary := seats.Node{
-		ID: uint64(n.ID), Holder: state.record.Holder,
+		ID: uint64(n.ID), Holder: state.Record.Holder,
 		Zone: n.Labels["zone"], Rack: n.Labels["rack"], Host: n.Labels["host"],
-		IsAccused: state.accuser != 0, Accuses: state.record.BansPending,
+		IsAccused: state.Accuser != 0, Accuses: state.Record.BansPending,
 	}
 	switch silence := l.now() - n.HeardAt; {
-	case state.record.gone() || state.record.BannedBy != 0:
+	case state.Record.Gone() || state.Record.BannedBy != 0:
 		notary.Health = seats.Gone
 	case silence >= notaryDeadAfter:
 		notary.Health = seats.Dead
 	case n.State == rangemap.Draining:
 		notary.Health = seats.Leaving
-	case silence >= aliveWithin || state.acceptedAt == 0:
+	case silence >= registry.AliveWithin || state.AcceptedAt == 0:
 		notary.Health = seats.Quiet
 	}
 	return notary

@@ -129,7 +129,7 @@ func TestADrainedNodeStaysUntilItIsNobodysNotary(t *testing.T) {
 
 func TestTheWaitOfADrainIsMissedWhenRemoved(t *testing.T) {
 	mutant.Mutant{
-		File: "internal/placement/nodes.go", Old: " && !l.isNeededAsNotary(n.ID)", New: "",
+		File: "internal/placement/nodes.go", Old: "!l.isNeededAsNotary(n.ID)", New: "true",
 		Says: "still a notary",
 	}.CaughtBy(t, "./internal/placement", "^TestADrainedNodeStays")
 }

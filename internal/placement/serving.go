@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 // A route says who led a range when it last reported, but not whether the range is served now: a
@@ -74,9 +75,9 @@ func (l *Leader) takeServing(id rangemap.NodeID, lists *pdext.Serving, digest ui
 	return l.withMap(func(m *rangemap.Map) error {
 		node := l.nodes[id]
 		if node == nil {
-			return noSuchNode(id)
+			return registry.NoSuchNode(id)
 		}
-		last := node.serving
+		last := l.serving[id]
 		heard := heardServing{digest: digest, at: l.now(), since: l.now(), stamp: m.Stamp()}
 		heard.Evidence = Evidence{Serving: lists, Stamp: m.Stamp(), Unsupported: digest == 0}
 		if lists == nil && digest == last.digest {
@@ -93,21 +94,24 @@ func (l *Leader) takeServing(id rangemap.NodeID, lists *pdext.Serving, digest ui
 			heard.since = last.since
 		}
 		heard.sessions = l.sessions.open(id)
-		node.serving = heard
+		l.serving[id] = heard
+		node.Lists = heard.Serving
+		node.KeepsNoLists = heard.Unsupported
 		return nil
 	})
 }
 
 // makeRoomFor charges a node's certificate with new lists, in place of the node's last. Ranges that
 // do not fit are dropped, since they only inform status, and must not cost the node its lease.
-func (l *Leader) makeRoomFor(heard *heardServing, node *nodeState) error {
-	holder := node.record.Holder
+func (l *Leader) makeRoomFor(heard *heardServing, node *registry.Node) error {
+	holder := node.Record.Holder
 	if holder == "" {
 		return nil
 	}
+	last := l.serving[node.Record.ID]
 	others := l.listed[holder]
-	if node.serving.isCharged {
-		others = others.plus(node.serving.Serving, -1)
+	if last.isCharged {
+		others = others.plus(last.Serving, -1)
 	}
 	all := others.plus(heard.Serving, +1)
 	if all.peers > maxPeersOfHolder {
@@ -121,10 +125,10 @@ func (l *Leader) makeRoomFor(heard *heardServing, node *nodeState) error {
 		trimmed.Waiting = nil
 		heard.Serving = &trimmed
 		heard.lacksRanges = true
-		if !node.serving.lacksRanges {
+		if !last.lacksRanges {
 			slog.Warn("one certificate's nodes list too many ranges, so status does not know "+
 				"what this one serves: give it a certificate with its own name",
-				"node", node.record.ID, "limit", maxRangesOfHolder)
+				"node", node.Record.ID, "limit", maxRangesOfHolder)
 		}
 	}
 	heard.isCharged = true
@@ -135,11 +139,10 @@ func (l *Leader) makeRoomFor(heard *heardServing, node *nodeState) error {
 // Evidence returns what a node has lately said. The caller must hold the map lock, as it does
 // within Inspect.
 func (l *Leader) Evidence(id rangemap.NodeID) Evidence {
-	node := l.nodes[id]
-	if node == nil {
+	if l.nodes[id] == nil {
 		return Evidence{}
 	}
-	heard := node.serving
+	heard := l.serving[id]
 	hungUp := len(heard.sessions) > 0 && !slices.ContainsFunc(heard.sessions, (*Session).isOpen)
 	if hungUp || heard.lacksRanges || l.now()-heard.at >= EvidenceLifetime {
 		return Evidence{Unsupported: heard.Unsupported}

@@ -6,27 +6,30 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 // After a power cut, each of 500 nodes of one certificate lists its 24,000 replicas as waiting. So
 // do 300 more, which are beyond the design's size.
 func TestListsOfRangesCostNoNodeItsLease(t *testing.T) {
-	l := &Leader{nodes: nodeTable{}, listed: map[string]listedIDs{}}
+	l := &Leader{nodes: registry.Nodes{}, listed: map[string]listedIDs{}}
+	l.serving = map[rangemap.NodeID]heardServing{}
 	l.now = func() time.Duration { return 0 }
 	hear := func(id rangemap.NodeID, lists pdext.Serving) error {
 		if l.nodes[id] == nil {
-			l.nodes[id] = &nodeState{record: nodeRecord{Holder: "store"}}
+			l.nodes[id] = &registry.Node{Record: registry.Record{Holder: "store"}}
+			l.nodes[id].Record.ID = id
 		}
 		heard := heardServing{Evidence: Evidence{Serving: &lists}}
 		err := l.makeRoomFor(&heard, l.nodes[id])
 		if err == nil {
-			l.nodes[id].serving = heard
+			l.serving[id] = heard
 		}
 		return err
 	}
 	waiting := pdext.Serving{Waiting: make([]uint64, 24_000), Banned: []uint64{9999}}
 	for id := range rangemap.NodeID(800) {
-		if err := hear(id, waiting); err != nil || len(l.nodes[id].serving.Banned) != 1 {
+		if err := hear(id, waiting); err != nil || len(l.serving[id].Banned) != 1 {
 			t.Fatalf("node %d is refused, or its ban is dropped: %v", id, err)
 		}
 	}

@@ -177,10 +177,10 @@ func (l *Leader) isFlooded() bool { return len(l.reporting) >= floodStreams }
 // absorb applies one report, or rejects it. If a report named an unknown node and the rejection
 // could not be sent, the session is asked to report again once that node has registered.
 func (l *Leader) absorb(m *rangemap.Map, r *rangemap.Range, from *Session) {
-	err := l.nodes.checkLeader(from.caller, r)
+	err := l.nodes.CheckLeader(from.caller, r)
 	if leader := l.nodes[r.Leader]; err == nil && leader != nil {
 		// Its range may be one that was rebuilt, whose route would keep out the new one.
-		err = leader.record.checkNotBanned()
+		err = leader.Record.CheckNotBanned()
 	}
 	if err == nil {
 		err = l.corroboration.screen(m, r, from)
@@ -218,7 +218,7 @@ func (l *Leader) Reports() (reported, rejected uint64) {
 // MaySplit refuses a node's request to split a range, if the range map has a later epoch for it.
 func (l *Leader) MaySplit(caller trust.Caller, r rangemap.Range) error {
 	return l.withMap(func(m *rangemap.Map) error {
-		if err := l.nodes.checkReplica(caller, &r); err != nil {
+		if err := l.nodes.CheckReplica(caller, &r); err != nil {
 			return err
 		}
 		if known, ok := m.Range(r.ID); ok && r.Epoch.Before(known.Epoch) {
@@ -237,7 +237,7 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 		var parent rangemap.Range
 		for i := range parts {
 			err := cmp.Or(m.Check(&parts[i]),
-				l.nodes.checkReplica(trust.CallerFrom(ctx), &parts[i]))
+				l.nodes.CheckReplica(trust.CallerFrom(ctx), &parts[i]))
 			if err != nil {
 				return err
 			}
@@ -253,7 +253,7 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 				part.Leader = parent.Leader
 			}
 			// A part that would need corroboration gets its route once it has reported.
-			c := l.corroboration.newClaim(&part, l.nodes.speakerOf(trust.CallerFrom(ctx), &part))
+			c := l.corroboration.newClaim(&part, l.nodes.SpeakerOf(trust.CallerFrom(ctx), &part))
 			if opposing, err := l.corroboration.opposing(m, &c); err == nil && len(opposing) == 0 {
 				l.ids.noteIDs(&part)
 				l.corroboration.noteVacated(m, &c)
@@ -262,18 +262,6 @@ func (l *Leader) LearnSplit(ctx context.Context, parts []rangemap.Range) error {
 		}
 		return nil
 	}))
-}
-
-// speakerOf returns the node, among those of a range, for which a caller speaks. Without TLS, that
-// is taken to be the range's leader.
-func (t nodeTable) speakerOf(caller trust.Caller, r *rangemap.Range) rangemap.NodeID {
-	for _, replica := range r.Replicas {
-		node := t[replica.Node]
-		if caller.Name != "" && node != nil && node.record.Holder == caller.Name {
-			return replica.Node
-		}
-	}
-	return r.Leader
 }
 
 // asNode calls use under the map lock, if the session's certificate may speak for the node.
@@ -286,7 +274,7 @@ func (s *Session) asNode(node rangemap.NodeID, use func(*rangemap.Map) error) er
 			l.awaitingNode[s] = node
 			return nil
 		}
-		if err := l.nodes[node].record.checkHolder(s.caller); err != nil {
+		if err := l.nodes[node].Record.CheckHolder(s.caller); err != nil {
 			return err
 		}
 		return use(m)

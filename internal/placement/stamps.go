@@ -1,21 +1,16 @@
 package placement
 
 import (
-	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
-	"github.com/ledgerline/meridian/internal/trust"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
-// An incarnation.Stamp says how many synced writes a storage node has made. (It has nothing to do
-// with rangemap.Stamp.) The coordinator remembers the last stamp of each node, as the node's peers
-// do. A node that starts on a disk with fewer writes than that has been rolled back.
+// This file keeps the registry's stamps in the consensus log, for later leaders.
 
 const (
 	stampsKey = recordPrefix + "stamps"
@@ -26,70 +21,22 @@ const (
 	stampsIntervalPerNode = 50 * time.Millisecond
 )
 
-// stampTable has the last stamp that was heard from each node. The map lock guards it.
-type stampTable map[rangemap.NodeID]incarnation.Stamp
-
-// note takes a stamp from the node with this record. It returns false if the stamp is from a
-// process that has been superseded.
-func (t stampTable) note(record nodeRecord, stamp incarnation.Stamp) bool {
-	if record.Incarnations.Incarnation.Supersedes(stamp.Incarnation) {
-		return false
-	}
-	if stamp.Writes != 0 { // A node that has promised nothing gets no entry.
-		t[record.ID] = t[record.ID].Updated(stamp)
-	}
-	return true
-}
-
-// hasStamped says whether a node's present incarnation has sent a stamp, which shows that it has
-// taken part in some range.
-func (t stampTable) hasStamped(record nodeRecord) bool {
-	return t[record.ID].Incarnation == record.Incarnations.Incarnation
-}
-
-// holding returns what the coordinator remembers of a node's incarnation and its disk.
-func (t stampTable) holding(record nodeRecord) pdext.Holding {
-	return pdext.Holding{Incarnation: record.Incarnations.Incarnation, Stamp: t[record.ID]}
-}
-
 // loggedStamps is what the consensus log holds under stampsKey.
 type loggedStamps struct {
-	stamps stampTable
+	stamps registry.Stamps
 	// at is when they were logged, and goneNodes how many nodes were lost or removed then.
 	at        time.Duration
 	goneNodes int
 }
 
-// takeStamp takes the stamp of a heartbeat, and returns what was remembered before it. It
-// fails if the sender has been superseded, and then the rest of the heartbeat must be ignored.
-func (l *Leader) takeStamp(
-	ctx context.Context, id rangemap.NodeID, stamp incarnation.Stamp,
-) (before pdext.Holding, err error) {
-	err = l.withMap(func(*rangemap.Map) error {
-		node := l.nodes[id]
-		if node == nil || stamp.Incarnation.Run == 0 {
-			return nil // Heartbeat deals with an unknown node, and TiKV sends no stamps.
-		}
-		if err := node.record.checkHolder(trust.CallerFrom(ctx)); err != nil {
-			return err
-		}
-		before = l.stamps.holding(node.record)
-		if !l.stamps.note(node.record, stamp) {
-			return fmt.Errorf("%w: another process has since started as node %d", ErrRefused, id)
-		}
-		return nil
-	})
-	return before, err
-}
-
 func (l *Leader) loadStamps(records map[string][]byte) error {
 	var encoded map[rangemap.NodeID][]byte
 	err := decodeRecord(records, stampsKey, &encoded)
-	l.stamps = stampTable{}
 	for _, id := range slices.Sorted(maps.Keys(encoded)) {
-		l.stamps[id], _, _ = incarnation.ReadStamp(encoded[id]) // A damaged one reads as none.
+		// A damaged one reads as none.
+		l.registry.Stamps[id], _, _ = incarnation.ReadStamp(encoded[id])
 	}
-	l.loggedStamps.stamps = maps.Clone(l.stamps)
+	l.loggedStamps.stamps = maps.Clone(l.registry.Stamps)
 	return err
 }
 
@@ -97,18 +44,18 @@ func (l *Leader) loadStamps(records map[string][]byte) error {
 // once when a node has been lost or removed, because that node's memory of the others' stamps is
 // gone. The caller holds recordsMu.
 func (l *Leader) logStamps() error {
-	var stamps stampTable
+	var stamps registry.Stamps
 	gone := 0
 	err := l.withMap(func(*rangemap.Map) error {
 		for id, node := range l.nodes {
-			if node.record.gone() {
+			if node.Record.Gone() {
 				gone++
 			}
-			if node.record.State == rangemap.Removed {
-				delete(l.stamps, id)
+			if node.Record.State == rangemap.Removed {
+				delete(l.registry.Stamps, id)
 			}
 		}
-		stamps = maps.Clone(l.stamps)
+		stamps = maps.Clone(l.registry.Stamps)
 		return nil
 	})
 	last := l.loggedStamps

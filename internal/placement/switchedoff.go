@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
 )
 
@@ -34,9 +35,9 @@ func (l *Leader) mustBeOff(lost, switchedOff []rangemap.NodeID) (unnamed []range
 		id := rangemap.NodeID(keeper)
 		node := l.nodes[id]
 		switch {
-		case node == nil || !(node.record.goneForGood() || slices.Contains(lost, id)):
+		case node == nil || !(node.Record.GoneForGood() || slices.Contains(lost, id)):
 			// It stays.
-		case node.record.SwitchedOff || slices.Contains(switchedOff, id):
+		case node.Record.SwitchedOff || slices.Contains(switchedOff, id):
 			off = append(off, keeper)
 		default:
 			mayRun = append(mayRun, keeper)
@@ -54,7 +55,7 @@ func (l *Leader) mustBeOff(lost, switchedOff []rangemap.NodeID) (unnamed []range
 // map lock.
 func (l *Leader) checkSwitchedOff(ids, mayReturn, switchedOff []rangemap.NodeID) error {
 	for _, id := range switchedOff {
-		if node := l.nodes[id]; !slices.Contains(ids, id) && (node == nil || !node.record.gone()) {
+		if node := l.nodes[id]; !slices.Contains(ids, id) && (node == nil || !node.Record.Gone()) {
 			return fmt.Errorf("%w: --switched-off names node %d, which is not among the lost "+
 				"nodes: see `meridian node list`", ErrRefused, id)
 		}
@@ -81,10 +82,10 @@ func (l *Leader) NoteSwitchedOff(ctx context.Context, ids []rangemap.NodeID) err
 	if len(ids) == 0 {
 		return nil
 	}
-	note := func(*rangemap.Map) (records []nodeRecord, _ error) {
+	note := func(*rangemap.Map) (records []registry.Record, _ error) {
 		for _, id := range ids {
-			if node := l.nodes[id]; node != nil && node.record.goneForGood() {
-				record := node.record
+			if node := l.nodes[id]; node != nil && node.Record.GoneForGood() {
+				record := node.Record
 				record.SwitchedOff = true
 				records = append(records, record)
 			}
@@ -98,7 +99,7 @@ func (l *Leader) NoteSwitchedOff(ctx context.Context, ids []rangemap.NodeID) err
 func (l *Leader) withoutRemoved(ids, switchedOff []rangemap.NodeID) (others []rangemap.NodeID) {
 	l.ranges.with(func(*rangemap.Map) {
 		others = slices.DeleteFunc(slices.Clone(ids), func(id rangemap.NodeID) bool {
-			isRemoved := l.nodes[id] != nil && l.nodes[id].record.State == rangemap.Removed
+			isRemoved := l.nodes[id] != nil && l.nodes[id].Record.State == rangemap.Removed
 			return isRemoved && slices.Contains(switchedOff, id)
 		})
 	})

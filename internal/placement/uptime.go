@@ -80,7 +80,7 @@ func (l *Leader) hasDeadlines() (found bool) {
 	}
 	l.ranges.with(func(*rangemap.Map) {
 		for _, node := range l.nodes {
-			found = found || node.record.Maintenance
+			found = found || node.Record.Maintenance
 		}
 	})
 	return found || l.awaitsLeases()

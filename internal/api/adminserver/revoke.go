@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/api/router"
 	"github.com/ledgerline/meridian/internal/consensus/member"
-	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/revocation"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -137,7 +137,7 @@ func (s *Server) endorsers(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	addrs := slices.Concat(s.member.Addrs(), placement.NodeAddrs(s.member.State().Records))
+	addrs := slices.Concat(s.member.Addrs(), registry.NodeAddrs(s.member.State().Records))
 	slices.Sort(addrs)
 	return slices.Compact(addrs), term.Confirm(r.Context())
 }

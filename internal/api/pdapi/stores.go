@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 
@@ -35,7 +36,7 @@ func (p *Placement) Bootstrap(
 	ctx context.Context, r *pdpb.BootstrapRequest,
 ) (*pdpb.BootstrapResponse, error) {
 	header, err := p.answer(ctx, r.Header, func(l *placement.Leader) error {
-		joiner, err := joinerOf(ctx, r.Store)
+		joiner, err := registry.JoinerOf(trust.CallerFrom(ctx), r.Store)
 		if err != nil {
 			return err
 		}
@@ -50,7 +51,7 @@ func (p *Placement) PutStore(
 ) (out *pdpb.PutStoreResponse, err error) {
 	out = new(pdpb.PutStoreResponse)
 	out.Header, err = p.answerBootstrapped(ctx, r.Header, func(l *placement.Leader) error {
-		joiner, err := joinerOf(ctx, r.Store)
+		joiner, err := registry.JoinerOf(trust.CallerFrom(ctx), r.Store)
 		if err != nil {
 			return err
 		}
@@ -66,29 +67,6 @@ func (p *Placement) PutStore(
 		return err
 	})
 	return out, err
-}
-
-func joinerOf(ctx context.Context, store *metapb.Store) (placement.Joiner, error) {
-	j := placement.Joiner{
-		ID: rangemap.NodeID(store.GetId()), Addr: store.GetAddress(), Version: store.GetVersion(),
-		Caller: trust.CallerFrom(ctx), Join: pdext.JoinOf(store),
-		Corroborates: pdext.Corroborates(store), TakenIn: pdext.TakenIn(store),
-		Retired: pdext.IsRetired(store),
-		OtherAddrs: placement.OtherAddrs{
-			Status: store.GetStatusAddress(), Peer: store.GetPeerAddress(),
-		},
-	}
-	for _, label := range store.GetLabels() {
-		if j.Labels == nil {
-			j.Labels = map[string]string{}
-		}
-		if earlier, ok := j.Labels[label.GetKey()]; ok && earlier != label.GetValue() {
-			return j, fmt.Errorf("%w: node %d gives the label %.64q two values: keep one",
-				placement.ErrInvalid, j.ID, label.GetKey())
-		}
-		j.Labels[label.GetKey()] = label.GetValue()
-	}
-	return j, nil
 }
 
 // GetStore returns one store.

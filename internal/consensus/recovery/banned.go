@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 // `meridian range recover` gives lost storage nodes up for good, and rebuilds their ranges. A
@@ -28,7 +28,7 @@ func (s Survey) keepBans(p *Plan) error {
 			continue
 		}
 		for _, id := range n.Banned {
-			if id == 0 || uint64(id) > p.ID || len(bannedBy) > placement.MaxNodes {
+			if id == 0 || uint64(id) > p.ID || len(bannedBy) > registry.MaxNodes {
 				return fmt.Errorf("the storage node at %s has banned nodes that never existed%s",
 					addr, s.ifItLies(addr))
 			}
@@ -42,7 +42,7 @@ func (s Survey) keepBans(p *Plan) error {
 	var names, doubted []string
 	claimants := map[string]bool{}
 	for _, id := range slices.Sorted(maps.Keys(bannedBy)) {
-		if placement.IsGivenUp(p.State.Records, id) {
+		if registry.IsGivenUp(p.State.Records, id) {
 			continue
 		}
 		addrs := slices.Collect(maps.Values(bannedBy[id]))
@@ -61,7 +61,7 @@ func (s Survey) keepBans(p *Plan) error {
 			list(doubted), s.ifItLies(slices.Collect(maps.Keys(claimants))...))
 	}
 	if len(banned) > 0 {
-		p.State.Records = placement.WithNodesGivenUp(p.State.Records, banned)
+		p.State.Records = registry.WithNodesGivenUp(p.State.Records, banned)
 		p.caveat("The storage nodes %s had been given up by the time of a later `meridian range "+
 			"recover`, and can never return.", list(names))
 	}
@@ -83,7 +83,7 @@ func (s Survey) keepMusters(p *Plan) {
 			continue
 		}
 		holder := s.Holders[addr]
-		isPossible := len(n.Muster) <= placement.MaxNodes+1 && slices.IsSorted(n.Muster)
+		isPossible := len(n.Muster) <= registry.MaxNodes+1 && slices.IsSorted(n.Muster)
 		if !isPossible || hasSpoken[holder] {
 			continue
 		}
@@ -92,7 +92,7 @@ func (s Survey) keepMusters(p *Plan) {
 			continue
 		}
 		id := rangemap.NodeID(n.Node)
-		if records, kept := placement.WithMuster(p.State.Records, id, holder, n.Muster); kept {
+		if records, kept := registry.WithMuster(p.State.Records, id, holder, n.Muster); kept {
 			p.State.Records = records
 			copies[text]++
 			hasSpoken[holder] = holder != ""

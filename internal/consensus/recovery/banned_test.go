@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 func TestABanOutlastsARestoreUnlessItIsOneCertificatesWordAlone(t *testing.T) {
@@ -29,7 +29,7 @@ func TestABanOutlastsARestoreUnlessItIsOneCertificatesWordAlone(t *testing.T) {
 		s.GivenUp = c.confirmed
 		plan, err := s.Restoration(backup, members, now)
 		refused := err != nil && strings.Contains(err.Error(), "--ignore-store")
-		if placement.IsGivenUp(plan.State.Records, 9) != c.believed || refused == c.believed {
+		if registry.IsGivenUp(plan.State.Records, 9) != c.believed || refused == c.believed {
 			t.Errorf("%s: the plan has %q, and the error is %v", name, plan.Caveats, err)
 		}
 	}

@@ -20,8 +20,8 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -225,7 +225,7 @@ func (s Survey) reserveNodeIDs(p *Plan) error {
 		n := s.Nodes[addr]
 		id := rangemap.NodeID(n.Node)
 		isPossible := n.Cluster == p.Cluster && id != 0 && n.Node <= p.ID
-		if !isPossible || placement.HasNode(p.State.Records, id) {
+		if !isPossible || registry.HasNode(p.State.Records, id) {
 			continue
 		}
 		if other := holders[id]; other != "" && other != s.Holders[addr] {
@@ -235,6 +235,6 @@ func (s Survey) reserveNodeIDs(p *Plan) error {
 		holders[id] = s.Holders[addr]
 		addrs[id] = addr
 	}
-	p.State.Records = placement.WithReservedNodes(p.State.Records, holders)
+	p.State.Records = registry.WithReservedNodes(p.State.Records, holders)
 	return nil
 }

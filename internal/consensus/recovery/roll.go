@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/placement/rollpush"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/revocation"
@@ -90,7 +91,7 @@ func (s *Survey) followRolls(ctx context.Context, dialer port.Dialer) {
 		members, certs := askMembers(ctx, dialer, unasked, s.Members)
 		maps.Copy(s.Members, members)
 		maps.Copy(s.memberCerts, certs)
-		s.askNodes(ctx, dialer, placement.NodeAddrs(newest.records), 0)
+		s.askNodes(ctx, dialer, registry.NodeAddrs(newest.records), 0)
 	}
 }
 
@@ -259,7 +260,7 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 		c.newest.AwaitsWitnesses = true
 	}
 	if c.mayLackRebuild {
-		records, err := placement.WithCommonWitnesses(p.State.Records, c.witnesses)
+		records, err := registry.WithCommonWitnesses(p.State.Records, c.witnesses)
 		if err != nil {
 			return err
 		}
@@ -290,7 +291,7 @@ func (s Survey) keepRoll(p *Plan, c rollCall) error {
 }
 
 func (s Survey) hasHeardEveryNode(state leadership.State) bool {
-	return !slices.ContainsFunc(placement.NodeAddrs(state.Records), func(addr string) bool {
+	return !slices.ContainsFunc(registry.NodeAddrs(state.Records), func(addr string) bool {
 		n := s.Nodes[addr]
 		return n == nil || n.Cluster != state.Cluster
 	})

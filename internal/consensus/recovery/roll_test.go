@@ -10,7 +10,7 @@ import (
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/roll"
 	"github.com/ledgerline/meridian/internal/trust"
 	"github.com/ledgerline/meridian/internal/trust/trusttest"
@@ -78,7 +78,7 @@ func TestARestoreTakesItsFloorsAndItsLossesFromTheRoll(t *testing.T) {
 	if p.Timestamp.Millis() <= horizon || p.ID < k.roll.HorizonID || p.Wait > 36*time.Second {
 		t.Errorf("the plan is not just above the horizon: %+v", p)
 	}
-	if !placement.IsGivenUp(p.State.Records, 9) || fmt.Sprint(p.Revoked) != "[gateway/shop]" ||
+	if !registry.IsGivenUp(p.State.Records, 9) || fmt.Sprint(p.Revoked) != "[gateway/shop]" ||
 		p.State.ActiveFormatLevel() != roll.FormatLevel {
 		t.Errorf("the plan has forgotten what the roll says: %+v", p)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/placement"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 )
 
 // MayStillRunError ends a recovery that needs the operator's word.
@@ -154,7 +155,7 @@ func (s Survey) checkNames(state leadership.State, members leadership.Members) e
 		isMember := i >= 0
 		id, err := strconv.ParseUint(name, 10, 64)
 		isNode := err == nil && s.namesNode(id) &&
-			placement.HasNode(state.Records, rangemap.NodeID(id))
+			registry.HasNode(state.Records, rangemap.NodeID(id))
 		switch {
 		case !isMember && !isNode:
 			return fmt.Errorf("--switched-off %.80q is neither the name of an old member nor the "+

@@ -17,7 +17,7 @@ import (
 	"github.com/ledgerline/meridian/internal/consensus/recovery"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
-	"github.com/ledgerline/meridian/internal/placement"
+	"github.com/ledgerline/meridian/internal/placement/registry"
 	"github.com/ledgerline/meridian/internal/port"
 	"github.com/ledgerline/meridian/internal/trust"
 )
@@ -154,7 +154,7 @@ func awaitNodesInLog(t *testing.T, c *cluster.Cluster, member *cluster.Node) {
 		if err := json.NewDecoder(answer.Body).Decode(&info); err != nil {
 			return err
 		}
-		if !info.Stored || len(placement.NodeAddrs(info.Log.Last().Records)) < len(c.Stores) {
+		if !info.Stored || len(registry.NodeAddrs(info.Log.Last().Records)) < len(c.Stores) {
 			return fmt.Errorf("%s has not stored every node", member.Name)
 		}
 		return nil

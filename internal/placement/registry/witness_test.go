@@ -1,4 +1,4 @@
-package placement
+package registry
 
 import (
 	"encoding/json"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -14,43 +15,43 @@ func TestAWitnessIsAccountedForOnlyOnceItsBansHaveTakenEffect(t *testing.T) {
 	l := accusing(new(revoker), 1)
 	expect := func(when string, want uint64) {
 		t.Helper()
-		for _, decide := range []func() ([]nodeRecord, error){
-			func() ([]nodeRecord, error) { return l.bannedRecords(nil) },
-			func() ([]nodeRecord, error) { return l.settledRecords(nil) },
+		for _, decide := range []func() ([]Record, error){
+			func() ([]Record, error) { return l.BannedRecords(nil) },
+			func() ([]Record, error) { return l.SettledRecords(nil) },
 		} {
 			changed, _ := decide()
 			for _, record := range changed {
-				l.nodes[record.ID].record = record
+				l.Nodes[record.ID].Record = record
 			}
 		}
-		if got := l.nodes[1].record.accountedIn(2); got != want {
+		if got := l.Nodes[1].Record.AccountedIn(2); got != want {
 			t.Errorf("%s, the witness is accounted for in generation %d", when, got)
 		}
 	}
-	l.nodes[2].record.HeardIn = 2
+	l.Nodes[2].Record.HeardIn = 2
 	expect("before it is heard", 0)
-	l.nodes[1].acceptedAt = 1
+	l.Nodes[1].AcceptedAt = 1
 	expect("while the node that it banned is let in", 0)
-	l.nodes[1].serving = heardServing{}
+	l.Nodes[1].Lists = nil
 	expect("under a leader that has not heard it", 0)
-	l.nodes[1].serving.Serving = &pdext.Serving{Banned: []uint64{2}}
-	l.nodes[2].record = l.nodes[2].record.givenUp()
+	l.Nodes[1].Lists = &pdext.Serving{Banned: []uint64{2}}
+	l.Nodes[2].Record = l.Nodes[2].Record.givenUp()
 	expect("once that node is given up", 2)
 }
 
 func TestANodeThatMayReturnIsAccountedForOnlyInTheGenerationThatGaveItUp(t *testing.T) {
-	record := nodeRecord{DisplacedIn: 2}
+	record := Record{DisplacedIn: 2}
 	record.Lost = true
 	record.Displaced = true
-	if record.accountedIn(2) != 2 || record.accountedIn(3) != 0 {
-		t.Errorf("it counts in generations %d and %d", record.accountedIn(2), record.accountedIn(3))
+	if record.AccountedIn(2) != 2 || record.AccountedIn(3) != 0 {
+		t.Errorf("it counts in generations %d and %d", record.AccountedIn(2), record.AccountedIn(3))
 	}
 }
 
 // Nodes 1 and 7 took part in a rebuild with the ballot 9. Node 2 has a record, and the rest do not.
 func TestAMusterAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
 	l := accusing(new(revoker), 1)
-	l.nodes[1].serving.Serving = &pdext.Serving{Muster: pdext.Muster{1, 7, 9}}
+	l.Nodes[1].Lists = &pdext.Serving{Muster: pdext.Muster{1, 7, 9}}
 	accusers := l.findAccusers(nil, 7, 8, 9, 10)
 	if len(accusers) != 2 || accusers[2] != 1 || accusers[8] != 1 {
 		t.Errorf("the accusers are %v", accusers)
@@ -59,7 +60,7 @@ func TestAMusterAccusesExactlyTheOlderNodesThatItLeavesOut(t *testing.T) {
 
 // rebuiltLog is a member whose log has a rebuild with this ballot.
 type rebuiltLog struct {
-	Member
+	Log
 	ballot string
 }
 
@@ -69,9 +70,9 @@ func (r rebuiltLog) Record(string) []byte { return []byte(r.ballot) }
 func TestAMusterThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {
 	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
 		l := accusing(rebuiltLog{ballot: logged}, 1)
-		l.nodes[1].serving.Serving = &pdext.Serving{Muster: pdext.Muster{1, 9}}
-		l.nodes[2].record.Addr = "a:1"
-		l.nodes[3] = new(nodeState) // It was removed while it had no record.
+		l.Nodes[1].Lists = &pdext.Serving{Muster: pdext.Muster{1, 9}}
+		l.Nodes[2].Record.Addr = "a:1"
+		l.Nodes[3] = new(Node) // It was removed while it had no record.
 		if got := l.findAccusers(nil); got[2] != accuser || got[3] != 1 {
 			t.Errorf("if the log has the ballot %s, the accusers are %v", logged, got)
 		}
@@ -82,25 +83,25 @@ func TestAMusterThatTheLogKnowsAccusesNoNodeThatTheLogHasLetIn(t *testing.T) {
 func TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt(t *testing.T) {
 	member := new(revoker)
 	l := accusing(member, 1)
-	l.nodes[1].record.Addr = "a:1"
-	l.nodes[1].acceptedAt = 1
-	l.nodes[2].record.HeardIn = 2
-	l.nodes[2].serving.Serving = &pdext.Serving{Witnesses: []uint64{3, 4}}
-	l.nodes[3] = new(nodeState)
-	l.nodes[3].record.NodeRecord = rangemap.NodeRecord{ID: 3, Addr: "a:1", Lost: true}
-	l.nodes[3].record.Displaced = true
+	l.Nodes[1].Record.Addr = "a:1"
+	l.Nodes[1].AcceptedAt = 1
+	l.Nodes[2].Record.HeardIn = 2
+	l.Nodes[2].Lists = &pdext.Serving{Witnesses: []uint64{3, 4}}
+	l.Nodes[3] = new(Node)
+	l.Nodes[3].Record.NodeRecord = rangemap.NodeRecord{ID: 3, Addr: "a:1", Lost: true}
+	l.Nodes[3].Record.Displaced = true
 	expect := func(when string, holds bool) {
 		t.Helper()
-		_, _ = l.bannedRecords(nil)
+		_, _ = l.BannedRecords(nil)
 		for _, witness := range []rangemap.NodeID{3, 4} {
-			err := l.checkAccusedWaiters([]rangemap.NodeID{witness})
-			if errors.Is(err, ErrRefused) != holds {
+			err := l.CheckAccusedWaiters([]rangemap.NodeID{witness})
+			if errors.Is(err, planner.ErrRefused) != holds {
 				t.Errorf("%s, the removal of node %d gets %v", when, witness, err)
 			}
 		}
 	}
 	expect("while the waiter is accused", true)
-	if err := l.checkAccusedWaiters([]rangemap.NodeID{2, 3, 4}); err != nil {
+	if err := l.CheckAccusedWaiters([]rangemap.NodeID{2, 3, 4}); err != nil {
 		t.Errorf("the waiter cannot be removed with them: %v", err)
 	}
 	member.name = "n1"
@@ -110,15 +111,15 @@ func TestAWitnessIsNotGivenUpWhileAnAccusedNodeWaitsForIt(t *testing.T) {
 // Node 1 answers a restore with a muster that leaves out node 2, which the backup knows.
 func TestARestoreShutsOutTheRecordedNodesThatAMusterExcludes(t *testing.T) {
 	for logged, accuser := range map[string]rangemap.NodeID{"8": 1, "9": 0} {
-		records := map[string][]byte{unknownBelowKey: []byte(logged)}
+		records := map[string][]byte{UnknownBelowKey: []byte(logged)}
 		for _, id := range []rangemap.NodeID{1, 2, 10} {
-			record := nodeRecord{NodeRecord: rangemap.NodeRecord{ID: id}}
-			records[nodeKey(id)], _ = json.Marshal(record)
+			record := Record{NodeRecord: rangemap.NodeRecord{ID: id}}
+			records[Key(id)], _ = json.Marshal(record)
 		}
 		records, _ = WithMuster(records, 1, "", pdext.Muster{1, 9})
 		for id, want := range map[rangemap.NodeID]rangemap.NodeID{1: 0, 2: accuser, 10: 0} {
-			var record nodeRecord
-			if decodeRecord(records, nodeKey(id), &record) != nil || record.BannedBy != want {
+			var record Record
+			if DecodeRecord(records, Key(id), &record) != nil || record.BannedBy != want {
 				t.Errorf("if the log has the ballot %s, node %d is %+v", logged, id, record)
 			}
 		}

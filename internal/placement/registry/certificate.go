@@ -1,4 +1,4 @@
-package placement
+package registry
 
 import (
 	"cmp"
@@ -13,43 +13,55 @@ import (
 // that first registered it, which is called its holder. Without TLS callers have no name, so these
 // checks pass, and no holder is recorded. docs/threat-model.md says what this protects against.
 
-// checkHolder returns an error unless the caller may speak for the node.
-func (r *nodeRecord) checkHolder(caller trust.Caller) error {
+// CheckHolder returns an error unless the caller may speak for the node.
+func (r *Record) CheckHolder(caller trust.Caller) error {
 	if caller.Name == "" || r.Holder == caller.Name {
 		return nil
 	}
 	if r.Holder == "" {
 		return fmt.Errorf("%w: node %d has not registered since TLS was turned on: restart it",
-			ErrRefused, r.ID)
+			errRefused, r.ID)
 	}
 	return fmt.Errorf("%w: %s may not speak for node %d, "+
 		"which belongs to the certificate named %s: use that one, or `meridian node remove %[3]d`",
-		ErrRefused, caller, r.ID, r.Holder)
+		errRefused, caller, r.ID, r.Holder)
 }
 
 // bindTo makes the caller the node's holder if it has none, and returns an error if it has another.
-func (r *nodeRecord) bindTo(caller trust.Caller) error {
+func (r *Record) bindTo(caller trust.Caller) error {
 	r.Holder = cmp.Or(r.Holder, caller.Name)
-	return r.checkHolder(caller)
+	return r.CheckHolder(caller)
 }
 
-// checkLeader refuses a report from anyone but the holder of the range's leader.
-func (t nodeTable) checkLeader(caller trust.Caller, r *rangemap.Range) error {
+// CheckLeader refuses a report from anyone but the holder of the range's leader.
+func (t Nodes) CheckLeader(caller trust.Caller, r *rangemap.Range) error {
 	if caller.Name == "" || t[r.Leader] == nil {
 		// The range map refuses an unknown node, with the error that tells the sender to register.
 		return nil
 	}
-	return t[r.Leader].record.checkHolder(caller)
+	return t[r.Leader].Record.CheckHolder(caller)
 }
 
-// checkReplica refuses a message about a range from a caller that holds none of the range's nodes.
-func (t nodeTable) checkReplica(caller trust.Caller, r *rangemap.Range) error {
+// CheckReplica refuses a message about a range from a caller that holds none of the range's nodes.
+func (t Nodes) CheckReplica(caller trust.Caller, r *rangemap.Range) error {
 	held := func(replica rangemap.Replica) bool {
-		return t[replica.Node] != nil && t[replica.Node].record.Holder == caller.Name
+		return t[replica.Node] != nil && t[replica.Node].Record.Holder == caller.Name
 	}
 	if caller.Name != "" && !slices.ContainsFunc(r.Replicas, held) {
 		return fmt.Errorf("%w: %s may not speak for range %d, of which it has no replica",
-			ErrRefused, caller, r.ID)
+			errRefused, caller, r.ID)
 	}
 	return nil
+}
+
+// SpeakerOf returns the node, among those of a range, for which a caller speaks. Without TLS, that
+// is taken to be the range's leader.
+func (t Nodes) SpeakerOf(caller trust.Caller, r *rangemap.Range) rangemap.NodeID {
+	for _, replica := range r.Replicas {
+		node := t[replica.Node]
+		if caller.Name != "" && node != nil && node.Record.Holder == caller.Name {
+			return replica.Node
+		}
+	}
+	return r.Leader
 }

@@ -1,4 +1,4 @@
-package placement
+package registry
 
 import (
 	"testing"
@@ -22,15 +22,15 @@ func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
 		"the claimant does not answer": {2, 0, 0, false},
 	} {
 		l := accusing(new(revoker), 1)
-		l.fence.Generation = c.generation
-		l.now = func() time.Duration { return time.Minute }
-		l.nodes[2].record.Addr = "a:1"
-		l.nodes[2].record.HeardIn = c.heardIn
+		l.Generation = c.generation
+		l.Now = func() time.Duration { return time.Minute }
+		l.Nodes[2].Record.Addr = "a:1"
+		l.Nodes[2].Record.HeardIn = c.heardIn
 		m := rangemap.New()
-		m.PutNode(l.nodes[2].record.NodeRecord, 0)
+		m.PutNode(l.Nodes[2].Record.NodeRecord, 0)
 		j := Joiner{ID: 9, Addr: "a:1"}
 		j.Claim.Incarnation = incarnation.Incarnation{Number: 1, Run: 7}
-		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: c.answers}})
+		changed, err := l.Admit(m, j, Probes{AtClaimed: pdext.ProbeReply{Run: c.answers}})
 		// The occupant must not count as lost, since it may be the witness of a rebuild.
 		if (err == nil) != c.isAdmitted || len(changed) > 1 {
 			t.Errorf("%s, the changes are %+v, and the error is %v", name, changed, err)
@@ -43,17 +43,17 @@ func TestAnAddressThatOnlyTheBackupGivesToAnotherNodeIsShared(t *testing.T) {
 func TestNoNodeTakesTheAddressOfOneThatIsHeard(t *testing.T) {
 	for answers := range uint64(3) {
 		l := accusing(new(revoker), 1)
-		l.now = func() time.Duration { return time.Minute }
-		l.nodes[1].record.Addr = "former:1"
-		l.nodes[2].record.Addr = "a:1"
-		l.nodes[2].record.HeardIn = 2
+		l.Now = func() time.Duration { return time.Minute }
+		l.Nodes[1].Record.Addr = "former:1"
+		l.Nodes[2].Record.Addr = "a:1"
+		l.Nodes[2].Record.HeardIn = 2
 		m := rangemap.New()
-		m.PutNode(l.nodes[1].record.NodeRecord, 0)
-		m.PutNode(l.nodes[2].record.NodeRecord, time.Minute)
-		l.nodes[2].grantedAt = time.Minute
+		m.PutNode(l.Nodes[1].Record.NodeRecord, 0)
+		m.PutNode(l.Nodes[2].Record.NodeRecord, time.Minute)
+		l.Nodes[2].grantedAt = time.Minute
 		j := Joiner{ID: 1, Addr: "a:1"}
 		j.Claim.Incarnation = incarnation.Incarnation{Generation: 1, Number: 1, Run: 7}
-		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7, Node: answers}})
+		changed, err := l.Admit(m, j, Probes{AtClaimed: pdext.ProbeReply{Run: 7, Node: answers}})
 		if err == nil || len(changed) > 0 {
 			t.Errorf("if node %d answers there, the changes are %+v, and the error is %v",
 				answers, changed, err)
@@ -73,17 +73,17 @@ func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 		"the claimant does not answer": {2, 2, 1, 0, false},
 	} {
 		l := accusing(new(revoker), 1)
-		l.fence.Generation = c.generation
-		l.now = func() time.Duration { return time.Minute }
-		delete(l.nodes, 1)
-		l.nodes[2].record.Addr = "a:1"
-		l.nodes[2].record.HeardIn = c.heardIn
+		l.Generation = c.generation
+		l.Now = func() time.Duration { return time.Minute }
+		delete(l.Nodes, 1)
+		l.Nodes[2].Record.Addr = "a:1"
+		l.Nodes[2].Record.HeardIn = c.heardIn
 		m := rangemap.New()
-		m.PutNode(l.nodes[2].record.NodeRecord, 0)
+		m.PutNode(l.Nodes[2].Record.NodeRecord, 0)
 		j := Joiner{ID: 1, Addr: "a:1"}
 		j.Claim.Incarnation.Run = 7
 		j.Claim.Above = c.lastIncarnation
-		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: c.answers}})
+		changed, err := l.Admit(m, j, Probes{AtClaimed: pdext.ProbeReply{Run: c.answers}})
 		if (err == nil) != c.isAdmitted || (err == nil && !isOnlyMoved(changed[0])) {
 			t.Errorf("%s, the changes are %+v, and the error is %v", name, changed, err)
 		}
@@ -94,36 +94,36 @@ func TestAForgottenNodeTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 func TestANodeWhoseMoveWasForgottenTakesItsAddressBackFromAnEmptyOne(t *testing.T) {
 	for _, heardIn := range []uint64{0, 2} {
 		l := accusing(new(revoker), 1)
-		l.now = func() time.Duration { return time.Minute }
-		l.nodes[1].record.Addr = "former:1"
-		l.nodes[1].record.HeardIn = heardIn
-		l.nodes[2].record.Addr = "a:1"
-		l.nodes[2].record.HeardIn = 2
+		l.Now = func() time.Duration { return time.Minute }
+		l.Nodes[1].Record.Addr = "former:1"
+		l.Nodes[1].Record.HeardIn = heardIn
+		l.Nodes[2].Record.Addr = "a:1"
+		l.Nodes[2].Record.HeardIn = 2
 		m := rangemap.New()
-		m.PutNode(l.nodes[1].record.NodeRecord, 0)
-		m.PutNode(l.nodes[2].record.NodeRecord, 0)
+		m.PutNode(l.Nodes[1].Record.NodeRecord, 0)
+		m.PutNode(l.Nodes[2].Record.NodeRecord, 0)
 		j := Joiner{ID: 1, Addr: "a:1"}
 		j.Claim.Incarnation.Run = 7
 		j.Claim.Above = 1
-		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7}})
+		changed, err := l.Admit(m, j, Probes{AtClaimed: pdext.ProbeReply{Run: 7}})
 		if err != nil || !isOnlyMoved(changed[0]) {
 			t.Errorf("heard in %d, the changes are %+v, and the error is %v", heardIn, changed, err)
 		}
 	}
 }
 
-func isOnlyMoved(r nodeRecord) bool { return r.AddrTaken && !r.Lost && !r.Displaced }
+func isOnlyMoved(r Record) bool { return r.AddrTaken && !r.Lost && !r.Displaced }
 
 // Node 1 comes with its disk to the address of node 2, which is silent.
 func TestOnlyAStandInAndItsOriginalDisplaceEachOther(t *testing.T) {
-	for name, prepare := range map[string]func(j *Joiner, own, occupant *nodeRecord){
-		"it has been there before": func(_ *Joiner, own, _ *nodeRecord) {
+	for name, prepare := range map[string]func(j *Joiner, own, occupant *Record){
+		"it has been there before": func(_ *Joiner, own, _ *Record) {
 			own.PastAddrs = []string{"a:1"}
 		},
-		"it once stood in for node 2 elsewhere": func(j *Joiner, _, _ *nodeRecord) {
+		"it once stood in for node 2 elsewhere": func(j *Joiner, _, _ *Record) {
 			j.Replaces = 2
 		},
-		"node 2 took the address from its stand-in": func(_ *Joiner, own, occupant *nodeRecord) {
+		"node 2 took the address from its stand-in": func(_ *Joiner, own, occupant *Record) {
 			own.Addr = "a:1"
 			own.Lost = true
 			own.Displaced = true
@@ -131,11 +131,11 @@ func TestOnlyAStandInAndItsOriginalDisplaceEachOther(t *testing.T) {
 		},
 	} {
 		l := accusing(new(revoker), 1)
-		l.now = func() time.Duration { return time.Minute }
-		own := &l.nodes[1].record
+		l.Now = func() time.Duration { return time.Minute }
+		own := &l.Nodes[1].Record
 		own.Addr = "former:1"
 		own.HeardIn = 2
-		occupant := &l.nodes[2].record
+		occupant := &l.Nodes[2].Record
 		occupant.Addr = "a:1"
 		j := Joiner{ID: 1, Addr: "a:1"}
 		j.Claim.Incarnation.Run = 7
@@ -144,7 +144,7 @@ func TestOnlyAStandInAndItsOriginalDisplaceEachOther(t *testing.T) {
 		m := rangemap.New()
 		m.PutNode(own.NodeRecord, 0)
 		m.PutNode(occupant.NodeRecord, 0)
-		changed, err := l.admit(m, j, probes{atClaimed: pdext.ProbeReply{Run: 7}})
+		changed, err := l.Admit(m, j, Probes{AtClaimed: pdext.ProbeReply{Run: 7}})
 		if err != nil || !isOnlyMoved(changed[0]) {
 			t.Errorf("if %s, the changes are %+v, and the error is %v", name, changed, err)
 		}
@@ -154,44 +154,46 @@ func TestOnlyAStandInAndItsOriginalDisplaceEachOther(t *testing.T) {
 func TestEachLimitOnDisplacingIsMissedWhenRemoved(t *testing.T) {
 	for name, m := range map[string]mutant.Mutant{
 		"any occupant is a stand-in": {
-			File: "internal/placement/nodes.go", Says: "from its stand-in",
+			File: "internal/placement/registry/admit.go", Says: "from its stand-in",
 			Old: "len(occupant.PastAddrs) == 0", New: "true",
 		},
 		"a stand-in displaces anywhere": {
-			File: "internal/placement/addresses.go", Says: "elsewhere",
-			Old: "known.record.Addr != j.Addr", New: "false",
+			File: "internal/placement/registry/addresses.go", Says: "elsewhere",
+			Old: "known.Record.Addr != j.Addr", New: "false",
 		},
 	} {
-		t.Run(name, func(t *testing.T) { m.CaughtBy(t, "./internal/placement", "^TestOnlyAStand") })
+		t.Run(name, func(t *testing.T) {
+			m.CaughtBy(t, "./internal/placement/registry", "^TestOnlyAStand")
+		})
 	}
 }
 
 // Node 1 has banned node 2, which is newer than the backup.
 func TestABanOfANodeWithoutARecordIsSettledAndOutlastsItsWitness(t *testing.T) {
 	l := accusing(new(revoker), 1)
-	delete(l.nodes, 2)
-	l.nodes[1].record.HeardIn = 2
-	l.nodes[1].record.BansPending = true
-	changed, _ := l.settledRecords(nil)
-	if len(changed) != 1 || changed[0].accountedIn(2) != 2 {
+	delete(l.Nodes, 2)
+	l.Nodes[1].Record.HeardIn = 2
+	l.Nodes[1].Record.BansPending = true
+	changed, _ := l.SettledRecords(nil)
+	if len(changed) != 1 || changed[0].AccountedIn(2) != 2 {
 		t.Fatalf("the witness is not accounted for: %+v", changed)
 	}
-	l.nodes[1] = &nodeState{record: changed[0]} // It dies, and another member leads.
+	l.Nodes[1] = &Node{Record: changed[0]} // It dies, and another member leads.
 	j := Joiner{ID: 2, Addr: "2:1", Claim: pdext.Claim{Above: 1}}
-	if changed, err := l.admit(nil, j, probes{}); err != nil || changed[0].BannedBy != 1 {
+	if changed, err := l.Admit(nil, j, Probes{}); err != nil || changed[0].BannedBy != 1 {
 		t.Errorf("the banned node is let in: %+v, %v", changed, err)
 	}
 }
 
 func TestAThiefsBansOfInventedNodesDoNotSwellItsRecord(t *testing.T) {
 	l := accusing(new(revoker), 1)
-	l.nodes[1].record.BansPending = true
+	l.Nodes[1].Record.BansPending = true
 	lists := new(pdext.Serving)
 	for id := range uint64(maxForgottenBans + 1) {
 		lists.Banned = append(lists.Banned, 100+id)
 	}
-	l.nodes[1].serving.Serving = lists
-	if changed, _ := l.settledRecords(nil); len(changed) != 0 {
+	l.Nodes[1].Lists = lists
+	if changed, _ := l.SettledRecords(nil); len(changed) != 0 {
 		t.Errorf("the changes are %+v", changed)
 	}
 }
@@ -199,8 +201,8 @@ func TestAThiefsBansOfInventedNodesDoNotSwellItsRecord(t *testing.T) {
 // A node with data brings the first range after the restore of an early backup.
 func TestABootstrapDoesNotAccountForAWitness(t *testing.T) {
 	l := accusing(new(revoker), 0)
-	changed, err := l.admit(nil, Joiner{ID: 9, Addr: "9:1"}, probes{})
-	if err != nil || changed[0].accountedIn(2) != 0 {
+	changed, err := l.Admit(nil, Joiner{ID: 9, Addr: "9:1"}, Probes{})
+	if err != nil || changed[0].AccountedIn(2) != 0 {
 		t.Errorf("before its bans are heard, the node is %+v, %v", changed, err)
 	}
 }

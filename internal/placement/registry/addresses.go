@@ -1,4 +1,4 @@
-package placement
+package registry
 
 import (
 	"slices"
@@ -13,32 +13,26 @@ import (
 // look for it at that address are refused, since every request names its node.
 
 // holds says whether an address is this node's.
-func (r nodeRecord) holds(addr string) bool { return r.Addr == addr && !r.AddrTaken && !r.gone() }
+func (r Record) holds(addr string) bool { return r.Addr == addr && !r.AddrTaken && !r.Gone() }
 
 // mayTakeAddr says that j has run as this node before. If a restore has forgotten it, the occupant
 // must be a newer node, such as one that its machine has started on an empty disk since.
-func (l *Leader) mayTakeAddr(j Joiner, occupant nodeRecord) bool {
-	known := l.nodes[j.ID]
+func (t *Table) mayTakeAddr(j Joiner, occupant Record) bool {
+	known := t.Nodes[j.ID]
 	if known == nil {
-		cameLater := occupant.HeardIn == l.fence.Generation && occupant.ID > j.ID
+		cameLater := occupant.HeardIn == t.Generation && occupant.ID > j.ID
 		return cameLater && j.mayHoldKeys()
 	}
-	return j.mayHoldKeys() || slices.Contains(known.record.PastAddrs, j.Addr)
+	return j.mayHoldKeys() || slices.Contains(known.Record.PastAddrs, j.Addr)
 }
 
 // standsInFor says whether j, on an empty disk, replaces the holder of its address. A new node goes
 // by the list of nodes, and so may name one from which the holder has taken that address.
-func (t nodeTable) standsInFor(j Joiner, holder rangemap.NodeID) bool {
-	if known := t[j.ID]; known != nil && j.mayHoldKeys() && known.record.Addr != j.Addr {
+func (t Nodes) standsInFor(j Joiner, holder rangemap.NodeID) bool {
+	if known := t[j.ID]; known != nil && j.mayHoldKeys() && known.Record.Addr != j.Addr {
 		return false // It goes on naming the node that it once replaced, at another address.
 	}
 	named := t[rangemap.NodeID(j.Replaces)]
-	namesFormerHolder := named != nil && named.record.AddrTaken && named.record.Addr == j.Addr
+	namesFormerHolder := named != nil && named.Record.AddrTaken && named.Record.Addr == j.Addr
 	return uint64(holder) == j.Replaces || (namesFormerHolder && t[j.ID] == nil)
-}
-
-// OtherAddrs are the further addresses that TiKV registers. They are only kept and passed on.
-type OtherAddrs struct {
-	Status string `json:"status,omitempty"`
-	Peer   string `json:"peer,omitempty"`
 }

@@ -1,0 +1,105 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/meridian/internal/placement/rangemap"
+)
+
+// maxForgottenBans bounds what a thief can add to each of its nodes' records.
+const maxForgottenBans = 128
+
+// AccountedIn is the generation if the node can tell it nothing more of a rebuild, and otherwise 0.
+// A node that an earlier generation let return may have done so, and survived a rebuild since.
+// An empty node at its address accounts for nothing, since its disk may only be unmounted.
+func (r Record) AccountedIn(generation uint64) uint64 {
+	isGivenUp := r.GoneForGood() || (r.Displaced && r.DisplacedIn == generation)
+	hasSpoken := r.HeardIn == generation && !r.BansPending
+	if generation == 1 || isGivenUp || hasSpoken {
+		return generation
+	}
+	return 0
+}
+
+// AccountedIn spares every node the wait if the generation began from a roll.
+func (t *Table) AccountedIn(r Record) uint64 {
+	if t.BeganFromRoll {
+		return t.Generation
+	}
+	return r.AccountedIn(t.Generation)
+}
+
+// SettledRecords clears BansPending of each node whose bans have all taken effect in the log. One
+// that has banned a node which is still let in stays unaccounted for, also under later leaders.
+//
+// A ban of a node that has no record is logged with the accuser, so that it meets that node if it
+// ever registers. Records for such nodes would let a thief use up MaxNodes.
+func (t *Table) SettledRecords(*rangemap.Map) (changed []Record, _ error) {
+	isLetIn := func(id uint64) bool {
+		banned := t.Nodes[rangemap.NodeID(id)]
+		return banned != nil && !banned.Record.GoneForGood() && banned.Record.BannedBy == 0
+	}
+	hasRecord := func(id uint64) bool { return t.Nodes[rangemap.NodeID(id)] != nil }
+	for _, node := range t.Nodes {
+		record := node.Record
+		if !record.BansPending {
+			continue
+		}
+		if node.Lists == nil && !node.KeepsNoLists {
+			continue
+		}
+		bans, _ := node.testimony()
+		if len(bans) > len(t.Nodes)+maxForgottenBans || slices.ContainsFunc(bans, isLetIn) {
+			continue
+		}
+		forgotten := slices.DeleteFunc(slices.Clone(bans), hasRecord)
+		if len(forgotten) <= maxForgottenBans {
+			record.BansPending = false
+			record.ForgottenBans = slices.Clone(forgotten) // This frees the room of the others.
+			changed = append(changed, record)
+		}
+	}
+	return changed, nil
+}
+
+// accusedWaiters lists the nodes that wait for a witness, although another node has told of a
+// rebuild that gave them up. They were heard too early to be shut out, so only that wait keeps
+// their ranges from serving beside the rebuilt ones, and the witness must not be given up first.
+//
+// A thief can use this only to prolong a wait that has begun, and only until it is revoked.
+func (t *Table) accusedWaiters(witness rangemap.NodeID) (waiters []rangemap.NodeID) {
+	if node := t.Nodes[witness]; node != nil && node.Record.AccountedIn(t.Generation) != 0 {
+		return nil
+	}
+	for id, node := range t.Nodes {
+		lists := node.Lists
+		isAccused := node.Accuser != 0 && !node.Record.Gone()
+		if isAccused && lists != nil && slices.Contains(lists.Witnesses, uint64(witness)) {
+			waiters = append(waiters, id)
+		}
+	}
+	slices.Sort(waiters)
+	return waiters
+}
+
+// HoldsBackAccused says that only the wait for this witness keeps an accused node from serving.
+func (t *Table) HoldsBackAccused(witness rangemap.NodeID) bool {
+	return len(t.accusedWaiters(witness)) > 0
+}
+
+// CheckAccusedWaiters refuses to give up a witness unless its accused waiters are given up too.
+func (t *Table) CheckAccusedWaiters(ids []rangemap.NodeID) error {
+	for _, witness := range ids {
+		for _, waiter := range t.accusedWaiters(witness) {
+			if slices.Contains(ids, waiter) {
+				continue
+			}
+			return fmt.Errorf("%w: node %d waits for node %d, and node %d says that its ranges "+
+				"were rebuilt without it, so two groups would serve them: stop node %[2]d and "+
+				"remove it too, or if node %[4]d lies, revoke its certificate's name",
+				errRefused, waiter, witness, t.Nodes[waiter].Accuser)
+		}
+	}
+	return nil
+}
