@@ -42,8 +42,8 @@ var (
 			"internal/tso/xdp"},
 		{"internal/tso/frontend", "internal/consensus/member", "internal/placement",
 			"internal/api/nodelist",
-			"internal/api/pdext", "internal/store", "internal/revocation"},
-		{"internal/api/pdapi", "internal/consensus/recovery", "internal/consensus/trialcall"},
+			"internal/pdext", "internal/store", "internal/revocation"},
+		{"internal/api/pdapi", "internal/recovery", "internal/consensus/trialcall"},
 		{"internal/api/admin", "internal/api/adminclient", "internal/api/adminserver",
 			"internal/api/availability", "internal/api/dashboard", "internal/api/health",
 			"internal/api/httpjson", "internal/api/keytext", "internal/api/metrics",
@@ -84,6 +84,7 @@ var (
 	above = map[string][]string{
 		"internal/consensus": {
 			"internal/placement", "internal/recovery", "internal/store", "internal/api",
+			"internal/pdext",
 		},
 		"internal/placement": {"internal/recovery", "internal/store", "internal/api"},
 	}
@@ -239,13 +240,10 @@ func impurity(node ast.Node) string {
 
 func nothingPointsUp(sources []source) (breaches []string) {
 	for _, s := range sources {
-		if s.dir == "internal/consensus/recovery" {
-			continue
-		}
 		for tree, higher := range above {
 			for _, imported := range s.imports {
 				if under(s.dir, tree) && under(imported, higher...) &&
-					imported != "internal/api/pdext" {
+					imported != "internal/pdext" {
 					breaches = append(breaches, fmt.Sprintf("%s imports %s", s.name, imported))
 				}
 			}

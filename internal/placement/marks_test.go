@@ -5,9 +5,9 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
 	"github.com/ledgerline/meridian/internal/notary"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // notarize says whether the log accepts a branch whose first mark has this digest.

@@ -10,7 +10,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 	const (
 		inRoll      = "./internal/roll"
 		inSim       = "./internal/lab/sim/groupsim"
-		inRecovery  = "./internal/consensus/recovery"
+		inRecovery  = "./internal/recovery"
 		inKeeper    = "./internal/store/rollkeeper"
 		inPlacement = "./internal/placement"
 
@@ -19,11 +19,11 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		publisherGo   = "internal/roll/publisher.go"
 		horizonGo     = "internal/consensus/leadership/horizon.go"
 		floorGo       = "internal/consensus/leadership/floor.go"
-		planGo        = "internal/consensus/recovery/plan.go"
+		planGo        = "internal/recovery/plan.go"
 		loneClockGo   = "internal/consensus/leadership/loneclock.go"
-		surveyGo      = "internal/consensus/recovery/roll.go"
-		switchedOffGo = "internal/consensus/recovery/switchedoff.go"
-		unattendedGo  = "internal/consensus/recovery/unattended.go"
+		surveyGo      = "internal/recovery/roll.go"
+		switchedOffGo = "internal/recovery/switchedoff.go"
+		unattendedGo  = "internal/recovery/unattended.go"
 		keeperGo      = "internal/store/rollkeeper/keeper.go"
 	)
 	for _, m := range []struct{ name, pkg, by, says, file, old, new string }{
@@ -57,7 +57,7 @@ func TestEachMissingRuleOfTheRollIsCaught(t *testing.T) {
 		{"a keeper does not sync", inKeeper, "TestAKeeperStores", "with the records",
 			keeperGo, "pebble.Sync", "pebble.NoSync"},
 		{"anyone may sign", inRecovery, "TestAStorageNodeCannotForge", "its own certificate",
-			"internal/api/pdext/keeper.go", "!signer.Is(trust.Member)", "false"},
+			"internal/pdext/keeper.go", "!signer.Is(trust.Member)", "false"},
 		{"a revoked member may sign", inRecovery, "TestAStorageNodeCannotForge", "a revoked member",
 			surveyGo, "!s.revoked.covers(signerOf(n.Kept.Signed))", "true"},
 		{"any records will do", inRecovery, "TestAStorageNodeCannotForge", "other records",

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/lab/sim/seeded"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // copyingRate returns the rate of the copy that the leader of key is sending, or 0.

@@ -4,20 +4,30 @@
 //
 // # Where to start
 //
-// node.go has the loop that owns all replicas. From there:
+// One goroutine, the loop, owns all replicas and the disk's batch, as a node (node.go). Every other
+// goroutine has only a process (process.go), and posts events to the loop. From there:
 //
-//   - A request enters in ranges.go. A write goes on to apply.go and a read to read.go, and both
-//     are answered after bancheck.go.
-//   - Requests and peers' messages wait for the loop in lane.go, which shares it among senders.
+//   - A request enters in ranges.go. A write goes on to write.go and apply.go, and a read to
+//     read.go.
 //   - deferral.go shares the time for applying committed entries among ranges.
 //   - group.go drives Raft. quiesce.go stops it for idle ranges, and peerhealth.go notices dead
 //     nodes for all ranges at once. resting.go keeps periodic work off idle replicas.
-//   - session.go and report.go talk to the coordinator. Its commands go through command.go and
+//   - heartbeat.go and report.go talk to the coordinator. Its commands go through command.go and
 //     step.go, to copy.go, install.go, merge.go, shrink.go and removal.go. pendingsplit.go says
 //     when a replica that is behind may be deleted.
-//   - join.go and incarnate.go start a node, and notaries.go decides when it may be heard.
-//   - disk.go is the database, and damage.go checks at each start that it has lost no writes.
+//   - join.go and incarnate.go start a node.
 //   - survey.go and rebuild.go are the node's part in `meridian range recover`.
+//
+// These packages own the state of one mechanism each, and never see the node:
+//
+//	wire         the encodings of messages and of log entries
+//	link         the connections to other nodes
+//	lanes        each sender's share of the loop
+//	engine       the database, and the check that it has lost no writes
+//	coord        the client for the coordinator
+//	bancheck     the lease, and whether a request may be answered
+//	countersign  the notaries, and when a message may leave
+//	primary      questions about transactions to other nodes
 //
 // The rest of this comment explains why an old disk cannot vote. The coordinator's members solve
 // the same problem in another way, which package leadership describes.
@@ -45,9 +55,9 @@
 // proof. This package applies those in four places:
 //
 //   - node.commit gives every synced batch that holds a promise a mark, in that same batch.
-//   - node.endTurn passes the turn's messages to notaries.go, which holds them until a majority of
-//     the notaries has synced that mark. So does the verdict on a copy (install.go), and the commit
-//     of a range's only voter (onlyvoter.go).
+//   - node.endTurn passes the turn's messages to package countersign, which holds them until a
+//     majority of the notaries has synced that mark. So does the verdict on a copy (install.go),
+//     and the commit of a range's only voter (onlyvoter.go).
 //   - A read waits for a fresh round at its leader (read.go), and each follower makes one before it
 //     answers the quorum check (receive.go).
 //   - node.mustAbstain keeps a node out of all its ranges while its notaries have yet to accept an
@@ -75,8 +85,8 @@
 // # Format level 1
 //
 // A node has no notaries before its cluster's upgrade is finalized, or under PD. The guards for
-// that are level1_attest.go, level1_logrecovery.go, level1_stampcheck.go, link/level1_barrier.go
-// and the outlooks in step.go. After an unverified start, a replica abstains until the nodes of its
+// that are packages attest and stampcheck, and the files whose names begin with level1_.
+// After an unverified start, a replica abstains until the nodes of its
 // range's other replicas have attested the disk: each fences the earlier incarnations, and shows
 // the last stamp that it stored before it relied on their messages.
 //

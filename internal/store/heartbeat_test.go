@@ -3,9 +3,9 @@ package store
 import (
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/machine"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 func TestServingListsAreSentOnlyWhenTheyChange(t *testing.T) {

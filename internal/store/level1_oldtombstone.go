@@ -6,7 +6,7 @@ package store
 // depends on such a tombstone. The next release can delete this file.
 
 import (
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/engine"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )

@@ -8,7 +8,7 @@ have 2,000 nodes.
 **Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
 **Cause.** The leader keeps the lists in each node's last heartbeat, of up to 262,144 IDs each
-(`internal/api/pdext/serving.go`), and charged them to nobody.
+(`internal/pdext/serving.go`), and charged them to nobody.
 
 **Fix.** The nodes of one certificate may list 8,388,608 IDs together, which take 64 MiB
 (`internal/placement/serving.go`). A heartbeat that would go beyond that fails. Dropping only its lists

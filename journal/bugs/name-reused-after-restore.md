@@ -18,4 +18,4 @@ generation shuts their old processes out.
 **Second reader.** The tester's case is now refused. Each use of the lists was read for what a list of one member does to it. If a
 removed name is added again at its old address, the group may wait to grow until that member has been heard. Nothing worse was found.
 
-**Tests.** `TestARestoreRemembersTheMembersThatWereRemoved` in `internal/consensus/recovery`, and that scenario.
+**Tests.** `TestARestoreRemembersTheMembersThatWereRemoved` in `internal/recovery`, and that scenario.

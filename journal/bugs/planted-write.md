@@ -30,7 +30,7 @@ from the coordinator could fall behind for good. Storing the bound would cover a
 up to once a second while it is sent implausible timestamps. The nodes' answer has a new JSON key, `issued`.
 
 **Tests.** `TestIgnoringTheThiefIsEnoughToRestoreAfterItHasPlantedAWriteInTheOutage` in `internal/lab/checks/safety`, and
-`TestAPlantedWriteMovesNoFloor` in `internal/consensus/recovery`. The test without that suffix covers a cluster that has no roll.
+`TestAPlantedWriteMovesNoFloor` in `internal/recovery`. The test without that suffix covers a cluster that has no roll.
 
 **Second reader.** The bound was followed through restarts, copies, merges, and clocks that stop or leap. By reading, one gap is
 left. A planted write holds its range's watermark up, so later true writes there do not make a follower ask again. If the oracle

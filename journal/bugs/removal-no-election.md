@@ -9,7 +9,7 @@ P8. `meridian recover` was refused, because they were a majority.
 **Found by** the review of 0.1.0, which read it for holes and broke it from outside.
 
 **Cause.** Candidates count votes by the list of members that they have applied, which has four.
-`internal/consensus/recovery/plan.go` counts by the last list in the log, which has three.
+`internal/recovery/plan.go` counts by the last list in the log, which has three.
 
 **Fix.** `member remove` now succeeds only once a majority of the new voters has applied the change
 (`confirmChanges`). From then on any majority of them has a candidate that counts by the new list. If the leader

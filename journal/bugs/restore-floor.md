@@ -33,4 +33,4 @@ fix.
 
 **Tests.** `TestARestoreStartsAboveATimestampThatStorageNodesHaveServed` in `internal/lab/checks/safety`.
 For the lead, `TestRestoresInQuickSuccessionKeepTimestampsNearTheClock` there, which is heavy, and
-`TestRestoresInQuickSuccessionDoNotAddUpToARefusal` in `internal/consensus/recovery`.
+`TestRestoresInQuickSuccessionDoNotAddUpToARefusal` in `internal/recovery`.

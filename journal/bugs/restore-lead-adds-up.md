@@ -11,7 +11,7 @@ after one more restore timestamps went back by 13 to 19 s. Under TLS, the eighth
 10 s above the report. A restore that hears of no timestamp starts only 10 s above the wall clocks.
 
 **Fix.** The report cannot be discounted, since slow clocks give the same picture. So the command lets the added time
-pass before the group starts (`waitForClocks` in `internal/consensus/recovery/plan.go`).
+pass before the group starts (`waitForClocks` in `internal/recovery/plan.go`).
 
 **What failed.** The first fix waited only once the lead would pass 40 s. That ended the refusal, and left the wrong
 timestamps.

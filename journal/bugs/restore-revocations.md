@@ -30,7 +30,7 @@ of 0.1.0 give no list. The nodes' answer, the request and the plan each have a n
 
 **Tests.** `TestARevocationOutlastsARestore`, `TestARevocationOutlastsARecoveryFromAStaleMember` and
 `TestARestoreKeepsARevocationOnlyOnTwoCertificatesWordOrTheOperators` in `internal/lab/checks/safety`, and
-`TestWhoseWordKeepsARevocation` in `internal/consensus/recovery`.
+`TestWhoseWordKeepsARevocation` in `internal/recovery`.
 
 **Second reader.** On real processes, one thief answered a restore at three addresses, and listed every honest certificate. None was
 revoked, and the true revocations were kept. But when a `store` certificate that was revoked after the backup said the same, all honest

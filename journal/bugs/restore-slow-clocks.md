@@ -15,7 +15,7 @@ log, only the wall clocks bound it.
 
 **Fix.** This entry used to say that no fix was possible. An audit of the open bugs found that its own case was plain to see: the clocks
 read a time before the backup was taken, as they do after a reset. `restore` now refuses if the median wall clock is over a minute behind
-the backup, unless a storage node has read the oracle since it started (`internal/consensus/recovery/slowclocks.go`).
+the backup, unless a storage node has read the oracle since it started (`internal/recovery/slowclocks.go`).
 
 **Cost.** The operator must then set the clocks, or add `--accept-slow-clocks`. So must one whose old group's time was over a minute ahead
 of clocks that are right.
@@ -55,4 +55,4 @@ The remedy for the warning `writes-ahead` rests on that waiver: `TestStatusWarns
 60 runs of 60. Torture allows no timestamp to be a minute from the true time, so right clocks are not refused in a sound run.
 
 **Tests.** `TestARestoreUnderSlowClocksEverywhereKeepsTheOrder` and `TestRollStorms` in `internal/lab/sim/groupsim`. For a cluster without a roll, the three in
-`internal/lab/checks/safety/slow_clocks_test.go`, and those in `internal/consensus/recovery/slowclocks_test.go`.
+`internal/lab/checks/safety/slow_clocks_test.go`, and those in `internal/recovery/slowclocks_test.go`.

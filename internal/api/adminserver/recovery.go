@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerline/meridian/internal/api/httpjson"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 	"github.com/ledgerline/meridian/internal/consensus/member"
-	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // found asks this member to found a new cluster. It returns before that cluster has a leader.

@@ -7,10 +7,10 @@ import (
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/dashboard"
 	"github.com/ledgerline/meridian/internal/api/metrics"
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/api/pdhttp"
 	"github.com/ledgerline/meridian/internal/api/query"
 	"github.com/ledgerline/meridian/internal/api/router"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/trust"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/meridian/internal/api/availability"
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/planner"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/ledgerline/meridian/internal/api/pdext/fields"
+	"github.com/ledgerline/meridian/internal/pdext/fields"
 )
 
 // RefuseUnsupported makes a server refuse any unary call that sets a field which treatments lists

@@ -10,7 +10,7 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/ledgerline/meridian/internal/api/pdext/fields"
+	"github.com/ledgerline/meridian/internal/pdext/fields"
 )
 
 func TestEveryFieldOfEveryRequestHasATreatment(t *testing.T) {

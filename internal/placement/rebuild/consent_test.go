@@ -3,7 +3,7 @@ package rebuild
 import (
 	"testing"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 func TestAnAttemptRebuildsNoTotalLossButThatOfItsConsent(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/placement/rangemap"
 )
 
@@ -28,7 +28,7 @@ type Record struct {
 	rangemap.NodeRecord
 	Version    string     `json:"version,omitempty"`
 	OtherAddrs OtherAddrs `json:"other_addrs,omitzero"`
-	// MaintenanceDeadline is a value of the cluster's uptime. See uptime.go.
+	// MaintenanceDeadline is a value of the cluster's uptime. See placement/uptime.go.
 	MaintenanceDeadline time.Duration `json:"maintenance_deadline_ns,omitempty"`
 	// Corroborates says that the node answers questions about other nodes' reports.
 	Corroborates bool `json:"corroborates,omitempty"`

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/api/metrics"
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store"
 )
 

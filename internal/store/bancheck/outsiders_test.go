@@ -8,7 +8,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // listOfNodes has the nodes 1 to count, in eight racks, each with a certificate of its own.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/metapb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // The ban check lets the coordinator and the notaries speak for a range's absent nodes, because the

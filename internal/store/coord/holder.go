@@ -6,7 +6,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // HolderOf returns the name of the certificate that a node belongs to, or "" if the coordinator

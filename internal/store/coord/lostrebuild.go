@@ -7,7 +7,7 @@ import (
 
 	"github.com/pingcap/kvproto/pkg/pdpb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // CheckRebuildIsKnown keeps a node away from a generation that has forgotten a rebuild in which it

@@ -5,7 +5,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/metapb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext/fields"
+	"github.com/ledgerline/meridian/internal/pdext/fields"
 )
 
 type (

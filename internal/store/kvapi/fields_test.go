@@ -9,7 +9,7 @@ import (
 	"github.com/pingcap/kvproto/pkg/kvrpcpb"
 	"github.com/pingcap/kvproto/pkg/tikvpb"
 
-	"github.com/ledgerline/meridian/internal/api/pdext/fields"
+	"github.com/ledgerline/meridian/internal/pdext/fields"
 )
 
 func TestEveryFieldOfEveryRequestHasATreatment(t *testing.T) {

@@ -2,9 +2,10 @@
 // notaries.
 //
 // A node that is put back together with its memory, as from a snapshot of a running VM, does not
-// start again, and so passes none of the checks in incarnate.go. It is exposed only when it is
-// shown a stamp that it does not remember sending. If it is cut off from the coordinator, and its
-// only peer has been away since the snapshot, then nobody shows it one, and the two are a majority.
+// start again, and so passes none of the checks in store/incarnate.go. It is exposed only when it
+// is shown a stamp that it does not remember sending. If it is cut off from the coordinator, and
+// its only peer has been away since the snapshot, then nobody shows it one, and the two are a
+// majority.
 //
 // So two nodes make a stamp check: whichever of them reaches the coordinator fetches the last stamp
 // of both, and each compares its own with what it has told the coordinator. A node that fails sets
@@ -34,8 +35,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/incarnation"
+	"github.com/ledgerline/meridian/internal/pdext"
 	"github.com/ledgerline/meridian/internal/store/coord"
 	"github.com/ledgerline/meridian/internal/store/wire"
 )

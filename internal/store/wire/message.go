@@ -55,11 +55,11 @@ const (
 	KindCutOff
 	KindConnected
 	// KindProbe is between nodes, and KindProbed answers it with the same Index. The answer shows
-	// that its sender holds a serving lease and has not banned the receiver. See bancheck.go.
+	// that its sender holds a serving lease and has not banned the receiver. See store/bancheck.go.
 	KindProbe
 	KindProbed
 	// KindHoldsRequest asks a node whether it has a replica of the route in its body. If it has,
-	// it returns the body in a KindHoldsReply. Range is the orphan's. See successors.go.
+	// it returns the body in a KindHoldsReply. Range is the orphan's. See store/successors.go.
 	KindHoldsRequest
 	KindHoldsReply
 	// KindNotLeading is between nodes, and answers KindFollowing. Its body lists those IDs and
@@ -67,15 +67,15 @@ const (
 	KindNotLeading
 	// KindConfirmRequest is between nodes, and its body has ranges that the sender has reported. A
 	// receiver that is cut off from the coordinator answers with KindConfirmation, whose body is a
-	// signed pdext.Confirmation. See confirmation.go.
+	// signed pdext.Confirmation. See store/confirmation.go.
 	KindConfirmRequest
 	KindConfirmation
 	// KindNotarize is between nodes, and its body is a notary.Probe. That of KindNotarized is a
-	// notary.Answer. See notaries.go.
+	// notary.Answer. See countersign/notaries.go.
 	KindNotarize
 	KindNotarized
 	// KindForwardProbe asks a notary to pass such a probe on to the coordinator's log, and
-	// KindForwardedAnswer has the log's answer. See logseat.go.
+	// KindForwardedAnswer has the log's answer. See countersign/logseat.go.
 	KindForwardProbe
 	KindForwardedAnswer
 )
@@ -83,7 +83,7 @@ const (
 const (
 	// KindIsUnchanged is between nodes, and its body lists the ID, term and last index of some
 	// ranges. KindUnchanged has the same Index, and lists those that are the same there. See
-	// unchanged.go.
+	// store/unchanged.go.
 	KindIsUnchanged Kind = iota + 50
 	KindUnchanged
 	// KindListUnknown answers a KindFollowing whose digest is of a list that the sender lacks.
@@ -91,7 +91,7 @@ const (
 )
 
 // KindQuestion is between nodes, and its Index is a nonce. KindAnswer has the same Index,
-// and the question's hash for its Floor. See asking.go.
+// and the question's hash for its Floor. See primary/asking.go.
 const (
 	KindQuestion Kind = iota + 40
 	KindAnswer

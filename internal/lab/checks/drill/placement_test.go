@@ -31,7 +31,7 @@ type placed struct {
 // busy machine can make any node slow, so a test that forbids early replacement could not otherwise
 // tell a right copy from a wrong one. While no node is slow, the edit changes nothing.
 var ignoreSlowNodes = mutant.Edit{
-	File: "internal/api/pdext/heartbeat.go",
+	File: "internal/pdext/heartbeat.go",
 	Old:  "s.GetSlowScore() >= slowScore",
 	New:  "false",
 }

@@ -68,11 +68,11 @@ var unguarded = []mutant.Edit{{
 	Old:  "if !caller.Is(roles...) {",
 	New:  "if false {",
 }, {
-	File: "internal/consensus/recovery/plan.go",
+	File: "internal/recovery/plan.go",
 	Old:  "checkDead(cluster uint64) error {",
 	New:  "checkDead(cluster uint64) error { return nil",
 }, {
-	File: "internal/consensus/recovery/plan.go",
+	File: "internal/recovery/plan.go",
 	Old:  "case m == nil || m.Status.Cluster == 0:",
 	New:  "case true:",
 }, {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // These scenarios run `meridian init` and `meridian recover` at the worst moments.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ledgerline/meridian/client/timestamp"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // successor is the state of a next generation, with the floors that the shipped plan takes from

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // A hard storm adds to the faults of Storm everything that an operator can do to a member: it

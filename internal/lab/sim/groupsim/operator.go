@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/ledgerline/meridian/internal/api/pdext"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
-	"github.com/ledgerline/meridian/internal/consensus/recovery"
+	"github.com/ledgerline/meridian/internal/pdext"
+	"github.com/ledgerline/meridian/internal/recovery"
 )
 
 // This file stands in for `meridian recover` in package admin, and for `meridian restore`. The

@@ -77,8 +77,8 @@ func TestClocksThatAreBehindAStoredWriteBoundNothing(t *testing.T) {
 
 func TestARestoreThatBelievesSlowClocksIsCaught(t *testing.T) {
 	mutant.Mutant{
-		File: "internal/consensus/recovery/slowclocks.go",
+		File: "internal/recovery/slowclocks.go",
 		Old:  " && n.Issued != 0",
 		Says: "every machine has rebooted: the check",
-	}.CaughtBy(t, "./internal/consensus/recovery", "TestClocksThatAreBehindTheBackupBoundNothing")
+	}.CaughtBy(t, "./internal/recovery", "TestClocksThatAreBehindTheBackupBoundNothing")
 }

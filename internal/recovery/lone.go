@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 // A recovery must start above every timestamp that a storage node holds, and timestamps can never

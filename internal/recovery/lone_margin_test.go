@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/meridian/client/timestamp"
-	"github.com/ledgerline/meridian/internal/api/pdext"
+	"github.com/ledgerline/meridian/internal/pdext"
 )
 
 func TestOneNodesWriteMayBeAheadOfAClockThatWasAnHourFast(t *testing.T) {

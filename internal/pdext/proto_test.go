@@ -27,7 +27,7 @@ import (
 
 // documentedFields returns "Message.number" for each field in the .proto file.
 func documentedFields(t *testing.T) (fields []string) {
-	text, err := os.ReadFile("../../../docs/extensions.proto")
+	text, err := os.ReadFile("../../docs/extensions.proto")
 	if err != nil {
 		t.Fatal(err)
 	}
