@@ -20,3 +20,20 @@ func TestNamesAreFoldedOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderRanksUnlistedZonesLast(t *testing.T) {
+	order, err := ParseOrder("West, east")
+	if err != nil || order.Join(",") != "west,east" {
+		t.Fatalf("the order is %v, %v", order, err)
+	}
+	for name, want := range map[Name]int{"west": 0, "east": 1, "far": 2, "": 2} {
+		if order.Rank(name) != want || order.Shuns(name) != (want == 2) {
+			t.Errorf("%q has rank %d, want %d", name, order.Rank(name), want)
+		}
+	}
+	for _, list := range []string{"east,,west", "east,East", " ", "zone=east"} {
+		if _, err := ParseOrder(list); err == nil {
+			t.Errorf("%q was accepted", list)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +11,15 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/api/admin"
 	"github.com/ledgerline/meridian/internal/api/health"
 	"github.com/ledgerline/meridian/internal/consensus/linkmap"
 )
 
 type memberPreferCmd struct {
-	Member string `arg:"" optional:"" help:"The member that should lead."`
+	Member string   `arg:"" optional:"" help:"The member that should lead."`
+	Zones  []string `placeholder:"ZONE" help:"The zones in which the leader should be, the best first."`
 	// None lets the quality of the links alone choose the leader again. It is off because the
 	// command is for naming a member, so turn it on only to undo that. Nothing was measured, and
 	// there is no journal entry.
@@ -29,19 +32,32 @@ func (memberPreferCmd) Help() string {
 slow or losing packets, and returns afterwards. A long but steady round trip does not move it away.
 'meridian status' shows the preference.
 
+With --zones, a failover follows the same order. A member in any other zone leads only while no
+member in these zones can.
+
     meridian member prefer b
+    meridian member prefer --zones east,west
     meridian member prefer --none`
 }
 
 func (c memberPreferCmd) Run(ctx context.Context) error {
-	if c.None == (c.Member != "") {
-		return BadInput(errors.New("give either a member's name or --none"))
+	request := admin.Preference{Member: c.Member, Zones: strings.Join(c.Zones, ",")}
+	namesBoth := request.Member != "" && request.Zones != ""
+	if namesBoth || c.None != (request == admin.Preference{}) {
+		return BadInput(errors.New("give either a member's name, or --zones, or --none"))
 	}
-	request := admin.Preference{Member: c.Member}
+	order, err := zone.ParseOrder(request.Zones)
+	if err != nil {
+		return BadInput(fmt.Errorf("--zones: %w", err))
+	}
 	return act(ctx, c.operatorFlags, "/api/prefer", request, func(p admin.Preference) {
-		if p.Member == "" {
+		switch {
+		case p.Zones != "":
+			fmt.Printf("The leader will be in %s, and elsewhere only while no member there can "+
+				"lead.\n", order.Join(", else in "))
+		case p.Member == "":
 			fmt.Println("No member is preferred, and the leader stays where it is.")
-		} else {
+		default:
 			fmt.Printf("Member %s will lead whenever it is healthy.\n", p.Member)
 		}
 	})
@@ -53,6 +69,7 @@ func printLeadership(o health.Overview) {
 		fmt.Printf("Leadership last moved from %s to %s, %v ago: %s.\n",
 			c.From, c.To, ago, c.Reason)
 	}
+	printLeaderZones(o)
 	preferred := o.Network.Preferred
 	isPreferred := func(m health.Member) bool { return m.Name == preferred }
 	switch {
@@ -68,6 +85,20 @@ func printLeadership(o health.Overview) {
 			"The preferred leader, %s, is no longer a member: see `meridian member prefer`.\n",
 			preferred)
 	}
+}
+
+func printLeaderZones(o health.Overview) {
+	order := o.Network.PreferredZones
+	if len(order) == 0 {
+		return
+	}
+	fmt.Printf("The members' leader should be in %s.", order.Join(", else in "))
+	for _, m := range o.Members {
+		if m.Name == o.Leader && m.Status != nil {
+			fmt.Printf(" It is in %s.", cmp.Or(m.Status.Zone, "no zone"))
+		}
+	}
+	fmt.Println()
 }
 
 // printFrontends prints a row for each frontend, with the round trip and the packet loss of its

@@ -12,7 +12,7 @@ import (
 type memberCmd struct {
 	List     memberListCmd     `cmd:"" default:"withargs" help:"List the members, as each describes itself."`
 	Handover memberHandoverCmd `cmd:"" help:"Give leadership to another member. Gateways see no error."`
-	Prefer   memberPreferCmd   `cmd:"" help:"Say which member should lead while it is healthy."`
+	Prefer   memberPreferCmd   `cmd:"" help:"Say which member, or which zones, should have the leader."`
 	Add      memberAddCmd      `cmd:"" help:"Add a member, and print the command that starts it."`
 	Remove   memberRemoveCmd   `cmd:"" help:"Remove a member. A leader hands over first."`
 	Replace  memberReplaceCmd  `cmd:"" help:"Add one member and remove another, in the safe order."`

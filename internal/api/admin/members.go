@@ -26,9 +26,12 @@ type Finalized struct {
 	Level         int `json:"format_level"`
 }
 
-// Preference names the member that should lead while it is healthy. Empty means that none should.
+// Preference says where the leader should be, in one of two ways. With neither, it may be anywhere.
 type Preference struct {
+	// Member should lead while it is healthy.
 	Member string `json:"member"`
+	// Zones is a list such as "east,west", the best first.
+	Zones string `json:"zones,omitempty"`
 }
 
 // Handover names the member that should lead. Empty leaves the choice to the leader.

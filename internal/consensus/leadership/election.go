@@ -22,7 +22,8 @@ type Fitness uint8
 const (
 	// Fit is the usual state.
 	Fit Fitness = iota
-	// Unsettled means that the process has started, or been paused, within unsettledFor.
+	// Unsettled means that the process has started, or been paused, within unsettledFor. A member
+	// outside the preferred zones has this rank too.
 	Unsettled
 	// LatelySlow means that the disk was slow within sickFor, but that its last write was not. An
 	// uncallable member has this rank too.
@@ -38,7 +39,7 @@ func (n *Node) fitness() Fitness {
 	if n.isUncallable() {
 		return max(n.diskFitness(), LatelySlow)
 	}
-	return n.diskFitness()
+	return max(n.diskFitness(), n.zoneFitness())
 }
 
 // diskFitness is the fitness that this member would have if it were not stopping.
@@ -212,7 +213,8 @@ func (n *Node) suspect() {
 	e.campaignAt = n.Now
 	e.inLine = true
 	for _, p := range n.otherVoters() {
-		if p.ID() != e.leader && n.up(p) && n.admitted(p) && n.standsBefore(p) {
+		mayStand := p.ID() != e.leader && n.up(p) && n.admitted(p) && !n.isLostWithLeader(p)
+		if mayStand && n.standsBefore(p) {
 			e.campaignAt += headStart + min(2*p.minRoundTrip(), maxLeaderTimeout)
 		}
 	}
@@ -266,8 +268,12 @@ func (n *Node) turn() time.Duration {
 }
 
 // standsBefore says whether a peer comes before this member in the line of candidates. Among
-// equally fit ones the holder of the lease is first, since it would otherwise have to hand over.
+// equally fit ones the better zone is first. Next is the holder of the lease, since it would
+// otherwise have to hand over.
 func (n *Node) standsBefore(p *peer) bool {
+	if byZone := n.compareZones(p.last.Zone, n.config.Zone); byZone != 0 {
+		return cmp.Or(cmp.Compare(p.last.Fitness, n.fitness()), byZone) < 0
+	}
 	if p.last.Fitness == n.fitness() && (n.holdsApart() || n.holderPeer() == p) {
 		return !n.holdsApart()
 	}

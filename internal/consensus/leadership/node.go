@@ -108,6 +108,7 @@ type Node struct {
 	// passedMillis is a time that no later timestamp is below (notePassedTime).
 	passedMillis int64
 	horizonWatch horizonWatch
+	leaderZones  leaderZones
 	// clock is the group's clock, which the physical part of timestamps follows.
 	clock oracle.Clock
 	lone  loneClock

@@ -284,14 +284,15 @@ func (n *Node) expectsLease() bool {
 	return isClaiming || t.firstTurnAt != 0 || (n.leading != nil && n.changingEra())
 }
 
-// rank prefers the fittest member. Among equals it prefers the one nearest to the holder, which
-// suspects first and is nearest to the holder's gateways, and then the first by name.
+// rank prefers the fittest member. Among equals it prefers the better zone, then the one nearest to
+// the holder, which suspects first and is nearest to the holder's gateways, and then by name.
 func (n *Node) rank() lease.Rank {
 	const worst = 7
 	distance := worst
 	if holder := n.holderPeer(); holder != nil {
 		distance = min(bits.Len64(uint64(holder.minRoundTrip()/(4*time.Millisecond))), worst)
 	}
+	distance = n.distanceByZone(distance, worst)
 	place := slices.IndexFunc(n.state.Members, func(m Member) bool { return m.Name == n.self.Name })
 	return lease.Rank(int(Sick-n.fitness())<<6 | (worst-distance)<<3 | (worst-place)&worst)
 }

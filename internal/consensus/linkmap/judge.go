@@ -2,8 +2,10 @@ package linkmap
 
 import (
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
@@ -39,11 +41,6 @@ const (
 	// every 20 s.
 	handoverCost    = 20 * time.Second
 	maxHandoverDebt = 5 * handoverCost
-
-	// Leadership returns to the preferred member once that has been well for returnAfter. The time
-	// doubles whenever it loses leadership, and halves again every marginHalfLife.
-	returnAfter    = 2 * time.Second
-	maxReturnAfter = 10 * time.Minute
 )
 
 // Group is what a member's consensus knows.
@@ -54,6 +51,8 @@ type Group struct {
 	Members      Members
 	// Preferred names the member that the operator wants to lead, if any.
 	Preferred string
+	// PreferredZones are those in which the operator wants the leader, if any.
+	PreferredZones zone.Order
 }
 
 // decaying is a duration that halves every marginHalfLife.
@@ -66,7 +65,9 @@ func (f decaying) at(now time.Duration) time.Duration {
 // judge is the hysteresis on handovers. Every member updates the first three fields from the
 // handovers that are announced, so that a new leader goes on where the last one stopped.
 type judge struct {
-	margin, returnAfter decaying
+	margin decaying
+	// returnAfter is by the name of a preferred member.
+	returnAfter map[string]decaying
 	// handoversPaidAt is when the bucket will be empty.
 	handoversPaidAt time.Duration
 
@@ -77,10 +78,12 @@ type judge struct {
 // thisTerm is what the leader has seen in its own term.
 type thisTerm struct {
 	candidates map[string]candidate
-	// calm is for how long no member has looked better, and preferredWell for how long the
-	// preferred member has been fit to lead. helped says that calm has once reached helpedAfter.
-	calm, preferredWell time.Duration
-	helped              bool
+	// calm is for how long no member has looked better. helped says that it has once reached
+	// helpedAfter.
+	calm   time.Duration
+	helped bool
+	// wellFor is for how long each preferred member has been fit to lead.
+	wellFor map[string]time.Duration
 }
 
 // Observe takes the state of the group. Call it whenever the leader or the members change.
@@ -91,10 +94,7 @@ func (m *Map) Observe(now time.Duration, group Group) {
 		return
 	}
 	m.judge.thisTerm = thisTerm{}
-	if previous == group.Preferred && previous != "" && group.Leader != previous {
-		doubled := 2 * max(m.judge.returnAfter.at(now), returnAfter)
-		m.judge.returnAfter = decaying{min(doubled, maxReturnAfter), now}
-	}
+	m.delayReturn(now, previous)
 }
 
 // Review says whether this member should now hand leadership over. Call it after each report of the
@@ -126,7 +126,7 @@ func (m *Map) Review(now time.Duration) (Handover, bool) {
 	handover.Automatic = true
 	handover.Margin = max(handover.Margin, j.margin.at(now))
 	j.thisTerm.candidates = nil
-	j.thisTerm.preferredWell = 0
+	j.thisTerm.wellFor = nil
 	return m.Announce(now, handover), true
 }
 
@@ -175,7 +175,9 @@ func (m *Map) betterMember(
 	candidates := map[string]candidate{}
 	calm := true
 	var bestGain float64
-	for _, member := range m.group.Members {
+	// No member is chosen while one that the operator prefers to it is better than the leader too.
+	worstRank := math.MaxInt
+	for _, member := range m.group.byRank() {
 		if member == leader || !m.canLead(now, member) {
 			continue
 		}
@@ -187,7 +189,11 @@ func (m *Map) betterMember(
 		record := j.thisTerm.candidates[member.Name]
 		convinced := record.note(step, better, c.worse())
 		candidates[member.Name] = record
-		if !convinced || (best.To != "" && c.gain-c.loss <= bestGain) {
+		if better {
+			worstRank = min(worstRank, m.group.rank(member))
+		}
+		gainsLess := best.To != "" && c.gain-c.loss <= bestGain
+		if !convinced || gainsLess || m.group.rank(member) > worstRank {
 			continue
 		}
 		if c.better() {
@@ -211,7 +217,7 @@ func (m *Map) compareWithLeader(
 	weighted []weightedFrontend, leader, member Member, margin time.Duration,
 ) comparison {
 	c := m.compare(weighted, leader.Addr, member.Addr, margin, linkCost)
-	if leader.Name == m.group.Preferred && c.better() {
+	if m.group.prefers(leader, member) && c.better() {
 		return m.compare(weighted, leader.Addr, member.Addr, margin, excessCost)
 	}
 	return c
@@ -246,41 +252,6 @@ func (j *judge) noteCalm(step time.Duration, calm bool) {
 	if t.calm >= forgivenAfter {
 		j.margin = decaying{}
 	}
-}
-
-// preferredMember returns a handover to the operator's preferred leader once that has been well for
-// long enough, or one with an empty To.
-func (m *Map) preferredMember(now, step time.Duration, leader Member) Handover {
-	t := &m.judge.thisTerm
-	preferred, listed := m.group.Members.named(m.group.Preferred)
-	if !listed || preferred == leader || !m.wellEnoughToReturnTo(now, preferred) {
-		t.preferredWell = 0
-		return Handover{}
-	}
-	t.preferredWell += step
-	if t.preferredWell < max(m.judge.returnAfter.at(now), returnAfter) {
-		return Handover{}
-	}
-	reason := preferred.Name + " is the preferred leader, and is healthy"
-	return Handover{To: preferred.Name, Reason: reason}
-}
-
-// wellEnoughToReturnTo says that the preferred member would not be replaced as soon as it led.
-func (m *Map) wellEnoughToReturnTo(now time.Duration, preferred Member) bool {
-	if !m.canLead(now, preferred) {
-		return false
-	}
-	asIfItLed, _ := m.weighFrontends(now, preferred.Addr)
-	for _, other := range m.group.Members {
-		if other == preferred || !m.canLead(now, other) {
-			continue
-		}
-		_, lostGateways := m.lostGateways(preferred, other)
-		if lostGateways || m.compareWithLeader(asIfItLed, preferred, other, baseMargin).better() {
-			return false
-		}
-	}
-	return true
 }
 
 // adopt takes a handover that this member or another has announced.

@@ -35,6 +35,7 @@ func newWorld(relays int) *world {
 	w.group.Fence.Term = 1
 	for _, name := range []string{"a", "b", "c"} {
 		member := Member{Name: name, Addr: name, Voter: true, Up: true, Fit: true}
+		member.Zone = zoneOf[name]
 		w.group.Members = append(w.group.Members, member)
 		w.maps[name] = new(Map)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
@@ -71,6 +72,7 @@ func (r *Report) MayNotReach(member string) bool {
 // Member is one member of the group.
 type Member struct {
 	Name, Addr string
+	Zone       zone.Name
 	Voter, Up  bool
 	// Fit says that it could lead: it is up, its disk is verified, and that disk is not slow.
 	Fit bool

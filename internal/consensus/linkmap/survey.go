@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/quorum"
 )
 
@@ -84,8 +85,9 @@ type Survey struct {
 	Frontends []Frontend `json:"frontends"`
 	Findings  []Finding  `json:"findings"`
 	// LastChange is nil if that member has seen no change of leader since it started.
-	LastChange *Change `json:"last_leader_change"`
-	Preferred  string  `json:"preferred_leader,omitempty"`
+	LastChange     *Change    `json:"last_leader_change"`
+	Preferred      string     `json:"preferred_leader,omitempty"`
+	PreferredZones zone.Order `json:"preferred_zones,omitempty"`
 }
 
 // Frontend is a member or a relay.
@@ -149,10 +151,11 @@ func (r LinkView) trouble() string {
 func (m *Map) Survey(now time.Duration) Survey {
 	m.forget(now)
 	s := Survey{
-		SeenBy:     m.group.Self,
-		Frontends:  []Frontend{},
-		LastChange: m.LastChange(now),
-		Preferred:  m.group.Preferred,
+		SeenBy:         m.group.Self,
+		Frontends:      []Frontend{},
+		LastChange:     m.LastChange(now),
+		Preferred:      m.group.Preferred,
+		PreferredZones: m.group.PreferredZones,
 	}
 	for _, f := range m.sorted() {
 		s.Frontends = append(s.Frontends, m.describeFrontend(now, f))

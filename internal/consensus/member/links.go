@@ -24,15 +24,17 @@ type links struct {
 func (v *published) group() linkmap.Group {
 	s := v.status
 	group := linkmap.Group{
-		Self:      s.Name,
-		Leader:    s.Leader,
-		Fence:     leadership.Fence{Generation: s.Generation, Term: s.Term},
-		Preferred: string(v.state.Records[PreferredLeaderKey]),
+		Self:           s.Name,
+		Leader:         s.Leader,
+		Fence:          leadership.Fence{Generation: s.Generation, Term: s.Term},
+		Preferred:      string(v.state.Records[PreferredLeaderKey]),
+		PreferredZones: v.state.LeaderZones(),
 	}
 	for _, member := range s.Members {
 		group.Members = append(group.Members, linkmap.Member{
 			Name:  member.Name,
 			Addr:  member.Addr,
+			Zone:  member.Zone,
 			Voter: !member.Learner,
 			Up:    member.Up,
 			Fit:   member.Up && member.DiskState == leadership.Verified && !member.Sick,

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/lab/cluster"
 	"github.com/ledgerline/meridian/internal/lab/labtest"
 	"github.com/ledgerline/meridian/internal/trust"
@@ -151,4 +152,41 @@ func TestAKilledRelayIsLostAndAStoppedOneIsNot(t *testing.T) {
 	awaitNetwork(t, c, "no lost relay", func(s networkJSON) bool {
 		return !s.warns("relays-lost", "")
 	})
+}
+
+func TestTheLeaderFollowsTheOrderOfZones(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, cluster.Config{Members: 5, Zones: cluster.TwoNearOneFar})
+	prefer := func(zones string) (string, error) {
+		return labtest.Run(t, "member", "prefer", "--zones", zones, "--addr", c.AddrFlag())
+	}
+	awaitLeaderIn := func(want zone.Name) {
+		t.Helper()
+		labtest.Await(t, func() error {
+			shown, _ := labtest.Run(t, "status", "--addr", c.AddrFlag())
+			if !strings.Contains(shown, "should be in west, else in east. It is in "+string(want)) {
+				return fmt.Errorf("the leader is not shown in %s:\n%s", want, shown)
+			}
+			return nil
+		})
+	}
+	labtest.Await(t, func() error {
+		_, err := prefer("West, east")
+		return err
+	})
+	awaitLeaderIn("west")
+	west := cluster.InZone(c.Members, "west")
+	for _, n := range west {
+		n.Freeze()
+	}
+	awaitLeaderIn("east")
+	for _, n := range west {
+		n.Thaw()
+	}
+	awaitLeaderIn("west")
+	for _, zones := range []string{"wset,east", "east,east", "zone=east"} {
+		if _, err := prefer(zones); err == nil {
+			t.Errorf("--zones %s was accepted", zones)
+		}
+	}
 }

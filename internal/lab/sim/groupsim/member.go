@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/meridian/client/zone"
 	"github.com/ledgerline/meridian/internal/consensus/leadership"
 )
 
@@ -18,6 +19,8 @@ type Member struct {
 	Writes int
 	// MaxFormatLevel stands for the release that is installed, and takes effect at the next Start.
 	MaxFormatLevel int
+	// Zone takes effect at the next Start.
+	Zone zone.Name
 
 	// alias, if set, is its name in the group, which is otherwise that of its machine.
 	alias string
@@ -108,6 +111,7 @@ func (m *Member) Start() {
 		Seed:  m.world.random.Uint64(),
 	}
 	config.MaxFormatLevel = m.MaxFormatLevel
+	config.Zone = m.Zone
 	m.world.newestFormatLevel = max(m.world.newestFormatLevel, m.MaxFormatLevel)
 	node, err := leadership.New(m.time(), config, m.SaveDisk(), diskState)
 	if err != nil {

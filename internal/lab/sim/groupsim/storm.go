@@ -31,15 +31,19 @@ type storm struct {
 }
 
 // Storm runs one seed: a few seconds of faults, and then a recovery.
-func Storm(seed uint64, trace io.Writer) *World { return runStorm(seed, trace, false) }
+func Storm(seed uint64, trace io.Writer) *World { return runStorm(seed, trace, stormKind{}) }
 
 // UpgradeStorm is a Storm on a group that has just been upgraded from format level 1. In half of
 // the seeds, the operator tries to finalize among the faults.
-func UpgradeStorm(seed uint64, trace io.Writer) *World { return runStorm(seed, trace, true) }
+func UpgradeStorm(seed uint64, trace io.Writer) *World {
+	return runStorm(seed, trace, stormKind{isUpgraded: true})
+}
 
-func runStorm(seed uint64, trace io.Writer, isUpgraded bool) *World {
+type stormKind struct{ isUpgraded, hasZones bool }
+
+func runStorm(seed uint64, trace io.Writer, kind stormKind) *World {
 	level := version.MaxFormatLevel
-	if isUpgraded {
+	if kind.isUpgraded {
 		level = 1
 	}
 	size := []int{3, 5, 3, 5, 3, 5, 1}[seed%7]
@@ -67,10 +71,15 @@ func runStorm(seed uint64, trace io.Writer, isUpgraded bool) *World {
 	if s.random.IntN(8) > 0 { // Otherwise the faults meet a group that is still forming.
 		s.Serves(recoveryTime)
 	}
-	if isUpgraded {
+	if kind.isUpgraded {
 		s.upgrade()
 	}
-	if isUpgraded && s.random.IntN(2) == 0 {
+	if kind.hasZones {
+		s.DealZones(stormZones...)
+		s.changePreference(nil)
+		faults = append(faults, s.changePreference, s.loseZone, s.loseZone)
+	}
+	if kind.isUpgraded && s.random.IntN(2) == 0 {
 		faults = append(faults, s.finalize, s.finalize)
 	}
 	gap := pick(s.World, 60*time.Millisecond, 250*time.Millisecond, 600*time.Millisecond)
